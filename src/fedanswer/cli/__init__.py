@@ -1,0 +1,1 @@
+"""The `fedanswer` command line, one module per command group."""

@@ -1,0 +1,57 @@
+"""Dispatch to a command's module, importing only that one, and map errors to exit codes."""
+
+import json
+import os
+import sys
+from importlib import import_module
+
+from fedanswer.errors import FedanswerError
+
+# Command name -> summary. `fedanswer.cli.NAME` defines the Typer application `app`.
+COMMANDS = {
+    "demo": "Start a small cluster on generated data, ask a question and stop.",
+    "cluster": "Run a whole consortium on this machine.",
+    "ask": "Ask all members a question.",
+    "fetch": "Print a saved answer.",
+    "verify": "Check an answer's receipt offline.",
+    "gateway": "Run a member's web console and REST API.",
+    "silo": "Run and administer a member's silo.",
+    "policy": "Propose, review, sign and apply the consortium's policy.",
+    "image": "Build and measure the enclave image.",
+    "platform": "Set up and run the simulated enclave hardware.",
+    "replica": "Set up and run one replica's enclaves.",
+    "coordinator": "Set up and run the untrusted front door.",
+    "workload": "Generate corpora and load, and check recorded histories.",
+}
+
+
+def format_help() -> str:
+    rows = "\n".join(f"  {name:<12} {summary}" for name, summary in COMMANDS.items())
+    return f"Usage: fedanswer [--version] COMMAND [--help] [ARGUMENTS]...\n\nCommands:\n{rows}"
+
+
+def run_command(name: str, arguments: list[str]) -> None:
+    # No command multiplies large matrices, and a BLAS pool costs a thread per core per process.
+    os.environ.setdefault("OPENBLAS_NUM_THREADS", "1")
+    try:
+        import_module(f"fedanswer.cli.{name}").app(arguments, prog_name=f"fedanswer {name}")
+    except (FedanswerError, OSError) as cause:
+        error = FedanswerError("io_error", str(cause)) if isinstance(cause, OSError) else cause
+        if "--json" in arguments:
+            print(json.dumps({"error": vars(error)}))
+        else:
+            print(f"Error ({error.code}): {error.message}", file=sys.stderr)
+        sys.exit(error.exit_code)
+
+
+def main() -> None:
+    name, *arguments = sys.argv[1:] or [""]
+    if name in COMMANDS:
+        run_command(name, arguments)
+    elif name in ("-h", "--help"):
+        print(format_help())
+    elif name == "--version":
+        print("fedanswer", import_module("importlib.metadata").version("fedanswer"))
+    else:
+        print(f"Error: expected a command, got {name!r}.\n\n{format_help()}", file=sys.stderr)
+        sys.exit(2)

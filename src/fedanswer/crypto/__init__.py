@@ -1,0 +1,1 @@
+"""Private keys and encryption. The coordinator must not import this package."""

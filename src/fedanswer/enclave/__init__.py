@@ -1,0 +1,1 @@
+"""Code that runs inside enclaves and is covered by the measurement."""

@@ -1,0 +1,1 @@
+"""Wire and storage formats. Nothing in this package can decrypt."""

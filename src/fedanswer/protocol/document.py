@@ -1,0 +1,25 @@
+"""A member's document, as imported into its silo."""
+
+from datetime import datetime
+from typing import Annotated, Literal
+
+import msgspec
+
+MAX_DOCUMENT_ID_LENGTH = 256
+MAX_DOCUMENT_LENGTH = 2_000_000
+
+DocumentType = Literal["case_note", "sar", "call_transcript"]
+Disclosure = Literal["excerpt", "match_only", "exclude"]
+
+
+class Document(msgspec.Struct, frozen=True, omit_defaults=True, gc=False):
+    """One record. A `created_at` without a time zone is UTC."""
+
+    id: Annotated[str, msgspec.Meta(min_length=1, max_length=MAX_DOCUMENT_ID_LENGTH)]
+    text: Annotated[str, msgspec.Meta(min_length=1, max_length=MAX_DOCUMENT_LENGTH)]
+    type: DocumentType = "case_note"
+    title: str | None = None
+    created_at: datetime | None = None
+
+    def __repr__(self) -> str:
+        return f"Document(id={self.id!r})"
