@@ -1,0 +1,1 @@
+"""Attestation documents: how an enclave obtains one, and how everyone else verifies it."""

@@ -1,0 +1,1 @@
+"""A whole consortium under one administrator, for the demo, tests and benchmarks."""

@@ -1,0 +1,1 @@
+"""Simulated enclave hardware: it measures, launches and isolates enclaves and signs evidence."""
