@@ -1,0 +1,162 @@
+"""A seeded consortium: each silo's documents, and which silos hold each planted fraud ring.
+
+Rings depend only on (`seed`, `silo_count`), so a load generator knows every expected answer
+without the corpora. Every chunk of every silo can be generated independently.
+"""
+
+from collections.abc import Iterable, Iterator
+from dataclasses import dataclass
+from datetime import UTC, datetime, timedelta
+from functools import cached_property
+from pathlib import Path
+from random import Random
+
+import msgspec
+import numpy as np
+
+from fedanswer.errors import UsageError
+from fedanswer.protocol.document import Document, DocumentType
+from fedanswer.workload.background import generate_texts
+from fedanswer.workload.subjects import create_identifier, create_pattern
+from fedanswer.workload.vocabulary import format_pseudoword
+
+CHUNK_DOCUMENT_COUNT = 5000
+MAX_SILO_COUNT = 2000
+MAX_RING_SIZE = 100
+RINGS_PER_SILO = 32
+RETRACTABLE_ACCOUNT_COUNT = 8
+
+_TYPES: list[DocumentType] = ["case_note", "call_transcript", "sar"]
+_TYPE_SHARES = [0.6, 0.3, 0.1]
+_DATES = [datetime(2024, 1, 1, 9, tzinfo=UTC) + timedelta(days=day) for day in range(1000)]
+_IDENTIFIER_STATEMENTS = (
+    "The review linked {} {} to several rapid transfers.",
+    "A victim reported {} {} after losing her savings.",
+    "Our analyst flagged {} {} as part of a mule network.",
+)
+
+
+@dataclass(frozen=True)
+class Consortium:
+    """Generated members. Even-numbered rings share an identifier, odd-numbered ones a pattern."""
+
+    seed: int
+    silo_count: int
+
+    def __post_init__(self) -> None:
+        if self.seed < 0 or not 1 <= self.silo_count <= MAX_SILO_COUNT:
+            raise UsageError(
+                "invalid_argument",
+                f"expected seed >= 0 and 1 <= silo_count <= {MAX_SILO_COUNT}, "
+                f"got seed={self.seed} and silo_count={self.silo_count}",
+            )
+
+    @cached_property
+    def silo_names(self) -> list[str]:
+        """The name of each silo, by index."""
+        return [f"bank-{index:03d}" for index in range(self.silo_count)]
+
+    @cached_property
+    def rings(self) -> list[frozenset[str]]:
+        """The members of each ring. Half have 1 to 3 members, and 4% have 70 or more."""
+        random = Random(f"{self.seed}/rings")
+        sizes = (
+            min(round(MAX_RING_SIZE ** (random.random() ** 2)), self.silo_count)
+            for _ in range(RINGS_PER_SILO * self.silo_count)
+        )
+        return [frozenset(random.sample(self.silo_names, size)) for size in sizes]
+
+    def get_canary(self, silo_index: int) -> str:
+        """Return a word that only one document of `silo_index` holds, and no question."""
+        return "canary" + format_pseudoword(Random(f"{self.seed}/{silo_index}").getrandbits(48))
+
+    def get_canary_account(self, silo_index: int) -> str:
+        """Return the account number whose only excerpt holds the canary of `silo_index`."""
+        return f"81{self.seed % 10**5:05d}{silo_index:05d}"
+
+    def get_retractable_account(self, serial: int) -> str:
+        """Return the account number that every silo's retractable document `serial` holds."""
+        return f"82{self.seed % 10**5:05d}{serial % RETRACTABLE_ACCOUNT_COUNT:05d}"
+
+    def create_retractable_document(self, serial: int) -> Document:
+        """Return a document that no ring depends on.
+
+        Every corpus holds the serials below RETRACTABLE_ACCOUNT_COUNT; a load run imports more.
+        """
+        text = f"Account {self.get_retractable_account(serial)} was flagged by mistake."
+        return Document(f"RETRACTABLE-{serial}", text, created_at=_DATES[-1])
+
+    def generate_chunk(
+        self, silo_index: int, document_count: int, chunk_index: int
+    ) -> list[Document]:
+        """Return one of the `count_chunks(document_count)` chunks of a silo's corpus.
+
+        Planted documents (about 400 at most) are spread evenly over the corpus. If they outnumber
+        `document_count`, the corpus consists of all of them.
+        """
+        name = self.silo_names[silo_index]
+        ring_indexes = [index for index, members in enumerate(self.rings) if name in members]
+        fixed_documents = self._create_fixed_documents(silo_index)
+        planted: list[int | Document] = [*ring_indexes, *fixed_documents]
+        document_count = max(document_count, len(planted))
+        start = chunk_index * CHUNK_DOCUMENT_COUNT
+        positions = range(start, min(start + CHUNK_DOCUMENT_COUNT, document_count))
+
+        generator = np.random.default_rng([self.seed, silo_index, chunk_index])
+        texts = generate_texts(generator, len(positions))
+        types = generator.choice(len(_TYPES), len(positions), p=_TYPE_SHARES).tolist()
+        days = generator.integers(0, len(_DATES), len(positions)).tolist()
+        documents = [
+            Document(f"DOC-{position}", text, _TYPES[type_index], None, _DATES[day])
+            for position, text, type_index, day in zip(positions, texts, types, days, strict=True)
+        ]
+        for index, item in enumerate(planted):
+            if (position := index * document_count // len(planted)) in positions:
+                if isinstance(item, int):
+                    item = self._plant_ring(item, silo_index, documents[position - start])
+                documents[position - start] = item
+        return documents
+
+    def generate_documents(self, silo_index: int, document_count: int) -> Iterator[Document]:
+        """Yield the corpus of `silo_index`, holding one chunk in memory."""
+        for chunk_index in range(count_chunks(document_count)):
+            yield from self.generate_chunk(silo_index, document_count, chunk_index)
+
+    def write_corpus(self, output_directory: Path, document_count: int) -> None:
+        """Write `SILO.jsonl` for every silo, as `fedanswer cluster up --corpus` expects."""
+        for index, name in enumerate(self.silo_names):
+            documents = self.generate_documents(index, document_count)
+            write_documents(output_directory / f"{name}.jsonl", documents)
+
+    def _create_fixed_documents(self, silo_index: int) -> list[Document]:
+        account, canary = self.get_canary_account(silo_index), self.get_canary(silo_index)
+        text = f"The holder of account {account} gave the passphrase {canary} to a caller."
+        return [
+            Document("CANARY", text, created_at=_DATES[-1]),
+            *map(self.create_retractable_document, range(RETRACTABLE_ACCOUNT_COUNT)),
+        ]
+
+    def _plant_ring(self, ring_index: int, silo_index: int, background: Document) -> Document:
+        random = Random(f"{self.seed}/statement/{ring_index}/{silo_index}")
+        if ring_index % 2:
+            statement = create_pattern(self.seed, ring_index).format_statement(random)
+        else:
+            label, spellings = create_identifier(self.seed, ring_index)
+            template = random.choice(_IDENTIFIER_STATEMENTS)
+            statement = template.format(label, random.choice(spellings))
+        sentences = background.text.split(". ")
+        sentences[random.randrange(len(sentences) - 1)] = statement.removesuffix(".")
+        text = ". ".join(sentences)
+        return msgspec.structs.replace(background, id=f"RING-{ring_index}", text=text)
+
+
+def count_chunks(document_count: int) -> int:
+    """Return the number of chunks in a corpus of `document_count` documents."""
+    return max(1, -(-document_count // CHUNK_DOCUMENT_COUNT))
+
+
+def write_documents(path: Path, documents: Iterable[Document]) -> None:
+    """Write `documents` to `path` as JSON Lines, creating its directory."""
+    path.parent.mkdir(parents=True, exist_ok=True)
+    with path.open("wb") as file:
+        file.writelines(msgspec.json.encode(document) + b"\n" for document in documents)
