@@ -1,0 +1,17 @@
+"""Streaming readers that turn a member's files into documents. See docs/import-formats.md."""
+
+from fedanswer.importers.fields import parse_document
+from fedanswer.importers.files import get_total_bytes, read_documents
+from fedanswer.importers.options import DateOrder, FileFormat, ImportOptions, parse_column_map
+from fedanswer.importers.source import RejectedRow
+
+__all__ = [
+    "DateOrder",
+    "FileFormat",
+    "ImportOptions",
+    "RejectedRow",
+    "get_total_bytes",
+    "parse_column_map",
+    "parse_document",
+    "read_documents",
+]

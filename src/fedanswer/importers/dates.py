@@ -1,0 +1,89 @@
+"""Parse `created_at` values. An ambiguous or incomplete date is an error, never a guess."""
+
+import re
+from contextlib import suppress
+from datetime import UTC, date, datetime, timedelta
+
+from dateutil import parser
+
+from fedanswer.importers.options import DateOrder
+from fedanswer.importers.source import InputError
+
+_YEAR_LAST = re.compile(r"(\d{1,2})[-/.](\d{1,2})[-/.](\d{4})(?!\d)")
+_YEAR_FIRST = re.compile(r"\d{4}")
+_SPREADSHEET_SERIAL = re.compile(r"[2-6]\d{4}(\.\d+)?")  # 1954 to 2091.
+_UNIX_SECONDS = re.compile(r"1\d{9}(\.\d+)?")  # 2001 to 2033.
+_UNIX_MILLISECONDS = re.compile(r"1\d{12}")
+_SPREADSHEET_EPOCH = datetime(1899, 12, 30, tzinfo=UTC)
+_DISTINCT_DEFAULTS = (datetime(2000, 1, 1, tzinfo=UTC), datetime(2004, 3, 3, tzinfo=UTC))
+_OFFSET_HOURS_BY_ZONE = {
+    "EST": -5,
+    "CST": -6,
+    "MST": -7,
+    "PST": -8,
+    "EDT": -4,
+    "CDT": -5,
+    "MDT": -6,
+    "PDT": -7,
+}
+
+
+def parse_timestamp(value: object, date_order: DateOrder | None) -> datetime:
+    """Return `value` in UTC. A value with no time zone is UTC."""
+    try:
+        if not isinstance(value, datetime):
+            if not isinstance(value, str | int | float | date):
+                raise ValueError
+            value = _parse_text(str(value).strip(), date_order)
+        return value.astimezone(UTC) if value.tzinfo else value.replace(tzinfo=UTC)
+    except (ValueError, ArithmeticError, KeyError):
+        raise InputError(
+            "invalid_date",
+            "created_at is not a complete, unambiguous date; "
+            "use the form 2026-03-01T09:30:00Z, or set --date-order",
+        ) from None
+
+
+def _parse_text(text: str, date_order: DateOrder | None) -> datetime:
+    if len(text) > 100:
+        raise ValueError
+    if _SPREADSHEET_SERIAL.fullmatch(text):
+        return _SPREADSHEET_EPOCH + timedelta(seconds=round(float(text) * 86_400))
+    if _UNIX_SECONDS.fullmatch(text):
+        return datetime.fromtimestamp(float(text), UTC)
+    if _UNIX_MILLISECONDS.fullmatch(text):
+        return datetime.fromtimestamp(int(text) / 1000, UTC)
+    if match := _YEAR_LAST.match(text):
+        month, day = _order_month_and_day(int(match[1]), int(match[2]), date_order)
+        text = f"{match[3]}-{month:02}-{day:02}{text[match.end() :]}"
+    with suppress(ValueError):
+        return datetime.fromisoformat(text)
+    if _YEAR_FIRST.match(text):
+        date_order = "mdy"
+    # The two results differ if `text` omits a component or depends on the order of day and month.
+    first, second = (
+        parser.parse(
+            text, default=default, dayfirst=(date_order or order) == "dmy", tzinfos=_get_offset
+        )
+        for default, order in zip(_DISTINCT_DEFAULTS, ("mdy", "dmy"), strict=True)
+    )
+    if first != second:
+        raise ValueError
+    return first
+
+
+def _order_month_and_day(first: int, second: int, date_order: DateOrder | None) -> tuple[int, int]:
+    if date_order is None and first != second and max(first, second) <= 12:
+        raise InputError(
+            "ambiguous_date",
+            "created_at may be month/day or day/month; set --date-order to mdy or dmy",
+        )
+    is_day_first = date_order == "dmy" if date_order else first > 12
+    return (second, first) if is_day_first else (first, second)
+
+
+def _get_offset(zone_name: str | None, offset_seconds: int | None) -> int:
+    """Return the UTC offset in seconds. Raises KeyError for an unknown `zone_name`."""
+    if offset_seconds is not None:
+        return offset_seconds
+    return _OFFSET_HOURS_BY_ZONE[zone_name] * 3600 if zone_name else 0

@@ -1,0 +1,50 @@
+"""CSV and TSV. The delimiter is the one that splits a line into the best header."""
+
+import csv
+from collections.abc import Iterable, Iterator
+from itertools import chain, islice
+
+from fedanswer.importers.source import MAX_LINE_LENGTH, InputError, Rows, Source, check_line_length
+from fedanswer.importers.tables import MAX_HEADER_ROW, NumberedRow, find_header, read_table
+
+_MAX_HEADER_LENGTH = 65_536
+
+
+def read_rows(source: Source) -> Rows:
+    csv.field_size_limit(MAX_LINE_LENGTH)
+    lines = map(check_line_length, source.read_lines())
+    first_lines = list(islice(lines, MAX_HEADER_ROW))
+    if len(first_lines) < MAX_HEADER_ROW and all(line.isspace() for line in first_lines):
+        return
+    if "\0" in first_lines[0]:
+        raise InputError("invalid_encoding", "row 1 has NUL characters; set --encoding")
+    # A header of one column fits every delimiter, and then the first one applies.
+    delimiters = "\t,;|" if source.options.file_format == "tsv" else ",\t;|"
+    candidates = [
+        next(csv.reader([line[:_MAX_HEADER_LENGTH]], delimiter=delimiter, skipinitialspace=True))
+        for line in first_lines
+        for delimiter in delimiters
+    ]
+    header_index = find_header(candidates, source.options)
+    line_index, delimiter_index = divmod(header_index, len(delimiters))
+    body = chain(first_lines[line_index + 1 :], lines)
+    rows = _split_rows(body, delimiters[delimiter_index], header_line_number=line_index + 1)
+    yield from read_table(source, candidates[header_index], rows)
+
+
+def _split_rows(
+    lines: Iterable[str], delimiter: str, header_line_number: int
+) -> Iterator[NumberedRow]:
+    """Yield each record with the number of its first line."""
+    # Without `strict`, an unclosed quote silently merges the following records into one cell.
+    reader = csv.reader(lines, delimiter=delimiter, skipinitialspace=True, strict=True)
+    while True:
+        line_number = header_line_number + reader.line_num + 1
+        try:
+            yield line_number, next(reader)
+        except StopIteration:
+            return
+        except csv.Error:
+            last_line_number = header_line_number + reader.line_num
+            cause = f"unbalanced quotes in lines {line_number} to {last_line_number}"
+            yield line_number, InputError("malformed_row", cause)

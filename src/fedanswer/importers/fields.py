@@ -1,0 +1,107 @@
+"""Validate field values and build documents. All formats and the SDK use these rules."""
+
+from collections.abc import Mapping
+from functools import lru_cache
+from typing import Any
+
+from fedanswer.importers.columns import Layout, check_layout, find_layout, normalize_name
+from fedanswer.importers.dates import parse_timestamp
+from fedanswer.importers.identity import derive_id
+from fedanswer.importers.options import DEFAULT_OPTIONS, ColumnMap, ImportOptions
+from fedanswer.importers.source import InputError
+from fedanswer.protocol.document import (
+    MAX_DOCUMENT_ID_LENGTH,
+    MAX_DOCUMENT_LENGTH,
+    Document,
+    DocumentType,
+)
+
+_TYPE_BY_NAME: dict[str, DocumentType] = {
+    "casenote": "case_note",
+    "note": "case_note",
+    "sar": "sar",
+    "suspiciousactivityreport": "sar",
+    "calltranscript": "call_transcript",
+    "transcript": "call_transcript",
+    "call": "call_transcript",
+}
+
+
+def parse_document(record: object, options: ImportOptions = DEFAULT_OPTIONS) -> Document:
+    """Validate one mapping or Document, which must have an ID.
+
+    Raises:
+        FedanswerError: with a message that names the field and never its value.
+    """
+    if isinstance(record, Document):
+        record = {field: getattr(record, field) for field in record.__struct_fields__}
+    if not isinstance(record, Mapping):
+        raise InputError("invalid_document", f"expected an object, got {type(record).__name__}")
+    layout = _get_layout(tuple(record), options.column_map)
+    id_prefix = "row" if ("id", "") in options.column_map else None
+    return build_document(layout.select_fields(tuple(record.values())), options, id_prefix)
+
+
+@lru_cache(maxsize=64)
+def _get_layout(keys: tuple[Any, ...], column_map: ColumnMap) -> Layout:
+    return check_layout(find_layout(keys, column_map), column_map)
+
+
+def build_document(
+    fields: Mapping[str, object], options: ImportOptions, id_prefix: str | None = None
+) -> Document:
+    """Validate `fields`. With `id_prefix`, the ID is derived from the content."""
+    text = _parse_string("text", fields.get("text"), MAX_DOCUMENT_LENGTH)
+    title = created_at = None
+    if not is_blank(value := fields.get("title")):
+        title = _parse_string("title", _format_integer(value), MAX_DOCUMENT_LENGTH)
+    if not is_blank(value := fields.get("created_at")):
+        created_at = parse_timestamp(value, options.date_order)
+    if id_prefix is None:
+        document_id = _parse_string("id", _format_integer(fields.get("id")), MAX_DOCUMENT_ID_LENGTH)
+        # `silo resolve` prints one ID per line, and an invisible character would defeat retraction.
+        if not document_id.isprintable():
+            raise InputError("invalid_document", "id has a control or invisible character")
+    else:
+        document_id = derive_id(id_prefix, text, title, created_at)
+    return Document(document_id, text, _parse_type(fields.get("type"), options), title, created_at)
+
+
+def is_blank(value: object) -> bool:
+    return value is None or (isinstance(value, str) and (not value or value.isspace()))
+
+
+def _format_integer(value: object) -> object:
+    return str(value) if type(value) is int else value
+
+
+def _parse_string(field: str, value: object, max_length: int) -> str:
+    if is_blank(value):
+        raise InputError("invalid_document", f"{field} is missing or empty")
+    if not isinstance(value, str):
+        raise InputError("invalid_document", f"{field} is a {type(value).__name__}, not a string")
+    if len(value) > max_length:
+        raise InputError(
+            "too_large", f"{field} has {len(value)} characters; the limit is {max_length}"
+        )
+    if not value.isascii():
+        try:
+            value.encode()
+        except UnicodeEncodeError:
+            raise InputError(
+                "invalid_encoding", f"{field} is not valid Unicode; for a file, set --encoding"
+            ) from None
+    return value
+
+
+def _parse_type(value: object, options: ImportOptions) -> DocumentType:
+    if value in ("case_note", "sar", "call_transcript"):
+        return value
+    if is_blank(value):
+        return options.default_type or "case_note"
+    if document_type := _TYPE_BY_NAME.get(normalize_name(value)):
+        return document_type
+    raise InputError(
+        "invalid_document",
+        "type is not case_note, sar or call_transcript; --column type= ignores a file's column",
+    )

@@ -1,0 +1,71 @@
+"""JSON files: Amazon Transcribe output, Call Analytics output, a document or an array of them."""
+
+from typing import Any
+
+import msgspec
+
+from fedanswer.importers.fields import build_document, parse_document
+from fedanswer.importers.json_lines import decode_json
+from fedanswer.importers.plain_text import get_id_prefix
+from fedanswer.importers.source import InputError, Rows, Source
+from fedanswer.importers.turns import join_turns
+from fedanswer.protocol.document import Document
+
+MAX_JSON_FILE_LENGTH = 128 * 2**20
+
+
+class _Transcript(msgspec.Struct):
+    transcript: str
+
+
+class _Segment(_Transcript):
+    speaker_label: str | None = None
+    channel_label: str | None = None
+
+
+class _Results(msgspec.Struct):
+    transcripts: list[_Transcript]
+    audio_segments: list[_Segment] = []
+
+
+class _Turn(msgspec.Struct, rename="pascal"):
+    content: str
+    participant_role: str | None = None
+    participant_id: str | None = None
+
+
+def read_rows(source: Source) -> Rows:
+    try:
+        content = decode_json(source.read_text(MAX_JSON_FILE_LENGTH))
+    except InputError as error:
+        raise InputError(error.code, f"{error}; for JSON Lines, set --format jsonl") from None
+    for number, record in enumerate(content if isinstance(content, list) else [content], 1):
+        try:
+            yield _convert_record(record, source)
+        except InputError as error:
+            yield source.reject_row(number, error)
+        except msgspec.ValidationError as error:
+            # The structs above have no enum or mapping, so the message has only types and fields.
+            cause = f"invalid Amazon Transcribe output: {error}"
+            yield source.reject_row(number, InputError("invalid_document", cause))
+
+
+def _convert_record(record: Any, source: Source) -> Document:
+    match record:
+        case {"results": {"transcripts": _} as content}:
+            results = msgspec.convert(content, _Results)
+            job_name = record.get("jobName")
+            text = join_turns(
+                (segment.speaker_label or segment.channel_label, segment.transcript)
+                for segment in results.audio_segments
+            ) or "\n".join(part.transcript for part in results.transcripts)
+        case {"Transcript": list(content)}:
+            job_name = record.get("JobName")
+            text = join_turns(
+                (turn.participant_role or turn.participant_id, turn.content)
+                for turn in msgspec.convert(content, list[_Turn])
+            )
+        case _:
+            return parse_document(record, source.options)
+    fields = {"id": job_name, "text": text, "type": "call_transcript"}
+    return build_document(fields, source.options, None if job_name else get_id_prefix(source))

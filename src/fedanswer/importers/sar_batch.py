@@ -1,0 +1,125 @@
+"""FinCEN SAR batch XML: one document per Activity element.
+
+The text is the narrative followed by the subjects' identifiers. It omits the filer, the filing
+date and the form's labels, which would tell a reader of an excerpt that a report exists.
+"""
+
+from collections.abc import Iterator
+from xml.etree.ElementTree import Element, ParseError
+
+from defusedxml import DefusedXmlException
+from defusedxml.ElementTree import iterparse
+
+from fedanswer.importers.fields import build_document
+from fedanswer.importers.source import InputError, Rows, Source
+
+MAX_ACTIVITY_ELEMENTS = 1_000_000
+_NARRATIVE_BLOCK_LENGTH = 4000
+_SUBJECT_PARTY_CODE = "33"
+_TAX_ID_CODES = ("1", "2", "4", "9")  # SSN or ITIN, EIN, TIN, foreign.
+_NAME_TAGS = (
+    "RawPartyFullName",
+    "RawIndividualFirstName",
+    "RawIndividualMiddleName",
+    "RawEntityIndividualLastName",
+    "RawIndividualNameSuffixText",
+)
+_ADDRESS_TAGS = ("RawStreetAddress1Text", "RawCityText", "RawStateCodeText", "RawZIPCode")
+
+
+def read_rows(source: Source) -> Rows:
+    try:
+        for number, activity in enumerate(_read_activities(source), 1):
+            try:
+                yield build_document(_get_fields(activity), source.options, id_prefix="sar")
+            except InputError as error:
+                yield source.reject_row(number, error)
+    except ParseError as error:
+        line, column = error.position
+        raise InputError("malformed_file", f"invalid XML at line {line}, column {column}") from None
+    except DefusedXmlException:
+        raise InputError("malformed_file", "XML entity declarations are not allowed") from None
+    except (LookupError, ValueError):
+        raise InputError("invalid_encoding", "the declared XML encoding is unsupported") from None
+
+
+def _read_activities(source: Source) -> Iterator[Element]:
+    """Yield each Activity with namespaces removed, keeping only one in memory."""
+    events = iterparse(source.stream, events=("start", "end"))
+    _, root = next(events)
+    if root.tag.rpartition("}")[2] != "EFilingBatchXML":
+        raise InputError("unsupported_format", "the root element is not EFilingBatchXML")
+    element_count = 0
+    for event, element in events:
+        if event == "start":
+            element.tag = element.tag.rpartition("}")[2]
+            element_count += 1
+            if element_count > MAX_ACTIVITY_ELEMENTS:
+                raise InputError(
+                    "too_large", f"an Activity exceeds {MAX_ACTIVITY_ELEMENTS} elements"
+                )
+        elif element.tag == "Activity":
+            yield element
+            root.clear()
+            element_count = 0
+
+
+def _get_fields(activity: Element) -> dict[str, object]:
+    value_lists = [
+        list(_get_subject_values(party))
+        for party in activity.iterfind("Party")
+        if _join_texts(party, "ActivityPartyTypeCode") == _SUBJECT_PARTY_CODE
+    ]
+    value_lists.append(_find_texts(activity, ".//IPAddressText", ".//EventValueText"))
+    sentences = ["; ".join(filter(None, values)) + "." for values in value_lists if any(values)]
+    # Date filters can be bisected, so created_at is the date of the activity, not of the filing.
+    dates = _find_texts(
+        activity, ".//SuspiciousActivityToDateText", ".//SuspiciousActivityFromDateText"
+    )
+    return {
+        "text": "\n\n".join([_join_narrative(activity), *sentences]),
+        "type": "sar",
+        "created_at": dates[0] if dates else None,
+    }
+
+
+def _join_narrative(activity: Element) -> str:
+    blocks = sorted(
+        activity.iterfind("ActivityNarrativeInformation"),
+        key=lambda block: _join_texts(block, "ActivityNarrativeSequenceNumber").zfill(8),
+    )
+    narrative, is_continued = "", True
+    for block in blocks:
+        text = block.findtext("ActivityNarrativeText", "")
+        has_space = narrative[-1:].isspace() or text[:1].isspace()
+        narrative += text if is_continued or has_space else f" {text}"
+        # A full block was cut at a fixed offset, possibly inside a word or an account number.
+        # The parser turns CRLF into LF, so a full block may be shorter by its line count.
+        is_continued = _NARRATIVE_BLOCK_LENGTH in (len(text), len(text) + text.count("\n"))
+    if not narrative.strip():
+        raise InputError("invalid_document", "ActivityNarrativeText is missing or empty")
+    return narrative.strip()
+
+
+def _get_subject_values(party: Element) -> Iterator[str]:
+    for name in party.iterfind("PartyName"):
+        yield _join_texts(name, *_NAME_TAGS)
+    for address in party.iterfind("Address"):
+        yield _join_texts(address, *_ADDRESS_TAGS)
+    yield from _find_texts(party, "PhoneNumber/PhoneNumberText", ".//ElectronicAddressText")
+    for number in _find_texts(party, ".//AccountNumberText"):
+        yield f"account {number}"
+    for identification in party.iterfind("PartyIdentification"):
+        if number := _join_texts(identification, "PartyIdentificationNumberText"):
+            # Masking recognizes nine unformatted digits as a tax ID by the label before them.
+            is_tax_id = _join_texts(identification, "PartyIdentificationTypeCode") in _TAX_ID_CODES
+            yield f"tax ID {number}" if is_tax_id else f"ID {number}"
+
+
+def _find_texts(parent: Element, *paths: str) -> list[str]:
+    texts = ((element.text or "").strip() for path in paths for element in parent.iterfind(path))
+    return [text for text in texts if text]
+
+
+def _join_texts(parent: Element, *paths: str) -> str:
+    return " ".join(_find_texts(parent, *paths))

@@ -1,0 +1,77 @@
+"""One open input file, and the rejections that refer to it."""
+
+import io
+from collections.abc import Iterator
+from dataclasses import dataclass
+from functools import cached_property
+from typing import BinaryIO, TextIO
+
+import msgspec
+
+from fedanswer.errors import FedanswerError
+from fedanswer.importers.options import ImportOptions
+from fedanswer.protocol.document import MAX_DOCUMENT_LENGTH, Document
+
+# JSON may escape one character as a surrogate pair of 12 characters.
+MAX_LINE_LENGTH = 16 * MAX_DOCUMENT_LENGTH
+
+
+class InputError(FedanswerError):
+    """A row or a file cannot be imported. The message never contains a value from the input."""
+
+
+class RejectedRow(msgspec.Struct, frozen=True):
+    """Input that was not imported. `row` counts from 1; None means the rest of the file."""
+
+    path: str
+    row: int | None
+    code: str
+    cause: str
+
+    def __str__(self) -> str:
+        path = self.path if self.path.isprintable() else repr(self.path)
+        location = path if self.row is None else f"{path}, row {self.row}"
+        return f"{location}: {self.cause} ({self.code})"
+
+
+Rows = Iterator[Document | RejectedRow]
+
+
+@dataclass
+class Source:
+    """A byte stream with the `path` that rejections name."""
+
+    path: str
+    stream: BinaryIO
+    options: ImportOptions
+
+    @cached_property
+    def text_stream(self) -> TextIO:
+        # An invalid byte becomes a lone surrogate, so that validation rejects only its row.
+        return io.TextIOWrapper(self.stream, self.options.encoding, "surrogateescape")
+
+    def read_text(self, max_length: int) -> str:
+        text = self.text_stream.read(max_length + 1)
+        if len(text) > max_length:
+            raise InputError("too_large", f"the file exceeds {max_length} characters")
+        if "\0" in text:
+            raise InputError("invalid_encoding", "the file has NUL characters; set --encoding")
+        return text
+
+    def read_lines(self) -> Iterator[str]:
+        """Yield each line, truncated to MAX_LINE_LENGTH, which no valid row reaches."""
+        read_line = self.text_stream.readline
+        while line := read_line(MAX_LINE_LENGTH):
+            yield line
+            while len(line) == MAX_LINE_LENGTH and not line.endswith("\n"):
+                line = read_line(MAX_LINE_LENGTH)
+
+    def reject_row(self, row: int | None, error: FedanswerError) -> RejectedRow:
+        return RejectedRow(self.path, row, error.code, error.message)
+
+
+def check_line_length(line: str) -> str:
+    """Return `line` unless `Source.read_lines` truncated it."""
+    if len(line) >= MAX_LINE_LENGTH:
+        raise InputError("too_large", f"a line exceeds {MAX_LINE_LENGTH} characters")
+    return line
