@@ -1,0 +1,1 @@
+"""From the silos' untrusted replies to the findings of an answer."""
