@@ -1,0 +1,1 @@
+"""The untrusted front door. It holds no key and relays only ciphertext."""

@@ -1,0 +1,148 @@
+"""What every enclave process does: attest its boot keys, listen, and answer the host."""
+
+import asyncio
+import time
+from collections.abc import Awaitable, Callable, Mapping
+from dataclasses import dataclass
+
+import msgspec
+
+from fedanswer.attestation.device import read_launch_config, request_quote
+from fedanswer.attestation.enclave import EnclaveClaims
+from fedanswer.attestation.nitro import read_own_document
+from fedanswer.config import parse_address
+from fedanswer.crypto.keys import PrivateKeys
+from fedanswer.errors import FedanswerError, ProtocolError
+from fedanswer.logs import log_error, log_event, run_service
+from fedanswer.network.links import Link, LinkHandler, Network
+from fedanswer.network.session import Identity
+from fedanswer.protocol.encoding import decode_message, encode_message
+from fedanswer.protocol.framing import FrameConnection
+from fedanswer.protocol.host import REQUEST_ID, EnclaveStatus, HostError, HostKind
+from fedanswer.protocol.launch import EnclaveConfig, EnclaveRole
+from fedanswer.protocol.policy import PolicyChain, SignedPolicy
+
+EVIDENCE_CHECK_INTERVAL_S = 0.5
+LISTEN_BACKLOG = 4096
+
+
+@dataclass(slots=True)
+class HostRequest:
+    """A request from the host. Its handler responds exactly once, or raises FedanswerError."""
+
+    connection: FrameConnection
+    request_id: bytes
+    payload: bytes
+
+    def send_response(self, payload: bytes) -> None:
+        self.connection.send_frame(HostKind.RESPONSE, self.request_id + payload)
+
+    def send_error(self, error: FedanswerError) -> None:
+        payload = encode_message(HostError(error.code, error.message))
+        self.connection.send_frame(HostKind.ERROR, self.request_id + payload)
+
+
+HostHandlers = Mapping[int, Callable[[HostRequest], None]]
+
+
+class _InboundConnection(Link):
+    """An accepted connection, which carries an attested session or the host's requests."""
+
+    def __init__(self, network: Network, handler: LinkHandler, host_handlers: HostHandlers) -> None:
+        super().__init__(network, handler)
+        self._host_handlers = host_handlers
+
+    def handle_frame(self, kind: int, body: memoryview) -> None:
+        if kind not in self._host_handlers:
+            super().handle_frame(kind, body)
+            return
+        if len(body) < REQUEST_ID.size:
+            raise ProtocolError("malformed_message", "The request has no ID")
+        request = HostRequest(self, bytes(body[: REQUEST_ID.size]), bytes(body[REQUEST_ID.size :]))
+        try:
+            self._host_handlers[kind](request)
+        except FedanswerError as error:
+            request.send_error(error)
+
+
+class Enclave:
+    """One enclave boot. `stop` is set when the process should shut down."""
+
+    def __init__(self, role: EnclaveRole, config: EnclaveConfig, stop: asyncio.Event) -> None:
+        self.config = config
+        self.stop = stop
+        self.keys = PrivateKeys.generate()
+        self.chain = PolicyChain.from_genesis(config.policies)
+        self.identity = Identity(self.keys, self.chain)
+        self.network = Network(self.identity)
+        self.measurement = ""
+        self._claims = EnclaveClaims(
+            self.chain.service_id, role, config.slot, self.keys.signing_key
+        )
+        self._attested_at_s = 0.0
+        self._refresh_interval_s = 0.0
+
+    async def refresh_evidence(self) -> None:
+        claims = encode_message(self._claims)
+        evidence = await asyncio.to_thread(request_quote, self.keys.encryption_key, claims)
+        document = read_own_document(evidence)
+        self.identity.evidence = evidence
+        self.measurement = document.measurement
+        self._attested_at_s = time.time()
+        self._refresh_interval_s = (document.expires_at_s - document.issued_at_s) / 3
+
+    async def refresh_evidence_forever(self) -> None:
+        while True:
+            await asyncio.sleep(EVIDENCE_CHECK_INTERVAL_S)
+            # After the clock is set back, peers would see the evidence as not yet valid.
+            if not 0 <= time.time() - self._attested_at_s < self._refresh_interval_s:
+                try:
+                    await self.refresh_evidence()
+                except (FedanswerError, OSError) as error:
+                    log_error("quote_failed", error)
+
+    async def listen(
+        self,
+        handler: LinkHandler,
+        get_status: Callable[[], EnclaveStatus],
+        host_handlers: HostHandlers | None = None,
+    ) -> None:
+        """Accept links from members and approved enclaves; `handler` must check `link.peer`."""
+
+        def send_status(request: HostRequest) -> None:
+            status = msgspec.structs.replace(
+                get_status(), policy_version=self.chain.version, evidence=self.identity.evidence
+            )
+            request.send_response(encode_message(status))
+
+        def exchange_policies(request: HostRequest) -> None:
+            self.chain.extend(decode_message(request.payload, list[SignedPolicy]))
+            request.send_response(encode_message(self.chain.signed_policies))
+
+        handlers: HostHandlers = {
+            HostKind.STATUS: send_status,
+            HostKind.EXCHANGE_POLICIES: exchange_policies,
+            **(host_handlers or {}),
+        }
+        self._server = await asyncio.get_running_loop().create_server(
+            lambda: _InboundConnection(self.network, handler, handlers),
+            *parse_address(self.config.listen_address),
+            backlog=LISTEN_BACKLOG,
+        )
+
+
+def run_enclave(role: EnclaveRole, serve: Callable[[Enclave], Awaitable[None]]) -> None:
+    """Attest this process and run `serve`, which should return once `enclave.stop` is set."""
+
+    async def boot_enclave(stop: asyncio.Event) -> None:
+        enclave = Enclave(role, decode_message(read_launch_config(), EnclaveConfig), stop)
+        await enclave.refresh_evidence()
+        log_event("attested", role=role, slot=enclave.config.slot, measurement=enclave.measurement)
+        refresher = asyncio.create_task(enclave.refresh_evidence_forever())
+        try:
+            await serve(enclave)
+        finally:
+            refresher.cancel()
+            enclave.network.close()
+
+    run_service(boot_enclave)

@@ -1,0 +1,1 @@
+"""Attested, encrypted links from silos and enclaves to enclaves."""
