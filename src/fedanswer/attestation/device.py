@@ -9,7 +9,7 @@ from fedanswer.attestation.nitro import MAX_DOCUMENT_BYTES, BoundedBytes
 from fedanswer.errors import FedanswerError
 
 QUOTE_DESCRIPTOR = 3  # A SOCK_SEQPACKET socket: one request, then one document.
-CONFIG_DESCRIPTOR = 4  # A sealed in-memory file.
+CONFIG_DESCRIPTOR = 4  # An in-memory file.
 
 _quote_lock = threading.Lock()
 
@@ -35,5 +35,5 @@ def request_quote(public_key: bytes, user_data: bytes) -> bytes:
         except OSError:
             document = b""
     if not document:
-        raise FedanswerError("platform_unavailable", "the platform issued no attestation document")
+        raise FedanswerError("platform_unavailable", "The platform issued no attestation document")
     return document

@@ -67,7 +67,7 @@ def verify_document(document: bytes, roots: Sequence[bytes], now_s: float) -> Ve
 
     # 2. It names a pinned root.
     if payload.cabundle[0] not in roots:
-        raise VerificationError("untrusted_root", "the document's platform root is not trusted")
+        raise VerificationError("untrusted_root", "The document's platform root is not trusted")
 
     # 3. Its certificate chained to that root (RFC 5280) when the document was issued.
     issued_at_s = payload.timestamp / 1000
@@ -99,11 +99,17 @@ def verify_document(document: bytes, roots: Sequence[bytes], now_s: float) -> Ve
     )
 
 
+def read_own_document(document: bytes) -> VerifiedDocument:
+    """Parse a document that an enclave got from its own hardware. Never use it on a peer's."""
+    payload, _, _ = _decode_document(document)
+    return verify_document(document, payload.cabundle[:1], payload.timestamp / 1000)
+
+
 def _decode_document(document: bytes) -> tuple[Payload, bytes, bytes]:
     if len(document) > MAX_DOCUMENT_BYTES:
         raise VerificationError(
             "malformed_evidence",
-            f"the document has {len(document)} bytes, more than {MAX_DOCUMENT_BYTES}",
+            f"The document has {len(document)} bytes, more than {MAX_DOCUMENT_BYTES}",
         )
     try:
         header, _, encoded_payload, signature = msgspec.convert(
@@ -114,10 +120,10 @@ def _decode_document(document: bytes) -> tuple[Payload, bytes, bytes]:
         )
     except (cbor2.CBORError, msgspec.ValidationError, ValueError) as error:
         raise VerificationError(
-            "malformed_evidence", "the document is not a Nitro attestation document"
+            "malformed_evidence", "The document is not a Nitro attestation document"
         ) from error
     if header != PROTECTED_HEADER:
-        raise VerificationError("malformed_evidence", "the document's algorithm is not ES384")
+        raise VerificationError("malformed_evidence", "The document's algorithm is not ES384")
     return payload, encoded_payload, signature
 
 
@@ -140,7 +146,7 @@ def _verify_chain(payload: Payload, issued_at_s: float) -> list[x509.Certificate
         return verifier.verify(leaf, intermediates).chain
     except (verification.VerificationError, x509.InvalidVersion, ValueError) as error:
         raise VerificationError(
-            "forged_evidence", "the document's certificate does not chain to its root"
+            "forged_evidence", "The document's certificate does not chain to its root"
         ) from error
 
 
@@ -161,4 +167,4 @@ def _verify_signature(leaf: x509.Certificate, payload: bytes, signature: bytes) 
             raise InvalidSignature
         key.verify(der_signature, encode_signed_data(payload), ec.ECDSA(hashes.SHA384()))
     except (InvalidSignature, UnsupportedAlgorithm, ValueError) as error:
-        raise VerificationError("forged_evidence", "the document's signature is invalid") from error
+        raise VerificationError("forged_evidence", "The document's signature is invalid") from error

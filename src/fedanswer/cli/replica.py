@@ -1,0 +1,59 @@
+"""`fedanswer replica`: set up and run one replica's enclaves."""
+
+from pathlib import Path
+from typing import Annotated
+
+from typer import Option
+
+from fedanswer.cli.application import create_app
+from fedanswer.config import parse_address, read_config, write_config
+from fedanswer.errors import UsageError
+from fedanswer.platform import replica
+from fedanswer.platform.config import ReplicaConfig
+
+app = create_app("Set up and run one replica's enclaves.")
+
+
+@app.command("init")
+def initialize_replica(
+    directory: Path,
+    slot: Annotated[int, Option(min=0, help="This replica's index among the --store options.")],
+    platform_socket: Annotated[Path, Option(help="The socket of this machine's platform.")],
+    image: Annotated[Path, Option(help="The file from `fedanswer image build`.")],
+    policy: Annotated[Path, Option(help="The signed policy chain.")],
+    stores: Annotated[list[str], Option("--store", help="HOST:PORT of every store, by slot.")],
+    aggregators: Annotated[
+        list[str], Option("--aggregator", help="HOST:PORT of every aggregator.")
+    ],
+) -> None:
+    """Write DIRECTORY/replica.toml. The replica runs the aggregators on its store's HOST."""
+    hosts = [parse_address(address)[0] for address in stores]
+    if slot >= len(stores):
+        raise UsageError("invalid_argument", f"slot={slot} is not below store_count={len(stores)}")
+    local_aggregators = [each for each in aggregators if parse_address(each)[0] == hosts[slot]]
+    # Replicas that share a host divide its aggregators round-robin.
+    own_aggregators = local_aggregators[hosts[:slot].count(hosts[slot]) :: hosts.count(hosts[slot])]
+    if not own_aggregators:
+        raise UsageError("invalid_argument", f"slot={slot} has no --aggregator on {hosts[slot]}")
+    config = ReplicaConfig(
+        slot=slot,
+        platform_socket_file=platform_socket.absolute(),
+        image_file=image.absolute(),
+        policy_file=policy.absolute(),
+        volume=f"replica-{slot}",
+        store_listen_address=stores[slot],
+        aggregator_listen_addresses=own_aggregators,
+        store_addresses=stores,
+        aggregator_addresses=aggregators,
+    )
+    write_config(directory / "replica.toml", config)
+    print(f"Wrote {directory / 'replica.toml'}.")
+
+
+@app.command("run")
+def run_replica(
+    config: Annotated[Path, Option(help="replica.toml")],
+    pid_file: Annotated[Path | None, Option(help="Receives the enclaves' PIDs as JSON.")] = None,
+) -> None:
+    """Run the store and the aggregators until SIGTERM. Exits with 1 if any of them exits."""
+    replica.run_replica(read_config(config, ReplicaConfig), pid_file)

@@ -1,0 +1,55 @@
+"""Configuration files of a platform and of the replica that an operator launches on it."""
+
+from pathlib import Path
+from typing import Annotated, Literal
+
+import msgspec
+
+from fedanswer.config import PRIVATE_MODE, write_file
+from fedanswer.platform.attester import DEFAULT_LIFETIME_S, Attester
+
+KEY_FILE = Path("attestation-key.pem")
+ROOT_FILE = Path("root.pem")
+
+MAX_ENCLAVE_COUNT = 64
+
+VolumeName = Annotated[str, msgspec.Meta(pattern=r"\A[\w-]{1,64}\Z")]
+QuoteLatency = Annotated[float, msgspec.Meta(ge=0, le=10_000)]
+EvidenceLifetime = Annotated[float, msgspec.Meta(ge=3, le=86_400)]
+_Addresses = Annotated[list[str], msgspec.Meta(min_length=1)]
+
+
+class PlatformConfig(msgspec.Struct, frozen=True, kw_only=True, forbid_unknown_fields=True):
+    """No operator may read `key_file`, or write `image_directory` or `volume_directory`."""
+
+    format_version: Literal[1] = 1
+    key_file: Path
+    socket_file: Path
+    socket_group: str | None = None  # The group that may launch enclaves, besides the owner.
+    image_directory: Path
+    volume_directory: Path
+    quote_latency_ms: QuoteLatency = 0
+    evidence_lifetime_s: EvidenceLifetime = DEFAULT_LIFETIME_S
+
+
+class ReplicaConfig(msgspec.Struct, frozen=True, kw_only=True, forbid_unknown_fields=True):
+    """One store, and one aggregator for each of `aggregator_listen_addresses`."""
+
+    format_version: Literal[1] = 1
+    slot: Annotated[int, msgspec.Meta(ge=0)]
+    platform_socket_file: Path
+    image_file: Path
+    policy_file: Path
+    volume: VolumeName  # The store's disk: a subdirectory of the platform's volume_directory.
+    store_listen_address: str
+    aggregator_listen_addresses: _Addresses
+    store_addresses: _Addresses  # Of all replicas, by slot.
+    aggregator_addresses: _Addresses  # Of all replicas.
+
+
+def create_platform_key(directory: Path) -> bytes:
+    """Write a new KEY_FILE and its public ROOT_FILE to `directory`, and return the root's DER."""
+    attester = Attester.generate()
+    write_file(directory / KEY_FILE, attester.to_pem(), PRIVATE_MODE)
+    write_file(directory / ROOT_FILE, attester.root_pem)
+    return attester.root

@@ -1,0 +1,46 @@
+"""The launch protocol between an operator and a platform, over a SOCK_SEQPACKET UNIX socket.
+
+The operator sends one LaunchRequest and gets one LaunchResponse. The enclaves then run until
+either side shuts the connection down, and the platform closes it when the last one has exited.
+"""
+
+import os
+from collections.abc import Iterator
+from contextlib import contextmanager
+from pathlib import Path
+from typing import Annotated, Literal
+
+import msgspec
+
+from fedanswer.platform.config import MAX_ENCLAVE_COUNT, VolumeName
+from fedanswer.platform.isolation import get_descriptor_path
+from fedanswer.protocol.launch import EnclaveRole
+
+MAX_MESSAGE_BYTES = 16 * 1024
+
+
+class LaunchRequest(msgspec.Struct, frozen=True):
+    """Sent with descriptors: the image, the log, and a configuration for each of `roles`."""
+
+    roles: Annotated[list[EnclaveRole], msgspec.Meta(min_length=1, max_length=MAX_ENCLAVE_COUNT)]
+    volume: VolumeName
+    format_version: Literal[1] = 1
+
+
+class LaunchResponse(msgspec.Struct, frozen=True):
+    """The enclaves' process IDs in the order of the request, or else an error."""
+
+    measurement: str = ""
+    pids: list[int] = []
+    error_code: str = ""
+    error_message: str = ""
+
+
+@contextmanager
+def shorten_socket_path(socket_file: Path) -> Iterator[str]:
+    """Yield an alias of `socket_file` that fits the 107 bytes of a UNIX socket address."""
+    descriptor = os.open(socket_file.parent, os.O_PATH)
+    try:
+        yield str(get_descriptor_path(descriptor) / socket_file.name)
+    finally:
+        os.close(descriptor)
