@@ -66,6 +66,13 @@ class Consortium:
         )
         return [frozenset(random.sample(self.silo_names, size)) for size in sizes]
 
+    def get_silo_index(self, silo_name: str) -> int:
+        """Return the index of `silo_name`, or raise UsageError."""
+        if silo_name not in self.silo_names:
+            expected = f"{self.silo_names[0]} to {self.silo_names[-1]}"
+            raise UsageError("unknown_silo", f"expected a silo from {expected}, got {silo_name!r}")
+        return self.silo_names.index(silo_name)
+
     def get_canary(self, silo_index: int) -> str:
         """Return a word that only one document of `silo_index` holds, and no question."""
         return "canary" + format_pseudoword(Random(f"{self.seed}/{silo_index}").getrandbits(48))

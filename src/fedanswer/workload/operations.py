@@ -1,0 +1,91 @@
+"""Calls of the public SDK that return a history event instead of raising a refusal."""
+
+import asyncio
+import time
+from collections import defaultdict
+from collections.abc import AsyncIterator, Iterable, Iterator, Sequence
+from contextlib import asynccontextmanager
+from pathlib import Path
+
+from fedanswer import AsyncClient, AsyncSiloAdmin, FedanswerError
+from fedanswer.workload.grading import compute_digest, summarize_answer
+from fedanswer.workload.history import (
+    Ask,
+    Event,
+    Fetch,
+    Operation,
+    Recorder,
+    Retraction,
+    Usage,
+    select_answers,
+)
+from fedanswer.workload.questions import Question
+
+OPERATION_TIMEOUT_S = 60
+FETCH_CONCURRENCY = 32
+
+
+@asynccontextmanager
+async def _observe_operation(operation: Operation) -> AsyncIterator[None]:
+    operation.sent_at = time.time()
+    try:
+        async with asyncio.timeout(OPERATION_TIMEOUT_S):
+            yield
+    except FedanswerError as error:
+        operation.error = error.code
+    except TimeoutError:
+        operation.error = "timeout"
+    operation.finished_at = time.time()
+
+
+async def ask_question(
+    client: AsyncClient, investigator: str, question: Question, scheduled_at: float | None = None
+) -> Ask:
+    """Ask `question`, and grade the answer."""
+    ask = Ask(client.member, investigator, question.kind, scheduled_at or time.time())
+    async with _observe_operation(ask):
+        answer = await client.ask(question.text, investigator=investigator)
+    if not ask.error:
+        ask.answer = summarize_answer(question, answer)
+    return ask
+
+
+async def fetch_answer(client: AsyncClient, investigator: str, answer_id: str) -> Fetch:
+    """Fetch `answer_id`."""
+    async with _observe_operation(fetch := Fetch(answer_id)):
+        fetch.digest = compute_digest(await client.fetch(answer_id, investigator=investigator))
+    return fetch
+
+
+async def retract_documents(admin: AsyncSiloAdmin, document_ids: Sequence[str]) -> Retraction:
+    """Retract `document_ids`."""
+    async with _observe_operation(retraction := Retraction(admin.member)):
+        retraction.references = (await admin.retract_documents(document_ids)).references
+    return retraction
+
+
+async def read_usage(admin: AsyncSiloAdmin) -> Usage:
+    """Read the silo's count of passages charged today."""
+    async with _observe_operation(usage := Usage(admin.member)):
+        usage.counts = await admin.get_usage()
+    return usage
+
+
+async def fetch_all_answers(
+    history: Iterable[Event], profile_paths: Iterable[Path], record: Recorder
+) -> None:
+    """Fetch every answer in `history` that a member of `profile_paths` received."""
+    answers_by_member = defaultdict(list)
+    for ask, answer in select_answers(history):
+        answers_by_member[ask.member].append((ask.investigator, answer.id))
+
+    async def fetch_remaining(client: AsyncClient, answers: Iterator[tuple[str, str]]) -> None:
+        for investigator, answer_id in answers:
+            record(await fetch_answer(client, investigator, answer_id))
+
+    for path in profile_paths:
+        async with AsyncClient.from_profile(path) as client:
+            shared = iter(answers_by_member[client.member])
+            await asyncio.gather(
+                *(fetch_remaining(client, shared) for _ in range(FETCH_CONCURRENCY))
+            )

@@ -1,0 +1,36 @@
+"""Import of generated corpora straight into running silos, without a corpus file."""
+
+import itertools
+import multiprocessing
+from collections.abc import Sequence
+from concurrent.futures import ProcessPoolExecutor
+from pathlib import Path
+
+from fedanswer import SiloAdmin
+from fedanswer.workload.corpus import Consortium, count_chunks
+
+
+def populate_silos(
+    consortium: Consortium, config_paths: Sequence[Path], document_count: int, process_count: int
+) -> None:
+    """Import each silo's corpus, using `process_count` generator processes in all."""
+    chunk_indexes = range(count_chunks(document_count))
+    stream_count = min(max(1, process_count // len(config_paths)), len(chunk_indexes))
+    with ProcessPoolExecutor(process_count, multiprocessing.get_context("spawn")) as pool:
+        imports = [
+            pool.submit(
+                _import_chunks, consortium, path, document_count, chunk_indexes[start::stream_count]
+            )
+            for path, start in itertools.product(config_paths, range(stream_count))
+        ]
+        for future in imports:
+            future.result()
+
+
+def _import_chunks(
+    consortium: Consortium, config_path: Path, document_count: int, chunk_indexes: range
+) -> None:
+    with SiloAdmin.from_config(config_path) as admin:
+        silo_index = consortium.get_silo_index(admin.member)
+        chunks = (consortium.generate_chunk(silo_index, document_count, i) for i in chunk_indexes)
+        admin.import_documents(itertools.chain.from_iterable(chunks))

@@ -1,0 +1,143 @@
+"""Checks of a history against promises P2 to P5. `canaries` checks P1.
+
+The checks trust only what clients saw. Each also counts the cases that could have violated its
+promise, so that a history which never exercised one is not mistaken for evidence.
+"""
+
+import math
+from collections import Counter, defaultdict
+from collections.abc import Sequence
+from datetime import UTC, datetime
+from typing import NamedTuple
+
+from fedanswer.workload.history import (
+    Event,
+    Fetch,
+    Outage,
+    Retraction,
+    Usage,
+    select_answers,
+    select_events,
+)
+
+TRANSIENT_ERRORS = ("unavailable", "overloaded", "timeout")
+
+
+class Contract(NamedTuple):
+    """The settings that the promises refer to, and how far the recorders' clocks may differ."""
+
+    roster: Sequence[str]
+    quorum: int
+    daily_limit: int
+    clock_error_s: float = 0
+
+
+class Verdict(NamedTuple):
+    """The result of checking one promise."""
+
+    case_count: int
+    violations: list[str]
+
+
+def check_saved_answers(history: Sequence[Event]) -> Verdict:
+    """P2: an ID has one content, which every fetch returns. A case is a successful fetch."""
+    digests: dict[str, str] = {}
+    violations = [
+        f"two answers have the ID {answer.id}"
+        for _, answer in select_answers(history)
+        if digests.setdefault(answer.id, answer.digest) != answer.digest
+    ]
+    fetches = [fetch for fetch in select_events(history, Fetch) if fetch.answer_id in digests]
+    violations += [
+        f"a fetch of {fetch.answer_id} returned {fetch.error or 'different content'}"
+        for fetch in fetches
+        if fetch.error not in TRANSIENT_ERRORS and fetch.digest != digests[fetch.answer_id]
+    ]
+    return Verdict(sum(not fetch.error for fetch in fetches), violations)
+
+
+def check_contributors(history: Sequence[Event], contract: Contract) -> Verdict:
+    """P3: the lists of silos are exact, and a quorum contributed. A case is an answer."""
+    roster, answers = sorted(contract.roster), select_answers(history)
+    outages = select_events(history, Outage)
+    violations = []
+    for ask, answer in answers:
+        stopped_silos = {
+            outage.silo
+            for outage in outages
+            if outage.started_at + contract.clock_error_s < ask.sent_at
+            and ask.finished_at + contract.clock_error_s < outage.finished_at
+        }
+        listed_silos = sorted(answer.contributed + answer.missed + answer.excluded)
+        problems = {
+            "does not partition the roster": listed_silos != roster,
+            f"is below quorum={contract.quorum}": len(answer.contributed) < contract.quorum,
+            "cites a non-contributor": set(answer.cited_silos).difference(answer.contributed),
+            "lists a stopped silo as a contributor": stopped_silos.intersection(answer.contributed),
+        }
+        violations += [f"answer {answer.id} {text}" for text, found in problems.items() if found]
+    return Verdict(len(answers), violations)
+
+
+def check_retractions(history: Sequence[Event], contract: Contract) -> Verdict:
+    """P4: no ask sent after an acknowledgment cites the document.
+
+    A case is a retracted document that some answer cites.
+    """
+    acknowledged_at: dict[tuple[str, str], float] = {}
+    for retraction in select_events(history, Retraction):
+        for reference in () if retraction.error else retraction.references:
+            key = retraction.silo, reference
+            acknowledged_at[key] = min(acknowledged_at.get(key, math.inf), retraction.finished_at)
+    cited_documents, violations = set(), []
+    for ask, answer in select_answers(history):
+        for key in zip(answer.cited_silos, answer.references, strict=False):
+            if key in acknowledged_at:
+                cited_documents.add(key)
+                if (delay_s := ask.sent_at - acknowledged_at[key]) > contract.clock_error_s:
+                    violations.append(
+                        f"answer {answer.id} cites {key}, retracted {delay_s:.3f} s before the ask"
+                    )
+    return Verdict(len(cited_documents), violations)
+
+
+def check_release_limits(history: Sequence[Event], contract: Contract) -> Verdict:
+    """P5: citations received never exceed the limit, nor what the silo says that it charged.
+
+    A case is an investigator's daily total from one silo.
+    """
+    usages = {
+        usage.silo: usage
+        for usage in sorted(select_events(history, Usage), key=lambda usage: usage.sent_at)
+        if not usage.error
+    }
+    received: defaultdict[tuple[str, str], Counter[str]] = defaultdict(Counter)
+    last_received_at: defaultdict[tuple[str, str], float] = defaultdict(float)
+    for ask, answer in select_answers(history):
+        key = f"{ask.member}/{ask.investigator}", answer.day
+        received[key].update(answer.cited_silos)
+        last_received_at[key] = max(last_received_at[key], ask.finished_at)
+    violations = []
+    for (asker, day), counts in received.items():
+        for silo, count in counts.items():
+            subject = f"{asker} received {count} passages from {silo} on {day}"
+            if count > contract.daily_limit:
+                violations.append(f"{subject}, above daily_limit={contract.daily_limit}")
+            if (
+                (usage := usages.get(silo))
+                and count > (charged_count := usage.counts.get(asker, 0))
+                and usage.sent_at > last_received_at[asker, day] + contract.clock_error_s
+                and str(datetime.fromtimestamp(usage.finished_at, UTC).date()) == day
+            ):
+                violations.append(f"{subject}, but was charged {charged_count}")
+    return Verdict(sum(map(len, received.values())), violations)
+
+
+def check_history(history: Sequence[Event], contract: Contract) -> dict[str, Verdict]:
+    """Return the verdict on each of P2 to P5."""
+    return {
+        "P2": check_saved_answers(history),
+        "P3": check_contributors(history, contract),
+        "P4": check_retractions(history, contract),
+        "P5": check_release_limits(history, contract),
+    }

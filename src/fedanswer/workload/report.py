@@ -1,0 +1,143 @@
+"""Latency, completeness, correctness and cost of a recorded load run."""
+
+import math
+from collections import Counter, defaultdict
+from collections.abc import Collection, Iterable, Mapping, Sequence
+
+import msgspec
+
+from fedanswer.workload.history import (
+    Ask,
+    CpuTime,
+    Event,
+    Fetch,
+    Operation,
+    Outage,
+    Retraction,
+    select_answers,
+    select_events,
+)
+
+WINDOW_S = 10
+CLIENT_ROLE = "client"
+
+
+class Report(msgspec.Struct):
+    """A refused, failed or wrong answer has infinite latency. A figure without samples is NaN.
+
+    Completeness is the share of (answer, silo) pairs in which the silo contributed.
+    `cpu_ms_per_query` covers every measured role but the load generator's, CLIENT_ROLE.
+    """
+
+    query_count: int
+    right_answers_per_s: float
+    p50_ms: float
+    p99_ms: float
+    max_ms: float
+    worst_window_p99_ms: float
+    completeness: float
+    healthy_completeness: float
+    most_missed_silos: dict[str, int]
+    member_recall: float
+    member_precision: float
+    wrong_answers: dict[str, int]
+    refusals: dict[str, int]
+    refusal_p99_ms: float
+    fetch_errors: dict[str, int]
+    fetch_p99_ms: float
+    retraction_errors: dict[str, int]
+    retraction_p99_ms: float
+    cpu_ms_per_query: float
+    cpu_ms_per_query_by_role: dict[str, float]
+
+    def format_line(self) -> str:
+        """Return all figures on one line."""
+        return format_figures(msgspec.structs.asdict(self))
+
+
+def format_figures(figures: Mapping[str, object]) -> str:
+    """Return `figures` as space-separated NAME=VALUE pairs, with dictionaries in JSON."""
+    return " ".join(
+        f"{name}={msgspec.json.encode(value).decode() if isinstance(value, dict) else value}"
+        for name, value in figures.items()
+    )
+
+
+def compute_percentile_ms(durations_s: Iterable[float], percentile: float) -> float:
+    """Return the nearest-rank `percentile` of `durations_s`, in milliseconds."""
+    ordered = sorted(durations_s) or [math.nan]
+    return round(1000 * ordered[math.ceil(len(ordered) * percentile / 100) - 1], 1)
+
+
+def get_latency_s(ask: Ask) -> float:
+    """Return the time from the scheduled send to a right answer."""
+    return ask.finished_at - ask.scheduled_at if ask.answer and not ask.answer.defect else math.inf
+
+
+def summarize_history(history: Sequence[Event], unhealthy_silos: Collection[str] = ()) -> Report:
+    """Return the figures of `history`. A silo with an `Outage` is unhealthy too."""
+    asks = select_events(history, Ask)
+    answers = [answer for _, answer in select_answers(asks)]
+    fetches, retractions = select_events(history, Fetch), select_events(history, Retraction)
+    latencies_s = [get_latency_s(ask) for ask in asks]
+    started_at = min((ask.scheduled_at for ask in asks), default=0)
+    elapsed_s = max((ask.finished_at for ask in asks), default=0) - started_at
+    windows = defaultdict(list)
+    for ask, latency_s in zip(asks, latencies_s, strict=True):
+        windows[(ask.scheduled_at - started_at) // WINDOW_S].append(latency_s)
+
+    contributions = Counter(silo for answer in answers for silo in answer.contributed)
+    misses = Counter(silo for answer in answers for silo in answer.missed)
+    all_silos = {*contributions, *misses}
+    stopped_silos = {outage.silo for outage in select_events(history, Outage)}
+
+    def compute_completeness(silos: set[str]) -> float:
+        count = sum(contributions[silo] for silo in silos)
+        return _divide(count, count + sum(misses[silo] for silo in silos), 6)
+
+    cpu_ms: defaultdict[str, float] = defaultdict(float)
+    for event in select_events(history, CpuTime):
+        cpu_ms[event.role] += 1000 * event.cpu_s
+    service_cpu_ms = sum(value for role, value in cpu_ms.items() if role != CLIENT_ROLE)
+    found_count = sum(answer.found_match_count for answer in answers)
+    expected_count = sum(answer.expected_match_count for answer in answers)
+    extra_count = sum(answer.extra_match_count for answer in answers)
+    defects = (
+        f"{ask.kind}/{ask.answer.defect}" for ask in asks if ask.answer and ask.answer.defect
+    )
+    return Report(
+        query_count=len(asks),
+        right_answers_per_s=_divide(sum(map(math.isfinite, latencies_s)), elapsed_s, 1),
+        p50_ms=compute_percentile_ms(latencies_s, 50),
+        p99_ms=compute_percentile_ms(latencies_s, 99),
+        max_ms=compute_percentile_ms(latencies_s, 100),
+        worst_window_p99_ms=max(
+            (compute_percentile_ms(window, 99) for window in windows.values()), default=math.nan
+        ),
+        completeness=compute_completeness(all_silos),
+        healthy_completeness=compute_completeness(all_silos - {*stopped_silos, *unhealthy_silos}),
+        most_missed_silos=dict(misses.most_common(5)),
+        member_recall=_divide(found_count, expected_count, 6),
+        member_precision=_divide(found_count, found_count + extra_count, 6),
+        wrong_answers=dict(Counter(defects)),
+        refusals=_count_errors(asks),
+        refusal_p99_ms=_compute_p99_ms(ask for ask in asks if ask.error),
+        fetch_errors=_count_errors(fetches),
+        fetch_p99_ms=_compute_p99_ms(fetch for fetch in fetches if not fetch.error),
+        retraction_errors=_count_errors(retractions),
+        retraction_p99_ms=_compute_p99_ms(event for event in retractions if not event.error),
+        cpu_ms_per_query=_divide(service_cpu_ms or math.nan, len(asks), 2),
+        cpu_ms_per_query_by_role={role: _divide(cpu_ms[role], len(asks), 2) for role in cpu_ms},
+    )
+
+
+def _divide(numerator: float, denominator: float, digit_count: int) -> float:
+    return round(numerator / denominator, digit_count) if denominator else math.nan
+
+
+def _count_errors(operations: Iterable[Operation]) -> dict[str, int]:
+    return dict(Counter(operation.error for operation in operations if operation.error))
+
+
+def _compute_p99_ms(operations: Iterable[Operation]) -> float:
+    return compute_percentile_ms((event.finished_at - event.sent_at for event in operations), 99)

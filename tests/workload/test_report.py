@@ -1,0 +1,65 @@
+import math
+import shutil
+
+import pytest
+
+from fedanswer.errors import UsageError
+from fedanswer.workload.history import (
+    AnswerSummary,
+    Ask,
+    CpuTime,
+    Outage,
+    open_recorder,
+    read_history,
+)
+from fedanswer.workload.report import summarize_history
+
+
+def create_ask(scheduled_at, latency_s=0.1, error=None, **answer_fields):
+    answer = AnswerSummary("id", "digest", "1970-01-01", ["a"], **answer_fields)
+    finished_at = scheduled_at + latency_s
+    times = {"sent_at": finished_at - 0.001, "finished_at": finished_at}
+    return Ask("a", "alice", "topic", scheduled_at, None if error else answer, error=error, **times)
+
+
+def test_latency_counts_from_the_schedule_and_a_bad_window_is_reported():
+    asks = [create_ask(index / 10) for index in range(1000)]
+    report = summarize_history([*asks, create_ask(55, 4), create_ask(56, 5)])
+    assert (report.p99_ms, report.worst_window_p99_ms, report.max_ms) == (100, 4000, 5000)
+
+
+def test_refusals_and_wrong_answers_have_infinite_latency():
+    report = summarize_history(
+        [create_ask(0), create_ask(1, error="overloaded"), create_ask(2, defect="missing_member")]
+    )
+    assert report.p50_ms == math.inf
+    assert report.refusals == {"overloaded": 1}
+    assert report.wrong_answers == {"topic/missing_member": 1}
+
+
+def test_completeness_and_cost():
+    asks = [create_ask(0, missed=["b", "c"]), create_ask(1, missed=["b"])]
+    report = summarize_history([*asks, Outage("b", 0, 2), CpuTime("silo", 1), CpuTime("client", 3)])
+    assert report.completeness == pytest.approx(2 / 5)
+    assert report.healthy_completeness == pytest.approx(2 / 3, abs=1e-6)
+    assert report.cpu_ms_per_query == 500
+
+
+def test_histories_merge_without_duplicates(tmp_path):
+    for index, name in enumerate(["first", "second"]):
+        with open_recorder(tmp_path / name) as record:
+            record(create_ask(index))
+    shutil.copytree(tmp_path / "first", tmp_path / "second" / "copy")
+    history = read_history(tmp_path / "first", tmp_path / "second")
+    assert sorted(history, key=lambda ask: ask.scheduled_at) == [create_ask(0), create_ask(1)]
+
+
+def test_missing_or_truncated_history_is_an_error(tmp_path):
+    with pytest.raises(UsageError, match="found no"):
+        read_history(tmp_path)
+    with open_recorder(tmp_path) as record:
+        record(create_ask(0))
+    (path,) = tmp_path.iterdir()
+    path.write_bytes(path.read_bytes()[:-12])
+    with pytest.raises(UsageError, match="truncated"):
+        read_history(tmp_path)
