@@ -1,0 +1,171 @@
+"""The store's log in plain files: append-only segments and one snapshot.
+
+A frame is a marker, the body's length, its checksum and the body. The marker is random per segment
+and is part of the file name. Replay searches for it after a torn or corrupt frame, and no member
+knows it, so no payload can imitate a frame. Each boot starts a new segment and leaves the old ones
+untouched.
+"""
+
+import mmap
+import os
+import re
+import struct
+from collections.abc import Iterator
+from contextlib import suppress
+from pathlib import Path
+
+import msgspec
+import xxhash
+
+from fedanswer.config import sync_directory
+from fedanswer.errors import ProtocolError
+from fedanswer.protocol.encoding import Buffer, decode_message, encode_message
+
+SEGMENT_BYTES = 2**30
+MAX_OPEN_SEGMENTS = 64
+SNAPSHOT_NAME = "snapshot.v1"
+
+_MARKER_BYTES = 8
+_HEADER = struct.Struct(f">{_MARKER_BYTES}sIQ")
+_SEGMENT_NAME = re.compile(r"(\d{10})-([0-9a-f]{16})\.log\.v1")
+_POSITIONS_PER_SEGMENT = 2**32
+_MAX_BODY_BYTES = 2**23
+
+
+class _SnapshotFile(msgspec.Struct, array_like=True):
+    """`segment_sizes` has the number of bytes that `body` covers, by file name."""
+
+    segment_sizes: dict[str, int]
+    body: bytes
+
+
+def _encode_header(marker: bytes, body: bytes) -> bytes:
+    return _HEADER.pack(marker, len(body), xxhash.xxh3_64_intdigest(body))
+
+
+def _read_body(descriptor: int, offset: int, max_bytes: int = _MAX_BODY_BYTES) -> bytes | None:
+    with suppress(OSError, struct.error):
+        _, length, checksum = _HEADER.unpack(os.pread(descriptor, _HEADER.size, offset))
+        body = os.pread(descriptor, min(length, max_bytes), offset + _HEADER.size)
+        if xxhash.xxh3_64_intdigest(body) == checksum:
+            return body
+    return None
+
+
+class FileLog:
+    """Implements `replication.storage.Log`. `directory` is never resolved to an absolute path."""
+
+    def __init__(self, directory: Path, segment_bytes: int = SEGMENT_BYTES) -> None:
+        self._directory = directory
+        self._segment_bytes = segment_bytes
+        matches = (_SEGMENT_NAME.fullmatch(path.name) for path in sorted(directory.iterdir()))
+        self._markers = {int(match[1]): bytes.fromhex(match[2]) for match in matches if match}
+        self._sizes = {number: self._get_path(number).stat().st_size for number in self._markers}
+        self._readers: dict[int, int] = {}
+        self._writer: int | None = None
+        self._buffers: list[bytes] = []
+        self._staged_bytes = 0
+        self._start_segment()
+
+    def stage_frame(self, body: bytes) -> int:
+        offset = self._sizes[self._active] + self._staged_bytes
+        self._buffers += _encode_header(self._markers[self._active], body), body
+        self._staged_bytes += _HEADER.size + len(body)
+        return self._active * _POSITIONS_PER_SEGMENT + offset
+
+    def sync_frames(self) -> None:
+        if not self._buffers:
+            return
+        content = memoryview(b"".join(self._buffers))
+        self._buffers, self._staged_bytes = [], 0
+        if self._writer is None:
+            self._writer = os.open(self._get_path(self._active), os.O_WRONLY | os.O_CREAT, 0o644)
+        # A failed sync may leave pages marked clean that are not on the disk. The size advances
+        # only on success, so the next commit writes those pages again.
+        end = self._sizes[self._active] + len(content)
+        while content:
+            content = content[os.pwrite(self._writer, content, end - len(content)) :]
+        os.fdatasync(self._writer)
+        if self._sizes[self._active] == 0:
+            sync_directory(self._directory)
+        self._sizes[self._active] = end
+        if end >= self._segment_bytes:
+            self._start_segment()
+
+    def read_frame(self, position: int) -> Buffer | None:
+        number, offset = divmod(position, _POSITIONS_PER_SEGMENT)
+        try:
+            return _read_body(self._open_segment(number), offset)
+        except (KeyError, OSError):
+            return None
+
+    def write_snapshot(self, body: bytes) -> None:
+        content = encode_message(_SnapshotFile(self._get_segment_sizes(), body))
+        temporary_path = self._directory / f"{SNAPSHOT_NAME}.new"
+        # The rename needs no sync, because the previous snapshot stays valid.
+        with temporary_path.open("wb") as file:
+            file.write(_encode_header(b"", content) + content)
+            file.flush()
+            os.fdatasync(file)
+        temporary_path.replace(self._directory / SNAPSHOT_NAME)
+
+    def replay_frames(self) -> Iterator[tuple[int, Buffer]]:
+        snapshot = self._read_snapshot()
+        if snapshot:
+            yield 0, snapshot.body
+        for number, size in self._sizes.items():
+            start = snapshot.segment_sizes.get(self._get_path(number).name, 0) if snapshot else 0
+            if start < size:
+                yield from self._scan_segment(number, start)
+
+    def close(self) -> None:
+        while self._readers:
+            os.close(self._readers.popitem()[1])
+        if self._writer is not None:
+            descriptor, self._writer = self._writer, None
+            os.close(descriptor)
+
+    def _get_path(self, number: int) -> Path:
+        return self._directory / f"{number:010}-{self._markers[number].hex()}.log.v1"
+
+    def _get_segment_sizes(self) -> dict[str, int]:
+        return {self._get_path(number).name: size for number, size in self._sizes.items() if size}
+
+    def _start_segment(self) -> None:
+        """Choose the next segment. Its file is created by the first commit."""
+        self.close()
+        self._active = max(self._markers, default=0) + 1
+        self._markers[self._active] = os.urandom(_MARKER_BYTES)
+        self._sizes[self._active] = 0
+
+    def _open_segment(self, number: int) -> int:
+        if number not in self._readers:
+            if len(self._readers) >= MAX_OPEN_SEGMENTS:
+                os.close(self._readers.pop(next(iter(self._readers))))
+            self._readers[number] = os.open(self._get_path(number), os.O_RDONLY)
+        return self._readers[number]
+
+    def _read_snapshot(self) -> _SnapshotFile | None:
+        """Return the snapshot, unless it is corrupt or covers bytes that the segments lack."""
+        with suppress(OSError, ProtocolError), (self._directory / SNAPSHOT_NAME).open("rb") as file:
+            content = _read_body(file.fileno(), 0, os.fstat(file.fileno()).st_size)
+            snapshot = decode_message(content or b"", _SnapshotFile)
+            sizes = self._get_segment_sizes()
+            if all(
+                0 <= size <= sizes.get(name, 0) for name, size in snapshot.segment_sizes.items()
+            ):
+                return snapshot
+        return None
+
+    def _scan_segment(self, number: int, offset: int) -> Iterator[tuple[int, Buffer]]:
+        descriptor = self._open_segment(number)
+        # The previous process may have crashed between its write and its sync.
+        os.fdatasync(descriptor)
+        while 0 <= offset < self._sizes[number]:
+            body = _read_body(descriptor, offset)
+            if body is None:
+                with mmap.mmap(descriptor, 0, access=mmap.ACCESS_READ) as content:
+                    offset = content.find(self._markers[number], offset + 1)
+            else:
+                yield number * _POSITIONS_PER_SEGMENT + offset, body
+                offset += _HEADER.size + len(body)

@@ -1,0 +1,1 @@
+"""The leaderless write-once store. Only `client` performs I/O."""
