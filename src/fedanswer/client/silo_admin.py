@@ -1,0 +1,321 @@
+"""Administer a running silo on the same machine."""
+
+import asyncio
+import os
+import select
+import socket
+from collections.abc import AsyncIterable, AsyncIterator, Callable, Iterable, Iterator, Mapping
+from concurrent.futures import ThreadPoolExecutor
+from contextlib import contextmanager, suppress
+from functools import partial
+from pathlib import Path
+from queue import SimpleQueue
+from typing import Any, Self, TypeVar, cast
+
+import msgspec
+
+from fedanswer.config import read_config
+from fedanswer.errors import FedanswerError, UsageError
+from fedanswer.protocol.document import Document
+from fedanswer.protocol.encoding import decode_message
+from fedanswer.protocol.policy import Measurement
+from fedanswer.protocol.signatures import Signed
+from fedanswer.retrieval.types import ImportCounts
+from fedanswer.silo.admin import messages
+from fedanswer.silo.admin.batching import create_batches
+from fedanswer.silo.admin.messages import MissingImport, RetractionResult, SiloStatus
+from fedanswer.silo.admin.transport import receive_frame, send_frame, shorten_socket_path
+from fedanswer.silo.config import SiloConfig
+from fedanswer.silo.trust import Controls, TrustDirectory
+
+T = TypeVar("T")
+DocumentLike = Document | Mapping[str, Any]
+
+DEFAULT_TIMEOUT_S = 60.0
+DEFAULT_SOURCE = "import_documents"
+MAX_CONCURRENT_CALLS = 32
+FEED_CHUNK_DOCUMENTS = 256
+FEED_CHUNK_COUNT = 4
+
+
+def _receive_result(connection: socket.socket, result_type: type[T]) -> T:
+    response = decode_message(receive_frame(connection), messages.Response)
+    if response.error_code:
+        raise FedanswerError(response.error_code, response.error_message)
+    return decode_message(response.result, result_type)
+
+
+def _convert_strings(name: str, values: Iterable[str], item_type: Any) -> list[str]:
+    """Validate the argument `name`. A bare string is refused, not split into characters."""
+    try:
+        strings = values if isinstance(values, str) else list(values)
+        return msgspec.convert(strings, list[item_type])
+    except (msgspec.ValidationError, UnicodeError) as error:
+        raise UsageError("invalid_argument", f"{name} is invalid: {error}") from None
+
+
+class SiloAdmin:
+    """The blocking client. Each call uses its own connection, so it is safe across threads.
+
+    A call raises FedanswerError with the code `silo_not_running` if no silo listens, and with
+    `unavailable` if the silo or the stores do not respond. Every call is safe to repeat.
+    """
+
+    def __init__(self, config: SiloConfig, timeout_s: float = DEFAULT_TIMEOUT_S) -> None:
+        self.config = config
+        self.member = config.member
+        self._timeout_s = timeout_s
+
+    @classmethod
+    def from_config(cls, path: str | Path, timeout_s: float = DEFAULT_TIMEOUT_S) -> Self:
+        """`timeout_s` does not apply to imports, compaction and backups."""
+        return cls(read_config(Path(path), SiloConfig), timeout_s)
+
+    def __enter__(self) -> Self:
+        return self
+
+    def __exit__(self, *_: object) -> None:
+        """No connection outlives its call, so there is nothing to close."""
+
+    def get_status(self) -> SiloStatus:
+        return self._send_command(messages.GetStatus(), SiloStatus)
+
+    def get_usage(self) -> dict[str, int]:
+        """Return the passages charged today (UTC), by MEMBER/INVESTIGATOR."""
+        return self._send_command(messages.GetUsage(), dict[str, int])
+
+    def get_metrics(self) -> str:
+        """Return the metrics in the Prometheus text format."""
+        return self._send_command(messages.GetMetrics(), str)
+
+    def import_documents(
+        self,
+        documents: Iterable[DocumentLike],
+        *,
+        source: str = DEFAULT_SOURCE,
+        run_key: bytes = b"",
+        process_count: int | None = None,
+    ) -> ImportCounts:
+        """Insert or replace `documents` by ID, and return when they are durable and searchable.
+
+        `source` names the import if a disk fault loses it. If the silo's latest import had the same
+        non-empty `run_key`, which must identify the content, its batches count as unchanged and are
+        not sent again. An invalid document raises FedanswerError; earlier batches may be imported.
+        """
+        from fedanswer.importers import parse_document  # Only this call needs the importers.
+
+        results = [ImportCounts()]
+        with self._open_request(messages.StartImport(source, run_key, process_count)) as connection:
+            resume_index = _receive_result(connection, int)
+            connection.settimeout(None)
+            poller = select.poll()
+            poller.register(connection, select.POLLIN)
+            # A silo that fails closes the connection, and its last response says why.
+            with suppress(BrokenPipeError):
+                for index, batch in enumerate(create_batches(map(parse_document, documents))):
+                    if index < resume_index:
+                        results.append(ImportCounts(unchanged_count=batch.document_count))
+                        continue
+                    send_frame(connection, batch)
+                    while poller.poll(0):
+                        results.append(_receive_result(connection, ImportCounts))
+                send_frame(connection, None)
+            connection.shutdown(socket.SHUT_WR)
+            while counts := _receive_result(connection, cast(Any, ImportCounts | None)):
+                results.append(counts)
+        return ImportCounts(*map(sum, zip(*results, strict=True)))
+
+    def retract_documents(self, document_ids: Iterable[str]) -> RetractionResult:
+        """Retract permanently. No query that starts after this returns cites these documents."""
+        ids = _convert_strings("document_ids", document_ids, messages.DocumentId)
+        total = RetractionResult([], [])
+        for start in range(0, len(ids), messages.MAX_REQUEST_IDS):
+            command = messages.Retract(ids[start : start + messages.MAX_REQUEST_IDS])
+            result = self._send_command(command, RetractionResult)
+            total.unknown_ids.extend(result.unknown_ids)
+            total.references.extend(result.references)
+        return total
+
+    def resolve_references(self, references: Iterable[str]) -> list[str]:
+        """Return the ID of each cited document, or raise FedanswerError with `not_found`."""
+        strings = _convert_strings("references", references, str)
+        document_ids = self.find_document_ids(strings)
+        if None in document_ids:
+            reference = strings[document_ids.index(None)]
+            message = f"reference={reference!r} is not a document of member={self.member!r}"
+            raise FedanswerError("not_found", message)
+        return cast(list[str], document_ids)
+
+    def find_document_ids(self, references: list[str]) -> list[str | None]:
+        """Return the ID of each cited document, or None for an unknown reference."""
+        return self._send_command(messages.Resolve(references), list[str | None])
+
+    def accept_loss(self) -> list[MissingImport]:
+        """Serve without the imports that the data directory lacks, and return them."""
+        return self._send_command(messages.AcceptLoss(), list[MissingImport])
+
+    def compact_documents(self) -> None:
+        """Remove the text of retracted and replaced documents from the disk."""
+        self._send_command(messages.Compact(), type(None), has_timeout=False)
+
+    def write_backup(self, output_directory: str | Path) -> None:
+        """Write a consistent copy of the data directory to the new `output_directory`."""
+        command = messages.Backup(os.fsencode(Path(output_directory).absolute()))
+        self._send_command(command, type(None), has_timeout=False)
+
+    def set_paused(self, is_paused: bool) -> None:
+        """Stop or resume all releases. Answers list a paused silo as missed."""
+        with self._edit_controls() as controls:
+            controls.is_paused = is_paused
+
+    def set_veto(self, measurement: str, is_vetoed: bool = True) -> None:
+        """Refuse, or accept again, enclaves with `measurement`, whatever the policy approves."""
+        measurements = set(_convert_strings("measurement", [measurement.lower()], Measurement))
+        with self._edit_controls() as controls:
+            if is_vetoed:
+                controls.vetoed_measurements |= measurements
+            else:
+                controls.vetoed_measurements -= measurements
+
+    def add_revocation(self, revocation: Signed) -> None:
+        """Store a member-signed Revocation, which the silo sends to every aggregator."""
+        with self._edit_controls() as controls:
+            controls.revocations.add(revocation)
+
+    @contextmanager
+    def _edit_controls(self) -> Iterator[Controls]:
+        with TrustDirectory(self.config.trust_directory).edit_controls() as controls:
+            yield controls
+        try:
+            self._send_command(messages.ReloadControls(), type(None))
+        except FedanswerError as error:
+            if error.code != "silo_not_running":  # A silo reads the controls after it listens.
+                raise
+
+    def _send_command(self, command: Any, result_type: type[T], has_timeout: bool = True) -> T:
+        with self._open_request(command) as connection:
+            if not has_timeout:
+                connection.settimeout(None)
+            return _receive_result(connection, result_type)
+
+    @contextmanager
+    def _open_request(self, command: Any) -> Iterator[socket.socket]:
+        subject = f"The silo of member={self.member!r}"
+        with socket.socket(socket.AF_UNIX) as connection:
+            connection.settimeout(self._timeout_s)
+            try:
+                try:
+                    with shorten_socket_path(self.config.admin_socket) as address:
+                        connection.connect(address)
+                except (FileNotFoundError, ConnectionRefusedError):
+                    message = f"{subject} is not running; start it with `fedanswer silo run`"
+                    raise FedanswerError("silo_not_running", message) from None
+                send_frame(connection, messages.Request(command))
+                yield connection
+            except (ConnectionError, TimeoutError, BlockingIOError) as error:
+                message = f"{subject} did not respond: {error}"
+                raise FedanswerError("unavailable", message) from error
+
+
+class _DocumentFeed:
+    """Lets another thread iterate over `documents`, which only the event loop's thread consumes."""
+
+    def __init__(self, documents: Iterable[DocumentLike] | AsyncIterable[DocumentLike]) -> None:
+        self._loop = asyncio.get_running_loop()
+        self._chunks: SimpleQueue[list[DocumentLike] | None] = SimpleQueue()
+        self._capacity = asyncio.Semaphore(FEED_CHUNK_COUNT)
+        self._task = asyncio.create_task(self._produce_chunks(documents))
+        self._task.add_done_callback(lambda _: self._chunks.put(None))
+
+    def __iter__(self) -> Iterator[DocumentLike]:
+        while (chunk := self._chunks.get()) is not None:
+            self._loop.call_soon_threadsafe(self._capacity.release)
+            yield from chunk
+        self._task.result()  # Raises the producer's exception, or its cancellation.
+
+    def close(self) -> None:
+        self._task.cancel()
+
+    async def _produce_chunks(
+        self, documents: Iterable[DocumentLike] | AsyncIterable[DocumentLike]
+    ) -> None:
+        chunk: list[DocumentLike] = []
+        async for document in _iterate_asynchronously(documents):
+            chunk.append(document)
+            if len(chunk) == FEED_CHUNK_DOCUMENTS:
+                await self._capacity.acquire()
+                self._chunks.put(chunk)
+                chunk = []
+        self._chunks.put(chunk)
+
+
+async def _iterate_asynchronously(items: Iterable[T] | AsyncIterable[T]) -> AsyncIterator[T]:
+    if isinstance(items, AsyncIterable):
+        async for item in items:
+            yield item
+    else:
+        for item in items:
+            yield item
+
+
+class AsyncSiloAdmin:
+    """The asyncio form of SiloAdmin, which documents the methods. Calls may be concurrent."""
+
+    def __init__(self, admin: SiloAdmin) -> None:
+        self.member = admin.member
+        self._admin = admin
+        self._executor = ThreadPoolExecutor(MAX_CONCURRENT_CALLS, "silo-admin")
+
+    @classmethod
+    def from_config(cls, path: str | Path, timeout_s: float = DEFAULT_TIMEOUT_S) -> Self:
+        return cls(SiloAdmin.from_config(path, timeout_s))
+
+    async def __aenter__(self) -> Self:
+        return self
+
+    async def __aexit__(self, *_: object) -> None:
+        await self.close()
+
+    async def close(self) -> None:
+        self._executor.shutdown(wait=False, cancel_futures=True)
+
+    async def get_status(self) -> SiloStatus:
+        return await self._run_call(self._admin.get_status)
+
+    async def get_usage(self) -> dict[str, int]:
+        return await self._run_call(self._admin.get_usage)
+
+    async def import_documents(
+        self, documents: Iterable[DocumentLike] | AsyncIterable[DocumentLike], **options: Any
+    ) -> ImportCounts:
+        """`documents` is consumed on the event loop's thread, one chunk at a time."""
+        feed = _DocumentFeed(documents)
+        try:
+            return await self._run_call(partial(self._admin.import_documents, feed, **options))
+        finally:
+            feed.close()
+
+    async def retract_documents(self, document_ids: Iterable[str]) -> RetractionResult:
+        return await self._run_call(self._admin.retract_documents, document_ids)
+
+    async def resolve_references(self, references: Iterable[str]) -> list[str]:
+        return await self._run_call(self._admin.resolve_references, references)
+
+    async def accept_loss(self) -> list[MissingImport]:
+        return await self._run_call(self._admin.accept_loss)
+
+    async def compact_documents(self) -> None:
+        await self._run_call(self._admin.compact_documents)
+
+    async def write_backup(self, output_directory: str | Path) -> None:
+        await self._run_call(self._admin.write_backup, output_directory)
+
+    async def set_paused(self, is_paused: bool) -> None:
+        await self._run_call(self._admin.set_paused, is_paused)
+
+    async def set_veto(self, measurement: str, is_vetoed: bool = True) -> None:
+        await self._run_call(self._admin.set_veto, measurement, is_vetoed)
+
+    async def _run_call(self, function: Callable[..., T], *arguments: object) -> T:
+        loop = asyncio.get_running_loop()
+        return await loop.run_in_executor(self._executor, function, *arguments)

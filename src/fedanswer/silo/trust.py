@@ -1,0 +1,70 @@
+"""The member's trust decisions, kept outside the data directory so that no old disk undoes them.
+
+Commands change these files directly and then tell the silo, so they also work while it is stopped.
+"""
+
+import fcntl
+import os
+from collections.abc import Iterator
+from contextlib import contextmanager
+from pathlib import Path
+from typing import Literal
+
+import msgspec
+
+from fedanswer.config import read_json, write_json
+from fedanswer.protocol.policy import Measurement, PolicyChain
+from fedanswer.protocol.signatures import Signed
+
+
+class Controls(msgspec.Struct, forbid_unknown_fields=True):
+    """`revocations` holds those of all members."""
+
+    format_version: Literal[1] = 1
+    is_paused: bool = False
+    vetoed_measurements: set[Measurement] = set()
+    revocations: set[Signed] = set()
+
+
+@contextmanager
+def lock_directory(directory: Path, flags: int = 0) -> Iterator[None]:
+    """Create `directory` and hold an exclusive flock on a file in it."""
+    directory.mkdir(mode=0o700, parents=True, exist_ok=True)
+    descriptor = os.open(directory / "lock", os.O_RDWR | os.O_CREAT, 0o600)
+    try:
+        fcntl.flock(descriptor, fcntl.LOCK_EX | flags)
+        yield
+    finally:
+        os.close(descriptor)
+
+
+class TrustDirectory:
+    """Reads and writes the policy chain and the controls. Safe across threads and processes."""
+
+    def __init__(self, directory: Path) -> None:
+        self._directory = directory
+        self._chain_path = directory / "policy.json"
+        self._controls_path = directory / "controls.json"
+
+    def read_chain(self, service_id: str) -> PolicyChain:
+        return PolicyChain.read(self._chain_path, service_id)
+
+    def write_chain(self, chain: PolicyChain) -> None:
+        """Store `chain`, unless the stored chain is at least as long."""
+        with lock_directory(self._directory):
+            is_stored = self._chain_path.exists()
+            if not is_stored or self.read_chain(chain.service_id).version < chain.version:
+                chain.write(self._chain_path)
+
+    def read_controls(self) -> Controls:
+        if not self._controls_path.exists():
+            return Controls()
+        return read_json(self._controls_path, Controls)
+
+    @contextmanager
+    def edit_controls(self) -> Iterator[Controls]:
+        """Yield the stored controls, and store the caller's changes durably."""
+        with lock_directory(self._directory):
+            controls = self.read_controls()
+            yield controls
+            write_json(self._controls_path, controls)
