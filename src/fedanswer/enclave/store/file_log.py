@@ -10,12 +10,12 @@ import mmap
 import os
 import re
 import struct
+import zlib
 from collections.abc import Iterator
 from contextlib import suppress
 from pathlib import Path
 
 import msgspec
-import xxhash
 
 from fedanswer.config import sync_directory
 from fedanswer.errors import ProtocolError
@@ -26,7 +26,8 @@ MAX_OPEN_SEGMENTS = 64
 SNAPSHOT_NAME = "snapshot.v1"
 
 _MARKER_BYTES = 8
-_HEADER = struct.Struct(f">{_MARKER_BYTES}sIQ")
+_HEADER = struct.Struct(f">{_MARKER_BYTES}sII")
+_CHECKSUM_SEED = 1  # Nonzero, so that a run of zero bytes is not a valid frame.
 _SEGMENT_NAME = re.compile(r"(\d{10})-([0-9a-f]{16})\.log\.v1")
 _POSITIONS_PER_SEGMENT = 2**32
 _MAX_BODY_BYTES = 2**23
@@ -40,14 +41,14 @@ class _SnapshotFile(msgspec.Struct, array_like=True):
 
 
 def _encode_header(marker: bytes, body: bytes) -> bytes:
-    return _HEADER.pack(marker, len(body), xxhash.xxh3_64_intdigest(body))
+    return _HEADER.pack(marker, len(body), zlib.crc32(body, _CHECKSUM_SEED))
 
 
 def _read_body(descriptor: int, offset: int, max_bytes: int = _MAX_BODY_BYTES) -> bytes | None:
     with suppress(OSError, struct.error):
         _, length, checksum = _HEADER.unpack(os.pread(descriptor, _HEADER.size, offset))
         body = os.pread(descriptor, min(length, max_bytes), offset + _HEADER.size)
-        if xxhash.xxh3_64_intdigest(body) == checksum:
+        if zlib.crc32(body, _CHECKSUM_SEED) == checksum:
             return body
     return None
 
