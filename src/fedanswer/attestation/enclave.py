@@ -6,7 +6,7 @@ from typing import Literal
 
 import msgspec
 
-from fedanswer.attestation.nitro import verify_document
+from fedanswer.attestation.nitro import read_own_document, verify_document
 from fedanswer.errors import ProtocolError, VerificationError
 from fedanswer.protocol.encoding import Bytes32, decode_message
 from fedanswer.protocol.launch import EnclaveRole
@@ -86,3 +86,8 @@ def verify_enclave(
     # 4. The members approved the code, and this member has not vetoed it.
     enclave.check_approval(policy, vetoed_measurements)
     return enclave
+
+
+def verify_recorded_enclave(evidence: bytes, service_id: str, policy: Policy) -> VerifiedEnclave:
+    """Verify `evidence` as of its issue time. Use the result only to check a past signature."""
+    return verify_enclave(evidence, service_id, policy, read_own_document(evidence).issued_at_s)

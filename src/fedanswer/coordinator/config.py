@@ -4,6 +4,8 @@ from typing import Annotated, Literal
 
 import msgspec
 
+from fedanswer.config import parse_address
+
 Addresses = Annotated[list[str], msgspec.Meta(min_length=1)]
 Limit = Annotated[int, msgspec.Meta(ge=1)]
 
@@ -17,3 +19,7 @@ class CoordinatorConfig(msgspec.Struct, frozen=True, kw_only=True, forbid_unknow
     store_addresses: Addresses
     max_connections: Limit = 8192
     max_pending_requests: Limit = 4096  # Per connection.
+
+    def __post_init__(self) -> None:
+        for address in (self.listen_address, *self.aggregator_addresses, *self.store_addresses):
+            parse_address(address)

@@ -30,6 +30,7 @@ class Outcome(IntEnum):
     LIMIT_BELOW_MINIMUM = 15
     QUOTA_FORFEITED = 16
     POLICY_MISMATCH = 17
+    ANALYZER_MISMATCH = 18
 
 
 class Citation(msgspec.Struct, frozen=True, gc=False):

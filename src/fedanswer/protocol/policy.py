@@ -17,6 +17,7 @@ MAX_MEMBERS = 2000
 # A name is used as a directory name, a metric label and the first half of MEMBER/INVESTIGATOR.
 MemberName = Annotated[str, msgspec.Meta(pattern=r"\A\w[\w .,&'()+@-]*\Z", max_length=128)]
 Measurement = Annotated[str, msgspec.Meta(pattern=r"\A[0-9a-f]{96}\Z")]
+Timestamp = Annotated[int, msgspec.Meta(ge=0, le=253_402_300_799)]  # Up to the year 9999.
 
 
 class Member(msgspec.Struct, frozen=True, forbid_unknown_fields=True):
@@ -26,7 +27,7 @@ class Member(msgspec.Struct, frozen=True, forbid_unknown_fields=True):
     contact: Annotated[str, msgspec.Meta(max_length=256)]
     signing_key: Bytes32
     encryption_key: Bytes32
-    registered_until_s: int
+    registered_until_s: Timestamp
     is_suspended: bool = False
     format_version: Literal[1] = 1
 
@@ -66,7 +67,7 @@ class Policy(msgspec.Struct, frozen=True, kw_only=True, dict=True, forbid_unknow
     format_version: Literal[1] = 1
     version: int = 1
     previous_digest: bytes = b""
-    expires_at_s: int
+    expires_at_s: Timestamp
     members: Annotated[tuple[Member, ...], msgspec.Meta(min_length=1, max_length=MAX_MEMBERS)]
     signature_threshold: int
     measurements: Annotated[tuple[Measurement, ...], msgspec.Meta(min_length=1)]
@@ -143,7 +144,7 @@ def validate_policy(body: bytes, previous: Policy | None) -> Policy:
     if manifest != old_manifest:
         # A manifest that was made under another policy could omit a key that answers depend on.
         _require(
-            manifest is not None and manifest.policy_digest == policy.previous_digest,
+            bool(previous and manifest and manifest.policy_digest == policy.previous_digest),
             "storage_key was not created under the preceding policy",
         )
     return policy
@@ -211,16 +212,32 @@ class PolicyChain:
                 for listener in self.listeners:
                     listener()
 
-    def _verify_successor(self, signed: SignedPolicy, digest: bytes) -> Policy:
+    def validate_successor(self, body: bytes) -> Policy:
+        """Decode `body` and check everything about it as the next policy but its signatures."""
         previous = self.policies[-1] if self.policies else None
-        policy = validate_policy(signed.body, previous)
+        policy = validate_policy(body, previous)
         _require(
             policy.previous_digest == self.digests[-1]
             if previous
-            else digest.hex() == self.service_id,
+            else compute_digest(body).hex() == self.service_id,
             f"policy_version={policy.version} is not chained from service_id={self.service_id}",
         )
-        authority = previous or policy
+        if manifest := policy.key_manifest:
+            recipients = self.policies[self.digests.index(manifest.policy_digest)].members
+            holders = {(member.name, member.encryption_key) for member in recipients}
+            count = sum(
+                (member.name, member.encryption_key) in holders for member in policy.members
+            )
+            _require(
+                count >= manifest.threshold,
+                f"Only {count} members would hold a share of a storage key that needs "
+                f"{manifest.threshold}; remove fewer members and then rotate the key",
+            )
+        return policy
+
+    def _verify_successor(self, signed: SignedPolicy, digest: bytes) -> Policy:
+        policy = self.validate_successor(signed.body)
+        authority = self.policies[-1] if self.policies else policy
         signers = [member for member in authority.members if member.name in signed.signatures]
         _require(
             len(signers) >= authority.signature_threshold,

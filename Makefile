@@ -1,0 +1,31 @@
+PYTHON ?= python3
+BIN := .venv/bin
+PIP := $(BIN)/python -m pip install --quiet
+# A test file may start a dozen processes, so each worker gets three cores.
+TEST_WORKERS ?= $(shell echo $$(( ($$(nproc) + 2) / 3 )))
+
+.PHONY: install demo test lint lock
+
+install: .venv/.installed
+
+.venv/.installed: pyproject.toml requirements.txt
+	$(PYTHON) -m venv .venv
+	$(PIP) --require-hashes --no-deps --requirement requirements.txt
+	$(PIP) --no-deps --no-build-isolation --editable .
+	touch $@
+
+demo: install
+	$(BIN)/fedanswer demo
+
+test: install
+	$(BIN)/pytest --numprocesses $(TEST_WORKERS) --dist loadfile
+
+lint: install
+	$(BIN)/ruff check .
+	$(BIN)/ruff format --check .
+	$(BIN)/mypy
+	$(BIN)/lint-imports
+
+lock:
+	uv pip compile pyproject.toml --all-extras --universal --python-version 3.11 \
+		--generate-hashes --no-header --no-annotate --quiet --output-file requirements.txt

@@ -1,0 +1,38 @@
+"""`fedanswer coordinator`."""
+
+from pathlib import Path
+from typing import Annotated
+
+import typer
+
+from fedanswer.cli.application import create_app
+from fedanswer.config import read_config, write_config
+from fedanswer.coordinator.config import CoordinatorConfig
+from fedanswer.coordinator.server import Coordinator
+from fedanswer.logs import run_service
+
+app = create_app("Set up and run the untrusted front door.")
+
+ConfigOption = Annotated[Path, typer.Option(help="The coordinator's TOML file.")]
+
+
+@app.command("init")
+def create_config(
+    config: ConfigOption,
+    listen: Annotated[str, typer.Option(help="HOST:PORT to serve HTTP on.")],
+    aggregator: Annotated[list[str], typer.Option(help="HOST:PORT of an aggregator; repeatable.")],
+    store: Annotated[list[str], typer.Option(help="HOST:PORT of a store; repeat in slot order.")],
+) -> None:
+    """Write a configuration. Give enclave addresses as the silos reach them."""
+    write_config(
+        config,
+        CoordinatorConfig(
+            listen_address=listen, aggregator_addresses=aggregator, store_addresses=store
+        ),
+    )
+
+
+@app.command("run")
+def run_coordinator(config: ConfigOption) -> None:
+    """Serve in the foreground until SIGTERM."""
+    run_service(Coordinator(read_config(config, CoordinatorConfig)).serve)

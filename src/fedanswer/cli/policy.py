@@ -1,0 +1,206 @@
+"""`fedanswer policy`."""
+
+import time
+from pathlib import Path
+from typing import Annotated
+
+from cryptography import x509
+from cryptography.hazmat.primitives.serialization import Encoding
+from msgspec.structs import replace
+from typer import Argument, Option
+
+from fedanswer.cli.application import create_app
+from fedanswer.client.directory import CoordinatorApi
+from fedanswer.config import read_config, read_json, write_json
+from fedanswer.crypto.keys import PrivateKeys
+from fedanswer.errors import FedanswerError, UsageError
+from fedanswer.governance.changes import PolicyChanges, create_genesis, create_successor
+from fedanswer.governance.display import describe_difference, describe_policy
+from fedanswer.governance.proposals import Approval, Proposal, combine_approvals, review_proposal
+from fedanswer.protocol.encoding import encode_message
+from fedanswer.protocol.policy import Member, Policy, PolicyChain
+from fedanswer.silo.config import SiloConfig
+from fedanswer.silo.trust import TrustDirectory
+
+app = create_app("Propose, review, sign and apply the consortium's policy.")
+
+ProposalArgument = Annotated[Path, Argument(help="The proposal file.")]
+ChainOption = Annotated[Path, Option("--chain", help="The file of all signed policies.")]
+CoordinatorsOption = Annotated[list[str] | None, Option("--coordinator", help="A coordinator URL.")]
+ValidDaysOption = Annotated[int, Option(min=1, max=3650, help="Days until the policy expires.")]
+QuorumOption = Annotated[int | None, Option(help="Fewest silos that an answer may come from.")]
+JoinRequestsOption = Annotated[list[Path] | None, Option(help="A member's join request.")]
+NamesOption = Annotated[list[str] | None, Option(help="A member's name.")]
+MeasurementsOption = Annotated[list[str] | None, Option(help="From `fedanswer image build`.")]
+RootsOption = Annotated[list[Path] | None, Option(help="A platform's root.pem.")]
+
+
+def _read_members(paths: list[Path] | None) -> list[Member]:
+    return [read_json(path, Member) for path in paths or ()]
+
+
+def _read_root(path: Path) -> bytes:
+    try:
+        return x509.load_pem_x509_certificate(path.read_bytes()).public_bytes(Encoding.DER)
+    except ValueError:
+        raise UsageError("invalid_file", f"{path} is not a PEM certificate") from None
+
+
+def _read_chain(path: Path | None, proposal: Proposal) -> PolicyChain:
+    """Return the chain in `path`, or with no file the empty chain that `proposal` would found."""
+    return PolicyChain.read(path) if path and path.exists() else PolicyChain(proposal.digest.hex())
+
+
+def _compute_expiry(valid_days: int) -> int:
+    return int(time.time()) + valid_days * 86_400
+
+
+def _print_difference(proposal: Proposal, policy: Policy, chain: PolicyChain) -> None:
+    print(*describe_difference(chain.current if chain.version else None, policy), sep="\n")
+    print(f"Proposal digest: {proposal.digest.hex()}")
+
+
+def _write_proposal(path: Path, policy: Policy, chain_file: Path | None) -> None:
+    proposal = Proposal(encode_message(policy))
+    chain = _read_chain(chain_file, proposal)
+    _print_difference(proposal, review_proposal(proposal, chain), chain)
+    write_json(path, proposal)
+
+
+@app.command("init")
+def propose_genesis(
+    proposal_file: ProposalArgument,
+    member: Annotated[list[Path], Option(help="A founding member's join request.")],
+    measurement: Annotated[str, Option(help="From `fedanswer image build`.")],
+    platform_root: Annotated[list[Path], Option(help="A platform's root.pem.")],
+    replicas: Annotated[int, Option(help="The number of stores. It cannot change later.")] = 3,
+    quorum: QuorumOption = None,
+    valid_days: ValidDaysOption = 365,
+) -> None:
+    """Propose the first policy. Its digest becomes the service ID."""
+    roots = list(map(_read_root, platform_root))
+    expiry_s = _compute_expiry(valid_days)
+    policy = create_genesis(_read_members(member), measurement, roots, replicas, expiry_s)
+    _write_proposal(
+        proposal_file, policy if quorum is None else replace(policy, quorum=quorum), None
+    )
+
+
+@app.command("propose")
+def propose_changes(
+    proposal_file: ProposalArgument,
+    chain_file: ChainOption,
+    add_member: JoinRequestsOption = None,
+    update_member: JoinRequestsOption = None,
+    remove_member: NamesOption = None,
+    suspend_member: NamesOption = None,
+    reinstate_member: NamesOption = None,
+    approve_measurement: MeasurementsOption = None,
+    revoke_measurement: MeasurementsOption = None,
+    add_platform_root: RootsOption = None,
+    remove_platform_root: RootsOption = None,
+    new_storage_key: Annotated[
+        bool, Option("--new-storage-key", help="Create or rotate it; needs --coordinator.")
+    ] = False,
+    coordinators: CoordinatorsOption = None,
+    quorum: QuorumOption = None,
+    signature_threshold: int | None = None,
+    minimum_daily_limit: int | None = None,
+    top_k: int | None = None,
+    grace_period_ms: int | None = None,
+    valid_days: ValidDaysOption = 365,
+) -> None:
+    """Propose the next policy. Options that name an item can be repeated."""
+    if new_storage_key and not coordinators:
+        raise UsageError("missing_option", "--new-storage-key needs --coordinator")
+    chain = PolicyChain.read(chain_file)
+    values = {
+        "quorum": quorum,
+        "signature_threshold": signature_threshold,
+        "minimum_daily_limit": minimum_daily_limit,
+        "top_k": top_k,
+        "grace_period_ms": grace_period_ms,
+        "expires_at_s": _compute_expiry(valid_days),
+    }
+    api = CoordinatorApi(coordinators or ())
+    changes = PolicyChanges(
+        added_members=_read_members(add_member),
+        updated_members=_read_members(update_member),
+        removed_members=remove_member or (),
+        suspended_members=suspend_member or (),
+        reinstated_members=reinstate_member or (),
+        approved_measurements=approve_measurement or (),
+        revoked_measurements=revoke_measurement or (),
+        added_roots=list(map(_read_root, add_platform_root or ())),
+        removed_roots=list(map(_read_root, remove_platform_root or ())),
+        storage_key=api.create_storage_key() if new_storage_key else None,
+        values={name: value for name, value in values.items() if value is not None},
+    )
+    _write_proposal(proposal_file, create_successor(chain, changes), chain_file)
+
+
+@app.command("show")
+def show_policy(chain_file: ChainOption) -> None:
+    """Verify a chain and print its current policy."""
+    chain = PolicyChain.read(chain_file)
+    print(f"service_id: {chain.service_id}", *describe_policy(chain.current), sep="\n")
+
+
+@app.command("diff")
+def show_difference(
+    proposal_file: ProposalArgument,
+    chain_file: Annotated[Path | None, Option("--chain", help="Omit for the first policy.")] = None,
+) -> None:
+    """Check a proposal and print what it changes."""
+    proposal = read_json(proposal_file, Proposal)
+    chain = _read_chain(chain_file, proposal)
+    _print_difference(proposal, review_proposal(proposal, chain), chain)
+
+
+@app.command("sign")
+def sign_proposal(
+    proposal_file: ProposalArgument,
+    config_file: Annotated[Path, Option("--config", help="The member's silo.toml.")],
+    output: Annotated[Path, Option(help="The public signature file to write.")],
+    supersede: Annotated[
+        bool, Option("--supersede", help="Sign although you signed another of this version.")
+    ] = False,
+) -> None:
+    """As a member, check a proposal against your own copy of the chain, and sign it."""
+    proposal = read_json(proposal_file, Proposal)
+    config = read_config(config_file, SiloConfig)
+    trust = TrustDirectory(config.trust_directory)
+    service_id = config.service_id
+    chain = trust.read_chain(service_id) if service_id else _read_chain(None, proposal)
+    policy = review_proposal(proposal, chain, trust.read_controls().vetoed_measurements)
+    signed = PrivateKeys.read(config.key_file).sign_bytes("policy", proposal.digest)
+    approval = Approval(config.member, signed)
+    record_path = config.trust_directory / f"approval-{policy.version}.json"
+    if not supersede and record_path.exists() and read_json(record_path, Approval) != approval:
+        raise FedanswerError(
+            "already_signed",
+            f"You signed another proposal for version={policy.version}, and two could split the "
+            "consortium; pass --supersede only if the other cannot reach its threshold",
+        )
+    write_json(record_path, approval)
+    write_json(output, approval)
+    _print_difference(proposal, policy, chain)
+
+
+@app.command("apply")
+def apply_proposal(
+    proposal_file: ProposalArgument,
+    signature_files: Annotated[list[Path], Argument(help="Members' signature files.")],
+    chain_file: ChainOption,
+    coordinators: CoordinatorsOption = None,
+) -> None:
+    """Append a signed proposal to the chain, and deliver it through --coordinator if given."""
+    proposal = read_json(proposal_file, Proposal)
+    chain = _read_chain(chain_file, proposal)
+    approvals = [read_json(path, Approval) for path in signature_files]
+    chain.extend([combine_approvals(proposal, approvals)])
+    chain.write(chain_file)
+    print(f"service_id: {chain.service_id}\nversion: {chain.version}")
+    if coordinators:
+        version = CoordinatorApi(coordinators).apply_policies(chain.signed_policies)
+        print(f"version in force: {version}")

@@ -1,0 +1,89 @@
+"""Sans-IO queueing of queries into batches, with fair load shedding."""
+
+from collections import Counter, deque
+from typing import NamedTuple
+
+from fedanswer.enclave.aggregator.query import Query
+from fedanswer.protocol.fanout import MAX_BATCH_QUERIES
+from fedanswer.protocol.search import TERM_CAPACITIES
+
+# Past the first pair of limits, askers above their fair share are refused; past the second, all.
+CONGESTED_QUERY_COUNT = 512
+CONGESTED_WAIT_S = 0.6
+MAX_QUERY_COUNT = 768
+MAX_WAIT_S = 1.0
+MAX_BATCH_TERMS = 4096
+
+
+class Lane(NamedTuple):
+    """Queries can share a batch only if they have the same recipients, deadline rule and cost."""
+
+    wait_for_all: bool
+    exclude_silos: frozenset[str]
+    is_costly: bool
+
+
+DEFAULT_LANE = Lane(wait_for_all=False, exclude_silos=frozenset(), is_costly=False)
+
+
+class AdmissionQueue:
+    """The queries that wait for a batch."""
+
+    def __init__(self) -> None:
+        self.query_count = 0
+        self._lanes: dict[Lane, deque[Query]] = {}
+        self._counts_by_member: dict[str, Counter[str]] = {}
+        self._last_lane = DEFAULT_LANE
+
+    def is_full(self, now_s: float) -> bool:
+        """Return whether every request must be refused. Only the default lane's wait counts."""
+        queries = self._lanes.get(DEFAULT_LANE)
+        wait_s = now_s - queries[0].received_at_s if queries else 0
+        return self.query_count >= MAX_QUERY_COUNT or wait_s > MAX_WAIT_S
+
+    def admit_query(self, query: Query) -> bool:
+        """Queue `query` and return True, unless its asker exceeds its share of a congested queue.
+
+        Members share equally, and so do the investigators of a member, so a member gains nothing by
+        inventing investigators.
+        """
+        is_costly = query.term_capacity == TERM_CAPACITIES[-1]
+        lane = Lane(query.ask.wait_for_all, query.ask.exclude_silos, is_costly)
+        queries = self._lanes.get(lane)
+        wait_s = query.received_at_s - queries[0].received_at_s if queries else 0
+        counts = self._counts_by_member.get(query.member)
+        if counts is None:
+            counts = self._counts_by_member[query.member] = Counter()
+        elif self.query_count >= CONGESTED_QUERY_COUNT or wait_s > CONGESTED_WAIT_S:
+            member_count = counts.total()
+            is_heavy_member = member_count * len(self._counts_by_member) >= self.query_count
+            is_heavy_investigator = counts[query.investigator] * len(counts) >= member_count
+            is_near_full = 2 * self.query_count >= CONGESTED_QUERY_COUNT + MAX_QUERY_COUNT
+            if is_heavy_member and (is_heavy_investigator or is_near_full):
+                return False
+        counts[query.investigator] += 1
+        self.query_count += 1
+        self._lanes.setdefault(lane, deque()).append(query)
+        return True
+
+    def pop_batch(self) -> tuple[Lane, list[Query]]:
+        """Remove the next batch. The default lane gets every other turn; the rest rotate."""
+        if DEFAULT_LANE in self._lanes and self._last_lane != DEFAULT_LANE:
+            lane = DEFAULT_LANE
+        else:
+            lane = next((lane for lane in self._lanes if lane != DEFAULT_LANE), DEFAULT_LANE)
+        self._last_lane = lane
+        queries = self._lanes.pop(lane)
+        limit = MAX_BATCH_TERMS // TERM_CAPACITIES[-1] if lane.is_costly else MAX_BATCH_QUERIES
+        batch = [queries.popleft() for _ in range(min(limit, len(queries)))]
+        if queries:
+            self._lanes[lane] = queries
+        self.query_count -= len(batch)
+        for query in batch:
+            counts = self._counts_by_member[query.member]
+            counts[query.investigator] -= 1
+            if not counts[query.investigator]:
+                del counts[query.investigator]
+            if not counts:
+                del self._counts_by_member[query.member]
+        return lane, batch

@@ -1,0 +1,88 @@
+"""One batch of queries: its padded plans and the silos' replies."""
+
+import asyncio
+import math
+import time
+
+import numpy as np
+
+from fedanswer.enclave.aggregator.admission import Lane
+from fedanswer.enclave.aggregator.deadline import BatchDeadline, Collector
+from fedanswer.enclave.aggregator.query import Query
+from fedanswer.network.links import Link
+from fedanswer.protocol.answer import Outcome
+from fedanswer.protocol.boot import Boot
+from fedanswer.protocol.encoding import encode_message
+from fedanswer.protocol.fanout import (
+    KEYWORD_BYTES_PER_TERM,
+    SearchBatch,
+)
+from fedanswer.protocol.policy import Policy
+from fedanswer.protocol.search import get_reply_dtype, pack_plans
+
+METADATA_BLOCK_BYTES = 256
+
+
+class Batch:
+    """Queries that share one frame to and from each silo, under one policy."""
+
+    def __init__(self, batch_id: int, lane: Lane, queries: list[Query], policy: Policy) -> None:
+        self.lane = lane
+        self.queries = queries
+        self.policy = policy
+        self.timestamp_s = time.time()
+        self.sent_at_s = time.monotonic()
+        self.shape, self.plans = pack_plans([query.planned.plan for query in queries], policy.top_k)
+        expires_at_s = min(
+            queries[0].received_at_s + policy.max_deadline_ms / 1000,
+            max(query.deadline_s for query in queries),
+        )
+        self.deadline = BatchDeadline(batch_id, expires_at_s)
+        grace_period_s = math.inf if lane.wait_for_all else policy.grace_period_ms / 1000
+        self.collector = Collector(
+            self.deadline, len(policy.members), len(queries), policy.quorum, grace_period_s
+        )
+        self.silo_indexes: dict[Link, int] = {}
+        self.boots: dict[int, Boot] = {}
+        self.timer: asyncio.TimerHandle | None = None
+        dtype = get_reply_dtype(self.shape)
+        buffer = np.zeros(len(policy.members) * dtype.itemsize, np.uint8)
+        self.replies = buffer.view(dtype)
+        self._buffer = buffer.data
+        self._reply_size = dtype.itemsize
+        outcomes_offset = dict(dtype.fields or {})["outcomes"][1]
+        self._outcomes = slice(outcomes_offset, outcomes_offset + len(queries))
+
+    def encode_plans(self, now_s: float) -> bytes:
+        askers = [f"{query.member}/{query.investigator}" for query in self.queries]
+        purposes = [query.ask.purpose for query in self.queries]
+        keywords = [query.planned.plan.keywords for query in self.queries]
+        # At least 256 bytes of padding keep the size of its own length prefix constant.
+        block_bytes = METADATA_BLOCK_BYTES * len(self.queries)
+        padding_size = (
+            METADATA_BLOCK_BYTES
+            + (KEYWORD_BYTES_PER_TERM + 1) * self.shape.term_count
+            - len(encode_message(keywords))
+            + -len(encode_message((askers, purposes))) % block_bytes
+        )
+        batch = SearchBatch(
+            batch_id=self.deadline.batch_id,
+            policy_version=self.policy.version,
+            timestamp_s=self.timestamp_s,
+            timeout_s=self.deadline.expires_at_s - now_s,
+            shape=self.shape,
+            plans=self.plans.tobytes(),
+            askers=askers,
+            purposes=purposes,
+            keywords=keywords,
+            padding=bytes(padding_size),
+        )
+        return encode_message(batch)
+
+    def record_reply(self, silo: int, reply: memoryview, now_s: float) -> None:
+        size = self._reply_size
+        if len(reply) == size:
+            self._buffer[silo * size : (silo + 1) * size] = reply
+            self.collector.record_reply(silo, bytes(reply[self._outcomes]), now_s)
+        else:
+            self.collector.record_absence(silo, Outcome.MALFORMED_REPLY)

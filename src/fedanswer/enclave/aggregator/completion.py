@@ -1,0 +1,142 @@
+"""Turn a closed batch into refusals and saved answers."""
+
+import numpy as np
+from numpy.typing import NDArray
+
+from fedanswer.enclave.aggregator.archive import save_records
+from fedanswer.enclave.aggregator.batch import Batch
+from fedanswer.enclave.answering.compose import compose_findings
+from fedanswer.errors import RefusalError
+from fedanswer.logs import log_error
+from fedanswer.protocol.answer import DeadlineRule, Outcome
+from fedanswer.protocol.encoding import add_padding, encode_message
+from fedanswer.protocol.findings import Findings, get_findings_size_limit
+from fedanswer.protocol.policy import Policy
+from fedanswer.protocol.requests import AnswerRecord, Refusal
+from fedanswer.replication.client import StoreClient
+
+Outcomes = NDArray[np.uint8]
+Completion = tuple[str, bytes] | Refusal  # An answer ID with its record, or a refusal.
+
+# Outcomes that may be caused by this aggregator's own links.
+_LINK_OUTCOMES = [
+    Outcome.TIMEOUT,
+    Outcome.DISCONNECTED,
+    Outcome.SUPERSEDED,
+    Outcome.EXPIRED,
+    Outcome.POLICY_MISMATCH,
+    Outcome.ANALYZER_MISMATCH,
+]
+
+
+def get_record_capacity(batch: Batch, index: int) -> int:
+    """Return a query's padded record size. The padded request covers the question and audit."""
+    query, policy = batch.queries[index], batch.policy
+    findings_size = get_findings_size_limit(policy.member_names, policy.top_k, query.term_capacity)
+    return findings_size + len(query.responder.host_request.payload) + len(policy.members)
+
+
+def create_quorum_refusal(policy: Policy, absent_silos: list[str], is_retryable: bool) -> Refusal:
+    count = len(policy.members) - len(absent_silos)
+    message = f"contributing_silo_count={count} is below quorum={policy.quorum}"
+    return Refusal("quorum_not_met", message, absent_silos, is_retryable)
+
+
+def find_refusals(policy: Policy, outcomes: Outcomes) -> dict[int, Refusal]:
+    """Return the refusal of each query, by index, that is over a limit or below the quorum."""
+    is_exhausted = outcomes == Outcome.LIMIT_EXCEEDED
+    is_absent = outcomes != Outcome.CONTRIBUTED
+    spare_counts = len(outcomes) - is_absent.sum(axis=0) - policy.quorum
+    refusals = {}
+    for index in np.flatnonzero(is_exhausted.any(axis=0) | (spare_counts < 0)).tolist():
+        column = outcomes[:, index]
+        exhausted = [policy.member_names[silo] for silo in np.flatnonzero(is_exhausted[:, index])]
+        absent = [policy.member_names[silo] for silo in np.flatnonzero(is_absent[:, index])]
+        if exhausted:
+            message = (
+                f"The daily release limit is reached at {', '.join(exhausted)}; "
+                "exclude these silos or ask again after 00:00 UTC"
+            )
+            refusals[index] = Refusal("release_limit_exceeded", message, exhausted)
+        elif spare_counts[index] + (column == Outcome.OVERLOADED).sum() >= 0:
+            refusals[index] = Refusal("overloaded", "Too many silos are overloaded", absent)
+        else:
+            is_retryable = spare_counts[index] + np.isin(column, _LINK_OUTCOMES).sum() >= 0
+            refusals[index] = create_quorum_refusal(policy, absent, bool(is_retryable))
+    return refusals
+
+
+class BatchCompleter:
+    """Answers and saves one batch. `completions` holds the result of each query, by index."""
+
+    def __init__(self, batch: Batch, rule: DeadlineRule, measurement: str) -> None:
+        self.outcomes = batch.collector.get_outcomes()
+        self.completions: dict[int, Completion] = {}
+        self._batch = batch
+        self._rule = rule
+        self._measurement = measurement
+
+    async def complete(self, store: StoreClient, keys: list[bytes]) -> None:
+        try:
+            while indexes := self._list_answerable():
+                await self._save_answers(indexes, store, keys)
+        except Exception as error:
+            log_error("batch_failed", error)
+            if isinstance(error, RefusalError):
+                refusal = Refusal(error.code, error.message, is_retryable=True)
+            else:
+                refusal = Refusal("internal_error", "The enclave failed to build the answer")
+            for index in range(len(self._batch.queries)):
+                self.completions.setdefault(index, refusal)
+
+    def _list_answerable(self) -> list[int]:
+        self.completions = find_refusals(self._batch.policy, self.outcomes) | self.completions
+        return [index for index in range(len(self._batch.queries)) if index not in self.completions]
+
+    async def _save_answers(
+        self, indexes: list[int], store: StoreClient, keys: list[bytes]
+    ) -> None:
+        """Save the answers, but withhold the ID of any that has a superseded contributor.
+
+        Such a silo may not know a retraction that its successor acknowledged before the query.
+        """
+        batch, policy = self._batch, self._batch.policy
+        findings = compose_findings(
+            [query.planned for query in batch.queries],
+            batch.shape,
+            batch.plans,
+            batch.replies,
+            self.outcomes,
+            policy.member_names,
+            [policy.member_indexes.get(query.member, 0) for query in batch.queries],
+        )
+        records = {index: self._encode_record(index, findings[index]) for index in indexes}
+        padded = [add_padding(records[i], get_record_capacity(batch, i)) for i in indexes]
+        answer_ids, boots = await save_records(store, keys, padded)
+        is_withheld = np.zeros(len(batch.queries), np.bool_)
+        for silo, boot in batch.boots.items():
+            if boots.get(policy.member_names[silo], boot) > boot:
+                is_withheld |= self.outcomes[silo] == Outcome.CONTRIBUTED
+                self.outcomes[silo] = Outcome.SUPERSEDED
+        for index, answer_id in zip(indexes, answer_ids, strict=True):
+            if not is_withheld[index]:
+                self.completions[index] = answer_id, records[index]
+
+    def _encode_record(self, index: int, findings: Findings) -> bytes:
+        query = self._batch.queries[index]
+        record = AnswerRecord(
+            member=query.member,
+            investigator=query.investigator,
+            question=query.ask.question,
+            purpose=query.ask.purpose,
+            case_reference=query.ask.case_reference,
+            since=query.ask.since,
+            until=query.ask.until,
+            asked_at_s=int(self._batch.timestamp_s),
+            policy_version=self._batch.policy.version,
+            measurement=self._measurement,
+            deadline_rule=self._rule,
+            outcomes=self.outcomes[:, index].tobytes(),
+            findings=findings,
+        )
+        return encode_message(record)

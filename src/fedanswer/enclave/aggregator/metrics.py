@@ -1,0 +1,68 @@
+"""Counters for the host. None depends on whether, or where, a question matched."""
+
+import time
+from collections import Counter
+from collections.abc import Sequence
+
+import numpy as np
+
+from fedanswer.enclave.aggregator.completion import Outcomes
+from fedanswer.protocol.answer import Outcome
+
+LATENCY_BOUNDS_MS = (100, 250, 500, 3000)
+RESULT_CODES = (
+    "answered",
+    "quorum_not_met",
+    "release_limit_exceeded",
+    "overloaded",
+    "unavailable",
+    "internal_error",
+    "rejected",
+)
+TARGET_UTILIZATION = 0.8
+MIN_TRAFFIC_SHARE = 0.02
+
+
+class Metrics:
+    """`traffic_share` shrinks while this process is busier than TARGET_UTILIZATION."""
+
+    def __init__(self) -> None:
+        self.traffic_share = 1.0
+        self.missed_counts: Counter[str] = Counter()
+        self.refused_counts: Counter[str] = Counter()
+        self._result_counts = Counter(dict.fromkeys(RESULT_CODES, 0))
+        self._slow_counts = dict.fromkeys(LATENCY_BOUNDS_MS, 0)
+        self._batch_count = 0
+        self._sampled_at_s = time.monotonic()
+        self._cpu_s = time.process_time()
+
+    def count_refusal(self, code: str) -> None:
+        self._result_counts[code if code in RESULT_CODES else "rejected"] += 1
+
+    def count_answer(self, latency_s: float) -> None:
+        self._result_counts["answered"] += 1
+        for bound_ms in LATENCY_BOUNDS_MS:
+            self._slow_counts[bound_ms] += 1000 * latency_s > bound_ms
+
+    def count_batch(self, names: Sequence[str], outcomes: Outcomes) -> None:
+        self._batch_count += 1
+        is_refused = outcomes == Outcome.LIMIT_EXCEEDED
+        is_missed = (outcomes != Outcome.CONTRIBUTED) & (outcomes != Outcome.EXCLUDED) & ~is_refused
+        for counter, mask in ((self.missed_counts, is_missed), (self.refused_counts, is_refused)):
+            counts = mask.sum(axis=1)
+            for silo in np.flatnonzero(counts).tolist():
+                counter[names[silo]] += int(counts[silo])
+
+    def update_traffic_share(self) -> None:
+        now_s, cpu_s = time.monotonic(), time.process_time()
+        utilization = (cpu_s - self._cpu_s) / (now_s - self._sampled_at_s)
+        self._sampled_at_s, self._cpu_s = now_s, cpu_s
+        share = self.traffic_share * (1 + (TARGET_UTILIZATION - utilization) / 2)
+        self.traffic_share = min(1.0, max(MIN_TRAFFIC_SHARE, share))
+
+    def get_values(self) -> dict[str, float]:
+        return {
+            "batches_total": self._batch_count,
+            **{f"queries_{code}_total": count for code, count in self._result_counts.items()},
+            **{f"answers_over_{ms}_ms_total": count for ms, count in self._slow_counts.items()},
+        }

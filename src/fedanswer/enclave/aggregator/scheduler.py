@@ -1,0 +1,83 @@
+"""Decide when the waiting queries leave as a batch (journal/batching.md)."""
+
+import asyncio
+import time
+from collections.abc import Callable
+
+from fedanswer.enclave.aggregator.admission import AdmissionQueue
+from fedanswer.enclave.aggregator.fanout import FanOut
+from fedanswer.enclave.aggregator.query import Query
+from fedanswer.protocol.fanout import MAX_BATCH_QUERIES
+
+# Every batch costs every silo a wake-up and a frame, so the interval grows with the roster.
+BATCH_INTERVAL_PER_SILO_S = 0.00025
+MAX_BATCHES_BELOW_QUORUM = 4
+MAX_QUEUE_TIME_S = 1.5
+STALL_TIMEOUT_S = 0.7
+
+
+class BatchScheduler:
+    """Sends at once when idle. Under load the silos' replies pace it, and batches grow."""
+
+    def __init__(self, fan_out: FanOut, shed_query: Callable[[Query], None]) -> None:
+        self.queue = AdmissionQueue()
+        self._fan_out = fan_out
+        self._shed_query = shed_query
+        self._next_batch_at_s = 0.0
+        self._last_quorum_at_s = 0.0
+        self._wakeup = asyncio.Event()
+
+    def submit_query(self, query: Query) -> None:
+        if self.queue.admit_query(query):
+            self._wakeup.set()
+        else:
+            self._shed_query(query)
+
+    def handle_quorum(self) -> None:
+        self._last_quorum_at_s = time.monotonic()
+        self._wakeup.set()
+
+    def handle_close(self) -> None:
+        self._wakeup.set()
+
+    def is_stalled(self, now_s: float) -> bool:
+        """Return whether batches wait and none reaches quorum, as when this replica is cut off."""
+        sent_at_s = min(self._list_send_times(), default=now_s)
+        return now_s - max(sent_at_s, self._last_quorum_at_s) > STALL_TIMEOUT_S
+
+    async def send_forever(self) -> None:
+        loop = asyncio.get_running_loop()
+        timer = None
+        while True:
+            await self._wakeup.wait()
+            self._wakeup.clear()
+            if timer:
+                timer.cancel()
+            while self.queue.query_count and self._can_send(time.monotonic()):
+                self._send_batch(time.monotonic())
+            if self.queue.query_count:
+                delay_s = self._next_batch_at_s - time.monotonic()
+                timer = loop.call_later(delay_s + 0.001 if delay_s > 0 else 0.01, self._wakeup.set)
+
+    def _list_send_times(self) -> list[float]:
+        batches = self._fan_out.batches.values()
+        return [batch.sent_at_s for batch in batches if not batch.collector.has_quorum]
+
+    def _can_send(self, now_s: float) -> bool:
+        if now_s < self._next_batch_at_s and self.queue.query_count < MAX_BATCH_QUERIES:
+            return False
+        # With no quorum the window never opens, and the right refusal is not `overloaded`.
+        return len(self._list_send_times()) < MAX_BATCHES_BELOW_QUORUM or self.is_stalled(now_s)
+
+    def _send_batch(self, now_s: float) -> None:
+        lane, waiting = self.queue.pop_batch()
+        queries = []
+        for query in waiting:
+            if now_s < min(query.received_at_s + MAX_QUEUE_TIME_S, query.deadline_s):
+                queries.append(query)
+            else:
+                self._shed_query(query)
+        if queries:
+            interval_s = BATCH_INTERVAL_PER_SILO_S * len(self._fan_out.connected_members)
+            self._next_batch_at_s = now_s + interval_s
+            self._fan_out.send_batch(lane, queries)

@@ -1,0 +1,261 @@
+"""The aggregator's request handling, readiness and shutdown."""
+
+import asyncio
+import math
+import time
+from collections.abc import Coroutine
+from typing import Any
+
+from fedanswer.enclave.aggregator.archive import fetch_record
+from fedanswer.enclave.aggregator.authentication import Authenticator
+from fedanswer.enclave.aggregator.batch import Batch
+from fedanswer.enclave.aggregator.completion import (
+    BatchCompleter,
+    create_quorum_refusal,
+    get_record_capacity,
+)
+from fedanswer.enclave.aggregator.fanout import FanOut
+from fedanswer.enclave.aggregator.key_manager import KeyManager
+from fedanswer.enclave.aggregator.metrics import Metrics
+from fedanswer.enclave.aggregator.query import Query, Responder
+from fedanswer.enclave.aggregator.scheduler import STALL_TIMEOUT_S, BatchScheduler
+from fedanswer.enclave.runtime import Enclave, HostRequest
+from fedanswer.errors import FedanswerError, RefusalError
+from fedanswer.protocol.answer import DeadlineRule
+from fedanswer.protocol.credentials import Credential, RevocationSet
+from fedanswer.protocol.encoding import LENGTH_BYTES, decode_message, encode_message, remove_padding
+from fedanswer.protocol.host import EnclaveStatus, Health, HostKind
+from fedanswer.protocol.requests import (
+    AnswerRecord,
+    Ask,
+    Envelope,
+    Refusal,
+    Request,
+    SavedAnswer,
+    encode_receipt_statement,
+)
+from fedanswer.replication.client import StoreClient
+from fedanswer.text.planning import plan_question
+
+TICK_INTERVAL_S = 0.25
+JOIN_WINDOW_S = 1.0
+DRAIN_TIMEOUT_S = 5.0
+MAX_STORE_OPERATIONS = 2048
+MAX_UNSAVED_QUERIES = 1024
+
+
+class Aggregator:
+    """Serves clients' encrypted requests."""
+
+    def __init__(self, enclave: Enclave) -> None:
+        self._enclave = enclave
+        self._chain = enclave.chain
+        self._metrics = Metrics()
+        revocations = RevocationSet()
+        self._key_manager = KeyManager(enclave, revocations)
+        self._fan_out = FanOut(
+            self._chain, self._key_manager, revocations, self._handle_quorum, self._handle_batch
+        )
+        self._scheduler = BatchScheduler(self._fan_out, self._shed_query)
+        self._authenticator = Authenticator(self._chain, enclave.keys.encryption_key, revocations)
+        self._store = StoreClient(self._chain.current.store_slot_count, enclave.keys.signing_key)
+        self._tasks: set[asyncio.Task[None]] = set()
+        self._unsaved_count = 0
+        self._saved_at_s = 0.0
+        self._joined_at_s = math.inf
+
+    async def serve(self) -> None:
+        enclave = self._enclave
+        for address in enclave.config.store_addresses:
+            enclave.network.dial(address, "store", self._store)
+        await enclave.listen(
+            self._fan_out,
+            self._get_status,
+            {
+                HostKind.PING: self._handle_ping,
+                HostKind.ENCRYPTED_REQUEST: self._handle_request,
+                HostKind.CREATE_STORAGE_KEY: self._key_manager.handle_create_request,
+            },
+        )
+        async with asyncio.TaskGroup() as group:
+            sender = group.create_task(self._scheduler.send_forever())
+            while not enclave.stop.is_set():
+                await asyncio.sleep(TICK_INTERVAL_S)
+                self._metrics.update_traffic_share()
+                self._find_missing_dependency()
+            deadline_s = time.monotonic() + DRAIN_TIMEOUT_S
+            while time.monotonic() < deadline_s and (
+                self._scheduler.queue.query_count or self._fan_out.batches or self._tasks
+            ):
+                await asyncio.sleep(TICK_INTERVAL_S)
+            sender.cancel()
+        self._store.close()
+
+    def _find_missing_dependency(self) -> str:
+        """Return what the aggregator waits for before it takes questions, or an empty string."""
+        policy, now_s = self._chain.current, time.monotonic()
+        connected_count = len(self._fan_out.connected_members)
+        if connected_count < policy.quorum:
+            self._joined_at_s = math.inf
+            return f"a quorum of silos: {connected_count} of {policy.quorum}"
+        # Answering as soon as a quorum has joined would miss the silos that are about to.
+        window_s = 0 if connected_count == len(policy.members) else JOIN_WINDOW_S
+        self._joined_at_s = min(self._joined_at_s, now_s + window_s)
+        if now_s < self._joined_at_s:
+            return "the remaining silos"
+        if not self._key_manager.keys:
+            return "the storage key"
+        return "" if self._store.is_majority_connected else "a majority of stores"
+
+    def _get_status(self) -> EnclaveStatus:
+        dependency = self._find_missing_dependency()
+        is_stopping = self._enclave.stop.is_set()
+        names = self._chain.current.member_names
+        return EnclaveStatus(
+            state="stopping" if is_stopping else "recovering" if dependency else "ready",
+            waiting_for=dependency,
+            metrics=self._metrics.get_values(),
+            silo_metrics={
+                "silo_connected": {n: int(n in self._fan_out.connected_members) for n in names},
+                "silo_sessions_total": {n: self._fan_out.session_counts[n] for n in names},
+                "silo_missed_total": {n: self._metrics.missed_counts[n] for n in names},
+                "silo_refusals_total": {n: self._metrics.refused_counts[n] for n in names},
+            },
+        )
+
+    def _handle_ping(self, request: HostRequest) -> None:
+        now_s = time.monotonic()
+        is_stalled = self._scheduler.is_stalled(now_s) or (
+            self._unsaved_count and now_s - self._saved_at_s > STALL_TIMEOUT_S
+        )
+        is_progressing = not (
+            is_stalled or self._enclave.stop.is_set() or self._find_missing_dependency()
+        )
+        # One decimal, because the exact CPU time depends on how many passages matched.
+        traffic_share = math.ceil(10 * self._metrics.traffic_share) / 10
+        request.send_response(encode_message(Health(is_progressing, traffic_share)))
+
+    def _handle_request(self, host_request: HostRequest) -> None:
+        if (
+            self._scheduler.queue.is_full(time.monotonic())
+            or self._unsaved_count >= MAX_UNSAVED_QUERIES
+            or len(self._tasks) >= MAX_STORE_OPERATIONS
+        ):
+            self._metrics.count_refusal("overloaded")
+            raise RefusalError("overloaded", "The aggregator's queue is full")
+        plaintext = self._enclave.keys.decrypt("request", host_request.payload)
+        envelope = decode_message(remove_padding(plaintext), Envelope)
+        request = decode_message(envelope.request.body, Request)
+        responder = Responder(host_request, request.response_key)
+        try:
+            if self._enclave.stop.is_set() or request.policy_version > self._chain.version:
+                raise RefusalError("unavailable", "The aggregator is stopping or out of date")
+            now_s = time.time()
+            self._chain.get_unexpired(now_s)
+            credential = self._authenticator.authenticate(envelope, request, now_s)
+            if isinstance(request.operation, Ask):
+                self._admit_question(responder, credential.member, request, request.operation)
+            else:
+                answer_id = request.operation.answer_id
+                self._start_task(
+                    self._fetch(responder, credential, request.investigator, answer_id)
+                )
+        except FedanswerError as error:
+            self._send_error(responder, error)
+
+    def _admit_question(
+        self, responder: Responder, member: str, request: Request, ask: Ask
+    ) -> None:
+        policy = self._chain.current
+        if unknown := [name for name in ask.exclude_silos if name not in policy.members_by_name]:
+            raise RefusalError("unknown_silo", f"exclude_silos={unknown} are not on the roster")
+        planned = plan_question(ask.question, ask.since, ask.until)
+        connected = self._fan_out.connected_members
+        if len(connected) - len(ask.exclude_silos & connected) < policy.quorum:
+            absent = [
+                n for n in policy.member_names if n in ask.exclude_silos or n not in connected
+            ]
+            self._send_refusal(responder, create_quorum_refusal(policy, absent, is_retryable=True))
+        elif dependency := self._find_missing_dependency():
+            raise RefusalError("unavailable", f"The service is waiting for {dependency}")
+        else:
+            now_s = time.monotonic()
+            query = Query(
+                responder=responder,
+                member=member,
+                investigator=request.investigator,
+                ask=ask,
+                planned=planned,
+                term_capacity=planned.plan.term_capacity,
+                received_at_s=now_s,
+                deadline_s=now_s + request.timeout_s,
+            )
+            self._scheduler.submit_query(query)
+
+    async def _fetch(
+        self, responder: Responder, credential: Credential, investigator: str, answer_id: str
+    ) -> None:
+        try:
+            if not self._key_manager.keys:
+                raise RefusalError("unavailable", "The service is waiting for the storage key")
+            padded = await fetch_record(self._store, self._key_manager.keys, answer_id)
+            encoded = remove_padding(padded)
+            record = decode_message(encoded, AnswerRecord)
+            is_reader = credential.role == "auditor" or record.investigator == investigator
+            if record.member != credential.member or not is_reader:
+                message = "Only the asker and an auditor of the asker's member can fetch an answer"
+                raise RefusalError("forbidden", message)
+        except FedanswerError as error:
+            self._send_error(responder, error)
+        else:
+            self._send_answer(responder, answer_id, encoded, len(padded) - LENGTH_BYTES)
+
+    def _handle_quorum(self) -> None:
+        self._scheduler.handle_quorum()
+
+    def _handle_batch(self, batch: Batch, rule: DeadlineRule) -> None:
+        self._scheduler.handle_close()
+        self._start_task(self._complete_batch(batch, rule))
+
+    async def _complete_batch(self, batch: Batch, rule: DeadlineRule) -> None:
+        if not self._unsaved_count:
+            self._saved_at_s = time.monotonic()
+        self._unsaved_count += len(batch.queries)
+        completer = BatchCompleter(batch, rule, self._enclave.measurement)
+        await completer.complete(self._store, self._key_manager.keys)
+        self._unsaved_count -= len(batch.queries)
+        self._saved_at_s = time.monotonic()
+        self._metrics.count_batch(batch.policy.member_names, completer.outcomes)
+        for index, query in enumerate(batch.queries):
+            completion, capacity = completer.completions[index], get_record_capacity(batch, index)
+            if isinstance(completion, Refusal):
+                self._send_refusal(query.responder, completion, capacity)
+            else:
+                self._metrics.count_answer(self._saved_at_s - query.received_at_s)
+                self._send_answer(query.responder, *completion, capacity)
+
+    def _send_answer(
+        self, responder: Responder, answer_id: str, record: bytes, capacity: int
+    ) -> None:
+        statement = encode_receipt_statement(answer_id, record)
+        signature = self._enclave.keys.sign_bytes("receipt", statement).signature
+        responder.send_result(
+            SavedAnswer(answer_id, record, signature, self._chain.version), capacity
+        )
+
+    def _send_refusal(self, responder: Responder, refusal: Refusal, capacity: int = 0) -> None:
+        self._metrics.count_refusal(refusal.code)
+        responder.send_result(refusal, capacity)
+
+    def _send_error(self, responder: Responder, error: FedanswerError) -> None:
+        is_retryable = error.code in ("unavailable", "overloaded", "request_expired")
+        self._send_refusal(responder, Refusal(error.code, error.message, [], is_retryable))
+
+    def _shed_query(self, query: Query) -> None:
+        refusal = Refusal("overloaded", "The service is overloaded; ask again shortly")
+        self._send_refusal(query.responder, refusal)
+
+    def _start_task(self, coroutine: Coroutine[Any, Any, None]) -> None:
+        task = asyncio.create_task(coroutine)
+        self._tasks.add(task)
+        task.add_done_callback(self._tasks.discard)

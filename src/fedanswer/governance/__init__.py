@@ -1,0 +1,1 @@
+"""Proposing, reviewing and signing policies. Parties exchange only public files."""

@@ -1,0 +1,51 @@
+from fedanswer.enclave.aggregator.admission import (
+    CONGESTED_QUERY_COUNT,
+    DEFAULT_LANE,
+    MAX_WAIT_S,
+    AdmissionQueue,
+)
+from fedanswer.enclave.aggregator.batch import Batch
+from fedanswer.enclave.aggregator.query import Query
+from fedanswer.protocol.requests import Ask
+from fedanswer.text.planning import plan_question
+from tests.consortium import MemoryConsortium
+
+
+def create_query(member="bank-0", investigator="alice", question="mule account", **options):
+    planned = plan_question(question, None, None)
+    ask = Ask(question, **options)
+    return Query(None, member, investigator, ask, planned, planned.plan.term_capacity, 0.0, 2.5)
+
+
+def test_flooding_investigator_is_shed_and_colleagues_are_not():
+    queue = AdmissionQueue()
+    assert sum(queue.admit_query(create_query()) for _ in range(1000)) == CONGESTED_QUERY_COUNT
+    assert queue.admit_query(create_query(investigator="bob"))
+
+
+def test_member_that_invents_investigators_cannot_fill_the_queue():
+    queue = AdmissionQueue()
+    for index in range(1000):
+        queue.admit_query(create_query(investigator=str(index)))
+    assert not queue.is_full(0)
+    assert queue.admit_query(create_query(member="bank-1"))
+    assert queue.is_full(MAX_WAIT_S + 0.1)
+
+
+def test_special_lanes_cannot_starve_the_default_lane():
+    queue = AdmissionQueue()
+    for index in range(20):
+        queue.admit_query(create_query(exclude_silos=frozenset({str(index)})))
+    for _ in range(128):
+        queue.admit_query(create_query())
+    assert [len(queue.pop_batch()[1]) for _ in range(5)] == [1, 64, 1, 64, 1]
+
+
+def test_plan_frame_size_hides_the_question_and_the_asker():
+    policy = MemoryConsortium().chain.current
+    queries = [
+        create_query(question="4155550134"),
+        create_query(investigator="a.much.longer.name", question="romance scam with gift cards"),
+    ]
+    sizes = {len(Batch(1, DEFAULT_LANE, [query], policy).encode_plans(0.0)) for query in queries}
+    assert len(sizes) == 1

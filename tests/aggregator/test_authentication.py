@@ -1,0 +1,97 @@
+import os
+
+import pytest
+from msgspec.structs import replace
+
+from fedanswer.crypto.keys import PrivateKeys
+from fedanswer.enclave.aggregator.authentication import Authenticator
+from fedanswer.protocol.credentials import Credential, Revocation, RevocationSet
+from fedanswer.protocol.requests import Ask, Envelope, Fetch, Request
+from tests.consortium import MemoryConsortium
+from tests.errors import expect_error
+
+
+class Scenario(MemoryConsortium):
+    def __init__(self):
+        super().__init__()
+        self.client_keys = PrivateKeys.generate()
+        self.revocations = RevocationSet()
+        self.authenticator = Authenticator(self.chain, b"enclave", self.revocations)
+
+    def create_request(self, credential_changes=None, issuer="bank-0", **request_changes):
+        key, now_s = self.client_keys.signing_key, self.now_s
+        credential = Credential(
+            self.chain.service_id, "bank-0", key, "investigator", None, now_s, now_s + 1000
+        )
+        credential = replace(credential, **(credential_changes or {}))
+        request = Request(Ask("question"), "alice", b"enclave", os.urandom(32), 1, now_s, 2.5)
+        request = replace(request, **request_changes)
+        signed_credential = self.keys[issuer].sign_message("credential", credential)
+        return Envelope(
+            signed_credential, self.client_keys.sign_message("request", request)
+        ), request
+
+    def authenticate(self, **options):
+        return self.authenticator.authenticate(*self.create_request(**options), self.now_s)
+
+    def add_revocation(self, issuer="bank-0", **subject):
+        revocation = Revocation("bank-0", self.now_s, **subject)
+        signed = self.keys[issuer].sign_message("revocation", revocation)
+        return self.revocations.add([signed], self.chain.current)
+
+
+@pytest.mark.parametrize(
+    ("options", "code"),
+    [
+        ({"issuer": "bank-1"}, "invalid_credential"),
+        ({"credential_changes": {"public_key": os.urandom(32)}}, "invalid_credential"),
+        ({"credential_changes": {"service_id": "other"}}, "invalid_credential"),
+        ({"credential_changes": {"member": "operator"}}, "invalid_credential"),
+        ({"credential_changes": {"expires_at_s": 1}}, "credential_expired"),
+        ({"credential_changes": {"investigator": "bob"}}, "forbidden"),
+        ({"credential_changes": {"role": "auditor"}}, "forbidden"),
+        ({"recipient_key": b"other enclave"}, "request_replayed"),
+        ({"issued_at_s": 1}, "request_expired"),
+        ({"issued_at_s": float("nan")}, "request_expired"),
+    ],
+)
+def test_invalid_request_is_refused(options, code):
+    with expect_error(code):
+        Scenario().authenticate(**options)
+
+
+def test_request_is_single_use_even_after_the_clock_is_set_back():
+    scenario = Scenario()
+    authenticate, now_s = scenario.authenticator.authenticate, scenario.now_s
+    request = scenario.create_request()
+    assert authenticate(*request, now_s).member == "bank-0"
+    with expect_error("request_replayed"):
+        authenticate(*request, now_s)
+    authenticate(*scenario.create_request(issued_at_s=now_s + 500), now_s + 500)
+    with expect_error("request_expired"):
+        authenticate(*request, now_s)
+
+
+@pytest.mark.parametrize("change", [{"is_suspended": True}, {"registered_until_s": 1}])
+def test_inactive_member_fetches_but_does_not_ask(change):
+    scenario = Scenario()
+    first, *others = scenario.chain.current.members
+    members = (replace(first, **change), *others)
+    scenario.chain.extend([scenario.sign_successor(overrides={"members": members})])
+    assert scenario.authenticate(operation=Fetch("id")).member == "bank-0"
+    with expect_error("member_inactive"):
+        scenario.authenticate()
+
+
+def test_revoked_person_needs_a_newer_personal_credential():
+    scenario = Scenario()
+    assert not scenario.add_revocation(issuer="bank-1", investigator="alice")
+    assert scenario.add_revocation(investigator="alice")
+    newer = {"issued_at_s": scenario.now_s + 1}
+    with expect_error("credential_revoked"):
+        scenario.authenticate(credential_changes=newer)
+    assert scenario.authenticate(credential_changes={**newer, "investigator": "alice"})
+    assert scenario.authenticate(investigator="bob")
+    scenario.add_revocation(public_key=scenario.client_keys.signing_key)
+    with expect_error("credential_revoked"):
+        scenario.authenticate(investigator="bob")

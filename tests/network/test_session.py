@@ -1,0 +1,170 @@
+import contextlib
+import os
+from collections import deque
+
+import pytest
+from hypothesis import given, settings
+from hypothesis import strategies as st
+
+from fedanswer.crypto.keys import PrivateKeys
+from fedanswer.errors import FedanswerError
+from fedanswer.network.session import SESSION_LIFETIME_S, Session, SessionKind
+from tests.consortium import MEASUREMENT, OTHER_MEASUREMENT, MemoryConsortium
+from tests.errors import expect_error
+
+CONSORTIUM = MemoryConsortium()
+
+
+class SessionPair:
+    def __init__(self, member=None, enclave=None):
+        self.member = member or CONSORTIUM.create_member_identity()
+        self.enclave = enclave or CONSORTIUM.create_enclave_identity()
+        self.now_s = CONSORTIUM.now_s
+        self.frames, self.transcript, self.messages = deque(), [], []
+        self.initiator = Session(self.member, True, self.send_to_responder, os.urandom)
+        self.responder = Session(self.enclave, False, self.send_to_initiator, os.urandom)
+
+    def send_to_responder(self, kind, body):
+        self.frames.append((self.responder, kind, body))
+
+    def send_to_initiator(self, kind, body):
+        self.frames.append((self.initiator, kind, body))
+
+    def deliver_frame(self):
+        session, kind, body = frame = self.frames.popleft()
+        self.transcript.append(frame)
+        if (message := session.receive(kind, body, self.now_s)) is not None:
+            self.messages.append(message)
+
+    def deliver_all(self):
+        while self.frames:
+            self.deliver_frame()
+
+    def connect(self):
+        self.initiator.start_handshake()
+        self.deliver_all()
+        return self
+
+
+def test_handshake_authenticates_both_sides_and_encrypts():
+    pair = SessionPair().connect()
+    pair.initiator.send(1, b"canary passage")
+    pair.deliver_all()
+    assert pair.messages == [b"canary passage"]
+    assert (pair.responder.peer.name, pair.initiator.peer.measurement) == ("bank-0", MEASUREMENT)
+    assert not any(b"canary" in body for _, _, body in pair.transcript)
+
+
+@pytest.mark.parametrize(
+    ("options", "code"),
+    [
+        ({"measurement": OTHER_MEASUREMENT}, "measurement_not_approved"),
+        ({"service_id": "0" * 64}, "wrong_service"),
+    ],
+)
+def test_unapproved_enclave_gets_no_key(options, code):
+    pair = SessionPair(enclave=CONSORTIUM.create_enclave_identity(**options))
+    with expect_error(code):
+        pair.connect()
+    assert not pair.frames
+    with expect_error("not_established"):
+        pair.initiator.send(1, b"passage")
+
+
+def test_member_without_its_roster_key_is_rejected():
+    pair = SessionPair()
+    pair.member.keys = PrivateKeys.generate()
+    with expect_error("invalid_signature"):
+        pair.connect()
+
+
+@pytest.mark.parametrize("is_same_boot", [True, False])
+def test_recorded_release_cannot_be_replayed(is_same_boot):
+    recorded = SessionPair().connect()
+    target = SessionPair(enclave=recorded.enclave if is_same_boot else None)
+    hello, release = [frame[1:] for frame in recorded.transcript if frame[0] is recorded.responder]
+    target.responder.receive(*hello, target.now_s)
+    with expect_error("stale_release"):
+        target.responder.receive(*release, target.now_s)
+
+
+@pytest.mark.parametrize(
+    "alter_frames",
+    [
+        deque.reverse,
+        deque.popleft,
+        lambda frames: frames.append(frames[0]),
+        lambda frames: frames.appendleft((frames[0][0], 2, frames.popleft()[2])),
+    ],
+    ids=["reordered", "dropped", "replayed", "kind_changed"],
+)
+def test_altered_frame_sequence_is_fatal(alter_frames):
+    pair = SessionPair().connect()
+    pair.initiator.send(1, b"first")
+    pair.initiator.send(1, b"second")
+    alter_frames(pair.frames)
+    with expect_error("invalid_ciphertext"):
+        pair.deliver_all()
+
+
+def test_renewal_loses_no_message_and_extends_the_session():
+    pair = SessionPair().connect()
+    sent_count = 0
+    for _ in range(3):
+        pair.now_s += 0.6 * SESSION_LIFETIME_S
+        pair.initiator.handle_tick(pair.now_s)
+        while any(kind >= SessionKind.HELLO for _, kind, _ in pair.frames):
+            pair.initiator.send(1, b"reply")
+            pair.responder.send(1, b"plan")
+            sent_count += 2
+            pair.deliver_frame()
+        pair.deliver_all()
+    assert len(pair.messages) == sent_count > 0
+
+
+@pytest.mark.parametrize("direction", [1, -1])
+def test_session_expires_without_renewal(direction):
+    pair = SessionPair().connect()
+    pair.responder.send(1, b"plan")
+    pair.now_s += direction * (SESSION_LIFETIME_S + 1)
+    with expect_error("session_expired"):
+        pair.deliver_all()
+
+
+@pytest.mark.parametrize("side", ["member", "enclave"])
+def test_newer_policy_arrives_before_verification(side):
+    pair = SessionPair(enclave=CONSORTIUM.create_enclave_identity(OTHER_MEASUREMENT))
+    successor = CONSORTIUM.sign_successor(approved_measurements=[OTHER_MEASUREMENT])
+    getattr(pair, side).chain.extend([successor])
+    pair.connect()
+    assert (pair.member.chain.version, pair.enclave.chain.version) == (2, 2)
+    assert pair.initiator.peer.measurement == OTHER_MEASUREMENT
+
+
+def test_revoking_the_measurement_ends_an_established_session():
+    pair = SessionPair().connect()
+    successor = CONSORTIUM.sign_successor(
+        approved_measurements=[OTHER_MEASUREMENT], revoked_measurements=[MEASUREMENT]
+    )
+    pair.enclave.chain.extend([successor])
+    pair.responder.announce_policy()
+    pair.deliver_all()
+    with expect_error("measurement_not_approved"):
+        pair.initiator.handle_tick(pair.now_s)
+
+
+@settings(max_examples=100, deadline=None)
+@given(st.integers(0, 3), st.integers(0, 10_000), st.integers(1, 255))
+def test_corrupted_handshake_fails_cleanly_or_reaches_the_true_peers(step, position, mask):
+    pair = SessionPair()
+    pair.initiator.start_handshake()
+    for _ in range(step):
+        pair.deliver_frame()
+    session, kind, body = pair.frames.popleft()
+    corrupted = bytearray(body)
+    corrupted[position % len(body)] ^= mask
+    pair.frames.appendleft((session, kind, corrupted))
+    with contextlib.suppress(FedanswerError):
+        pair.deliver_all()
+    peer = pair.initiator.peer
+    assert peer is None or (step < 2 and peer.encryption_key == pair.enclave.keys.encryption_key)

@@ -1,0 +1,54 @@
+import pytest
+
+from fedanswer.crypto.keys import PrivateKeys
+from fedanswer.protocol.policy import PolicyChain
+from tests.consortium import MemoryConsortium
+from tests.errors import expect_error
+
+CONSORTIUM = MemoryConsortium()
+
+
+def test_majority_extends_the_chain_and_old_policies_change_nothing():
+    chain = CONSORTIUM.copy_chain()
+    majority = {name: CONSORTIUM.keys[name] for name in ("bank-1", "bank-2")}
+    chain.extend([CONSORTIUM.sign_successor(majority, values={"quorum": 3})])
+    chain.extend(CONSORTIUM.chain.signed_policies)
+    assert (chain.version, chain.current.quorum) == (2, 3)
+
+
+@pytest.mark.parametrize(
+    "options",
+    [
+        {"signers": {"bank-0": CONSORTIUM.keys["bank-0"]}},
+        {"signers": dict.fromkeys(CONSORTIUM.keys, CONSORTIUM.keys["bank-0"])},
+        {"signers": {"bank-0": CONSORTIUM.keys["bank-0"], "operator": PrivateKeys.generate()}},
+        {"overrides": {"previous_digest": bytes(32)}},
+        {"overrides": {"version": 3}},
+        {"overrides": {"measurements": ()}},
+        {"overrides": {"quorum": 0}},
+        {"overrides": {"signature_threshold": 1}},
+        {"overrides": {"store_slot_count": 1}},
+    ],
+)
+def test_invalid_successor_is_rejected(options):
+    chain = CONSORTIUM.copy_chain()
+    with expect_error("invalid_policy", "invalid_signature"):
+        chain.extend([CONSORTIUM.sign_successor(**options)])
+    assert chain.version == 1
+
+
+def test_successor_is_authorized_by_the_old_roster():
+    impostors = MemoryConsortium()
+    overrides = {"members": impostors.chain.current.members}
+    with expect_error("invalid_signature"):
+        CONSORTIUM.copy_chain().extend([CONSORTIUM.sign_successor(impostors.keys, overrides)])
+
+
+def test_genesis_must_match_the_pinned_service_id():
+    with expect_error("invalid_policy"):
+        PolicyChain(CONSORTIUM.chain.service_id, MemoryConsortium().chain.signed_policies)
+
+
+def test_policy_expires():
+    with expect_error("policy_expired"):
+        CONSORTIUM.chain.get_unexpired(CONSORTIUM.chain.current.expires_at_s)
