@@ -82,7 +82,9 @@ def test_member_without_its_roster_key_is_rejected():
 def test_recorded_release_cannot_be_replayed(is_same_boot):
     recorded = SessionPair().connect()
     target = SessionPair(enclave=recorded.enclave if is_same_boot else None)
-    hello, release = [frame[1:] for frame in recorded.transcript if frame[0] is recorded.responder]
+    hello, release, *_ = [
+        frame[1:] for frame in recorded.transcript if frame[0] is recorded.responder
+    ]
     target.responder.receive(*hello, target.now_s)
     with expect_error("stale_release"):
         target.responder.receive(*release, target.now_s)

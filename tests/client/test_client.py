@@ -1,0 +1,108 @@
+import asyncio
+import json
+import signal
+import subprocess
+import sys
+
+import pytest
+
+from fedanswer import AsyncClient, Client
+from tests.errors import expect_error
+
+QUESTION = "Who has seen account 4471902238?"
+CORPUS = {
+    "bank-a": [{"id": "1", "text": "The branch closed early."}],
+    "bank-b": [{"id": "1", "text": "Account 4471902238 received \x1b[2J three wires."}],
+    "bank-c": [{"id": "1", "text": "Cash left account 4471-902-238 within an hour."}],
+}
+
+
+@pytest.fixture(scope="module")
+def cluster(start_module_cluster):
+    return start_module_cluster(CORPUS)
+
+
+@pytest.fixture
+async def client(cluster):
+    async with AsyncClient.from_profile(cluster.get_profile_path("bank-a")) as client:
+        yield client
+
+
+def run_command(cluster, command, *arguments):
+    profile = cluster.get_profile_path("bank-a")
+    argv = [sys.executable, "-m", "fedanswer", command, "--profile", profile, *arguments]
+    return subprocess.run(argv, capture_output=True, text=True, check=False)
+
+
+def list_matches(answer):
+    return sorted(match.silo for match in answer.matches)
+
+
+async def test_burst_of_concurrent_calls_is_answered(client):
+    answers = await asyncio.gather(*(client.ask(QUESTION, investigator="al") for _ in range(2000)))
+    assert len({answer.id for answer in answers}) == 2000
+    for answer in answers:
+        assert list_matches(answer) == [silo for silo in answer.contributed if silo != "bank-a"]
+
+
+async def test_only_the_asker_fetches(cluster, client):
+    answer = await client.ask(QUESTION, investigator="alice")
+    assert await client.fetch(answer.id, investigator="alice") == answer
+    with expect_error("forbidden"):
+        await client.fetch(answer.id, investigator="bob")
+    with (
+        Client.from_profile(cluster.get_profile_path("bank-b")) as other,
+        expect_error("forbidden"),
+    ):
+        other.fetch(answer.id, investigator="alice")
+    with expect_error("not_found"):
+        await client.fetch(answer.id[::-1], investigator="alice")
+
+
+async def test_excluded_silos_count_against_the_quorum(client):
+    answer = await client.ask(QUESTION, investigator="alice", exclude_silos=["bank-b"])
+    assert (answer.excluded, list_matches(answer)) == (["bank-b"], ["bank-c"])
+    with expect_error("quorum_not_met"):
+        await client.ask(QUESTION, investigator="alice", exclude_silos=["bank-b", "bank-c"])
+    with expect_error("unknown_silo"):
+        await client.ask(QUESTION, investigator="alice", exclude_silos=["bank-z"])
+
+
+@pytest.mark.parametrize("node", ["replica-0", "coordinator-0", "coordinator-1"])
+async def test_paused_node_fails_no_query(cluster, client, node):
+    saved = await client.ask(QUESTION, investigator="alice")
+    cluster.signal_node(node, signal.SIGSTOP)
+    try:
+        answer = await client.ask(QUESTION, investigator="alice", wait_for_all=True)
+        assert list_matches(answer) == ["bank-b", "bank-c"]
+        async with AsyncClient.from_profile(cluster.get_profile_path("bank-a")) as new_client:
+            assert await new_client.fetch(saved.id, investigator="alice") == saved
+    finally:
+        cluster.signal_node(node, signal.SIGCONT)
+
+
+def test_default_output_names_references_and_drops_terminal_escapes(cluster):
+    options = ("--investigator", "alice")
+    answer = json.loads(
+        run_command(cluster, "ask", *options, "--json", "--wait-for-all", QUESTION).stdout
+    )
+    output = run_command(cluster, "fetch", *options, answer["id"]).stdout
+    assert [citation["reference"] in output for citation in answer["citations"]] == [True, True]
+    assert "three wires" in output
+    assert "\x1b" not in output
+
+
+def test_receipt_verifies_and_any_alteration_fails(cluster, tmp_path):
+    path = tmp_path / "receipt.json"
+    asked = run_command(
+        cluster, "ask", "--investigator", "al", "--json", "--receipt", path, QUESTION
+    )
+    assert run_command(cluster, "verify", "--json", path).stdout == asked.stdout
+    assert "invalid_policy" in run_command(cluster, "verify", "--service-id", "0" * 64, path).stderr
+    receipt, answer_id = path.read_text(), json.loads(asked.stdout)["id"]
+    for old, new, code in [
+        ("Who has seen", "Who has hidden", "answer_altered"),
+        (answer_id, answer_id[::-1], "invalid_signature"),
+    ]:
+        path.write_text(receipt.replace(old, new))
+        assert code in run_command(cluster, "verify", path).stderr
