@@ -54,6 +54,8 @@ def build_image(image_file: Path, package_directory: Path = PACKAGE_DIRECTORY) -
         with zipfile.ZipFile(archive_file, "w") as archive:
             for name in image.list_files(directory):
                 archive.writestr(zipfile.ZipInfo(name), (directory / name).read_bytes())
+        with archive_file.open("rb") as file:
+            os.fsync(file)
         archive_file.replace(image_file)
         return image.measure_directory(directory)
 

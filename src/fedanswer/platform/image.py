@@ -62,7 +62,7 @@ def measure_archive(image: BinaryIO) -> str:
     with _open_archive(image) as archive:
         for name in archive.namelist():
             with archive.open(name) as file:
-                digests[name] = hashlib.file_digest(file, "sha256").digest()  # type: ignore[arg-type]
+                digests[name] = hashlib.file_digest(file, "sha256").digest()  # type: ignore[call-overload]
     return _combine_digests(digests)
 
 
@@ -76,11 +76,11 @@ def load_image(image: BinaryIO, cache_directory: Path) -> Iterator[Path]:
     """
     directory = cache_directory / measure_archive(image)
     cache_directory.mkdir(mode=0o700, parents=True, exist_ok=True)
-    with _lock_directory(cache_directory, fcntl.LOCK_EX) as cache_lock:
+    with lock_directory(cache_directory, fcntl.LOCK_EX) as cache_lock:
         if not directory.exists() or measure_directory(directory) != directory.name:
             _remove_unused_copies(cache_directory)
             _extract_archive(image, directory)
-        with _lock_directory(directory, fcntl.LOCK_SH):
+        with lock_directory(directory, fcntl.LOCK_SH):
             fcntl.flock(cache_lock, fcntl.LOCK_UN)
             yield directory
 
@@ -100,12 +100,12 @@ def _extract_archive(image: BinaryIO, directory: Path) -> None:
 
 def _remove_unused_copies(cache_directory: Path) -> None:
     for directory in [*cache_directory.glob("[0-9a-f]" * 96), *cache_directory.glob("staging")]:
-        with suppress(BlockingIOError), _lock_directory(directory, fcntl.LOCK_EX | fcntl.LOCK_NB):
+        with suppress(BlockingIOError), lock_directory(directory, fcntl.LOCK_EX | fcntl.LOCK_NB):
             shutil.rmtree(directory)
 
 
 @contextmanager
-def _lock_directory(directory: Path, operation: int) -> Iterator[int]:
+def lock_directory(directory: Path, operation: int) -> Iterator[int]:
     descriptor = os.open(directory, os.O_RDONLY | os.O_DIRECTORY)
     try:
         fcntl.flock(descriptor, operation)

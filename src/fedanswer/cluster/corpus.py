@@ -1,0 +1,105 @@
+"""Map a corpus directory to silos, and import it into them."""
+
+import os
+from collections.abc import Callable, Iterator
+from concurrent.futures import ThreadPoolExecutor
+from pathlib import Path
+from typing import Literal
+
+import msgspec
+
+from fedanswer.client.silo_admin import SiloAdmin
+from fedanswer.cluster.settings import Layout, Node
+from fedanswer.config import read_json, write_json
+from fedanswer.errors import FedanswerError, UsageError
+from fedanswer.importers import RejectedRow, read_documents
+from fedanswer.protocol.document import Document
+from fedanswer.protocol.encoding import compute_digest
+from fedanswer.protocol.policy import MemberName
+
+MAX_REPORTED_ROWS = 10  # Per source.
+
+Reporter = Callable[[str], object]
+
+
+class CorpusRecord(msgspec.Struct):
+    """The corpus whose import is unfinished, and the fingerprints of the imported sources."""
+
+    format_version: Literal[1] = 1
+    pending_path: bytes = b""
+    fingerprints: set[bytes] = set()
+
+
+def read_corpus_record(layout: Layout) -> CorpusRecord:
+    path = layout.corpus_file
+    return read_json(path, CorpusRecord) if path.exists() else CorpusRecord()
+
+
+def list_sources(corpus: Path) -> dict[str, list[Path]]:
+    """Return the visible files and subdirectories of `corpus` by silo name, which is their stem."""
+    if not corpus.exists():
+        raise UsageError("file_not_found", f"corpus={str(corpus)!r} does not exist")
+    sources: dict[str, list[Path]] = {}
+    for path in sorted(corpus.iterdir()) if corpus.is_dir() else [corpus]:
+        if not path.name.startswith((".", "~$")):
+            try:
+                name = msgspec.convert(Path(path.name.removesuffix(".gz")).stem, MemberName)
+            except (msgspec.ValidationError, UnicodeError) as error:
+                message = f"{path.name!r} cannot name a silo; rename it. {error}"
+                raise UsageError("invalid_silo_name", message) from None
+            sources.setdefault(name, []).append(path)
+    if not sources:
+        raise UsageError("empty_corpus", f"corpus={str(corpus)!r} has no files or subdirectories")
+    return dict(sorted(sources.items()))
+
+
+def import_corpus(layout: Layout, corpus: Path, report: Reporter) -> None:
+    """Import the sources that are new, changed or lost.
+
+    An unchanged source is skipped, because importing it again would undo later updates.
+    """
+    record = read_corpus_record(layout)
+
+    def import_silo(silo: str, paths: list[Path]) -> int:
+        admin = SiloAdmin.from_config(layout.get_config_file(Node(silo, "silo")))
+        document_count = 0
+        for path in paths:
+            fingerprint = _compute_fingerprint(path)
+            if fingerprint not in record.fingerprints or admin.get_status().missing_imports:
+                documents = _read_source(silo, path, report)
+                document_count += admin.import_documents(documents, source=str(path))[0]
+                record.fingerprints.add(fingerprint)
+        return document_count
+
+    sources = list_sources(corpus)
+    try:
+        with ThreadPoolExecutor(len(os.sched_getaffinity(0)) + 1) as executor:
+            document_count = sum(executor.map(import_silo, sources, sources.values()))
+        record.pending_path = b""
+    finally:
+        write_json(layout.corpus_file, record)
+    report(f"Imported {document_count:,} documents.")
+
+
+def _read_source(silo: str, path: Path, report: Reporter) -> Iterator[Document]:
+    has_documents, rejected_count, last_rejection = False, 0, None
+    for item in read_documents([path]):
+        if isinstance(item, RejectedRow):
+            rejected_count, last_rejection = rejected_count + 1, item
+            if rejected_count <= MAX_REPORTED_ROWS:
+                report(f"Rejected: {item}")
+        else:
+            has_documents = True
+            yield item
+    if rejected_count and not has_documents:
+        # An empty silo would answer "no match" on behalf of documents that it never read.
+        message = f"No document for silo={silo!r} could be read: {last_rejection}"
+        raise FedanswerError("import_failed", message)
+    if rejected_count > MAX_REPORTED_ROWS:
+        report(f"Rejected {rejected_count:,} rows of {silo}; `fedanswer silo import` lists all.")
+
+
+def _compute_fingerprint(source: Path) -> bytes:
+    files = [path for path in [source, *sorted(source.rglob("*"))] if path.is_file()]
+    versions = [(path.name, path.stat().st_size, path.stat().st_mtime_ns) for path in files]
+    return compute_digest(ascii((source.name, versions)).encode())

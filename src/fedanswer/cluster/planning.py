@@ -1,0 +1,64 @@
+"""Turn settings and silo names into the topology of a local cluster."""
+
+from collections.abc import Iterator
+from contextlib import contextmanager
+from itertools import islice
+from re import fullmatch
+
+import msgspec
+
+from fedanswer.cluster.ports import reserve_addresses
+from fedanswer.cluster.settings import ClusterSettings, Topology
+from fedanswer.config import parse_address
+from fedanswer.errors import UsageError
+from fedanswer.protocol.policy import MAX_MEMBERS
+
+
+def check_settings(
+    settings: ClusterSettings, silo_names: list[str], previous: Topology | None
+) -> None:
+    """Raise UsageError unless a new cluster, or the `previous` one, can take these values."""
+    try:
+        msgspec.convert(msgspec.to_builtins(settings), ClusterSettings)
+    except msgspec.ValidationError as error:
+        raise UsageError("invalid_argument", str(error)) from None
+    for name in silo_names:
+        if fullmatch(r"gateway|(platform|replica|coordinator)-\d+", name):
+            raise UsageError("invalid_silo_name", f"silo={name!r} is reserved; rename its file")
+        if previous and name not in previous.silo_names:
+            message = f"silo={name!r} is not in this cluster; use a new directory for a new roster"
+            raise UsageError("unknown_silo", message)
+    silo_count = len(previous.silo_names if previous else silo_names)
+    if silo_count > MAX_MEMBERS:
+        message = f"silo_count={silo_count} exceeds {MAX_MEMBERS}; group files in subdirectories"
+        raise UsageError("invalid_argument", message)
+    if settings.quorum and settings.quorum > silo_count:
+        message = f"quorum={settings.quorum} exceeds silo_count={silo_count}"
+        raise UsageError("invalid_argument", message)
+    if previous and settings.replica_count != previous.settings.replica_count:
+        message = f"replica_count={previous.settings.replica_count} of a cluster cannot change"
+        raise UsageError("invalid_argument", message)
+
+
+@contextmanager
+def plan_topology(
+    settings: ClusterSettings, silo_names: list[str], previous: Topology | None
+) -> Iterator[Topology]:
+    """Yield a topology on reserved loopback ports, which are the `previous` ones if still free."""
+    count = (
+        settings.coordinator_count + 1 + settings.replica_count * (1 + settings.aggregator_count)
+    )
+    first_port = parse_address(previous.coordinator_addresses[0])[1] if previous else None
+    with reserve_addresses(count, first_port) as reserved_addresses:
+        addresses = iter(reserved_addresses)
+        yield Topology(
+            settings=settings,
+            silo_names=previous.silo_names if previous else silo_names,
+            coordinator_addresses=list(islice(addresses, settings.coordinator_count)),
+            store_addresses=list(islice(addresses, settings.replica_count)),
+            gateway_address=next(addresses) if settings.gateway else None,
+            aggregator_addresses=[
+                list(islice(addresses, settings.aggregator_count))
+                for _ in range(settings.replica_count)
+            ],
+        )

@@ -1,0 +1,217 @@
+"""Write the keys, policies and configurations of a topology, playing every party at once.
+
+Nothing here starts a process, and the files use relative paths, so they can be copied to other
+machines. Every function can be repeated after an interruption.
+"""
+
+import os
+import time
+from pathlib import Path
+
+import msgspec
+from msgspec.structs import replace
+
+from fedanswer.client.directory import CoordinatorApi
+from fedanswer.client.profile import issue_profile
+from fedanswer.cluster.settings import Layout, Node, Topology
+from fedanswer.config import (
+    PRIVATE_MODE,
+    parse_address,
+    read_config,
+    read_json,
+    write_config,
+    write_file,
+)
+from fedanswer.coordinator.config import CoordinatorConfig
+from fedanswer.crypto.keys import PrivateKeys
+from fedanswer.crypto.members import sign_policy
+from fedanswer.gateway.config import write_local_config
+from fedanswer.platform.attester import Attester
+from fedanswer.platform.config import KEY_FILE, PlatformConfig, ReplicaConfig, create_platform_key
+from fedanswer.protocol.policy import Member, Policy, PolicyChain
+from fedanswer.silo import membership
+from fedanswer.silo.config import Disclosures, SiloConfig
+from fedanswer.silo.trust import TrustDirectory
+
+LIFETIME_S = 10 * 365 * 86_400  # Of the policy, the registrations and the profiles.
+MINIMUM_DAILY_LIMIT = 100
+
+_SILO_SETTINGS = ("daily_limit", "engine", "embedding_model")
+
+
+def provision_cluster(
+    layout: Layout, topology: Topology, measurement: str, previous: Topology | None = None
+) -> None:
+    """Create what is missing, apply what changed since `previous`, and approve `measurement`."""
+    if not layout.policy_file.exists():
+        _create_genesis_policy(layout, topology, measurement)
+    chain = _read_newest_chain(layout, topology)
+    policy = chain.current
+    if measurement not in policy.measurements:
+        policy = replace(policy, measurements=(measurement,))
+    if topology != previous:
+        if previous is None or topology.quorum != previous.quorum:
+            policy = replace(policy, quorum=topology.quorum)
+        policy = replace(policy, minimum_daily_limit=_get_minimum_limit(topology))
+    if policy != chain.current:
+        _append_policy(layout, topology, chain, policy)
+    chain.write(layout.policy_file)
+
+    for node in topology.list_nodes():
+        if node.role == "silo":
+            _configure_member(layout, topology, previous, node, chain)
+        elif topology != previous or not layout.get_config_file(node).exists():
+            _configure_node(layout, topology, node)
+
+
+def create_storage_key(layout: Layout, topology: Topology) -> None:
+    """Complete genesis, unless that is done. Needs a running aggregator and coordinator."""
+    chain = PolicyChain.read(layout.policy_file)
+    coordinators = CoordinatorApi(topology.coordinator_urls)
+    if chain.current.storage_key is None:
+        policy = replace(chain.current, storage_key=coordinators.create_storage_key())
+        _append_policy(layout, topology, chain, policy)
+        # Written before any enclave sees it, so that no second key is ever signed for this version.
+        chain.write(layout.policy_file)
+    coordinators.apply_policies(chain.signed_policies)
+
+
+def _create_genesis_policy(layout: Layout, topology: Topology, measurement: str) -> None:
+    expires_at_s = int(time.time()) + LIFETIME_S
+    members, roots = [], []
+    for node in topology.list_nodes():
+        config_file = layout.get_config_file(node)
+        directory = config_file.parent
+        if node.role == "platform":
+            if not (directory / KEY_FILE).exists():
+                create_platform_key(directory)
+            roots.append(Attester.from_pem((directory / KEY_FILE).read_bytes()).root)
+        elif node.role == "silo":
+            if not config_file.exists():
+                # No policy names the key that an interrupted attempt may have left.
+                (directory / membership.DEFAULT_PATHS["key_file"]).unlink(missing_ok=True)
+                membership.create_member_files(
+                    directory,
+                    name=node.name,
+                    contact=f"fraud-desk@{node.name}.example",
+                    registered_until_s=expires_at_s,
+                    disclosure=Disclosures(sar="excerpt"),
+                    data_directory=os.path.relpath(layout.get_data_directory(node), directory),
+                    **{name: getattr(topology.settings, name) for name in _SILO_SETTINGS},
+                )
+            members.append(read_json(directory / membership.JOIN_REQUEST_NAME, Member))
+    policy = Policy(
+        expires_at_s=expires_at_s,
+        members=tuple(members),
+        signature_threshold=len(members) // 2 + 1,
+        measurements=(measurement,),
+        platform_roots=tuple(roots),
+        store_slot_count=len(topology.store_addresses),
+        quorum=topology.quorum,
+        minimum_daily_limit=_get_minimum_limit(topology),
+    )
+    signed_policy = sign_policy(policy, _read_member_keys(layout, topology))
+    PolicyChain.from_genesis([signed_policy]).write(layout.policy_file)
+
+
+def _get_minimum_limit(topology: Topology) -> int:
+    limit = topology.settings.daily_limit
+    return MINIMUM_DAILY_LIMIT if limit is None else min(limit, MINIMUM_DAILY_LIMIT)
+
+
+def _read_silo_configs(layout: Layout, topology: Topology) -> list[SiloConfig]:
+    files = (layout.get_config_file(Node(name, "silo")) for name in topology.silo_names)
+    return [read_config(file, SiloConfig) for file in files]
+
+
+def _read_member_keys(layout: Layout, topology: Topology) -> dict[str, PrivateKeys]:
+    configs = _read_silo_configs(layout, topology)
+    return {config.member: PrivateKeys.read(config.key_file) for config in configs}
+
+
+def _read_newest_chain(layout: Layout, topology: Topology) -> PolicyChain:
+    """Include the policies that silos learned while running, so that the chain cannot fork."""
+    chain = PolicyChain.read(layout.policy_file)
+    for config in _read_silo_configs(layout, topology):
+        if config.service_id is not None:
+            silo_chain = TrustDirectory(config.trust_directory).read_chain(chain.service_id)
+            chain.extend(silo_chain.signed_policies)
+    return chain
+
+
+def _append_policy(layout: Layout, topology: Topology, chain: PolicyChain, policy: Policy) -> None:
+    policy = replace(policy, version=chain.version + 1, previous_digest=chain.digests[-1])
+    chain.extend([sign_policy(policy, _read_member_keys(layout, topology))])
+
+
+def _configure_member(
+    layout: Layout, topology: Topology, previous: Topology | None, node: Node, chain: PolicyChain
+) -> None:
+    config_file, profile_file = layout.get_config_file(node), layout.get_profile_file(node.name)
+    for name in _SILO_SETTINGS:
+        if previous and getattr(topology.settings, name) != getattr(previous.settings, name):
+            _set_config_field(config_file, name, getattr(topology.settings, name))
+    config = read_config(config_file, SiloConfig)
+    if not profile_file.exists():
+        membership.join_service(config_file, chain, topology.coordinator_urls)
+        issue_profile(
+            profile_file,
+            member=node.name,
+            member_keys=PrivateKeys.read(config.key_file),
+            service_id=chain.service_id,
+            coordinators=topology.coordinator_urls,
+            lifetime_s=LIFETIME_S,
+        )
+    elif previous and topology.coordinator_urls != previous.coordinator_urls:
+        for file in (config_file, profile_file):
+            _set_config_field(file, "coordinators", topology.coordinator_urls)
+
+
+def _set_config_field(config_file: Path, name: str, value: object) -> None:
+    fields = msgspec.toml.decode(config_file.read_text("utf-8-sig")) | {name: value}
+    if value is None:
+        del fields[name]
+    write_file(config_file, msgspec.toml.encode(fields), PRIVATE_MODE)
+
+
+def _configure_node(layout: Layout, topology: Topology, node: Node) -> None:
+    config_file = layout.get_config_file(node)
+    relative = Layout(Path(os.path.relpath(layout.directory, config_file.parent)))
+    aggregator_addresses = [each for slot in topology.aggregator_addresses for each in slot]
+    config: msgspec.Struct
+    if node.role == "platform":
+        config = PlatformConfig(
+            key_file=KEY_FILE,
+            socket_file=relative.get_socket_file(node),
+            image_directory=relative.image_directory,
+            volume_directory=relative.volume_directory,
+            quote_latency_ms=topology.settings.quote_latency_ms,
+            evidence_lifetime_s=topology.settings.evidence_lifetime_s,
+        )
+    elif node.role == "replica":
+        config = ReplicaConfig(
+            slot=topology.store_addresses.index(node.addresses[0]),
+            platform_socket_file=relative.get_socket_file(node.platform),
+            image_file=relative.image_file,
+            policy_file=relative.policy_file,
+            volume=node.name,
+            store_listen_address=node.addresses[0],
+            aggregator_listen_addresses=list(node.addresses[1:]),
+            store_addresses=topology.store_addresses,
+            aggregator_addresses=aggregator_addresses,
+        )
+    elif node.role == "coordinator":
+        config = CoordinatorConfig(
+            listen_address=node.addresses[0],
+            aggregator_addresses=aggregator_addresses,
+            store_addresses=topology.store_addresses,
+        )
+    else:
+        write_local_config(
+            config_file,
+            profile=relative.get_profile_file(topology.silo_names[0]),
+            data_directory=relative.get_data_directory(node),
+            port=parse_address(node.addresses[0])[1],
+        )
+        return
+    write_config(config_file, config)

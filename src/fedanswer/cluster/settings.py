@@ -1,0 +1,107 @@
+"""What a cluster consists of, and where its files are."""
+
+from dataclasses import dataclass
+from pathlib import Path
+from typing import Annotated, Literal
+
+import msgspec
+
+from fedanswer.platform.attester import DEFAULT_LIFETIME_S
+from fedanswer.platform.config import EvidenceLifetime, QuoteLatency
+from fedanswer.retrieval.types import EngineName
+
+Role = Literal["platform", "replica", "coordinator", "silo", "gateway"]
+
+
+class ClusterSettings(msgspec.Struct, frozen=True, kw_only=True):
+    """`quorum=None` is two thirds of the silos, and any other None is the silos' own default."""
+
+    replica_count: Annotated[int, msgspec.Meta(ge=1, le=15)] = 3
+    aggregator_count: Annotated[int, msgspec.Meta(ge=1, le=32)] = 1  # Per replica.
+    coordinator_count: Annotated[int, msgspec.Meta(ge=1, le=32)] = 2
+    quorum: Annotated[int, msgspec.Meta(ge=1)] | None = None
+    daily_limit: Annotated[int, msgspec.Meta(ge=0)] | None = None
+    quote_latency_ms: QuoteLatency = 0
+    evidence_lifetime_s: EvidenceLifetime = DEFAULT_LIFETIME_S
+    engine: EngineName | None = None
+    embedding_model: str | None = None
+    gateway: bool = True
+
+
+class Topology(msgspec.Struct, frozen=True, kw_only=True):
+    """The nodes of a cluster. Addresses are HOST:PORT, and enclaves' are listed by slot."""
+
+    format_version: Literal[1] = 1
+    settings: ClusterSettings
+    silo_names: list[str]
+    store_addresses: list[str]
+    aggregator_addresses: list[list[str]]
+    coordinator_addresses: list[str]
+    gateway_address: str | None = None
+
+    @property
+    def quorum(self) -> int:
+        return self.settings.quorum or -(-2 * len(self.silo_names) // 3)
+
+    @property
+    def coordinator_urls(self) -> list[str]:
+        return [f"http://{address}" for address in self.coordinator_addresses]
+
+    def list_nodes(self) -> list["Node"]:
+        slots = list(enumerate(zip(self.store_addresses, self.aggregator_addresses, strict=True)))
+        coordinators = enumerate(self.coordinator_addresses)
+        return [
+            *(Node(f"platform-{slot}", "platform") for slot, _ in slots),
+            *(Node(f"replica-{slot}", "replica", (store, *rest)) for slot, (store, rest) in slots),
+            *(Node(f"coordinator-{index}", "coordinator", (each,)) for index, each in coordinators),
+            *(Node(name, "silo") for name in self.silo_names),
+            *(
+                [Node("gateway", "gateway", (self.gateway_address,))]
+                if self.gateway_address
+                else []
+            ),
+        ]
+
+
+@dataclass(frozen=True)
+class Node:
+    """A unit that starts and stops. A replica's first address is its store's."""
+
+    name: str
+    role: Role
+    addresses: tuple[str, ...] = ()
+
+    @property
+    def platform(self) -> "Node":
+        """The platform that runs this replica."""
+        return Node(self.name.replace("replica", "platform"), "platform")
+
+
+class Layout:
+    """The paths in a cluster's directory. Configuration files refer to them relatively."""
+
+    def __init__(self, directory: Path) -> None:
+        self.directory = directory
+        self.topology_file = directory / "cluster.json"
+        self.policy_file = directory / "policy.json"
+        self.corpus_file = directory / "corpus.json"
+        self.run_directory = directory / "run"  # Derived files, which `cluster down` deletes.
+        self.image_file = self.run_directory / "enclave.zip"
+        self.image_directory = self.run_directory / "images"
+        self.volume_directory = directory / "data"
+
+    def get_config_file(self, node: Node) -> Path:
+        group = "members" if node.role == "silo" else "nodes"
+        return self.directory / group / node.name / f"{node.role}.toml"
+
+    def get_profile_file(self, silo: str) -> Path:
+        return self.directory / "members" / silo / "profile.toml"
+
+    def get_socket_file(self, platform: Node) -> Path:
+        return self.run_directory / f"{platform.name}.sock"
+
+    def get_data_directory(self, node: Node) -> Path:
+        return self.volume_directory / node.name
+
+    def get_log_file(self, node: Node) -> Path:
+        return self.directory / "logs" / f"{node.name}.log"

@@ -1,0 +1,159 @@
+"""Ask every node of a cluster for its state."""
+
+import asyncio
+import http.client
+from concurrent.futures import ThreadPoolExecutor
+from contextlib import closing
+from dataclasses import dataclass, field
+from typing import Literal
+
+import msgspec
+
+from fedanswer.client.directory import CoordinatorApi
+from fedanswer.client.silo_admin import SiloAdmin
+from fedanswer.cluster.processes import Supervisor
+from fedanswer.cluster.settings import Layout, Node, Role, Topology
+from fedanswer.errors import FedanswerError
+from fedanswer.platform.replica import is_platform_listening
+from fedanswer.protocol.host_client import fetch_enclave_status
+
+PROBE_TIMEOUT_S = 5
+MAX_LISTED_NAMES = 10
+
+State = Literal["stopped", "paused", "starting", "recovering", "connecting", "ready"]
+
+
+class NodeStatus(msgspec.Struct):
+    """`is_blocked` means that a recovering node waits for stopped peers or a missing import."""
+
+    name: str
+    role: Role
+    state: State
+    pids: list[int]
+    data_directory: str
+    log_file: str
+    addresses: list[str]
+    waiting_for: str
+    is_blocked: bool
+
+
+class ClusterStatus(msgspec.Struct, frozen=True):
+    """`ready` means that every node is."""
+
+    ready: bool
+    nodes: list[NodeStatus]
+
+
+@dataclass
+class _Report:
+    """What one node says about itself."""
+
+    state: State
+    waiting_for: str = ""
+    is_blocked: bool = False
+    # A replica's ready enclaves, or those that a silo or a coordinator can use.
+    enclave_addresses: set[str] = field(default_factory=set)
+    unconnected_silos: set[str] = field(default_factory=set)
+
+
+def fetch_cluster_status(layout: Layout, topology: Topology) -> ClusterStatus:
+    supervisor = Supervisor(layout)
+
+    def fetch_report(node: Node) -> _Report:
+        if (state := supervisor.get_state(node)) != "running":
+            return _Report(state)
+        try:
+            return _probe_node(layout, node)
+        except (FedanswerError, OSError, http.client.HTTPException):
+            return _Report("starting")
+
+    nodes = topology.list_nodes()
+    with ThreadPoolExecutor(16) as executor:
+        reports = dict(zip(nodes, executor.map(fetch_report, nodes), strict=True))
+    _mark_connecting_nodes(reports)
+    _mark_blocked_nodes(reports, topology)
+    statuses = [
+        NodeStatus(
+            name=node.name,
+            role=node.role,
+            state=report.state,
+            pids=supervisor.get_pids(node),
+            data_directory=str(layout.get_data_directory(node)),
+            log_file=str(layout.get_log_file(node)),
+            addresses=list(node.addresses),
+            waiting_for=report.waiting_for,
+            is_blocked=report.is_blocked,
+        )
+        for node, report in reports.items()
+    ]
+    return ClusterStatus(all(status.state == "ready" for status in statuses), statuses)
+
+
+def _probe_node(layout: Layout, node: Node) -> _Report:
+    if node.role == "replica":
+        return _probe_replica(node)
+    if node.role == "silo":
+        silo = SiloAdmin.from_config(layout.get_config_file(node), PROBE_TIMEOUT_S).get_status()
+        addresses = {link.address for link in silo.links if not link.error}
+        state: State = "starting" if silo.state == "stopping" else silo.state
+        return _Report(state, silo.waiting_for, bool(silo.missing_imports), addresses)
+    if node.role == "coordinator":
+        coordinator = CoordinatorApi([f"http://{node.addresses[0]}"])
+        directory = coordinator.fetch_directory(policy_version=2**31, timeout_s=PROBE_TIMEOUT_S)
+        entries = directory.aggregators + directory.stores
+        addresses = {entry.address for entry in entries if entry.state == "ready"}
+        return _Report("ready", enclave_addresses=addresses)
+    if node.role == "gateway":
+        connection = http.client.HTTPConnection(node.addresses[0], timeout=PROBE_TIMEOUT_S)
+        with closing(connection):
+            connection.request("GET", "/health")
+            return _Report("ready" if connection.getresponse().status == 200 else "starting")
+    return _Report("ready" if is_platform_listening(layout.get_socket_file(node)) else "starting")
+
+
+def _probe_replica(node: Node) -> _Report:
+    report = _Report("ready")
+    for address in reversed(node.addresses):  # The store is last, so its reason takes precedence.
+        enclave = asyncio.run(fetch_enclave_status(address, PROBE_TIMEOUT_S))
+        if enclave.state == "ready":
+            report.enclave_addresses.add(address)
+            connected = enclave.silo_metrics.get("silo_connected", {})
+            report.unconnected_silos |= {silo for silo, value in connected.items() if not value}
+        elif enclave.state == "recovering":
+            report.state, report.waiting_for = "recovering", enclave.waiting_for
+        else:
+            return _Report("starting")
+    return report
+
+
+def _mark_connecting_nodes(reports: dict[Node, _Report]) -> None:
+    """A silo or a coordinator is ready only once it can use every ready enclave."""
+    replicas = [report for node, report in reports.items() if node.role == "replica"]
+    for node, report in reports.items():
+        if node.role in ("silo", "coordinator") and report.state == "ready":
+            for replica in replicas:
+                missing_addresses = replica.enclave_addresses - report.enclave_addresses
+                if missing_addresses or node.name in replica.unconnected_silos:
+                    report.state, report.waiting_for = "connecting", "a link to every ready enclave"
+
+
+def _mark_blocked_nodes(reports: dict[Node, _Report], topology: Topology) -> None:
+    """Name the stopped peers without which a recovering node cannot become ready."""
+    stopped = [node for node, report in reports.items() if report.state in ("stopped", "paused")]
+    replicas = [report for node, report in reports.items() if node.role == "replica"]
+    stores = set(topology.store_addresses)
+    ready_stores = stores & {each for replica in replicas for each in replica.enclave_addresses}
+    stopped_silos = [node.name for node in stopped if node.role == "silo"]
+    silo_count = len(topology.silo_names)
+    for node, report in reports.items():
+        names = []
+        if len(ready_stores) <= len(stores) // 2:
+            names = [peer.name for peer in stopped if peer.role == "replica"]
+        elif node.role == "replica" and node.addresses[0] in ready_stores:
+            share_count = silo_count // 2 + 1 if "storage key" in report.waiting_for else 0
+            if silo_count - len(stopped_silos) < max(topology.quorum, share_count):
+                names = stopped_silos
+        if names and report.state == "recovering":
+            suffix = ", ..." if len(names) > MAX_LISTED_NAMES else ""
+            report.waiting_for += f" (stopped: {', '.join(names[:MAX_LISTED_NAMES])}{suffix})"
+            report.is_blocked = True

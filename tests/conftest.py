@@ -1,0 +1,48 @@
+import json
+from contextlib import ExitStack, contextmanager
+from pathlib import Path
+
+import pytest
+
+
+@pytest.fixture(scope="session")
+def image_file(tmp_path_factory):
+    """The enclave image of the code under test, built once."""
+    from fedanswer.platform.builder import build_image
+
+    path = tmp_path_factory.mktemp("image") / "enclave.zip"
+    build_image(path)
+    yield path
+    path.unlink()
+
+
+@contextmanager
+def open_cluster_factory(tmp_path_factory, image_file):
+    from fedanswer.cluster.local import LocalCluster
+    from fedanswer.cluster.settings import ClusterSettings
+
+    def start_cluster(corpus, **settings):
+        """Start a cluster on a corpus directory or on {silo name: [document, ...]}."""
+        if not isinstance(corpus, Path):
+            documents_by_silo, corpus = corpus, tmp_path_factory.mktemp("corpus")
+            for silo, documents in documents_by_silo.items():
+                lines = [json.dumps(document) + "\n" for document in documents]
+                (corpus / f"{silo}.jsonl").write_text("".join(lines))
+        cluster = clusters.enter_context(LocalCluster(tmp_path_factory.mktemp("cluster")))
+        cluster.up(corpus, ClusterSettings(**{"gateway": False} | settings), image_file)
+        return cluster
+
+    with ExitStack() as clusters:
+        yield start_cluster
+
+
+@pytest.fixture
+def start_cluster(tmp_path_factory, image_file):
+    with open_cluster_factory(tmp_path_factory, image_file) as factory:
+        yield factory
+
+
+@pytest.fixture(scope="module")
+def start_module_cluster(tmp_path_factory, image_file):
+    with open_cluster_factory(tmp_path_factory, image_file) as factory:
+        yield factory
