@@ -1,0 +1,1 @@
+"""The analyzer that import and query planning share. docs/matching.md states its rules."""

@@ -1,0 +1,203 @@
+"""Analysis of documents into passages, masked sentences and terms."""
+
+from collections.abc import Sequence
+from dataclasses import dataclass
+from enum import IntFlag
+
+import numpy as np
+from numpy.typing import NDArray
+
+from fedanswer.protocol.document import Document
+from fedanswer.protocol.search import PASSAGE_TEXT_BYTES
+from fedanswer.text import chunks as flags
+from fedanswer.text.chunks import Chunks, Indices, Mask, encode_terms, split_chunks
+from fedanswer.text.masking import LABEL_DISTANCE, mask_text
+from fedanswer.text.normalization import join_spelled_addresses, normalize_text
+from fedanswer.text.sentences import split_sentences
+from fedanswer.text.terms import AUXILIARY_BIT, NAME_BOUNDARY, TERM_BIT
+from fedanswer.text.tokens import scan_tokens
+
+# An index that was built with another version must be rebuilt from its documents.
+ANALYZER_VERSION = 1
+PASSAGE_WORDS = 400
+MIN_RUN_DIGITS = 3
+
+
+class SentenceFlag(IntFlag):
+    """How a sentence may be used in an excerpt."""
+
+    DISCONTINUOUS = 1  # In the source it does not directly follow the previous sentence.
+    UNQUOTABLE = 2  # It is searchable but never released.
+
+
+@dataclass(frozen=True, repr=False)
+class AnalyzedBatch:
+    """The passages of a batch of documents, in order. Item i spans `offsets[i]:offsets[i + 1]`.
+
+    A document may have no passage, and a sentence no term. Every passage has a quotable sentence,
+    and no sentence exceeds PASSAGE_TEXT_BYTES. `text` is masked UTF-8 with trailing whitespace.
+    """
+
+    passage_documents: NDArray[np.int32]
+    passage_sentence_offsets: Indices
+    text: NDArray[np.uint8]
+    sentence_text_offsets: Indices
+    sentence_flags: NDArray[np.uint8]
+    terms: NDArray[np.uint64]
+    sentence_term_offsets: Indices
+
+
+def analyze_documents(documents: Sequence[Document]) -> AnalyzedBatch:
+    """Return the passages of `documents`. A document's result does not depend on the others."""
+    # Field 2d is the title of document d, and field 2d + 1 is its text.
+    chunks = split_chunks([field for item in documents for field in (item.title or "", item.text)])
+    continues_run, run_digit_counts = _find_runs(chunks)
+    offsets, is_dropped = split_sentences(chunks, continues_run)
+    masked_source = _mask_source(chunks, run_digit_counts)
+    continues_run[offsets[:-1]] = False
+    _analyze_runs(chunks, continues_run)
+    _analyze_spelled_addresses(chunks, offsets)
+
+    fields = chunks.fields[offsets[:-1]]
+    has_text = np.zeros(len(documents), np.bool_)
+    has_text[fields[~is_dropped & (fields % 2 == 1)] // 2] = True
+    is_kept = ~is_dropped & has_text[fields // 2]
+    terms, term_offsets = _collect_terms(chunks, offsets, is_kept)
+
+    firsts, limits, fields = offsets[:-1][is_kept], offsets[1:][is_kept], fields[is_kept]
+    starts = chunks.starts[firsts]
+    ends = np.minimum(
+        np.append(chunks.starts, len(chunks.source))[limits], chunks.field_ends[fields]
+    )
+    ends = np.minimum(ends, starts + PASSAGE_TEXT_BYTES)
+    data = np.frombuffer(masked_source, np.uint8)
+    while (is_inside_character := data[ends] & 0xC0 == 0x80).any():
+        ends -= is_inside_character
+    is_break = np.ones(len(starts) + 1, np.bool_)
+    is_break[1:-1] = starts[1:] != ends[:-1]
+    spans = zip(starts[is_break[:-1]].tolist(), ends[is_break[1:]].tolist(), strict=True)
+    is_title = fields % 2 == 0
+    sentence_flags = is_break[:-1] * SentenceFlag.DISCONTINUOUS + is_title * SentenceFlag.UNQUOTABLE
+    passage_offsets = _split_passages(fields // 2, np.where(is_title, 0, limits - firsts))
+    return AnalyzedBatch(
+        passage_documents=(fields[passage_offsets[:-1]] // 2).astype(np.int32),
+        passage_sentence_offsets=passage_offsets,
+        text=np.frombuffer(bytearray().join([masked_source[a:b] for a, b in spans]), np.uint8),
+        sentence_text_offsets=_get_offsets(ends - starts),
+        sentence_flags=sentence_flags.astype(np.uint8),
+        terms=terms,
+        sentence_term_offsets=term_offsets,
+    )
+
+
+def _get_offsets(counts: NDArray[np.integer]) -> Indices:
+    offsets = np.zeros(len(counts) + 1, np.int64)
+    np.cumsum(counts, out=offsets[1:])
+    return offsets
+
+
+def _find_runs(chunks: Chunks) -> tuple[Mask, Indices]:
+    """Return for each chunk whether it continues a spaced identifier, and that run's digits."""
+    is_bank_code = np.roll(chunks.has_flag(flags.IBAN_PREFIX), 1)
+    field_starts = chunks.field_offsets[chunks.field_offsets < len(chunks.headers)]
+    is_bank_code[field_starts] = False
+    is_long = chunks.has_flag(flags.LONG_CODE)
+    continues_run = (
+        np.roll(chunks.has_flag(flags.JOINS_RIGHT) | is_bank_code, 1)
+        & (chunks.has_flag(flags.JOINS_LEFT) | is_bank_code)
+        & ~(is_long & np.roll(is_long, 1))
+    )
+    continues_run[field_starts] = False
+    offsets = np.flatnonzero(np.append(~continues_run, True))
+    digit_counts = np.diff(_get_offsets(chunks.headers & flags.DIGIT_COUNT)[offsets])
+    run_digit_counts = np.repeat(digit_counts, np.diff(offsets))
+    return continues_run & (run_digit_counts >= MIN_RUN_DIGITS), run_digit_counts
+
+
+def _analyze_runs(chunks: Chunks, continues_run: Mask) -> None:
+    """Replace the terms of each run's chunks with the terms of the run as a whole."""
+    edges = np.flatnonzero(np.diff(continues_run, append=False))
+    firsts, lasts, records = edges[0::2], edges[1::2], chunks.records
+    spans = chunks.get_spans(firsts, lasts)
+    for first, (start, end) in zip(firsts.tolist(), spans, strict=True):
+        text = normalize_text(" ".join(chunks.searchable[start:end].decode().split()))
+        records[first] = records[first][:8] + encode_terms(text, scan_tokens(text))
+    for index in np.flatnonzero(continues_run).tolist():
+        records[index] = records[index][:8]
+
+
+def _analyze_spelled_addresses(chunks: Chunks, sentence_offsets: Indices) -> None:
+    """Add the terms of addresses such as "jo at example dot com" to their sentence."""
+    separators = np.flatnonzero(chunks.has_flag(flags.ADDRESS_SEPARATOR))
+    sentences, positions = np.unique(
+        np.searchsorted(sentence_offsets, separators, "right"), return_index=True
+    )
+    spans = chunks.get_spans(sentence_offsets[sentences - 1], sentence_offsets[sentences] - 1)
+    for index, (start, end) in zip(separators[positions].tolist(), spans, strict=True):
+        text = join_spelled_addresses(normalize_text(chunks.searchable[start:end].decode()))
+        addresses = [token for token in scan_tokens(text) if token.kind in ("email", "url")]
+        chunks.records[index] += encode_terms(text, addresses)
+
+
+def _mask_source(chunks: Chunks, run_digit_counts: Indices) -> bytearray:
+    """Return `chunks.source` with card numbers and tax IDs masked."""
+    digit_counts = chunks.headers & flags.DIGIT_COUNT
+    # One chunk of 10 to 12 digits is neither a card number nor an unlabelled tax ID.
+    is_selected = (run_digit_counts >= 13) | ((run_digit_counts >= 9) & (digit_counts <= 9))
+    labels = np.flatnonzero(chunks.has_flag(flags.MASKING_LABEL))
+    firsts, lasts = chunks.get_windows(labels, LABEL_DISTANCE, LABEL_DISTANCE)
+    numbers = np.flatnonzero(run_digit_counts >= 6)
+    has_number = np.searchsorted(numbers, firsts) < np.searchsorted(numbers, lasts, "right")
+    for first, last in zip(firsts[has_number].tolist(), lasts[has_number].tolist(), strict=True):
+        is_selected[first : last + 1] = True
+    masked = bytearray(chunks.source)
+    for start, end in chunks.get_spans(*chunks.get_windows(np.flatnonzero(is_selected), 1, 0)):
+        # `end` can be inside a non-ASCII separator, whose bytes "surrogateescape" preserves.
+        text = chunks.source[start:end].decode(errors="surrogateescape")
+        masked[start:end] = mask_text(text).encode(errors="surrogateescape")
+    return masked
+
+
+def _find_name_boundaries(chunks: Chunks) -> Indices:
+    """Return the chunks that start a name directly after another name, stop words aside."""
+    words = np.flatnonzero(~chunks.has_flag(flags.STOP_WORD))
+    headers = np.pad(chunks.headers[words], 2)
+    pairs = np.flatnonzero(headers[1:-3] & headers[2:-2] & flags.CAPITALIZED)
+    before, left, right, after = (headers[pairs + shift] for shift in range(4))
+    # "Ana Lopez, Jose Ruiz" is a list, whereas "Customer Lopez, Jose" is one inverted name.
+    is_list = (before & left & right & after & flags.PROPER != 0) & (left & flags.CLAUSE_END != 0)
+    is_list &= (before | right) & (flags.CLAUSE_END | flags.TERMINATOR | flags.LINE_LABEL) == 0
+    outer_first, outer_last = (words.take(pairs + shift, mode="clip") for shift in (-2, 1))
+    is_list &= outer_last - outer_first == 3
+    is_list &= chunks.fields[outer_first] == chunks.fields[outer_last]
+    boundaries: Indices = words[pairs[is_list | (words[pairs] - words[pairs - 1] > 1)]]
+    return boundaries
+
+
+def _collect_terms(
+    chunks: Chunks, offsets: Indices, is_kept: Mask
+) -> tuple[NDArray[np.uint64], Indices]:
+    """Return the kept sentences' terms, positional before auxiliary, and their offsets."""
+    values = np.frombuffer(bytearray().join(chunks.records), "<u8")
+    header_positions = np.append(np.flatnonzero(values < TERM_BIT), len(values))
+    sentence_positions = header_positions[offsets]
+    values[header_positions[_find_name_boundaries(chunks)]] = NAME_BOUNDARY
+    values[sentence_positions[:-1]] = 0
+    is_term = (values >= TERM_BIT) & np.repeat(is_kept, np.diff(sentence_positions))
+    positions = np.flatnonzero(is_term)
+    terms = values[positions]
+    counts = np.diff(np.searchsorted(positions, sentence_positions))[is_kept]
+    sort_keys = np.repeat(2 * np.arange(len(counts)), counts) + (terms & AUXILIARY_BIT != 0)
+    terms = terms[np.argsort(sort_keys, kind="stable")] & ~np.uint64(AUXILIARY_BIT)
+    return terms, _get_offsets(counts)
+
+
+def _split_passages(documents: Indices, word_counts: Indices) -> Indices:
+    """Return sentence offsets that divide each document into passages of about equal length."""
+    word_offsets = _get_offsets(word_counts)
+    document_starts = word_offsets[np.searchsorted(documents, documents)]
+    totals = word_offsets[np.searchsorted(documents, documents, "right")] - document_starts
+    passages = (word_offsets[:-1] - document_starts) * -(-totals // PASSAGE_WORDS) // totals
+    is_start = np.ones(len(documents) + 1, np.bool_)
+    is_start[1:-1] = (documents[1:] != documents[:-1]) | (passages[1:] != passages[:-1])
+    return np.flatnonzero(is_start)

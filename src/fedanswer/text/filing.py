@@ -1,0 +1,158 @@
+"""Detection of statements that a suspicious activity report was, will be or was not filed.
+
+The rule fails closed: each mention of such a report is a filing statement, unless its context
+shows that "SAR" is the Saudi riyal or a Special Administrative Region, or "SARS" the disease.
+"""
+
+import re
+from collections.abc import Iterator
+from itertools import pairwise
+
+from fedanswer.text.dates import MONTH_PATTERN
+from fedanswer.text.dictionary import parse_words
+from fedanswer.text.normalization import DASHES, INVISIBLE_CHARACTERS, fold_text
+
+# Each match of _MENTION contains one of these words, so other text is not searched.
+TRIGGER_WORDS = parse_words(
+    """sar sars sarx str strs smr suspicious susp unusual continuing fincen fiu fintrac austrac
+    goaml mlro bsa efiled efiling file filed filing filings refiled enforcement intelligence form
+    sospechosa sospechosas soupcon verdachtsmeldung"""
+)
+
+_GAP = rf"[-\s_{DASHES}{INVISIBLE_CHARACTERS}]{{1,12}}+"
+_WORDS = r"(?:[^\s.!?;]{1,24}+\s{1,12}+)"
+_AUTHORITY = (
+    r"(?:fincen|fiu|fintrac|austrac|goaml|mlro|financial~(?:crimes~enforcement|intelligence~unit))"
+)
+_OTHER_OBJECT = (
+    rf"(?!~{_WORDS}{{0,3}}?(?:police|complaints?|claims?|disputes?|charges|chargebacks?|taxes|tax"
+    r"|returns?|lawsuit|suit|bankruptcy|affidavit|ftc|cfpb|ic3|court|fees?)\b)"
+).replace("~", _GAP)
+_MENTION = re.compile(
+    rf"""(?<![^\W_])(?:
+      (?P<acronym>s\.a\.r|sar[sx]?|(?-i:STRs?|SMR))
+    | (?:suspicious|susp\.?|unusual|continuing)~(?:activity|activities|transactions?|matter)
+        ~(?:report(?:s|ing)?|rpt|filings?|forms?)
+    | (?:report(?:ed|ing|s)?|(?:e-?)?fil(?:e|ed|ings?)|submi(?:t|tted|ssion)|sent|notif(?:y|ied)
+        |refer(?:red|ral)|disclos(?:ed|ure)|escalated)~{_WORDS}{{0,8}}?{_AUTHORITY}
+    | {_AUTHORITY}~{_WORDS}{{0,2}}?(?:filings?|report|submission|notified|acknowledg\w{{1,6}}
+        |confirmation|tracking|reference|accepted|received)
+    | bsa~(?:id|identifier|e-?filing|filing|report) | form~111
+    | (?:(?:decided|decision|determined|determination|elected|opted|recommend\w{{0,5}}|voted
+        |whether)~(?:was~|is~|made~|or~){{0,2}}(?:not~to|to~not|to|against|not)|recommend\w{{0,3}}
+        |committee~{_WORDS}{{1,3}}?)~?fil(?:e|ing){_OTHER_OBJECT}
+    | (?:no|prior|previous|continuing|amended|regulatory)~filings?{_OTHER_OBJECT}
+    | (?:no|not|non)~fil(?:e|ing)~decision
+    | filing~(?:decision|institution|(?:is|was)~(?:not~)?(?:warranted|required|approved))
+    | fil(?:ing|es|ed)~this~report{_OTHER_OBJECT}
+    | this~(?:report|narrative)~{_WORDS}{{1,3}}?filed{_OTHER_OBJECT}
+    | (?:reporte|informe)s?~de~(?:actividad|operaci[oó]n)(?:es)?~sospechosas?
+    | d[eé]claration~de~soup[cç]on | verdachtsmeldung
+    )(?![^\W\d_])""".replace("~?", f"(?:{_GAP})?").replace("~", _GAP),
+    re.IGNORECASE | re.VERBOSE,
+)
+_FILING_WORD = re.compile(
+    r"\b(?:(?:e-?|re)?fil(?:e|ed|es|ings?)|submi\w{1,6}|lodged|fincen|drafted|amended)\b",
+    re.IGNORECASE,
+)
+_REPORT_DETERMINER = re.compile(
+    r"\b(?:fil(?:e|ed|ing)|submitted|prior|previous|no|this|see|per|amend\w{0,3}|two|three|multiple"
+    r"|several)\s+(?:(?:an?|the)\s+)?$",
+    re.IGNORECASE,
+)
+_REPORT_PREDICATE = re.compile(
+    rf"\s?\S{{0,24}}\s{_WORDS}{{0,2}}?(?<!and )(?:e-?)?(?:filed|submitted|lodged)\b"
+    + _OTHER_OBJECT,
+    re.IGNORECASE,
+)
+_AMOUNT_AFTER = re.compile(
+    r"\)?\.?\s{0,2}(?:\d{1,3}(?:[,.\s']\d{3})+|(?!20[0-3]\d\b|0)\d{1,7})(?:[.,]\d\d?)?[km]?"
+    r"(?![-/,.]?\w)(?!\s(?:days?|weeks?|months?|years?|times|jan|feb|mar|apr|may|jun|jul|aug|sep"
+    r"|oct|nov|dec))|/[A-Z]{3}\b(?<!str)(?<!ctr)|[-\s(]{1,2}(?:saudi|riyal|denominated|exchange)",
+    re.IGNORECASE,
+)
+_OTHER_SENSE_BEFORE = re.compile(
+    r"(?:(?<![-/\w])(?:\d{1,3}(?:[,.]\d{3})+|(?!20[0-3]\d\b)\d{3,7}|\d+(?=[.,km]))(?:[.,]\d\d?)?[km]?"
+    r"|million|thousand|(?:kong|macao|macau),?|riyals?|(?:usd|eur|gbp|aed)(?:/|\sto)"
+    r"|(?:paid|denominated|converted|priced|sent|payments?|amounts?|funds|wires?|transfers?)"
+    r"\s(?:in|into|to))\s?\(?$",
+    re.IGNORECASE,
+)
+_SENTENCE_END = re.compile(r"[.!?]\s|\n\s*\n")
+_CONTEXT_LENGTH = 60
+
+
+def find_filing_mentions(text: str) -> Iterator[tuple[int, int]]:
+    """Yield the span of each phrase of `text` that makes its sentence a filing statement."""
+    for match in _MENTION.finditer(text):
+        start, end = match.span()
+        before = text[max(0, start - _CONTEXT_LENGTH) : start]
+        if not match["acronym"] or _is_report(match[0], before, text[end : end + _CONTEXT_LENGTH]):
+            yield start, end
+
+
+def _is_report(acronym: str, before: str, after: str) -> bool:
+    if acronym.lower() == "sars" and after[1:4].lower() == "cov":
+        return False
+    if _REPORT_DETERMINER.search(before) or _REPORT_PREDICATE.match(_SENTENCE_END.split(after)[0]):
+        return True
+    if acronym == "SARS":
+        sentence = f"{_SENTENCE_END.split(before)[-1]} {_SENTENCE_END.split(after)[0]}"
+        return sentence.isupper() or _FILING_WORD.search(sentence) is not None
+    if acronym.lower() != "sar":
+        return True
+    return not (_AMOUNT_AFTER.match(after) or _OTHER_SENSE_BEFORE.search(before))
+
+
+# The words of a filing statement apart from its subject matter: who filed, the act, and when.
+_STATEMENT_WORD = re.compile(
+    r"""(?<![-\w@./])(?:
+      (?:(?:e-?|re)?fil(?:e|ed|es|ings?)|submi(?:t|ts|tted|tting|ssion)|lodged|drafted|drafting
+        |prepar(?:e|ed|ing)|amend(?:ed|ment)|decid(?:e|ed)|decision|declined|determined|elected
+        |recommend(?:s|ed)?|consider(?:ed|ing)?|plan(?:s|ned|ning)?|intends?|going|warranted|required
+        |approved|pending|raised|completed|escalated|report(?:s|ed)?|fincen|bsa|aml|regulators?
+        |compliance|committee|officer|team|department|(?<=our\ )bank|(?<=the\ )bank|prior
+        |previous(?:ly)?|initial|continuing|confidential(?:ly)?|fyi|note|subject\ of
+        |yesterday|today|tomorrow|earlier
+        |(?:last|this|next|\w{1,6}(?=\ \w{3,6}\ ago))\ (?:day|week|month|quarter|year|\w{3,6}day)s?
+        |(?:mon|tues|wednes|thurs|fri|satur|sun)day)
+      | (?:\d\d?(?:st|nd|rd|th)?\ (?:of\ )?MONTH|MONTH\ \d\d?(?:st|nd|rd|th)?|(?:in|last)\ MONTH)
+        (?:,?\ 20\d\d)?
+      | in\ 20\d\d | 20\d\d-\d\d-\d\d | \d\d?/\d\d?(?:/\d{2,4})?
+    )(?![-@./]?\w)""".replace("MONTH", MONTH_PATTERN),
+    re.IGNORECASE | re.VERBOSE,
+)
+_REPORT_NUMBER = re.compile(r"\)?(?:[-\s(:#]|id\b|no\b\.?|number|ref\b\.?){1,6}\d[-\d]{3,24}", re.I)
+_TRIGGER = re.compile(
+    r"sar|s\.a|str|smr|susp|unus|contin|fi[lnu]|austr|goaml|mlro|bsa|111|sosp|soup|verd"
+)
+_CLAUSE_END = re.compile(r"(?<=[^\sA-Z]{3})[.!?](?=\s)|[;\n]|\b(?:because|after|where|who)\b")
+
+
+def remove_filing_statements(question: str) -> str:
+    """Return `question` without its filing statements, but with the facts that they are about.
+
+    "We filed a SAR on 2 May on account 12345678" still asks about the account.
+    """
+    lower_case = question.lower()
+    if not _TRIGGER.search(lower_case):
+        return question
+    if TRIGGER_WORDS.isdisjoint(
+        re.findall("[a-z]+", fold_text(lower_case).replace("s.a.r", "sar"))
+    ):
+        return question
+    pieces, position = [], 0
+    for start, end in find_filing_mentions(question):
+        number = _REPORT_NUMBER.match(question, end)
+        # A mention such as "reported account 12345678 to FinCEN" encloses facts.
+        words = question[start:end].split()
+        is_enclosing = len(words) > 3 and words[-2].lower() in ("to", "with")
+        facts = " ".join(words[1:-2]) if is_enclosing else ""
+        pieces += [question[position:start], "\0", remove_filing_statements(facts)]
+        position = number.end() if number else end
+    marked = "".join([*pieces, question[position:]])
+    offsets = [0, *[match.end() for match in _CLAUSE_END.finditer(marked)], len(marked)]
+    clauses = [marked[start:end] for start, end in pairwise(offsets)]
+    return "".join(
+        [_STATEMENT_WORD.sub(",", c).replace("\0", " , ") if "\0" in c else c for c in clauses]
+    )

@@ -1,0 +1,124 @@
+"""Proper names: evidence for or against reading words of a question as a party's name.
+
+No list needs to be complete, since capitalization and unfamiliar words are evidence too.
+"""
+
+from fedanswer.text.dictionary import parse_words
+
+# These are never stemmed, so a change requires a new ANALYZER_VERSION.
+GIVEN_NAMES = parse_words(
+    """aaliyah aaron abdul abdullah abigail abraham adam ade adebayo adrian adriana agnes agnieszka
+    ahmad ahmed aiden aisha akira alan albert alberto alejandra alejandro aleksander aleksandr alex
+    alexander alexandra alexei alexis alfonso alfred ali alice alicia alison allison alvaro alyssa
+    amanda amara amelia amina amir amit amy ana ananya anders andre andrea andreas andrei andres
+    andrew andy angela anh anil anita anjali ann anna anne anthony antoine anton antonio anya arjun
+    arthur arturo asha ashley astrid ayse barbara beatriz ben benjamin bernard beth betty beverly
+    bianca bilal bjorn bob bogdan bonnie boris bradley brandon brenda brian brittany bruce bruno
+    bryan caleb camila camille carl carla carlos carmen carol caroline carolyn catherine cecilia
+    cesar chad charles charlie cheryl chiara chidi chinedu chioma chloe chris christian christina
+    christine christopher cindy claire clara claudia colin connor craig cristina curtis cynthia dan
+    dana daniel daniela danielle darius darnell dave david deborah debra deepak denise dennis derek
+    deshawn diana diane diego dimitri dmitri dmitry dolores dominic donald donna doris dorothy
+    douglas dylan eduardo edward ekaterina elaine eleanor elena eleni elias elijah elise elizabeth
+    ellen elodie emeka emil emilia emilio emily emma emmanuel emre enrique eric erica erik erin
+    ernesto esteban esther ethan eugene eva evan evelyn farah farid fatima fatma felipe felix
+    fernanda fernando fiona frances francesca francesco francis francisco francois francoise fred
+    frederick gabriel gabriela gabrielle gary george gerald giovanni giulia giuseppe gloria gordon
+    greg gregory greta guadalupe guillermo gustavo hamid hana hannah hans harold harry hassan
+    heather hector helen helena helene henri henrik henry hiroshi howard hugo hussein ian ibrahim
+    igor imani imran ines ingrid irene irina isaac isabel isabella isabelle ivan jack jacob
+    jacqueline jacques jaime jakub jamal james jamie jane janet janice jasmine jason javier jean
+    jeff jeffrey jennifer jenny jeremy jerome jerry jesse jessica jesus jill jim jimmy jin jing jiri
+    joan joanna joao joaquin joe joel johan johann john johnny jon jonas jonathan jorge jose josef
+    joseph josh joshua joyce juan juana judith judy julia julian julie julio jurgen justin karen
+    karim karl katarzyna kate katherine kathleen kathryn kathy katie kayla keisha keith kelly ken
+    kenji kenneth kevin khalid kim kimberly klaus kofi krzysztof kwame kyle lakshmi larry lars
+    latoya laura lauren lawrence layla leah leila lena leo leon leonard leticia liam lin linda linh
+    lisa lori lorenzo louis louise luca lucas lucia lucy luis luisa lukas lukasz luke lydia
+    magdalena mahmoud malik manuel marc marcel marco marcos marcus marek margaret maria mariam
+    mariana marie marilyn marina mario marta martha martin mary maryam mateo matt matteo matthew
+    maya megan mehmet mei melissa mia michael michel michelle miguel mike mikhail ming minh miriam
+    mohamed mohammad mohammed monica muhammad mustafa nadia nancy naomi natalia natalie natasha
+    nathan neha neil ngozi niamh nicholas nick nicolas nicole nikolai nina noah noor nora norma
+    oksana oleg olga oliver olivia olu oluwaseun omar oscar owen pablo pamela paolo patricia patrick
+    paul paula paulo pavel pedro peter petra philip philippe phillip pierre piotr pooja priya rachel
+    rafael rahul raj rajesh ralph ramon randy raquel rashid raul ravi raymond rebecca rene renee
+    reza ricardo richard rick rita robert roberto rodrigo roger rohan ronald rosa roy ruben russell
+    ruth ryan sabine salma sam samantha samir samira samuel sandra sanjay sara sarah scott sean
+    sebastian sergei sergio shannon sharon shawn sheila shirley silvia simon simone siobhan sofia
+    sonia sophia sophie soren stanley stefan stephanie stephen steve steven sunil sunita suresh
+    susan sven svetlana tamara tanya tariq tatiana teresa terry theodore theresa thi thiago thomas
+    tiffany tim timothy tina todd tom tomas tomasz tony tracy travis trevor tunde tyler tyrone
+    ursula valentina valerie vanessa vera veronica victor victoria vijay vikram viktor vincent
+    vivian vladimir walter wanda wayne wei wendy william willie wojciech xavier xiao ximena yan
+    yasmin ying yolanda yosef youssef yuki yuri yusuf yvonne zachary zainab zara zoe zoltan"""
+)
+# Ordinary words that are also names.
+AMBIGUOUS_GIVEN_NAMES = parse_words(
+    "an april art august bill chance chase drew faith grant guy hope jan jordan jun june mark max "
+    "may miles rich rob sue summer will"
+)
+AMBIGUOUS_SURNAMES = parse_words(
+    """bank banks banning best block blue bond branch call case cash chase church day do downs east
+    fields fine flowers golden good green hand he head house key land lane law little long love low
+    marks may miles north page park parks powers read rich sales short small so south springs street
+    strong summers wall walls waters weeks wells west winter winters"""
+)
+NAME_PARTICLES = parse_words(
+    "abu al bin bint da das de del della den der di dos du el ibn la las le los mac mc st ten ter "
+    "van von"
+)
+GENERATIONAL_SUFFIXES = parse_words("jr sr ii iii iv esq md phd")
+
+LEGAL_FORM_SYNONYMS = {
+    "incorporated": "inc",
+    "limited": "ltd",
+    "corporation": "corp",
+    "company": "co",
+}
+LEGAL_FORMS = parse_words(
+    "llc llp lp inc ltd ltda corp plc pllc gmbh ag kg sa sarl sas srl sl bv nv oy ab pte pty fze fzco"
+)
+# Words that end a company's name, and are otherwise ordinary.
+COMPANY_WORDS = parse_words(
+    """advisors advisory associates autos bros brothers builders capital commodities construction
+    consultancy consultants consulting contracting distribution distributors electronics energy
+    enterprise enterprises export exports finance financial foods foundation freight global group
+    haulage holding holdings import imports industries international investments labs leasing
+    logistics management manufacturing marketing media motors partners properties realty rentals
+    resources roofing services shipping solutions sons staffing studios supplies supply systems
+    technologies textiles traders trading transport trucking ventures wholesale"""
+)
+# Words that end the name of a public body, a location or an event.
+PUBLIC_NAME_WORDS = parse_words(
+    """act administration agency airport ave avenue bank beach blvd boulevard bureau center centre
+    church city college commission county court department district division island islands office
+    police program protection reserve road security service state states street team treasury union
+    university valley"""
+)
+# Brands, products, places and calendar words, which describe a pattern more often than a party.
+WELL_KNOWN_WORDS = parse_words(
+    """africa african airbnb alabama alaska amazon america american amex android angeles anydesk
+    arabia arizona arkansas asia asian atlanta att australia australian barclays bay binance bofa
+    boston brazil britain british california cambodia canada canadian carolina cashapp cayman cbp
+    cfpb chase chicago chime china chinese christmas citi citibank coinbase colombia colorado
+    comcast connecticut costco craigslist cvs cyprus dakota dallas dea delaware denver depot detroit
+    dhl directv disney dmv docusign dominican dubai ebay emirates england english equifax ethereum
+    europe european experian facebook fargo fbi fdic fedex fednow fedwire florida france french ftc
+    geek georgia german germany ghana gmail google hawaii hinge hong hotmail houston hsbc icloud
+    idaho illinois india indian indiana instagram ios iowa ipad iphone iran ireland israel italian
+    italy itunes jamaica jamaican japan japanese jersey jpmorgan kansas kentucky kenya kingdom kong
+    korea korean kraken lagos linkedin london louisiana lyft macbook maine malaysia maryland
+    massachusetts mastercard mcafee mexican mexico miami michigan microsoft minnesota mississippi
+    missouri monero moneygram moneypak montana myanmar nebraska netflix nevada nigeria nigerian
+    norton ofac ohio oklahoma oregon orleans outlook pakistan panama paris paypal pennsylvania
+    philadelphia philippines publishers puerto quickbooks revolut rico riyadh robinhood romania
+    romanian russia russian samsung san saudi seattle sepa singapore skype snapchat spain spanish
+    squad ssa steam teamviewer tennessee tether texas thailand tiktok tinder toronto tron turkey
+    twitter uae uber uk ukraine ups usa usdc usdt usps utah vegas venmo verizon vermont vietnam
+    walgreens walmart wechat whatsapp wisconsin wyoming yahoo york youtube zealand zoom march
+    august"""
+)
+WELL_KNOWN_NAMES = frozenset(
+    ["best buy", "capital one", "clearing house", "green dot", "navy federal", "super bowl"]
+)

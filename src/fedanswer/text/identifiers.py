@@ -1,0 +1,246 @@
+"""Mentions of identifiers and amounts in a question.
+
+No rule knows a bank's format. An identifier is a run of groups with enough digits, and it is
+searched by its characters without separators, which is also how documents are indexed.
+"""
+
+import re
+from bisect import bisect_left
+from collections.abc import Iterator
+
+from fedanswer.text import gazetteer, lexicon, vocabulary
+from fedanswer.text.dates import find_numeric_dates
+from fedanswer.text.phones import get_searched_phone_keys, has_plus_prefix
+from fedanswer.text.question import ALWAYS, NEVER, Mention, Phrase, Question
+from fedanswer.text.terms import MIN_IDENTIFIER_LENGTH, is_positional
+from fedanswer.text.tokens import get_group_key, is_iban_prefix, split_runs
+from fedanswer.text.vocabulary import IDENTIFIER_LABELS, WordClass
+
+MAX_PHRASE_TERMS = 6
+
+_CURRENCY_SYMBOLS = tuple("$€£¥₹₦₩₽")
+_QUANTITY = re.compile(r"\d{1,4}(?:st|nd|rd|th|s|am|pm|x|gb|mg|kg|km|ml|hrs?)|[1-9]\d?0{4,}")
+_LAST_FOUR = re.compile(r"x+\d{4}")
+_EXTENSION = re.compile(r"(\d{10,13})(?:ext|x)\d{1,5}")
+_CHARACTER_CLASS_RUN = re.compile(r"\d+|\D+")
+_LABEL_LINKS = frozenset(["is", "was", "in", "with", "of", "digits", "four", "4"])
+
+
+def find_identifiers(question: Question) -> list[Mention]:
+    """Return the identifiers and amounts of `question`. Their token ranges are disjoint."""
+    mentions: list[Mention | None] = []
+    has_digits = False
+    for index, token in enumerate(question.tokens):
+        if token.kind == "word":
+            if question.words[index].word_class >= WordClass.DERIVED:
+                mentions.append(_read_alphabetic_identifier(question, index))
+            has_digits = has_digits or token.parts[0] in lexicon.DIGIT_WORDS
+        elif token.kind in ("code", "amount"):
+            has_digits = True
+        elif token.kind != "unspaced":
+            mentions.append(_read_address(question, index))
+    words = {mention.first: mention for mention in mentions if mention}
+    numbers = []
+    for first, last in _split_numbers(question) if has_digits else ():
+        if mention := _read_amount(question, first, last) or _read_code(question, first, last):
+            numbers.append(mention)
+            for index in range(mention.first, mention.last):
+                words.pop(index, None)
+    return [*words.values(), *numbers]
+
+
+def _read_address(question: Question, index: int) -> Mention:
+    token = question.tokens[index]
+    phrases: list[Phrase] = [(token.key,)]
+    if token.kind == "ip" and ":" not in token.key and max(map(int, token.key.split("."))) > 255:
+        phrases.append((token.text.replace(".", ""),))
+    is_brand = (
+        token.kind == "url"
+        and token.key.partition(".")[2] in ("com", "gov")
+        and (
+            (name := token.key.partition(".")[0]) in gazetteer.WELL_KNOWN_WORDS
+            or token.key.endswith(".gov")
+            or lexicon.is_common_word(name)
+        )
+    )
+    return Mention(index, index + 1, phrases, 0 if is_brand else ALWAYS)
+
+
+def _read_alphabetic_identifier(question: Question, index: int) -> Mention | None:
+    """Return a handle (`@name`, `$name`, `a_b`) or an upper-case code without digits."""
+    token = question.tokens[index]
+    if len(token.key) < 5:
+        return None
+    is_handle = "_" in token.text or question.text.endswith(("@", "$"), 0, token.start)
+    is_code = token.text.isupper() and (len(token.parts) > 2 or _is_labelled(question, index))
+    is_username = question.get_key(index - 1) in ("username", "handle")
+    if is_handle or ((is_code or is_username) and not question.is_narrative):
+        return Mention(index, index + 1, [(token.key,), *_get_part_phrases([*token.parts])], ALWAYS)
+    return None
+
+
+def _split_numbers(question: Question) -> Iterator[tuple[int, int]]:
+    """Yield the token ranges that hold at most one identifier or amount each, and no date."""
+    tokens = question.tokens
+    dates: set[int] = set()
+    for span in find_numeric_dates(question.text):
+        dates.update(range(*(bisect_left(tokens, end, key=lambda t: t.start) for end in span)))
+    for first, last in split_runs(question.text, tokens):
+        if last - first == 1 and tokens[first].kind == "word" and len(tokens[first].parts) == 1:
+            continue
+        length = 0
+        for index in range(first, last):
+            if index in dates or (index > first and _starts_number(question, first, index, length)):
+                if first < index:
+                    yield first, index
+                first, length = index + (index in dates), 0
+            if index not in dates and tokens[index].kind != "word":
+                length += len(tokens[index].key)
+        if first < last:
+            yield first, last
+
+
+def _starts_number(question: Question, first: int, index: int, length: int) -> bool:
+    """Return whether token `index` is separate from the `length` code characters before it."""
+    token, previous = question.tokens[index], question.tokens[index - 1]
+    separator = question.get_separator(index)
+    if previous.kind == "amount" or "+" in separator:
+        return True
+    if token.kind == "amount":
+        return not previous.key.isdigit() or len(previous.key) > 3
+    if length < MIN_IDENTIFIER_LENGTH:
+        return False
+    if token.kind == "word":
+        return " " in separator and question.words[index].word_class <= WordClass.LABEL
+    if question.get_key(index + 1) in vocabulary.UNITS and len(token.key) <= 2:
+        return separator == " "
+    if "\n" in separator or separator in (" / ", " | ") or (separator == " (" and length >= 10):
+        return True
+    if any(map(is_iban_prefix, question.keys[first : first + 2])) and length < 15:
+        return False
+    return len(token.key) >= 7 and (length >= 9 or len(previous.key) >= 7)
+
+
+def _read_amount(question: Question, first: int, last: int) -> Mention | None:
+    tokens = question.tokens
+    while first < last and tokens[first].kind == "word":
+        first += 1
+    while first < last and tokens[last - 1].kind == "word":
+        last -= 1
+    key = "".join(question.keys[first:last])
+    has_currency = (
+        question.get_separator(first).rstrip().endswith(_CURRENCY_SYMBOLS)
+        or (len(key) < 8 and question.get_key(first - 1) in vocabulary.CURRENCY_WORDS)
+        or (len(key) < 8 and question.get_key(last) in vocabulary.CURRENCY_WORDS)
+        or (len(key) < 8 and question.get_separator(last).lstrip().startswith("€"))
+    )
+    if not key.replace(".", "").isdigit() or not (
+        has_currency or tokens[last - 1].kind == "amount"
+    ):
+        return None
+    preceding = question.keys[max(0, first - 2) : first]
+    if preceding and preceding[-1] in vocabulary.CURRENCY_WORDS:
+        preceding.pop()
+    if question.is_narrative or not vocabulary.COMPARATORS.isdisjoint(preceding[-1:]):
+        max_topic_words = NEVER
+    elif "exactly" in preceding:
+        max_topic_words = ALWAYS
+    elif not question.is_investigative:
+        max_topic_words = 0
+    else:
+        # The more significant digits an amount has, the likelier it identifies one transaction.
+        significant_count = len(key.replace(".", "").strip("0"))
+        max_topic_words = 6 if significant_count > 4 else 2 if significant_count > 2 else 1
+    return Mention(first, last, [(key,)], max_topic_words)
+
+
+def _is_labelled(question: Question, index: int) -> bool:
+    key = question.get_key(index - 1)
+    return (question.get_key(index - 2) if key in ("is", "was") else key) in IDENTIFIER_LABELS
+
+
+def _is_last_four(question: Question, index: int, key: str) -> bool:
+    if len(key) != 4 or not key.isdigit():
+        return _LAST_FOUR.fullmatch(key) is not None
+    preceding = [k for k in question.keys[max(0, index - 3) : index] if k not in _LABEL_LINKS]
+    is_described = preceding[-1:] in (["ending"], ["ends"], ["last"])
+    return is_described or "**" in question.get_separator(index)
+
+
+def _read_code(question: Question, first: int, last: int) -> Mention | None:
+    tokens = question.tokens
+    while first < last - 1 and question.keys[first] in IDENTIFIER_LABELS:
+        first += 1
+    keys = [get_group_key(token) for token in tokens[first:last]]
+    key = "".join(keys)
+    if len(key) < 4 or key.isalpha() or tokens[first].kind not in ("word", "code"):
+        return None
+    if _is_last_four(question, first, key):
+        phrases: list[Phrase] = [(f"*{key[-4:]}",), (key[-4:],), (key,)]
+        return Mention(first, last, phrases, NEVER if question.is_narrative else ALWAYS)
+    parts = [part for token in tokens[first:last] for part in token.parts]
+    max_topic_words = _rate_code(question, first, key, parts)
+    if max_topic_words == NEVER:
+        return None
+    phrases = _get_code_phrases(question, first, key, parts)
+    # Letters beside a long code may be a label ("ACCT-", "HSBC ") that other members omit.
+    numeric = [index for index in range(len(keys)) if not keys[index].isalpha()]
+    core = "".join(keys[numeric[0] : numeric[-1] + 1])
+    if len(key) > len(core) >= 8:
+        phrases += _get_code_phrases(question, first + numeric[0], core, [])
+    if parts[0] in IDENTIFIER_LABELS and len(key) - len(parts[0]) > MIN_IDENTIFIER_LENGTH:
+        phrases.append((key.removeprefix(parts[0]),))
+    # Conversely, a short word beside a spaced code may be part of it.
+    if len(keys) > 1 and not key.isdigit():
+        before, after = question.get_key(first - 1), question.get_key(last)
+        if 0 < len(before) <= 4 and before not in vocabulary.BOILERPLATE:
+            phrases.append((before + key,))
+        if 0 < len(after) <= 2:
+            phrases.append((key + after,))
+    return Mention(first, last, phrases, max_topic_words)
+
+
+def _rate_code(question: Question, first: int, key: str, parts: list[str]) -> int:
+    """Return the `max_topic_words` of the code `key`, which starts at token `first`."""
+    digit_count = len(key) if key.isdigit() else sum(map(str.isdigit, key))
+    is_labelled = _is_labelled(question, first) or question.get_separator(first).endswith("#")
+    if _QUANTITY.fullmatch(key) and not (is_labelled and key.isdigit()):
+        return 0 if key.isdigit() else NEVER
+    if "xxxx" in key or "usc" in parts or "cfr" in parts:  # A redaction or a statute.
+        return 0
+    alternations = len(_CHARACTER_CLASS_RUN.findall(key))
+    if digit_count >= 7 or (len(key) >= 12 and alternations >= 5):
+        return ALWAYS
+    # "30-day" and "COVID-19" are words.
+    is_word = digit_count < 4 and any(len(p) > 2 and lexicon.is_common_word(p) for p in parts)
+    if is_word and parts[0] not in IDENTIFIER_LABELS:
+        return ALWAYS if len(key) >= 10 and alternations > 2 else NEVER
+    if question.is_narrative:
+        return ALWAYS if len(key) >= 8 and (is_labelled or digit_count >= 4) else NEVER
+    is_year = len(key) == 4 and key.isdigit() and "1900" < key < "2050"
+    if digit_count >= MIN_IDENTIFIER_LENGTH or (is_labelled and not is_year):
+        return ALWAYS
+    if len(key) > MIN_IDENTIFIER_LENGTH and (digit_count >= 3 or alternations > 2):
+        return ALWAYS if question.is_investigative else 2
+    if is_year or not question.is_investigative:
+        return 0
+    return 2 if digit_count >= 3 and not key.isdigit() else 1
+
+
+def _get_code_phrases(question: Question, first: int, key: str, parts: list[str]) -> list[Phrase]:
+    if extension := _EXTENSION.fullmatch(key):
+        key = extension[1]
+    if key.isdigit():
+        has_plus = has_plus_prefix(question.text, question.tokens[first].start)
+        return [(key,), *[(other,) for other in get_searched_phone_keys(key, has_plus)]]
+    # A document that spaces the code may not have joined it, if a group reads as a word.
+    return [
+        (key,),
+        *_get_part_phrases(parts),
+        *_get_part_phrases(_CHARACTER_CLASS_RUN.findall(key)),
+    ]
+
+
+def _get_part_phrases(parts: list[str]) -> list[Phrase]:
+    is_usable = 1 < len(parts) <= MAX_PHRASE_TERMS and all(map(is_positional, parts))
+    return [tuple(parts)] if is_usable and any(map(str.isalpha, parts)) else []

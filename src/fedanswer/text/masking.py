@@ -1,0 +1,122 @@
+"""Masking of payment card numbers and tax IDs in text that may be quoted."""
+
+import re
+from collections.abc import Iterator
+
+from fedanswer.text.dictionary import parse_words
+from fedanswer.text.normalization import DASHES, INVISIBLE_CHARACTERS
+
+VISIBLE_CHARACTER_COUNT = 4
+# A label has one of these words, and applies to numbers within LABEL_DISTANCE words of it.
+LABEL_WORDS = parse_words(
+    """card cards pan visa mastercard amex cc ssn ssns ss social tin tins itin ein fein tax taxpayer
+    employer sin nino insurance utr vat cpf cnpj rfc nif tfn"""
+)
+LABEL_DISTANCE = 12
+
+_SEPARATOR = rf"[-\s._/{DASHES}{INVISIBLE_CHARACTERS}\u00b7\uff0d]"
+_DASH = rf"[-{DASHES}\uff0d]"
+_NUMBER = re.compile(rf"\d++(?:{_SEPARATOR}{{1,3}}+\d++)*+")
+_DIGITS = re.compile(r"\d+")
+_FORMATTED_TAX_ID = re.compile(
+    rf"(?<![\d+])(?<!\d{_DASH})(?:\d{{3}}{_SEPARATOR}{{1,3}}\d\d{_SEPARATOR}{{1,3}}\d{{4}}"
+    rf"|\d\d{_DASH}\d{{7}})(?!{_DASH}?\d)"
+)
+_TAX_LABEL = (
+    r"(?<![a-z])(?:ssns?|s\.s\.n|ss(?= ?#| no)|social(?:[-\s]security)?|i?tins?|f?ein|nino|utr|cpf"
+    r"|(?:tax(?:payer)?|employer|vat)[-\s_]?(?:id(?:entifi(?:cation|er))?s?|i\.d|number|no|#)"
+    r"|cnpj|nif|tfn|national\sinsurance|(?-i:SIN|RFC))(?![a-z])"
+)
+_HAS_TAX_LABEL = re.compile(_TAX_LABEL, re.IGNORECASE)
+_LABELLED_TAX_ID = re.compile(
+    rf"{_TAX_LABEL}(?<!social)(?<!security)(?:[\s:#=.(\"-]|number|no\b|is\b|was\b){{0,8}}+"
+    r"((?-i:[A-Z]{0,6}[ -]?\d[\dA-Z]{0,19}+(?:[-./ ]\d[\dA-Z]{0,9}+){0,5}))",
+    re.IGNORECASE,
+)
+_HAS_CARD_LABEL = re.compile(r"\b(?:cards?|pan|visa|mastercard|amex|cc)\b", re.IGNORECASE)
+_OTHER_LABEL = re.compile(
+    r"\b(?:account|acct|a/c|routing|aba|rtn|phone|imei)(?:[\s:#.]|number|no|is){0,6}$",
+    re.IGNORECASE,
+)
+_IBAN_START = re.compile(r"\b[A-Za-z]{2}(?:\d\d[ -]?[A-Za-z]{4}[ -]?)?$")
+_DOUBLED_DIGITS = (0, 2, 4, 6, 8, 1, 3, 5, 7, 9)
+_CARD_LAYOUTS = ([4, 4, 4, 4], [4, 6, 5], [4, 6, 4])
+
+
+def is_card_number(digits: str) -> bool:
+    """Return whether `digits` has the length, first digit and Luhn checksum of a payment card."""
+    if not 13 <= len(digits) <= 19 or not digits.isdecimal() or int(digits[0]) == 0:
+        return False
+    doubled = sum([_DOUBLED_DIGITS[int(digit)] for digit in digits[-2::-2]])
+    return (sum(map(int, digits[::-2])) + doubled) % 10 == 0
+
+
+def mask_text(text: str) -> str:
+    """Replace all but the last four characters of each card number and tax ID with asterisks.
+
+    The result has the UTF-8 length of `text`, so byte offsets stay valid.
+    """
+    spans = list(_find_sensitive_spans(text))
+    if not spans:
+        return text
+    characters = list(text)
+    for start, end in spans:
+        offsets = [offset for offset in range(start, end) if text[offset].isalnum()]
+        for offset in offsets[:-VISIBLE_CHARACTER_COUNT]:
+            characters[offset] = "*" * len(text[offset].encode())
+    return "".join(characters)
+
+
+def _find_sensitive_spans(text: str) -> Iterator[tuple[int, int]]:
+    for match in _FORMATTED_TAX_ID.finditer(text):
+        yield match.span()
+    has_tax_label = _HAS_TAX_LABEL.search(text) is not None
+    if has_tax_label:
+        for match in _LABELLED_TAX_ID.finditer(text):
+            if sum(map(str.isdigit, match[1])) >= 6:
+                yield match.span(1)
+    for number in _NUMBER.finditer(text):
+        start, end = number.span()
+        if end - start < (9 if has_tax_label else 13) or text.endswith(("+", "$"), 0, start):
+            continue
+        groups = list(_DIGITS.finditer(text, start, end))
+        digit_count = sum([len(group[0]) for group in groups])
+        if digit_count < 13 and not has_tax_label:
+            continue
+        prefix = text[max(0, start - 24) : start]
+        has_other_label = _OTHER_LABEL.search(prefix) is not None
+        if has_tax_label and not has_other_label:
+            if digit_count == 9:
+                yield start, end
+            yield from (group.span() for group in groups if len(group[0]) == 9)
+        if digit_count >= 13:
+            has_card_label = _HAS_CARD_LABEL.search(text, max(0, start - 80), start) is not None
+            is_labelled = has_card_label and not has_other_label
+            if not _IBAN_START.search(prefix) or prefix[-2:].lower() in ("cc", "no"):
+                yield from _find_cards(groups, is_labelled)
+
+
+def _find_cards(groups: list[re.Match[str]], is_labelled: bool) -> Iterator[tuple[int, int]]:
+    """Yield the spans of cards in `groups`, which may also hold an expiry date or another card."""
+    first = 0
+    while first < len(groups):
+        digits = ""
+        lengths = []
+        best: tuple[bool, int] | None = None
+        for last in range(first, min(first + 19, len(groups))):
+            digits += groups[last][0]
+            lengths.append(len(groups[last][0]))
+            if not 13 <= len(digits) <= 19:
+                continue
+            is_whole = len(lengths) == len(groups)
+            if is_whole or min(lengths[:-1], default=4) >= 4:
+                if is_card_number(digits):
+                    best = (True, last)
+                elif best is None and (
+                    lengths in _CARD_LAYOUTS or (is_labelled and (is_whole or last == first))
+                ):
+                    best = (False, last)
+        if best is not None:
+            yield groups[first].start(), groups[best[1]].end()
+        # A range that fails the checksum may overlap the real card, so it consumes one group only.
+        first = best[1] + 1 if best is not None and best[0] and len(groups) % 4 == 0 else first + 1

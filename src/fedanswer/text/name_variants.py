@@ -1,0 +1,79 @@
+"""The phrases under which other members may have written a name."""
+
+import re
+from collections.abc import Sequence
+
+from fedanswer.text import gazetteer
+from fedanswer.text.normalization import fold_text
+from fedanswer.text.question import Phrase, Question
+from fedanswer.text.terms import NAME_BOUNDARY_KEY, is_positional
+from fedanswer.text.tokens import Token
+
+_DIGRAPHS = str.maketrans({"ä": "ae", "ö": "oe", "ü": "ue", "ø": "oe", "å": "aa"})
+_DIGRAPH = re.compile(r"(?<=[aou])(?<![gq]u)e(?=[^aeiou])")
+_COMPONENT = re.compile(r"[^\W_][^\W_A-Z]+|[A-Z]+(?![^\W_A-Z])")
+
+
+def get_name_parts(tokens: Sequence[Token]) -> Phrase:
+    """Return the keys that `tokens` have in a document's phrase positions."""
+    return tuple([part for token in tokens for part in token.parts if is_positional(part)])
+
+
+def _get_spellings(tokens: Sequence[Token]) -> list[Phrase]:
+    """Return the name as typed, with compounds joined and divided, and with umlauts respelled."""
+    typed = get_name_parts(tokens)
+    spellings = [typed, tuple([token.key for token in tokens if is_positional(token.key)])]
+    text = " ".join([token.text.removesuffix("'s") for token in tokens])
+    if "'" in text or not (text.istitle() or text.islower() or text.isupper()):
+        components = _COMPONENT.findall(text.lower() if text.isupper() else text)
+        spellings.append(tuple(filter(is_positional, map(fold_text, components))))
+    if not text.isascii():
+        respelled = fold_text(text.lower().translate(_DIGRAPHS)).replace("'", "")
+        spellings.append(tuple(filter(is_positional, re.split(r"[-. ]+", respelled))))
+    spellings.append(
+        tuple([part if part in gazetteer.GIVEN_NAMES else _DIGRAPH.sub("", part) for part in typed])
+    )
+    return [
+        phrase
+        for phrase in dict.fromkeys(spellings)
+        if len(phrase) >= min(len(tokens), 2, len(typed))
+    ]
+
+
+def _join_pair(phrase: Phrase, index: int) -> Phrase:
+    return (*phrase[:index], phrase[index] + phrase[index + 1], *phrase[index + 2 :])
+
+
+def get_person_phrases(tokens: Sequence[Token]) -> list[Phrase]:
+    """Return the spellings of a person's name, given name first and family name first."""
+    spellings = _get_spellings(tokens)
+    joined = typed = spellings[0]
+    for index in reversed(range(len(typed) - 1)):
+        if typed[index] in gazetteer.NAME_PARTICLES and len(joined) > 2:
+            joined = _join_pair(joined, index)
+    spellings.append(joined)
+    keys = tuple([token.key for token in tokens])
+    spellings += [_join_pair(keys, i) for i in range(len(keys) - 1) if keys[i] in ("o", "d")]
+    phrases = [name[index:] + name[:index] for name in spellings for index in range(len(name))]
+    if len(typed) >= 4:  # "Garcia Lopez, Ana Maria" is indexed like a list of two people.
+        phrases += [(*name[:-2], NAME_BOUNDARY_KEY, *name[-2:]) for name in (typed, phrases[2])]
+    return phrases
+
+
+def get_company_phrases(question: Question, first: int, last: int, legal_form: str) -> list[Phrase]:
+    """Return the spellings of the company in tokens `first:last`, followed by `legal_form`."""
+    phrases = _get_spellings(question.tokens[first:last])
+    typed = phrases[0]
+    for index in range(first + 1, last):
+        if question.keys[index] in ("and", "of") or "&" in question.get_separator(index):
+            length = len(get_name_parts(question.tokens[first:index]))
+            phrases.append((*typed[:length], NAME_BOUNDARY_KEY, *typed[length:]))
+    if "&" in question.tokens[first].text:
+        phrases.append((typed[0], NAME_BOUNDARY_KEY, *typed[1:]))
+    pair_count = len(typed) - 1 - (typed[-1] in gazetteer.COMPANY_WORDS and len(typed) > 2)
+    phrases += [_join_pair(typed, index) for index in range(pair_count)]
+    if not legal_form:
+        return phrases
+    short_form = gazetteer.LEGAL_FORM_SYNONYMS.get(legal_form, legal_form)
+    forms = [long for long, short in gazetteer.LEGAL_FORM_SYNONYMS.items() if short == short_form]
+    return [(*phrase, form) for phrase in phrases for form in (short_form, *forms)]

@@ -1,0 +1,335 @@
+"""Mentions of people and companies in a question, in any letter case.
+
+Companies are found first, leftwards from a legal form or a word such as "Holdings". The remaining
+runs of capitalized or unlisted words are people, or companies without such a word.
+"""
+
+from collections.abc import Iterator
+
+from fedanswer.text import gazetteer, vocabulary
+from fedanswer.text.dictionary import parse_words
+from fedanswer.text.lexicon import HONORIFICS
+from fedanswer.text.name_variants import get_company_phrases, get_name_parts, get_person_phrases
+from fedanswer.text.question import ALWAYS, NEVER, Mention, Question
+from fedanswer.text.vocabulary import WordClass
+
+MAX_NAME_TOKENS = 7
+
+_LEGAL_FORMS = gazetteer.LEGAL_FORMS | {*gazetteer.LEGAL_FORM_SYNONYMS, "co"}
+_COMPANY_ENDINGS = _LEGAL_FORMS | gazetteer.COMPANY_WORDS
+_AMBIGUOUS_NAMES = gazetteer.AMBIGUOUS_GIVEN_NAMES | gazetteer.AMBIGUOUS_SURNAMES
+_NAMING_WORDS = HONORIFICS | parse_words("named surname aka alias dba")
+_INTERROGATIVES = parse_words("what when where which who whom whose why how")
+# After these words a proper name is a location, a product or an impersonated organization.
+_DESCRIPTIVE_PREFIXES = parse_words("a an in near fake bogus impersonating spoofing spoofed")
+_VERBS = parse_words("pay pays paid send sends sent wire use uses owns run runs got met")
+_COUNTERPARTY_PREFIXES = vocabulary.SUBJECT_ROLES | {"to"}
+
+
+def find_names(question: Question, used: set[int]) -> list[Mention]:
+    """Return the names among the tokens of `question` whose indices are not in `used`."""
+    finder = _NameFinder(question, used)
+    return [*finder.find_companies(), *finder.find_other_names(), *finder.find_unspaced_names()]
+
+
+class _NameFinder:
+    def __init__(self, question: Question, used: set[int]) -> None:
+        self.question = question
+        self.keys = question.keys
+        self.classes = [word.word_class for word in question.words]
+        self.available = {i for i, t in enumerate(question.tokens) if t.kind == "word"} - used
+        texts = [token.text for token in question.tokens]
+        self.capitalized = {
+            i for i in self.available if texts[i][0].isupper() and not texts[i].isupper()
+        }
+        # In A Question Typed Like This, capitals are no evidence.
+        if len(self.capitalized) > 4 and not any(map(str.islower, texts)):
+            is_title_case = self.classes.count(WordClass.FUNCTION) > 1
+            self.capitalized = set() if is_title_case else self.capitalized
+
+    def _is_adjacent(self, index: int) -> bool:
+        """Return whether token `index` and its predecessor can be consecutive words of a name."""
+        if index not in self.available or index - 1 not in self.available:
+            return False
+        separator = self.question.get_separator(index)
+        if separator == ". ":
+            return len(self.keys[index - 1]) == 1 or self.keys[index - 1] in ("st", "bros", "co")
+        return separator.isspace() and "\n" not in separator
+
+    def find_companies(self) -> Iterator[Mention]:
+        if _COMPANY_ENDINGS.isdisjoint(self.keys):
+            return
+        for index in reversed(range(1, len(self.keys))):
+            is_ending = self.keys[index] in _COMPANY_ENDINGS and index in self.available
+            if is_ending and (mention := self._read_company(index + 1)):
+                self.available.difference_update(range(mention.first, mention.last))
+                yield mention
+
+    def _read_company(self, last: int) -> Mention | None:
+        question, keys = self.question, self.keys
+        end = last
+        while end > max(1, last - 3) and keys[end - 1] in _LEGAL_FORMS:
+            end -= 1
+        if end - 1 not in self.available or (end < last and question.starts_sentence(end)):
+            return None
+        has_legal_form = any(
+            keys[i] in gazetteer.LEGAL_FORMS
+            or keys[i] == "co"
+            or not question.tokens[i].text.islower()
+            for i in range(end, last)
+        )
+        end -= keys[end - 1] == "and" and end > 1
+        first = self._find_company_start(end, has_legal_form)
+        parts = get_name_parts(question.tokens[first:end])
+        if len(parts) < (1 if end < last else 2):
+            return None
+        is_distinctive = max(self.classes[first:end]) >= WordClass.UNLISTED
+        is_capitalized = first in self.capitalized and last - 1 in self.capitalized
+        if has_legal_form:
+            max_topic_words = self._rate_party(first, is_certain=True)
+        elif self._is_well_known(first, end):
+            max_topic_words = 0
+        elif is_capitalized or is_distinctive:
+            max_topic_words = self._rate_party(first, is_certain=False)
+        elif self._is_adjacent(last) and self.classes[last] > WordClass.BOILERPLATE:
+            return None  # "online trading platform"
+        else:
+            max_topic_words = 1 if last - first > 2 else 0
+        # Members often omit the legal form, so it is required only after one ordinary word.
+        needs_form = len(parts) == 1 and self.classes[first] != WordClass.UNLISTED
+        phrases = get_company_phrases(question, first, end, keys[end] if needs_form else "")
+        return Mention(first, last, phrases, max_topic_words)
+
+    def _find_company_start(self, end: int, has_legal_form: bool) -> int:
+        question, keys = self.question, self.keys
+        is_cased = end - 1 in self.capitalized
+        first = end - 1
+        if not is_cased and keys[first] not in gazetteer.COMPANY_WORDS:
+            is_adjective = keys[first] in ("shell", "new", "fake", "formed", "registered")
+            if is_adjective or self.classes[first] <= WordClass.LABEL:
+                return end
+        while first > max(0, end - MAX_NAME_TOKENS):
+            previous = first - 1
+            if keys[previous] == "and" or question.get_separator(first).strip() == "&":
+                # A conjunction joins one word to a name, but separates two whole names.
+                previous -= keys[previous] == "and"
+                if not self._is_company_word(previous, is_cased, has_legal_form=False) or (
+                    end - first > 1
+                    and self._is_adjacent(previous)
+                    and self._is_company_word(previous - 1, is_cased, has_legal_form=False)
+                ):
+                    break
+            elif not self._is_adjacent(first) or not self._is_company_word(
+                previous, is_cased, has_legal_form
+            ):
+                break
+            first = previous
+        return first
+
+    def _is_company_word(self, index: int, is_cased: bool, has_legal_form: bool) -> bool:
+        if index not in self.available or self.keys[index] in _LEGAL_FORMS:
+            return False
+        key, word_class = self.keys[index], self.classes[index]
+        if key in vocabulary.SUBJECT_ROLES or key in vocabulary.OTHER_ROLES or key == "the":
+            return False
+        if index in self.capitalized and not self.question.starts_sentence(index):
+            return True
+        if word_class <= WordClass.LABEL or key in _VERBS:
+            return False
+        if is_cased and self.question.tokens[index].text.islower():
+            return False
+        if word_class >= WordClass.UNLISTED or key in gazetteer.COMPANY_WORDS:
+            return True
+        is_verb = word_class == WordClass.COMMON and len(key) > 4 and key.endswith(("ed", "ing"))
+        if is_verb and key not in ("united", "advanced", "spring", "speed"):
+            return False
+        return is_cased or has_legal_form or not self.question.words[index].is_fraud_word
+
+    def find_other_names(self) -> Iterator[Mention]:
+        runs = self._find_runs()
+        position = 0
+        while position < len(runs):
+            first, last = runs[position]
+            position += 1
+            if position < len(runs) and self._is_inverted(first, last, *runs[position]):
+                last = runs[position][1]
+                position += 1
+            if mention := self._read_name(first, last):
+                self.available.difference_update(range(mention.first, mention.last))
+                yield mention
+
+    def _is_name_word(self, index: int) -> bool:
+        word_class, key = self.classes[index], self.keys[index]
+        if len(key) == 1 or key in gazetteer.GENERATIONAL_SUFFIXES:
+            return False
+        if index not in self.capitalized:
+            if word_class == WordClass.GIVEN_NAME or self.question.is_english:
+                return True
+            return index > 0 and self.classes[index - 1] == WordClass.GIVEN_NAME
+        if word_class >= WordClass.WELL_KNOWN:
+            return True
+        if self.question.starts_sentence(index):
+            return False
+        return word_class == WordClass.COMMON or key in _AMBIGUOUS_NAMES
+
+    def _is_connector(self, index: int) -> bool:
+        key = self.keys[index]
+        if key in ("a", "i") and self.question.tokens[index].text.islower():
+            return self.classes[index - 1] == WordClass.GIVEN_NAME
+        return len(key) == 1 or key in gazetteer.NAME_PARTICLES
+
+    def _find_runs(self) -> list[tuple[int, int]]:
+        """Return the ranges of adjacent name words, with the initials and particles among them."""
+        unlisted = {i for i in self.available if self.classes[i] >= WordClass.UNLISTED}
+        runs: list[tuple[int, int]] = []
+        for index in filter(self._is_name_word, sorted(unlisted | self.capitalized)):
+            first, last = runs[-1] if runs else (0, 0)
+            is_case_change = (
+                last - first > 1
+                and {first, last - 1} <= self.capitalized
+                and self.question.tokens[index].text.islower()
+                and not self._is_connector(index)
+            )
+            if (
+                runs
+                and not is_case_change
+                and all(map(self._is_connector, range(last, index)))
+                and all(map(self._is_adjacent, range(last, index + 1)))
+            ):
+                runs[-1] = (first, index + 1)
+            else:
+                runs.append((index, index + 1))
+        return runs
+
+    def _is_inverted(self, first: int, last: int, next_first: int, next_last: int) -> bool:
+        """Return whether two runs are "Family, Given" and not two items of a list."""
+        if last != next_first or self.question.get_separator(last).strip(" ") != ",":
+            return False
+        left, right = self.classes[first:last], self.classes[next_first:next_last]
+        if sum(key not in gazetteer.NAME_PARTICLES for key in self.keys[first:last]) <= 1:
+            return (
+                len(right) == 1
+                or right[-1] == WordClass.GIVEN_NAME
+                or WordClass.GIVEN_NAME not in right
+            )
+        is_given = len(right) == 1 or set(right) == {WordClass.GIVEN_NAME}
+        return left[0] != WordClass.GIVEN_NAME and is_given and right[0] >= WordClass.UNLISTED
+
+    def _complete_name(self, first: int, last: int) -> tuple[int, int]:
+        """Extend a run of one word by a neighbor that can be a name: "john banks", "Will Roe"."""
+        question = self.question
+        is_given = self.classes[first] == WordClass.GIVEN_NAME
+        following = last + (self._is_adjacent(last + 1) and self._is_connector(last))
+        if self._is_adjacent(last) and (
+            self.keys[following] in gazetteer.AMBIGUOUS_SURNAMES
+            or (is_given and self.classes[following] > WordClass.COMMON)
+        ):
+            return first, following + 1
+        has_comma = question.get_separator(first) == ", " and first - 1 in self.available
+        if has_comma or self._is_adjacent(first):
+            previous = first - 1 - (self._is_adjacent(first - 1) and len(self.keys[first - 1]) == 1)
+            key, word_class = self.keys[previous], self.classes[previous]
+            if (
+                (key in gazetteer.AMBIGUOUS_GIVEN_NAMES and question.tokens[previous].text != "an")
+                or (is_given and (key in _AMBIGUOUS_NAMES or word_class > WordClass.COMMON))
+                or ({previous, first} <= self.capitalized and word_class == WordClass.COMMON)
+            ):
+                return previous, last
+        if last in self.available and self.keys[last] in gazetteer.AMBIGUOUS_GIVEN_NAMES:
+            return first, last + (question.get_separator(last) == ", ")
+        if is_given and self._is_adjacent(last) and last + 1 == len(self.keys):
+            return first, last + (self.classes[last] == WordClass.COMMON)
+        return first, last
+
+    def _read_name(self, first: int, last: int) -> Mention | None:
+        question = self.question
+        if first not in self.available:
+            return None
+        # "Contact Ana Ruiz" and "Ana Ruiz Zelle": ordinary words beside a whole name.
+        if sum(word_class >= WordClass.UNLISTED for word_class in self.classes[first:last]) > 1:
+            while (
+                self.classes[first] <= WordClass.COMMON and self.keys[first] not in _AMBIGUOUS_NAMES
+            ):
+                first += 1
+            while question.words[last - 1].is_fraud_word or self.keys[last - 1].endswith("day"):
+                if last - first == 2:
+                    break
+                last -= 1
+        if last - first == 1:
+            first, last = self._complete_name(first, last)
+        is_introduced = question.get_key(first - 1) in _NAMING_WORDS
+        if not (1 if is_introduced else 2) <= last - first <= MAX_NAME_TOKENS:
+            return None
+        tokens = question.tokens[first:last]
+        if len(get_name_parts(tokens)) < min(2, last - first):
+            return None
+        max_topic_words = self._rate_name(first, last, is_introduced)
+        if max_topic_words == NEVER:
+            return None
+        return Mention(first, last, get_person_phrases(tokens), max_topic_words)
+
+    def _is_well_known(self, first: int, last: int) -> bool:
+        classes = self.classes[first:last]
+        if WordClass.WELL_KNOWN in classes:
+            return self.keys[first] in ("san", "los", "las") or max(classes) == WordClass.WELL_KNOWN
+        return " ".join(self.keys[first:last]) in gazetteer.WELL_KNOWN_NAMES
+
+    def _rate_name(self, first: int, last: int, is_introduced: bool) -> int:
+        """Return the `max_topic_words` of a name without a company ending."""
+        question, classes = self.question, self.classes[first:last]
+        has_given_name = WordClass.GIVEN_NAME in classes or (
+            self.keys[first] in gazetteer.AMBIGUOUS_GIVEN_NAMES - {"an", "chase"}
+            and (classes[-1] >= WordClass.DERIVED or self.keys[last - 1] in _AMBIGUOUS_NAMES)
+        )
+        if is_introduced:
+            return self._rate_party(first, is_certain=True)
+        if self._is_well_known(first, last):
+            return (
+                0 if all(not word.is_fraud_word for word in question.words[first:last]) else NEVER
+            )
+        if self.keys[last - 1] in gazetteer.PUBLIC_NAME_WORDS and not has_given_name:
+            return 1 if max(classes) >= WordClass.UNLISTED else 0
+        if has_given_name:
+            return self._rate_party(first, is_certain=True)
+        if max(classes) <= WordClass.COMMON:
+            return NEVER if any(word.is_fraud_word for word in question.words[first:last]) else 1
+        max_topic_words = self._rate_party(first, is_certain=False)
+        if question.tokens[last - 1].text.islower():
+            return min(max_topic_words, 4 if question.is_investigative else 0)
+        return max_topic_words
+
+    def _rate_party(self, first: int, is_certain: bool) -> int:
+        """Return the `max_topic_words` of a name at token `first`, from the words before it."""
+        question = self.question
+        previous = question.get_key(first - 1)
+        if question.is_narrative:
+            # A narrative also names its victim and the bank's staff, whom no other member knows.
+            is_subject = is_certain and previous in _COUNTERPARTY_PREFIXES
+            if previous == "to" and not any(
+                w.is_fraud_word for w in question.words[max(0, first - 5) : first]
+            ):
+                is_subject = False
+            return (
+                ALWAYS if is_subject or (is_certain and question.follows_request(first)) else NEVER
+            )
+        if not is_certain and previous in _DESCRIPTIVE_PREFIXES:
+            return 0
+        is_factual = not _INTERROGATIVES.isdisjoint(self.keys)
+        return ALWAYS if question.is_investigative or (is_certain and not is_factual) else 1
+
+    def find_unspaced_names(self) -> Iterator[Mention]:
+        """Yield short runs of a script without spaces, which are indexed character by character."""
+        if self.question.text.isascii():
+            return
+        for index, token in enumerate(self.question.tokens):
+            if token.kind != "unspaced" or (
+                index and self.question.tokens[index - 1].kind == "unspaced"
+            ):
+                continue
+            last = index + 1
+            while last < len(self.keys) and self.question.tokens[last].kind == "unspaced":
+                last += 1
+            characters = tuple("".join(self.keys[index:last]))
+            is_quoted_in_english = WordClass.FUNCTION in self.classes[max(0, index - 5) : last + 5]
+            if 2 <= len(characters) <= (16 if is_quoted_in_english else 4):
+                yield Mention(index, last, [characters], 4 if is_quoted_in_english else 0)

@@ -1,0 +1,44 @@
+"""Keys that make the national and international forms of a telephone number match.
+
+A number with a country code is indexed under its E.164 digits and under a marked national key.
+Only a question without a country code searches the marked key, so two numbers that differ in
+their country code alone do not match.
+"""
+
+import re
+
+# E.164 country codes are prefix-free: 1, 7, these two-digit codes, and otherwise three digits.
+_INTERNATIONAL = re.compile(
+    r"(?>([17]|2[07]|3[0-469]|4[013-9]|5[1-8]|6[0-6]|8[1246]|9[0-58]|[2-9]\d\d))0?(\d{6,12})"
+)
+
+
+def split_country_code(digits: str, has_plus: bool) -> tuple[str, str] | None:
+    """Return the country code and national number, if `digits` is in international form."""
+    if not has_plus:
+        if len(digits) >= 12 and digits.startswith(("00", "011")):
+            digits = digits[2:] if digits[1] == "0" else digits[3:]
+        elif len(digits) != 11 or digits[0] != "1" or digits[1] < "2":
+            return None
+    match = _INTERNATIONAL.fullmatch(digits)
+    return (match[1], match[2]) if match else None
+
+
+def get_indexed_phone_keys(digits: str, has_plus: bool) -> list[str]:
+    """Return the keys under which `digits` is indexed, besides the digits themselves."""
+    number = split_country_code(digits, has_plus)
+    return ["".join(number), f"tel:{number[1]}"] if number else []
+
+
+def get_searched_phone_keys(digits: str, has_plus: bool) -> list[str]:
+    """Return the keys that a question about `digits` searches, besides the digits themselves."""
+    if number := split_country_code(digits, has_plus):
+        keys = ["".join(number), number[1]]
+        # Without a plus sign, 11 digits that start with 1 may also be a Chinese national number.
+        return keys if has_plus else [*keys, f"tel:{digits}"]
+    return [f"tel:{digits.lstrip('0')}"] if 7 <= len(digits) <= 12 else []
+
+
+def has_plus_prefix(text: str, start: int) -> bool:
+    """Return whether a plus sign introduces the number at offset `start` of `text`."""
+    return text.endswith(("+", "+ ", "+("), 0, start)

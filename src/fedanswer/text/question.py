@@ -1,0 +1,101 @@
+"""A tokenized question, and the mentions of identifiers and names that are found in it."""
+
+import re
+import sys
+from dataclasses import dataclass
+
+from fedanswer.text import vocabulary
+from fedanswer.text.gazetteer import NAME_PARTICLES
+from fedanswer.text.tokens import Token, scan_tokens
+from fedanswer.text.vocabulary import Word, WordClass, classify_word
+
+MIN_NARRATIVE_WORDS = 50
+ALWAYS = sys.maxsize
+NEVER = -1
+
+Phrase = tuple[str, ...]
+
+_NOT_A_WORD = Word(WordClass.COMMON, is_fraud_word=False)
+_FUNCTION_WORD = Word(WordClass.FUNCTION, is_fraud_word=False)
+_SENTENCE_END = re.compile(r"[.!?]\S{0,2}\s|\n")
+
+
+@dataclass(slots=True, repr=False)
+class Mention:
+    """Tokens `first:last`, which may be an identifier or a name, and its alternative key phrases.
+
+    A mention restricts the search if the question has at most `max_topic_words` other words that
+    describe a topic. Otherwise it is a detail of a pattern, and its words only rank.
+    """
+
+    first: int
+    last: int
+    phrases: list[Phrase]
+    max_topic_words: int
+
+
+@dataclass(slots=True, repr=False)
+class Question:
+    """Normalized `text` with its parallel `tokens`, `keys` and `words`."""
+
+    text: str
+    tokens: list[Token]
+    keys: list[str]
+    words: list[Word]
+    is_narrative: bool
+    is_english: bool
+    # It addresses the consortium or uses banking vocabulary, unlike a general-knowledge question.
+    is_investigative: bool
+
+    def get_key(self, index: int) -> str:
+        """Return the key of token `index`, or an empty string outside the question."""
+        return self.keys[index] if 0 <= index < len(self.keys) else ""
+
+    def get_separator(self, index: int) -> str:
+        """Return the text between token `index` and its predecessor."""
+        start = self.tokens[index - 1].end if index else 0
+        return self.text[start : self.tokens[index].start if index < len(self.tokens) else None]
+
+    def get_text(self, first: int, last: int) -> str:
+        """Return the text of tokens `first:last`."""
+        return self.text[self.tokens[first].start : self.tokens[last - 1].end]
+
+    def starts_sentence(self, index: int) -> bool:
+        """Return whether token `index` is the first of a sentence or a line."""
+        return index == 0 or _SENTENCE_END.search(self.get_separator(index)) is not None
+
+    def follows_request(self, index: int) -> bool:
+        """Return whether a request word shortly precedes token `index` in its sentence."""
+        for position in range(index, max(0, index - 10), -1):
+            if self.starts_sentence(position):
+                break
+            if self.keys[position - 1] in vocabulary.REQUEST_WORDS:
+                return True
+        return False
+
+
+def parse_question(text: str) -> Question:
+    """Return the tokens of the normalized `text`, classified."""
+    tokens = scan_tokens(text)
+    keys = [token.key for token in tokens]
+    words = [classify_word(token.key) if token.kind == "word" else _NOT_A_WORD for token in tokens]
+    foreign_words = vocabulary.FOREIGN_FUNCTION_WORDS.intersection(keys)
+    is_english = len(foreign_words) < 2 or _is_english(keys, words, foreign_words)
+    if not is_english:
+        words = [
+            _FUNCTION_WORD if k in foreign_words else w for k, w in zip(keys, words, strict=True)
+        ]
+    is_investigative = not vocabulary.REQUEST_WORDS.isdisjoint(keys) or any(
+        word.is_fraud_word for word in words
+    )
+    is_narrative = len(tokens) >= MIN_NARRATIVE_WORDS and (
+        sum(word.word_class == WordClass.FUNCTION for word in words) * 8 > len(tokens)
+    )
+    return Question(text, tokens, keys, words, is_narrative, is_english, is_investigative)
+
+
+def _is_english(keys: list[str], words: list[Word], foreign_words: frozenset[str]) -> bool:
+    english_words = {
+        k for k, w in zip(keys, words, strict=True) if w.word_class == WordClass.FUNCTION
+    }
+    return foreign_words <= NAME_PARTICLES or len(english_words) >= len(foreign_words)

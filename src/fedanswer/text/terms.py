@@ -1,0 +1,160 @@
+"""The terms under which a span of a document is indexed.
+
+*Positional* terms keep the order of the words, so that a name matches as a phrase. *Auxiliary*
+terms (initials, joined forms, parent domains) go after the sentence's positional terms, where they
+cannot interrupt a phrase.
+"""
+
+import re
+import string
+from collections.abc import Sequence
+
+from xxhash import xxh3_64_intdigest
+
+from fedanswer.text import lexicon
+from fedanswer.text.masking import is_card_number
+from fedanswer.text.normalization import fold_text
+from fedanswer.text.phones import get_indexed_phone_keys, has_plus_prefix
+from fedanswer.text.tokens import Token, get_group_key, split_runs
+
+# Every term has TERM_BIT set and AUXILIARY_BIT clear, which leaves both free to tag cached values.
+# They are middle bits, so the high and low bits that hash tables use stay uniform.
+TERM_BIT = 1 << 32
+AUXILIARY_BIT = 1 << 33
+MIN_IDENTIFIER_LENGTH = 6
+MAX_GROUPED_LENGTH = 66
+
+_URL_BOUNDARY = re.compile(r"[/?&]")
+
+
+def hash_key(key: str) -> int:
+    """Return the term of a folded key: stemmed if alphabetic, without leading zeros if numeric."""
+    if key.isalpha():
+        key = lexicon.stem_word(key)
+    elif key.isdigit():
+        key = key.lstrip("0")
+    return xxh3_64_intdigest(key.encode()) & ~AUXILIARY_BIT | TERM_BIT
+
+
+def hash_word(word: str) -> int:
+    """Return the term of one word, in any case and with any accents."""
+    return hash_key(fold_text(word))
+
+
+# Separates two names, so that "Ana Lopez and Jose Ruiz" does not hold "Lopez, Jose".
+NAME_BOUNDARY_KEY = "<boundary>"
+NAME_BOUNDARY = hash_key(NAME_BOUNDARY_KEY)
+
+
+def is_positional(part: str) -> bool:
+    """Return whether `part` occupies a position in a phrase. Stop words and initials do not."""
+    return part not in lexicon.STOP_WORDS and (len(part) > 1 or not "a" <= part <= "z")
+
+
+def get_bigrams(characters: str) -> list[str]:
+    """Return the overlapping character pairs that stand for words in a script without spaces."""
+    return [characters[index : index + 2] for index in range(len(characters) - 1)]
+
+
+def get_indexed_keys(text: str, tokens: Sequence[Token]) -> tuple[list[str], list[str]]:
+    """Return the positional and the auxiliary keys of `tokens`, which were scanned from `text`."""
+    positional: list[str] = []
+    auxiliary: list[str] = []
+    for first, last in split_runs(text, tokens):
+        run = tokens[first:last]
+        if len(run) > 1:
+            run = _add_run_keys(text, run, auxiliary)
+        for token in run:
+            _add_token_keys(text, token, positional, auxiliary)
+    return positional, [key for key in dict.fromkeys(auxiliary) if key not in positional]
+
+
+def _add_token_keys(text: str, token: Token, positional: list[str], auxiliary: list[str]) -> None:
+    kind, key = token.kind, token.key
+    if kind == "code" and len(key) >= 9 and key.isdigit():
+        # The short groups of a long number mean nothing alone, and would match amounts.
+        positional.append(key)
+        auxiliary += [part for part in token.parts if len(part) >= MIN_IDENTIFIER_LENGTH]
+        auxiliary += _get_code_keys(key, has_plus_prefix(text, token.start))
+    elif kind in ("word", "code"):
+        for part in token.parts:
+            if is_positional(part):
+                positional.append(part)
+            elif part not in lexicon.STOP_WORDS:
+                auxiliary.append(part)
+        if kind == "code":
+            auxiliary += _get_code_keys(key, has_plus_prefix(text, token.start))
+            if len(token.parts) > 2 and token.parts[0].isalpha():
+                auxiliary.append("".join(token.parts[1:]))
+        elif len(token.parts) > 1:
+            auxiliary.append(key)
+    elif kind == "unspaced":
+        positional += key
+        auxiliary += get_bigrams(key)
+    else:
+        positional.append(key)
+        if kind == "email":
+            auxiliary += _get_domain_keys(key.rpartition("@")[2])
+        elif kind == "url":
+            prefixes = [key[: match.start()] for match in _URL_BOUNDARY.finditer(key)][:8]
+            auxiliary += prefixes + _get_domain_keys(prefixes[0] if prefixes else key)
+            auxiliary += [part for part in token.parts if len(part) > 3 and part[:4] != "http"]
+            if not prefixes:
+                auxiliary.append("".join(token.parts))
+        elif kind == "ip" and len(token.text) == 15:  # Or 12 digits in groups of three.
+            auxiliary.append(token.text.replace(".", ""))
+
+
+def _get_domain_keys(host: str) -> list[str]:
+    labels = host.split(".")
+    if labels[-1].isdigit():
+        return [host]
+    return [".".join(labels[index:]) for index in range(len(labels) - 1)]
+
+
+def _get_code_keys(key: str, has_plus: bool) -> list[str]:
+    """Return `key` and the shorter keys by which the same identifier is also known."""
+    if key.isdigit():
+        if len(key) in (15, 16) and not has_plus and key[0] != "0":
+            return [key, f"*{key[-4:]}"]
+        return [key, *get_indexed_phone_keys(key, has_plus)]
+    unlabelled = key.lstrip(string.ascii_lowercase)
+    number = unlabelled.partition("x")[0].removesuffix("e")  # Without a telephone extension.
+    if len(number) >= 10 and number.isdigit():
+        return [key, *_get_code_keys(number, has_plus)]
+    return [key, unlabelled] if len(unlabelled) >= MIN_IDENTIFIER_LENGTH else [key]
+
+
+def _add_run_keys(text: str, run: Sequence[Token], auxiliary: list[str]) -> list[Token]:
+    """Add the joined key of each range of groups in `run`; return the tokens to index alone too.
+
+    A document does not mark where a spaced identifier ends ("1234 5678 3 times"), so each range
+    is a candidate, except one that divides a sequence of single digits or a recognized number.
+    """
+    keys = [get_group_key(token) for token in run]
+    whole = "".join(keys)
+    if whole.isalpha():
+        return list(run)
+    if whole.isdigit():
+        has_plus = has_plus_prefix(text, run[0].start)
+        is_phone = len(keys[-1]) > 1 and 10 <= len(whole) <= (11 if whole[0] == "1" else 12)
+        if (has_plus and is_phone) or (len(keys[-1]) > 3 and is_card_number(whole)):
+            auxiliary += _get_code_keys(whole, has_plus)
+            return []
+    is_single = [len(key) == 1 and key.isdigit() for key in keys]
+    inner = [i for i in range(1, len(run)) if not (is_single[i - 1] and is_single[i])]
+    boundaries = [0, *inner, len(run)]
+    for position, first in enumerate(boundaries[:-1]):
+        has_plus = has_plus_prefix(text, run[first].start)
+        for last in boundaries[position + 1 : position + MAX_GROUPED_LENGTH // 4]:
+            key = "".join(keys[first:last])
+            if len(key) > MAX_GROUPED_LENGTH:
+                break
+            if last - first > 1 and not key.isalpha():
+                # Shorter than an identifier, a range can be an amount such as "9 500".
+                is_amount = len(whole) < 9 and len(key) > 3
+                if is_amount or len(key) >= MIN_IDENTIFIER_LENGTH:
+                    auxiliary += _get_code_keys(key, has_plus)
+    if len(whole) >= 9 and len(run) > 2 and whole.isdigit():
+        return [token for token in run if len(token.key) >= MIN_IDENTIFIER_LENGTH]
+    return list(run)

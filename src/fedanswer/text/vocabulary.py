@@ -1,0 +1,110 @@
+"""The words with which investigators frame a question. They affect plans only, never the index."""
+
+import re
+from enum import IntEnum, auto
+from functools import lru_cache
+
+import msgspec
+
+from fedanswer.text import gazetteer, lexicon
+from fedanswer.text.dictionary import parse_words
+
+# Words that address the consortium, so that their sentence is a request for records.
+REQUEST_WORDS = parse_words(
+    """members banks institutions unions consortium anyone anybody seen encountered records cases
+    hits matches search find lookup bancos miembros banques membres banken mitglieder banche"""
+)
+BOILERPLATE = REQUEST_WORDS | parse_words(
+    """activity advise alike anywhere appear appeared appearing appears associated aware came come
+    comparable concerning connected dealings dealt describe described describes describing details
+    elsewhere encounter everything experienced experiencing exposure familiar fi fis file files
+    flagged following heard hello hey hi hit hold holding holds identify info information
+    institution intel investigating involve involved involves involving kind kindly know known knows
+    lately like linked list look looking looks match matched matching member mention mentioned
+    mentioning mentions mo modus narrative need notes noticed observed operandi pasted pattern
+    patterns peers please pls recently recognise recognize record recorded referencing regarding
+    related relating reported reporting reports resemble resembles resembling saw see seeing show
+    showed shown shows similar sort spotted tell thank thanks tied typology"""
+)
+# Words that say what kind of identifier follows.
+IDENTIFIER_LABELS = parse_words(
+    """aba acc account accounts acct accts addr address badge bic btc callback card cards case cell
+    check cheque claim code confirmation dev device devices domain ein email eth fax fingerprint
+    handle hash iban id identifier ids imei invoice ip itin licence license loan mac mobile no nr
+    num number numbers order pan passport ph phone plate policy ref reference routing rtn serial
+    session site ssn swift tag tel telephone ticket tin token tracking txid url user username wallet
+    website"""
+)
+# Words that introduce the party under investigation.
+SUBJECT_ROLES = parse_words(
+    """aka alias beneficiary business company counterparty dba entity firm fraudster individual
+    merchant mule name named names payee person recipient scammer subject suspect vendor"""
+)
+OTHER_ROLES = lexicon.HONORIFICS | parse_words(
+    """accountholder agent analyst applicant called caller cardholder client customer detective
+    director employee holder investigator man manager miss officer owner sender sir teller victim
+    woman"""
+)
+COMPARATORS = parse_words(
+    """about above almost approximately around below beneath between exceeding least near nearly
+    over roughly than under"""
+)
+CURRENCY_WORDS = lexicon.CURRENCY_CODES | parse_words("dollar dollars euro euros pounds riyals")
+UNITS = parse_words("times days weeks months years hours minutes people percent miles")
+# Function words and request verbs of Spanish, Portuguese, French, German and Italian.
+FOREIGN_FUNCTION_WORDS = parse_words(
+    """al algun alguna alguem alguien altre andere anderen au auf aus autres aux avec banco che chi
+    com como con cual cuales da dans das de dei del della dem den der des di die do dos du ein eine
+    einem einen el em en es est esta este et fur gesehen ha haben han hanno hat hay il im ist jemand
+    la las le les lo los mit na oder ont os otras otros ou outros par para pelo por pour quais
+    qualcuno quali que quel quelles quels quem qui quien se sobre su sur tem tiene tienen uber um
+    uma un una und une unos viram visto von vu welche wer wurde zu zum"""
+)
+
+_DERIVATIONAL_SUFFIX = re.compile(
+    r".{3}(?:.ing|[^r]ed|[^e].ly|ous|ive|[ai]ble|ity|ities|ness|less|ware|ical|ology"
+    r"|(?:[ts]ion|ment|ism|[ae]nce|ize)s?)$"
+)
+_REDACTION = re.compile(r"x{2,}")
+
+
+class WordClass(IntEnum):
+    """The most specific list that holds a word."""
+
+    FUNCTION = auto()
+    BOILERPLATE = auto()
+    LABEL = auto()  # Introduces an identifier or a name.
+    COMMON = auto()
+    WELL_KNOWN = auto()
+    DERIVED = auto()  # Unlisted, with an English suffix.
+    UNLISTED = auto()
+    GIVEN_NAME = auto()
+
+
+class Word(msgspec.Struct, frozen=True, gc=False):
+    """What the word lists say about one key."""
+
+    word_class: WordClass
+    is_fraud_word: bool
+
+
+@lru_cache(maxsize=1 << 15)
+def classify_word(key: str) -> Word:
+    """Return the classification of the folded word `key`."""
+    return Word(_get_word_class(key), lexicon.stem_word(key) in lexicon.FRAUD_STEMS)
+
+
+def _get_word_class(key: str) -> WordClass:
+    if key in lexicon.FUNCTION_WORDS or _REDACTION.fullmatch(key):
+        return WordClass.FUNCTION
+    if key in BOILERPLATE:
+        return WordClass.BOILERPLATE
+    if key in IDENTIFIER_LABELS or key in SUBJECT_ROLES or key in OTHER_ROLES:
+        return WordClass.LABEL
+    if key in gazetteer.GIVEN_NAMES:
+        return WordClass.GIVEN_NAME
+    if key in gazetteer.WELL_KNOWN_WORDS:
+        return WordClass.WELL_KNOWN
+    if lexicon.is_common_word(key) or key in CURRENCY_WORDS:
+        return WordClass.COMMON
+    return WordClass.DERIVED if _DERIVATIONAL_SUFFIX.search(key[-12:]) else WordClass.UNLISTED
