@@ -1,0 +1,1 @@
+"""A silo's document store and search engines. `collection.Collection` is the interface."""

@@ -1,0 +1,1 @@
+"""The compiled loops of retrieval. They release the GIL and allocate nothing."""

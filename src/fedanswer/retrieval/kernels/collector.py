@@ -1,0 +1,125 @@
+"""Chooses a query's passages from the candidates of any engine.
+
+A hit's key is `identifier count << SCORE_BITS | score`; zero marks an empty slot. `hits` holds the
+`top_k` best hits of distinct documents, best first, and then the best hit of each identifier.
+Of equal keys, the first offered wins.
+"""
+
+from typing import NamedTuple
+
+import numpy as np
+
+from fedanswer.retrieval.kernels.compiler import kernel, subroutine
+from fedanswer.retrieval.kernels.forward import decode_passage, find_phrase
+from fedanswer.retrieval.kernels.intrinsics import cast_address, count_bits, get_columns
+from fedanswer.retrieval.kernels.layout import ABSENT, SCORE_BITS, Array, Struct
+from fedanswer.retrieval.kernels.query import PlanColumns, bind_query, load_query
+
+
+class Selection(NamedTuple):
+    """An engine's result for a batch."""
+
+    passages: Array  # For each query, `top_k` locations, best first, and then ABSENT.
+    held_identifiers: Array
+    is_complete: Array
+
+
+@subroutine
+def reset_collector(workspace: Struct, top_k: int) -> None:
+    """Remove all hits."""
+    collector = workspace.collector
+    collector.top_k, collector.held_identifiers = top_k, 0
+    for slot in range(top_k + workspace.query.identifier_count):
+        collector.hits[slot].key, collector.hits[slot].document = 0, ABSENT
+
+
+@subroutine
+def is_eligible(query: Struct, segment: Struct, index: int) -> bool:
+    """Return whether passage `index` is live and passes the date filter."""
+    live_word = cast_address(segment.live_passages_address, np.int64)[index >> 6]
+    if not live_word >> (index & 63) & 1:
+        return False
+    day = get_columns(segment).passage_days[index]
+    return bool(not query.is_dated or query.first_day <= day <= query.last_day)
+
+
+@subroutine
+def _find_identifiers(workspace: Struct, segment: Struct, index: int) -> int:
+    query, identifiers = workspace.query, 0
+    decode_passage(workspace.passage, segment, index)
+    for column in range(query.term_count):
+        if query.phrase_ends[column] and find_phrase(workspace.passage, query, column):
+            identifiers |= 1 << query.identifiers[column]
+    return identifiers
+
+
+@subroutine
+def _set_hit(hit: Struct, values: tuple[int, int, int, int]) -> None:
+    hit.key, hit.passage, hit.document, hit.identifiers = values
+
+
+@subroutine
+def offer_passage(workspace: Struct, segment: Struct, index: int, score: int) -> None:
+    """Verify the phrases of an eligible passage of the bound segment, and keep it if it ranks."""
+    collector, identifiers = workspace.collector, 0
+    if workspace.query.identifier_count:
+        identifiers = _find_identifiers(workspace, segment, index)
+        if not identifiers:
+            return
+    hits, key = collector.hits, count_bits(identifiers) << SCORE_BITS | score
+    document = segment.location | get_columns(segment).passage_documents[index]
+    values = key, segment.location | index, document, identifiers
+    collector.held_identifiers |= identifiers
+    for identifier in range(workspace.query.identifier_count):
+        if identifiers >> identifier & 1 and key > hits[collector.top_k + identifier].key:
+            _set_hit(hits[collector.top_k + identifier], values)
+    slot = 0  # The hit to replace: that of the same document, or else the last.
+    while slot < collector.top_k - 1 and hits[slot].document != document:
+        slot += 1
+    if key > hits[slot].key:
+        while slot > 0 and key > hits[slot - 1].key:
+            hits[slot] = hits[slot - 1]
+            slot -= 1
+        _set_hit(hits[slot], values)
+
+
+@subroutine
+def write_selection(workspace: Struct, selection: Selection, query_index: int) -> None:
+    """Choose hits of distinct documents greedily: most uncovered identifiers, then highest key."""
+    collector, covered = workspace.collector, 0
+    hits, hit_count = collector.hits, collector.top_k + workspace.query.identifier_count
+    for rank in range(collector.top_k):
+        best_slot, best_gain = ABSENT, 0
+        for slot in range(hit_count):
+            gain = count_bits(hits[slot].identifiers & ~covered) << 32 | hits[slot].key
+            if hits[slot].key and gain > best_gain:
+                best_slot, best_gain = slot, gain
+        if best_slot == ABSENT:
+            break
+        selection.passages[query_index, rank] = hits[best_slot].passage
+        covered |= hits[best_slot].identifiers
+        for slot in range(hit_count):
+            if hits[slot].document == hits[best_slot].document:
+                hits[slot].key = 0
+    selection.held_identifiers[query_index] = collector.held_identifiers
+    selection.is_complete[query_index] = True
+
+
+@kernel
+def collect_candidates(
+    segments: Array,
+    plans: PlanColumns,
+    query_index: int,
+    candidates: Array,
+    selection: Selection,
+    workspaces: Array,
+) -> None:
+    """Select from eligible `candidates`, which are rows of (segment, passage, score)."""
+    workspace = workspaces[0]
+    load_query(workspace.query, segments, plans, query_index)
+    reset_collector(workspace, selection.passages.shape[1])
+    for row in range(len(candidates)):
+        segment = segments[candidates[row, 0]]
+        bind_query(workspace.query, segment)
+        offer_passage(workspace, segment, candidates[row, 1], candidates[row, 2])
+    write_selection(workspace, selection, query_index)

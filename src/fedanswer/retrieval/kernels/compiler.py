@@ -1,0 +1,100 @@
+"""numba decorators, and a machine-code cache that is filled once per machine.
+
+numba invalidates a cached function only when its own file changes, although the function embeds
+its callees from other files. The cache directory is therefore named after all kernel sources.
+"""
+
+import fcntl
+import hashlib
+import os
+import subprocess
+import sys
+from collections.abc import Callable
+from pathlib import Path
+from typing import Any, TypeVar, cast
+
+import numba
+from llvmlite import binding  # type: ignore[import-untyped]
+from numba.core import types
+
+from fedanswer.errors import FedanswerError
+from fedanswer.protocol import search
+
+Function = TypeVar("Function", bound=Callable[..., Any])
+
+_OPTIONS: dict[str, Any] = {"error_model": "numpy", "no_cfunc_wrapper": True, "_nrt": False}
+
+
+def _find_cache_directory() -> Path:
+    package_directory = Path(__file__).parent
+    sources = [
+        (str(path), path.stat().st_mtime_ns, path.read_bytes())
+        for path in sorted(package_directory.glob("*.py"))
+    ]
+    identity = (
+        sources,
+        [item for item in vars(search).items() if item[0].isupper()],  # Compiled-in constants.
+        (sys.version, numba.__version__, os.environ.get("NUMBA_CPU_NAME")),
+        (binding.get_host_cpu_name(), binding.get_host_cpu_features().flatten()),
+    )
+    if "NUMBA_CACHE_DIR" in os.environ:
+        root = Path(os.environ["NUMBA_CACHE_DIR"])
+    elif os.access(package_directory, os.W_OK):
+        root = package_directory / "__pycache__"
+    else:
+        root = Path(os.environ.get("XDG_CACHE_HOME") or Path.home() / ".cache") / "fedanswer"
+    return root / f"kernels-{hashlib.sha256(repr(identity).encode()).hexdigest()[:16]}"
+
+
+CACHE_DIRECTORY = _find_cache_directory()
+
+
+def kernel(function: Function) -> Function:
+    """Compile `function` for calls from Python."""
+    config: Any = numba.config
+    previous_directory, config.CACHE_DIR = config.CACHE_DIR, str(CACHE_DIRECTORY)
+    try:
+        return cast(Function, numba.njit(nogil=True, cache=True, **_OPTIONS)(function))
+    finally:
+        config.CACHE_DIR = previous_directory
+
+
+def subroutine(function: Function) -> Function:
+    """Compile `function` for calls from compiled code only, with every integer argument as int64.
+
+    By default numba compiles one copy for each combination of integer widths and literal values.
+    """
+    dispatcher: Any = numba.njit(**_OPTIONS | {"no_cpython_wrapper": True})(function)
+    get_call_template = dispatcher.get_call_template
+    dispatcher.get_call_template = lambda arguments, keywords: get_call_template(
+        [types.int64 if isinstance(type_, types.Integer) else type_ for type_ in arguments],
+        keywords,
+    )
+    return cast(Function, dispatcher)
+
+
+def fill_cache(module: str, names: tuple[str, ...]) -> None:
+    """Run `python -m module NAME` for each of `names` that has not run on this machine.
+
+    Child processes compile in parallel, and the compiler's memory is freed when they exit. Silos
+    that start together wait for the first one's lock.
+    """
+    markers = {name: CACHE_DIRECTORY / f"{name}.compiled" for name in names}
+    if all(marker.exists() for marker in markers.values()):
+        return
+    CACHE_DIRECTORY.mkdir(parents=True, exist_ok=True)
+    with (CACHE_DIRECTORY / "lock").open("w") as lock_file:
+        fcntl.flock(lock_file, fcntl.LOCK_EX)
+        processes = {
+            name: subprocess.Popen([sys.executable, "-P", "-m", module, name])
+            for name in names
+            if not markers[name].exists()
+        }
+        exit_codes = {name: process.wait() for name, process in processes.items()}
+        if any(exit_codes.values()):
+            raise FedanswerError(
+                "compilation_failed",
+                f"Compiling kernels into {CACHE_DIRECTORY} failed with exit_codes={exit_codes}.",
+            )
+        for name in processes:
+            markers[name].touch()

@@ -1,0 +1,62 @@
+"""Loads each group of kernels by running it on minimal input. As a program, fills their cache."""
+
+import math
+import sys
+import tempfile
+from pathlib import Path
+from typing import cast
+
+import msgspec
+import numpy as np
+
+from fedanswer.protocol.document import Document
+from fedanswer.protocol.search import REFERENCE_BYTES, Plan, pack_plans
+from fedanswer.retrieval.arrays import get_workspace
+from fedanswer.retrieval.building import SegmentBuilder
+from fedanswer.retrieval.engine import Engine, Search, load_engine
+from fedanswer.retrieval.kernels.compiler import fill_cache
+from fedanswer.retrieval.kernels.layout import Array
+from fedanswer.retrieval.kernels.nearest import search_nearest
+from fedanswer.retrieval.searching import Searcher
+from fedanswer.retrieval.snapshot import SegmentView, Snapshot
+from fedanswer.retrieval.store import pack_references
+from fedanswer.retrieval.types import EngineName
+
+
+def prepare_kernels(engine: EngineName, has_embeddings: bool) -> None:
+    """Compile what this machine has not compiled, and load the kernels on the query path."""
+    query_groups = (engine, "reply", *["nearest"] * has_embeddings)
+    fill_cache(__name__, (*query_groups, "indexing"))
+    for group in query_groups:
+        _run_group(group)
+
+
+def _run_group(group: str) -> None:
+    references = pack_references([bytes(REFERENCE_BYTES)])
+    if group == "indexing":
+        with tempfile.TemporaryDirectory() as directory:
+            builder = SegmentBuilder(Path(directory))
+            encoded = msgspec.msgpack.encode(Document("1", "One passage."))
+            segment = builder.open_segment(builder.build_segment([encoded], references, False))
+            builder.merge_segments(Snapshot([SegmentView(segment)]), False)
+    elif group == "reply":
+        Snapshot([]).find_documents(references)
+        _run_engine(lambda _search, _query_indexes: None)
+    else:
+        _run_engine(_search_nearest if group == "nearest" else load_engine(cast(EngineName, group)))
+
+
+def _search_nearest(search: Search, _query_indexes: Array) -> None:
+    snapshot, plans, deadline, selection = search
+    vector = np.zeros(1, np.int8)
+    search_nearest(snapshot.table, plans, 0, vector, deadline, selection, get_workspace())
+
+
+def _run_engine(engine: Engine) -> None:
+    shape, plans = pack_plans([Plan(terms=(1,))], top_k=1)
+    searcher = Searcher(engine, np.zeros(1, np.uint8), None, thread_count=1)
+    searcher.search_batch(Snapshot([]), shape, plans, np.ones(1, np.bool_), math.inf)
+
+
+if __name__ == "__main__":
+    _run_group(sys.argv[1])
