@@ -50,7 +50,9 @@ def main(directory, process_count=120, rate=30):
             samples = [s for result in pool.starmap(measure_writer, jobs, 1) for s in result]
         percentiles = statistics.quantiles([wall * 1e3 for wall, _ in samples], n=100)
         cpu_us = statistics.mean(cpu for _, cpu in samples) * 1e6
-        print(f"{mode}: {cpu_us:.0f} µs CPU, {percentiles[49]:.2f}/{percentiles[98]:.2f} ms p50/p99")
+        print(
+            f"{mode}: {cpu_us:.0f} µs CPU, {percentiles[49]:.2f}/{percentiles[98]:.2f} ms p50/p99"
+        )
 
 
 if __name__ == "__main__":

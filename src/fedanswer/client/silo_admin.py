@@ -4,13 +4,21 @@ import asyncio
 import os
 import select
 import socket
-from collections.abc import AsyncIterable, AsyncIterator, Callable, Iterable, Iterator, Mapping
+from collections.abc import (
+    AsyncIterable,
+    AsyncIterator,
+    Callable,
+    Iterable,
+    Iterator,
+    Mapping,
+    Sequence,
+)
 from concurrent.futures import ThreadPoolExecutor
 from contextlib import contextmanager, suppress
 from functools import partial
 from pathlib import Path
 from queue import SimpleQueue
-from typing import Any, Self, TypeVar, cast
+from typing import TYPE_CHECKING, Any, Self, TypeVar, cast
 
 import msgspec
 
@@ -26,7 +34,10 @@ from fedanswer.silo.admin.batching import create_batches
 from fedanswer.silo.admin.messages import MissingImport, RetractionResult, SiloStatus
 from fedanswer.silo.admin.transport import receive_frame, send_frame, shorten_socket_path
 from fedanswer.silo.config import SiloConfig
-from fedanswer.silo.trust import Controls, TrustDirectory
+from fedanswer.silo.trust import TrustDirectory
+
+if TYPE_CHECKING:
+    from fedanswer.importers import ImportOptions, RejectedRow
 
 T = TypeVar("T")
 DocumentLike = Document | Mapping[str, Any]
@@ -65,6 +76,7 @@ class SiloAdmin:
         self.config = config
         self.member = config.member
         self._timeout_s = timeout_s
+        self._trust = TrustDirectory(config.trust_directory)
 
     @classmethod
     def from_config(cls, path: str | Path, timeout_s: float = DEFAULT_TIMEOUT_S) -> Self:
@@ -93,37 +105,46 @@ class SiloAdmin:
         documents: Iterable[DocumentLike],
         *,
         source: str = DEFAULT_SOURCE,
-        run_key: bytes = b"",
         process_count: int | None = None,
     ) -> ImportCounts:
         """Insert or replace `documents` by ID, and return when they are durable and searchable.
 
-        `source` names the import if a disk fault loses it. If the silo's latest import had the same
-        non-empty `run_key`, which must identify the content, its batches count as unchanged and are
-        not sent again. An invalid document raises FedanswerError; earlier batches may be imported.
+        `source` names the import if a disk fault loses it. An invalid document raises
+        FedanswerError, and earlier batches may be imported. To resume after any failure, repeat the
+        call: unchanged documents are not analyzed again.
         """
-        from fedanswer.importers import parse_document  # Only this call needs the importers.
+        from fedanswer.importers import parse_document  # Other calls start faster without it.
 
-        results = [ImportCounts()]
-        with self._open_request(messages.StartImport(source, run_key, process_count)) as connection:
-            resume_index = _receive_result(connection, int)
-            connection.settimeout(None)
-            poller = select.poll()
-            poller.register(connection, select.POLLIN)
-            # A silo that fails closes the connection, and its last response says why.
-            with suppress(BrokenPipeError):
-                for index, batch in enumerate(create_batches(map(parse_document, documents))):
-                    if index < resume_index:
-                        results.append(ImportCounts(unchanged_count=batch.document_count))
-                        continue
-                    send_frame(connection, batch)
-                    while poller.poll(0):
-                        results.append(_receive_result(connection, ImportCounts))
-                send_frame(connection, None)
-            connection.shutdown(socket.SHUT_WR)
-            while counts := _receive_result(connection, cast(Any, ImportCounts | None)):
-                results.append(counts)
-        return ImportCounts(*map(sum, zip(*results, strict=True)))
+        def parse_documents() -> Iterator[Document]:
+            for index, document in enumerate(documents):
+                try:
+                    yield parse_document(document)
+                except FedanswerError as error:
+                    raise FedanswerError(error.code, f"documents[{index}]: {error}") from None
+
+        return self._send_documents(parse_documents(), source, process_count)
+
+    def import_files(
+        self,
+        paths: Sequence[str | Path],
+        options: "ImportOptions | None" = None,
+        *,
+        report_rejection: Callable[["RejectedRow"], object],
+        report_progress: Callable[[int], object] = lambda byte_count: None,
+        process_count: int | None = None,
+    ) -> ImportCounts:
+        """Import the valid rows of files and directories, as `import_documents` does."""
+        from fedanswer.importers import ImportOptions, read_documents
+
+        def select_documents() -> Iterator[Document]:
+            for row in read_documents(paths, options or ImportOptions(), report_progress):
+                if isinstance(row, Document):
+                    yield row
+                else:
+                    report_rejection(row)
+
+        source = ", ".join(str(Path(path).absolute()) for path in paths)
+        return self._send_documents(select_documents(), source, process_count)
 
     def retract_documents(self, document_ids: Iterable[str]) -> RetractionResult:
         """Retract permanently. No query that starts after this returns cites these documents."""
@@ -165,32 +186,54 @@ class SiloAdmin:
 
     def set_paused(self, is_paused: bool) -> None:
         """Stop or resume all releases. Answers list a paused silo as missed."""
-        with self._edit_controls() as controls:
+        with self._trust.edit_controls() as controls:
             controls.is_paused = is_paused
+        self._reload_controls()
 
     def set_veto(self, measurement: str, is_vetoed: bool = True) -> None:
         """Refuse, or accept again, enclaves with `measurement`, whatever the policy approves."""
         measurements = set(_convert_strings("measurement", [measurement.lower()], Measurement))
-        with self._edit_controls() as controls:
+        with self._trust.edit_controls() as controls:
             if is_vetoed:
                 controls.vetoed_measurements |= measurements
             else:
                 controls.vetoed_measurements -= measurements
+        self._reload_controls()
 
-    def add_revocation(self, revocation: Signed) -> None:
-        """Store a member-signed Revocation, which the silo sends to every aggregator."""
-        with self._edit_controls() as controls:
+    def add_revocation(self, revocation: Signed) -> int:
+        """Store a member-signed Revocation, and return how many aggregators it was sent to."""
+        with self._trust.edit_controls() as controls:
             controls.revocations.add(revocation)
+        return self._reload_controls()
 
-    @contextmanager
-    def _edit_controls(self) -> Iterator[Controls]:
-        with TrustDirectory(self.config.trust_directory).edit_controls() as controls:
-            yield controls
+    def _send_documents(
+        self, documents: Iterable[Document], source: str, process_count: int | None
+    ) -> ImportCounts:
+        source = source.encode(errors="replace").decode()[: messages.MAX_SOURCE_LENGTH]
+        results = [ImportCounts()]
+        with self._open_request(messages.StartImport(source, process_count)) as connection:
+            connection.settimeout(None)
+            poller = select.poll()
+            poller.register(connection, select.POLLIN)
+            # A silo that fails closes the connection, and its last response says why.
+            with suppress(BrokenPipeError):
+                for batch in create_batches(documents):
+                    send_frame(connection, batch)
+                    while poller.poll(0):
+                        results.append(_receive_result(connection, ImportCounts))
+                send_frame(connection, None)
+            connection.shutdown(socket.SHUT_WR)
+            while counts := _receive_result(connection, cast(Any, ImportCounts | None)):
+                results.append(counts)
+        return ImportCounts(*map(sum, zip(*results, strict=True)))
+
+    def _reload_controls(self) -> int:
         try:
-            self._send_command(messages.ReloadControls(), type(None))
+            return self._send_command(messages.ReloadControls(), int)
         except FedanswerError as error:
-            if error.code != "silo_not_running":  # A silo reads the controls after it listens.
-                raise
+            if error.code == "silo_not_running":  # A silo reads the controls after it listens.
+                return 0
+            raise
 
     def _send_command(self, command: Any, result_type: type[T], has_timeout: bool = True) -> T:
         with self._open_request(command) as connection:

@@ -63,6 +63,18 @@ class SiloConfig(msgspec.Struct, frozen=True, kw_only=True, forbid_unknown_field
 
     disclosure: Disclosures
 
+    @property
+    def collection_directory(self) -> Path:
+        return self.data_directory / "documents"
+
+    @property
+    def ledger_directory(self) -> Path:
+        return self.data_directory / "ledger"
+
+    @property
+    def release_log_directory(self) -> Path:
+        return self.data_directory / "releases"
+
     def get_member_limit(self) -> int:
         if self.member_daily_limit is None:
             return MEMBER_LIMIT_FACTOR * self.daily_limit

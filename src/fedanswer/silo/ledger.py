@@ -12,6 +12,7 @@ import msgspec
 from fedanswer.protocol.encoding import add_padding, decode_message, encode_message, remove_padding
 
 PADDING_STEP_BYTES = 256
+MAX_ENTRY_ITEMS = 900  # An ID or account name has up to 1,025 bytes, and a payload up to 1 MiB.
 MAX_INTEGER = 2**64 - 1
 
 T = TypeVar("T")
@@ -29,7 +30,8 @@ class Reservation(msgspec.Struct, array_like=True, tag=1):
     """Upper bounds on the passages that the boot `boot_key` releases on `day`.
 
     An account is MEMBER/INVESTIGATOR or MEMBER. One that no entry of the boot lists has its opening
-    block. An entry with `is_final` lists exact counts, and replaces all others of its boot and day.
+    block. A clean stop lists the exact counts of all `final_account_count` accounts, possibly in
+    several entries, and all other accounts then have nothing reserved.
     """
 
     boot_key: bytes
@@ -37,11 +39,12 @@ class Reservation(msgspec.Struct, array_like=True, tag=1):
     investigator_block: int
     member_block: int
     accounts: dict[str, AccountRecord]
-    is_final: bool = False
+    final_account_count: int | None = None
 
     def get_record(self, account: str) -> AccountRecord:
         block = self.investigator_block if "/" in account else self.member_block
-        return self.accounts.get(account) or AccountRecord(0, 0, 0 if self.is_final else block)
+        is_final = len(self.accounts) == self.final_account_count
+        return self.accounts.get(account) or AccountRecord(0, 0, 0 if is_final else block)
 
 
 class Retraction(msgspec.Struct, frozen=True, array_like=True, tag=2):
@@ -54,17 +57,14 @@ class Import(msgspec.Struct, frozen=True, array_like=True, tag=3):
     """A batch of documents that the document store committed together with `token`.
 
     `digest` covers the fingerprints of all documents. `fingerprints` holds all of them for a small
-    batch, and otherwise only the first. `run_key` and `batch_index` let an import resume.
+    batch, and otherwise only the first.
     """
 
     token: bytes
-    sequence: int
     source: str
     document_count: int
     digest: bytes
     fingerprints: bytes
-    run_key: bytes
-    batch_index: int
 
 
 class Dismissal(msgspec.Struct, frozen=True, array_like=True, tag=4):
@@ -79,6 +79,23 @@ Entry = Reservation | Retraction | Import | Dismissal
 class _Envelope(msgspec.Struct, array_like=True):
     format_version: Literal[1]
     entry: Entry
+
+
+def _split_items(items: tuple[T, ...]) -> Iterator[tuple[T, ...]]:
+    for start in range(0, len(items) or 1, MAX_ENTRY_ITEMS):
+        yield items[start : start + MAX_ENTRY_ITEMS]
+
+
+def split_entry(entry: Entry) -> list[Entry]:
+    """Return entries that each fit one payload of the store, and together equal `entry`."""
+    if isinstance(entry, Reservation):
+        parts = _split_items(tuple(entry.accounts.items()))
+        return [msgspec.structs.replace(entry, accounts=dict(part)) for part in parts]
+    if isinstance(entry, Retraction):
+        return [Retraction(part) for part in _split_items(entry.document_ids)]
+    if isinstance(entry, Dismissal):
+        return [Dismissal(part) for part in _split_items(entry.tokens)]
+    return [entry]
 
 
 def encode_entry(entry: Entry) -> bytes:
@@ -116,10 +133,9 @@ class LedgerState:
         return [entry for entry in self if isinstance(entry, entry_type)]
 
     def get_required_imports(self) -> list[Import]:
-        """Return the imports that the document store must hold, oldest first."""
+        """Return the imports that the document store must hold."""
         dismissed = {token for entry in self.get_entries(Dismissal) for token in entry.tokens}
-        required = (entry for entry in self.get_entries(Import) if entry.token not in dismissed)
-        return sorted(required, key=lambda entry: (entry.sequence, entry.token))
+        return [entry for entry in self.get_entries(Import) if entry.token not in dismissed]
 
     def __iter__(self) -> Iterator[Entry]:
         """Yield entries whose merge is this state."""
@@ -129,9 +145,7 @@ class LedgerState:
     def _apply_reservation(self, entry: Reservation) -> bool:
         key = (entry.boot_key, entry.day)
         merged = self._reservations.get(key)
-        if merged is not None and merged.is_final:
-            return False
-        if merged is None or entry.is_final:
+        if merged is None:
             self._reservations[key] = msgspec.structs.replace(entry, accounts=dict(entry.accounts))
             return True
         newer = {
@@ -140,4 +154,7 @@ class LedgerState:
             if account not in merged.accounts or record > merged.accounts[account]
         }
         merged.accounts.update(newer)
+        if merged.final_account_count is None and entry.final_account_count is not None:
+            merged.final_account_count = entry.final_account_count
+            return True
         return bool(newer)

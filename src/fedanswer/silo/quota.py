@@ -8,10 +8,11 @@ A batch is admitted before its search and settled after it. Each account counts 
 
 A top-up reserves `charged_count` plus the larger of a block and the plans in flight. That bounds
 the charges of all plans up to `covered_count`, which never falls. So every later top-up, committed
-or not, also bounds what was admitted under an earlier one, and a successor may use the last it sees.
+or not, also bounds what was admitted under an earlier one, so a successor uses the last it sees.
 """
 
 import threading
+from collections import Counter
 from collections.abc import Iterable, Sequence
 from dataclasses import dataclass, field
 from typing import NamedTuple
@@ -23,6 +24,7 @@ SECONDS_PER_DAY = 86_400
 BLOCKS_PER_LIMIT = 20  # A crash forfeits at most one block: 5% of the limit.
 NEXT_DAY_LEAD_S = 30
 RETAINED_DAY_COUNT = 8
+MAX_INVESTIGATORS_PER_MEMBER = 50_000  # Per day. It bounds the memory that one member can claim.
 
 
 def get_day(timestamp_s: float) -> int:
@@ -75,6 +77,7 @@ class _Account:
 class _Day:
     history: list[Reservation] = field(default_factory=list)  # Of earlier boots.
     accounts: dict[str, _Account] = field(default_factory=dict)
+    investigator_counts: Counter[str] = field(default_factory=Counter)
     is_requested: bool = False  # This boot's opening block may be in the ledger.
     is_open: bool = False  # It is in the ledger.
 
@@ -241,12 +244,13 @@ class Quota:
         with self._lock:
             self._is_closed = True
             self._due = {}
+            sequence = self._sequence + 1
             entries = []
             for day_number, day in self._days.items():
                 if day.is_requested:
                     counts = {name: account.charged_count for name, account in day.accounts.items()}
-                    records = {name: AccountRecord(0, n, n) for name, n in counts.items()}
-                    entries.append(self._create_entry(day_number, records, is_final=True))
+                    records = {name: AccountRecord(sequence, n, n) for name, n in counts.items()}
+                    entries.append(self._create_entry(day_number, records, len(records)))
             return entries
 
     def get_usage(self, now_s: float) -> dict[str, int]:
@@ -259,7 +263,7 @@ class Quota:
             records = [entry.get_record(name) for entry in day.history]
             certain_count = charged.get(name, 0) + sum(r.charged_count for r in records)
             possible_count = charged.get(name, 0) + sum(r.reserved_count for r in records)
-            if "/" in name and possible_count:
+            if name.partition("/")[2] and possible_count:
                 usage[name] = max(certain_count, min(possible_count, self._investigator_limit))
         return usage
 
@@ -280,10 +284,14 @@ class Quota:
         if member not in day.accounts:
             limit, block = self._member_limit, self._member_block
             day.accounts[member] = _Account(member, limit, block, day.history)
-        account = _Account(name, self._investigator_limit, self._investigator_block, day.history)
+        limit, block = self._investigator_limit, self._investigator_block
+        day.investigator_counts[member] += 1
+        if day.investigator_counts[member] > MAX_INVESTIGATORS_PER_MEMBER:
+            name, limit = f"{member}/", 0  # The others share an account that refuses everything.
+        else:
+            self._new_accounts.setdefault(day_number, {})[name] = AccountRecord(0, 0, block)
+        account = day.accounts.setdefault(name, _Account(name, limit, block, day.history))
         account.parent = day.accounts[member]
-        day.accounts[name] = account
-        self._new_accounts.setdefault(day_number, {})[name] = AccountRecord(0, 0, account.block)
         return account
 
     def _reserve_block(self, account: _Account, top_up: TopUp) -> AccountRecord:
@@ -294,7 +302,7 @@ class Quota:
         return AccountRecord(top_up.sequence, account.charged_count, reserved_count)
 
     def _create_entry(
-        self, day_number: int, records: dict[str, AccountRecord], is_final: bool = False
+        self, day_number: int, records: dict[str, AccountRecord], final_count: int | None = None
     ) -> Reservation:
         blocks = (self._investigator_block, self._member_block)
-        return Reservation(self._boot_key, day_number, *blocks, records, is_final)
+        return Reservation(self._boot_key, day_number, *blocks, records, final_count)

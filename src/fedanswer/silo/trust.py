@@ -3,8 +3,6 @@
 Commands change these files directly and then tell the silo, so they also work while it is stopped.
 """
 
-import fcntl
-import os
 from collections.abc import Iterator
 from contextlib import contextmanager
 from pathlib import Path
@@ -15,6 +13,7 @@ import msgspec
 from fedanswer.config import read_json, write_json
 from fedanswer.protocol.policy import Measurement, PolicyChain
 from fedanswer.protocol.signatures import Signed
+from fedanswer.silo.locks import lock_directory
 
 
 class Controls(msgspec.Struct, forbid_unknown_fields=True):
@@ -24,18 +23,6 @@ class Controls(msgspec.Struct, forbid_unknown_fields=True):
     is_paused: bool = False
     vetoed_measurements: set[Measurement] = set()
     revocations: set[Signed] = set()
-
-
-@contextmanager
-def lock_directory(directory: Path, flags: int = 0) -> Iterator[None]:
-    """Create `directory` and hold an exclusive flock on a file in it."""
-    directory.mkdir(mode=0o700, parents=True, exist_ok=True)
-    descriptor = os.open(directory / "lock", os.O_RDWR | os.O_CREAT, 0o600)
-    try:
-        fcntl.flock(descriptor, fcntl.LOCK_EX | flags)
-        yield
-    finally:
-        os.close(descriptor)
 
 
 class TrustDirectory:
@@ -68,3 +55,8 @@ class TrustDirectory:
             controls = self.read_controls()
             yield controls
             write_json(self._controls_path, controls)
+
+    def add_revocations(self, revocations: set[Signed]) -> None:
+        if not revocations <= self.read_controls().revocations:
+            with self.edit_controls() as controls:
+                controls.revocations |= revocations

@@ -13,6 +13,7 @@ from fedanswer.protocol.launch import EnclaveRole
 FINGERPRINT_BYTES = 8
 MAX_BATCH_DOCUMENTS = 10_000
 MAX_REQUEST_IDS = 100_000
+MAX_SOURCE_LENGTH = 500
 
 DocumentId = Annotated[str, msgspec.Meta(min_length=1, max_length=MAX_DOCUMENT_ID_LENGTH)]
 SiloState = Literal["ready", "recovering", "paused", "stopping"]
@@ -35,7 +36,7 @@ class GetMetrics(Command, frozen=True):
 
 
 class ReloadControls(Command, frozen=True):
-    """None, once the pause flag, vetoes and revocations of the trust directory are in effect."""
+    """The number of linked aggregators, once the trust directory's controls are in effect."""
 
 
 class Retract(Command, frozen=True):
@@ -51,15 +52,14 @@ class Resolve(Command, frozen=True):
 
 
 class StartImport(Command, frozen=True):
-    """The number of leading batches that an earlier import with this `run_key` committed.
+    """None, once the ledger holds all batches.
 
-    The client then sends the other batches as DocumentBatch frames, and None after the last. The
-    silo responds with ImportCounts per batch, and with None once the ledger holds them all.
+    The client follows this with DocumentBatch frames, and None after the last. The silo sends
+    ImportCounts for each batch that it has committed.
     """
 
-    source: str
-    run_key: bytes
-    process_count: int | None
+    source: Annotated[str, msgspec.Meta(max_length=MAX_SOURCE_LENGTH)]
+    process_count: Annotated[int, msgspec.Meta(ge=1, le=256)] | None
 
 
 class AcceptLoss(Command, frozen=True):
@@ -156,3 +156,5 @@ class SiloStatus(msgspec.Struct, frozen=True, kw_only=True):
     disk_bytes: int
     vetoed_measurements: list[str]
     links: list[LinkStatus]
+    clock_difference_s: float  # This machine's clock minus the latest batch's timestamp.
+    batch_error: str  # Why the latest batch failed, if it did.

@@ -1,0 +1,92 @@
+"""Issue and revoke the credentials of a member's investigators and auditors."""
+
+import time
+from datetime import timedelta
+from pathlib import Path
+from typing import Annotated
+
+import msgspec
+import typer
+
+from fedanswer.cli.silo.options import ConfigPath
+from fedanswer.cli.silo.output import require_new_path
+from fedanswer.client.silo_admin import SiloAdmin
+from fedanswer.config import read_config
+from fedanswer.errors import FedanswerError, UsageError
+from fedanswer.protocol.credentials import InvestigatorName, Revocation
+from fedanswer.protocol.encoding import Bytes32
+from fedanswer.silo.config import SiloConfig
+from fedanswer.silo.trust import TrustDirectory
+
+
+def _check_name(investigator: str | None) -> None:
+    try:
+        msgspec.convert(investigator, InvestigatorName | None)
+    except msgspec.ValidationError:
+        message = f"--investigator={investigator!r} is not 1 to 128 printable characters"
+        raise UsageError("invalid_argument", message) from None
+
+
+def issue_credential(
+    config: ConfigPath,
+    output: Annotated[Path, typer.Option(help="The new, private profile file.")],
+    investigator: Annotated[str | None, typer.Option(help="The person's stable ID.")] = None,
+    any_investigator: Annotated[
+        bool, typer.Option("--any-investigator", help="For a gateway, which signs people in.")
+    ] = False,
+    auditor: Annotated[
+        bool, typer.Option("--auditor", help="May fetch all of this member's answers, not ask.")
+    ] = False,
+    lifetime_days: Annotated[int, typer.Option(min=1, max=3650)] = 365,
+) -> None:
+    """Write a profile for an investigator, an auditor or a gateway."""
+    from fedanswer.client.profile import issue_profile
+    from fedanswer.crypto.keys import PrivateKeys
+
+    if (investigator is not None) == any_investigator:
+        raise UsageError("invalid_argument", "Pass either --investigator or --any-investigator")
+    _check_name(investigator)
+    require_new_path(output)
+    settings = read_config(config, SiloConfig)
+    chain = TrustDirectory(settings.trust_directory).read_chain(settings.get_service_id())
+    credential = issue_profile(
+        output,
+        member=settings.member,
+        member_keys=PrivateKeys.read(settings.key_file),
+        service_id=chain.service_id,
+        coordinators=settings.coordinators,
+        investigator=investigator,
+        role="auditor" if auditor else "investigator",
+        lifetime_s=timedelta(days=lifetime_days).total_seconds(),
+        minimum_policy_version=chain.version,
+        https_proxy=settings.https_proxy,
+    )
+    print(f"Wrote {output} with public key {credential.public_key.hex()}")
+
+
+def revoke_credential(
+    config: ConfigPath,
+    investigator: Annotated[
+        str | None, typer.Option(help="Revoke this investigator or auditor, at gateways too.")
+    ] = None,
+    public_key: Annotated[
+        str | None, typer.Option(help="Revoke only the profile that `issue` printed this for.")
+    ] = None,
+) -> None:
+    """Revoke a person, or one profile."""
+    from fedanswer.crypto.keys import PrivateKeys
+
+    if (investigator is None) == (public_key is None):
+        raise UsageError("invalid_argument", "Pass either --investigator or --public-key")
+    _check_name(investigator)
+    try:
+        key = None if public_key is None else msgspec.convert(bytes.fromhex(public_key), Bytes32)
+    except ValueError:
+        raise UsageError("invalid_argument", "--public-key is not 64 hexadecimal digits") from None
+    admin = SiloAdmin.from_config(config)
+    revocation = Revocation(admin.member, time.time(), investigator, key)
+    signed = PrivateKeys.read(admin.config.key_file).sign_message("revocation", revocation)
+    if not (aggregator_count := admin.add_revocation(signed)):
+        message = "The revocation is stored, and takes effect once the silo reaches an aggregator"
+        raise FedanswerError("unavailable", message)
+    print(f"Revoked, and sent to aggregator_count={aggregator_count}.")

@@ -1,0 +1,81 @@
+"""Show what the silo is doing, what is wrong with it, and whom it trusts."""
+
+from pathlib import Path
+from typing import Annotated
+
+import msgspec
+import typer
+
+from fedanswer.cli.silo.options import ConfigPath, JsonFlag
+from fedanswer.cli.silo.output import escape_for_terminal, print_json
+from fedanswer.client.silo_admin import SiloAdmin
+from fedanswer.config import read_config
+from fedanswer.silo.config import SiloConfig
+
+
+def _print_fields(fields: dict[str, object]) -> None:
+    for name, value in fields.items():
+        if value not in ("", None):
+            print(escape_for_terminal(f"  {name.replace('_', ' '):<28} {value}"))
+
+
+def print_status(config: ConfigPath, as_json: JsonFlag = False) -> None:
+    """Print the state of a running silo, and what it waits for."""
+    status = SiloAdmin.from_config(config).get_status()
+    if as_json:
+        print_json(status)
+        return
+    print(f"{status.member}: {status.state}")
+    _print_fields(
+        {
+            "waiting for": status.waiting_for,
+            "last batch failed": status.batch_error,
+            "documents": f"{status.document_count:,} ({status.disk_bytes / 2**20:,.1f} MiB)",
+            "retracted": f"{status.retracted_count:,}",
+            "daily limit": f"{status.daily_limit:,} passages per investigator",
+            "policy version": status.policy_version,
+            "vetoed": ", ".join(status.vetoed_measurements),
+            **{f"{link.role} {link.address}": link.error or "verified" for link in status.links},
+        }
+    )
+
+
+def print_metrics(config: ConfigPath) -> None:
+    """Print the Prometheus metrics, for a host that may not listen on a port."""
+    print(SiloAdmin.from_config(config).get_metrics(), end="")
+
+
+def diagnose_silo(config: ConfigPath, as_json: JsonFlag = False) -> None:
+    """Name what is wrong and how to fix it. Exits with 1 if anything is."""
+    from fedanswer.silo.doctor import run_checks
+
+    findings = list(run_checks(read_config(config, SiloConfig)))
+    if as_json:
+        print_json(findings)
+    else:
+        for finding in findings:
+            print(f"{'FAIL' if finding.problem else 'ok':<5}{finding.check}")
+            _print_fields({"problem": finding.problem, "fix": finding.fix})
+    raise typer.Exit(int(any(finding.problem for finding in findings)))
+
+
+def inspect_attestation(
+    config: ConfigPath,
+    evidence_file: Annotated[
+        Path | None, typer.Argument(help="An attestation document. Default: every live enclave's.")
+    ] = None,
+    as_json: JsonFlag = False,
+) -> None:
+    """Verify and explain attestation evidence. Exits with 1 if this silo would refuse any."""
+    from fedanswer.silo.inspection import inspect_enclaves
+
+    reports = inspect_enclaves(read_config(config, SiloConfig), evidence_file)
+    if as_json:
+        print_json(reports)
+    else:
+        for report in reports:
+            fields = msgspec.structs.asdict(report)
+            verdict = "REFUSED" if report.refusal else "accepted"
+            print(escape_for_terminal(f"{fields.pop('source')}: {verdict}"))
+            _print_fields(fields)
+    raise typer.Exit(int(any(report.refusal for report in reports)))

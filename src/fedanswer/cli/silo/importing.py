@@ -1,0 +1,117 @@
+"""Import files into a running silo."""
+
+import sys
+from collections.abc import Callable, Iterator
+from contextlib import ExitStack, contextmanager
+from functools import partial
+from pathlib import Path
+from typing import Annotated
+
+import msgspec
+import typer
+
+from fedanswer.cli.silo.options import ConfigPath, JsonFlag
+from fedanswer.cli.silo.output import create_csv_writer, open_output, print_json
+from fedanswer.client.silo_admin import SiloAdmin
+from fedanswer.importers import (
+    DateOrder,
+    FileFormat,
+    ImportOptions,
+    RejectedRow,
+    get_total_bytes,
+    parse_column_map,
+    read_documents,
+)
+from fedanswer.protocol.document import DocumentType
+
+MAX_PRINTED_REJECTIONS = 20
+
+
+class _RejectionReport:
+    """Prints the first rejected rows, and writes all of them to an optional CSV file."""
+
+    def __init__(self, resources: ExitStack, path: Path | None) -> None:
+        self.row_count = 0
+        file = resources.enter_context(open_output(path)) if path else None
+        self._write_row = create_csv_writer(file, RejectedRow.__struct_fields__) if file else None
+
+    def add_row(self, row: RejectedRow) -> None:
+        self.row_count += 1
+        if self._write_row:
+            self._write_row(msgspec.structs.astuple(row))
+        if self.row_count <= MAX_PRINTED_REJECTIONS:
+            print(f"Rejected {row}", file=sys.stderr)
+        elif self.row_count == MAX_PRINTED_REJECTIONS + 1:
+            print("More rows were rejected; --report FILE lists all of them.", file=sys.stderr)
+
+
+@contextmanager
+def _show_progress(total_bytes: int | None) -> Iterator[Callable[[int], object]]:
+    if not sys.stderr.isatty():
+        yield lambda byte_count: None
+        return
+    from rich.console import Console
+    from rich.progress import Progress, TransferSpeedColumn
+
+    columns = (*Progress.get_default_columns(), TransferSpeedColumn())
+    with Progress(*columns, console=Console(stderr=True), transient=True) as progress:
+        yield partial(progress.advance, progress.add_task("Importing", total=total_bytes))
+
+
+def import_files(
+    config: ConfigPath,
+    files: Annotated[list[Path], typer.Argument(help="Files, directories, or - for stdin.")],
+    file_format: Annotated[
+        FileFormat | None, typer.Option("--format", help="Default: by file name suffix.")
+    ] = None,
+    column: Annotated[
+        list[str] | None, typer.Option(metavar="FIELD=COLUMN", help="Repeatable.")
+    ] = None,
+    default_type: Annotated[
+        DocumentType | None, typer.Option("--type", help="For rows that state no type.")
+    ] = None,
+    date_order: Annotated[DateOrder | None, typer.Option(help="For dates like 03/04/26.")] = None,
+    encoding: Annotated[str, typer.Option(help="Of text files.")] = "utf-8-sig",
+    dry_run: Annotated[bool, typer.Option("--dry-run", help="Only validate the files.")] = False,
+    report: Annotated[Path | None, typer.Option(help="A new CSV file of rejected rows.")] = None,
+    process_count: Annotated[
+        int | None, typer.Option(min=1, max=256, help="Default: import_process_count.")
+    ] = None,
+    as_json: JsonFlag = False,
+) -> None:
+    """Insert or replace documents by ID, and return when they are searchable.
+
+    Valid rows are imported even if others are rejected, and the exit code is then 1. To resume an
+    interrupted import, repeat the command.
+    """
+    admin = SiloAdmin.from_config(config)
+    options = ImportOptions(
+        file_format=file_format,
+        column_map=parse_column_map(column or []),
+        default_type=default_type,
+        date_order=date_order,
+        encoding=encoding,
+    )
+    with _show_progress(get_total_bytes(files)) as report_progress, ExitStack() as resources:
+        rejections = _RejectionReport(resources, report)
+        if dry_run:
+            counts = {"valid_count": 0}
+            for row in read_documents(files, options, report_progress):
+                if isinstance(row, RejectedRow):
+                    rejections.add_row(row)
+                else:
+                    counts["valid_count"] += 1
+        else:
+            counts = admin.import_files(
+                files,
+                options,
+                report_rejection=rejections.add_row,
+                report_progress=report_progress,
+                process_count=process_count,
+            )._asdict()
+    counts["rejected_count"] = rejections.row_count
+    if as_json:
+        print_json(counts)
+    else:
+        print(", ".join(f"{count:,} {key.removesuffix('_count')}" for key, count in counts.items()))
+    raise typer.Exit(1 if rejections.row_count else 0)

@@ -1,0 +1,102 @@
+"""Create, join and run a silo."""
+
+import time
+from datetime import UTC, datetime
+from pathlib import Path
+from typing import Annotated
+
+import msgspec
+import typer
+
+from fedanswer.cli.silo.options import ConfigPath
+from fedanswer.config import read_config, read_json
+from fedanswer.errors import UsageError
+from fedanswer.protocol.document import Disclosure
+from fedanswer.protocol.policy import PolicyChain, SignedPolicy
+from fedanswer.silo.config import DEFAULT_DAILY_LIMIT, Disclosures, SiloConfig
+
+REGISTRATION_LIFETIME_S = 365 * 86_400
+
+
+def initialize_member(
+    directory: Annotated[Path, typer.Argument(help="Receives the keys and the configuration.")],
+    name: Annotated[str, typer.Option(help="The member's name in answers.")],
+    contact: Annotated[str, typer.Option(help="How other members' investigators reach you.")],
+    sar: Annotated[Disclosure, typer.Option(help="What leaves the silo for SARs.")],
+    case_note: Annotated[Disclosure, typer.Option(help="The same for case notes.")] = "excerpt",
+    call_transcript: Annotated[Disclosure, typer.Option(help="The same for calls.")] = "excerpt",
+    daily_limit: Annotated[
+        int, typer.Option(help="Passages per investigator per UTC day.")
+    ] = DEFAULT_DAILY_LIMIT,
+    registered_until: Annotated[
+        datetime | None,
+        typer.Option(
+            formats=["%Y-%m-%d"],
+            help="When your information-sharing registration lapses. Default: in one year.",
+        ),
+    ] = None,
+    data_directory: Annotated[Path | None, typer.Option(help="Default: DIRECTORY/data.")] = None,
+    https_proxy: Annotated[str | None, typer.Option(help="http://HOST:PORT")] = None,
+    monitoring_address: Annotated[
+        str | None, typer.Option(help="HOST:PORT for /healthz and /metrics.")
+    ] = None,
+) -> None:
+    """Create a member's private keys, configuration and public join request."""
+    from fedanswer.silo.membership import CONFIG_NAME, JOIN_REQUEST_NAME, create_member_files
+
+    lapses_at_s = time.time() + REGISTRATION_LIFETIME_S
+    if registered_until:
+        lapses_at_s = registered_until.replace(tzinfo=UTC).timestamp()
+        if lapses_at_s <= time.time():
+            message = f"--registered-until={registered_until:%Y-%m-%d} is not in the future"
+            raise UsageError("invalid_argument", message)
+    member, _ = create_member_files(
+        directory,
+        name=name,
+        contact=contact,
+        registered_until_s=int(lapses_at_s),
+        disclosure=Disclosures(sar=sar, case_note=case_note, call_transcript=call_transcript),
+        daily_limit=daily_limit,
+        data_directory=data_directory and data_directory.absolute(),
+        https_proxy=https_proxy,
+        monitoring_address=monitoring_address,
+    )
+    print(f"Created {directory / CONFIG_NAME} with signing key {member.signing_key.hex()}.")
+    print(f"Send {directory / JOIN_REQUEST_NAME}, and no other file, to the operator.")
+
+
+def join_consortium(
+    config: ConfigPath,
+    service_id: Annotated[str, typer.Option(help="Confirm it with other members first.")],
+    coordinator: Annotated[list[str], typer.Option(help="A coordinator's URL. Repeatable.")],
+    policy: Annotated[
+        Path | None, typer.Option(help="The signed policy chain. Default: ask a coordinator.")
+    ] = None,
+) -> None:
+    """Verify that the service's policy lists this member, and pin the service ID."""
+    from fedanswer.client.directory import CoordinatorApi
+    from fedanswer.silo.membership import join_service
+
+    if policy:
+        signed_policies = read_json(policy, list[SignedPolicy])
+    else:
+        api = CoordinatorApi(coordinator, read_config(config, SiloConfig).https_proxy)
+        signed_policies = api.fetch_directory(timeout_s=30).policies
+    chain = PolicyChain(service_id.lower(), signed_policies)
+    join_service(config, chain, coordinator)
+    print(f"Joined service {chain.service_id} at policy version {chain.version}.")
+
+
+def run_in_foreground(
+    config: ConfigPath,
+    data_directory: Annotated[
+        Path | None, typer.Option(help="Replaces the configured one, for a standby.")
+    ] = None,
+) -> None:
+    """Run the silo until SIGTERM. It exits with 3 if a later start takes over."""
+    settings = read_config(config, SiloConfig)
+    if data_directory:
+        settings = msgspec.structs.replace(settings, data_directory=data_directory.absolute())
+    from fedanswer.silo.process import run_silo
+
+    run_silo(settings)

@@ -1,0 +1,42 @@
+"""Look after the data directory."""
+
+from pathlib import Path
+from typing import Annotated
+
+import typer
+
+from fedanswer.cli.silo.options import ConfigPath
+from fedanswer.client.silo_admin import SiloAdmin
+from fedanswer.config import read_config
+from fedanswer.silo.backup import restore_backup
+from fedanswer.silo.config import SiloConfig
+
+
+def back_up_silo(
+    config: ConfigPath, output_directory: Annotated[Path, typer.Argument(help="New or empty.")]
+) -> None:
+    """Copy the documents, ledger and release log of a running silo. Keys are not copied."""
+    SiloAdmin.from_config(config).write_backup(output_directory)
+    print(f"Wrote {output_directory}. It holds your documents unencrypted.")
+
+
+def restore_silo(config: ConfigPath, backup_directory: Path) -> None:
+    """Restore a backup into a stopped silo. Later retractions and charges stay in force."""
+    previous_directory = restore_backup(read_config(config, SiloConfig), backup_directory)
+    print("Restored. Start the silo; `fedanswer silo status` names any later import.")
+    if previous_directory:
+        print(f"The previous documents are in {previous_directory}; delete it when you are done.")
+
+
+def compact_documents(config: ConfigPath) -> None:
+    """Remove the text of retracted and replaced documents from the disk now."""
+    SiloAdmin.from_config(config).compact_documents()
+    print("Compacted.")
+
+
+def accept_loss(config: ConfigPath) -> None:
+    """Serve without the missing imports that `status` names. They can still be imported later."""
+    lost_imports = SiloAdmin.from_config(config).accept_loss()
+    print(
+        "\n".join(f"Accepted the loss of {item}" for item in lost_imports) or "Nothing is missing."
+    )

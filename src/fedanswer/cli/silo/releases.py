@@ -1,0 +1,81 @@
+"""Control and review what leaves the silo."""
+
+import math
+from datetime import UTC, datetime, timedelta
+from pathlib import Path
+from typing import Annotated, Literal
+
+import msgspec
+import typer
+
+from fedanswer.cli.silo.options import ConfigPath, JsonFlag
+from fedanswer.cli.silo.output import (
+    create_csv_writer,
+    escape_for_terminal,
+    open_output,
+    print_json,
+)
+from fedanswer.client.silo_admin import SiloAdmin
+from fedanswer.config import read_config
+from fedanswer.silo.config import SiloConfig
+from fedanswer.silo.release_log import Release, read_releases
+
+Day = Annotated[datetime | None, typer.Option(formats=["%Y-%m-%d"], help="A UTC day, included.")]
+
+
+def print_usage(config: ConfigPath, as_json: JsonFlag = False) -> None:
+    """Print the passages charged to each investigator today (UTC)."""
+    usage = SiloAdmin.from_config(config).get_usage()
+    if as_json:
+        print_json(usage)
+        return
+    ranked = sorted(usage.items(), key=lambda item: -item[1])
+    lines = [f"{count:>10,}  {escape_for_terminal(asker)}" for asker, count in ranked]
+    print("\n".join(lines) or "No passages were charged today.")
+
+
+def export_release_log(
+    config: ConfigPath,
+    output: Annotated[Path | None, typer.Option(help="A new file. Default: stdout.")] = None,
+    file_format: Annotated[Literal["csv", "jsonl"], typer.Option("--format")] = "csv",
+    since: Day = None,
+    until: Day = None,
+    reference: Annotated[str | None, typer.Option(help="Only releases of this document.")] = None,
+) -> None:
+    """Export who asked, why, and which references left. The silo may be stopped."""
+    start_s = since.replace(tzinfo=UTC).timestamp() if since else -math.inf
+    end_s = until.replace(tzinfo=UTC).timestamp() if until else math.inf
+    directory = read_config(config, SiloConfig).release_log_directory
+    releases = read_releases(directory, start_s, end_s + timedelta(days=1).total_seconds())
+    if reference:
+        releases = (release for release in releases if reference.lower() in release.references)
+    with open_output(output) as file:
+        if file_format == "jsonl":
+            file.writelines(msgspec.json.encode(release).decode() + "\n" for release in releases)
+            return
+        write_row = create_csv_writer(file, Release.__struct_fields__)
+        for release in releases:
+            fields = msgspec.structs.asdict(release) | {"references": " ".join(release.references)}
+            write_row(fields.values())
+
+
+def pause_releases(config: ConfigPath) -> None:
+    """Release nothing until `resume`, even after a restart. Answers list the silo as missed."""
+    SiloAdmin.from_config(config).set_paused(True)
+    print("Paused.")
+
+
+def resume_releases(config: ConfigPath) -> None:
+    """Undo `pause`."""
+    SiloAdmin.from_config(config).set_paused(False)
+    print("Resumed.")
+
+
+def veto_measurement(
+    config: ConfigPath,
+    measurement: Annotated[str, typer.Argument(help="96 hexadecimal digits.")],
+    remove: Annotated[bool, typer.Option("--remove", help="Withdraw the veto.")] = False,
+) -> None:
+    """Refuse enclaves that run MEASUREMENT, even if the policy approves it."""
+    SiloAdmin.from_config(config).set_veto(measurement, not remove)
+    print("Removed the veto." if remove else "Vetoed.")

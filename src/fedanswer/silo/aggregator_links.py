@@ -1,0 +1,75 @@
+"""The silo's side of its links to aggregators."""
+
+from collections.abc import Callable, Iterable
+
+from fedanswer.attestation.enclave import VerifiedEnclave
+from fedanswer.crypto.members import decrypt_share
+from fedanswer.errors import ProtocolError
+from fedanswer.logs import log_event
+from fedanswer.network.links import Link
+from fedanswer.network.session import Identity
+from fedanswer.protocol.boot import Boot
+from fedanswer.protocol.credentials import RevocationSet
+from fedanswer.protocol.encoding import decode_message, encode_message
+from fedanswer.protocol.fanout import FanoutKind, SiloHello
+from fedanswer.protocol.signatures import Signed
+from fedanswer.silo.gate import decode_batch
+from fedanswer.silo.releasing import Releaser
+from fedanswer.text.analysis import ANALYZER_VERSION
+
+
+class AggregatorLinks:
+    """The LinkHandler of aggregators. A link opens only after its evidence is verified."""
+
+    def __init__(
+        self, identity: Identity, releaser: Releaser, handle_revocations: Callable[[], None]
+    ) -> None:
+        self.measurements: dict[Link, str] = {}
+        self.revocations = RevocationSet()
+        self.boot: Boot | None = None
+        self._identity = identity
+        self._releaser = releaser
+        self._handle_revocations = handle_revocations
+
+    def announce_boot(self, boot: Boot) -> None:
+        self.boot = boot
+        for link in self.measurements:
+            self._send_hello(link)
+
+    def add_revocations(self, revocations: Iterable[Signed]) -> bool:
+        """Send the new and valid `revocations` to every aggregator, and return whether any was."""
+        added = self.revocations.add(revocations, self._identity.chain.current)
+        for link in self.measurements if added else ():
+            link.send(FanoutKind.REVOCATIONS, encode_message(added))
+        return bool(added)
+
+    def handle_open(self, link: Link) -> None:
+        if not isinstance(link.peer, VerifiedEnclave):
+            raise ProtocolError("wrong_role", f"role={link.peer.role} is not an enclave")
+        self.measurements[link] = link.peer.measurement
+        log_event("aggregator_verified", slot=link.peer.slot, measurement=link.peer.measurement)
+        self._send_hello(link)
+
+    def handle_message(self, link: Link, kind: int, payload: bytes) -> None:
+        if kind == FanoutKind.BATCH:
+            self._releaser.handle_batch(link, self.measurements[link], decode_batch(payload))
+        elif kind == FanoutKind.SHARE_REQUEST:
+            self._release_share(link)
+        elif kind != FanoutKind.REVOCATIONS:
+            raise ProtocolError("unexpected_frame", f"kind={kind} is not an aggregator's message")
+        elif self.add_revocations(decode_message(payload, list[Signed])):
+            self._handle_revocations()
+
+    def handle_close(self, link: Link) -> None:
+        self.measurements.pop(link, None)
+
+    def _send_hello(self, link: Link) -> None:
+        hello = SiloHello(self.boot, ANALYZER_VERSION, list(self.revocations.signed_revocations))
+        link.send(FanoutKind.SILO_HELLO, encode_message(hello))
+
+    def _release_share(self, link: Link) -> None:
+        """This needs no ledger, so a cold start has no cycle. A paused silo does it too."""
+        identity = self._identity
+        if share := decrypt_share(identity.chain.current, identity.member or "", identity.keys):
+            log_event("share_released", measurement=self.measurements[link])
+            link.send(FanoutKind.SHARE, share)

@@ -1,0 +1,55 @@
+"""The entry point of a silo process."""
+
+import asyncio
+import os
+from contextlib import AsyncExitStack
+from functools import partial
+
+from fedanswer.crypto.keys import PrivateKeys
+from fedanswer.crypto.symmetric import derive_key
+from fedanswer.errors import RefusalError
+from fedanswer.logs import log_event, run_service
+from fedanswer.network.session import Identity
+from fedanswer.replication.client import FencedError
+from fedanswer.retrieval.collection import Collection
+from fedanswer.silo.admin.server import serve_admin
+from fedanswer.silo.config import SiloConfig
+from fedanswer.silo.locks import lock_data_directory
+from fedanswer.silo.service import Silo
+from fedanswer.silo.trust import TrustDirectory
+
+
+def run_silo(config: SiloConfig) -> None:
+    """Serve until SIGTERM or SIGINT. Raises RefusalError if a standby takes over."""
+    chain = TrustDirectory(config.trust_directory).read_chain(config.get_service_id())
+    identity = Identity(PrivateKeys.read(config.key_file), chain, config.member)
+    with (
+        lock_data_directory(config.data_directory),
+        Collection(
+            config.collection_directory,
+            derive_key(identity.keys.seed, "reference"),
+            config.disclosure.to_mapping(),
+            config.engine,
+            config.embedding_model,
+            config.search_thread_count or len(os.sched_getaffinity(0)),
+        ) as collection,
+    ):
+        try:
+            run_service(partial(_serve_silo, config, identity, collection))
+        except FencedError as error:  # A distinct exit code, so that no supervisor restarts it.
+            raise RefusalError(error.code, error.message) from None
+    log_event("silo_stopped")
+
+
+async def _serve_silo(
+    config: SiloConfig, identity: Identity, collection: Collection, stop: asyncio.Event
+) -> None:
+    silo = Silo(config, identity, collection)
+    async with AsyncExitStack() as servers:
+        if config.monitoring_address:
+            from fedanswer.silo.monitoring import serve_monitoring  # Loads prometheus_client.
+
+            await servers.enter_async_context(serve_monitoring(silo, config.monitoring_address))
+        await servers.enter_async_context(serve_admin(silo))
+        log_event("silo_started", member=config.member)
+        await silo.serve_until(stop)

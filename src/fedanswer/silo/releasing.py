@@ -1,0 +1,232 @@
+"""The path of a batch through the silo.
+
+    event loop      check, admit, wait for a top-up if one is needed
+    worker thread   search, recheck retractions, charge, write the release log
+    event loop      send
+
+Every batch gets one reply of the same size, whatever happens to it.
+"""
+
+import asyncio
+import time
+from collections import Counter, deque
+from collections.abc import Callable
+from concurrent.futures import ThreadPoolExecutor
+from dataclasses import dataclass
+
+import numpy as np
+
+from fedanswer.logs import log_error
+from fedanswer.network.links import Link
+from fedanswer.protocol.answer import Outcome
+from fedanswer.protocol.encoding import encode_message
+from fedanswer.protocol.fanout import REPLY_HEADER, FanoutKind, SearchBatch
+from fedanswer.protocol.search import Records, get_plans_dtype, get_reply_dtype
+from fedanswer.retrieval.collection import Collection
+from fedanswer.silo.gate import Gate
+from fedanswer.silo.quota import Admission, Quota
+from fedanswer.silo.record_log import RecordLog
+from fedanswer.silo.release_log import ReleaseRecord
+
+# The kernel shares the CPUs between this many batches, so that a costly one delays no other.
+WORKER_THREAD_COUNT = 8
+MAX_UNSENT_BYTES = 8 * 2**20
+POLL_INTERVAL_S = 0.001
+ERROR_LOG_INTERVAL_S = 10.0
+
+_TERM_FIELDS = ("passage_frequencies", "term_frequencies", "term_sentences")
+
+
+@dataclass(slots=True, eq=False)
+class _Job:
+    link: Link
+    measurement: str
+    batch: SearchBatch
+    deadline_s: float
+    admission: Admission
+    is_releasing: bool = False  # Set before the last check of retractions and of the pause flag.
+
+
+def clear_query(plans: Records, reply: Records, query_index: int, outcome: Outcome) -> None:
+    """Erase everything that `reply` says about one query."""
+    columns = np.s_[..., slice(*plans["term_offsets"][query_index : query_index + 2])]
+    for name in reply.dtype.names or ():
+        if reply[name].ndim:
+            reply[name][columns if name in _TERM_FIELDS else query_index] = 0
+    reply["outcomes"][query_index] = outcome
+
+
+def _encode_reply(batch: SearchBatch, reply: Records) -> bytes:
+    return b"".join((REPLY_HEADER.pack(batch.batch_id), np.frombuffer(reply, np.uint8).data))
+
+
+class Releaser:
+    """Answers batches. Call its methods on the event loop, and set `quota` before `gate` opens."""
+
+    quota: Quota
+
+    def __init__(
+        self,
+        collection: Collection,
+        release_log: RecordLog,
+        gate: Gate,
+        max_queued_batches: int,
+        handle_quota_change: Callable[[], None],
+    ) -> None:
+        self.query_counts: Counter[str] = Counter()  # By what happened to the whole batch.
+        self.last_error: Exception | None = None  # Cleared by the next release.
+        self._collection = collection
+        self._release_log = release_log
+        self._gate = gate
+        self._max_queued_batches = max_queued_batches
+        self._handle_quota_change = handle_quota_change
+        self._loop = asyncio.get_running_loop()
+        self._workers = ThreadPoolExecutor(WORKER_THREAD_COUNT, "release")
+        self._jobs: set[_Job] = set()
+        self._unreserved_jobs: deque[_Job] = deque()
+        self._queued_jobs: deque[_Job] = deque()
+        self._error_logged_s = -ERROR_LOG_INTERVAL_S
+
+    @property
+    def pending_batch_count(self) -> int:
+        return len(self._jobs)
+
+    def handle_batch(self, link: Link, measurement: str, batch: SearchBatch) -> None:
+        now_s, monotonic_s = time.time(), time.monotonic()
+        if rejection := self._gate.find_rejection(batch, now_s, monotonic_s):
+            return self._send_reply(link, batch, rejection)
+        deadline_s = self._gate.get_deadline(batch, now_s, monotonic_s)
+        if not deadline_s > monotonic_s:
+            return self._send_reply(link, batch, Outcome.EXPIRED)
+        if link.queued_bytes > MAX_UNSENT_BYTES:
+            return self._send_reply(link, batch, Outcome.OVERLOADED)
+        admission = self.quota.admit_batch(batch.timestamp_s, batch.askers, batch.shape.top_k)
+        if admission is None:
+            return self._send_reply(link, batch, Outcome.EXPIRED)
+        job = _Job(link, measurement, batch, deadline_s, admission)
+        self._jobs.add(job)
+        if self.quota.is_reserved(admission):
+            self._enqueue_job(job)
+        else:
+            self._unreserved_jobs.append(job)
+            self._shed_oldest(self._unreserved_jobs)
+        return self._handle_quota_change()
+
+    def resume_reserved_jobs(self) -> None:
+        """Call this after each committed top-up."""
+        jobs = self._unreserved_jobs
+        while jobs and self.quota.is_reserved(jobs[0].admission):
+            self._enqueue_job(jobs.popleft())
+
+    async def wait_for_releases(self) -> None:
+        """Return once every reply that passed its last check before this call has been sent.
+
+        So nothing leaves the silo after it has acknowledged a retraction or a pause.
+        """
+        releasing_jobs = {job for job in self._jobs if job.is_releasing}
+        while not releasing_jobs.isdisjoint(self._jobs):
+            await asyncio.sleep(POLL_INTERVAL_S)
+
+    async def close(self) -> None:
+        """Finish the admitted batches that can still meet their deadlines. Close `gate` first."""
+        while any(job.deadline_s > time.monotonic() for job in self._jobs):
+            await asyncio.sleep(POLL_INTERVAL_S)
+        self._unreserved_jobs.clear()
+        await asyncio.to_thread(self._workers.shutdown)
+
+    def _enqueue_job(self, job: _Job) -> None:
+        self._queued_jobs.append(job)
+        if not self._shed_oldest(self._queued_jobs):
+            self._workers.submit(self._run_newest_job)
+
+    def _shed_oldest(self, jobs: deque[_Job]) -> bool:
+        """Each queued job but the newest has a task, so the workers cannot empty `jobs` now."""
+        is_full = len(jobs) > self._max_queued_batches
+        if is_full:
+            job = jobs.popleft()
+            self.quota.cancel_batch(job.admission)
+            self._finish_job(job, Outcome.OVERLOADED)
+        return is_full
+
+    def _finish_job(self, job: _Job, result: bytes | Outcome) -> None:
+        self._jobs.discard(job)
+        self._send_reply(job.link, job.batch, result)
+        self._handle_quota_change()
+
+    def _send_reply(self, link: Link, batch: SearchBatch, result: bytes | Outcome) -> None:
+        label = "searched"
+        if isinstance(result, Outcome):
+            reply = np.zeros((), get_reply_dtype(batch.shape))
+            reply["outcomes"] = result
+            label, result = result.name.lower(), _encode_reply(batch, reply)
+        self.query_counts[label] += batch.shape.query_count
+        link.send(FanoutKind.REPLY, result)
+
+    # The remaining methods run on worker threads.
+
+    def _run_newest_job(self) -> None:
+        """Under overload, oldest-first order would make every reply late."""
+        job = self._queued_jobs.pop()
+        try:
+            result = self._run_job(job)
+        except Exception as error:
+            result, self.last_error = Outcome.FAILED, error
+            if time.monotonic() - self._error_logged_s > ERROR_LOG_INTERVAL_S:
+                self._error_logged_s = time.monotonic()
+                log_error("batch_failed", error)
+        self._loop.call_soon_threadsafe(self._finish_job, job, result)
+
+    def _run_job(self, job: _Job) -> bytes | Outcome:
+        plans = np.ndarray((), get_plans_dtype(job.batch.shape), job.batch.plans)
+        reply: Records | Outcome = Outcome.FAILED
+        try:
+            reply = self._search_plans(job, plans)
+        finally:
+            if isinstance(reply, Outcome):
+                self.quota.cancel_batch(job.admission)
+        return reply if isinstance(reply, Outcome) else self._release_reply(job, plans, reply)
+
+    def _search_plans(self, job: _Job, plans: Records) -> Records | Outcome:
+        if time.monotonic() >= job.deadline_s:
+            return Outcome.EXPIRED
+        batch, collection = job.batch, self._collection
+        is_active = np.ones(batch.shape.query_count, np.bool_)
+        for query_index in job.admission.refusals:
+            is_active[query_index] = False
+        retraction_version = collection.retraction_version
+        reply = collection.search(batch.shape, plans, is_active, job.deadline_s, batch.keywords)
+        job.is_releasing = True
+        if collection.retraction_version != retraction_version:
+            collection.remove_retracted(batch.shape, plans, reply, batch.keywords)
+        if job.link.closed.is_set():
+            return Outcome.EXPIRED
+        return Outcome.PAUSED if self._gate.is_paused else reply
+
+    def _release_reply(self, job: _Job, plans: Records, reply: Records) -> bytes:
+        batch, kinds = job.batch, reply["kinds"]
+        refusals = self.quota.settle_batch(job.admission, _count_passages(kinds))
+        for query_index, outcome in refusals.items():
+            clear_query(plans, reply, query_index, outcome)
+        record = ReleaseRecord(
+            format_version=1,
+            timestamp_s=batch.timestamp_s,
+            policy_version=batch.policy_version,
+            measurement=job.measurement,
+            askers=batch.askers,
+            purposes=batch.purposes,
+            outcomes=reply["outcomes"].tobytes(),
+            kinds=kinds.tobytes(),
+            references=reply["references"].tobytes(),
+        )
+        try:
+            self._release_log.append_records([encode_message(record)])
+        except OSError:
+            self.quota.refund_batch(job.admission, _count_passages(kinds))
+            raise
+        self.last_error = None
+        return _encode_reply(batch, reply)
+
+
+def _count_passages(kinds: Records) -> list[int]:
+    top_k = kinds.shape[1]
+    return [top_k - row.count(0) for row in kinds.tolist()]
