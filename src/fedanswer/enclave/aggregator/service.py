@@ -4,6 +4,7 @@ import asyncio
 import math
 import time
 from collections.abc import Coroutine
+from datetime import UTC, datetime
 from typing import Any
 
 from fedanswer.enclave.aggregator.archive import fetch_record
@@ -169,7 +170,7 @@ class Aggregator:
         policy = self._chain.current
         if unknown := [name for name in ask.exclude_silos if name not in policy.members_by_name]:
             raise RefusalError("unknown_silo", f"exclude_silos={unknown} are not on the roster")
-        planned = plan_question(ask.question, ask.since, ask.until)
+        planned = plan_question(ask.question, ask.since, ask.until, datetime.now(UTC).date())
         connected = self._fan_out.connected_members
         if len(connected) - len(ask.exclude_silos & connected) < policy.quorum:
             absent = [
