@@ -1,7 +1,7 @@
 """Map a corpus directory to silos, and import it into them."""
 
 import os
-from collections.abc import Callable, Iterator
+from collections.abc import Callable
 from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 from typing import Literal
@@ -12,8 +12,6 @@ from fedanswer.client.silo_admin import SiloAdmin
 from fedanswer.cluster.settings import Layout, Node
 from fedanswer.config import read_json, write_json
 from fedanswer.errors import FedanswerError, UsageError
-from fedanswer.importers import RejectedRow, read_documents
-from fedanswer.protocol.document import Document
 from fedanswer.protocol.encoding import compute_digest
 from fedanswer.protocol.policy import MemberName
 
@@ -66,8 +64,7 @@ def import_corpus(layout: Layout, corpus: Path, report: Reporter) -> None:
         for path in paths:
             fingerprint = _compute_fingerprint(path)
             if fingerprint not in record.fingerprints or admin.get_status().missing_imports:
-                documents = _read_source(silo, path, report)
-                document_count += admin.import_documents(documents, source=str(path))[0]
+                document_count += _import_source(admin, path, report)
                 record.fingerprints.add(fingerprint)
         return document_count
 
@@ -81,22 +78,22 @@ def import_corpus(layout: Layout, corpus: Path, report: Reporter) -> None:
     report(f"Imported {document_count:,} documents.")
 
 
-def _read_source(silo: str, path: Path, report: Reporter) -> Iterator[Document]:
-    has_documents, rejected_count, last_rejection = False, 0, None
-    for item in read_documents([path]):
-        if isinstance(item, RejectedRow):
-            rejected_count, last_rejection = rejected_count + 1, item
-            if rejected_count <= MAX_REPORTED_ROWS:
-                report(f"Rejected: {item}")
-        else:
-            has_documents = True
-            yield item
-    if rejected_count and not has_documents:
-        # An empty silo would answer "no match" on behalf of documents that it never read.
-        message = f"No document for silo={silo!r} could be read: {last_rejection}"
-        raise FedanswerError("import_failed", message)
+def _import_source(admin: SiloAdmin, path: Path, report: Reporter) -> int:
+    rejected_count = 0
+
+    def report_rejection(row: object) -> None:
+        nonlocal rejected_count
+        rejected_count += 1
+        if rejected_count <= MAX_REPORTED_ROWS:
+            report(f"Rejected: {row}")
+
+    counts = admin.import_files([path], report_rejection=report_rejection)
     if rejected_count > MAX_REPORTED_ROWS:
-        report(f"Rejected {rejected_count:,} rows of {silo}; `fedanswer silo import` lists all.")
+        report(f"Rejected {rejected_count:,} rows of {path}; `fedanswer silo import` reports all.")
+    if rejected_count and not sum(counts):
+        # An empty silo would answer "no match" on behalf of documents that it never read.
+        raise FedanswerError("import_failed", f"Every row of {path} was rejected")
+    return sum(counts) - counts.retracted_count
 
 
 def _compute_fingerprint(source: Path) -> bytes:

@@ -26,15 +26,20 @@ from fedanswer.coordinator.config import CoordinatorConfig
 from fedanswer.crypto.keys import PrivateKeys
 from fedanswer.crypto.members import sign_policy
 from fedanswer.gateway.config import write_local_config
+from fedanswer.governance.changes import (
+    DEFAULT_MINIMUM_DAILY_LIMIT,
+    PolicyChanges,
+    create_genesis,
+    create_successor,
+)
 from fedanswer.platform.attester import Attester
 from fedanswer.platform.config import KEY_FILE, PlatformConfig, ReplicaConfig, create_platform_key
-from fedanswer.protocol.policy import Member, Policy, PolicyChain
+from fedanswer.protocol.policy import Member, PolicyChain
 from fedanswer.silo import membership
 from fedanswer.silo.config import Disclosures, SiloConfig
 from fedanswer.silo.trust import TrustDirectory
 
 LIFETIME_S = 10 * 365 * 86_400  # Of the policy, the registrations and the profiles.
-MINIMUM_DAILY_LIMIT = 100
 
 _SILO_SETTINGS = ("daily_limit", "engine", "embedding_model")
 
@@ -46,15 +51,12 @@ def provision_cluster(
     if not layout.policy_file.exists():
         _create_genesis_policy(layout, topology, measurement)
     chain = _read_newest_chain(layout, topology)
-    policy = chain.current
-    if measurement not in policy.measurements:
-        policy = replace(policy, measurements=(measurement,))
-    if topology != previous:
-        if previous is None or topology.quorum != previous.quorum:
-            policy = replace(policy, quorum=topology.quorum)
-        policy = replace(policy, minimum_daily_limit=_get_minimum_limit(topology))
-    if policy != chain.current:
-        _append_policy(layout, topology, chain, policy)
+    values = _get_policy_values(topology)
+    if measurement not in (approved := chain.current.measurements):
+        changes = PolicyChanges(approved_measurements=[measurement], revoked_measurements=approved)
+        _append_policy(layout, topology, chain, changes)
+    if previous and values != _get_policy_values(previous):
+        _append_policy(layout, topology, chain, PolicyChanges(values=values))
     chain.write(layout.policy_file)
 
     for node in topology.list_nodes():
@@ -69,8 +71,8 @@ def create_storage_key(layout: Layout, topology: Topology) -> None:
     chain = PolicyChain.read(layout.policy_file)
     coordinators = CoordinatorApi(topology.coordinator_urls)
     if chain.current.storage_key is None:
-        policy = replace(chain.current, storage_key=coordinators.create_storage_key())
-        _append_policy(layout, topology, chain, policy)
+        changes = PolicyChanges(storage_key=coordinators.create_storage_key())
+        _append_policy(layout, topology, chain, changes)
         # Written before any enclave sees it, so that no second key is ever signed for this version.
         chain.write(layout.policy_file)
     coordinators.apply_policies(chain.signed_policies)
@@ -100,23 +102,17 @@ def _create_genesis_policy(layout: Layout, topology: Topology, measurement: str)
                     **{name: getattr(topology.settings, name) for name in _SILO_SETTINGS},
                 )
             members.append(read_json(directory / membership.JOIN_REQUEST_NAME, Member))
-    policy = Policy(
-        expires_at_s=expires_at_s,
-        members=tuple(members),
-        signature_threshold=len(members) // 2 + 1,
-        measurements=(measurement,),
-        platform_roots=tuple(roots),
-        store_slot_count=len(topology.store_addresses),
-        quorum=topology.quorum,
-        minimum_daily_limit=_get_minimum_limit(topology),
-    )
+    policy = create_genesis(members, measurement, roots, len(roots), expires_at_s)
+    policy = replace(policy, **_get_policy_values(topology))
     signed_policy = sign_policy(policy, _read_member_keys(layout, topology))
     PolicyChain.from_genesis([signed_policy]).write(layout.policy_file)
 
 
-def _get_minimum_limit(topology: Topology) -> int:
-    limit = topology.settings.daily_limit
-    return MINIMUM_DAILY_LIMIT if limit is None else min(limit, MINIMUM_DAILY_LIMIT)
+def _get_policy_values(topology: Topology) -> dict[str, int]:
+    limit = DEFAULT_MINIMUM_DAILY_LIMIT
+    if topology.settings.daily_limit is not None:
+        limit = min(limit, topology.settings.daily_limit)
+    return {"quorum": topology.quorum, "minimum_daily_limit": limit}
 
 
 def _read_silo_configs(layout: Layout, topology: Topology) -> list[SiloConfig]:
@@ -139,8 +135,10 @@ def _read_newest_chain(layout: Layout, topology: Topology) -> PolicyChain:
     return chain
 
 
-def _append_policy(layout: Layout, topology: Topology, chain: PolicyChain, policy: Policy) -> None:
-    policy = replace(policy, version=chain.version + 1, previous_digest=chain.digests[-1])
+def _append_policy(
+    layout: Layout, topology: Topology, chain: PolicyChain, changes: PolicyChanges
+) -> None:
+    policy = create_successor(chain, changes)
     chain.extend([sign_policy(policy, _read_member_keys(layout, topology))])
 
 

@@ -6,6 +6,7 @@ from typing import Annotated, Literal
 
 import msgspec
 
+from fedanswer.governance.changes import compute_default_quorum
 from fedanswer.platform.attester import DEFAULT_LIFETIME_S
 from fedanswer.platform.config import EvidenceLifetime, QuoteLatency
 from fedanswer.retrieval.types import EngineName
@@ -41,7 +42,7 @@ class Topology(msgspec.Struct, frozen=True, kw_only=True):
 
     @property
     def quorum(self) -> int:
-        return self.settings.quorum or -(-2 * len(self.silo_names) // 3)
+        return self.settings.quorum or compute_default_quorum(len(self.silo_names))
 
     @property
     def coordinator_urls(self) -> list[str]:

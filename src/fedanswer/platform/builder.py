@@ -26,7 +26,7 @@ ENCLAVE_SOURCES = (
 )
 ENCLAVE_DEPENDENCIES = (
     *("cbor2", "cryptography", "_cffi_backend", "Cryptodome", "msgspec", "numpy"),
-    *("Stemmer", "uvloop"),
+    *("Stemmer", "uvloop", "xxhash"),
 )
 
 PACKAGE_DIRECTORY = Path(__file__).parents[1]
