@@ -26,7 +26,7 @@ _NAME_GROUPS = {
         "summary",
     ),
     "type": ("type", "documenttype doctype", "recordtype"),
-    "title": ("title", "subject"),
+    "title": ("title",),
     "created_at": (
         "createdat",
         "created createdon createddate datecreated creationdate",

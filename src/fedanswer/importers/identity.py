@@ -3,6 +3,7 @@
 import hashlib
 import sqlite3
 from datetime import datetime
+from unicodedata import normalize
 
 import msgspec
 
@@ -10,9 +11,11 @@ import msgspec
 def derive_id(prefix: str, text: str, title: str | None, created_at: datetime | None) -> str:
     """Return an ID that does not depend on the record's position or on its file's directory.
 
-    A retracted record therefore stays retracted when a later export repeats it.
+    A retracted record therefore stays retracted when a later export repeats it, even with other
+    white space or in another Unicode normal form.
     """
-    content = msgspec.json.encode([text, title, created_at and created_at.isoformat()])
+    texts = [" ".join(normalize("NFC", value or "").split()) for value in (text, title)]
+    content = msgspec.json.encode([*texts, created_at and created_at.isoformat()])
     return f"{prefix}-{hashlib.sha256(content).hexdigest()[:24]}"
 
 

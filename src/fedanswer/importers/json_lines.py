@@ -1,30 +1,47 @@
 """JSON Lines: one document per line."""
 
+from datetime import UTC
 from typing import Any
 
 import msgspec
 
-from fedanswer.importers.fields import build_document, parse_document
+from fedanswer.importers.fields import parse_document
 from fedanswer.importers.source import InputError, Rows, Source, check_line_length
 from fedanswer.protocol.document import Document
 
-_FIELDS = frozenset(Document.__struct_fields__)
+
+class _CanonicalRow(Document, frozen=True, forbid_unknown_fields=True):
+    """A row whose keys need no inference. Ignoring a key such as `Type` would relabel a SAR."""
+
+
+_CANONICAL_DECODER = msgspec.json.Decoder(_CanonicalRow)
 
 
 def read_rows(source: Source) -> Rows:
     options = source.options
+    has_default_fields = not options.column_map and options.default_type is None
     for line_number, line in enumerate(source.read_lines(), 1):
-        if line.isspace():
-            continue
-        try:
-            record = decode_json(check_line_length(line))
-            # Keys that are exactly field names need no column inference.
-            if type(record) is dict and not options.column_map and _FIELDS.issuperset(record):
-                yield build_document(record, options)
-            else:
-                yield parse_document(record, options)
-        except InputError as error:
-            yield source.reject_row(line_number, error)
+        if has_default_fields and (document := _decode_canonical_row(line)):
+            yield document
+        elif not line.isspace():
+            try:
+                yield parse_document(decode_json(check_line_length(line)), options)
+            except InputError as error:
+                yield source.reject_row(line_number, error)
+
+
+def _decode_canonical_row(line: str) -> Document | None:
+    """Return what `parse_document` would, or None if it must convert or reject the row."""
+    try:
+        row = _CANONICAL_DECODER.decode(line)
+    except (msgspec.DecodeError, UnicodeError):
+        return None
+    is_utc = row.created_at is None or row.created_at.tzinfo is UTC
+    has_blank_title = row.title is not None and not row.title.strip()
+    has_blank_field = row.id.isspace() or row.text.isspace() or has_blank_title
+    if not is_utc or has_blank_field or not row.id.isprintable():
+        return None
+    return Document(row.id, row.text, row.type, row.title, row.created_at)
 
 
 def decode_json(text: str) -> Any:
