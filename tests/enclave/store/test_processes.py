@@ -154,7 +154,9 @@ async def test_ledger_of_many_pages_is_replayed_until_a_checkpoint_replaces_it(g
 
 async def test_background_repair_restores_missed_and_corrupt_records(group):
     saved = await save_records(group.connect_client(indexes=[1, 2]), 10)
-    await group.wait_for_status(0, lambda status: status.metrics["store_written_records_total"] == 10)
+    await group.wait_for_status(
+        0, lambda status: status.metrics["store_written_records_total"] == 10
+    )
     locator, payload = next(iter(saved.items()))
     (segment,) = group.get_directory(0).glob("*.log.v1")
     with segment.open("r+b") as file:
@@ -163,7 +165,9 @@ async def test_background_repair_restores_missed_and_corrupt_records(group):
     assert await group.connect_client().read_record(locator, bool, TIMEOUT_S) == payload
     with suppress(RefusalError):  # The read that finds the corruption starts the repair.
         await assert_store_holds(group, 0, {locator: payload})
-    await group.wait_for_status(0, lambda status: status.metrics["store_written_records_total"] == 11)
+    await group.wait_for_status(
+        0, lambda status: status.metrics["store_written_records_total"] == 11
+    )
     await assert_store_holds(group, 0, saved)
 
 

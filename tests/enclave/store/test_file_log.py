@@ -1,0 +1,112 @@
+"""Storage on real files that are torn, corrupt or unwritable."""
+
+import errno
+import os
+import tempfile
+from contextlib import closing, contextmanager
+from pathlib import Path
+from unittest.mock import patch
+
+import pytest
+from hypothesis import given, settings
+from hypothesis import strategies as st
+
+from fedanswer.enclave.store.file_log import SNAPSHOT_NAME, FileLog
+from fedanswer.errors import ProtocolError
+from fedanswer.protocol.boot import Boot
+from fedanswer.protocol.encoding import compute_digest
+from fedanswer.replication.messages import LedgerHead
+from fedanswer.replication.storage import Storage
+from fedanswer.replication.streams import Record
+
+RECORDS = [
+    Record(stream, index, bytes(32), compute_digest(b"%s %d" % (stream, index)) * 4)
+    for index in [*range(240, 270), 2**16, 2**39]
+    for stream in (b"first", b"second")
+]
+
+
+@contextmanager
+def open_storage(directory, slot_count=3):
+    with closing(FileLog(directory, segment_bytes=6000)) as log:
+        yield Storage(log, slot_count, snapshot_interval_bytes=30_000)
+
+
+def write_records(directory, records):
+    with open_storage(directory) as storage:
+        for start in range(0, len(records), 8):
+            storage.write_snapshot_if_due()
+            storage.commit_records(records[start : start + 8])
+
+
+def read_records(directory, records):
+    with open_storage(directory) as storage:
+        return [storage.read_record(record.key) for record in records]
+
+
+@pytest.mark.parametrize("has_snapshot", [True, False])
+def test_records_fences_and_vector_survive_reopening(tmp_path, has_snapshot):
+    boot = Boot(7, b"key")
+    with open_storage(tmp_path) as storage:
+        storage.merge_head("bank-a", LedgerHead(boot))
+        storage.merge_vector((boot,) * 3)
+        storage.commit_records([])
+    write_records(tmp_path, RECORDS)
+    if not has_snapshot:
+        (tmp_path / SNAPSHOT_NAME).unlink()
+    assert read_records(tmp_path, RECORDS) == RECORDS
+    with open_storage(tmp_path) as storage:
+        assert (storage.get_head("bank-a").fence, storage.vector) == (boot, (boot,) * 3)
+    with pytest.raises(ProtocolError, match="3 slots"), open_storage(tmp_path, slot_count=5):
+        pass
+
+
+def test_replay_length_does_not_depend_on_the_record_count(tmp_path):
+    write_records(tmp_path, [Record(b"stream", index, bytes(32), b"") for index in range(1000)])
+    with closing(FileLog(tmp_path)) as log:
+        assert sum(len(body) for _, body in log.replay_frames()) < 1000
+
+
+@settings(deadline=None, max_examples=60)
+@given(st.data())
+def test_damaged_files_yield_no_wrong_record_and_accept_repair(choices):
+    with tempfile.TemporaryDirectory() as name:
+        directory = Path(name)
+        write_records(directory, RECORDS)
+        paths = st.sampled_from(sorted(directory.iterdir()))
+        for path in choices.draw(st.lists(paths, min_size=1, max_size=4)):
+            with path.open("r+b") as file:
+                file.seek(choices.draw(st.integers(0, path.stat().st_size)))
+                file.write(choices.draw(st.binary(max_size=64) | st.just(bytes(512))))
+                if choices.draw(st.booleans()):
+                    file.truncate()
+        intact = set(read_records(directory, RECORDS)) - {None}
+        assert intact <= set(RECORDS)
+        write_records(directory, [record for record in RECORDS if record not in intact])
+        assert read_records(directory, RECORDS) == RECORDS
+
+
+def test_replay_skips_a_corrupt_frame_and_the_frame_imitated_by_its_payload(tmp_path):
+    write_records(tmp_path, RECORDS[:1])
+    (segment,) = tmp_path.iterdir()
+    container = Record(b"container", 0, bytes(32), segment.read_bytes())
+    segment.unlink()
+    write_records(tmp_path, [container, RECORDS[1]])
+    (segment,) = tmp_path.iterdir()
+    segment.write_bytes(bytes(20) + segment.read_bytes()[20:])
+    assert read_records(tmp_path, [container, *RECORDS[:2]]) == [None, None, RECORDS[1]]
+
+
+@pytest.mark.parametrize("function_name", ["pwrite", "fdatasync"])
+def test_failed_commit_and_snapshot_can_be_repeated(tmp_path, function_name):
+    with open_storage(tmp_path) as storage:
+        storage.commit_records(RECORDS[:40])
+        with patch.object(os, function_name, side_effect=OSError(errno.ENOSPC, "full")):
+            with pytest.raises(OSError):
+                storage.commit_records(RECORDS[40:])
+            with pytest.raises(OSError):
+                storage.write_snapshot_if_due()
+        assert RECORDS[40].key not in storage.inventory
+        storage.commit_records(reversed(RECORDS[40:]))
+        storage.write_snapshot_if_due()
+    assert read_records(tmp_path, RECORDS) == RECORDS

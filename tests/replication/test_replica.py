@@ -1,0 +1,154 @@
+"""Exact message orders that would lose data under a weaker protocol."""
+
+from contextlib import nullcontext
+from itertools import count
+from unittest.mock import patch
+
+import pytest
+
+from fedanswer.replication.messages import Sender
+from fedanswer.replication.operations import FencedError
+from fedanswer.replication.replica import Replica
+from fedanswer.replication.storage import Storage
+from fedanswer.replication.streams import Record, decode_locator
+from fedanswer.replication.writer import Writer
+from verification.simulation.memory_log import MemoryLog
+from verification.simulation.run import MUTATIONS
+
+AGGREGATOR = Sender("aggregator", boot_key=b"aggregator")
+MEMBER = Sender("member", "bank-a")
+
+
+class ScriptedGroup:
+    """Replicas that exchange messages only when told to."""
+
+    def __init__(self, slot_count):
+        self.slots = range(slot_count)
+        self.replicas, self.logs = {}, {}
+        self._clock_s = count(step=0.25)
+        self._boot_numbers = count()
+        for slot in self.slots:
+            self.wipe_store(slot)
+        for slot in [*self.slots] * 2:
+            self.synchronize_store(slot)
+
+    def wipe_store(self, slot):
+        self.logs[slot] = MemoryLog()
+        storage = Storage(self.logs[slot], len(self.slots))
+        self.replicas[slot] = Replica(slot, b"%04d" % next(self._boot_numbers), storage)
+
+    def synchronize_store(self, slot, reachable_slots=None):
+        replies = []
+        for _ in range(40):
+            requests = self.replicas[slot].process_batch(replies, next(self._clock_s)).requests
+            replies = [
+                (Sender("store", slot=peer), self._call_store(peer, Sender("store"), request))
+                for peer, request in requests
+                if peer in (reachable_slots or self.slots)
+            ]
+
+    def deliver_operation(self, writer, sender, operation, slots):
+        for slot in slots:
+            operation.handle_reconnection(slot)
+            if request := dict(operation.create_requests(0)).get(slot):
+                reply = self._call_store(slot, sender, request)
+                writer.observe_reply(slot, reply)
+                operation.handle_reply(slot, reply, 0)
+        return operation
+
+    def save_answer(self, slots):
+        writer = Writer(len(self.slots), AGGREGATOR.boot_key)
+        key = decode_locator(writer.get_next_locators(1)[0])
+        (append,) = writer.create_appends([b"first answer", b"second answer"])
+        return writer, key, self.deliver_operation(writer, AGGREGATOR, append, slots)
+
+    def open_ledger(self, boot_key, slots, unix_time_s=0, fenced_slots=None):
+        writer = Writer(len(self.slots), boot_key, MEMBER.member)
+        self.deliver_operation(writer, MEMBER, writer.create_fence_read(), slots)
+        read = writer.create_ledger_read(unix_time_s)
+        return writer, self.deliver_operation(writer, MEMBER, read, fenced_slots or slots)
+
+    def append_entry(self, writer, slots):
+        return self.deliver_operation(writer, MEMBER, *writer.create_appends([b"entry"]), slots)
+
+    def list_holders(self, key):
+        return [slot for slot in self.slots if key in self.replicas[slot].storage.inventory]
+
+    def _call_store(self, slot, sender, request):
+        output = self.replicas[slot].process_batch([(sender, request)], next(self._clock_s))
+        return output.replies[0]
+
+
+@pytest.mark.parametrize(
+    ("mutation", "expected_holders"), [(None, [0, 1]), ("no-incarnation-vectors", [1])]
+)
+def test_acknowledgment_of_a_wiped_store_is_not_counted(mutation, expected_holders):
+    with patch.object(*MUTATIONS[mutation]) if mutation else nullcontext():
+        group = ScriptedGroup(3)
+        writer, key, append = group.save_answer([0])
+        group.wipe_store(0)
+        group.synchronize_store(0)
+        group.deliver_operation(writer, AGGREGATOR, append, [1, 0])
+    assert append.is_complete and not append.error
+    assert group.list_holders(key) == expected_holders
+
+
+@pytest.mark.parametrize(
+    ("mutation", "expected_holders"), [(None, [0, 1, 2]), ("single-pass-cold-start", [0])]
+)
+def test_cold_start_does_not_combine_listings_from_different_times(mutation, expected_holders):
+    with patch.object(*MUTATIONS[mutation]) if mutation else nullcontext():
+        group = ScriptedGroup(5)
+        _, key, _ = group.save_answer([0, 1, 2])
+        group.wipe_store(2)
+        group.wipe_store(0)
+        group.synchronize_store(2, [0])  # Lists the empty store 0, which then recovers.
+        group.synchronize_store(0)
+        assert group.replicas[0].is_operational
+        group.wipe_store(1)
+        group.synchronize_store(2, [1, 3, 4])
+        group.synchronize_store(1, [2, 3, 4])
+        for slot, replica in group.replicas.items():
+            if not replica.is_operational:
+                group.synchronize_store(slot)
+    assert all(replica.is_operational for replica in group.replicas.values())
+    assert group.list_holders(key) == expected_holders
+
+
+def test_fenced_boot_gets_no_acknowledgment_for_an_entry_that_repair_copied():
+    group = ScriptedGroup(3)
+    old_writer, _ = group.open_ledger(b"old", [0, 2])
+    append = group.append_entry(old_writer, [2])
+    _, read = group.open_ledger(b"new", [0, 1])
+    assert read.is_complete and read.get_ledger().entries == []
+    group.synchronize_store(0)
+    assert isinstance(group.deliver_operation(old_writer, MEMBER, append, [0]).error, FencedError)
+
+
+def test_minority_fence_of_a_dead_boot_does_not_fence_its_successor():
+    group = ScriptedGroup(3)
+    group.open_ledger(b"z: greater key", [0, 1], unix_time_s=1, fenced_slots=[2])
+    writer, _ = group.open_ledger(b"a: lesser key", [0, 1], unix_time_s=2)
+    append = group.append_entry(writer, [2, 0])
+    assert append.is_complete and not append.error
+
+
+def test_store_with_a_corrupt_ledger_entry_recovers_before_it_votes():
+    group = ScriptedGroup(3)
+    writer, _ = group.open_ledger(b"old", [0, 1])
+    group.append_entry(writer, [0, 1])
+    group.logs[0].frames[-1] = None
+    writer, read = group.open_ledger(b"new", [0, 2])
+    assert not read.is_complete
+    group.synchronize_store(0)
+    assert group.deliver_operation(writer, MEMBER, read, [0]).is_complete
+    assert [entry.payload for entry in read.get_ledger().entries] == [b"entry"]
+
+
+def test_scrub_reports_a_record_that_was_rewritten_with_a_valid_checksum():
+    group = ScriptedGroup(3)
+    _, key, _ = group.save_answer([0, 1])
+    group.replicas[0].storage.commit_records([Record(*key, bytes(32), b"altered")])
+    for slot, expected_count in [(0, 1), (1, 0)]:
+        list(group.replicas[slot].scrub_records())
+        assert group.replicas[slot].counters["chain_breaks_total"] == expected_count

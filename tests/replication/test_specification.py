@@ -1,0 +1,21 @@
+import shutil
+
+import pytest
+
+from verification.check_model import check_model, is_verified
+
+pytestmark = pytest.mark.skipif(
+    not (shutil.which("spin") and shutil.which("gcc")), reason="requires spin and gcc"
+)
+
+
+def test_recovery_and_fencing_are_safe():
+    report = check_model(["FAULTS=1"])
+    assert is_verified(report), report
+
+
+@pytest.mark.parametrize("definition", ["USE_VECTORS=0", "COPY_FENCES=0"])
+def test_model_checker_detects_a_removed_safeguard(definition):
+    report = check_model(["FAULTS=1", definition])
+    assert "assertion violated" in report
+    assert not is_verified(report)

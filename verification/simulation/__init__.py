@@ -1,0 +1,1 @@
+"""Seeded simulation of the production store, ledger and quota code."""

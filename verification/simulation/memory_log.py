@@ -1,0 +1,45 @@
+"""A simulated disk."""
+
+import errno
+from dataclasses import dataclass, field
+
+
+@dataclass
+class MemoryLog:
+    """Implements `replication.storage.Log`. A corrupt frame is None."""
+
+    frames: list = field(default_factory=list)
+    snapshot: tuple[int, bytes] | None = None
+    is_full: bool = False
+    staged: list = field(default_factory=list)
+
+    def copy_durable_state(self):
+        return MemoryLog(list(self.frames), self.snapshot)
+
+    def stage_frame(self, body):
+        self.staged.append(body)
+        return len(self.frames) + len(self.staged) - 1
+
+    def sync_frames(self):
+        staged, self.staged = self.staged, []
+        if staged:
+            self._require_space()
+        self.frames += staged
+
+    def read_frame(self, position):
+        return self.frames[position]
+
+    def write_snapshot(self, body):
+        self._require_space()
+        self.snapshot = len(self.frames), body
+
+    def replay_frames(self):
+        if self.snapshot:
+            yield self.snapshot
+        for position in range(self.snapshot[0] if self.snapshot else 0, len(self.frames)):
+            if self.frames[position] is not None:
+                yield position, self.frames[position]
+
+    def _require_space(self):
+        if self.is_full:
+            raise OSError(errno.ENOSPC, "The simulated disk is full")

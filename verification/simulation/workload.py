@@ -1,0 +1,113 @@
+"""Simulated aggregators and silos. A silo boots with an empty disk, which is the worst case."""
+
+from contextlib import suppress
+
+from fedanswer.errors import RefusalError
+from fedanswer.replication.streams import decode_locator
+from fedanswer.silo.ledger import LedgerState, Reservation, Retraction, decode_entry, encode_entry
+from fedanswer.silo.quota import Quota, get_day
+from verification.simulation.world import ClientProcess
+
+DAILY_LIMIT = 40
+TOP_K = 3
+INVESTIGATORS = ["bank-a/alice"] * 3 + ["bank-a/bob"]
+
+
+class Aggregator(ClientProcess):
+    def __init__(self, world):
+        super().__init__(world)
+        for _ in range(3):
+            self.start_task(self._save_answers())
+
+    def _save_answers(self):
+        random, checker = self.world.random, self.world.checker
+        while True:
+            yield random.uniform(0, 0.6)
+            payloads = [random.randbytes(100) for _ in range(random.randint(1, 3))]
+            locators = self.writer.get_next_locators(len(payloads))
+            expected_boots = checker.get_opened_boots()
+            with suppress(RefusalError):
+                yield from self.writer.create_appends(payloads)
+                checker.check_reported_fences(expected_boots, self.writer.fences)
+                for locator, payload in zip(locators, payloads, strict=True):
+                    checker.record_saved_answer(decode_locator(locator), payload)
+                    self.world.counters["saved_answers"] += 1
+
+
+class Silo(ClientProcess):
+    def __init__(self, world, member):
+        super().__init__(world, member)
+        self.start_task(self._run_boot())
+
+    def _run_boot(self):
+        yield self.writer.create_fence_read()
+        read = self.writer.create_ledger_read(self.unix_time_s)
+        yield read
+        self._boot, entries = read.get_ledger()
+        self._state = LedgerState(decode_entry(entry.payload) for entry in entries)
+        replayed_state = LedgerState(self._state)
+        self.world.checker.record_opened_ledger(self.sender.member, self._boot, replayed_state)
+        self._quota = Quota(
+            self._boot.key,
+            self._state.get_entries(Reservation),
+            investigator_limit=DAILY_LIMIT,
+            member_limit=10 * DAILY_LIMIT,
+            top_k=TOP_K,
+            now_s=self.unix_time_s,
+        )
+        tasks = [self._top_up_quota, self._retract_documents, *[self._release_passages] * 3]
+        for create_task in tasks:
+            self.start_task(create_task())
+        yield self.world.random.uniform(1, 20)
+        yield from self._append_entries(self._quota.close())
+        self.world.counters["clean_stops"] += 1
+        self.is_alive = False
+
+    def _append_entries(self, entries):
+        for entry in entries:
+            self._state.apply_entry(entry)
+        yield from self.writer.create_appends([encode_entry(entry) for entry in entries])
+        for entry in entries:
+            self.world.checker.record_acknowledged_entry(self.sender.member, self._boot, entry)
+            self.world.counters["ledger_entries"] += 1
+
+    def _top_up_quota(self):
+        while True:
+            top_up = self._quota.create_top_up()
+            while top_up:
+                with suppress(RefusalError):
+                    yield from self._append_entries(top_up.entries)
+                    self._quota.commit_top_up(top_up)
+                    break
+                yield 0.1
+            yield 0.05
+
+    def _release_passages(self):
+        random = self.world.random
+        while True:
+            yield random.uniform(0, 0.3)
+            asker, timestamp_s = random.choice(INVESTIGATORS), self.unix_time_s
+            admission = self._quota.admit_batch(timestamp_s, [asker], TOP_K)
+            if admission is None:
+                return
+            while not self._quota.is_reserved(admission):
+                yield 0.05
+            yield random.uniform(0, 0.2)
+            passage_count = random.choice([0, 1, TOP_K, TOP_K])
+            if self._quota.settle_batch(admission, [passage_count]):
+                self.world.counters["limit_refusals"] += 1
+            else:
+                account = self.sender.member, asker, get_day(timestamp_s)
+                self.world.checker.record_release(account, passage_count, DAILY_LIMIT)
+
+    def _retract_documents(self):
+        random = self.world.random
+        while True:
+            yield random.uniform(0, 1)
+            with suppress(RefusalError):
+                yield from self._append_entries([Retraction((random.randbytes(8).hex(),))])
+                if random.random() < 0.1:
+                    marker = self.writer.create_checkpoint_marker(self.writer.next_index)
+                    yield from self.writer.create_appends(sorted(map(encode_entry, self._state)))
+                    yield marker
+                    self.world.counters["checkpoints"] += 1
