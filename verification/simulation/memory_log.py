@@ -20,6 +20,9 @@ class MemoryLog:
         self.staged.append(body)
         return len(self.frames) + len(self.staged) - 1
 
+    def discard_frames(self):
+        self.staged = []
+
     def sync_frames(self):
         staged, self.staged = self.staged, []
         if staged:

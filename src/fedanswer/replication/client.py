@@ -95,6 +95,13 @@ class StoreClient:
         """Return once every payload is durable on a majority. Raises FencedError."""
         await self._append_payloads(payloads, timeout_s)
 
+    async def check_fence(self, timeout_s: float = 2.0) -> None:
+        """Raise FencedError if a later boot has opened this ledger. Writes nothing."""
+        await self._run_operation(self._writer.create_fence_read(), time.monotonic() + timeout_s)
+        fence = max(self._writer.fences.values())
+        if fence > self._writer.boot:
+            raise FencedError(fence)
+
     async def checkpoint_ledger(self, payloads: Sequence[bytes], timeout_s: float = 60.0) -> None:
         """Replace all entries replayed or appended before this call with `payloads`.
 

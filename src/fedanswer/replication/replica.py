@@ -71,7 +71,7 @@ class Replica:
 
     def scrub_records(self) -> Iterator[int]:
         """Verify each record's checksum and hash link, yielding its size. Run between batches."""
-        inventory = self.storage.inventory
+        inventory = self.storage.committed
         # Each boot uses another order, so that frequent restarts do not starve any stream.
         order = sorted(inventory.streams, key=lambda name: compute_digest(self._boot_key + name))
         for extent in (extent for stream in order for extent in inventory.list_extents(stream)):
@@ -251,13 +251,11 @@ class Replica:
         return records, None
 
     def _read_record(self, key: RecordKey) -> Record | None:
-        """Return a stored record. A corrupt one is forgotten, so that repair copies it again."""
-        if key not in self.storage.inventory:
-            return None
+        """Return a stored record. If it has become unreadable, start its repair."""
+        was_listed = key in self.storage.inventory
         record = self.storage.read_record(key)
-        if record is None:
+        if was_listed and record is None:
             self.counters["corrupt_records_total"] += 1
-            self.storage.inventory.remove_extent(Extent(*key, key.record_index + 1))
             self.synchronizer.reset_cursors()
             # A ledger read trusts that an operational store omits nothing. A fetch does not.
             if streams.is_ledger_stream(key.stream) and self.is_operational:

@@ -29,10 +29,13 @@ CACHED_NODE_COUNT = 256
 
 
 class Log(Protocol):
-    """Checksummed frames at integer positions, and one snapshot. Writes raise OSError."""
+    """Checksummed frames at integer positions, and one snapshot. I/O raises OSError."""
 
     def stage_frame(self, body: bytes) -> int:
         """Buffer `body`, and return its position."""
+
+    def discard_frames(self) -> None:
+        """Drop the buffered frames."""
 
     def sync_frames(self) -> None:
         """Make the buffered frames durable. After a failure, their positions are used again."""
@@ -71,12 +74,17 @@ def _decode_frame(body: Buffer | None) -> _Frame | None:
 
 
 class Storage:
-    """`inventory` lists only durable records. `vector` and the heads are durable after a commit."""
+    """`vector` and the ledger heads are durable after each commit.
+
+    `committed` lists every record that was made durable. `inventory` omits those whose last read
+    failed. That failure may be transient, so it is never persisted.
+    """
 
     def __init__(
         self, log: Log, slot_count: int, snapshot_interval_bytes: int = SNAPSHOT_INTERVAL_BYTES
     ) -> None:
         self.vector: Vector = (NO_BOOT,) * slot_count
+        self.committed = Inventory()
         self.inventory = Inventory()
         self.head_history = ChangeHistory[str]()
         self._log = log
@@ -121,33 +129,48 @@ class Storage:
             self._index_record(record, position)
 
     def read_record(self, key: RecordKey) -> Record | None:
-        """Return the record, or None if it is absent or corrupt."""
-        stream, index = key
-        position = self._recent_positions.get(stream, {}).get(index)
-        if position is None:
-            position = self._roots.get(stream)
-            for shift in reversed(range(0, INDEX_BITS, DIGIT_BITS)):
-                position = self._read_node(position).get(_get_digit(index, shift))
-        frame = self._read_frame(position)
-        return frame if isinstance(frame, Record) and frame.key == key else None
+        """Return the record, or None if it is absent or unreadable, and update `inventory`."""
+        if key not in self.committed:
+            return None
+        extent = Extent(*key, key.record_index + 1)
+        with suppress(OSError):
+            frame = self._read_frame(self._find_position(*key))
+            if isinstance(frame, Record) and frame.key == key:
+                if key not in self.inventory:
+                    self.inventory.add_extent(extent)
+                return frame
+        self.inventory.remove_extent(extent)
+        return None
 
     def write_snapshot_if_due(self) -> None:
         """Move the recent positions into the trees. Raises OSError, and can then be repeated."""
         if self._bytes_until_snapshot > 0:
             return
-        roots = {
-            stream: self._stage_tree(self._roots.get(stream), sorted(positions.items()))
-            for stream, positions in self._recent_positions.items()
-        }
+        try:
+            roots = {
+                stream: self._stage_tree(self._roots.get(stream), sorted(positions.items()))
+                for stream, positions in self._recent_positions.items()
+            }
+        except OSError:
+            self._log.discard_frames()
+            raise
         self._log.sync_frames()
         self._roots |= roots
         self._recent_positions.clear()
-        extents = list(self.inventory.iterate_extents(b"", RecordKey(b"", 0)))
+        extents = list(self.committed.iterate_extents(b"", RecordKey(b"", 0)))
         body = encode_message(_Snapshot(self.vector, self._heads, self._roots, extents))
         self._log.write_snapshot(body)
         self._bytes_until_snapshot = max(
             self._snapshot_interval_bytes, SNAPSHOT_AMORTIZATION * len(body)
         )
+
+    def _find_position(self, stream: bytes, index: int) -> int | None:
+        position = self._recent_positions.get(stream, {}).get(index)
+        if position is None:
+            position = self._roots.get(stream)
+            for shift in reversed(range(0, INDEX_BITS, DIGIT_BITS)):
+                position = self._read_node(position).get(_get_digit(index, shift))
+        return position
 
     def _stage_tree(
         self, root: int | None, positions: list[tuple[int, int]], bit_count: int = INDEX_BITS
@@ -176,7 +199,11 @@ class Storage:
 
     def _index_record(self, record: Record, position: int) -> None:
         self._recent_positions.setdefault(record.stream, {})[record.index] = position
-        self.inventory.add_extent(Extent(record.stream, record.index, record.index + 1))
+        self._add_extent(Extent(record.stream, record.index, record.index + 1))
+
+    def _add_extent(self, extent: Extent) -> None:
+        self.committed.add_extent(extent)
+        self.inventory.add_extent(extent)
 
     def _replay_frame(self, position: int, body: Buffer) -> None:
         self._bytes_until_snapshot -= max(len(body), MIN_FRAME_WEIGHT_BYTES)
@@ -193,7 +220,7 @@ class Storage:
         if isinstance(frame, _Snapshot):
             self._roots = frame.roots
             for extent in frame.extents:
-                self.inventory.add_extent(extent)
+                self._add_extent(extent)
 
 
 def _get_digit(index: int, shift: int) -> int:

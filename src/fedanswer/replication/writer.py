@@ -21,7 +21,7 @@ class Writer:
         self.fences: dict[str, Boot] = {}
         self._boot_key = boot_key
         self._member = member
-        self._boot = NO_BOOT
+        self.boot = NO_BOOT
         self._answer_stream = streams.get_answer_stream(boot_key)
         self._previous_digest = streams.FIRST_PREVIOUS_DIGEST
         self._head_versions: dict[int, tuple[bytes, int]] = {}
@@ -45,14 +45,14 @@ class Writer:
         if any(len(payload) > streams.MAX_PAYLOAD_BYTES for payload in payloads):
             message = f"A payload exceeds MAX_PAYLOAD_BYTES={streams.MAX_PAYLOAD_BYTES}"
             raise ProtocolError("message_too_large", message)
-        if self._member and self._boot == NO_BOOT:
+        if self._member and self.boot == NO_BOOT:
             raise ProtocolError("ledger_not_open", "A silo must open its ledger before it appends")
         return [self._create_append(batch) for batch in _split_payloads(payloads)]
 
     def create_checkpoint_marker(self, checkpoint_index: int) -> QuorumOperation:
         """Move the start of replay. Every entry of the checkpoint must be acknowledged already."""
         request_id = next(self._request_ids)
-        request = messages.AppendLedger(request_id, 0, [], self._boot, checkpoint_index)
+        request = messages.AppendLedger(request_id, 0, [], self.boot, checkpoint_index)
         return QuorumOperation(request, self.slot_count)
 
     def create_answer_read(self, locator: bytes, is_valid: Callable[[bytes], bool]) -> AnswerRead:
@@ -69,8 +69,8 @@ class Writer:
         fence reached only a minority, which would otherwise fence this boot once it is repaired.
         """
         fence = max(self.fences.values(), default=NO_BOOT)
-        self._boot = Boot(max(fence.counter + 1, int(unix_time_s * 1000)), self._boot_key)
-        return LedgerRead(next(self._request_ids), self.slot_count, self._boot)
+        self.boot = Boot(max(fence.counter + 1, int(unix_time_s * 1000)), self._boot_key)
+        return LedgerRead(next(self._request_ids), self.slot_count, self.boot)
 
     def _merge_fence(self, member: str, fence: Boot) -> None:
         self.fences[member] = max(fence, self.fences.get(member, NO_BOOT))
@@ -83,7 +83,7 @@ class Writer:
         fields = next(self._request_ids), self.next_index, entries
         self.next_index += len(entries)
         if self._member:
-            return QuorumOperation(messages.AppendLedger(*fields, self._boot), self.slot_count)
+            return QuorumOperation(messages.AppendLedger(*fields, self.boot), self.slot_count)
         request = messages.AppendAnswers(*fields, dict(self._head_versions.values()))
         return QuorumOperation(request, self.slot_count)
 

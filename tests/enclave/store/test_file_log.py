@@ -110,3 +110,26 @@ def test_failed_commit_and_snapshot_can_be_repeated(tmp_path, function_name):
         storage.commit_records(reversed(RECORDS[40:]))
         storage.write_snapshot_if_due()
     assert read_records(tmp_path, RECORDS) == RECORDS
+
+
+def test_transient_read_error_loses_no_record(tmp_path):
+    write_records(tmp_path, RECORDS[:40])
+    with open_storage(tmp_path) as storage:
+        storage.commit_records(RECORDS[40:])
+        with patch.object(os, "pread", side_effect=OSError(errno.EIO, "transient")):
+            assert not any(storage.read_record(record.key) for record in RECORDS)
+            with pytest.raises(OSError):
+                storage.write_snapshot_if_due()
+        assert RECORDS[0].key not in storage.inventory
+        storage.write_snapshot_if_due()
+        assert storage.read_record(RECORDS[0].key) == RECORDS[0]
+        assert RECORDS[0].key in storage.inventory
+    assert read_records(tmp_path, RECORDS) == RECORDS
+
+
+def test_commit_to_a_deleted_segment_fails(tmp_path):
+    with open_storage(tmp_path) as storage:
+        storage.commit_records(RECORDS[:1])
+        next(tmp_path.iterdir()).unlink()
+        with pytest.raises(FileNotFoundError):
+            storage.commit_records(RECORDS[1:])

@@ -133,6 +133,9 @@ async def test_standby_fences_predecessor_and_aggregators_learn_of_it(group):
     ledger = await second.open_ledger()
     assert ledger.boot > first_boot
     assert ledger.entries == [(first_boot, 0, b"one"), (first_boot, 1, b"two")]
+    await second.check_fence(TIMEOUT_S)
+    with pytest.raises(FencedError):
+        await first.check_fence(TIMEOUT_S)
     with pytest.raises(FencedError):
         await first.append_ledger([b"three"], TIMEOUT_S)
     assert (await aggregator.append_records([b"y"], TIMEOUT_S)).silo_boots["bank-a"] == ledger.boot

@@ -6,6 +6,7 @@ knows it, so no payload can imitate a frame. Each boot starts a new segment and 
 untouched.
 """
 
+import errno
 import mmap
 import os
 import re
@@ -45,7 +46,7 @@ def _encode_header(marker: bytes, body: bytes) -> bytes:
 
 
 def _read_body(descriptor: int, offset: int, max_bytes: int = _MAX_BODY_BYTES) -> bytes | None:
-    with suppress(OSError, struct.error):
+    with suppress(struct.error):
         _, length, checksum = _HEADER.unpack(os.pread(descriptor, _HEADER.size, offset))
         body = os.pread(descriptor, min(length, max_bytes), offset + _HEADER.size)
         if zlib.crc32(body, _CHECKSUM_SEED) == checksum:
@@ -74,11 +75,15 @@ class FileLog:
         self._staged_bytes += _HEADER.size + len(body)
         return self._active * _POSITIONS_PER_SEGMENT + offset
 
+    def discard_frames(self) -> None:
+        self._buffers.clear()
+        self._staged_bytes = 0
+
     def sync_frames(self) -> None:
         if not self._buffers:
             return
         content = memoryview(b"".join(self._buffers))
-        self._buffers, self._staged_bytes = [], 0
+        self.discard_frames()
         if self._writer is None:
             self._writer = os.open(self._get_path(self._active), os.O_WRONLY | os.O_CREAT, 0o644)
         # A failed sync may leave pages marked clean that are not on the disk. The size advances
@@ -87,6 +92,8 @@ class FileLog:
         while content:
             content = content[os.pwrite(self._writer, content, end - len(content)) :]
         os.fdatasync(self._writer)
+        if os.fstat(self._writer).st_nlink == 0:
+            raise OSError(errno.ENOENT, "The active segment was deleted")
         if self._sizes[self._active] == 0:
             sync_directory(self._directory)
         self._sizes[self._active] = end
@@ -97,7 +104,7 @@ class FileLog:
         number, offset = divmod(position, _POSITIONS_PER_SEGMENT)
         try:
             return _read_body(self._open_segment(number), offset)
-        except (KeyError, OSError):
+        except (KeyError, FileNotFoundError):
             return None
 
     def write_snapshot(self, body: bytes) -> None:
