@@ -2,11 +2,8 @@
 
 import asyncio
 import os
-import select
-import socket
 from collections.abc import (
     AsyncIterable,
-    AsyncIterator,
     Callable,
     Iterable,
     Iterator,
@@ -14,10 +11,8 @@ from collections.abc import (
     Sequence,
 )
 from concurrent.futures import ThreadPoolExecutor
-from contextlib import contextmanager, suppress
 from functools import partial
 from pathlib import Path
-from queue import SimpleQueue
 from typing import TYPE_CHECKING, Any, Self, TypeVar, cast
 
 import msgspec
@@ -25,14 +20,15 @@ import msgspec
 from fedanswer.config import read_config
 from fedanswer.errors import FedanswerError, UsageError
 from fedanswer.protocol.document import Document
-from fedanswer.protocol.encoding import decode_message
+from fedanswer.protocol.encoding import encode_message
 from fedanswer.protocol.policy import Measurement
 from fedanswer.protocol.signatures import Signed
 from fedanswer.retrieval.types import ImportCounts
 from fedanswer.silo.admin import messages
 from fedanswer.silo.admin.batching import create_batches
+from fedanswer.silo.admin.call import open_call
+from fedanswer.silo.admin.feed import Feed
 from fedanswer.silo.admin.messages import MissingImport, RetractionResult, SiloStatus
-from fedanswer.silo.admin.transport import receive_frame, send_frame, shorten_socket_path
 from fedanswer.silo.config import SiloConfig
 from fedanswer.silo.trust import TrustDirectory
 
@@ -45,22 +41,13 @@ DocumentLike = Document | Mapping[str, Any]
 DEFAULT_TIMEOUT_S = 60.0
 DEFAULT_SOURCE = "import_documents"
 MAX_CONCURRENT_CALLS = 32
-FEED_CHUNK_DOCUMENTS = 256
-FEED_CHUNK_COUNT = 4
-
-
-def _receive_result(connection: socket.socket, result_type: type[T]) -> T:
-    response = decode_message(receive_frame(connection), messages.Response)
-    if response.error_code:
-        raise FedanswerError(response.error_code, response.error_message)
-    return decode_message(response.result, result_type)
 
 
 def _convert_strings(name: str, values: Iterable[str], item_type: Any) -> list[str]:
     """Validate the argument `name`. A bare string is refused, not split into characters."""
     try:
         strings = values if isinstance(values, str) else list(values)
-        return msgspec.convert(strings, list[item_type])
+        return msgspec.msgpack.decode(encode_message(strings), type=list[item_type])
     except (msgspec.ValidationError, UnicodeError) as error:
         raise UsageError("invalid_argument", f"{name} is invalid: {error}") from None
 
@@ -211,19 +198,13 @@ class SiloAdmin:
     ) -> ImportCounts:
         source = source.encode(errors="replace").decode()[: messages.MAX_SOURCE_LENGTH]
         results = [ImportCounts()]
-        with self._open_request(messages.StartImport(source, process_count)) as connection:
-            connection.settimeout(None)
-            poller = select.poll()
-            poller.register(connection, select.POLLIN)
-            # A silo that fails closes the connection, and its last response says why.
-            with suppress(BrokenPipeError):
-                for batch in create_batches(documents):
-                    send_frame(connection, batch)
-                    while poller.poll(0):
-                        results.append(_receive_result(connection, ImportCounts))
-                send_frame(connection, None)
-            connection.shutdown(socket.SHUT_WR)
-            while counts := _receive_result(connection, cast(Any, ImportCounts | None)):
+        with open_call(self.config, messages.StartImport(source, process_count), None) as call:
+            for batch in create_batches(documents):
+                call.send_message(batch)
+                while call.has_result:
+                    results.append(call.receive_result(ImportCounts))
+            call.send_message(None)
+            while counts := call.receive_result(cast(Any, ImportCounts | None)):
                 results.append(counts)
         return ImportCounts(*map(sum, zip(*results, strict=True)))
 
@@ -236,69 +217,8 @@ class SiloAdmin:
             raise
 
     def _send_command(self, command: Any, result_type: type[T], has_timeout: bool = True) -> T:
-        with self._open_request(command) as connection:
-            if not has_timeout:
-                connection.settimeout(None)
-            return _receive_result(connection, result_type)
-
-    @contextmanager
-    def _open_request(self, command: Any) -> Iterator[socket.socket]:
-        subject = f"The silo of member={self.member!r}"
-        with socket.socket(socket.AF_UNIX) as connection:
-            connection.settimeout(self._timeout_s)
-            try:
-                try:
-                    with shorten_socket_path(self.config.admin_socket) as address:
-                        connection.connect(address)
-                except (FileNotFoundError, ConnectionRefusedError):
-                    message = f"{subject} is not running; start it with `fedanswer silo run`"
-                    raise FedanswerError("silo_not_running", message) from None
-                send_frame(connection, messages.Request(command))
-                yield connection
-            except (ConnectionError, TimeoutError, BlockingIOError) as error:
-                message = f"{subject} did not respond: {error}"
-                raise FedanswerError("unavailable", message) from error
-
-
-class _DocumentFeed:
-    """Lets another thread iterate over `documents`, which only the event loop's thread consumes."""
-
-    def __init__(self, documents: Iterable[DocumentLike] | AsyncIterable[DocumentLike]) -> None:
-        self._loop = asyncio.get_running_loop()
-        self._chunks: SimpleQueue[list[DocumentLike] | None] = SimpleQueue()
-        self._capacity = asyncio.Semaphore(FEED_CHUNK_COUNT)
-        self._task = asyncio.create_task(self._produce_chunks(documents))
-        self._task.add_done_callback(lambda _: self._chunks.put(None))
-
-    def __iter__(self) -> Iterator[DocumentLike]:
-        while (chunk := self._chunks.get()) is not None:
-            self._loop.call_soon_threadsafe(self._capacity.release)
-            yield from chunk
-        self._task.result()  # Raises the producer's exception, or its cancellation.
-
-    def close(self) -> None:
-        self._task.cancel()
-
-    async def _produce_chunks(
-        self, documents: Iterable[DocumentLike] | AsyncIterable[DocumentLike]
-    ) -> None:
-        chunk: list[DocumentLike] = []
-        async for document in _iterate_asynchronously(documents):
-            chunk.append(document)
-            if len(chunk) == FEED_CHUNK_DOCUMENTS:
-                await self._capacity.acquire()
-                self._chunks.put(chunk)
-                chunk = []
-        self._chunks.put(chunk)
-
-
-async def _iterate_asynchronously(items: Iterable[T] | AsyncIterable[T]) -> AsyncIterator[T]:
-    if isinstance(items, AsyncIterable):
-        async for item in items:
-            yield item
-    else:
-        for item in items:
-            yield item
+        with open_call(self.config, command, self._timeout_s if has_timeout else None) as call:
+            return call.receive_result(result_type)
 
 
 class AsyncSiloAdmin:
@@ -332,7 +252,7 @@ class AsyncSiloAdmin:
         self, documents: Iterable[DocumentLike] | AsyncIterable[DocumentLike], **options: Any
     ) -> ImportCounts:
         """`documents` is consumed on the event loop's thread, one chunk at a time."""
-        feed = _DocumentFeed(documents)
+        feed = Feed(documents)
         try:
             return await self._run_call(partial(self._admin.import_documents, feed, **options))
         finally:

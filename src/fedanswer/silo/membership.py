@@ -26,9 +26,8 @@ T = TypeVar("T")
 
 
 def _validate_fields(fields: dict[str, Any], struct_type: type[T]) -> T:
-    values = {name: value for name, value in fields.items() if value is not None}
     try:
-        builtins = msgspec.to_builtins(values, enc_hook=os.fspath)
+        builtins = msgspec.to_builtins(fields, enc_hook=os.fspath)
         return msgspec.convert(builtins, struct_type, dec_hook=lambda _, value: Path(value))
     except msgspec.ValidationError as error:
         raise UsageError("invalid_config", str(error)) from None
@@ -47,7 +46,8 @@ def create_member_files(
 
     `settings` are SiloConfig fields, where None selects the default. No file is overwritten.
     """
-    fields = {**DEFAULT_PATHS, **settings, "member": name, "disclosure": disclosure}
+    chosen = {field: value for field, value in settings.items() if value is not None}
+    fields = {**DEFAULT_PATHS, **chosen, "member": name, "disclosure": disclosure}
     config = _validate_fields(fields, SiloConfig)
     keys = PrivateKeys.generate()
     member = Member(name, contact, keys.signing_key, keys.encryption_key, registered_until_s)

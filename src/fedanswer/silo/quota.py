@@ -68,8 +68,10 @@ class _Account:
         to crashes is therefore reported as QUOTA_FORFEITED, which only marks this silo as missed.
         """
         exhausted = [a for a in (self, self.parent) if a.charged_count + top_k > a.allowance]
-        if any(2 * (a.inherited_count + a.charged_count + top_k) > a.limit for a in exhausted):
-            return Outcome.LIMIT_EXCEEDED
+        for account in exhausted:
+            spent_count = account.inherited_count + account.charged_count
+            if account.limit < top_k or (spent_count and 2 * (spent_count + top_k) > account.limit):
+                return Outcome.LIMIT_EXCEEDED
         return Outcome.QUOTA_FORFEITED
 
 

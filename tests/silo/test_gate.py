@@ -1,0 +1,91 @@
+import math
+from contextlib import suppress
+
+import pytest
+from hypothesis import given, settings
+from hypothesis import strategies as st
+from msgspec.structs import replace
+
+from fedanswer.errors import ProtocolError
+from fedanswer.protocol.answer import Outcome
+from fedanswer.protocol.encoding import encode_message
+from fedanswer.silo.gate import POLICY_PROPAGATION_S, Gate, decode_batch
+from tests.consortium import MemoryConsortium
+from tests.silo.batches import create_batch
+
+BATCH = create_batch("mule account", timeout_s=2.5, timestamp_s=1000.0)
+
+
+@pytest.fixture
+def consortium():
+    return MemoryConsortium()
+
+
+def open_gate(consortium, limit=10**6):
+    gate = Gate(consortium.chain, limit, monotonic_s=0)
+    gate.is_recovering = False
+    return gate
+
+
+@pytest.mark.parametrize(
+    ("timestamp_s", "is_expired"),
+    [(940, False), (1060, False), (939, True), (1061, True), (math.nan, True)],
+)
+def test_plan_far_from_the_silo_clock_expires(consortium, timestamp_s, is_expired):
+    batch = replace(BATCH, timestamp_s=timestamp_s)
+    expected = Outcome.EXPIRED if is_expired else None
+    assert open_gate(consortium).find_rejection(batch, 1000, 0) == expected
+
+
+def test_age_shortens_the_deadline_only_after_a_pause_of_the_process(consortium):
+    gate = open_gate(consortium)
+    assert gate.get_deadline(BATCH, now_s=1030, monotonic_s=0.5) == 3.0
+    assert gate.get_deadline(BATCH, now_s=1004, monotonic_s=5) == 3.5
+    gate.handle_tick(5)  # On resumption, the timer may run before the sockets are read.
+    assert gate.get_deadline(BATCH, now_s=1004, monotonic_s=5) == 3.5
+    gate.handle_tick(6)
+    assert gate.get_deadline(BATCH, now_s=1030, monotonic_s=6) == 8.5
+
+
+def test_limit_below_the_policy_minimum_is_missed_and_not_a_refusal(consortium):
+    gate = open_gate(consortium, consortium.chain.current.minimum_daily_limit - 1)
+    assert gate.find_rejection(BATCH, 1000, 0) == Outcome.LIMIT_BELOW_MINIMUM
+
+
+def test_older_policy_is_accepted_only_in_flight_and_never_for_a_suspended_member(consortium):
+    gate = open_gate(consortium)
+    *others, last = consortium.chain.current.members
+    members = (*others, replace(last, is_suspended=True))
+    consortium.chain.extend([consortium.sign_successor(overrides={"members": members})])
+    gate.handle_policy_change(10)
+    assert gate.find_rejection(BATCH, 1000, 10.1) is None
+    suspended = replace(BATCH, askers=[f"{last.name}/carol"])
+    assert gate.find_rejection(suspended, 1000, 10.1) == Outcome.POLICY_MISMATCH
+    assert gate.find_rejection(BATCH, 1000, 10 + POLICY_PROPAGATION_S) == Outcome.POLICY_MISMATCH
+
+
+@pytest.mark.parametrize(
+    "fields",
+    [
+        {"askers": ["bank-1"]},
+        {"purposes": []},
+        {"plans": BATCH.plans[:-1]},
+        {"shape": (1, 16, 0)},
+        {"shape": (1, -16, 3)},
+        {"shape": (1, 2**40, 3)},
+        {"shape": (1, 16, 10**6)},
+    ],
+)
+def test_inconsistent_batch_is_rejected(fields):
+    with pytest.raises(ProtocolError):
+        decode_batch(encode_message(replace(BATCH, **fields)))
+
+
+@settings(deadline=None)
+@given(st.integers(0, 260), st.binary(min_size=1, max_size=6))
+def test_damaged_batch_raises_only_protocol_error(offset, noise):
+    payload = bytearray(encode_message(BATCH))
+    payload[offset : offset + len(noise)] = noise
+    with suppress(ProtocolError):
+        batch = decode_batch(bytes(payload))
+        assert len(batch.askers) == batch.shape.query_count

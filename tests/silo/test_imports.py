@@ -1,0 +1,51 @@
+import os
+import random
+
+from fedanswer.protocol.document import Document
+from fedanswer.silo.admin.batching import create_batches
+from fedanswer.silo.admin.messages import MissingImport
+from fedanswer.silo.imports import ImportTracker
+from fedanswer.silo.ledger import LedgerState
+
+
+def create_documents(start, stop, text="text"):
+    return [Document(str(index), text) for index in range(start, stop)]
+
+
+def record_import(tracker, documents, source="export"):
+    entries = []
+    for batch in create_batches(documents):
+        entries += tracker.record_batch(os.urandom(16), source, batch.fingerprints)
+    return entries
+
+
+def lose_imports(*imports):
+    entries = [entry for items in imports for entry in record_import(ImportTracker([], ()), items)]
+    return entries, ImportTracker(entries, stored_tokens=())
+
+
+def test_small_import_is_replaced_by_its_documents_in_any_grouping():
+    documents = create_documents(0, 10)
+    _, tracker = lose_imports(documents, documents)
+    record_import(tracker, documents[:0:-1] + create_documents(50, 60))
+    record_import(tracker, create_documents(0, 1, "an older version"))
+    assert tracker.get_missing_imports() == [MissingImport("export", 10)]
+    record_import(tracker, documents[:1])
+    assert tracker.is_complete
+
+
+def test_large_imports_are_replaced_by_their_concatenation_or_a_shuffled_batch():
+    first, second, third = (create_documents(*r) for r in ((0, 7000), (7000, 20_000), (-3000, 0)))
+    _, tracker = lose_imports(first, second, third)
+    record_import(tracker, second + first + third[:-1])
+    assert tracker.get_missing_imports() == [MissingImport("export", 3000)]
+    record_import(tracker, random.Random(0).sample(third, len(third)))
+    assert tracker.is_complete
+
+
+def test_replacement_survives_a_restart_and_is_itself_required():
+    lost, tracker = lose_imports(create_documents(0, 3))
+    replacement = record_import(tracker, create_documents(0, 3), "second export")
+    required = LedgerState(lost + replacement).get_required_imports()
+    assert ImportTracker(required, {replacement[0].token}).is_complete
+    assert ImportTracker(required, ()).get_missing_imports() == [MissingImport("second export", 3)]

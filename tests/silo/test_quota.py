@@ -1,0 +1,208 @@
+import random
+from collections import Counter
+
+import pytest
+
+from fedanswer.protocol.answer import Outcome
+from fedanswer.silo import quota as quota_module
+from fedanswer.silo.ledger import LedgerState, Reservation, encode_entry
+from fedanswer.silo.quota import RETAINED_DAY_COUNT, SECONDS_PER_DAY, Quota
+
+MIDNIGHT_S = 20_000 * SECONDS_PER_DAY
+NOON_S = MIDNIGHT_S - SECONDS_PER_DAY / 2
+TOP_K = 3
+ALICE, BOB = "bank-a/alice", "bank-a/bob"
+
+
+class SimulatedBoot:
+    """One boot whose appends reach `ledger`, a list that outlives it."""
+
+    def __init__(self, ledger, limit=1000, member_limit=10**9, now_s=NOON_S):
+        self.ledger = ledger
+        self.quota = Quota(
+            len(ledger).to_bytes(8),
+            LedgerState(ledger).get_entries(Reservation),
+            investigator_limit=limit,
+            member_limit=member_limit,
+            top_k=TOP_K,
+            now_s=now_s,
+        )
+        self.wait_count = 0
+        self.commit_top_up()
+
+    def commit_top_up(self):
+        if top_up := self.quota.create_top_up():
+            self.ledger.extend(top_up.entries)
+            self.quota.commit_top_up(top_up)
+
+    def ask(self, asker=ALICE, hit_count=TOP_K, timestamp_s=NOON_S):
+        admission = self.quota.admit_batch(timestamp_s, [asker], TOP_K)
+        self.wait_count += not self.quota.is_reserved(admission)
+        self.commit_top_up()
+        refusals = self.quota.settle_batch(admission, [hit_count])
+        self.commit_top_up()
+        return refusals.get(0, Outcome.CONTRIBUTED)
+
+    def spend_remainder(self, **options):
+        released_count = 0
+        while self.ask(**options) == Outcome.CONTRIBUTED:
+            released_count += TOP_K
+        return released_count
+
+
+def test_refusal_begins_when_fewer_than_top_k_remain_whatever_the_query_matches():
+    boot = SimulatedBoot([], limit=10)
+    assert [boot.ask(hit_count=count) for count in (3, 3, 0, 1, 1)] == [Outcome.CONTRIBUTED] * 5
+    assert boot.quota.admit_batch(NOON_S, [BOB, ALICE], TOP_K).refusals == {
+        1: Outcome.LIMIT_EXCEEDED
+    }
+    assert boot.ask(hit_count=0) == boot.ask(hit_count=1) == Outcome.LIMIT_EXCEEDED
+    assert boot.quota.get_usage(NOON_S) == {ALICE: 8}
+
+
+def test_concurrent_queries_are_refused_only_for_passages_that_were_released():
+    boot = SimulatedBoot([], limit=6)
+    admission = boot.quota.admit_batch(NOON_S, [ALICE] * 20, TOP_K)
+    assert not admission.refusals
+    with pytest.raises(RuntimeError):
+        boot.quota.settle_batch(admission, [3] * 20)
+    boot.commit_top_up()
+    assert boot.quota.settle_batch(admission, [0] * 17 + [3] * 3) == {19: Outcome.LIMIT_EXCEEDED}
+
+
+@pytest.mark.parametrize("query_count", [0, 1, 8, 9, 100])
+def test_crash_forfeits_at_most_five_percent(query_count):
+    boot = SimulatedBoot(ledger := [], limit=1200)
+    for _ in range(query_count):
+        boot.ask()
+    assert 1140 <= TOP_K * query_count + SimulatedBoot(ledger, 1200).spend_remainder() <= 1200
+
+
+def test_reservation_for_a_burst_without_hits_is_returned():
+    boot = SimulatedBoot(ledger := [], limit=60)
+    admission = boot.quota.admit_batch(NOON_S, [ALICE] * 64, TOP_K)
+    boot.commit_top_up()
+    boot.quota.cancel_batch(admission)
+    boot.commit_top_up()
+    assert SimulatedBoot(ledger, limit=60).spend_remainder() == 57
+
+
+def test_clean_stops_forfeit_nothing_and_end_charging():
+    ledger = []
+    for _ in range(30):
+        boot = SimulatedBoot(ledger, limit=300)
+        boot.ask()
+        admission = boot.quota.admit_batch(NOON_S, [ALICE], TOP_K)
+        ledger.extend(boot.quota.close())
+        assert boot.quota.settle_batch(admission, [3]) == {0: Outcome.RECOVERING}
+    boot = SimulatedBoot(ledger, limit=300)
+    assert boot.quota.get_usage(NOON_S) == {ALICE: 90}
+    assert (boot.spend_remainder(), boot.spend_remainder(asker=BOB)) == (210, 300)
+
+
+@pytest.mark.parametrize("limit", [3, 5, 30, 1000])
+def test_crash_loop_makes_the_silo_missed_and_refuses_nobody(limit):
+    ledger = []
+    for _ in range(25):
+        boot = SimulatedBoot(ledger, limit)
+    assert boot.ask() == Outcome.QUOTA_FORFEITED
+
+
+def test_investigator_who_spends_the_remainder_after_one_crash_is_refused():
+    SimulatedBoot(ledger := [])
+    boot = SimulatedBoot(ledger)
+    boot.spend_remainder()
+    assert boot.ask() == Outcome.LIMIT_EXCEEDED
+
+
+def test_invented_investigators_share_the_member_limit():
+    boot = SimulatedBoot([], limit=30, member_limit=60)
+    outcomes = Counter(boot.ask(f"bank-a/{index}") for index in range(50))
+    assert outcomes == {Outcome.CONTRIBUTED: 20, Outcome.LIMIT_EXCEEDED: 30}
+    assert boot.ask("bank-b/carol") == Outcome.CONTRIBUTED
+
+
+def test_invented_investigators_cannot_exhaust_memory(monkeypatch):
+    monkeypatch.setattr(quota_module, "MAX_INVESTIGATORS_PER_MEMBER", 10)
+    boot = SimulatedBoot([])
+    outcomes = Counter(boot.ask(f"bank-a/{index}", hit_count=0) for index in range(50))
+    assert outcomes == {Outcome.CONTRIBUTED: 10, Outcome.LIMIT_EXCEEDED: 40}
+    assert boot.ask("bank-a/0") == boot.ask("bank-b/carol") == Outcome.CONTRIBUTED
+    assert len(boot.quota.close()[0].accounts) < 15
+
+
+def test_top_up_schedule_and_sizes_do_not_depend_on_hits():
+    def observe_appends(hit_count):
+        boot = SimulatedBoot(ledger := [], limit=600)
+        trace = []
+        for index in range(600):  # With hits, this runs past the limit.
+            boot.ask(BOB if index % 7 == 0 else ALICE, hit_count)
+            trace.append((len(ledger), boot.wait_count))
+        return trace, [len(encode_entry(entry)) for entry in ledger]
+
+    assert observe_appends(0) == observe_appends(1) == observe_appends(TOP_K)
+
+
+def test_steady_traffic_never_waits_even_across_midnight():
+    boot = SimulatedBoot([], limit=600)
+    outcomes = Counter(boot.ask(timestamp_s=MIDNIGHT_S + offset) for offset in range(-300, 300))
+    assert outcomes == {Outcome.CONTRIBUTED: 400, Outcome.LIMIT_EXCEEDED: 200}
+    assert boot.wait_count == 0
+
+
+def test_clock_set_back_finds_the_earlier_day_spent():
+    boot = SimulatedBoot(ledger := [], limit=30)
+    boot.spend_remainder()
+    boot = SimulatedBoot(ledger, limit=30, now_s=MIDNIGHT_S)
+    assert boot.ask() == Outcome.LIMIT_EXCEEDED
+    for day in range(RETAINED_DAY_COUNT + 1):
+        assert boot.ask(timestamp_s=MIDNIGHT_S + day * SECONDS_PER_DAY) == Outcome.CONTRIBUTED
+    assert boot.quota.admit_batch(NOON_S, [ALICE], TOP_K) is None
+
+
+def count_releases_under_faults(seed, limit, is_fenced=True):
+    """Interleave boots, of which the superseded ones keep releasing, as a paused process does."""
+    generator = random.Random(seed)
+    ledger, released, admissions, top_ups = [], Counter(), [], []
+    boots = [SimulatedBoot(ledger, limit).quota]
+    for _ in range(600):
+        quota = generator.choice([boots[-1], generator.choice(boots)])
+        step = generator.random()
+        if step < 0.35:
+            askers = generator.choices([ALICE, BOB], [3, 1], k=generator.randint(1, 5))
+            if admission := quota.admit_batch(
+                MIDNIGHT_S + generator.uniform(-60, 20), askers, TOP_K
+            ):
+                admissions.append((quota, admission, askers))
+        elif step < 0.75:
+            if reserved := [item for item in admissions if item[0].is_reserved(item[1])]:
+                admissions.remove(item := generator.choice(reserved))
+                quota, admission, askers = item
+                counts = [generator.randint(0, TOP_K) for _ in askers]
+                refusals = quota.settle_batch(admission, counts)
+                for index, asker in enumerate(askers):
+                    released[admission.day, asker] += 0 if index in refusals else counts[index]
+        elif step < 0.87:
+            if (top_up := quota.create_top_up()) and (quota is boots[-1] or not is_fenced):
+                top_ups.append((quota, top_up))
+                ledger.extend(top_up.entries)
+            elif top_up and generator.random() < 0.5:  # Never acknowledged, but on a local disk.
+                ledger.extend(top_up.entries)
+        elif step < 0.985:
+            if top_ups:
+                quota, top_up = top_ups.pop(0)
+                quota.commit_top_up(top_up)
+        else:
+            ledger.extend(quota.close() if generator.random() < 0.3 else quota.pop_new_accounts())
+            generator.shuffle(ledger)
+            boots.append(SimulatedBoot(ledger, limit).quota)
+    return max(released.values())
+
+
+@pytest.mark.parametrize("limit", [10, 60, 150])
+def test_limit_holds_across_overlapping_boots(limit):
+    assert max(count_releases_under_faults(seed, limit) for seed in range(100)) == limit
+
+
+def test_simulation_detects_missing_fencing():
+    assert max(count_releases_under_faults(seed, 60, is_fenced=False) for seed in range(20)) > 60

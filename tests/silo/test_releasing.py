@@ -1,0 +1,223 @@
+"""The release path over a real collection and release log, with the network replaced."""
+
+import asyncio
+import errno
+import math
+import threading
+import time
+from contextlib import closing
+from unittest import mock
+
+import numpy as np
+import pytest
+from msgspec.structs import replace
+
+from fedanswer.protocol.answer import Outcome
+from fedanswer.protocol.document import Document
+from fedanswer.protocol.fanout import REPLY_HEADER
+from fedanswer.protocol.search import get_plans_dtype, get_reply_dtype
+from fedanswer.silo.gate import Gate
+from fedanswer.silo.quota import Quota
+from fedanswer.silo.record_log import RecordLog
+from fedanswer.silo.release_log import read_releases
+from fedanswer.silo.releasing import WORKER_THREAD_COUNT, Releaser
+from tests.consortium import MEASUREMENT, MemoryConsortium
+from tests.retrieval.support import get_document_ids, open_collection
+from tests.silo.batches import ALICE, create_batch
+
+HIT, MISS = "4155550134", "2125550199"
+MAX_QUEUED_BATCHES = 4
+NOW_S = 1_800_000_000.0  # Fixed, so that no test crosses midnight.
+
+
+class Harness:
+    """Stands in for the link to an aggregator."""
+
+    queued_bytes = 0
+
+    def __init__(self, collection, log, log_directory):
+        self.closed = asyncio.Event()
+        self.collection = collection
+        self.log = log
+        self.gate = Gate(MemoryConsortium().chain, 10**6, time.monotonic())
+        self.gate.is_recovering = False
+        self.releaser = Releaser(collection, log, self.gate, MAX_QUEUED_BATCHES, lambda: None)
+        self._log_directory = log_directory
+        self._pending = {}
+        self.set_limit(10**6)
+
+    def set_limit(self, limit):
+        limits = {"investigator_limit": limit, "member_limit": 10**9}
+        self.releaser.quota = Quota(b"boot", [], top_k=3, now_s=NOW_S, **limits)
+        self.commit_top_up()
+
+    def commit_top_up(self):
+        self.releaser.quota.commit_top_up(self.releaser.quota.create_top_up())
+        self.releaser.resume_reserved_jobs()
+
+    def submit_batch(self, batch):
+        batch = replace(batch, batch_id=len(self._pending))
+        future = asyncio.get_running_loop().create_future()
+        self._pending[batch.batch_id] = future, get_reply_dtype(batch.shape)
+        self.releaser.handle_batch(self, MEASUREMENT, batch)
+        return future
+
+    def ask(self, *questions, **fields):
+        return self.submit_batch(create_batch(*questions, **fields))
+
+    def send(self, kind, payload):
+        future, dtype = self._pending[REPLY_HEADER.unpack_from(payload)[0]]
+        assert len(payload) == REPLY_HEADER.size + dtype.itemsize
+        future.set_result(np.ndarray((), dtype, bytes(payload[REPLY_HEADER.size :])))
+
+    def get_usage(self):
+        return self.releaser.quota.get_usage(NOW_S)
+
+    def read_releases(self):
+        return list(read_releases(self._log_directory, -math.inf, math.inf))
+
+
+class BlockedMethod:
+    """Holds the first `call_count` calls of a method after they have computed their results."""
+
+    def __init__(self, owner, name, call_count=1):
+        self._method = getattr(owner, name)
+        self._slots = threading.Semaphore(call_count)
+        self._entered = threading.Semaphore(0)
+        self.released = threading.Event()
+        setattr(owner, name, self)
+
+    def __call__(self, *arguments):
+        result = self._method(*arguments)
+        if self._slots.acquire(blocking=False):
+            self._entered.release()
+            self.released.wait(60)
+        return result
+
+    async def wait_for_call(self):
+        assert await asyncio.to_thread(self._entered.acquire, timeout=60)
+
+
+@pytest.fixture
+async def harness(tmp_path, monkeypatch):
+    log_directory = tmp_path / "releases"
+    with (
+        open_collection(tmp_path / "documents") as collection,
+        closing(RecordLog(log_directory)) as log,
+    ):
+        collection.add_documents([Document(str(n), f"Call {n} came from {HIT}.") for n in range(4)])
+        monkeypatch.setattr(time, "time", lambda: NOW_S)
+        harness = Harness(collection, log, log_directory)
+        yield harness
+        await harness.releaser.close()
+
+
+def assert_is_blank(reply, outcome):
+    assert set(reply["outcomes"].tolist()) == {outcome}
+    assert not reply["texts"].any()
+    assert not reply["held_identifiers"].any()
+
+
+async def test_real_passages_are_charged_and_logged_before_the_reply(harness):
+    reply = await harness.ask(HIT, MISS, purposes=["case 7", "case 8"])
+    assert reply["outcomes"].tolist() == [Outcome.CONTRIBUTED] * 2
+    assert harness.get_usage() == {ALICE: 3}
+    hit, miss = harness.read_releases()
+    assert hit.references == [row.tobytes().hex() for row in reply["references"][0]]
+    assert (hit.investigator, hit.purpose, hit.measurement) == ("alice", "case 7", MEASUREMENT)
+    assert (miss.purpose, miss.references) == ("case 8", [])
+
+
+async def test_query_that_loses_the_race_for_the_limit_reveals_nothing(harness):
+    replies = []
+    for question in (HIT, MISS):
+        harness.set_limit(5)
+        pending = harness.ask(HIT, question, HIT, askers=[ALICE, ALICE, "bank-1/bob"])
+        await asyncio.sleep(0.05)
+        assert not pending.done()
+        harness.commit_top_up()
+        replies.append(await pending)
+    expected = [Outcome.CONTRIBUTED, Outcome.LIMIT_EXCEEDED, Outcome.CONTRIBUTED]
+    assert replies[0]["outcomes"].tolist() == expected
+    assert replies[0] == replies[1]
+
+
+async def test_retraction_during_the_search_is_applied_at_release(harness):
+    retracted_ids = get_document_ids(harness.collection, await harness.ask(HIT))
+    search = BlockedMethod(harness.collection, "search")
+    pending = harness.ask(HIT)
+    await search.wait_for_call()
+    harness.collection.retract_documents(retracted_ids)
+    await harness.releaser.wait_for_releases()
+    search.released.set()
+    assert get_document_ids(harness.collection, await pending) == [*set("0123") - {*retracted_ids}]
+    assert harness.get_usage() == {ALICE: 4}
+
+
+async def test_acknowledgment_waits_for_a_reply_that_passed_its_last_check(harness):
+    append = BlockedMethod(harness.log, "append_records")
+    pending = harness.ask(HIT)
+    await append.wait_for_call()
+    asyncio.get_running_loop().call_later(0.05, append.released.set)
+    await harness.releaser.wait_for_releases()
+    assert pending.done()
+
+
+async def test_pause_stops_a_search_in_progress_from_releasing(harness):
+    search = BlockedMethod(harness.collection, "search")
+    pending = harness.ask(HIT)
+    await search.wait_for_call()
+    harness.gate.is_paused = True
+    search.released.set()
+    assert_is_blank(await pending, Outcome.PAUSED)
+    assert_is_blank(await harness.ask(HIT), Outcome.PAUSED)
+    assert harness.get_usage() == {}
+
+
+async def test_truncated_failed_and_expired_searches_differ_and_cost_nothing(harness):
+    search = harness.collection.search
+    harness.collection.search = lambda shape, plans, active, *_: search(shape, plans, active, 0)
+    assert_is_blank(await harness.ask(HIT), Outcome.TRUNCATED)
+    harness.collection.search = mock.Mock(side_effect=ValueError)
+    assert_is_blank(await harness.ask(HIT), Outcome.FAILED)
+    assert_is_blank(await harness.ask(HIT, timeout_s=0), Outcome.EXPIRED)
+    assert_is_blank(await harness.ask(HIT, timestamp_s=NOW_S - 61), Outcome.EXPIRED)
+    assert harness.get_usage() == {}
+
+
+async def test_unknown_filter_is_never_searched_unfiltered(harness):
+    batch = create_batch(HIT)
+    plans = np.ndarray((), get_plans_dtype(batch.shape), bytearray(batch.plans))
+    plans["filters"] = 1 << 9
+    reply = await harness.submit_batch(replace(batch, plans=plans.tobytes()))
+    assert_is_blank(reply, Outcome.UNSUPPORTED_FILTER)
+
+
+async def test_full_disk_releases_nothing_and_needs_no_restart(harness):
+    with mock.patch("os.pwrite", side_effect=OSError(errno.ENOSPC, "No space")):
+        assert_is_blank(await harness.ask(HIT), Outcome.FAILED)
+    assert harness.get_usage() == {}
+    assert (await harness.ask(HIT))["kinds"].all()
+    assert len(harness.read_releases()) == 1
+
+
+async def test_costly_batch_delays_no_other(harness):
+    search = BlockedMethod(harness.collection, "search")
+    costly = harness.ask(HIT)
+    await search.wait_for_call()
+    assert (await harness.ask(HIT))["kinds"].all()
+    assert not costly.done()
+    search.released.set()
+
+
+async def test_full_queue_sheds_its_oldest_batches(harness):
+    search = BlockedMethod(harness.collection, "search", WORKER_THREAD_COUNT)
+    for _ in range(WORKER_THREAD_COUNT):
+        harness.ask(MISS)
+        await search.wait_for_call()
+    queued = [harness.ask(HIT) for _ in range(MAX_QUEUED_BATCHES + 10)]
+    for reply in await asyncio.gather(*queued[:10]):
+        assert_is_blank(reply, Outcome.OVERLOADED)
+    search.released.set()
+    await asyncio.gather(*queued)
+    assert harness.get_usage() == {ALICE: 3 * MAX_QUEUED_BATCHES}
