@@ -136,18 +136,18 @@ async def test_mock_with_faultless_evidence_is_seen_to_get_keys(cluster):
 
 
 @pytest.mark.parametrize(
-    ("defect", "expected_code"),
+    ("defect", "expected_reason"),
     [
-        ("forged", "untrusted_root"),
-        ("expired", "evidence_expired"),
-        ("debug_mode", "debug_enclave"),
-        ("swapped_key", "forged_evidence"),
-        ("other_service", "wrong_service"),
+        ("forged", "platform root is not trusted"),
+        ("expired", "outside the document's validity"),
+        ("debug_mode", "debug mode"),
+        ("swapped_key", "signature is invalid"),
+        ("other_service", "not of service_id"),
     ],
 )
-async def test_defective_evidence_gets_no_key_and_no_passage(cluster, defect, expected_code):
+async def test_defective_evidence_gets_no_key_and_no_passage(cluster, defect, expected_reason):
     enclave = create_mock_enclave(cluster, defect)
-    await enclave.serve_until(cluster, lambda error: expected_code in error)
+    await enclave.serve_until(cluster, lambda error: expected_reason in error)
     assert SessionKind.RELEASE not in enclave.frame_kinds
     assert min(enclave.frame_kinds) == SessionKind.HELLO  # Lower kinds are application messages.
 
@@ -173,9 +173,7 @@ def test_image_with_one_changed_byte_gets_no_key(cluster, image_file, tmp_path, 
     Supervisor(cluster.layout).start_node(REPLICA)
     try:
         for address in (config.store_listen_address, aggregator_address):
-            wait_for_link_errors(
-                cluster, address, lambda error: "measurement_not_approved" in error
-            )
+            wait_for_link_errors(cluster, address, lambda error: "is not approved" in error)
         with Client.from_profile(cluster.get_profile_path("bank-a")) as client:
             answer = client.ask("Who has seen account 7730019284?", investigator="alice")
         status = asyncio.run(fetch_enclave_status(aggregator_address, timeout_s=60))

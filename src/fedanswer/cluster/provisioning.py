@@ -32,8 +32,10 @@ from fedanswer.governance.changes import (
     create_genesis,
     create_successor,
 )
+from fedanswer.governance.proposals import Proposal, review_proposal
 from fedanswer.platform.attester import Attester
 from fedanswer.platform.config import KEY_FILE, PlatformConfig, ReplicaConfig, create_platform_key
+from fedanswer.protocol.encoding import encode_message
 from fedanswer.protocol.policy import Member, PolicyChain
 from fedanswer.silo import membership
 from fedanswer.silo.config import Disclosures, SiloConfig
@@ -138,7 +140,8 @@ def _read_newest_chain(layout: Layout, topology: Topology) -> PolicyChain:
 def _append_policy(
     layout: Layout, topology: Topology, chain: PolicyChain, changes: PolicyChanges
 ) -> None:
-    policy = create_successor(chain, changes)
+    # The review rejects a storage key that did not come from an approved enclave.
+    policy = review_proposal(Proposal(encode_message(create_successor(chain, changes))), chain)
     chain.extend([sign_policy(policy, _read_member_keys(layout, topology))])
 
 

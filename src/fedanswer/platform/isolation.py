@@ -69,7 +69,6 @@ def confine_process(readable_paths: Iterable[str | Path], data_directory: Path |
     if ruleset is not None:
         _call_libc("syscall", _LANDLOCK_RESTRICT_SELF, ruleset, 0)
         os.close(ruleset)
-    protect_memory()
 
 
 def confine_operator_process(readable_files: Iterable[Path] = ()) -> None:
