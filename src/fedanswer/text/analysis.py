@@ -170,7 +170,9 @@ def _find_name_boundaries(chunks: Chunks) -> Indices:
     outer_first, outer_last = (words.take(pairs + shift, mode="clip") for shift in (-2, 1))
     is_list &= outer_last - outer_first == 3
     is_list &= chunks.fields[outer_first] == chunks.fields[outer_last]
-    boundaries: Indices = words[pairs[is_list | (words[pairs] - words[pairs - 1] > 1)]]
+    is_same_field = chunks.fields[words[pairs]] == chunks.fields[words[pairs - 1]]
+    follows_stop_word = is_same_field & (words[pairs] - words[pairs - 1] > 1)
+    boundaries: Indices = words[pairs[is_list | follows_stop_word]]
     return boundaries
 
 

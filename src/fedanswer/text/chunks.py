@@ -29,7 +29,7 @@ Indices = NDArray[np.int64]
 Mask = NDArray[np.bool_]
 
 MAX_CHUNK_BYTES = 600
-MAX_CACHED_CHUNKS = 80_000
+MAX_CACHED_CHUNKS = 500_000
 
 # The header's low byte is the chunk's digit count. Flags are integers because IntFlag operations
 # cost more than the rest of a cache miss.
@@ -90,7 +90,7 @@ def _get_punctuation_flags(text: str, last: Token | None) -> int:
     if ending == "." and last is not None and last.kind == "word" and text[last.end] == ".":
         if last.key in lexicon.HONORIFICS:
             return 0
-        is_initial = len(last.key) == 1 or last.text[-2] == "."
+        is_initial = len(last.key) == 1 or last.text[-2:-1] == "."
         return ABBREVIATION if is_initial or last.key in lexicon.ABBREVIATIONS else TERMINATOR
     if ending in (".", "!", "?"):
         return TERMINATOR
@@ -154,7 +154,9 @@ class _RecordCache(dict[bytes, bytes]):
             text = normalize_text(chunk.decode())
             tokens = scan_tokens(text)
             flags = _get_flags(text, tokens)
-        record = self[chunk] = flags.to_bytes(8, "little") + encode_terms(text, tokens)
+        record = flags.to_bytes(8, "little") + encode_terms(text, tokens)
+        if flags & DIGIT_COUNT < 9:
+            self[chunk] = record
         return record
 
 

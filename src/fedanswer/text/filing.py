@@ -16,7 +16,7 @@ from fedanswer.text.normalization import DASHES, INVISIBLE_CHARACTERS, fold_text
 TRIGGER_WORDS = parse_words(
     """sar sars sarx str strs smr suspicious susp unusual continuing fincen fiu fintrac austrac
     goaml mlro bsa efiled efiling file filed filing filings refiled enforcement intelligence form
-    sospechosa sospechosas soupcon verdachtsmeldung"""
+    sospechosa sospechosas soupcon verdachtsmeldung regulatory"""
 )
 
 _GAP = rf"[-\s_{DASHES}{INVISIBLE_CHARACTERS}]{{1,12}}+"
@@ -30,13 +30,18 @@ _OTHER_OBJECT = (
 ).replace("~", _GAP)
 _MENTION = re.compile(
     rf"""(?<![^\W_])(?:
-      (?P<acronym>s\.a\.r|sar[sx]?|(?-i:STRs?|SMR))
+      (?P<acronym>s\.a\.r|sar[sx]?|(?-i:STRs?|SMR)(?!\d))
     | (?:suspicious|susp\.?|unusual|continuing)~(?:activity|activities|transactions?|matter)
         ~(?:report(?:s|ing)?|rpt|filings?|forms?)
     | (?:report(?:ed|ing|s)?|(?:e-?)?fil(?:e|ed|ings?)|submi(?:t|tted|ssion)|sent|notif(?:y|ied)
         |refer(?:red|ral)|disclos(?:ed|ure)|escalated)~{_WORDS}{{0,8}}?{_AUTHORITY}
     | {_AUTHORITY}~{_WORDS}{{0,2}}?(?:filings?|report|submission|notified|acknowledg\w{{1,6}}
         |confirmation|tracking|reference|accepted|received)
+    | reports?~of~suspicious~(?:activity|transactions?)~{_WORDS}{{0,3}}?(?:filed|submitted)
+    | fil(?:ed|ing){_OTHER_OBJECT}~{_WORDS}{{0,3}}?
+        (?:on|for|of|about|regarding)~{_WORDS}?suspicious~activity
+    | suspicious~(?:activity|transactions?)~{_WORDS}{{0,3}}?(?:to|with)~(?:the~|our~)?regulators?
+    | regulatory~report~{_WORDS}{{0,3}}?(?:filed|submitted) | filed~a~regulatory~report
     | bsa~(?:id|identifier|e-?filing|filing|report) | form~111
     | (?:(?:decided|decision|determined|determination|elected|opted|recommend\w{{0,5}}|voted
         |whether)~(?:was~|is~|made~|or~){{0,2}}(?:not~to|to~not|to|against|not)|recommend\w{{0,3}}
@@ -66,13 +71,14 @@ _REPORT_PREDICATE = re.compile(
     re.IGNORECASE,
 )
 _AMOUNT_AFTER = re.compile(
-    r"\)?\.?\s{0,2}(?:\d{1,3}(?:[,.\s']\d{3})+|(?!20[0-3]\d\b|0)\d{1,7})(?:[.,]\d\d?)?[km]?"
+    r"\)?\.?\s{0,2}(?:\d{1,3}(?:[,.\s']\d{3})+|(?!20[1-3]\d\b|0)\d{1,7})(?:[.,]\d\d?)?[km]?"
     r"(?![-/,.]?\w)(?!\s(?:days?|weeks?|months?|years?|times|jan|feb|mar|apr|may|jun|jul|aug|sep"
     r"|oct|nov|dec))|/[A-Z]{3}\b(?<!str)(?<!ctr)|[-\s(]{1,2}(?:saudi|riyal|denominated|exchange)",
     re.IGNORECASE,
 )
+_FORMATTED_AMOUNT = re.compile(r" ?\d{1,3},\d{3}\b")
 _OTHER_SENSE_BEFORE = re.compile(
-    r"(?:(?<![-/\w])(?:\d{1,3}(?:[,.]\d{3})+|(?!20[0-3]\d\b)\d{3,7}|\d+(?=[.,km]))(?:[.,]\d\d?)?[km]?"
+    r"(?:(?<![-/\w])(?:\d{1,3}(?:[,.]\d{3})+|(?!20[1-3]\d\b)\d{3,7}|\d+(?=[.,km]))(?:[.,]\d\d?)?[km]?"
     r"|million|thousand|(?:kong|macao|macau),?|riyals?|(?:usd|eur|gbp|aed)(?:/|\sto)"
     r"|(?:paid|denominated|converted|priced|sent|payments?|amounts?|funds|wires?|transfers?)"
     r"\s(?:in|into|to))\s?\(?$",
@@ -92,7 +98,9 @@ def find_filing_mentions(text: str) -> Iterator[tuple[int, int]]:
 
 
 def _is_report(acronym: str, before: str, after: str) -> bool:
-    if acronym.lower() == "sars" and after[1:4].lower() == "cov":
+    if acronym.lower() == "sars" and re.match(r"(?i).cov(?![a-z])", after):
+        return False
+    if before.lower().endswith(" of ") and _FORMATTED_AMOUNT.match(after):
         return False
     if _REPORT_DETERMINER.search(before) or _REPORT_PREDICATE.match(_SENTENCE_END.split(after)[0]):
         return True
@@ -122,6 +130,13 @@ _STATEMENT_WORD = re.compile(
     )(?![-@./]?\w)""".replace("MONTH", MONTH_PATTERN),
     re.IGNORECASE | re.VERBOSE,
 )
+# These verbs also describe facts, so they are removed only next to a mention, which is NUL here.
+_VERB = r"\b(?:sent|send(?:ing)?|made|put|opened|wrote|writ(?:ing|ten)|issued|went|done)\b"
+_GOVERNING_VERB = re.compile(
+    rf"{_VERB}(?: (?:in|an?|the|our|two)){{0,2}} \0"
+    rf"|\0(?: (?:already|was|has|been|not)){{0,3}} {_VERB}",
+    re.IGNORECASE,
+)
 _REPORT_NUMBER = re.compile(r"\)?(?:[-\s(:#]|id\b|no\b\.?|number|ref\b\.?){1,6}\d[-\d]{3,24}", re.I)
 _TRIGGER = re.compile(
     r"sar|s\.a|str|smr|susp|unus|contin|fi[lnu]|austr|goaml|mlro|bsa|111|sosp|soup|verd"
@@ -150,7 +165,7 @@ def remove_filing_statements(question: str) -> str:
         facts = " ".join(words[1:-2]) if is_enclosing else ""
         pieces += [question[position:start], "\0", remove_filing_statements(facts)]
         position = number.end() if number else end
-    marked = "".join([*pieces, question[position:]])
+    marked = _GOVERNING_VERB.sub("\0", "".join([*pieces, question[position:]]))
     offsets = [0, *[match.end() for match in _CLAUSE_END.finditer(marked)], len(marked)]
     clauses = [marked[start:end] for start, end in pairwise(offsets)]
     return "".join(

@@ -13,56 +13,80 @@ GIVEN_NAMES = parse_words(
     amanda amara amelia amina amir amit amy ana ananya anders andre andrea andreas andrei andres
     andrew andy angela anh anil anita anjali ann anna anne anthony antoine anton antonio anya arjun
     arthur arturo asha ashley astrid ayse barbara beatriz ben benjamin bernard beth betty beverly
-    bianca bilal bjorn bob bogdan bonnie boris bradley brandon brenda brian brittany bruce bruno
-    bryan caleb camila camille carl carla carlos carmen carol caroline carolyn catherine cecilia
-    cesar chad charles charlie cheryl chiara chidi chinedu chioma chloe chris christian christina
-    christine christopher cindy claire clara claudia colin connor craig cristina curtis cynthia dan
-    dana daniel daniela danielle darius darnell dave david deborah debra deepak denise dennis derek
-    deshawn diana diane diego dimitri dmitri dmitry dolores dominic donald donna doris dorothy
-    douglas dylan eduardo edward ekaterina elaine eleanor elena eleni elias elijah elise elizabeth
-    ellen elodie emeka emil emilia emilio emily emma emmanuel emre enrique eric erica erik erin
-    ernesto esteban esther ethan eugene eva evan evelyn farah farid fatima fatma felipe felix
-    fernanda fernando fiona frances francesca francesco francis francisco francois francoise fred
-    frederick gabriel gabriela gabrielle gary george gerald giovanni giulia giuseppe gloria gordon
-    greg gregory greta guadalupe guillermo gustavo hamid hana hannah hans harold harry hassan
-    heather hector helen helena helene henri henrik henry hiroshi howard hugo hussein ian ibrahim
-    igor imani imran ines ingrid irene irina isaac isabel isabella isabelle ivan jack jacob
-    jacqueline jacques jaime jakub jamal james jamie jane janet janice jasmine jason javier jean
-    jeff jeffrey jennifer jenny jeremy jerome jerry jesse jessica jesus jill jim jimmy jin jing jiri
-    joan joanna joao joaquin joe joel johan johann john johnny jon jonas jonathan jorge jose josef
-    joseph josh joshua joyce juan juana judith judy julia julian julie julio jurgen justin karen
-    karim karl katarzyna kate katherine kathleen kathryn kathy katie kayla keisha keith kelly ken
-    kenji kenneth kevin khalid kim kimberly klaus kofi krzysztof kwame kyle lakshmi larry lars
-    latoya laura lauren lawrence layla leah leila lena leo leon leonard leticia liam lin linda linh
-    lisa lori lorenzo louis louise luca lucas lucia lucy luis luisa lukas lukasz luke lydia
+    bianca bilal bjorn bob bogdan bonnie boris bradley brandon brenda brian brittany brittney bruce
+    bruno bryan caleb camila camille carl carla carlos carmen carol caroline carolyn catherine
+    cecilia cesar chad charles charlie cheryl chiara chidi chinedu chioma chloe chris christian
+    christina christine christopher cindy claire clara claudia cody colin connor craig cristina
+    curtis cynthia dan dana daniel daniela danielle darius darnell dave david deborah debra deepak
+    denise dennis derek deshawn diana diane diego dimitri dmitri dmitry dolores dominic donald donna
+    doris dorothy douglas dustin dylan eduardo edward ekaterina elaine eleanor elena eleni elias
+    elijah elise elizabeth ellen elodie emeka emil emilia emilio emily emma emmanuel emre enrique
+    eric erica erik erika erin ernesto esteban esther ethan eugene eva evan evelyn farah farid
+    fatima fatma felipe felix fernanda fernando fiona frances francesca francesco francis francisco
+    francois francoise fred frederick gabriel gabriela gabrielle gary george gerald gina giovanni
+    giulia giuseppe gloria gordon greg gregory greta guadalupe guillermo gustavo hailey hamid hana
+    hannah hans harold harry hassan heather hector helen helena helene henri henrik henry hiroshi
+    holly howard hugo hussein ian ibrahim igor imani imran ines ingrid irene irina isaac isabel
+    isabella isabelle ivan jack jacob jacqueline jacques jaime jakub jamal james jamie jane janet
+    janice jared jasmine jason javier jean jeff jeffrey jenna jennifer jenny jeremy jerome jerry
+    jesse jessica jesus jill jim jimmy jin jing jiri joan joanna joao joaquin joe joel johan johann
+    john johnny jon jonas jonathan jorge jose josef joseph josh joshua joyce juan juana judith judy
+    julia julian julie julio jurgen justin karen karim karl katarzyna kate katherine kathleen
+    kathryn kathy katie kayla kayleigh keisha keith kelly ken kenji kenneth kevin khalid kim
+    kimberly klaus kofi kristen kristin krzysztof kwame kyle lakshmi larry lars latoya laura lauren
+    lawrence layla leah leila lena leo leon leonard leslie leticia liam lin linda lindsay linh lisa
+    lorenzo lori louis louise luca lucas lucia lucy luis luisa lukas lukasz luke lydia madison
     magdalena mahmoud malik manuel marc marcel marco marcos marcus marek margaret maria mariam
-    mariana marie marilyn marina mario marta martha martin mary maryam mateo matt matteo matthew
-    maya megan mehmet mei melissa mia michael michel michelle miguel mike mikhail ming minh miriam
-    mohamed mohammad mohammed monica muhammad mustafa nadia nancy naomi natalia natalie natasha
-    nathan neha neil ngozi niamh nicholas nick nicolas nicole nikolai nina noah noor nora norma
-    oksana oleg olga oliver olivia olu oluwaseun omar oscar owen pablo pamela paolo patricia patrick
-    paul paula paulo pavel pedro peter petra philip philippe phillip pierre piotr pooja priya rachel
-    rafael rahul raj rajesh ralph ramon randy raquel rashid raul ravi raymond rebecca rene renee
-    reza ricardo richard rick rita robert roberto rodrigo roger rohan ronald rosa roy ruben russell
-    ruth ryan sabine salma sam samantha samir samira samuel sandra sanjay sara sarah scott sean
-    sebastian sergei sergio shannon sharon shawn sheila shirley silvia simon simone siobhan sofia
-    sonia sophia sophie soren stanley stefan stephanie stephen steve steven sunil sunita suresh
-    susan sven svetlana tamara tanya tariq tatiana teresa terry theodore theresa thi thiago thomas
-    tiffany tim timothy tina todd tom tomas tomasz tony tracy travis trevor tunde tyler tyrone
-    ursula valentina valerie vanessa vera veronica victor victoria vijay vikram viktor vincent
-    vivian vladimir walter wanda wayne wei wendy william willie wojciech xavier xiao ximena yan
-    yasmin ying yolanda yosef youssef yuki yuri yusuf yvonne zachary zainab zara zoe zoltan"""
+    mariana marie marilyn marina mario marta martha martin marvin mary maryam mateo matt matteo
+    matthew maya megan mehmet mei melanie melissa mia michael michel michelle miguel mike mikhail
+    ming minh miriam mohamed mohammad mohammed monica muhammad mustafa nadia nancy naomi natalia
+    natalie natasha nathan neha neil ngozi niamh nicholas nick nicolas nicole nikolai nina noah noor
+    nora norma oksana oleg olga oliver olivia olu oluwaseun omar oscar owen pablo pamela paolo
+    patricia patrick paul paula paulo pavel pedro peter petra philip philippe phillip pierre piotr
+    pooja priya rachel rafael rahul raj rajesh ralph ramon randy raquel rashid raul ravi raymond
+    rebecca regina rene renee reza ricardo richard rick ricky rita robert roberto rodney rodrigo
+    roger rohan ronald rosa roy ruben russell ruth ryan sabine salma sam samantha samir samira
+    samuel sandra sanjay sara sarah scott sean sebastian sergei sergio seth shane shannon sharon
+    shawn sheila shirley silvia simon simone siobhan sofia sonia sophia sophie soren stacy stanley
+    stefan stephanie stephen steve steven sunil sunita suresh susan sven svetlana tamara tammy tanya
+    tara tariq tatiana teresa terry theodore theresa thi thiago thomas tiffany tim timothy tina todd
+    tom tomas tomasz tony tracy travis trevor troy tunde tyler tyrone ursula valentina valerie
+    vanessa vera veronica victor victoria vijay vikram viktor vincent vivian vladimir walter wanda
+    wayne wei wendy william willie wojciech xavier xiao ximena yan yasmin ying yolanda yosef youssef
+    yuki yuri yusuf yvonne zachary zainab zara zoe zoltan"""
+)
+SURNAMES = parse_words(
+    """adeyemi aguilar allen alvarez anderson armstrong bailey baker barnes becker bell bennett boyd
+    brooks brown bryant burns butler campbell carpenter carter castillo castro chan chang chavez
+    chen choi clark cohen cole coleman collins cooper costa cox crawford cruz cunningham davies
+    davis delgado diaz dixon doe dubois dunn ellis ferguson fernandez ferrari fischer fisher fleming
+    flores ford foster fox freeman garcia gardner garza gibson gomez gonzales gonzalez graham gray
+    griffin gupta gutierrez guzman haddad hamilton hansen harding harper harris harrison hart
+    hawkins hayes henderson hernandez herrera hicks hill hoffman holmes huang hudson hughes hunter
+    hussain ivanov jackson jenkins jensen jimenez johnson jones kaur kennedy khan king knight
+    kowalski kumar lee lewis li liu lopez manning marshall martinez mason mcdonald medina mendez
+    mendoza meyer miller mills mitchell moore morales moreno morgan morris muller munoz murphy
+    murray myers nelson nguyen nichols novak nunez obrien oconnor okafor oliveira olson ortega ortiz
+    palmer parker patel patterson payne pena pereira perez perkins perry peterson petrov pham porter
+    powell rahman ramirez ramos reed reyes reynolds richardson riley rios rivera robertson robinson
+    rodriguez romero ross rossi ruiz salazar sanchez sanders santiago santos sato schmidt schneider
+    shah sharma shaw silva simmons simpson singh smith snyder soto spencer sterling stewart sullivan
+    suzuki tanaka taylor thompson torres tran tucker turner vargas vasquez vazquez vega wagner
+    walker wallace wang warren watson weaver webb weber wilson wong woods wright wu yang yilmaz
+    zhang zhao zhou"""
 )
 # Ordinary words that are also names.
 AMBIGUOUS_GIVEN_NAMES = parse_words(
-    "an april art august bill chance chase drew faith grant guy hope jan jordan jun june mark max "
-    "may miles rich rob sue summer will"
+    """amber an april art august bill chance chase crystal dawn drew faith frank grace grant guy
+    hope jan jordan joy jun june lily mark max may miles pat ray rich rob rose ruby sue summer
+    will"""
 )
 AMBIGUOUS_SURNAMES = parse_words(
-    """bank banks banning best block blue bond branch call case cash chase church day do downs east
-    fields fine flowers golden good green hand he head house key land lane law little long love low
-    marks may miles north page park parks powers read rich sales short small so south springs street
-    strong summers wall walls waters weeks wells west winter winters"""
+    """bank banks banning best black block blue bond branch call case cash chase church cook day do
+    downs east fields fine flowers golden good green hall hand he head house hunt key land lane law
+    little long love low marks may miles north page park parks powers price read rice rich sales
+    short small so south springs stone street strong summers wall walls ward waters weeks wells west
+    white winter winters wood young"""
 )
 NAME_PARTICLES = parse_words(
     "abu al bin bint da das de del della den der di dos du el ibn la las le los mac mc st ten ter "
@@ -77,7 +101,8 @@ LEGAL_FORM_SYNONYMS = {
     "company": "co",
 }
 LEGAL_FORMS = parse_words(
-    "llc llp lp inc ltd ltda corp plc pllc gmbh ag kg sa sarl sas srl sl bv nv oy ab pte pty fze fzco"
+    """llc llp lp inc ltd ltda corp plc pllc gmbh ag kg sa sarl sas srl sl bv nv oy ab pte pty fze
+    fzco"""
 )
 # Words that end a company's name, and are otherwise ordinary.
 COMPANY_WORDS = parse_words(
@@ -98,26 +123,26 @@ PUBLIC_NAME_WORDS = parse_words(
 )
 # Brands, products, places and calendar words, which describe a pattern more often than a party.
 WELL_KNOWN_WORDS = parse_words(
-    """africa african airbnb alabama alaska amazon america american amex android angeles anydesk
-    arabia arizona arkansas asia asian atlanta att australia australian barclays bay binance bofa
-    boston brazil britain british california cambodia canada canadian carolina cashapp cayman cbp
-    cfpb chase chicago chime china chinese christmas citi citibank coinbase colombia colorado
-    comcast connecticut costco craigslist cvs cyprus dakota dallas dea delaware denver depot detroit
-    dhl directv disney dmv docusign dominican dubai ebay emirates england english equifax ethereum
-    europe european experian facebook fargo fbi fdic fedex fednow fedwire florida france french ftc
-    geek georgia german germany ghana gmail google hawaii hinge hong hotmail houston hsbc icloud
-    idaho illinois india indian indiana instagram ios iowa ipad iphone iran ireland israel italian
-    italy itunes jamaica jamaican japan japanese jersey jpmorgan kansas kentucky kenya kingdom kong
-    korea korean kraken lagos linkedin london louisiana lyft macbook maine malaysia maryland
-    massachusetts mastercard mcafee mexican mexico miami michigan microsoft minnesota mississippi
-    missouri monero moneygram moneypak montana myanmar nebraska netflix nevada nigeria nigerian
-    norton ofac ohio oklahoma oregon orleans outlook pakistan panama paris paypal pennsylvania
-    philadelphia philippines publishers puerto quickbooks revolut rico riyadh robinhood romania
-    romanian russia russian samsung san saudi seattle sepa singapore skype snapchat spain spanish
-    squad ssa steam teamviewer tennessee tether texas thailand tiktok tinder toronto tron turkey
-    twitter uae uber uk ukraine ups usa usdc usdt usps utah vegas venmo verizon vermont vietnam
-    walgreens walmart wechat whatsapp wisconsin wyoming yahoo york youtube zealand zoom march
-    august"""
+    """africa african airbnb airpods alabama alaska amazon america american amex android angeles
+    anydesk arabia arizona arkansas asia asian atlanta att august australia australian barclays bay
+    binance bofa boston brazil britain british california cambodia canada canadian carolina cashapp
+    cayman cbp cfpb chase chicago chime china chinese christmas citi citibank coinbase colombia
+    colorado comcast connecticut costco craigslist cvs cyprus dakota dallas dea delaware denver
+    depot detroit dhl directv disney dmv docusign dominican dubai ebay emirates england english
+    equifax ethereum europe european experian facebook fargo fbi fdic fedex fednow fedwire florida
+    france french ftc geek georgia german germany ghana gmail google hawaii hilton hinge hong
+    hotmail houston hsbc icloud idaho illinois india indian indiana instagram ios iowa ipad iphone
+    iran ireland israel italian italy itunes jamaica jamaican japan japanese jersey jpmorgan kansas
+    kentucky kenya kingdom kong korea korean kraken lagos linkedin london louisiana lyft macbook
+    maine malaysia march marriott maryland massachusetts mastercard mcafee mexican mexico miami
+    michigan microsoft minnesota mississippi missouri monero moneygram moneypak montana myanmar
+    nebraska netflix nevada nigeria nigerian norton ofac ohio oklahoma oregon orleans outlook
+    pacific pakistan panama paris paypal pennsylvania philadelphia philippines pro publishers puerto
+    quickbooks revolut rico riyadh robinhood romania romanian russia russian samsung san saudi
+    seattle sepa singapore skype snapchat spain spanish squad ssa steam teamviewer tennessee tether
+    texas thailand tiktok tinder toronto toyota tron turkey twitter uae uber uk ukraine ups usa usdc
+    usdt usps utah vegas venmo verizon vermont vietnam walgreens walmart washington wechat whatsapp
+    wisconsin wyoming xfinity yahoo york youtube zealand zoom"""
 )
 WELL_KNOWN_NAMES = frozenset(
     ["best buy", "capital one", "clearing house", "green dot", "navy federal", "super bowl"]

@@ -8,21 +8,29 @@ import re
 from bisect import bisect_left
 from collections.abc import Iterator
 
-from fedanswer.text import gazetteer, lexicon, vocabulary
+from fedanswer.text import lexicon, vocabulary
 from fedanswer.text.dates import find_numeric_dates
 from fedanswer.text.phones import get_searched_phone_keys, has_plus_prefix
 from fedanswer.text.question import ALWAYS, NEVER, Mention, Phrase, Question
 from fedanswer.text.terms import MIN_IDENTIFIER_LENGTH, is_positional
 from fedanswer.text.tokens import get_group_key, is_iban_prefix, split_runs
-from fedanswer.text.vocabulary import IDENTIFIER_LABELS, WordClass
+from fedanswer.text.vocabulary import IDENTIFIER_LABELS, WordClass, classify_word
 
 MAX_PHRASE_TERMS = 6
 
 _CURRENCY_SYMBOLS = tuple("$€£¥₹₦₩₽")
 _QUANTITY = re.compile(r"\d{1,4}(?:st|nd|rd|th|s|am|pm|x|gb|mg|kg|km|ml|hrs?)|[1-9]\d?0{4,}")
+# A code whose groups are separated by periods can have the form of an IP address or a host name.
+_DOTTED_CODE = re.compile(r"\d{3}(?:\.\d{3}){3}|(?=\D*\d)(?:\w{2,5}\.){2,8}[A-Za-z]{2,3}")
 _LAST_FOUR = re.compile(r"x+\d{4}")
 _EXTENSION = re.compile(r"(\d{10,13})(?:ext|x)\d{1,5}")
 _CHARACTER_CLASS_RUN = re.compile(r"\d+|\D+")
+_ALPHABETIC_LABELS = frozenset(["bic", "swift", "code", "id", "token"])
+_STATUTE = re.compile(r"\d{0,2}(?:usc|uscs|uscode|cfr)\d{3,4}")
+_STATUTE_LABELS = frozenset(
+    ["usc", "cfr", "ilcs", "section", "sections", "stat", "statute", "statutes"]
+)
+_USER_LABELS = frozenset(["username", "handle", "cashtag"])
 _LABEL_LINKS = frozenset(["is", "was", "in", "with", "of", "digits", "four", "4"])
 
 
@@ -32,7 +40,7 @@ def find_identifiers(question: Question) -> list[Mention]:
     has_digits = False
     for index, token in enumerate(question.tokens):
         if token.kind == "word":
-            if question.words[index].word_class >= WordClass.DERIVED:
+            if question.words[index].word_class >= WordClass.DERIVED or "_" in token.text:
                 mentions.append(_read_alphabetic_identifier(question, index))
             has_digits = has_digits or token.parts[0] in lexicon.DIGIT_WORDS
         elif token.kind in ("code", "amount"):
@@ -52,18 +60,20 @@ def find_identifiers(question: Question) -> list[Mention]:
 def _read_address(question: Question, index: int) -> Mention:
     token = question.tokens[index]
     phrases: list[Phrase] = [(token.key,)]
-    if token.kind == "ip" and ":" not in token.key and max(map(int, token.key.split("."))) > 255:
-        phrases.append((token.text.replace(".", ""),))
-    is_brand = (
-        token.kind == "url"
-        and token.key.partition(".")[2] in ("com", "gov")
-        and (
-            (name := token.key.partition(".")[0]) in gazetteer.WELL_KNOWN_WORDS
-            or token.key.endswith(".gov")
-            or lexicon.is_common_word(name)
-        )
-    )
+    if _DOTTED_CODE.fullmatch(token.text):
+        phrases.append((token.text.lower().replace(".", ""),))
+    is_brand = token.kind == "url" and _is_well_known_site(token.key)
     return Mention(index, index + 1, phrases, 0 if is_brand else ALWAYS)
+
+
+def _is_well_known_site(url: str) -> bool:
+    """Return whether `url` is a bare domain that names a brand or an agency, like amazon.com."""
+    name, _, suffix = url.partition(".")
+    if suffix in ("to", "me", "us", "in"):  # A missing space, as in "sent.to".
+        return lexicon.is_common_word(name)
+    return suffix == "gov" or (
+        suffix == "com" and classify_word(name).word_class <= WordClass.WELL_KNOWN
+    )
 
 
 def _read_alphabetic_identifier(question: Question, index: int) -> Mention | None:
@@ -71,9 +81,10 @@ def _read_alphabetic_identifier(question: Question, index: int) -> Mention | Non
     token = question.tokens[index]
     if len(token.key) < 5:
         return None
+    previous = question.get_key(index - 1)
     is_handle = "_" in token.text or question.text.endswith(("@", "$"), 0, token.start)
-    is_code = token.text.isupper() and (len(token.parts) > 2 or _is_labelled(question, index))
-    is_username = question.get_key(index - 1) in ("username", "handle")
+    is_code = token.text.isupper() and (len(token.parts) > 2 or previous in _ALPHABETIC_LABELS)
+    is_username = previous in _USER_LABELS
     if is_handle or ((is_code or is_username) and not question.is_narrative):
         return Mention(index, index + 1, [(token.key,), *_get_part_phrases([*token.parts])], ALWAYS)
     return None
@@ -93,7 +104,8 @@ def _split_numbers(question: Question) -> Iterator[tuple[int, int]]:
             if index in dates or (index > first and _starts_number(question, first, index, length)):
                 if first < index:
                     yield first, index
-                first, length = index + (index in dates), 0
+                is_conjunction = question.words[index].word_class == WordClass.FUNCTION
+                first, length = index + (index in dates or is_conjunction), 0
             if index not in dates and tokens[index].kind != "word":
                 length += len(tokens[index].key)
         if first < last:
@@ -111,14 +123,19 @@ def _starts_number(question: Question, first: int, index: int, length: int) -> b
     if length < MIN_IDENTIFIER_LENGTH:
         return False
     if token.kind == "word":
-        return " " in separator and question.words[index].word_class <= WordClass.LABEL
+        is_word = question.words[index].word_class <= WordClass.LABEL
+        return is_word and " " in separator and len(token.key) != len(previous.key)
     if question.get_key(index + 1) in vocabulary.UNITS and len(token.key) <= 2:
         return separator == " "
-    if "\n" in separator or separator in (" / ", " | ") or (separator == " (" and length >= 10):
+    if "\n" in separator or separator[:3] in (" / ", " | ") or (separator == " (" and length >= 10):
         return True
     if any(map(is_iban_prefix, question.keys[first : first + 2])) and length < 15:
         return False
-    return len(token.key) >= 7 and (length >= 9 or len(previous.key) >= 7)
+    is_same_format = (
+        len(token.parts) == 1
+        and not "".join(question.keys[max(first, index - 3) : index]).isdigit()
+    )
+    return len(token.key) >= 7 and (len(previous.key) >= 7 or (length >= 9 and not is_same_format))
 
 
 def _read_amount(question: Question, first: int, last: int) -> Mention | None:
@@ -167,10 +184,21 @@ def _is_last_four(question: Question, index: int, key: str) -> bool:
     return is_described or "**" in question.get_separator(index)
 
 
+def _is_prose(question: Question, index: int) -> bool:
+    """Return whether token `index` is an ordinary word, as in "OVER 1000" or "payee:48392017"."""
+    token = question.tokens[index]
+    if token.kind != "word" or token.parts[0] in lexicon.DIGIT_WORDS:
+        return False
+    is_hexadecimal = len(token.key) in (2, 4) and not token.key.strip("abcdef")
+    return question.words[index].word_class <= WordClass.WELL_KNOWN and not is_hexadecimal
+
+
 def _read_code(question: Question, first: int, last: int) -> Mention | None:
-    tokens = question.tokens
-    while first < last - 1 and question.keys[first] in IDENTIFIER_LABELS:
+    tokens, run_first, run_last = question.tokens, first, last
+    while first < last - 1 and _is_prose(question, first):
         first += 1
+    while first < last - 1 and _is_prose(question, last - 1):
+        last -= 1
     keys = [get_group_key(token) for token in tokens[first:last]]
     key = "".join(keys)
     if len(key) < 4 or key.isalpha() or tokens[first].kind not in ("word", "code"):
@@ -191,12 +219,12 @@ def _read_code(question: Question, first: int, last: int) -> Mention | None:
     if parts[0] in IDENTIFIER_LABELS and len(key) - len(parts[0]) > MIN_IDENTIFIER_LENGTH:
         phrases.append((key.removeprefix(parts[0]),))
     # Conversely, a short word beside a spaced code may be part of it.
-    if len(keys) > 1 and not key.isdigit():
-        before, after = question.get_key(first - 1), question.get_key(last)
-        if 0 < len(before) <= 4 and before not in vocabulary.BOILERPLATE:
-            phrases.append((before + key,))
-        if 0 < len(after) <= 2:
-            phrases.append((key + after,))
+    is_spaced_code = len(keys) > 1 and not key.isdigit()
+    before, after = question.get_key(first - 1), question.get_key(last)
+    if first > run_first or (is_spaced_code and 0 < len(before) <= 4):
+        phrases.append((before + key,))
+    if last < run_last or (is_spaced_code and 0 < len(after) <= 2):
+        phrases.append((key + after,))
     return Mention(first, last, phrases, max_topic_words)
 
 
@@ -206,17 +234,24 @@ def _rate_code(question: Question, first: int, key: str, parts: list[str]) -> in
     is_labelled = _is_labelled(question, first) or question.get_separator(first).endswith("#")
     if _QUANTITY.fullmatch(key) and not (is_labelled and key.isdigit()):
         return 0 if key.isdigit() else NEVER
-    if "xxxx" in key or "usc" in parts or "cfr" in parts:  # A redaction or a statute.
+    is_statute = not _STATUTE_LABELS.isdisjoint([question.get_key(first - 1), *parts])
+    if is_statute or _STATUTE.match(key) or "xxxx" in key:
         return 0
     alternations = len(_CHARACTER_CLASS_RUN.findall(key))
-    if digit_count >= 7 or (len(key) >= 12 and alternations >= 5):
+    if digit_count >= 7 or (len(key) >= 13 and alternations >= 5):
         return ALWAYS
     # "30-day" and "COVID-19" are words.
     is_word = digit_count < 4 and any(len(p) > 2 and lexicon.is_common_word(p) for p in parts)
     if is_word and parts[0] not in IDENTIFIER_LABELS:
-        return ALWAYS if len(key) >= 10 and alternations > 2 else NEVER
+        if "_" in question.tokens[first].text or question.get_key(first - 1) in _USER_LABELS:
+            return ALWAYS
+        return 1 if alternations > 3 else NEVER
     if question.is_narrative:
-        return ALWAYS if len(key) >= 8 and (is_labelled or digit_count >= 4) else NEVER
+        is_one_token = question.keys[first] == key
+        is_certain = len(key) >= 8 and (
+            is_labelled or (is_one_token and digit_count + alternations >= 6)
+        )
+        return ALWAYS if is_certain else NEVER
     is_year = len(key) == 4 and key.isdigit() and "1900" < key < "2050"
     if digit_count >= MIN_IDENTIFIER_LENGTH or (is_labelled and not is_year):
         return ALWAYS

@@ -4,6 +4,7 @@ import re
 from collections.abc import Iterator
 
 from fedanswer.text.dictionary import parse_words
+from fedanswer.text.lexicon import DIGIT_WORDS
 from fedanswer.text.normalization import DASHES, INVISIBLE_CHARACTERS
 
 VISIBLE_CHARACTER_COUNT = 4
@@ -39,6 +40,12 @@ _OTHER_LABEL = re.compile(
     re.IGNORECASE,
 )
 _IBAN_START = re.compile(r"\b[A-Za-z]{2}(?:\d\d[ -]?[A-Za-z]{4}[ -]?)?$")
+_HEXADECIMAL_START = re.compile(r"(?:0x|\d-?[a-f]{1,12}-?)$", re.IGNORECASE)
+_HEXADECIMAL_END = re.compile(r"-?[a-f]{1,12}-?\d", re.IGNORECASE)
+_DIGIT_WORD = re.compile("|".join(DIGIT_WORDS), re.IGNORECASE | re.ASCII)
+_SPOKEN_NUMBER = re.compile(
+    rf"\b(?:(?:{_DIGIT_WORD.pattern})\b[-\s,]{{0,3}}){{9,}}", re.IGNORECASE | re.ASCII
+)
 _DOUBLED_DIGITS = (0, 2, 4, 6, 8, 1, 3, 5, 7, 9)
 _CARD_LAYOUTS = ([4, 4, 4, 4], [4, 6, 5], [4, 6, 4])
 
@@ -56,6 +63,7 @@ def mask_text(text: str) -> str:
 
     The result has the UTF-8 length of `text`, so byte offsets stay valid.
     """
+    text = _SPOKEN_NUMBER.sub(_mask_spoken_number, text)
     spans = list(_find_sensitive_spans(text))
     if not spans:
         return text
@@ -65,6 +73,14 @@ def mask_text(text: str) -> str:
         for offset in offsets[:-VISIBLE_CHARACTER_COUNT]:
             characters[offset] = "*" * len(text[offset].encode())
     return "".join(characters)
+
+
+def _mask_spoken_number(match: re.Match[str]) -> str:
+    """Mask the words of a spoken number whose digits would be masked in the same context."""
+    digits = "".join([DIGIT_WORDS[word.lower()] for word in _DIGIT_WORD.findall(match[0])])
+    context = _DIGIT_WORD.sub("", match.string[max(0, match.start() - 80) : match.start()])
+    count = mask_text(context + digits)[-len(digits) :].count("*")
+    return _DIGIT_WORD.sub(lambda word: "*" * len(word[0]), match[0], count) if count else match[0]
 
 
 def _find_sensitive_spans(text: str) -> Iterator[tuple[int, int]]:
@@ -92,7 +108,9 @@ def _find_sensitive_spans(text: str) -> Iterator[tuple[int, int]]:
         if digit_count >= 13:
             has_card_label = _HAS_CARD_LABEL.search(text, max(0, start - 80), start) is not None
             is_labelled = has_card_label and not has_other_label
-            if not _IBAN_START.search(prefix) or prefix[-2:].lower() in ("cc", "no"):
+            is_iban = _IBAN_START.search(prefix) and prefix[-2:].lower() not in ("cc", "no")
+            is_hexadecimal = _HEXADECIMAL_START.search(prefix) or _HEXADECIMAL_END.match(text, end)
+            if not is_iban and not is_hexadecimal:
                 yield from _find_cards(groups, is_labelled)
 
 

@@ -5,25 +5,36 @@ runs of capitalized or unlisted words are people, or companies without such a wo
 """
 
 from collections.abc import Iterator
+from itertools import pairwise
 
 from fedanswer.text import gazetteer, vocabulary
 from fedanswer.text.dictionary import parse_words
 from fedanswer.text.lexicon import HONORIFICS
 from fedanswer.text.name_variants import get_company_phrases, get_name_parts, get_person_phrases
 from fedanswer.text.question import ALWAYS, NEVER, Mention, Question
-from fedanswer.text.vocabulary import WordClass
+from fedanswer.text.vocabulary import WordClass, classify_word
 
 MAX_NAME_TOKENS = 7
 
 _LEGAL_FORMS = gazetteer.LEGAL_FORMS | {*gazetteer.LEGAL_FORM_SYNONYMS, "co"}
 _COMPANY_ENDINGS = _LEGAL_FORMS | gazetteer.COMPANY_WORDS
+_COMPANY_NOUNS = parse_words("associates enterprises holdings industries partners ventures")
 _AMBIGUOUS_NAMES = gazetteer.AMBIGUOUS_GIVEN_NAMES | gazetteer.AMBIGUOUS_SURNAMES
+_PROBABLE_GIVEN_NAMES = gazetteer.AMBIGUOUS_GIVEN_NAMES - {"an", "chase"}
+_PROBABLE_SURNAMES = gazetteer.AMBIGUOUS_SURNAMES - parse_words(
+    "bank block branch call case cash do hand he read sales so"
+)
 _NAMING_WORDS = HONORIFICS | parse_words("named surname aka alias dba")
 _INTERROGATIVES = parse_words("what when where which who whom whose why how")
 # After these words a proper name is a location, a product or an impersonated organization.
 _DESCRIPTIVE_PREFIXES = parse_words("a an in near fake bogus impersonating spoofing spoofed")
 _VERBS = parse_words("pay pays paid send sends sent wire use uses owns run runs got met")
-_COUNTERPARTY_PREFIXES = vocabulary.SUBJECT_ROLES | {"to"}
+_PREPOSITIONS = parse_words("about across for into of on to up with")
+_AUXILIARY_VERBS = parse_words("did does has is was")
+_TRANSFER_WORDS = parse_words(
+    """ach check checks funds money paid payable payment payments proceeds sent transfer transferred
+    transfers wire wired wires zelle"""
+)
 
 
 def find_names(question: Question, used: set[int]) -> list[Mention]:
@@ -83,18 +94,25 @@ class _NameFinder:
         parts = get_name_parts(question.tokens[first:end])
         if len(parts) < (1 if end < last else 2):
             return None
-        is_distinctive = max(self.classes[first:end]) >= WordClass.UNLISTED
+        is_distinctive = any(
+            classify_word(part).word_class >= WordClass.UNLISTED and part not in _COMPANY_ENDINGS
+            for part in parts
+        )
         is_capitalized = first in self.capitalized and last - 1 in self.capitalized
         if has_legal_form:
             max_topic_words = self._rate_party(first, is_certain=True)
         elif self._is_well_known(first, end):
             max_topic_words = 0
-        elif is_capitalized or is_distinctive:
+        elif is_capitalized or (is_distinctive and keys[last - 1] in _COMPANY_NOUNS):
             max_topic_words = self._rate_party(first, is_certain=False)
         elif self._is_adjacent(last) and self.classes[last] > WordClass.BOILERPLATE:
             return None  # "online trading platform"
+        elif is_distinctive and (self._is_counterparty(first) or self._is_requested(first)):
+            max_topic_words = self._rate_party(first, is_certain=False)
+        elif is_distinctive or self._is_counterparty(first) or keys[last - 1] in _COMPANY_NOUNS:
+            max_topic_words = 1
         else:
-            max_topic_words = 1 if last - first > 2 else 0
+            return None  # "used car exports"
         # Members often omit the legal form, so it is required only after one ordinary word.
         needs_form = len(parts) == 1 and self.classes[first] != WordClass.UNLISTED
         phrases = get_company_phrases(question, first, end, keys[end] if needs_form else "")
@@ -137,13 +155,15 @@ class _NameFinder:
         if word_class <= WordClass.LABEL or key in _VERBS:
             return False
         if is_cased and self.question.tokens[index].text.islower():
-            return False
+            return key in gazetteer.NAME_PARTICLES
         if word_class >= WordClass.UNLISTED or key in gazetteer.COMPANY_WORDS:
             return True
-        is_verb = word_class == WordClass.COMMON and len(key) > 4 and key.endswith(("ed", "ing"))
+        is_verb = word_class == WordClass.COMMON and len(key) > 3 and key.endswith(("ed", "ing"))
         if is_verb and key not in ("united", "advanced", "spring", "speed"):
             return False
-        return is_cased or has_legal_form or not self.question.words[index].is_fraud_word
+        if is_cased or has_legal_form or not self.question.words[index].is_fraud_word:
+            return True
+        return self._is_adjacent(index) and self.classes[index - 1] >= WordClass.UNLISTED
 
     def find_other_names(self) -> Iterator[Mention]:
         runs = self._find_runs()
@@ -181,18 +201,14 @@ class _NameFinder:
     def _find_runs(self) -> list[tuple[int, int]]:
         """Return the ranges of adjacent name words, with the initials and particles among them."""
         unlisted = {i for i in self.available if self.classes[i] >= WordClass.UNLISTED}
+        if not gazetteer.AMBIGUOUS_GIVEN_NAMES.isdisjoint(self.keys):
+            unlisted.update(self._find_ambiguous_pairs())
         runs: list[tuple[int, int]] = []
         for index in filter(self._is_name_word, sorted(unlisted | self.capitalized)):
             first, last = runs[-1] if runs else (0, 0)
-            is_case_change = (
-                last - first > 1
-                and {first, last - 1} <= self.capitalized
-                and self.question.tokens[index].text.islower()
-                and not self._is_connector(index)
-            )
             if (
                 runs
-                and not is_case_change
+                and not self._changes_case(first, last, index)
                 and all(map(self._is_connector, range(last, index)))
                 and all(map(self._is_adjacent, range(last, index + 1)))
             ):
@@ -200,6 +216,26 @@ class _NameFinder:
             else:
                 runs.append((index, index + 1))
         return runs
+
+    def _changes_case(self, first: int, last: int, index: int) -> bool:
+        """Return whether letter case separates token `index` from the run `first:last`."""
+        tokens = self.question.tokens
+        if tokens[first].text.islower() == tokens[index].text.islower():
+            return False
+        if self._is_connector(index) or self._is_connector(first):
+            return False
+        # "Jose munoz" is careless typing, unlike "Jose Munoz cashout" or "the Yuan dynasty".
+        is_careless = first == 0 or self.classes[first] == WordClass.GIVEN_NAME
+        return not (is_careless and (last - first == 1 or tokens[last - 1].text.islower()))
+
+    def _find_ambiguous_pairs(self) -> Iterator[int]:
+        """Yield the indices of names that consist of two ordinary words, such as "mark west"."""
+        for index, (left, right) in enumerate(pairwise(self.keys)):
+            given, family = (
+                (right, left) if self.question.get_separator(index + 1) == ", " else (left, right)
+            )
+            if given in _PROBABLE_GIVEN_NAMES and family in _PROBABLE_SURNAMES:
+                yield from self.available & {index, index + 1}
 
     def _is_inverted(self, first: int, last: int, next_first: int, next_last: int) -> bool:
         """Return whether two runs are "Family, Given" and not two items of a list."""
@@ -232,14 +268,22 @@ class _NameFinder:
             if (
                 (key in gazetteer.AMBIGUOUS_GIVEN_NAMES and question.tokens[previous].text != "an")
                 or (is_given and (key in _AMBIGUOUS_NAMES or word_class > WordClass.COMMON))
+                or (is_given and has_comma and self._is_noun(previous))
                 or ({previous, first} <= self.capitalized and word_class == WordClass.COMMON)
             ):
                 return previous, last
         if last in self.available and self.keys[last] in gazetteer.AMBIGUOUS_GIVEN_NAMES:
-            return first, last + (question.get_separator(last) == ", ")
-        if is_given and self._is_adjacent(last) and last + 1 == len(self.keys):
-            return first, last + (self.classes[last] == WordClass.COMMON)
-        return first, last
+            is_inverted = question.get_separator(last) == ", "
+            return first, last + (is_inverted or (is_given and self._is_adjacent(last)))
+        return first, last + (is_given and self._is_adjacent(last) and self._is_noun(last))
+
+    def _is_noun(self, index: int) -> bool:
+        """Return whether token `index` is an ordinary word that could also be a surname."""
+        return (
+            self.classes[index] == WordClass.COMMON
+            and not self.question.words[index].is_fraud_word
+            and not self.keys[index].endswith(("ed", "ing", "ly"))
+        )
 
     def _read_name(self, first: int, last: int) -> Mention | None:
         question = self.question
@@ -256,7 +300,9 @@ class _NameFinder:
                     break
                 last -= 1
         if last - first == 1:
-            first, last = self._complete_name(first, last)
+            start, end = self._complete_name(first, last)
+            if question.tokens[start].text.islower() == question.tokens[end - 1].text.islower():
+                first, last = start, end
         is_introduced = question.get_key(first - 1) in _NAMING_WORDS
         if not (1 if is_introduced else 2) <= last - first <= MAX_NAME_TOKENS:
             return None
@@ -277,45 +323,70 @@ class _NameFinder:
     def _rate_name(self, first: int, last: int, is_introduced: bool) -> int:
         """Return the `max_topic_words` of a name without a company ending."""
         question, classes = self.question, self.classes[first:last]
+        keys = self.keys[first:last]
         has_given_name = WordClass.GIVEN_NAME in classes or (
-            self.keys[first] in gazetteer.AMBIGUOUS_GIVEN_NAMES - {"an", "chase"}
-            and (classes[-1] >= WordClass.DERIVED or self.keys[last - 1] in _AMBIGUOUS_NAMES)
+            not _PROBABLE_GIVEN_NAMES.isdisjoint(keys)
+            and (max(classes) >= WordClass.DERIVED or not _PROBABLE_SURNAMES.isdisjoint(keys))
         )
+        has_fraud_word = any(word.is_fraud_word for word in question.words[first:last])
         if is_introduced:
-            return self._rate_party(first, is_certain=True)
+            return self._rate_party(first, is_certain=len(keys) > 1)
         if self._is_well_known(first, last):
-            return (
-                0 if all(not word.is_fraud_word for word in question.words[first:last]) else NEVER
-            )
+            return NEVER if has_fraud_word else 0
         if self.keys[last - 1] in gazetteer.PUBLIC_NAME_WORDS and not has_given_name:
-            return 1 if max(classes) >= WordClass.UNLISTED else 0
-        if has_given_name:
+            return 1 if question.is_investigative and max(classes) >= WordClass.UNLISTED else 0
+        is_lower_case = question.tokens[last - 1].text.islower()
+        if is_lower_case and WordClass.GIVEN_NAME not in classes and not question.is_investigative:
+            return 0 if len(set(keys) - gazetteer.NAME_PARTICLES) == 2 else NEVER
+        has_surname = min(classes) >= WordClass.UNLISTED and not gazetteer.SURNAMES.isdisjoint(keys)
+        if has_given_name or has_surname:
             return self._rate_party(first, is_certain=True)
         if max(classes) <= WordClass.COMMON:
-            return NEVER if any(word.is_fraud_word for word in question.words[first:last]) else 1
-        max_topic_words = self._rate_party(first, is_certain=False)
-        if question.tokens[last - 1].text.islower():
-            return min(max_topic_words, 4 if question.is_investigative else 0)
-        return max_topic_words
+            if has_fraud_word:
+                return NEVER
+            if len(keys) == 2 and not self._is_counterparty(first):
+                return 2 if question.is_investigative else 0
+        if is_lower_case:
+            # Two unlisted words may be rare English ("baroque violins"), so they need a cue.
+            is_modifier = (
+                first > 1 and self._is_adjacent(last) and self.classes[last] == WordClass.COMMON
+            )
+            if not (
+                self._is_counterparty(first) or (self._is_requested(first) and not is_modifier)
+            ):
+                return 0
+        return self._rate_party(first, is_certain=False)
+
+    def _is_counterparty(self, first: int) -> bool:
+        """Return whether token `first` follows a role such as "payee", or a transfer's "to"."""
+        previous = self.question.get_key(first - 1)
+        if previous in ("to", "from"):
+            return not _TRANSFER_WORDS.isdisjoint(self.keys[max(0, first - 5) : first])
+        return previous in vocabulary.SUBJECT_ROLES and not self.question.starts_sentence(first)
+
+    def _is_requested(self, first: int) -> bool:
+        """Return whether token `first` is asked about, as in "seen X", "hits on X" or "did X"."""
+        if first == 1 and self.keys[0] in _AUXILIARY_VERBS:
+            return True
+        first -= self.question.get_key(first - 1) in _PREPOSITIONS
+        return first > 0 and self.classes[first - 1] == WordClass.BOILERPLATE
 
     def _rate_party(self, first: int, is_certain: bool) -> int:
         """Return the `max_topic_words` of a name at token `first`, from the words before it."""
         question = self.question
-        previous = question.get_key(first - 1)
+        is_subject = self._is_counterparty(first) or (
+            self._is_requested(first) and question.follows_request(first)
+        )
         if question.is_narrative:
             # A narrative also names its victim and the bank's staff, whom no other member knows.
-            is_subject = is_certain and previous in _COUNTERPARTY_PREFIXES
-            if previous == "to" and not any(
-                w.is_fraud_word for w in question.words[max(0, first - 5) : first]
-            ):
-                is_subject = False
-            return (
-                ALWAYS if is_subject or (is_certain and question.follows_request(first)) else NEVER
-            )
-        if not is_certain and previous in _DESCRIPTIVE_PREFIXES:
+            return ALWAYS if is_certain and is_subject else NEVER
+        if not is_certain and question.get_key(first - 1) in _DESCRIPTIVE_PREFIXES:
             return 0
-        is_factual = not _INTERROGATIVES.isdisjoint(self.keys)
-        return ALWAYS if question.is_investigative or (is_certain and not is_factual) else 1
+        if not question.is_investigative and not _INTERROGATIVES.isdisjoint(self.keys):
+            return 1 if is_certain else 0
+        if is_certain or (is_subject and question.is_investigative):
+            return ALWAYS
+        return 8 if question.is_investigative else 1
 
     def find_unspaced_names(self) -> Iterator[Mention]:
         """Yield short runs of a script without spaces, which are indexed character by character."""

@@ -141,7 +141,7 @@ def _requests_records(question: Question) -> bool:
     if not requests:
         mentions = _select_mentions(question)
         is_lookup = bool(mentions) or question.is_investigative
-        return is_lookup and _count_topic_words(question, mentions) <= (1 if mentions else 4)
+        return is_lookup and _count_topic_words(question, mentions) <= (1 if mentions else 6)
     sentence_starts = [i for i in range(1, len(question.keys)) if question.starts_sentence(i)]
     return not any(
         len(question.keys[index - 1]) > 4 or ";" in question.get_separator(index)

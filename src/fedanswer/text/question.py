@@ -78,20 +78,32 @@ def parse_question(text: str) -> Question:
     """Return the tokens of the normalized `text`, classified."""
     tokens = scan_tokens(text)
     keys = [token.key for token in tokens]
-    words = [classify_word(token.key) if token.kind == "word" else _NOT_A_WORD for token in tokens]
+    words = list(map(_classify_token, tokens))
     foreign_words = vocabulary.FOREIGN_FUNCTION_WORDS.intersection(keys)
     is_english = len(foreign_words) < 2 or _is_english(keys, words, foreign_words)
     if not is_english:
         words = [
             _FUNCTION_WORD if k in foreign_words else w for k, w in zip(keys, words, strict=True)
         ]
-    is_investigative = not vocabulary.REQUEST_WORDS.isdisjoint(keys) or any(
-        word.is_fraud_word for word in words
-    )
+    is_investigative = sum([word.investigative_weight for word in words]) >= 2
     is_narrative = len(tokens) >= MIN_NARRATIVE_WORDS and (
         sum(word.word_class == WordClass.FUNCTION for word in words) * 8 > len(tokens)
     )
     return Question(text, tokens, keys, words, is_narrative, is_english, is_investigative)
+
+
+def _classify_token(token: Token) -> Word:
+    """Classify `token`, and a compound such as "mule-account" by its parts unless it is listed."""
+    if token.kind != "word":
+        return _NOT_A_WORD
+    word = classify_word(token.key)
+    if len(token.parts) == 1 or word.word_class < WordClass.DERIVED:
+        return word
+    parts = [classify_word(part) for part in token.parts]
+    if any(part.word_class >= WordClass.UNLISTED for part in parts):
+        return word
+    weight = max(part.investigative_weight for part in parts)
+    return Word(WordClass.COMMON, any(part.is_fraud_word for part in parts), weight)
 
 
 def _is_english(keys: list[str], words: list[Word], foreign_words: frozenset[str]) -> bool:

@@ -42,7 +42,8 @@ def _find_sentence_starts(chunks: Chunks) -> Mask:
     newlines = np.flatnonzero(np.frombuffer(chunks.searchable, np.uint8) == ord("\n"))
     lines, newline_counts = np.unique(np.searchsorted(chunks.starts, newlines), return_counts=True)
     lines, newline_counts = lines[lines < len(headers)], newline_counts[lines < len(headers)]
-    first, second = headers[lines], headers.take(lines + 1, mode="clip")
+    field_lasts = chunks.field_offsets[chunks.fields[lines] + 1] - 1
+    first, second = headers[lines], headers[np.minimum(lines + 1, field_lasts)]
     opens = (first & (flags.OPENER | flags.LINE_LABEL) != 0) | (
         (first & flags.CAPITALIZED != 0) & (second & flags.LINE_LABEL != 0)
     )

@@ -8,6 +8,7 @@ cannot interrupt a phrase.
 import re
 import string
 from collections.abc import Sequence
+from itertools import accumulate
 
 from xxhash import xxh3_64_intdigest
 
@@ -22,8 +23,11 @@ from fedanswer.text.tokens import Token, get_group_key, split_runs
 TERM_BIT = 1 << 32
 AUXILIARY_BIT = 1 << 33
 MIN_IDENTIFIER_LENGTH = 6
-MAX_GROUPED_LENGTH = 66
+MAX_GROUP_COUNT = 12
+MAX_GROUPED_DIGITS = 28
+MAX_GROUPED_LENGTH = 48
 
+_CARD_GROUP_OFFSETS = ([0, 4, 8, 12, 16], [0, 4, 10, 15])
 _URL_BOUNDARY = re.compile(r"[/?&]")
 
 
@@ -87,7 +91,7 @@ def _add_token_keys(text: str, token: Token, positional: list[str], auxiliary: l
             if len(token.parts) > 2 and token.parts[0].isalpha():
                 auxiliary.append("".join(token.parts[1:]))
         elif len(token.parts) > 1:
-            auxiliary.append(key)
+            auxiliary.append(get_group_key(token))
     elif kind == "unspaced":
         positional += key
         auxiliary += get_bigrams(key)
@@ -101,7 +105,7 @@ def _add_token_keys(text: str, token: Token, positional: list[str], auxiliary: l
             auxiliary += [part for part in token.parts if len(part) > 3 and part[:4] != "http"]
             if not prefixes:
                 auxiliary.append("".join(token.parts))
-        elif kind == "ip" and len(token.text) == 15:  # Or 12 digits in groups of three.
+        elif kind == "ip" and len(token.text) == 15:  # It may be 12 digits in groups of three.
             auxiliary.append(token.text.replace(".", ""))
 
 
@@ -129,32 +133,41 @@ def _add_run_keys(text: str, run: Sequence[Token], auxiliary: list[str]) -> list
     """Add the joined key of each range of groups in `run`; return the tokens to index alone too.
 
     A document does not mark where a spaced identifier ends ("1234 5678 3 times"), so each range
-    is a candidate, except one that divides a sequence of single digits or a recognized number.
+    is a candidate, unless it divides a card number, a sequence of single digits, or a telephone
+    number from its country code.
     """
     keys = [get_group_key(token) for token in run]
     whole = "".join(keys)
     if whole.isalpha():
         return list(run)
-    if whole.isdigit():
-        has_plus = has_plus_prefix(text, run[0].start)
-        is_phone = len(keys[-1]) > 1 and 10 <= len(whole) <= (11 if whole[0] == "1" else 12)
-        if (has_plus and is_phone) or (len(keys[-1]) > 3 and is_card_number(whole)):
-            auxiliary += _get_code_keys(whole, has_plus)
-            return []
-    is_single = [len(key) == 1 and key.isdigit() for key in keys]
-    inner = [i for i in range(1, len(run)) if not (is_single[i - 1] and is_single[i])]
-    boundaries = [0, *inner, len(run)]
+    offsets = [0, *accumulate(map(len, keys))]
+    has_pluses = [has_plus_prefix(text, token.start) for token in run]
+    if offsets in _CARD_GROUP_OFFSETS and is_card_number(whole):
+        auxiliary += _get_code_keys(whole, has_pluses[0])
+        return []
+    boundaries = [i for i in range(1, len(run) - 1) if not _divides_digits(keys[i - 1], keys[i])]
+    boundaries = [0, *boundaries, len(run) - 1, len(run)]
+    # Shorter than an identifier, a range can be an amount such as "9 500".
+    min_length = 4 if len(whole) < 9 else MIN_IDENTIFIER_LENGTH
+    is_one_number = 9 <= len(whole) <= 11 and whole.isdigit()
+    excluded = {i for i, token in enumerate(run) if is_one_number and token.kind == "code"}
+    if not has_pluses[0]:
+        auxiliary += [keys[i] for i in excluded if len(keys[i]) >= MIN_IDENTIFIER_LENGTH]
+    national_end = 0
     for position, first in enumerate(boundaries[:-1]):
-        has_plus = has_plus_prefix(text, run[first].start)
-        for last in boundaries[position + 1 : position + MAX_GROUPED_LENGTH // 4]:
-            key = "".join(keys[first:last])
-            if len(key) > MAX_GROUPED_LENGTH:
+        if offsets[first] < national_end:
+            excluded.add(first)
+            continue
+        if has_pluses[first] and len(keys[first]) <= 4 and whole[offsets[first] :][:10].isdigit():
+            national_end = offsets[first] + (9 if len(whole) - offsets[first] >= 10 else 0)
+        for last in boundaries[position + 1 : position + 1 + MAX_GROUP_COUNT]:
+            key = whole[offsets[first] : offsets[last]]
+            if len(key) > (MAX_GROUPED_DIGITS if key.isdigit() else MAX_GROUPED_LENGTH):
                 break
-            if last - first > 1 and not key.isalpha():
-                # Shorter than an identifier, a range can be an amount such as "9 500".
-                is_amount = len(whole) < 9 and len(key) > 3
-                if is_amount or len(key) >= MIN_IDENTIFIER_LENGTH:
-                    auxiliary += _get_code_keys(key, has_plus)
-    if len(whole) >= 9 and len(run) > 2 and whole.isdigit():
-        return [token for token in run if len(token.key) >= MIN_IDENTIFIER_LENGTH]
-    return list(run)
+            if last - first > 1 and len(key) >= min_length and not key.isalpha():
+                auxiliary += _get_code_keys(key, has_pluses[first])
+    return [token for index, token in enumerate(run) if index not in excluded]
+
+
+def _divides_digits(left: str, right: str) -> bool:
+    return len(left) == len(right) == 1 and (left + right).isdigit()

@@ -24,7 +24,8 @@ _UNSPACED = "\u0e00-\u0eff\u1000-\u109f\u1780-\u17ff\u3041-\u30fa\u30fc\u3400-\u
 _MARKS = "\u0300-\u036f\u0591-\u05bd\u064b-\u065f\u0900-\u0963\u0970-\u0dff"
 _PART = rf"[^\W_{_UNSPACED}]++(?:[{_MARKS}]++[^\W_{_UNSPACED}]*+)*+"
 _HOST = r"(?:[\w-]{1,63}+\.){1,8}[^\W\d_]{2,24}+(?![\w@]|[-.]\w)"
-_IPV4 = r"\d{1,3}+(?:\.\d{1,3}+){3}(?!\w|\.\d)"
+_OCTET = r"(?:25[0-5]|2[0-4]\d|[01]?\d\d?)"
+_IPV4 = rf"(?<!\+){_OCTET}(?:\.{_OCTET}){{3}}(?!\w|\.[A-Fa-f]?\d)"
 _CURRENCY = "(?i:" + "|".join(sorted(lexicon.CURRENCY_CODES)) + ")"
 _TOKEN = re.compile(
     rf"""(?=[^\W_])(?:
@@ -33,14 +34,15 @@ _TOKEN = re.compile(
     | (?P<email>[\w.%+'-]{{1,64}}+@(?:[\w-]{{1,63}}+\.){{0,8}}[^\W_]{{2,24}}+)
     | (?P<url>(?:[A-Za-z]{{3,5}}://(?:{_HOST}|{_IPV4})|{_HOST}|{_IPV4}(?=/[A-Za-z]))
         (?::\d{{1,5}})?(?:[/?][^\s<>"|,;()\[\]]{{0,500}}[\w/=])?)
-    | (?P<ip>{_IPV4}|(?i:[\da-f]{{1,4}}+(?:(?::[\da-f]{{1,4}}+){{7}}
+    | (?P<ip>{_IPV4}(?::\d{{1,5}}\b)?|(?i:[\da-f]{{1,4}}+(?:(?::[\da-f]{{1,4}}+){{7}}
         |(?::[\da-f]{{1,4}}+){{0,6}}+:(?::[\da-f]{{1,4}}+){{1,6}}+))(?!:?\w))
     | (?P<amount>{_CURRENCY}?
         (?: \d{{1,3}}(?:[,']\d{{2,3}}){{0,5}}[,']\d{{3}}(?:\.\d{{1,8}})?(?!\d)
           | \d{{1,3}}(?:\.\d{{3}}){{1,5}},\d\d?(?!\d)
-          | (?:0\.\d{{1,18}}|\d{{1,15}}[.,]\d\d?|\d{{1,3}}(?=[kK]))(?![-./]?\d|-\w)
+          | (?:0\.\d{{1,18}}|\d{{1,15}}[.,]\d\d?|(?<!\d\ )(?<!\d\w\ )\d{{1,3}}(?=[kK](?!-\w)))
+            (?![-./]?\d|-\w|\.\w\w?[.\d])
         )(?:[kKmM]|{_CURRENCY})?(?!\w)
-        | {_CURRENCY}\d{{1,7}}(?![-./]?\w) | \d{{1,7}}{_CURRENCY}(?![-./]?\w))
+        | {_CURRENCY}\d{{2,7}}(?![-./]?\w) | \d{{1,7}}{_CURRENCY}(?![-./]?\w))
     | (?P<unspaced>[{_UNSPACED}]++)
     | (?P<compound>{_PART}(?:(?:[-.'&]|_++){_PART})*+)
     )""",
@@ -52,6 +54,7 @@ _DIGIT = re.compile(r"\d")
 _AMOUNT = re.compile(r"\D*(0(?=\.)|[\d,.']+?)(?:[.,](\d\d?|(?<=\.)\d+))?(k|m|[a-z]{3})?")
 _URL = re.compile(r"(?:\w+://)?(?:www\.(?=.+\.))?([^/:?]+)(?::\d+)?([^?#]*)\??([^#]*)")
 _GROUP_SEPARATOR = re.compile(r"\)?\s{0,3}[-/:#|*~+\\\u2022]{0,2}\s{0,3}\(?|\s\.\s")
+_TWO_LETTER_WORDS = lexicon.FUNCTION_WORDS - {"me", "us", "in", "to"}
 _IBAN_PREFIX = re.compile(r"[a-z]{2}\d\d")
 
 
@@ -86,6 +89,8 @@ def scan_tokens(text: str) -> list[Token]:
             kind = "code" if _DIGIT.search(key) else "word"
             if len(key) == len(parts):  # L.L.C. and 4-1-5 are spelled character by character.
                 parts = (key,)
+            elif len(key) > 32:
+                key = key.removeprefix("0x")
         elif kind == "amount":
             key = _get_amount_key(key)
         elif kind == "url":
@@ -104,9 +109,10 @@ def _is_url(source: str, folded: str) -> bool:
     *_, domain, top_level = folded.split(".")
     if top_level in lexicon.TOP_LEVEL_DOMAINS:
         return True
-    if len(domain) < 3 or domain.isdigit() or source.rpartition(".")[2].istitle():
+    is_code = len(domain) < 3 or (len(domain) <= MAX_GROUP_LENGTH and not domain.isalpha())
+    if is_code or source.rpartition(".")[2].istitle():
         return False
-    return "-" in domain or (len(top_level) == 2 and top_level not in lexicon.STOP_WORDS)
+    return "-" in domain or (len(top_level) == 2 and top_level not in _TWO_LETTER_WORDS)
 
 
 def _get_amount_key(amount: str) -> str:
@@ -132,8 +138,9 @@ def _get_url_key(url: str) -> str:
 
 
 def _get_ip_key(address: str) -> str:
-    if ":" not in address:
-        return ".".join([octet.lstrip("0") or "0" for octet in address.split(".")])
+    if "." in address:
+        octets = address.partition(":")[0].split(".")
+        return ".".join([octet.lstrip("0") or "0" for octet in octets])
     try:
         return ipaddress.IPv6Address(address).compressed
     except ValueError:
@@ -154,7 +161,9 @@ def is_group(token: Token) -> bool:
         return len(token.parts) > 1 and all(part in lexicon.DIGIT_WORDS for part in token.parts)
     if token.text.isupper():
         return len(key) < 3 or key not in lexicon.STOP_WORDS
-    return key in lexicon.DIGIT_WORDS or (len(key) < 5 and not lexicon.is_common_word(key))
+    if key in lexicon.DIGIT_WORDS or (len(key) % 2 == 0 and not key.strip("abcdef")):
+        return True
+    return len(key) < MAX_GROUP_LENGTH and not lexicon.is_common_word(key)
 
 
 def is_long_code(token: Token) -> bool:
@@ -188,7 +197,7 @@ def _continues_run(text: str, tokens: Sequence[Token], first: int, index: int) -
             return left.key in lexicon.DIGIT_WORDS and right.key in lexicon.DIGIT_WORDS
         if not _GROUP_SEPARATOR.fullmatch(separator):
             return False
-        if len(separator) == 1 and not separator.isspace() and "code" in (left.kind, right.kind):
+        if len(separator) == 1 and not separator.isspace():
             return left.kind in ("word", "code") and right.kind in ("word", "code")
     if index - 1 == first and not is_group(left):
         return False

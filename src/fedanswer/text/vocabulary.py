@@ -15,16 +15,16 @@ REQUEST_WORDS = parse_words(
     hits matches search find lookup bancos miembros banques membres banken mitglieder banche"""
 )
 BOILERPLATE = REQUEST_WORDS | parse_words(
-    """activity advise alike anywhere appear appeared appearing appears associated aware came come
-    comparable concerning connected dealings dealt describe described describes describing details
-    elsewhere encounter everything experienced experiencing exposure familiar fi fis file files
-    flagged following heard hello hey hi hit hold holding holds identify info information
-    institution intel investigating involve involved involves involving kind kindly know known knows
-    lately like linked list look looking looks match matched matching member mention mentioned
-    mentioning mentions mo modus narrative need notes noticed observed operandi pasted pattern
-    patterns peers please pls recently recognise recognize record recorded referencing regarding
-    related relating reported reporting reports resemble resembles resembling saw see seeing show
-    showed shown shows similar sort spotted tell thank thanks tied typology"""
+    """activity advise alike anywhere appear appeared appearing appears asap associated aware came
+    come comparable concerning connected dealings dealt describe described describes describing
+    details elsewhere encounter everything experienced experiencing exposure familiar fi file files
+    fis flagged following fyi heard hello hey hi history hit hold holding holds identify info
+    information institution intel investigating involve involved involves involving kind kindly know
+    known knows lately like linked list look looking looks match matched matching member mention
+    mentioned mentioning mentions mo modus narrative need notes noticed observed operandi pasted
+    pattern patterns peers please pls plz recently recognise recognize record recorded referencing
+    regarding related relating reported reporting reports resemble resembles resembling saw see
+    seeing show showed shown shows similar sort spotted tell thank thanks thx tied ty typology"""
 )
 # Words that say what kind of identifier follows.
 IDENTIFIER_LABELS = parse_words(
@@ -41,15 +41,17 @@ SUBJECT_ROLES = parse_words(
     merchant mule name named names payee person recipient scammer subject suspect vendor"""
 )
 OTHER_ROLES = lexicon.HONORIFICS | parse_words(
-    """accountholder agent analyst applicant called caller cardholder client customer detective
-    director employee holder investigator man manager miss officer owner sender sir teller victim
-    woman"""
+    """accountholder agent analyst applicant called caller capt captain cardholder client col
+    colonel customer deputy det detective director employee holder inspector investigator lt man
+    manager miss officer owner pastor rev sender sergeant sgt sir teller victim woman"""
 )
 COMPARATORS = parse_words(
     """about above almost approximately around below beneath between exceeding least near nearly
     over roughly than under"""
 )
-CURRENCY_WORDS = lexicon.CURRENCY_CODES | parse_words("dollar dollars euro euros pounds riyals")
+CURRENCY_WORDS = lexicon.CURRENCY_CODES | parse_words(
+    "amount dollar dollars euro euros pounds riyals"
+)
 UNITS = parse_words("times days weeks months years hours minutes people percent miles")
 # Function words and request verbs of Spanish, Portuguese, French, German and Italian.
 FOREIGN_FUNCTION_WORDS = parse_words(
@@ -65,6 +67,13 @@ _DERIVATIONAL_SUFFIX = re.compile(
     r".{3}(?:.ing|[^r]ed|[^e].ly|ous|ive|[ai]ble|ity|ities|ness|less|ware|ical|ology"
     r"|(?:[ts]ion|ment|ism|[ae]nce|ize)s?)$"
 )
+_LABELS = IDENTIFIER_LABELS | SUBJECT_ROLES | OTHER_ROLES | CURRENCY_WORDS
+_POLYSEMOUS_WORDS = parse_words(
+    """advance authorize balance bill branch call charge claim clone con device dispute drain elder
+    elderly exploit forge fund identity invest layering pig prize recipient recruit scheme sent
+    shell structuring synthetic transfer wash withdrawal"""
+)
+_POLYSEMOUS_STEMS = frozenset(map(lexicon.stem_word, _POLYSEMOUS_WORDS))
 _REDACTION = re.compile(r"x{2,}")
 
 
@@ -77,7 +86,7 @@ class WordClass(IntEnum):
     COMMON = auto()
     WELL_KNOWN = auto()
     DERIVED = auto()  # Unlisted, with an English suffix.
-    UNLISTED = auto()
+    UNLISTED = auto()  # Not in the dictionary. Surnames are in this class.
     GIVEN_NAME = auto()
 
 
@@ -86,12 +95,17 @@ class Word(msgspec.Struct, frozen=True, gc=False):
 
     word_class: WordClass
     is_fraud_word: bool
+    # A question is investigative if the weights of its words total at least 2.
+    investigative_weight: int = 0
 
 
 @lru_cache(maxsize=1 << 15)
 def classify_word(key: str) -> Word:
     """Return the classification of the folded word `key`."""
-    return Word(_get_word_class(key), lexicon.stem_word(key) in lexicon.FRAUD_STEMS)
+    stem = lexicon.stem_word(key)
+    is_fraud_word = stem in lexicon.FRAUD_STEMS
+    weight = 1 if stem in _POLYSEMOUS_STEMS else 2 * (is_fraud_word or key in REQUEST_WORDS)
+    return Word(_get_word_class(key), is_fraud_word, weight)
 
 
 def _get_word_class(key: str) -> WordClass:
@@ -99,12 +113,14 @@ def _get_word_class(key: str) -> WordClass:
         return WordClass.FUNCTION
     if key in BOILERPLATE:
         return WordClass.BOILERPLATE
-    if key in IDENTIFIER_LABELS or key in SUBJECT_ROLES or key in OTHER_ROLES:
+    if key in _LABELS:
         return WordClass.LABEL
     if key in gazetteer.GIVEN_NAMES:
         return WordClass.GIVEN_NAME
+    if key in gazetteer.SURNAMES:
+        return WordClass.UNLISTED
     if key in gazetteer.WELL_KNOWN_WORDS:
         return WordClass.WELL_KNOWN
-    if lexicon.is_common_word(key) or key in CURRENCY_WORDS:
+    if lexicon.is_common_word(key):
         return WordClass.COMMON
     return WordClass.DERIVED if _DERIVATIONAL_SUFFIX.search(key[-12:]) else WordClass.UNLISTED

@@ -1,0 +1,124 @@
+from itertools import product
+
+import pytest
+
+from fedanswer.text.planning import plan_question
+from tests.text.matching import holds_identifier
+
+WALLET = "0x52908400098527886E0F7030069857D2E4169EE7"
+EQUIVALENT_FORMS = [
+    "4155550134 | (415) 555-0134 | 415.555.0134 | +1 415 555 0134 | +14155550134 | 1-415-555-0134"
+    " | (415)555-0134 | +1 (415) 555-0134 | 415 - 555 - 0134 | 4-1-5-5-5-5-0-1-3-4 | 415/555-0134"
+    " | 4 1 5 5 5 5 0 1 3 4 | four one five five five five zero one three four | 415-555-0134x22"
+    " | 415\u2011555\u20110134 | 415\u00a0555\u00a00134 | tel:+1-415-555-0134 | 001 415 555 0134",
+    "+44 20 7946 0958 | 020 7946 0958 | +442079460958 | 0044 20 7946 0958 | +44 (0)20 7946 0958"
+    " | (020) 7946-0958 | 011 44 20 7946 0958 | (+44) 20 7946 0958",
+    "+33 6 12 34 56 78 | 06 12 34 56 78 | 06.12.34.56.78 | +33612345678 | +33.6.12.34.56.78",
+    "+234 803 123 4567 | 0803 123 4567 | +2348031234567",
+    "GB82 WEST 1234 5698 7654 32 | GB82WEST12345698765432 | gb82 west 1234 5698 7654 32"
+    " | GB82-WEST-1234-5698-7654-32 | IBAN:GB82WEST12345698765432 | GB 82 WEST 123456 98765432",
+    "DE89 3704 0044 0532 0130 00 | DE89370400440532013000 | DE89 37040044 0532013000",
+    "MT84 MALT 0110 0001 2345 MTLC AST0 01S | mt84malt011000012345mtlcast001s"
+    " | mt84 malt 0110 0001 2345 mtlc ast0 01s",
+    "483920174455 | 4839-2017-4455 | 4839 2017 4455 | #483920174455 | ACCT-4839-2017-4455"
+    " | 000483920174455 | 483.920.174.455 | 4839/2017/4455 | acct#483920174455 | 4839_2017_4455",
+    "4111111111111111 | 4111 1111 1111 1111 | 4111-1111-1111-1111 | 4111.1111.1111.1111",
+    "123-45-6789 | 123456789 | 123 45 6789 | 12-3456789"
+    " | \uff11\uff12\uff13\uff14\uff15\uff16\uff17\uff18\uff19",
+    "jo.b@x-pay.example | JO.B@X-PAY.EXAMPLE | <jo.b@x-pay.example> | mailto:jo.b@x-pay.example"
+    " | jo.b[at]x-pay[.]example | jo.b [at] x-pay [dot] example | jo dot b at x-pay dot example"
+    " | jo.b (at) x-pay.example | jo.b @ x-pay.example",
+    "203.0.113.7 | 203.0.113.7:8443 | 203[.]0[.]113[.]7 | 203.000.113.007 | ip=203.0.113.7",
+    "2001:db8::8a2e:370:7334 | 2001:0DB8:0000:0000:0000:8A2E:0370:7334",
+    "secure-pay.example/login | https://www.secure-pay.example/login/"
+    " | hxxps://secure-pay[.]example/login | HTTP://SECURE-PAY.EXAMPLE/login?utm_source=sms",
+    f"{WALLET} | {WALLET.lower()} | {WALLET[2:]}",
+    "bc1qar0srrr7xfkvy5l643lydnw9re59gtzzwf5mdq | BC1QAR0SRRR7XFKVY5L643LYDNW9RE59GTZZWF5MDQ",
+    "3f2504e0-4f89-11d3-9a0c-0305e82c3301 | {3F2504E0-4F89-11D3-9A0C-0305E82C3301}"
+    " | 3f2504e04f8911d39a0c0305e82c3301 | 3f2504e0 4f89 11d3 9a0c 0305e82c3301",
+    "a4:5e:60:be:ad:1f | A4-5E-60-BE-AD-1F | a45e.60be.ad1f | A45E60BEAD1F | A4 5E 60 BE AD 1F",
+    "DEV-7F3A-92BC | dev 7f3a 92bc | DEV7F3A92BC | dev_7f3a_92bc | DEV:7F3A:92BC | DEV 7F3A92BC",
+    "ZX-4471-KQ | zx 4471 kq | ZX4471KQ | ZX/4471/KQ | ZX.4471.KQ | Zx 4471 Kq",
+    "9500 | $9,500.00 | 9,500 | USD 9500 | 9.500,00 € | $9.5k | USD9,500 | 9 500,00 EUR | 9'500",
+    "$1,234,567.80 | 1234567.8 | 1.234.567,80 EUR | 1 234 567,80 €",
+    "@quick_flip | quick_flip | @Quick_Flip",
+]
+QUESTIONS = ["{}", "Which other members have seen {}?", "any hits on {} in a romance scam, please"]
+DOCUMENTS = ["{}", "Customer gave {}.", "On 2 May we saw {} 3 times, then nothing."]
+
+
+@pytest.mark.parametrize("forms", EQUIVALENT_FORMS, ids=lambda forms: forms.split(" | ")[0])
+def test_each_form_matches_each_other_form(forms):
+    forms = forms.split(" | ")
+    missed = [
+        (question.format(asked), document.format(held))
+        for asked, held in product(forms, forms)
+        for question, document in zip(QUESTIONS, DOCUMENTS, strict=True)
+        if not (question is QUESTIONS[2] and "9500" in forms)
+        and not (
+            len(plan_question(question.format(asked)).plan.identifiers) == 1
+            and holds_identifier(question.format(asked), document.format(held))
+        )
+    ]
+    assert missed == []
+
+
+@pytest.mark.parametrize(
+    ("question", "text"),
+    [
+        ("jo@x.example", "jo.b@x.example"),
+        ("jo@x.example", "b.jo@x.example"),
+        ("job@x.example", "jo.b@x.example"),
+        ("483920174455", "483920174456"),
+        ("4839 2017 4455", "4839 2017 4456"),
+        ("48392017", "4839-2017-4455"),
+        ("+33 20 7946 0958", "+44 20 7946 0958"),
+        ("+7 415 555 0134", "+1 415-555-0134"),
+        ("1.11.1.1", "11.1.1.1"),
+        ("203.0.113.7", "203.0.113.71"),
+        ("$95.00", "$9,500"),
+        ("9500", "call 415-555-9500"),
+        ("9500", "call (415) 555-9500"),
+        ("9500", "$19,500.00"),
+        ("bit.ly/3xk9a", "https://bit.ly/3xk9b"),
+        ("pay.example/i?id=41", "pay.example/i?id=42"),
+        ("secure-pay.example", "securepay.example"),
+        ("ZX-4471-KQ", "ZX-4471-KR"),
+        (WALLET, WALLET[:-1] + "8"),
+    ],
+)
+def test_similar_identifier_does_not_match(question, text):
+    assert not holds_identifier(question, text)
+
+
+@pytest.mark.parametrize(
+    ("question", "text"),
+    [
+        ("evil.example", "Mail came from jo@mail.evil.example today"),
+        ("evil.example", "See https://login.evil.example/a/b?c=1."),
+        ("card ending in 1111", "Card 4111 1111 1111 1111 was used"),
+        ("021000021", "Routing/account 021000021/483920174455"),
+        ("4155550135", "Numbers 415-555-0134 415-555-0135 were used"),
+        ("4155550134", '{"phone":"415-555-0134","ip":"203.0.113.7"}'),
+        ("4155550134", "Call 415 555\n0134 today"),
+        ("4155550134", "请拨打4155550134联系"),
+        ("Who has seen reference SL-367?", "Your reference number is SL 367."),
+        ("AMZ0987", "order number, AMZ-0987, of iPhone"),
+    ],
+)
+def test_identifier_is_found_in_context(question, text):
+    assert holds_identifier(question, text)
+
+
+@pytest.mark.parametrize("separator", [" ", ", ", ",", "\n", " or ", " OR ", "; ", " / "])
+@pytest.mark.parametrize(
+    "identifiers",
+    [
+        ("48392017", "77120954"),
+        ("(415) 555-0134", "(212) 555-0177"),
+        ("+44 20 7946 0958", "+1 415 555 0134"),
+        ("jo@x.example", "203.0.113.7", "DEV-7F3A-92BC", "415-555-0134"),
+    ],
+)
+def test_listed_identifiers_are_separate(identifiers, separator):
+    assert plan_question(separator.join(identifiers)).identifier_labels == identifiers
