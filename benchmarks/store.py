@@ -79,7 +79,7 @@ def print_result(name, **fields):
 
 async def measure_appends(group, load, members, duration_s):
     silos = [group.connect_client(member) for member in members]
-    await asyncio.gather(*(silo.open_ledger() for silo in silos))
+    await asyncio.gather(*(silo.open_ledger(os.urandom(32)) for silo in silos))
     process = psutil.Process(group.pids[1])
     for rate, batch_size in [(400, 1), (2000, 1), (2000, 16), (2000, 64)]:
         started_cpu_s = sum(process.cpu_times()[:2])

@@ -22,6 +22,9 @@
 #ifndef USE_VECTORS
 #define USE_VECTORS 1 /* 0: clients count the votes of superseded incarnations. */
 #endif
+#ifndef CHECK_FENCES
+#define CHECK_FENCES 1 /* 0: stores acknowledge appends of a fenced boot. */
+#endif
 #ifndef COPY_FENCES
 #define COPY_FENCES 1 /* 0: recovery copies only records. */
 #endif
@@ -209,7 +212,8 @@ init {
     :: atomic {
         select (first : 0 .. SLOTS);
         if
-        :: CAN_VOTE(first) && !clients[WRITER].is_complete && !stores[first].has_fence ->
+        :: CAN_VOTE(first) && !clients[WRITER].is_complete &&
+            !(CHECK_FENCES && stores[first].has_fence) ->
             d_step { stores[first].has_entry = true; count_vote(WRITER, first); skip }
         :: CAN_VOTE(first) && !clients[READER].is_complete ->
             d_step {

@@ -25,11 +25,12 @@ integers = st.integers(0, 3) | st.sampled_from([-1, 2**40 - 2, 2**40, 2**63 - 1,
 names = st.binary(max_size=70) | st.just(OTHER_STREAM)
 boots = st.builds(Boot, integers, names)
 entries = st.lists(st.tuples(st.just(bytes(32)), st.binary()), max_size=3)
+checkpoints = st.builds(messages.Checkpoint, st.builds(RecordKey, names, integers), st.just(b""))
 requests = st.one_of(
     st.builds(
         messages.AppendAnswers, integers, integers, entries, st.dictionaries(names, integers)
     ),
-    st.builds(messages.AppendLedger, integers, integers, entries, boots, st.none() | integers),
+    st.builds(messages.AppendLedger, integers, integers, entries, boots, checkpoints),
     st.builds(messages.ReadAnswer, integers, names | st.just(OTHER_STREAM + bytes(5))),
     st.builds(messages.ReadFence, integers),
     st.builds(messages.FenceAndRead, integers, boots, st.builds(RecordKey, names, integers)),

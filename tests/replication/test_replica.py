@@ -6,11 +6,11 @@ from unittest.mock import patch
 
 import pytest
 
-from fedanswer.replication.messages import Sender
+from fedanswer.replication.messages import Checkpoint, LedgerHead, Sender
 from fedanswer.replication.operations import FencedError
 from fedanswer.replication.replica import Replica
 from fedanswer.replication.storage import Storage
-from fedanswer.replication.streams import Record, decode_locator
+from fedanswer.replication.streams import Record, RecordKey, decode_locator, get_ledger_stream
 from fedanswer.replication.writer import Writer
 from verification.simulation.memory_log import MemoryLog
 from verification.simulation.run import MUTATIONS
@@ -65,7 +65,7 @@ class ScriptedGroup:
     def open_ledger(self, boot_key, slots, unix_time_s=0, fenced_slots=None):
         writer = Writer(len(self.slots), boot_key, MEMBER.member)
         self.deliver_operation(writer, MEMBER, writer.create_fence_read(), slots)
-        read = writer.create_ledger_read(unix_time_s)
+        read = writer.create_ledger_read(b"ledger key", unix_time_s)
         return writer, self.deliver_operation(writer, MEMBER, read, fenced_slots or slots)
 
     def append_entry(self, writer, slots):
@@ -152,3 +152,21 @@ def test_scrub_reports_a_record_that_was_rewritten_with_a_valid_checksum():
     for slot, expected_count in [(0, 1), (1, 0)]:
         list(group.replicas[slot].scrub_records())
         assert group.replicas[slot].counters["chain_breaks_total"] == expected_count
+
+
+@pytest.mark.parametrize("forgery", ["checkpoint", "moved entry"])
+def test_altered_disk_cannot_hide_a_ledger_entry(forgery):
+    group = ScriptedGroup(3)
+    writer, _ = group.open_ledger(b"old", [0, 1])
+    for _ in range(2):
+        group.append_entry(writer, [0, 1])
+    storage, stream = group.replicas[0].storage, get_ledger_stream(MEMBER.member, writer.boot)
+    if forgery == "checkpoint":
+        storage.merge_head(MEMBER.member, LedgerHead(writer.boot, Checkpoint(RecordKey(stream, 2))))
+    else:
+        first_payload = storage.read_record(RecordKey(stream, 0)).payload
+        storage.commit_records([Record(stream, 1, bytes(32), first_payload)])
+    writer, read = group.open_ledger(b"new", [0, 2])
+    assert not read.is_complete
+    assert group.deliver_operation(writer, MEMBER, read, [1]).is_complete
+    assert [entry.entry_index for entry in read.get_ledger().entries] == [0, 1]

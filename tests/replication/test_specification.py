@@ -14,7 +14,7 @@ def test_recovery_and_fencing_are_safe():
     assert is_verified(report), report
 
 
-@pytest.mark.parametrize("definition", ["USE_VECTORS=0", "COPY_FENCES=0"])
+@pytest.mark.parametrize("definition", ["USE_VECTORS=0", "CHECK_FENCES=0", "COPY_FENCES=0"])
 def test_model_checker_detects_a_removed_safeguard(definition):
     report = check_model(["FAULTS=1", definition])
     assert "assertion violated" in report

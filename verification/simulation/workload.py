@@ -41,7 +41,7 @@ class Silo(ClientProcess):
 
     def _run_boot(self):
         yield self.writer.create_fence_read()
-        read = self.writer.create_ledger_read(self.unix_time_s)
+        read = self.writer.create_ledger_read(b"ledger key", self.unix_time_s)
         yield read
         self._boot, entries = read.get_ledger()
         self._state = LedgerState(decode_entry(entry.payload) for entry in entries)

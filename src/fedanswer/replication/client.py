@@ -79,17 +79,18 @@ class StoreClient:
         await self._run_operation(read, time.monotonic() + timeout_s)
         return read.payload
 
-    async def open_ledger(self, timeout_s: float = 60.0) -> OpenedLedger:
+    async def open_ledger(self, ledger_key: bytes = b"", timeout_s: float = 60.0) -> OpenedLedger:
         """Fence this member's earlier boots, and return their entries since the last checkpoint.
 
         Every acknowledged entry is included. An unacknowledged one may appear at any later boot.
-        Raises FencedError if a concurrent boot takes over.
+        Raises FencedError if a concurrent boot takes over, and VerificationError if no majority
+        has entries that the member's secret `ledger_key` authenticates.
         """
         deadline_s = time.monotonic() + timeout_s
         try:
-            return await self._fence_and_read(deadline_s)
+            return await self._fence_and_read(ledger_key, deadline_s)
         except FencedError:  # A dead predecessor's fence may have reached only a minority.
-            return await self._fence_and_read(deadline_s)
+            return await self._fence_and_read(ledger_key, deadline_s)
 
     async def append_ledger(self, payloads: Sequence[bytes], timeout_s: float = 5.0) -> None:
         """Return once every payload is durable on a majority. Raises FencedError."""
@@ -143,9 +144,9 @@ class StoreClient:
     def handle_close(self, link: Link) -> None:
         self._slots.pop(link, None)
 
-    async def _fence_and_read(self, deadline_s: float) -> OpenedLedger:
+    async def _fence_and_read(self, ledger_key: bytes, deadline_s: float) -> OpenedLedger:
         await self._run_operation(self._writer.create_fence_read(), deadline_s)
-        read = self._writer.create_ledger_read(time.time())
+        read = self._writer.create_ledger_read(ledger_key, time.time())
         await self._run_operation(read, deadline_s)
         return read.get_ledger()
 

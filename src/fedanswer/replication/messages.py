@@ -8,12 +8,14 @@ from fedanswer.errors import ProtocolError
 from fedanswer.protocol.boot import Boot
 from fedanswer.protocol.encoding import Buffer, Bytes32, decode_message, encode_message
 from fedanswer.replication.streams import (
+    FIRST_KEY,
     INDEX_BITS,
     Extent,
     Index,
     Payload,
     Record,
     RecordKey,
+    Tag,
     get_ledger_stream,
 )
 
@@ -39,11 +41,21 @@ class Sender(NamedTuple):
     boot_key: bytes = b""
 
 
+class Checkpoint(NamedTuple):
+    """Acknowledged entries from `start` on restate all entries before it."""
+
+    start: RecordKey = FIRST_KEY
+    tag: Tag = b""
+
+
+NO_CHECKPOINT = Checkpoint()
+
+
 class LedgerHead(NamedTuple):
-    """Boots below `fence` cannot append. A checkpoint restates the entries below `replay_from`."""
+    """Boots below `fence` cannot append."""
 
     fence: Boot = NO_BOOT
-    replay_from: RecordKey = RecordKey(b"", 0)
+    checkpoint: Checkpoint = NO_CHECKPOINT
 
 
 class _Message(msgspec.Struct, frozen=True, array_like=True):
@@ -64,10 +76,10 @@ class AppendAnswers(_Append, frozen=True, tag=1):
 
 
 class AppendLedger(_Append, frozen=True, tag=2):
-    """`checkpoint_index` is where an acknowledged checkpoint of this stream starts."""
+    """Each payload ends with its `compute_ledger_tag`."""
 
     boot: Boot
-    checkpoint_index: Index | None = None
+    checkpoint: Checkpoint = NO_CHECKPOINT
 
 
 class ReadAnswer(_Message, frozen=True, tag=3):
@@ -117,7 +129,7 @@ class LedgerPage(_Message, frozen=True, tag=9):
     start: RecordKey
     records: list[Record]
     next_start: RecordKey | None
-    replay_from: RecordKey
+    checkpoint: Checkpoint
 
 
 class Changes(_Message, frozen=True, tag=10):

@@ -1,19 +1,25 @@
 """A client's operations on the stores, as sans-IO state machines."""
 
+import hmac
 from collections.abc import Callable
 from typing import NamedTuple
 
-from fedanswer.errors import FedanswerError, RefusalError
+from fedanswer.errors import FedanswerError, RefusalError, VerificationError
 from fedanswer.protocol.boot import Boot
 from fedanswer.replication import messages
 from fedanswer.replication.messages import NO_BOOT, Reply, Request, Vector
-from fedanswer.replication.streams import RecordKey, get_ledger_boot
+from fedanswer.replication.streams import (
+    FIRST_KEY,
+    TAG_BYTES,
+    RecordKey,
+    compute_ledger_tag,
+    get_ledger_boot,
+)
 
 RETRANSMIT_INTERVAL_S = 1.0
 REFUSAL_RETRY_DELAY_S = 0.1
 
 _IMMEDIATELY = float("-inf")
-_FIRST_KEY = RecordKey(b"", 0)
 
 
 class FencedError(FedanswerError):
@@ -136,37 +142,45 @@ class QuorumOperation(Operation):
 
 
 class LedgerRead(QuorumOperation):
-    """Fences earlier boots. A store votes once one of its incarnations has sent every page."""
+    """Fences earlier boots. A store votes once one of its incarnations has sent every page.
 
-    def __init__(self, request_id: int, slot_count: int, boot: Boot) -> None:
-        super().__init__(messages.FenceAndRead(request_id, boot, _FIRST_KEY), slot_count)
+    Store disks are not authenticated. A store that serves an entry or a checkpoint with an invalid
+    tag may have lost an authentic entry to it, so that store does not vote.
+    """
+
+    def __init__(self, request_id: int, slot_count: int, boot: Boot, ledger_key: bytes) -> None:
+        super().__init__(messages.FenceAndRead(request_id, boot, FIRST_KEY), slot_count)
         self.boot = boot
         self._progress: dict[int, tuple[Boot | None, RecordKey]] = {}
-        self._replay_from = _FIRST_KEY
-        # Differing copies are all kept, so that an altered disk cannot hide an authentic entry.
-        self._entries: set[tuple[RecordKey, bytes]] = set()
+        self._replay_from = FIRST_KEY
+        self._entries: dict[RecordKey, bytes] = {}
+        self._ledger_key = ledger_key
+        self._rejected_slot_count = 0
 
     def get_ledger(self) -> OpenedLedger:
         entries = [
-            LedgerEntry(get_ledger_boot(key.stream), key.record_index, payload)
-            for key, payload in sorted(self._entries)
+            LedgerEntry(get_ledger_boot(key.stream), key.record_index, payload[:-TAG_BYTES])
+            for key, payload in sorted(self._entries.items())
             if key >= self._replay_from
         ]
         return OpenedLedger(self.boot, entries)
 
     def _get_request(self, slot: int) -> Request:
-        _, start = self._progress.get(slot, (None, _FIRST_KEY))
+        _, start = self._progress.get(slot, (None, FIRST_KEY))
         return messages.FenceAndRead(self.request.request_id, self.boot, start)
 
     def _process_reply(self, slot: int, reply: Reply) -> None:
         if not isinstance(reply, messages.LedgerPage):
             super()._process_reply(slot, reply)
             return
-        incarnation, start = self._progress.get(slot, (None, _FIRST_KEY))
+        incarnation, start = self._progress.get(slot, (None, FIRST_KEY))
         if reply.start != start:
             return
+        if not self._is_authentic(reply):
+            self._reject_slot(slot)
+            return
         self._entries.update((record.key, record.payload) for record in reply.records)
-        self._replay_from = max(self._replay_from, reply.replay_from)
+        self._replay_from = max(self._replay_from, reply.checkpoint.start)
         self._progress.pop(slot, None)
         self._send_at_s[slot] = _IMMEDIATELY
         if incarnation not in (None, reply.vector[slot]):
@@ -175,3 +189,23 @@ class LedgerRead(QuorumOperation):
             self._progress[slot] = reply.vector[slot], reply.next_start
         else:
             self._count_vote(slot, reply.vector)
+
+    def _is_authentic(self, page: messages.LedgerPage) -> bool:
+        claims: list[tuple[RecordKey, bytes | None, bytes]] = [
+            (record.key, record.payload[:-TAG_BYTES], record.payload[-TAG_BYTES:])
+            for record in page.records
+            if self._entries.get(record.key) != record.payload
+        ]
+        if page.checkpoint != messages.NO_CHECKPOINT:
+            claims.append((page.checkpoint.start, None, page.checkpoint.tag))
+        return all(
+            hmac.compare_digest(tag, compute_ledger_tag(self._ledger_key, key, payload))
+            for key, payload, tag in claims
+        )
+
+    def _reject_slot(self, slot: int) -> None:
+        del self._send_at_s[slot]
+        self._rejected_slot_count += 1
+        if self._slot_count - self._rejected_slot_count < self._majority:
+            message = "The ledger was written with another key_file, or store disks were altered"
+            self.is_complete, self.error = True, VerificationError("wrong_ledger_key", message)

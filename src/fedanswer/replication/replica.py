@@ -145,9 +145,7 @@ class Replica:
             stream = streams.get_ledger_stream(sender.member, request.boot)
             if self.storage.inventory.count_extents(stream) > MAX_LEDGER_EXTENTS:
                 return Refused(request.request_id, "overloaded")
-            if request.checkpoint_index is not None:
-                replay_from = RecordKey(stream, request.checkpoint_index)
-                self.storage.merge_head(sender.member, LedgerHead(request.boot, replay_from))
+            self.storage.merge_head(sender.member, LedgerHead(request.boot, request.checkpoint))
         for index, (previous_digest, payload) in enumerate(request.entries, request.first_index):
             record = Record(stream, index, previous_digest, payload)
             # The authenticated writer overrides a differing copy, which only a disk can have made.
@@ -229,13 +227,13 @@ class Replica:
         )
 
     def _read_ledger(self, member: str, request: messages.FenceAndRead) -> Reply:
-        replay_from = self.storage.get_head(member).replay_from
-        prefix, start = streams.get_ledger_prefix(member), max(request.start, replay_from)
+        checkpoint = self.storage.get_head(member).checkpoint
+        prefix, start = streams.get_ledger_prefix(member), max(request.start, checkpoint.start)
         records, next_start = self._read_page(self.storage.inventory.iterate_extents(prefix, start))
         if not self.is_operational:  # An entry was corrupt.
             return Refused(request.request_id, "recovering")
         return messages.LedgerPage(
-            request.request_id, self.storage.vector, request.start, records, next_start, replay_from
+            request.request_id, self.storage.vector, request.start, records, next_start, checkpoint
         )
 
     def _read_page(self, extents: Iterable[Extent]) -> tuple[list[Record], RecordKey | None]:

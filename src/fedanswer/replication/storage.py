@@ -17,7 +17,7 @@ from fedanswer.errors import ProtocolError
 from fedanswer.protocol.encoding import Buffer, decode_message, encode_message
 from fedanswer.replication.inventory import ChangeHistory, Inventory
 from fedanswer.replication.messages import NO_BOOT, LedgerHead, Vector, merge_vectors
-from fedanswer.replication.streams import INDEX_BITS, Extent, Record, RecordKey
+from fedanswer.replication.streams import FIRST_KEY, INDEX_BITS, Extent, Record, RecordKey
 
 SNAPSHOT_INTERVAL_BYTES = 64 * 2**20
 # A frame counts as at least this much, which bounds the number of small frames to replay.
@@ -108,7 +108,7 @@ class Storage:
 
     def merge_head(self, member: str, head: LedgerHead) -> None:
         known = self.get_head(member)
-        merged = LedgerHead(max(known.fence, head.fence), max(known.replay_from, head.replay_from))
+        merged = LedgerHead(max(known.fence, head.fence), max(known.checkpoint, head.checkpoint))
         if merged != known:
             self._heads[member] = merged
             self.head_history.record_change(member)
@@ -157,7 +157,7 @@ class Storage:
         self._log.sync_frames()
         self._roots |= roots
         self._recent_positions.clear()
-        extents = list(self.committed.iterate_extents(b"", RecordKey(b"", 0)))
+        extents = list(self.committed.iterate_extents(b"", FIRST_KEY))
         body = encode_message(_Snapshot(self.vector, self._heads, self._roots, extents))
         self._log.write_snapshot(body)
         self._bytes_until_snapshot = max(

@@ -5,18 +5,20 @@ and silo boot, so that one member's streams sort in boot order.
 """
 
 import hashlib
+import hmac
 from typing import Annotated, NamedTuple
 
 import msgspec
 
 from fedanswer.errors import ProtocolError
 from fedanswer.protocol.boot import Boot
-from fedanswer.protocol.encoding import Bytes32, compute_digest
+from fedanswer.protocol.encoding import Bytes32, compute_digest, encode_message
 
 INDEX_BITS = 40
 MAX_PAYLOAD_BYTES = 2**20
 MAX_BOOT_KEY_BYTES = 64
 LOCATOR_SIZE = 18
+TAG_BYTES = 16
 FIRST_PREVIOUS_DIGEST = bytes(32)
 
 _ANSWER_TAG, _LEDGER_TAG = b"A", b"L"
@@ -25,12 +27,16 @@ _COUNTER_BYTES = 8
 LEDGER_PREFIX_BYTES = 17
 
 Index = Annotated[int, msgspec.Meta(ge=0, lt=2**INDEX_BITS)]
-Payload = Annotated[bytes, msgspec.Meta(max_length=MAX_PAYLOAD_BYTES)]
+Payload = Annotated[bytes, msgspec.Meta(max_length=MAX_PAYLOAD_BYTES + TAG_BYTES)]
+Tag = Annotated[bytes, msgspec.Meta(max_length=TAG_BYTES)]
 
 
 class RecordKey(NamedTuple):
     stream: bytes
     record_index: Index
+
+
+FIRST_KEY = RecordKey(b"", 0)
 
 
 class Extent(NamedTuple):
@@ -58,6 +64,11 @@ def compute_chain_digest(previous_digest: bytes, payload: bytes) -> bytes:
     hasher = hashlib.sha256(previous_digest)
     hasher.update(payload)
     return hasher.digest()
+
+
+def compute_ledger_tag(ledger_key: bytes, key: RecordKey, payload: bytes | None) -> bytes:
+    """Bind `payload`, or with None the start of a checkpoint, to its position in a ledger."""
+    return hmac.digest(ledger_key, encode_message(("store", key, payload)), "sha256")[:TAG_BYTES]
 
 
 def get_answer_stream(boot_key: bytes) -> bytes:

@@ -21,8 +21,9 @@ class Writer:
         self.fences: dict[str, Boot] = {}
         self._boot_key = boot_key
         self._member = member
+        self._ledger_key = b""
         self.boot = NO_BOOT
-        self._answer_stream = streams.get_answer_stream(boot_key)
+        self._stream = streams.get_answer_stream(boot_key)
         self._previous_digest = streams.FIRST_PREVIOUS_DIGEST
         self._head_versions: dict[int, tuple[bytes, int]] = {}
         self._request_ids = count()
@@ -38,7 +39,7 @@ class Writer:
 
     def get_next_locators(self, record_count: int) -> list[bytes]:
         indexes = range(self.next_index, self.next_index + record_count)
-        return [streams.encode_locator(self._answer_stream, index) for index in indexes]
+        return [streams.encode_locator(self._stream, index) for index in indexes]
 
     def create_appends(self, payloads: Sequence[bytes]) -> list[QuorumOperation]:
         """Assign the next indexes to `payloads`, and split them into bounded requests."""
@@ -51,8 +52,9 @@ class Writer:
 
     def create_checkpoint_marker(self, checkpoint_index: int) -> QuorumOperation:
         """Move the start of replay. Every entry of the checkpoint must be acknowledged already."""
-        request_id = next(self._request_ids)
-        request = messages.AppendLedger(request_id, 0, [], self.boot, checkpoint_index)
+        start = streams.RecordKey(self._stream, checkpoint_index)
+        checkpoint = messages.Checkpoint(start, self._compute_tag(checkpoint_index, None))
+        request = messages.AppendLedger(next(self._request_ids), 0, [], self.boot, checkpoint)
         return QuorumOperation(request, self.slot_count)
 
     def create_answer_read(self, locator: bytes, is_valid: Callable[[bytes], bool]) -> AnswerRead:
@@ -62,7 +64,7 @@ class Writer:
     def create_fence_read(self) -> QuorumOperation:
         return QuorumOperation(messages.ReadFence(next(self._request_ids)), self.slot_count)
 
-    def create_ledger_read(self, unix_time_s: float) -> LedgerRead:
+    def create_ledger_read(self, ledger_key: bytes, unix_time_s: float) -> LedgerRead:
         """Choose a boot above the fences that a completed `create_fence_read` has reported.
 
         Safety does not depend on the clock. It orders this boot after a dead predecessor whose
@@ -70,14 +72,22 @@ class Writer:
         """
         fence = max(self.fences.values(), default=NO_BOOT)
         self.boot = Boot(max(fence.counter + 1, int(unix_time_s * 1000)), self._boot_key)
-        return LedgerRead(next(self._request_ids), self.slot_count, self.boot)
+        self._stream = streams.get_ledger_stream(self._member or "", self.boot)
+        self._ledger_key = ledger_key
+        return LedgerRead(next(self._request_ids), self.slot_count, self.boot, ledger_key)
+
+    def _compute_tag(self, index: int, payload: bytes | None) -> bytes:
+        key = streams.RecordKey(self._stream, index)
+        return streams.compute_ledger_tag(self._ledger_key, key, payload)
 
     def _merge_fence(self, member: str, fence: Boot) -> None:
         self.fences[member] = max(fence, self.fences.get(member, NO_BOOT))
 
     def _create_append(self, payloads: list[bytes]) -> QuorumOperation:
         entries = []
-        for payload in payloads:
+        for index, payload in enumerate(payloads, self.next_index):
+            if self._member:
+                payload += self._compute_tag(index, payload)
             entries.append((self._previous_digest, payload))
             self._previous_digest = streams.compute_chain_digest(self._previous_digest, payload)
         fields = next(self._request_ids), self.next_index, entries

@@ -9,13 +9,14 @@ from contextlib import suppress
 
 import pytest
 
-from fedanswer.errors import ProtocolError, RefusalError
+from fedanswer.errors import ProtocolError, RefusalError, VerificationError
 from fedanswer.protocol.boot import Boot
 from fedanswer.replication import messages
 from fedanswer.replication.client import MAX_PAYLOAD_BYTES, FencedError
 from tests.enclave.store.store_group import StoreGroup
 
 TIMEOUT_S = 60
+LEDGER_KEY = b"ledger key"
 
 
 @pytest.fixture
@@ -37,7 +38,7 @@ async def assert_store_holds(group, index, expected_records):
 
 
 async def read_ledger(group, member):
-    ledger = await group.connect_client(member).open_ledger()
+    ledger = await group.connect_client(member).open_ledger(LEDGER_KEY)
     return [entry.payload for entry in ledger.entries]
 
 
@@ -45,7 +46,7 @@ async def read_ledger(group, member):
 async def test_each_minority_wiped_or_rolled_back_under_load_loses_nothing(tmp_path, slot_count):
     async with StoreGroup(tmp_path, slot_count) as group:
         aggregator, silo = group.connect_client(), group.connect_client("bank-a")
-        await silo.open_ledger()
+        await silo.open_ledger(LEDGER_KEY)
         saved, expected_entries = await save_records(aggregator, 150), []
         for index in range(slot_count):
             shutil.copytree(group.get_directory(index), tmp_path / f"backup-{index}")
@@ -80,8 +81,8 @@ async def test_cold_start_keeps_records_and_fences(tmp_path, slot_count):
     async with StoreGroup(tmp_path, slot_count) as group:
         saved = await save_records(group.connect_client(), 5)
         old_silo = group.connect_client("bank-a")
-        await old_silo.open_ledger()
-        await group.connect_client("bank-a").open_ledger()
+        await old_silo.open_ledger(LEDGER_KEY)
+        await group.connect_client("bank-a").open_ledger(LEDGER_KEY)
         group.kill_all()
         if slot_count > 1:
             shutil.rmtree(group.get_directory(0))
@@ -116,21 +117,23 @@ async def test_original_of_a_clone_recovers_again_before_it_votes(tmp_path, slot
         await group.wait_for_status(clone)
         # The two majorities share slot 0 but no process.
         silo = group.connect_client("bank-a", [clone, *range(1, half + 1)])
-        await silo.open_ledger()
+        await silo.open_ledger(LEDGER_KEY)
         await silo.append_ledger([b"retraction"], TIMEOUT_S)
         group.kill_store(clone)
         os.kill(group.pids[0], signal.SIGCONT)
         standby = group.connect_client("bank-a", [0, *range(half + 1, slot_count)])
-        assert [entry.payload for entry in (await standby.open_ledger()).entries] == [b"retraction"]
+        assert [entry.payload for entry in (await standby.open_ledger(LEDGER_KEY)).entries] == [
+            b"retraction"
+        ]
 
 
 async def test_standby_fences_predecessor_and_aggregators_learn_of_it(group):
     first, second = group.connect_client("bank-a"), group.connect_client("bank-a")
     aggregator = group.connect_client()
-    first_boot = (await first.open_ledger()).boot
+    first_boot = (await first.open_ledger(LEDGER_KEY)).boot
     await first.append_ledger([b"one", b"two"], TIMEOUT_S)
     assert (await aggregator.append_records([b"x"], TIMEOUT_S)).silo_boots == {"bank-a": first_boot}
-    ledger = await second.open_ledger()
+    ledger = await second.open_ledger(LEDGER_KEY)
     assert ledger.boot > first_boot
     assert ledger.entries == [(first_boot, 0, b"one"), (first_boot, 1, b"two")]
     await second.check_fence(TIMEOUT_S)
@@ -140,15 +143,17 @@ async def test_standby_fences_predecessor_and_aggregators_learn_of_it(group):
         await first.append_ledger([b"three"], TIMEOUT_S)
     assert (await aggregator.append_records([b"y"], TIMEOUT_S)).silo_boots["bank-a"] == ledger.boot
     assert await read_ledger(group, "bank-b") == []
+    with pytest.raises(VerificationError, match="another key_file"):
+        await group.connect_client("bank-a").open_ledger(b"another key")
 
 
 async def test_ledger_of_many_pages_is_replayed_until_a_checkpoint_replaces_it(group):
     silo = group.connect_client("bank-a")
-    await silo.open_ledger()
+    await silo.open_ledger(LEDGER_KEY)
     payloads = [b"%d" % index for index in range(10_000)] + [bytes(MAX_PAYLOAD_BYTES)] * 6
     await silo.append_ledger(payloads, TIMEOUT_S)
     silo = group.connect_client("bank-a")
-    assert [entry.payload for entry in (await silo.open_ledger()).entries] == payloads
+    assert [entry.payload for entry in (await silo.open_ledger(LEDGER_KEY)).entries] == payloads
     await asyncio.gather(
         silo.checkpoint_ledger([b"state"]), silo.append_ledger([b"concurrent"], TIMEOUT_S)
     )
