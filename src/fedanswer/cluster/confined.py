@@ -9,7 +9,8 @@ import sys
 from pathlib import Path
 
 from fedanswer.cli.main import run_command
-from fedanswer.platform.isolation import confine_operator_process, get_descriptor_path
+from fedanswer.directories import get_descriptor_path
+from fedanswer.platform.isolation import confine_operator_process
 
 
 def run_confined_command(command: str, *arguments: str) -> None:

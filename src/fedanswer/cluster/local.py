@@ -1,6 +1,5 @@
 """A whole consortium on this machine, with every node in its own process."""
 
-import fcntl
 import os
 import shutil
 import signal
@@ -18,10 +17,11 @@ from fedanswer.cluster.provisioning import create_storage_key, provision_cluster
 from fedanswer.cluster.settings import ClusterSettings, Layout, Node, Role, Topology
 from fedanswer.cluster.status import ClusterStatus, NodeStatus, fetch_cluster_status
 from fedanswer.config import read_json, write_json
+from fedanswer.directories import lock_directory
 from fedanswer.errors import FedanswerError, UsageError
 from fedanswer.gateway.config import get_console_url
 from fedanswer.platform.builder import build_image
-from fedanswer.platform.image import lock_directory, measure_archive
+from fedanswer.platform.image import measure_archive
 
 START_TIMEOUT_S = 300  # Without any node becoming ready.
 SETTLE_TIMEOUT_S = 20
@@ -100,7 +100,7 @@ class LocalCluster:
         """
         silo_names = list(corpora.list_sources(corpus)) if corpus else []
         self.directory.mkdir(mode=0o700, parents=True, exist_ok=True)
-        with lock_directory(self.directory, fcntl.LOCK_EX), ExitStack() as stack:
+        with lock_directory(self.directory), ExitStack() as stack:
             previous = self.topology if self.exists else None
             settings = settings or (previous.settings if previous else ClusterSettings())
             if previous is None:
@@ -138,7 +138,7 @@ class LocalCluster:
         """Return when `name` serves, or waits for stopped peers or a missing import."""
         node = self._find_node(name)
         if node.role == "replica":
-            with lock_directory(self.directory, fcntl.LOCK_EX):
+            with lock_directory(self.directory):
                 if not self.layout.image_file.exists():
                     measurement = build_image(self.layout.image_file)
                     provision_cluster(self.layout, self.topology, measurement, self.topology)

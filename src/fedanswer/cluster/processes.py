@@ -1,6 +1,5 @@
 """Nodes as detached background processes, tracked through PID files. Nothing restarts them."""
 
-import fcntl
 import os
 import signal
 import subprocess
@@ -14,8 +13,8 @@ from typing import Literal, NamedTuple
 
 from fedanswer.cluster.settings import Layout, Node
 from fedanswer.config import read_json
+from fedanswer.directories import lock_directory
 from fedanswer.errors import FedanswerError
-from fedanswer.platform.image import lock_directory
 
 STOP_TIMEOUT_S = 30
 
@@ -58,7 +57,7 @@ class Supervisor:
 
     def start_node(self, node: Node) -> None:
         """Start `node`, or resume it if it is paused, without waiting for it to serve."""
-        with lock_directory(self._layout.get_config_file(node).parent, fcntl.LOCK_EX):
+        with lock_directory(self._layout.get_config_file(node).parent):
             if self.get_state(node) == "stopped":
                 self._spawn_process(node)
             else:

@@ -17,6 +17,7 @@ from typing import BinaryIO
 
 import msgspec
 
+from fedanswer.directories import lock_directory
 from fedanswer.errors import ProtocolError
 
 MAX_IMAGE_BYTES = 4 << 30
@@ -76,7 +77,7 @@ def load_image(image: BinaryIO, cache_directory: Path) -> Iterator[Path]:
     """
     directory = cache_directory / measure_archive(image)
     cache_directory.mkdir(mode=0o700, parents=True, exist_ok=True)
-    with lock_directory(cache_directory, fcntl.LOCK_EX) as cache_lock:
+    with lock_directory(cache_directory) as cache_lock:
         if not directory.exists() or measure_directory(directory) != directory.name:
             _remove_unused_copies(cache_directory)
             _extract_archive(image, directory)
@@ -102,16 +103,6 @@ def _remove_unused_copies(cache_directory: Path) -> None:
     for directory in [*cache_directory.glob("[0-9a-f]" * 96), *cache_directory.glob("staging")]:
         with suppress(BlockingIOError), lock_directory(directory, fcntl.LOCK_EX | fcntl.LOCK_NB):
             shutil.rmtree(directory)
-
-
-@contextmanager
-def lock_directory(directory: Path, operation: int) -> Iterator[int]:
-    descriptor = os.open(directory, os.O_RDONLY | os.O_DIRECTORY)
-    try:
-        fcntl.flock(descriptor, operation)
-        yield descriptor
-    finally:
-        os.close(descriptor)
 
 
 @contextmanager

@@ -13,6 +13,7 @@ from collections.abc import Iterable
 from contextlib import suppress
 from pathlib import Path
 
+from fedanswer.directories import get_descriptor_path
 from fedanswer.errors import FedanswerError
 
 # A confined process runs as BASE_UID plus its PID: unique, and above the usual account ranges.
@@ -31,11 +32,6 @@ _ACCESS_BIT_COUNT_BY_ABI = {1: 13, 2: 14, 3: 15, 5: 16, 9: 17}
 _SCOPE_ABI, _SCOPE_SIGNALS_AND_ABSTRACT_SOCKETS = 6, 3
 
 _libc = ctypes.CDLL(None, use_errno=True)
-
-
-def get_descriptor_path(descriptor: int) -> Path:
-    """Return a short path to an open directory that needs no permission on its ancestors."""
-    return Path(f"/proc/self/fd/{descriptor}")
 
 
 def protect_memory() -> None:

@@ -4,16 +4,11 @@ The operator sends one LaunchRequest and gets one LaunchResponse. The enclaves t
 either side shuts the connection down, and the platform closes it when the last one has exited.
 """
 
-import os
-from collections.abc import Iterator
-from contextlib import contextmanager
-from pathlib import Path
 from typing import Annotated, Literal
 
 import msgspec
 
 from fedanswer.platform.config import MAX_ENCLAVE_COUNT, VolumeName
-from fedanswer.platform.isolation import get_descriptor_path
 from fedanswer.protocol.launch import EnclaveRole
 
 MAX_MESSAGE_BYTES = 16 * 1024
@@ -34,13 +29,3 @@ class LaunchResponse(msgspec.Struct, frozen=True):
     pids: list[int] = []
     error_code: str = ""
     error_message: str = ""
-
-
-@contextmanager
-def shorten_socket_path(socket_file: Path) -> Iterator[str]:
-    """Yield an alias of `socket_file` that fits the 107 bytes of a UNIX socket address."""
-    descriptor = os.open(socket_file.parent, os.O_PATH)
-    try:
-        yield str(get_descriptor_path(descriptor) / socket_file.name)
-    finally:
-        os.close(descriptor)

@@ -17,6 +17,7 @@ from typing import NoReturn
 
 from fedanswer.attestation import device
 from fedanswer.config import sync_directory
+from fedanswer.directories import get_descriptor_path
 from fedanswer.errors import FedanswerError, ProtocolError
 from fedanswer.logs import log_error, log_event
 from fedanswer.platform import image, isolation
@@ -172,7 +173,7 @@ def _replace_descriptors(source_by_target: dict[int, int]) -> None:
 
 def _execute_image(role: EnclaveRole, volume: Path | None, monitor_pid: int) -> NoReturn:
     """The image comes from the operator, so confinement precedes its first instruction."""
-    image_directory = isolation.get_descriptor_path(IMAGE_DESCRIPTOR)
+    image_directory = get_descriptor_path(IMAGE_DESCRIPTOR)
     os.umask(0o077)
     os.chdir(volume or image_directory)
     isolation.confine_process([image_directory], Path() if volume else None)

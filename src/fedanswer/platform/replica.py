@@ -8,6 +8,7 @@ from contextlib import ExitStack, suppress
 from pathlib import Path
 
 from fedanswer.config import parse_address, read_json, write_json
+from fedanswer.directories import shorten_socket_path
 from fedanswer.errors import FedanswerError
 from fedanswer.logs import log_event
 from fedanswer.platform.config import ReplicaConfig
@@ -16,7 +17,6 @@ from fedanswer.platform.messages import (
     MAX_MESSAGE_BYTES,
     LaunchRequest,
     LaunchResponse,
-    shorten_socket_path,
 )
 from fedanswer.protocol.encoding import decode_message, encode_message
 from fedanswer.protocol.launch import EnclaveConfig, EnclaveRole

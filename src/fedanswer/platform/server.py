@@ -8,12 +8,12 @@ import socketserver
 from contextlib import suppress
 from typing import Any
 
+from fedanswer.directories import shorten_socket_path
 from fedanswer.errors import FedanswerError
 from fedanswer.logs import log_event
 from fedanswer.platform.attester import Attester
 from fedanswer.platform.config import PlatformConfig
 from fedanswer.platform.isolation import protect_memory
-from fedanswer.platform.messages import shorten_socket_path
 from fedanswer.platform.monitor import Monitor
 from fedanswer.platform.replica import is_platform_listening
 
