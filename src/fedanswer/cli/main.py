@@ -38,7 +38,9 @@ def run_command(name: str, arguments: list[str]) -> None:
     except (FedanswerError, OSError) as cause:
         error = FedanswerError("io_error", str(cause)) if isinstance(cause, OSError) else cause
         if "--json" in arguments:
-            print(json.dumps({"error": vars(error)}))
+            names = ("code", "message", "silos")
+            fields = {name: value for name, value in vars(error).items() if name in names}
+            print(json.dumps({"error": fields}))
         else:
             print(f"Error ({error.code}): {error.message}", file=sys.stderr)
         sys.exit(error.exit_code)
