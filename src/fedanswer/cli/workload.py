@@ -93,7 +93,7 @@ def generate_load(
 
 @app.command("fetch")
 def fetch_answers(history_directory: Path, profile_paths: Profiles) -> None:
-    """Fetch every answer that a --profile received, and add the fetches to the history."""
+    """After all faults have ended, fetch and record every answer that a --profile received."""
     history = read_history(history_directory)
     with open_recorder(history_directory) as record:
         asyncio.run(fetch_all_answers(history, profile_paths, record))

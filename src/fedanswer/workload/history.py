@@ -61,9 +61,10 @@ class Ask(Operation):
 
 
 class Fetch(Operation):
-    """A fetch of a saved answer."""
+    """A fetch of a saved answer. If `is_final`, all faults had ended, so it had to succeed."""
 
     answer_id: str
+    is_final: bool = False
     digest: str | None = None
 
 

@@ -7,13 +7,14 @@ import math
 import multiprocessing
 import os
 import time
+from collections import deque
 from collections.abc import AsyncIterator, Iterator, Mapping, Sequence
-from concurrent.futures import ProcessPoolExecutor
+from concurrent.futures import ProcessPoolExecutor, wait
 from contextlib import AsyncExitStack, contextmanager, suppress
 from dataclasses import dataclass, field
 from pathlib import Path
 from random import Random
-from threading import Barrier, BrokenBarrierError
+from threading import Barrier, BrokenBarrierError, Event
 
 import uvloop
 
@@ -33,6 +34,7 @@ from fedanswer.workload.questions import (
 from fedanswer.workload.report import CLIENT_ROLE
 
 MAX_QUERIES_PER_S_PER_PROCESS = 250
+STOP_POLL_INTERVAL_S = 0.5
 
 
 @dataclass(frozen=True)
@@ -65,28 +67,32 @@ class Load:
 @contextmanager
 def run_load(
     load: Load, history_directory: Path, role_by_process_id: Mapping[int, str] | None = None
-) -> Iterator[None]:
+) -> Iterator[Event]:
     """Run `load` in worker processes: enter when it starts, and exit when it has ended.
 
-    The history also gets the CPU time that the processes of `role_by_process_id` used meanwhile.
+    Setting the yielded event ends it before `duration_s`. The history also gets the CPU time that
+    the processes of `role_by_process_id` used meanwhile.
     """
     roles = role_by_process_id or {}
     worker_count = load.query_process_count + bool(load.silo_config_paths)
     context = multiprocessing.get_context("spawn")
     with context.Manager() as manager, ProcessPoolExecutor(worker_count or 1, context) as pool:
-        barrier = manager.Barrier(worker_count + 1)
+        barrier, stop = manager.Barrier(worker_count + 1), manager.Event()
         workers = [
-            pool.submit(_run_worker, load, index, barrier, history_directory)
+            pool.submit(_run_worker, load, index, barrier, stop, history_directory)
             for index in range(worker_count)
         ]
-        with suppress(BrokenBarrierError):  # A worker failed, and `result` raises the cause.
+        try:
             barrier.wait()
             deadline = time.monotonic() + load.duration_s
             initial_cpu_s = {process_id: read_cpu_seconds(process_id) for process_id in roles}
-            yield
-        for worker in workers:
-            worker.result()
-        time.sleep(max(0, deadline - time.monotonic()))
+            yield stop
+            stop.wait(deadline - time.monotonic())
+            wait(workers)
+        finally:
+            stop.set()
+            for worker in workers:
+                worker.result()
         with open_recorder(history_directory) as record:
             for process_id, role in roles.items():
                 record(CpuTime(role, read_cpu_seconds(process_id) - initial_cpu_s[process_id]))
@@ -98,98 +104,104 @@ def read_cpu_seconds(process_id: int) -> float:
     return (int(fields[11]) + int(fields[12])) / os.sysconf("SC_CLK_TCK")
 
 
-async def schedule_arrivals(random: Random, rate: float, duration_s: float) -> AsyncIterator[float]:
-    """Yield the Unix time of each arrival of a Poisson process, no earlier than that time."""
-    started_at, offset_s = time.time(), 0.0
-    while rate and (offset_s := offset_s + random.expovariate(rate)) < duration_s:
-        while (delay_s := started_at + offset_s - time.time()) > 0:
-            await asyncio.sleep(max(delay_s, 0.001))
-        yield started_at + offset_s
-
-
-def _run_worker(load: Load, index: int, barrier: Barrier, history_directory: Path) -> None:
-    async def run_role(record: Recorder) -> None:
-        async with AsyncExitStack() as stack:
-            if index < load.query_process_count:
-                clients = [await _connect_client(load, stack, path) for path in load.profile_paths]
-                jobs = [_send_questions(load, index, clients, record)]
-            else:
-                silos = await asyncio.gather(
-                    *(_import_retractables(load, stack, path) for path in load.silo_config_paths)
-                )
-                jobs = [_send_retractions(load, *silo, record) for silo in silos]
-            gc.freeze()
-            await asyncio.to_thread(barrier.wait)
-            initial_cpu_s = time.process_time()
-            await asyncio.gather(*jobs)
-            record(CpuTime(CLIENT_ROLE, time.process_time() - initial_cpu_s))
-
+def _run_worker(load: Load, index: int, barrier: Barrier, stop: Event, directory: Path) -> None:
     try:
-        with open_recorder(history_directory) as record, suppress(BrokenBarrierError):
-            uvloop.run(run_role(record))
+        with open_recorder(directory) as record, suppress(BrokenBarrierError):
+            uvloop.run(_Worker(load, index, record).run(barrier, stop))
     except BaseException:
         barrier.abort()
         raise
 
 
-async def _connect_client(load: Load, stack: AsyncExitStack, profile_path: Path) -> AsyncClient:
-    client = await stack.enter_async_context(AsyncClient.from_profile(profile_path))
-    # A client verifies evidence before its first request, which is not part of the load.
-    question = create_question(load.consortium, "absent_identifier", 0)
-    await operations.ask_question(client, "warm-up", question)
-    return client
+@dataclass
+class _Worker:
+    """One process of a load. The worker after the last query process sends all retractions."""
 
+    load: Load
+    index: int
+    record: Recorder
+    is_stopped: bool = False
 
-async def _send_questions(
-    load: Load, index: int, clients: Sequence[AsyncClient], record: Recorder
-) -> None:
-    random = Random(f"{load.stream_seed}/{index}")
-    if load.is_skewed:
-        questions = generate_questions(load.consortium, random.getrandbits(32))
-    else:  # Workers split one stream, so that no two of them send the same question.
-        stream = generate_questions(load.consortium, load.stream_seed, is_skewed=False)
-        questions = itertools.islice(stream, index, None, load.query_process_count)
+    async def run(self, barrier: Barrier, stop: Event) -> None:
+        async with AsyncExitStack() as stack:
+            if self.index < self.load.query_process_count:
+                connections = (self._connect_client(stack, p) for p in self.load.profile_paths)
+                jobs = [self._send_questions(await asyncio.gather(*connections))]
+            else:
+                imports = (self._import_documents(stack, p) for p in self.load.silo_config_paths)
+                jobs = [self._send_retractions(*silo) for silo in await asyncio.gather(*imports)]
+            gc.freeze()
+            await asyncio.to_thread(barrier.wait)
+            initial_cpu_s = time.process_time()
+            senders = asyncio.gather(*jobs)
+            self.is_stopped = await asyncio.to_thread(stop.wait, self.load.duration_s)
+            await senders
+            self.record(CpuTime(CLIENT_ROLE, time.process_time() - initial_cpu_s))
 
-    async def send_question(rank: int, question: Question, scheduled_at: float) -> None:
-        client, investigator = clients[rank % len(clients)], f"investigator-{rank}"
-        ask = await operations.ask_question(client, investigator, question, scheduled_at)
-        record(ask)
-        if ask.answer and int(ask.answer.digest[:4], 16) < load.fetch_share * 2**16:
-            record(await operations.fetch_answer(client, investigator, ask.answer.id))
+    async def _schedule_arrivals(self, random: Random, rate: float) -> AsyncIterator[float]:
+        """Yield the Unix time of each arrival of a Poisson process, no earlier than that time."""
+        scheduled_at = time.time()
+        ends_at = scheduled_at + self.load.duration_s
+        while True:
+            scheduled_at += random.expovariate(rate) if rate else math.inf
+            while (delay_s := min(scheduled_at, ends_at) - time.time()) > 0 and not self.is_stopped:
+                await asyncio.sleep(min(max(delay_s, 0.001), STOP_POLL_INTERVAL_S))
+            if scheduled_at >= ends_at or self.is_stopped:
+                return
+            yield scheduled_at
 
-    async with asyncio.TaskGroup() as tasks:
-        rate = load.queries_per_s / load.query_process_count
-        async for scheduled_at in schedule_arrivals(random, rate, load.duration_s):
-            rank = sample_zipf(random, load.investigator_count)
-            tasks.create_task(send_question(rank, next(questions), scheduled_at))
+    async def _connect_client(self, stack: AsyncExitStack, profile_path: Path) -> AsyncClient:
+        client = await stack.enter_async_context(AsyncClient.from_profile(profile_path))
+        # A client verifies evidence before its first request, which is not part of the load.
+        question = create_question(self.load.consortium, "absent_identifier", 0)
+        await operations.ask_question(client, "warm-up", question)
+        return client
 
+    async def _send_questions(self, clients: Sequence[AsyncClient]) -> None:
+        load = self.load
+        random = Random(f"{load.stream_seed}/{self.index}")
+        if load.is_skewed:
+            questions = generate_questions(load.consortium, random.getrandbits(32), mix=load.mix)
+        else:  # Workers split one stream, so that no two of them send the same question.
+            stream = generate_questions(
+                load.consortium, load.stream_seed, is_skewed=False, mix=load.mix
+            )
+            questions = itertools.islice(stream, self.index, None, load.query_process_count)
 
-async def _import_retractables(
-    load: Load, stack: AsyncExitStack, config_path: Path
-) -> tuple[AsyncSiloAdmin, list[str]]:
-    admin = await stack.enter_async_context(AsyncSiloAdmin.from_config(config_path))
-    # Retraction is permanent, so each run needs new serials.
-    first_serial = time.time_ns()
-    documents = [
-        load.consortium.create_retractable_document(first_serial + offset)
-        for offset in range(math.ceil(load.retractions_per_s * load.duration_s))
-    ]
-    await admin.import_documents(documents)
-    return admin, [document.id for document in documents]
+        async def send_question(rank: int, question: Question, scheduled_at: float) -> None:
+            client, investigator = clients[rank % len(clients)], f"investigator-{rank}"
+            ask = await operations.ask_question(client, investigator, question, scheduled_at)
+            self.record(ask)
+            if ask.answer and int(ask.answer.digest[:4], 16) < load.fetch_share * 2**16:
+                self.record(await operations.fetch_answer(client, investigator, ask.answer.id))
 
+        async with asyncio.TaskGroup() as tasks:
+            rate = load.queries_per_s / load.query_process_count
+            async for scheduled_at in self._schedule_arrivals(random, rate):
+                rank = sample_zipf(random, load.investigator_count)
+                tasks.create_task(send_question(rank, next(questions), scheduled_at))
 
-async def _send_retractions(
-    load: Load, admin: AsyncSiloAdmin, document_ids: Sequence[str], record: Recorder
-) -> None:
-    async def send_retraction(selected_ids: list[str]) -> None:
-        if selected_ids:
-            record(await operations.retract_documents(admin, selected_ids))
+    async def _import_documents(
+        self, stack: AsyncExitStack, config_path: Path
+    ) -> tuple[AsyncSiloAdmin, deque[str]]:
+        admin = await stack.enter_async_context(AsyncSiloAdmin.from_config(config_path))
+        first_serial = time.time_ns()  # Retraction is permanent, so each run needs new serials.
+        documents = [
+            self.load.consortium.create_retractable_document(first_serial + offset)
+            for offset in range(math.ceil(self.load.retractions_per_s * self.load.duration_s))
+        ]
+        await admin.import_documents(documents)
+        return admin, deque(document.id for document in documents)
 
-    remaining_ids = iter(document_ids)
-    async with asyncio.TaskGroup() as tasks:
-        tasks.create_task(asyncio.sleep(load.duration_s))
-        random = Random(f"{load.stream_seed}/{admin.member}")
-        async for _ in schedule_arrivals(random, load.retractions_per_s, load.duration_s):
-            tasks.create_task(send_retraction(list(itertools.islice(remaining_ids, 1))))
-    await send_retraction(list(remaining_ids))
-    record(await operations.read_usage(admin))
+    async def _send_retractions(self, admin: AsyncSiloAdmin, document_ids: deque[str]) -> None:
+        async def send_retraction(*selected_ids: str) -> None:
+            self.record(await operations.retract_documents(admin, selected_ids))
+
+        async with asyncio.TaskGroup() as tasks:
+            random = Random(f"{self.load.stream_seed}/{admin.member}")
+            async for _ in self._schedule_arrivals(random, self.load.retractions_per_s):
+                if document_ids:
+                    tasks.create_task(send_retraction(document_ids.popleft()))
+        if document_ids:  # They would outrank the next run's documents.
+            await send_retraction(*document_ids)
+        self.record(await operations.read_usage(admin))

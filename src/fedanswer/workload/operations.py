@@ -50,9 +50,11 @@ async def ask_question(
     return ask
 
 
-async def fetch_answer(client: AsyncClient, investigator: str, answer_id: str) -> Fetch:
+async def fetch_answer(
+    client: AsyncClient, investigator: str, answer_id: str, *, is_final: bool = False
+) -> Fetch:
     """Fetch `answer_id`."""
-    async with _observe_operation(fetch := Fetch(answer_id)):
+    async with _observe_operation(fetch := Fetch(answer_id, is_final)):
         fetch.digest = compute_digest(await client.fetch(answer_id, investigator=investigator))
     return fetch
 
@@ -74,14 +76,14 @@ async def read_usage(admin: AsyncSiloAdmin) -> Usage:
 async def fetch_all_answers(
     history: Iterable[Event], profile_paths: Iterable[Path], record: Recorder
 ) -> None:
-    """Fetch every answer in `history` that a member of `profile_paths` received."""
+    """After all faults, fetch every answer that a member of `profile_paths` received."""
     answers_by_member = defaultdict(list)
     for ask, answer in select_answers(history):
         answers_by_member[ask.member].append((ask.investigator, answer.id))
 
     async def fetch_remaining(client: AsyncClient, answers: Iterator[tuple[str, str]]) -> None:
         for investigator, answer_id in answers:
-            record(await fetch_answer(client, investigator, answer_id))
+            record(await fetch_answer(client, investigator, answer_id, is_final=True))
 
     for path in profile_paths:
         async with AsyncClient.from_profile(path) as client:

@@ -51,7 +51,8 @@ def check_saved_answers(history: Sequence[Event]) -> Verdict:
     violations += [
         f"a fetch of {fetch.answer_id} returned {fetch.error or 'different content'}"
         for fetch in fetches
-        if fetch.error not in TRANSIENT_ERRORS and fetch.digest != digests[fetch.answer_id]
+        if (fetch.is_final or fetch.error not in TRANSIENT_ERRORS)
+        and fetch.digest != digests[fetch.answer_id]
     ]
     return Verdict(sum(not fetch.error for fetch in fetches), violations)
 

@@ -42,7 +42,7 @@ class Report(msgspec.Struct):
     member_precision: float
     wrong_answers: dict[str, int]
     refusals: dict[str, int]
-    refusal_p99_ms: float
+    refusal_max_ms: float
     fetch_errors: dict[str, int]
     fetch_p99_ms: float
     retraction_errors: dict[str, int]
@@ -121,11 +121,13 @@ def summarize_history(history: Sequence[Event], unhealthy_silos: Collection[str]
         member_precision=_divide(found_count, found_count + extra_count, 6),
         wrong_answers=dict(Counter(defects)),
         refusals=_count_errors(asks),
-        refusal_p99_ms=_compute_p99_ms(ask for ask in asks if ask.error),
+        refusal_max_ms=_compute_duration_ms([ask for ask in asks if ask.error], 100),
         fetch_errors=_count_errors(fetches),
-        fetch_p99_ms=_compute_p99_ms(fetch for fetch in fetches if not fetch.error),
+        fetch_p99_ms=_compute_duration_ms([each for each in fetches if not each.error], 99),
         retraction_errors=_count_errors(retractions),
-        retraction_p99_ms=_compute_p99_ms(event for event in retractions if not event.error),
+        retraction_p99_ms=_compute_duration_ms(
+            [each for each in retractions if not each.error], 99
+        ),
         cpu_ms_per_query=_divide(service_cpu_ms or math.nan, len(asks), 2),
         cpu_ms_per_query_by_role={role: _divide(cpu_ms[role], len(asks), 2) for role in cpu_ms},
     )
@@ -139,5 +141,6 @@ def _count_errors(operations: Iterable[Operation]) -> dict[str, int]:
     return dict(Counter(operation.error for operation in operations if operation.error))
 
 
-def _compute_p99_ms(operations: Iterable[Operation]) -> float:
-    return compute_percentile_ms((event.finished_at - event.sent_at for event in operations), 99)
+def _compute_duration_ms(operations: Iterable[Operation], percentile: float) -> float:
+    durations_s = (operation.finished_at - operation.sent_at for operation in operations)
+    return compute_percentile_ms(durations_s, percentile)

@@ -1,0 +1,1 @@
+"""Named fault scenarios on real processes under load."""

@@ -1,0 +1,150 @@
+"""P1: a silo's passages, statistics and scores reach only the enclave and the asker."""
+
+import os
+import signal
+import socket
+import subprocess
+from contextlib import contextmanager
+from pathlib import Path
+
+import numpy as np
+import pytest
+
+from benchmarks.quality.in_process import search_silos
+from fedanswer import Client
+from fedanswer.config import parse_address
+from fedanswer.enclave.answering.scoring import score_batch
+from fedanswer.workload.canaries import encode_needles, scan_files, scan_process_memory
+from tests.platform.helpers import wait_until
+from tests.promises.support import ASKER, BYSTANDER, CONSORTIUM, DOCUMENT_COUNT, OWNER
+
+CANARY = CONSORTIUM.get_canary(0)
+CANARY_QUESTION = f"Who has seen account {CONSORTIUM.get_canary_account(0)}?"
+SCORED_QUESTION = "transfer payment deposit card wire branch check cash"
+CAPTURE_END_MARKER = "end of the packet capture"
+
+requires_root = pytest.mark.skipif(os.geteuid() != 0, reason="reads memory or captures packets")
+
+
+@pytest.fixture(scope="module")
+def secrets():
+    """Recompute in this process what OWNER sends to the enclave, and how the enclave scores it."""
+    silos = [list(CONSORTIUM.generate_documents(index, DOCUMENT_COUNT)) for index in range(3)]
+    ((_, _, plans, replies),) = search_silos(silos, [SCORED_QUESTION]).batches
+    scores = score_batch(plans, replies, np.ones((3, 1), bool), replies["kinds"] > 0).scores[0, 0]
+    return {
+        "passage": CANARY,
+        "index_size": replies[0]["passage_count"].tobytes() + replies[0]["total_length"].tobytes(),
+        "term_statistics": replies[0]["passage_frequencies"][:8].tobytes(),
+        "scores": scores.tobytes(),
+    }
+
+
+@pytest.fixture(scope="module")
+def needles(cluster, secrets):
+    answer = ask_questions(cluster)
+    reference = bytes.fromhex(answer.citations[0].reference)
+    return encode_needles(secrets | {"reference": reference})
+
+
+def ask_questions(cluster):
+    with Client.from_profile(cluster.get_profile_path(ASKER)) as client:
+        answer = client.ask(CANARY_QUESTION, investigator="alice", wait_for_all=True)
+        assert CANARY in client.fetch(answer.id, investigator="alice").citations[0].excerpt
+        scored = client.ask(SCORED_QUESTION, investigator="alice", wait_for_all=True)
+        assert scored.contributed == CONSORTIUM.silo_names
+    return answer
+
+
+def join_secrets(secrets):
+    return b" ".join(each.encode() if isinstance(each, str) else each for each in secrets.values())
+
+
+def scan_node_memory(cluster, name, needles):
+    process_ids = cluster.get_node(name).pids
+    assert process_ids
+    return set().union(*(scan_process_memory(process_id, needles) for process_id in process_ids))
+
+
+@contextmanager
+def send_to_coordinator(cluster, name, plaintext):
+    """Send an incomplete request body, which the coordinator keeps in memory."""
+    header = f"POST /v1/policies HTTP/1.1\r\nHost: test\r\nContent-Length: {len(plaintext) + 1}"
+    with socket.create_connection(parse_address(cluster.get_node(name).addresses[0])) as connection:
+        connection.sendall(header.encode() + b"\r\n\r\n" + plaintext)
+        yield
+
+
+@contextmanager
+def capture_traffic(cluster, path):
+    """Write every packet to or from a port of `cluster` to `path`."""
+    addresses = [address for node in cluster.get_status().nodes for address in node.addresses]
+    port_filter = " or ".join(f"tcp port {parse_address(address)[1]}" for address in addresses)
+    command = ["tcpdump", "-i", "lo", "-n", "-U", "-B", "65536", "-w", "-", port_filter]
+    marker = encode_needles({"marker": CAPTURE_END_MARKER})
+    with (
+        path.open("wb") as file,
+        subprocess.Popen(command, stdout=file, stderr=subprocess.PIPE, text=True) as tcpdump,
+    ):
+        try:
+            assert "listening on" in tcpdump.stderr.readline()
+            yield
+            with send_to_coordinator(cluster, "coordinator-0", CAPTURE_END_MARKER.encode()):
+                wait_until(lambda: scan_files(path, marker))
+        finally:
+            tcpdump.send_signal(signal.SIGINT)
+        assert "\n0 packets dropped by kernel" in tcpdump.stderr.read()
+
+
+@requires_root
+def test_traffic_holds_no_secret(cluster, needles, tmp_path):
+    path = tmp_path / "traffic.pcap"
+    with capture_traffic(cluster, path):
+        cluster.kill_node("replica-0")  # The capture then includes key release and catch-up.
+        ask_questions(cluster)
+        cluster.start_node("replica-0")
+        ask_questions(cluster)
+    assert scan_files(path, needles) == {}
+
+
+@requires_root
+def test_only_the_owner_and_enclaves_hold_secrets_in_memory(cluster, needles):
+    ask_questions(cluster)
+    for name in ("coordinator-0", "coordinator-1", "platform-0", ASKER, BYSTANDER):
+        assert scan_node_memory(cluster, name, needles) == set(), name
+    # The needles are the bytes that the running service really handles.
+    holders = (OWNER, "replica-0", "replica-1", "replica-2")
+    found = set().union(*(scan_node_memory(cluster, name, needles) for name in holders))
+    assert found == set(needles.values())
+
+
+def test_no_disk_or_log_outside_the_owner_holds_a_secret(cluster, needles):
+    owner_directory = Path(cluster.get_node(OWNER).data_directory)
+    paths = scan_files(cluster.directory, needles)
+    assert paths, "the owner's own files hold the reference"
+    assert [path for path in paths if not path.is_relative_to(owner_directory)] == []
+
+
+def test_scan_detects_secrets_in_a_log(cluster, secrets):
+    log_path = Path(cluster.get_node("coordinator-0").log_file)
+    original = log_path.read_bytes()
+    try:
+        log_path.write_bytes(original + join_secrets(secrets))
+        assert scan_files(log_path.parent, encode_needles(secrets)) == {log_path: set(secrets)}
+    finally:
+        log_path.write_bytes(original)
+
+
+@requires_root
+def test_scans_detect_secrets_sent_to_a_coordinator(cluster, secrets, tmp_path):
+    path, needles = tmp_path / "traffic.pcap", encode_needles(secrets)
+    try:
+        with (
+            capture_traffic(cluster, path),
+            send_to_coordinator(cluster, "coordinator-1", join_secrets(secrets)),
+        ):
+            wait_until(lambda: scan_node_memory(cluster, "coordinator-1", needles) == set(secrets))
+        assert scan_files(path, needles) == {path: set(secrets)}
+    finally:
+        cluster.kill_node("coordinator-1")
+        cluster.start_node("coordinator-1")
