@@ -23,13 +23,14 @@ from fedanswer.protocol.encoding import encode_message
 from fedanswer.protocol.fanout import SearchBatch
 from fedanswer.protocol.search import Plan, get_reply_dtype, pack_plans
 from fedanswer.silo.gate import Gate, decode_batch
+from fedanswer.silo.inline_budget import InlineBudget
 from fedanswer.silo.quota import Quota
 from fedanswer.silo.record_log import RecordLog
 from fedanswer.silo.releasing import Releaser
 
-DURATION_S = 3
+DURATION_S = 2
 ASKERS = [f"bank-{index % 120:03}/investigator-{index}" for index in range(3000)]
-DESIGNS = ("worker thread", "event loop", "worker thread, no log")
+DESIGNS = ("worker thread", "event loop", "event loop, no log", "harness only")
 
 
 def search_nothing(shape, *_):
@@ -51,16 +52,15 @@ def create_payloads(query_count, batch_count):
 def create_releaser(directory, design):
     gate = Gate(SimpleNamespace(version=1, current=SimpleNamespace(minimum_daily_limit=0)), 1, 0)
     gate.is_recovering = False
-    collection = SimpleNamespace(retraction_version=0, search=search_nothing)
+    collection = SimpleNamespace(retraction_version=0, passage_count=10_000, search=search_nothing)
     log = SimpleNamespace(append_records=len) if "no log" in design else RecordLog(Path(directory))
-    releaser = Releaser(collection, log, gate, 256, lambda: None)
+    releaser = Releaser(
+        collection, log, gate, InlineBudget("event loop" in design), 256, lambda: None
+    )
     limits = {"investigator_limit": 10**9, "member_limit": 10**9}
     quota = releaser.quota = Quota(b"", [], top_k=3, now_s=time.time(), **limits)
     quota.commit_top_up(quota.create_top_up())
     quota.cancel_batch(quota.admit_batch(time.time(), ASKERS, 3))
-    if design == "event loop":
-        releaser._workers = SimpleNamespace(submit=lambda function: function())
-        releaser._loop = SimpleNamespace(call_soon_threadsafe=lambda call, *rest: call(*rest))
     return releaser
 
 
@@ -68,12 +68,16 @@ async def measure_batches(directory, design, query_count, rate):
     releaser = create_releaser(directory, design)
     link = SimpleNamespace(queued_bytes=0, closed=asyncio.Event(), send=lambda *_: None)
     payloads = list(create_payloads(query_count, (DURATION_S + 1) * rate))
+    shape = decode_batch(payloads[0]).shape
     for index, payload in enumerate(payloads):
         if index == rate:  # The first second warms up.
             start_s = time.process_time()
-        releaser.handle_batch(link, "0" * 96, decode_batch(payload))
+        if design == "harness only":  # The wake-up and the canned reply, which all designs include.
+            search_nothing(shape)
+        else:
+            releaser.handle_batch(link, "0" * 96, decode_batch(payload))
         await asyncio.sleep(random.uniform(0.5, 1.5) / rate)
-    if set(releaser.query_counts) != {"searched"}:
+    if set(releaser.query_counts) - {"searched"}:
         raise RuntimeError(f"query_counts={releaser.query_counts}")
     return (time.process_time() - start_s) / (DURATION_S * rate)
 

@@ -1,3 +1,4 @@
+import asyncio
 from contextlib import closing, suppress
 
 import pytest
@@ -39,10 +40,11 @@ entries = st.one_of(
 @given(st.lists(entries, max_size=12), st.randoms())
 def test_merge_ignores_order_and_duplicates(items, generator):
     shuffled = generator.sample(items * 2, 2 * len(items))
-    expected = list(LedgerState(items))
-    merged = list(LedgerState(decode_entry(encode_entry(entry)) for entry in shuffled))
-    assert len(merged) == len(expected)
-    assert all(entry in expected for entry in merged)
+    expected = LedgerState(items)
+    merged = LedgerState(decode_entry(encode_entry(entry)) for entry in shuffled)
+    assert merged.retracted_ids == expected.retracted_ids
+    assert len(list(merged)) == len(list(expected))
+    assert all(entry in expected for entry in merged if not isinstance(entry, Retraction))
 
 
 @settings(deadline=None)
@@ -76,7 +78,7 @@ class MemoryStore:
         self.payloads = []
         self.is_available = True
 
-    async def open_ledger(self):
+    async def open_ledger(self, key):
         boot = Boot(1, b"")
         return OpenedLedger(boot, [LedgerEntry(boot, *item) for item in enumerate(self.payloads)])
 
@@ -110,13 +112,20 @@ async def test_each_copy_repairs_the_other(tmp_path):
     assert b"CASE-SECRET" not in b"".join(store.payloads)
 
 
-async def test_checkpoint_replaces_superseded_top_ups(tmp_path):
+async def test_checkpoint_drops_superseded_top_ups_and_keeps_concurrent_appends(tmp_path):
     store = MemoryStore()
-    top_ups = [Reservation(KEY, 1, 5, 5, {"a/x": AccountRecord(n, n, n + 5)}) for n in range(500)]
-    await boot_ledger(tmp_path / "first", store, [*top_ups, Retraction(("1",))])
-    await boot_ledger(tmp_path / "first", store)
-    assert len(store.payloads) == 2
-    assert await boot_ledger(tmp_path / "second", store) == [top_ups[-1], Retraction(("1",))]
+    top_ups = [Reservation(KEY, 1, 5, 5, {"a/x": AccountRecord(n, n, n + 5)}) for n in range(2000)]
+    with closing(DurableLedger(tmp_path / "first", KEY, store)) as ledger:
+        await ledger.recover_state()
+        await ledger.append_entries(top_ups)
+        checkpoint = asyncio.create_task(ledger.checkpoint_if_due())
+        for index in range(50):
+            await ledger.append_entries([Retraction((str(index),))])
+        await checkpoint
+    assert len(store.payloads) <= 51
+    for directory, copy in ((tmp_path / "empty", store), (tmp_path / "first", MemoryStore())):
+        reservation, retraction = await boot_ledger(directory, copy)
+        assert (reservation, len(retraction.document_ids)) == (top_ups[-1], 50)
 
 
 async def test_unreadable_ledger_is_never_taken_for_an_empty_one(tmp_path):

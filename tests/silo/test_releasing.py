@@ -17,6 +17,7 @@ from fedanswer.protocol.document import Document
 from fedanswer.protocol.fanout import REPLY_HEADER
 from fedanswer.protocol.search import get_plans_dtype, get_reply_dtype
 from fedanswer.silo.gate import Gate
+from fedanswer.silo.inline_budget import InlineBudget
 from fedanswer.silo.quota import Quota
 from fedanswer.silo.record_log import RecordLog
 from fedanswer.silo.release_log import read_releases
@@ -41,7 +42,14 @@ class Harness:
         self.log = log
         self.gate = Gate(MemoryConsortium().chain, 10**6, time.monotonic())
         self.gate.is_recovering = False
-        self.releaser = Releaser(collection, log, self.gate, MAX_QUEUED_BATCHES, lambda: None)
+        self.releaser = Releaser(
+            collection,
+            log,
+            self.gate,
+            InlineBudget(is_enabled=False),
+            MAX_QUEUED_BATCHES,
+            lambda: None,
+        )
         self._log_directory = log_directory
         self._pending = {}
         self.set_limit(10**6)

@@ -3,7 +3,6 @@
 import asyncio
 from collections.abc import Iterable
 from pathlib import Path
-from typing import NamedTuple
 
 from fedanswer.crypto.symmetric import decrypt_record, encrypt_record
 from fedanswer.errors import RefusalError, VerificationError
@@ -14,18 +13,16 @@ from fedanswer.silo.ledger import Entry, LedgerState, decode_entry, encode_entry
 from fedanswer.silo.record_log import RecordLog, list_log_files, parse_records
 
 APPEND_TIMEOUT_S = 15.0
+UPLOAD_TIMEOUT_S = 120.0
 RETRY_DELAY_S = 0.2
-MIN_CHECKPOINT_BYTES = 64 * 1024
-
-
-class _Merge(NamedTuple):
-    state: LedgerState
-    all_payloads: list[bytes]
-    local_only_payloads: list[bytes]
+MIN_CHECKPOINT_BYTES = 256 * 1024
 
 
 class DurableLedger:
-    """Every method that reaches the stores raises FencedError once a later boot has taken over."""
+    """Every method that reaches the stores raises FencedError once a later boot has taken over.
+
+    `_payloads` restates the whole ledger. It is kept encrypted, which is its most compact form.
+    """
 
     def __init__(self, directory: Path, key: bytes, store: StoreClient) -> None:
         self._key = key
@@ -33,6 +30,9 @@ class DurableLedger:
         self._earlier_files = list_log_files(directory)
         self._log = RecordLog(directory)
         self._recovered = asyncio.Event()
+        self._payloads: list[bytes] = []
+        self._merged_size = 0  # Of `_payloads` after the last merge.
+        self._stored_size = 0  # Of what the next boot would replay.
 
     async def recover_state(self) -> tuple[Boot, LedgerState]:
         """Fence all earlier boots, and make both copies hold their union. Waits for the stores."""
@@ -47,7 +47,7 @@ class DurableLedger:
         self, entries: Iterable[Entry], timeout_s: float = APPEND_TIMEOUT_S
     ) -> None:
         """Return once a fresh majority of stores holds `entries`, or raise RefusalError."""
-        payloads = self._encrypt_entries(entries)
+        payloads = self._add_payloads(entries)
         local_write = asyncio.get_running_loop().run_in_executor(None, self._write_log, payloads)
         try:
             async with asyncio.timeout(timeout_s):
@@ -61,38 +61,60 @@ class DurableLedger:
 
     async def append_locally(self, entries: Iterable[Entry]) -> None:
         """Write `entries` to the local copy only. The next boot uploads them."""
-        await asyncio.to_thread(self._write_log, self._encrypt_entries(entries))
+        await asyncio.to_thread(self._write_log, self._add_payloads(entries))
+
+    async def checkpoint_if_due(self) -> None:
+        """Replace both copies by their merge once they have doubled, which bounds the replay."""
+        if self._stored_size <= max(2 * self._merged_size, MIN_CHECKPOINT_BYTES):
+            return
+        replaced_files = await asyncio.to_thread(self._log.start_new_file)
+        payloads = list(self._payloads)
+        merged = await asyncio.to_thread(self._merge_payloads, payloads)
+        self._payloads[: len(payloads)] = merged  # Entries appended meanwhile follow them.
+        payloads = list(self._payloads)
+        await self._store.checkpoint_ledger(payloads)
+        self._merged_size = self._stored_size = sum(map(len, self._payloads))
+        await asyncio.to_thread(self._replace_files, replaced_files, payloads)
 
     def close(self) -> None:
         self._log.close()
 
     async def _recover_once(self) -> tuple[Boot, LedgerState]:
-        opened = await self._store.open_ledger()
+        opened = await self._store.open_ledger(self._key)
         stored_payloads = [entry.payload for entry in opened.entries]
-        merge = await asyncio.to_thread(self._merge_copies, stored_payloads)
-        merged_size = sum(map(len, merge.all_payloads))
-        if sum(map(len, stored_payloads)) > max(2 * merged_size, MIN_CHECKPOINT_BYTES):
-            await self._store.checkpoint_ledger(merge.all_payloads)
-        else:
-            await self._store.append_ledger(merge.local_only_payloads, APPEND_TIMEOUT_S)
+        state, local_only_payloads = await asyncio.to_thread(self._merge_copies, stored_payloads)
+        await self._store.append_ledger(local_only_payloads, UPLOAD_TIMEOUT_S)
+        payloads = await asyncio.to_thread(self._encrypt_entries, state)
+        self._payloads += payloads
+        self._merged_size = sum(map(len, payloads))
+        self._stored_size += sum(map(len, stored_payloads + local_only_payloads))
         self._recovered.set()
-        await asyncio.to_thread(self._replace_earlier_files, merge.all_payloads)
-        return opened.boot, merge.state
+        await asyncio.to_thread(self._replace_files, self._earlier_files, payloads)
+        return opened.boot, state
 
-    def _merge_copies(self, stored_payloads: list[bytes]) -> _Merge:
+    def _merge_copies(self, stored_payloads: list[bytes]) -> tuple[LedgerState, list[bytes]]:
+        """Return the union of both copies, and the payloads that the stores lack."""
         state = LedgerState(self._decrypt_entries(stored_payloads))
-        local_only = [
+        local_only = LedgerState(
             entry
             for path in self._earlier_files
             for entry in self._decrypt_entries(parse_records(path.read_bytes()))
             if state.apply_entry(entry)
-        ]
-        uploads = LedgerState(local_only)
-        return _Merge(state, self._encrypt_entries(state), self._encrypt_entries(uploads))
+        )
+        return state, self._encrypt_entries(local_only)
 
-    def _replace_earlier_files(self, payloads: list[bytes]) -> None:
+    def _merge_payloads(self, payloads: list[bytes]) -> list[bytes]:
+        return self._encrypt_entries(LedgerState(self._decrypt_entries(payloads)))
+
+    def _add_payloads(self, entries: Iterable[Entry]) -> list[bytes]:
+        payloads = self._encrypt_entries(entries)
+        self._payloads += payloads
+        self._stored_size += sum(map(len, payloads))
+        return payloads
+
+    def _replace_files(self, paths: list[Path], payloads: list[bytes]) -> None:
         if self._write_log(payloads):
-            for path in self._earlier_files:
+            for path in paths:
                 path.unlink(missing_ok=True)
 
     def _write_log(self, payloads: list[bytes]) -> bool:

@@ -117,7 +117,8 @@ class LedgerState:
 
     def __init__(self, entries: Iterable[Entry] = ()) -> None:
         self._reservations: dict[tuple[bytes, int], Reservation] = {}
-        self._immutable_entries: set[Retraction | Import | Dismissal] = set()
+        self._immutable_entries: set[Import | Dismissal] = set()
+        self.retracted_ids: set[str] = set()
         for entry in entries:
             self.apply_entry(entry)
 
@@ -125,6 +126,10 @@ class LedgerState:
         """Merge `entry`, and return whether it changed the state."""
         if isinstance(entry, Reservation):
             return self._apply_reservation(entry)
+        if isinstance(entry, Retraction):
+            previous_count = len(self.retracted_ids)
+            self.retracted_ids.update(entry.document_ids)
+            return len(self.retracted_ids) > previous_count
         is_new = entry not in self._immutable_entries
         self._immutable_entries.add(entry)
         return is_new
@@ -141,6 +146,8 @@ class LedgerState:
         """Yield entries whose merge is this state."""
         yield from self._reservations.values()
         yield from self._immutable_entries
+        if self.retracted_ids:  # A single retraction is mostly padding, so they are combined.
+            yield Retraction(tuple(self.retracted_ids))
 
     def _apply_reservation(self, entry: Reservation) -> bool:
         key = (entry.boot_key, entry.day)

@@ -78,6 +78,12 @@ class RecordLog:
         if result[0]:
             raise result[0]
 
+    def start_new_file(self) -> list[Path]:
+        """Return the existing files, to which nothing more will be appended."""
+        with self._lock:
+            self._close_file()
+            return list_log_files(self._directory)
+
     def close(self) -> None:
         with self._lock:
             self._is_closed = True

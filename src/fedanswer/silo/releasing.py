@@ -4,7 +4,8 @@
     worker thread   search, recheck retractions, charge, write the release log
     event loop      send
 
-Every batch gets one reply of the same size, whatever happens to it.
+A cheap batch runs entirely on the event loop (see `InlineBudget`). Every batch gets one reply of
+the same size, whatever happens to it.
 """
 
 import asyncio
@@ -24,6 +25,7 @@ from fedanswer.protocol.fanout import REPLY_HEADER, FanoutKind, SearchBatch
 from fedanswer.protocol.search import Records, get_plans_dtype, get_reply_dtype
 from fedanswer.retrieval.collection import Collection
 from fedanswer.silo.gate import Gate
+from fedanswer.silo.inline_budget import InlineBudget
 from fedanswer.silo.quota import Admission, Quota
 from fedanswer.silo.record_log import RecordLog
 from fedanswer.silo.release_log import ReleaseRecord
@@ -70,6 +72,7 @@ class Releaser:
         collection: Collection,
         release_log: RecordLog,
         gate: Gate,
+        inline_budget: InlineBudget,
         max_queued_batches: int,
         handle_quota_change: Callable[[], None],
     ) -> None:
@@ -82,6 +85,7 @@ class Releaser:
         self._handle_quota_change = handle_quota_change
         self._loop = asyncio.get_running_loop()
         self._workers = ThreadPoolExecutor(WORKER_THREAD_COUNT, "release")
+        self._inline_budget = inline_budget
         self._jobs: set[_Job] = set()
         self._unreserved_jobs: deque[_Job] = deque()
         self._queued_jobs: deque[_Job] = deque()
@@ -135,6 +139,11 @@ class Releaser:
         await asyncio.to_thread(self._workers.shutdown)
 
     def _enqueue_job(self, job: _Job) -> None:
+        work = self._collection.passage_count * job.batch.shape.term_count
+        if self._inline_budget.admit_work(work, time.monotonic()):
+            self._finish_job(job, self._run_job(job))
+            self._inline_budget.charge_work(time.monotonic())
+            return
         self._queued_jobs.append(job)
         if not self._shed_oldest(self._queued_jobs):
             self._workers.submit(self._run_newest_job)
@@ -162,21 +171,27 @@ class Releaser:
         self.query_counts[label] += batch.shape.query_count
         link.send(FanoutKind.REPLY, result)
 
-    # The remaining methods run on worker threads.
+    # The remaining methods may run on worker threads.
 
     def _run_newest_job(self) -> None:
         """Under overload, oldest-first order would make every reply late."""
         job = self._queued_jobs.pop()
-        try:
-            result = self._run_job(job)
-        except Exception as error:
-            result, self.last_error = Outcome.FAILED, error
-            if time.monotonic() - self._error_logged_s > ERROR_LOG_INTERVAL_S:
-                self._error_logged_s = time.monotonic()
-                log_error("batch_failed", error)
-        self._loop.call_soon_threadsafe(self._finish_job, job, result)
+        self._loop.call_soon_threadsafe(self._finish_job, job, self._run_job(job))
 
     def _run_job(self, job: _Job) -> bytes | Outcome:
+        start_s = time.monotonic()
+        try:
+            return self._search_and_release(job)
+        except Exception as error:
+            self.last_error = error
+            if start_s - self._error_logged_s > ERROR_LOG_INTERVAL_S:
+                self._error_logged_s = start_s
+                log_error("batch_failed", error)
+            return Outcome.FAILED
+        finally:
+            self._inline_budget.last_duration_s = time.monotonic() - start_s
+
+    def _search_and_release(self, job: _Job) -> bytes | Outcome:
         plans = np.ndarray((), get_plans_dtype(job.batch.shape), job.batch.plans)
         reply: Records | Outcome = Outcome.FAILED
         try:

@@ -20,6 +20,7 @@ from fedanswer.silo.connections import Connections
 from fedanswer.silo.durable_ledger import RETRY_DELAY_S, DurableLedger
 from fedanswer.silo.gate import TICK_INTERVAL_S, Gate
 from fedanswer.silo.imports import ImportTracker
+from fedanswer.silo.inline_budget import InlineBudget
 from fedanswer.silo.ledger import LedgerState, Reservation, Retraction
 from fedanswer.silo.quota import Quota
 from fedanswer.silo.record_log import RecordLog
@@ -66,7 +67,12 @@ class Silo:
             chain, min(config.daily_limit, config.get_member_limit()), time.monotonic()
         )
         self.releaser = Releaser(
-            collection, self._release_log, self.gate, config.max_queued_batches, self._review_quota
+            collection,
+            self._release_log,
+            self.gate,
+            InlineBudget(is_enabled=config.embedding_model is None),
+            config.max_queued_batches,
+            self._review_quota,
         )
         self.aggregators = AggregatorLinks(identity, self.releaser, self._trust_changed.set)
         self._network = Network(identity, _create_tunnel_opener(config.https_proxy))
@@ -84,7 +90,7 @@ class Silo:
             self._recover_and_top_up(),
             self._record_new_accounts(),
             self._store_trust_changes(),
-            self._watch_fence(),
+            self._maintain_ledger(),
             self._tick_gate(),
         )
         tasks: list[asyncio.Task[object]] = [asyncio.create_task(item) for item in coroutines]
@@ -142,8 +148,7 @@ class Silo:
             await self._commit_top_up()
 
     def _replay_ledger(self, state: LedgerState) -> ImportTracker:
-        retractions = state.get_entries(Retraction)
-        self.collection.retract_documents([i for entry in retractions for i in entry.document_ids])
+        self.collection.retract_documents(list(state.retracted_ids))
         return ImportTracker(state.get_required_imports(), self.collection.get_import_tokens())
 
     async def _commit_top_up(self) -> None:
@@ -191,13 +196,14 @@ class Silo:
                 self._trust_changed.set()
                 await asyncio.sleep(TRUST_RETRY_DELAY_S)
 
-    async def _watch_fence(self) -> None:
+    async def _maintain_ledger(self) -> None:
         """A superseded silo gets no batches, so no append would tell it to exit."""
         await self.recovered.wait()
         while True:
             await asyncio.sleep(FENCE_CHECK_INTERVAL_S)
             with suppress(RefusalError):
                 await self.store.check_fence()
+                await self.ledger.checkpoint_if_due()
 
     async def _tick_gate(self) -> None:
         while True:
