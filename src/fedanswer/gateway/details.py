@@ -10,6 +10,7 @@ from cryptography import x509
 from fedanswer.client.receipt import Receipt, verify_receipt
 from fedanswer.errors import RefusalError
 from fedanswer.protocol.answer import Answer
+from fedanswer.protocol.search import Plan
 from fedanswer.text.normalization import normalize_text
 from fedanswer.text.planning import plan_question
 from fedanswer.text.terms import get_indexed_keys, hash_key
@@ -40,10 +41,10 @@ def compute_details(encoded_receipt: bytes, service_id: str) -> AnswerDetails:
     enclave = verify_receipt(receipt, service_id)
     platform = x509.load_der_x509_certificate(enclave.root).subject.rfc4514_string()
     issued_at = datetime.fromtimestamp(enclave.issued_at_s, UTC)
-    terms = _get_question_terms(receipt.answer)
+    plan = _get_plan(receipt.answer)
     return AnswerDetails(
         highlights={
-            str(citation.number): find_highlights(citation.excerpt, terms)
+            str(citation.number): find_highlights(citation.excerpt, plan)
             for citation in receipt.answer.citations
             if citation.excerpt
         },
@@ -51,18 +52,18 @@ def compute_details(encoded_receipt: bytes, service_id: str) -> AnswerDetails:
     )
 
 
-def _get_question_terms(answer: Answer) -> set[int]:
+def _get_plan(answer: Answer) -> Plan:
     today = datetime.fromisoformat(answer.audit.asked_at).date()
     try:
-        plan = plan_question(answer.question, today=today).plan
+        return plan_question(answer.question, today=today).plan
     except RefusalError:  # The enclave may run another version of the analyzer.
-        return set()
+        return Plan(terms=())
+
+
+def find_highlights(excerpt: str, plan: Plan) -> list[Span]:
+    """Return the ordered, disjoint spans of `excerpt` that are indexed under a term of `plan`."""
     phrases = (phrase for alternatives in plan.identifiers for phrase in alternatives)
-    return set(plan.terms).union(*phrases)
-
-
-def find_highlights(excerpt: str, terms: set[int]) -> list[Span]:
-    """Return the ordered, disjoint spans of `excerpt` that a silo indexes under one of `terms`."""
+    terms = set(plan.terms).union(*phrases)
     # Only substitutions of equal length apply, so that offsets in `text` are offsets in `excerpt`.
     pairs = zip(excerpt, map(normalize_text, excerpt), strict=True)
     text = "".join(normalized if len(normalized) == 1 else source for source, normalized in pairs)

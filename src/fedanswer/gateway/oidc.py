@@ -40,7 +40,8 @@ class RelyingParty:
         self._config = config
         self._redirect_uri = redirect_uri
         self._client = _AuthlibClient(
-            framework=None,
+            # Only the methods that keep state in a framework session use it, and none is called.
+            framework=None,  # type: ignore[arg-type]
             client_id=config.client_id,
             client_secret=read_secret(config.client_secret_file),
             server_metadata_url=f"{config.issuer.rstrip('/')}/.well-known/openid-configuration",

@@ -12,14 +12,13 @@ const olderButton = getElement("older-history");
 export const getAnswerFragment = (id) => `#${new URLSearchParams({ answer: id })}`;
 
 function renderEntry({ id, asked_at }, answer) {
-  const labels = answer ? [summarizeAnswer(answer), answer.audit.case_reference] : [];
+  const labels = [formatTime(asked_at), answer?.audit.case_reference].filter(Boolean);
   const link = createElement(
     "a",
     { href: getAnswerFragment(id) },
     createElement("bdi", { className: "history-question" }, answer?.question ?? "Not loaded"),
-    [...labels, formatTime(asked_at)].map(
-      (label) => label && createElement("bdi", { className: "muted" }, label),
-    ),
+    answer && createElement("span", {}, summarizeAnswer(answer)),
+    createElement("span", { className: "muted" }, labels.join(" · ")),
   );
   return createElement("li", {}, link);
 }

@@ -1,0 +1,20 @@
+import pytest
+
+from fedanswer.gateway.details import find_highlights
+from fedanswer.text.planning import plan_question
+
+
+@pytest.mark.parametrize(
+    ("question", "excerpt", "expected"),
+    [
+        ("4155550134", "He called (415) 555-0134 twice.", ["(415) 555-0134"]),
+        ("account 773100459921", "Paid 7731 0045 9921 3 times.", ["7731 0045 9921"]),
+        ("account 773100459921", "Paid 773100459922.", []),
+        ("Who has seen Jose Munoz?", "\ufb01le… 🙂 José Muñoz left.", ["José Muñoz"]),
+        ("Who has seen mule recruiting?", "The mules were recruited.", ["mules", "recruited"]),
+        ("jo@x.example", "From jo.b@x.example to JO@x.example.", ["JO@x.example"]),
+    ],
+)
+def test_highlights_follow_the_analyzer(question, excerpt, expected):
+    spans = find_highlights(excerpt, plan_question(question).plan)
+    assert [excerpt[start:end] for start, end in spans] == expected
