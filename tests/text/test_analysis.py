@@ -1,5 +1,6 @@
 from itertools import pairwise
 
+import numpy as np
 import pytest
 from hypothesis import given, settings
 from hypothesis import strategies as st
@@ -9,6 +10,7 @@ from fedanswer.protocol.document import Document
 from fedanswer.protocol.search import PASSAGE_TEXT_BYTES, pack_plans
 from fedanswer.text.analysis import PASSAGE_WORDS, SentenceFlag, analyze_documents
 from fedanswer.text.planning import KEYWORD_BYTES_PER_TERM, plan_question
+from fedanswer.text.records import analyze_chunk, tokenize_chunk
 from fedanswer.text.terms import hash_word
 from tests.text.matching import analyze_text, get_sentence_terms, get_sentences, holds_identifier
 
@@ -105,3 +107,21 @@ def test_any_question_is_planned_or_refused(question):
         assert pack_plans([plan], top_k=3)[1]["terms"].any()
         assert all(phrases and all(phrases) for phrases in plan.identifiers)
         assert len(plan.keywords.encode()) <= KEYWORD_BYTES_PER_TERM * plan.term_capacity
+
+
+@settings(max_examples=500, deadline=None)
+@given(
+    st.from_regex(r"[a-z]{4,12}|[0-9]{1,20}|[0-9]{1,6}(-[0-9]{1,6}){1,4}", fullmatch=True)
+    | st.sampled_from(["never", "three", "approx", "filed", "social", "because", "facade"]),
+    st.sampled_from(["", ".", ","]),
+)
+def test_direct_chunk_analysis_equals_tokenization(text, ending):
+    assert analyze_chunk((text + ending).encode()) == tokenize_chunk((text + ending).encode())
+
+
+def test_terms_are_unchanged_by_cache_growth_and_eviction():
+    words = [f"w{index:05}{'x' * (index % 13)}" for index in range(12_000)]
+    for count in (3_000, 12_000, 12_000):
+        batch = analyze_text(" ".join(words[:count]))
+        expected = [hash_word(word) for word in words[:count]]
+        assert batch.terms[np.isin(batch.terms, np.array(expected, np.uint64))].tolist() == expected

@@ -155,3 +155,8 @@ def test_masked_card_is_searchable_only_as_a_whole():
 def test_identifier_label_is_masked():
     labels = plan_question("card 4111 1111 1111 1111 or SSN 123456789").identifier_labels
     assert labels == ("**** **** **** 1111", "*****6789")
+
+
+@pytest.mark.parametrize("heading", ["SAR narrative: ", "SUSPICIOUS ACTIVITY REPORT\n"])
+def test_facts_after_a_dropped_heading_are_kept(heading):
+    assert get_quotable_text(heading + "Jose Munoz sent wires.") == "Jose Munoz sent wires."

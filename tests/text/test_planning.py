@@ -129,3 +129,22 @@ def test_bad_question_is_refused(question, expected_code):
 def test_empty_date_range_is_refused():
     with pytest.raises(RefusalError, match="since=2026-02-01 is after until=2026-01-01"):
         plan_question("mule", date(2026, 2, 1), date(2026, 1, 1))
+
+
+@pytest.mark.parametrize(
+    ("question", "expected_labels"),
+    [
+        ("Who has seen $9,500 sent to account 48392017?", ["48392017"]),
+        ("Who has seen $9,500 or account 48392017?", ["$9,500", "48392017"]),
+        ("Anyone seen $500 gift cards?", []),
+        ("Anyone seen John Smith (DOB 04/12/1981) at 42 Elm St, Salem, IL 62704?", ["John Smith"]),
+        ("Has anyone seen 1420 Birch Avenue?", ["1420 Birch Avenue"]),
+        ("Has anyone seen check washing? Thanks, Karen Miller", []),
+        ("Any similar activity: used car exports?", []),
+        ("Which members have seen forged papers for baroque violins?", []),
+        ("Who has seen A1 Towing Inc?", ["A1 Towing Inc"]),
+        ("ANYONE SEEN DEPOSITS OF OVER 1000 IN CASH", []),
+    ],
+)
+def test_uncertain_mention_restricts_only_as_the_subject(question, expected_labels):
+    assert list(plan_question(question).identifier_labels) == expected_labels

@@ -9,16 +9,17 @@ from numpy.typing import NDArray
 
 from fedanswer.protocol.document import Document
 from fedanswer.protocol.search import PASSAGE_TEXT_BYTES
-from fedanswer.text import chunks as flags
-from fedanswer.text.chunks import Chunks, Indices, Mask, encode_terms, split_chunks
+from fedanswer.text import records
+from fedanswer.text.chunk_cache import Indices, Values, decode_records
+from fedanswer.text.chunks import Chunks, Mask, split_chunks
 from fedanswer.text.masking import LABEL_DISTANCE, mask_text
 from fedanswer.text.normalization import join_spelled_addresses, normalize_text
 from fedanswer.text.sentences import split_sentences
-from fedanswer.text.terms import AUXILIARY_BIT, NAME_BOUNDARY, TERM_BIT
+from fedanswer.text.terms import AUXILIARY_BIT, NAME_BOUNDARY
 from fedanswer.text.tokens import scan_tokens
 
 # An index that was built with another version must be rebuilt from its documents.
-ANALYZER_VERSION = 1
+ANALYZER_VERSION = 2
 PASSAGE_WORDS = 400
 MIN_RUN_DIGITS = 3
 
@@ -55,14 +56,12 @@ def analyze_documents(documents: Sequence[Document]) -> AnalyzedBatch:
     offsets, is_dropped = split_sentences(chunks, continues_run)
     masked_source = _mask_source(chunks, run_digit_counts)
     continues_run[offsets[:-1]] = False
-    _analyze_runs(chunks, continues_run)
-    _analyze_spelled_addresses(chunks, offsets)
 
     fields = chunks.fields[offsets[:-1]]
     has_text = np.zeros(len(documents), np.bool_)
     has_text[fields[~is_dropped & (fields % 2 == 1)] // 2] = True
     is_kept = ~is_dropped & has_text[fields // 2]
-    terms, term_offsets = _collect_terms(chunks, offsets, is_kept)
+    terms, term_offsets = _collect_terms(chunks, continues_run, offsets, is_kept)
 
     firsts, limits, fields = offsets[:-1][is_kept], offsets[1:][is_kept], fields[is_kept]
     starts = chunks.starts[firsts]
@@ -98,53 +97,53 @@ def _get_offsets(counts: NDArray[np.integer]) -> Indices:
 
 def _find_runs(chunks: Chunks) -> tuple[Mask, Indices]:
     """Return for each chunk whether it continues a spaced identifier, and that run's digits."""
-    is_bank_code = np.roll(chunks.has_flag(flags.IBAN_PREFIX), 1)
+    is_bank_code = np.roll(chunks.has_flag(records.IBAN_PREFIX), 1)
     field_starts = chunks.field_offsets[chunks.field_offsets < len(chunks.headers)]
     is_bank_code[field_starts] = False
-    is_long = chunks.has_flag(flags.LONG_CODE)
+    is_long = chunks.has_flag(records.LONG_CODE)
     continues_run = (
-        np.roll(chunks.has_flag(flags.JOINS_RIGHT) | is_bank_code, 1)
-        & (chunks.has_flag(flags.JOINS_LEFT) | is_bank_code)
+        np.roll(chunks.has_flag(records.JOINS_RIGHT) | is_bank_code, 1)
+        & (chunks.has_flag(records.JOINS_LEFT) | is_bank_code)
         & ~(is_long & np.roll(is_long, 1))
     )
     continues_run[field_starts] = False
     offsets = np.flatnonzero(np.append(~continues_run, True))
-    digit_counts = np.diff(_get_offsets(chunks.headers & flags.DIGIT_COUNT)[offsets])
+    digit_counts = np.diff(_get_offsets(chunks.headers & records.DIGIT_COUNT)[offsets])
     run_digit_counts = np.repeat(digit_counts, np.diff(offsets))
     return continues_run & (run_digit_counts >= MIN_RUN_DIGITS), run_digit_counts
 
 
-def _analyze_runs(chunks: Chunks, continues_run: Mask) -> None:
-    """Replace the terms of each run's chunks with the terms of the run as a whole."""
+def _analyze_runs(chunks: Chunks, continues_run: Mask) -> tuple[Values, Indices]:
+    """Return the terms of each run as a whole, and for each term its run's first chunk."""
     edges = np.flatnonzero(np.diff(continues_run, append=False))
-    firsts, lasts, records = edges[0::2], edges[1::2], chunks.records
-    spans = chunks.get_spans(firsts, lasts)
-    for first, (start, end) in zip(firsts.tolist(), spans, strict=True):
+    encoded = []
+    for start, end in chunks.get_spans(edges[0::2], edges[1::2]):
         text = normalize_text(" ".join(chunks.searchable[start:end].decode().split()))
-        records[first] = records[first][:8] + encode_terms(text, scan_tokens(text))
-    for index in np.flatnonzero(continues_run).tolist():
-        records[index] = records[index][:8]
+        encoded.append(records.encode_record(0, text, scan_tokens(text)))
+    _, term_counts, terms = decode_records(encoded)
+    return terms, np.repeat(edges[0::2], term_counts)
 
 
-def _analyze_spelled_addresses(chunks: Chunks, sentence_offsets: Indices) -> None:
-    """Add the terms of addresses such as "jo at example dot com" to their sentence."""
-    separators = np.flatnonzero(chunks.has_flag(flags.ADDRESS_SEPARATOR))
-    sentences, positions = np.unique(
-        np.searchsorted(sentence_offsets, separators, "right"), return_index=True
-    )
-    spans = chunks.get_spans(sentence_offsets[sentences - 1], sentence_offsets[sentences] - 1)
-    for index, (start, end) in zip(separators[positions].tolist(), spans, strict=True):
+def _analyze_spelled_addresses(chunks: Chunks, sentence_offsets: Indices) -> tuple[Values, Indices]:
+    """Return the terms of addresses such as "jo at example dot com", and a chunk for each."""
+    separators = np.flatnonzero(chunks.has_flag(records.ADDRESS_SEPARATOR))
+    sentences = np.unique(np.searchsorted(sentence_offsets, separators, "right"))
+    lasts = sentence_offsets[sentences] - 1
+    encoded = []
+    for start, end in chunks.get_spans(sentence_offsets[sentences - 1], lasts):
         text = join_spelled_addresses(normalize_text(chunks.searchable[start:end].decode()))
         addresses = [token for token in scan_tokens(text) if token.kind in ("email", "url")]
-        chunks.records[index] += encode_terms(text, addresses)
+        encoded.append(records.encode_record(0, text, addresses))
+    _, term_counts, terms = decode_records(encoded)
+    return terms, np.repeat(lasts, term_counts)
 
 
 def _mask_source(chunks: Chunks, run_digit_counts: Indices) -> bytearray:
     """Return `chunks.source` with card numbers and tax IDs masked."""
-    digit_counts = chunks.headers & flags.DIGIT_COUNT
+    digit_counts = chunks.headers & records.DIGIT_COUNT
     # One chunk of 10 to 12 digits is neither a card number nor an unlabelled tax ID.
     is_selected = (run_digit_counts >= 13) | ((run_digit_counts >= 9) & (digit_counts <= 9))
-    labels = np.flatnonzero(chunks.has_flag(flags.MASKING_LABEL))
+    labels = np.flatnonzero(chunks.has_flag(records.MASKING_LABEL))
     firsts, lasts = chunks.get_windows(labels, LABEL_DISTANCE, LABEL_DISTANCE)
     numbers = np.flatnonzero(run_digit_counts >= 6)
     has_number = np.searchsorted(numbers, firsts) < np.searchsorted(numbers, lasts, "right")
@@ -160,13 +159,17 @@ def _mask_source(chunks: Chunks, run_digit_counts: Indices) -> bytearray:
 
 def _find_name_boundaries(chunks: Chunks) -> Indices:
     """Return the chunks that start a name directly after another name, stop words aside."""
-    words = np.flatnonzero(~chunks.has_flag(flags.STOP_WORD))
+    words = np.flatnonzero(~chunks.has_flag(records.STOP_WORD))
     headers = np.pad(chunks.headers[words], 2)
-    pairs = np.flatnonzero(headers[1:-3] & headers[2:-2] & flags.CAPITALIZED)
+    pairs = np.flatnonzero(headers[1:-3] & headers[2:-2] & records.CAPITALIZED)
     before, left, right, after = (headers[pairs + shift] for shift in range(4))
     # "Ana Lopez, Jose Ruiz" is a list, whereas "Customer Lopez, Jose" is one inverted name.
-    is_list = (before & left & right & after & flags.PROPER != 0) & (left & flags.CLAUSE_END != 0)
-    is_list &= (before | right) & (flags.CLAUSE_END | flags.TERMINATOR | flags.LINE_LABEL) == 0
+    is_list = (before & left & right & after & records.PROPER != 0) & (
+        left & records.CLAUSE_END != 0
+    )
+    is_list &= (before | right) & (
+        records.CLAUSE_END | records.TERMINATOR | records.LINE_LABEL
+    ) == 0
     outer_first, outer_last = (words.take(pairs + shift, mode="clip") for shift in (-2, 1))
     is_list &= outer_last - outer_first == 3
     is_list &= chunks.fields[outer_first] == chunks.fields[outer_last]
@@ -177,21 +180,29 @@ def _find_name_boundaries(chunks: Chunks) -> Indices:
 
 
 def _collect_terms(
-    chunks: Chunks, offsets: Indices, is_kept: Mask
-) -> tuple[NDArray[np.uint64], Indices]:
+    chunks: Chunks, continues_run: Mask, offsets: Indices, is_kept: Mask
+) -> tuple[Values, Indices]:
     """Return the kept sentences' terms, positional before auxiliary, and their offsets."""
-    values = np.frombuffer(bytearray().join(chunks.records), "<u8")
-    header_positions = np.append(np.flatnonzero(values < TERM_BIT), len(values))
-    sentence_positions = header_positions[offsets]
-    values[header_positions[_find_name_boundaries(chunks)]] = NAME_BOUNDARY
-    values[sentence_positions[:-1]] = 0
-    is_term = (values >= TERM_BIT) & np.repeat(is_kept, np.diff(sentence_positions))
-    positions = np.flatnonzero(is_term)
-    terms = values[positions]
-    counts = np.diff(np.searchsorted(positions, sentence_positions))[is_kept]
-    sort_keys = np.repeat(2 * np.arange(len(counts)), counts) + (terms & AUXILIARY_BIT != 0)
-    terms = terms[np.argsort(sort_keys, kind="stable")] & ~np.uint64(AUXILIARY_BIT)
-    return terms, _get_offsets(counts)
+    boundaries = np.setdiff1d(_find_name_boundaries(chunks), offsets, assume_unique=True)
+    is_outside_run = ~(continues_run | np.roll(continues_run, -1))[chunks.term_chunks]
+    sources = [
+        (chunks.terms[is_outside_run], chunks.term_chunks[is_outside_run]),
+        _analyze_runs(chunks, continues_run),
+        _analyze_spelled_addresses(chunks, offsets),
+        (np.full(len(boundaries), NAME_BOUNDARY, np.uint64), boundaries - 1),
+    ]
+    terms, term_chunks = (np.concatenate(column) for column in zip(*sources, strict=True))
+    # Positional terms sort by chunk, and auxiliary terms after the last chunk of their sentence.
+    sort_keys = 2 * term_chunks
+    auxiliary = np.flatnonzero(terms & AUXILIARY_BIT != 0)
+    sort_keys[auxiliary] = (
+        2 * offsets[np.searchsorted(offsets, term_chunks[auxiliary], "right")] - 1
+    )
+    terms[auxiliary] ^= AUXILIARY_BIT
+    order = np.argsort(sort_keys << 32 | term_chunks, kind="stable")
+    order = order[np.repeat(is_kept, np.diff(offsets))[term_chunks[order]]]
+    term_offsets = np.searchsorted(sort_keys[order], 2 * offsets[np.append(is_kept, True)])
+    return terms[order], term_offsets
 
 
 def _split_passages(documents: Indices, word_counts: Indices) -> Indices:

@@ -19,8 +19,8 @@ _PERIOD = (
     rf"|(?:{_YEARLESS},?[ -](?:of )?)?{_YEAR})(?![-/.,]?\w| \d| ?(?:dollars|euros|usd|eur))"
 )
 _FILTER = re.compile(
-    rf"\b(?:(?:between|from) (?P<first>{_PERIOD}|{_YEARLESS}) (?:and|to|through|until|-) "
-    rf"(?P<last>{_PERIOD})"
+    rf"\b(?:(?:between|from|in|during) (?P<first>{_PERIOD}|{_YEARLESS}) "
+    rf"(?:and|or|to|through|until|-) (?P<last>{_PERIOD})"
     r"|(?P<relation>on or after|on or before|since|after|before|prior to|until|through|up to|in"
     rf"|during|from) (?P<period>{_PERIOD})(?P<open> onwards?| or later)?"
     r"|(?:in|within|over|during|from|for) the (?:last|past) (?P<count>\d{1,3} )?"
@@ -53,14 +53,17 @@ def find_numeric_dates(text: str) -> list[tuple[int, int]]:
     return [match.span() for match in _NUMERIC_DATE.finditer(text)]
 
 
+def has_period(text: str) -> bool:
+    """Return whether `text` has a year, "last" or "past", as every date filter does."""
+    return _HAS_PERIOD.search(text) is not None
+
+
 def extract_date_filters(text: str, today: date | None) -> tuple[str, date, date]:
     """Return `text` without its date filters, and the first and last days that they admit.
 
     "03/04/2026" can be read in two ways and is no filter. A relative period needs `today`.
     Several bounded periods ("in 2024 or in 2026") admit the range that covers them all.
     """
-    if not _HAS_PERIOD.search(text):
-        return text, date.min, date.max
     ranges: list[tuple[date, date]] = []
 
     def remove_filter(match: re.Match[str]) -> str:

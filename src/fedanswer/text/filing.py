@@ -92,7 +92,7 @@ def find_filing_mentions(text: str) -> Iterator[tuple[int, int]]:
     """Yield the span of each phrase of `text` that makes its sentence a filing statement."""
     for match in _MENTION.finditer(text):
         start, end = match.span()
-        before = text[max(0, start - _CONTEXT_LENGTH) : start]
+        before = text[max(0, start - _CONTEXT_LENGTH // 2) : start]
         if not match["acronym"] or _is_report(match[0], before, text[end : end + _CONTEXT_LENGTH]):
             yield start, end
 

@@ -102,7 +102,7 @@ LEGAL_FORM_SYNONYMS = {
 }
 LEGAL_FORMS = parse_words(
     """llc llp lp inc ltd ltda corp plc pllc gmbh ag kg sa sarl sas srl sl bv nv oy ab pte pty fze
-    fzco"""
+    fzco cv"""
 )
 # Words that end a company's name, and are otherwise ordinary.
 COMPANY_WORDS = parse_words(

@@ -5,13 +5,13 @@ searched by its characters without separators, which is also how documents are i
 """
 
 import re
-from bisect import bisect_left
 from collections.abc import Iterator
 
 from fedanswer.text import lexicon, vocabulary
 from fedanswer.text.dates import find_numeric_dates
 from fedanswer.text.phones import get_searched_phone_keys, has_plus_prefix
-from fedanswer.text.question import ALWAYS, NEVER, Mention, Phrase, Question
+from fedanswer.text.question import ALWAYS, NEVER, PROBABLE, Mention, Phrase, Question, get_indices
+from fedanswer.text.street_addresses import find_street_addresses
 from fedanswer.text.terms import MIN_IDENTIFIER_LENGTH, is_positional
 from fedanswer.text.tokens import get_group_key, is_iban_prefix, split_runs
 from fedanswer.text.vocabulary import IDENTIFIER_LABELS, WordClass, classify_word
@@ -48,8 +48,10 @@ def find_identifiers(question: Question) -> list[Mention]:
         elif token.kind != "unspaced":
             mentions.append(_read_address(question, index))
     words = {mention.first: mention for mention in mentions if mention}
-    numbers = []
-    for first, last in _split_numbers(question) if has_digits else ():
+    if not has_digits:
+        return list(words.values())
+    numbers = list(find_street_addresses(question))
+    for first, last in _split_numbers(question, get_indices(numbers)):
         if mention := _read_amount(question, first, last) or _read_code(question, first, last):
             numbers.append(mention)
             for index in range(mention.first, mention.last):
@@ -90,23 +92,24 @@ def _read_alphabetic_identifier(question: Question, index: int) -> Mention | Non
     return None
 
 
-def _split_numbers(question: Question) -> Iterator[tuple[int, int]]:
-    """Yield the token ranges that hold at most one identifier or amount each, and no date."""
+def _split_numbers(question: Question, excluded: set[int]) -> Iterator[tuple[int, int]]:
+    """Yield token ranges with at most one identifier or amount, no date and nothing `excluded`."""
     tokens = question.tokens
-    dates: set[int] = set()
     for span in find_numeric_dates(question.text):
-        dates.update(range(*(bisect_left(tokens, end, key=lambda t: t.start) for end in span)))
+        excluded.update(question.get_token_range(*span))
     for first, last in split_runs(question.text, tokens):
         if last - first == 1 and tokens[first].kind == "word" and len(tokens[first].parts) == 1:
             continue
         length = 0
         for index in range(first, last):
-            if index in dates or (index > first and _starts_number(question, first, index, length)):
+            if index in excluded or (
+                index > first and _starts_number(question, first, index, length)
+            ):
                 if first < index:
                     yield first, index
                 is_conjunction = question.words[index].word_class == WordClass.FUNCTION
-                first, length = index + (index in dates or is_conjunction), 0
-            if index not in dates and tokens[index].kind != "word":
+                first, length = index + (index in excluded or is_conjunction), 0
+            if index not in excluded and tokens[index].kind != "word":
                 length += len(tokens[index].key)
         if first < last:
             yield first, last
@@ -166,8 +169,8 @@ def _read_amount(question: Question, first: int, last: int) -> Mention | None:
         max_topic_words = 0
     else:
         # The more significant digits an amount has, the likelier it identifies one transaction.
-        significant_count = len(key.replace(".", "").strip("0"))
-        max_topic_words = 6 if significant_count > 4 else 2 if significant_count > 2 else 1
+        significant_count = len(key.removesuffix(".99").replace(".", "").strip("0"))
+        max_topic_words = PROBABLE - 1 if significant_count > 4 else max(significant_count - 1, 0)
     return Mention(first, last, [(key,)], max_topic_words)
 
 
@@ -188,6 +191,9 @@ def _is_prose(question: Question, index: int) -> bool:
     """Return whether token `index` is an ordinary word, as in "OVER 1000" or "payee:48392017"."""
     token = question.tokens[index]
     if token.kind != "word" or token.parts[0] in lexicon.DIGIT_WORDS:
+        return False
+    is_attached = not {"/", ":"}.isdisjoint(map(question.get_separator, (index, index + 1)))
+    if is_attached and len(token.key) <= 3 and token.key not in IDENTIFIER_LABELS:
         return False
     is_hexadecimal = len(token.key) in (2, 4) and not token.key.strip("abcdef")
     return question.words[index].word_class <= WordClass.WELL_KNOWN and not is_hexadecimal
@@ -256,9 +262,9 @@ def _rate_code(question: Question, first: int, key: str, parts: list[str]) -> in
     if digit_count >= MIN_IDENTIFIER_LENGTH or (is_labelled and not is_year):
         return ALWAYS
     if len(key) > MIN_IDENTIFIER_LENGTH and (digit_count >= 3 or alternations > 2):
-        return ALWAYS if question.is_investigative else 2
+        return ALWAYS if question.is_investigative or alternations >= 5 else 2
     if is_year or not question.is_investigative:
-        return 0
+        return NEVER if is_year else 0
     return 2 if digit_count >= 3 and not key.isdigit() else 1
 
 

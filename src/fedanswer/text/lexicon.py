@@ -31,8 +31,8 @@ FUNCTION_WORDS = STOP_WORDS | parse_words(
     would wouldnt yet you your yours"""
 )
 SENTENCE_OPENERS = (FUNCTION_WORDS - {"may", "will", "do", "so"}) | parse_words(
-    """account agent analyst caller client customer funds investigator member payment please review
-    sar subject victim"""
+    """account agent aml analyst bsa caller client compliance customer funds investigator member
+    payment please review sar subject suspicious victim"""
 )
 HONORIFICS = parse_words("mr mrs ms mx dr prof messrs mme mlle sra srta")
 ABBREVIATIONS = parse_words(

@@ -1,171 +1,35 @@
-"""Mentions of people and companies in a question, in any letter case.
+"""Mentions of people in a question, in any letter case.
 
-Companies are found first, leftwards from a legal form or a word such as "Holdings". The remaining
-runs of capitalized or unlisted words are people, or companies without such a word.
+A name is a run of capitalized or unlisted words, so a company without a known ending is one too.
 """
 
 from collections.abc import Iterator
 from itertools import pairwise
 
-from fedanswer.text import gazetteer, vocabulary
+from fedanswer.text import gazetteer
 from fedanswer.text.dictionary import parse_words
 from fedanswer.text.lexicon import HONORIFICS
-from fedanswer.text.name_variants import get_company_phrases, get_name_parts, get_person_phrases
-from fedanswer.text.question import ALWAYS, NEVER, Mention, Question
-from fedanswer.text.vocabulary import WordClass, classify_word
+from fedanswer.text.name_finder import MAX_NAME_TOKENS, NameFinder
+from fedanswer.text.name_variants import get_name_parts, get_person_phrases
+from fedanswer.text.question import NEVER, Mention, Question
+from fedanswer.text.vocabulary import WordClass
 
-MAX_NAME_TOKENS = 7
-
-_LEGAL_FORMS = gazetteer.LEGAL_FORMS | {*gazetteer.LEGAL_FORM_SYNONYMS, "co"}
-_COMPANY_ENDINGS = _LEGAL_FORMS | gazetteer.COMPANY_WORDS
-_COMPANY_NOUNS = parse_words("associates enterprises holdings industries partners ventures")
 _AMBIGUOUS_NAMES = gazetteer.AMBIGUOUS_GIVEN_NAMES | gazetteer.AMBIGUOUS_SURNAMES
 _PROBABLE_GIVEN_NAMES = gazetteer.AMBIGUOUS_GIVEN_NAMES - {"an", "chase"}
 _PROBABLE_SURNAMES = gazetteer.AMBIGUOUS_SURNAMES - parse_words(
     "bank block branch call case cash do hand he read sales so"
 )
 _NAMING_WORDS = HONORIFICS | parse_words("named surname aka alias dba")
-_INTERROGATIVES = parse_words("what when where which who whom whose why how")
-# After these words a proper name is a location, a product or an impersonated organization.
-_DESCRIPTIVE_PREFIXES = parse_words("a an in near fake bogus impersonating spoofing spoofed")
-_VERBS = parse_words("pay pays paid send sends sent wire use uses owns run runs got met")
-_PREPOSITIONS = parse_words("about across for into of on to up with")
-_AUXILIARY_VERBS = parse_words("did does has is was")
-_TRANSFER_WORDS = parse_words(
-    """ach check checks funds money paid payable payment payments proceeds sent transfer transferred
-    transfers wire wired wires zelle"""
-)
 
 
 def find_names(question: Question, used: set[int]) -> list[Mention]:
     """Return the names among the tokens of `question` whose indices are not in `used`."""
-    finder = _NameFinder(question, used)
-    return [*finder.find_companies(), *finder.find_other_names(), *finder.find_unspaced_names()]
+    finder = _PersonFinder(question, used)
+    return [*finder.find_spaced_names(), *finder.find_unspaced_names()]
 
 
-class _NameFinder:
-    def __init__(self, question: Question, used: set[int]) -> None:
-        self.question = question
-        self.keys = question.keys
-        self.classes = [word.word_class for word in question.words]
-        self.available = {i for i, t in enumerate(question.tokens) if t.kind == "word"} - used
-        texts = [token.text for token in question.tokens]
-        self.capitalized = {
-            i for i in self.available if texts[i][0].isupper() and not texts[i].isupper()
-        }
-        # In A Question Typed Like This, capitals are no evidence.
-        if len(self.capitalized) > 4 and not any(map(str.islower, texts)):
-            is_title_case = self.classes.count(WordClass.FUNCTION) > 1
-            self.capitalized = set() if is_title_case else self.capitalized
-
-    def _is_adjacent(self, index: int) -> bool:
-        """Return whether token `index` and its predecessor can be consecutive words of a name."""
-        if index not in self.available or index - 1 not in self.available:
-            return False
-        separator = self.question.get_separator(index)
-        if separator == ". ":
-            return len(self.keys[index - 1]) == 1 or self.keys[index - 1] in ("st", "bros", "co")
-        return separator.isspace() and "\n" not in separator
-
-    def find_companies(self) -> Iterator[Mention]:
-        if _COMPANY_ENDINGS.isdisjoint(self.keys):
-            return
-        for index in reversed(range(1, len(self.keys))):
-            is_ending = self.keys[index] in _COMPANY_ENDINGS and index in self.available
-            if is_ending and (mention := self._read_company(index + 1)):
-                self.available.difference_update(range(mention.first, mention.last))
-                yield mention
-
-    def _read_company(self, last: int) -> Mention | None:
-        question, keys = self.question, self.keys
-        end = last
-        while end > max(1, last - 3) and keys[end - 1] in _LEGAL_FORMS:
-            end -= 1
-        if end - 1 not in self.available or (end < last and question.starts_sentence(end)):
-            return None
-        has_legal_form = any(
-            keys[i] in gazetteer.LEGAL_FORMS
-            or keys[i] == "co"
-            or not question.tokens[i].text.islower()
-            for i in range(end, last)
-        )
-        end -= keys[end - 1] == "and" and end > 1
-        first = self._find_company_start(end, has_legal_form)
-        parts = get_name_parts(question.tokens[first:end])
-        if len(parts) < (1 if end < last else 2):
-            return None
-        is_distinctive = any(
-            classify_word(part).word_class >= WordClass.UNLISTED and part not in _COMPANY_ENDINGS
-            for part in parts
-        )
-        is_capitalized = first in self.capitalized and last - 1 in self.capitalized
-        if has_legal_form:
-            max_topic_words = self._rate_party(first, is_certain=True)
-        elif self._is_well_known(first, end):
-            max_topic_words = 0
-        elif is_capitalized or (is_distinctive and keys[last - 1] in _COMPANY_NOUNS):
-            max_topic_words = self._rate_party(first, is_certain=False)
-        elif self._is_adjacent(last) and self.classes[last] > WordClass.BOILERPLATE:
-            return None  # "online trading platform"
-        elif is_distinctive and (self._is_counterparty(first) or self._is_requested(first)):
-            max_topic_words = self._rate_party(first, is_certain=False)
-        elif is_distinctive or self._is_counterparty(first) or keys[last - 1] in _COMPANY_NOUNS:
-            max_topic_words = 1
-        else:
-            return None  # "used car exports"
-        # Members often omit the legal form, so it is required only after one ordinary word.
-        needs_form = len(parts) == 1 and self.classes[first] != WordClass.UNLISTED
-        phrases = get_company_phrases(question, first, end, keys[end] if needs_form else "")
-        return Mention(first, last, phrases, max_topic_words)
-
-    def _find_company_start(self, end: int, has_legal_form: bool) -> int:
-        question, keys = self.question, self.keys
-        is_cased = end - 1 in self.capitalized
-        first = end - 1
-        if not is_cased and keys[first] not in gazetteer.COMPANY_WORDS:
-            is_adjective = keys[first] in ("shell", "new", "fake", "formed", "registered")
-            if is_adjective or self.classes[first] <= WordClass.LABEL:
-                return end
-        while first > max(0, end - MAX_NAME_TOKENS):
-            previous = first - 1
-            if keys[previous] == "and" or question.get_separator(first).strip() == "&":
-                # A conjunction joins one word to a name, but separates two whole names.
-                previous -= keys[previous] == "and"
-                if not self._is_company_word(previous, is_cased, has_legal_form=False) or (
-                    end - first > 1
-                    and self._is_adjacent(previous)
-                    and self._is_company_word(previous - 1, is_cased, has_legal_form=False)
-                ):
-                    break
-            elif not self._is_adjacent(first) or not self._is_company_word(
-                previous, is_cased, has_legal_form
-            ):
-                break
-            first = previous
-        return first
-
-    def _is_company_word(self, index: int, is_cased: bool, has_legal_form: bool) -> bool:
-        if index not in self.available or self.keys[index] in _LEGAL_FORMS:
-            return False
-        key, word_class = self.keys[index], self.classes[index]
-        if key in vocabulary.SUBJECT_ROLES or key in vocabulary.OTHER_ROLES or key == "the":
-            return False
-        if index in self.capitalized and not self.question.starts_sentence(index):
-            return True
-        if word_class <= WordClass.LABEL or key in _VERBS:
-            return False
-        if is_cased and self.question.tokens[index].text.islower():
-            return key in gazetteer.NAME_PARTICLES
-        if word_class >= WordClass.UNLISTED or key in gazetteer.COMPANY_WORDS:
-            return True
-        is_verb = word_class == WordClass.COMMON and len(key) > 3 and key.endswith(("ed", "ing"))
-        if is_verb and key not in ("united", "advanced", "spring", "speed"):
-            return False
-        if is_cased or has_legal_form or not self.question.words[index].is_fraud_word:
-            return True
-        return self._is_adjacent(index) and self.classes[index - 1] >= WordClass.UNLISTED
-
-    def find_other_names(self) -> Iterator[Mention]:
+class _PersonFinder(NameFinder):
+    def find_spaced_names(self) -> Iterator[Mention]:
         runs = self._find_runs()
         position = 0
         while position < len(runs):
@@ -204,11 +68,18 @@ class _NameFinder:
         if not gazetteer.AMBIGUOUS_GIVEN_NAMES.isdisjoint(self.keys):
             unlisted.update(self._find_ambiguous_pairs())
         runs: list[tuple[int, int]] = []
-        for index in filter(self._is_name_word, sorted(unlisted | self.capitalized)):
+        for index in filter(
+            self._is_name_word, sorted((unlisted | self.capitalized) & self.available)
+        ):
             first, last = runs[-1] if runs else (0, 0)
             if (
                 runs
                 and not self._changes_case(first, last, index)
+                and (
+                    last == index
+                    or self.question.is_english
+                    or self.classes[first] == WordClass.GIVEN_NAME
+                )
                 and all(map(self._is_connector, range(last, index)))
                 and all(map(self._is_adjacent, range(last, index + 1)))
             ):
@@ -220,13 +91,13 @@ class _NameFinder:
     def _changes_case(self, first: int, last: int, index: int) -> bool:
         """Return whether letter case separates token `index` from the run `first:last`."""
         tokens = self.question.tokens
-        if tokens[first].text.islower() == tokens[index].text.islower():
+        if tokens[last - 1].text.islower() == tokens[index].text.islower():
             return False
-        if self._is_connector(index) or self._is_connector(first):
+        if self._is_connector(index) or self._is_connector(last - 1):
             return False
         # "Jose munoz" is careless typing, unlike "Jose Munoz cashout" or "the Yuan dynasty".
         is_careless = first == 0 or self.classes[first] == WordClass.GIVEN_NAME
-        return not (is_careless and (last - first == 1 or tokens[last - 1].text.islower()))
+        return not (is_careless and last - first == 1)
 
     def _find_ambiguous_pairs(self) -> Iterator[int]:
         """Yield the indices of names that consist of two ordinary words, such as "mark west"."""
@@ -304,21 +175,13 @@ class _NameFinder:
             if question.tokens[start].text.islower() == question.tokens[end - 1].text.islower():
                 first, last = start, end
         is_introduced = question.get_key(first - 1) in _NAMING_WORDS
-        if not (1 if is_introduced else 2) <= last - first <= MAX_NAME_TOKENS:
-            return None
         tokens = question.tokens[first:last]
-        if len(get_name_parts(tokens)) < min(2, last - first):
+        if not (1 if is_introduced else 2) <= len(get_name_parts(tokens)) <= MAX_NAME_TOKENS:
             return None
         max_topic_words = self._rate_name(first, last, is_introduced)
         if max_topic_words == NEVER:
             return None
         return Mention(first, last, get_person_phrases(tokens), max_topic_words)
-
-    def _is_well_known(self, first: int, last: int) -> bool:
-        classes = self.classes[first:last]
-        if WordClass.WELL_KNOWN in classes:
-            return self.keys[first] in ("san", "los", "las") or max(classes) == WordClass.WELL_KNOWN
-        return " ".join(self.keys[first:last]) in gazetteer.WELL_KNOWN_NAMES
 
     def _rate_name(self, first: int, last: int, is_introduced: bool) -> int:
         """Return the `max_topic_words` of a name without a company ending."""
@@ -331,7 +194,7 @@ class _NameFinder:
         has_fraud_word = any(word.is_fraud_word for word in question.words[first:last])
         if is_introduced:
             return self._rate_party(first, is_certain=len(keys) > 1)
-        if self._is_well_known(first, last):
+        if len(keys) == 1 or self._is_well_known(first, last):
             return NEVER if has_fraud_word else 0
         if self.keys[last - 1] in gazetteer.PUBLIC_NAME_WORDS and not has_given_name:
             return 1 if question.is_investigative and max(classes) >= WordClass.UNLISTED else 0
@@ -355,38 +218,10 @@ class _NameFinder:
                 self._is_counterparty(first) or (self._is_requested(first) and not is_modifier)
             ):
                 return 0
+        is_cued = self._is_counterparty(first) or self._is_requested(first)
+        if min(classes) < WordClass.UNLISTED and not is_cued:
+            return 2 if question.is_investigative else 0  # It may be a product.
         return self._rate_party(first, is_certain=False)
-
-    def _is_counterparty(self, first: int) -> bool:
-        """Return whether token `first` follows a role such as "payee", or a transfer's "to"."""
-        previous = self.question.get_key(first - 1)
-        if previous in ("to", "from"):
-            return not _TRANSFER_WORDS.isdisjoint(self.keys[max(0, first - 5) : first])
-        return previous in vocabulary.SUBJECT_ROLES and not self.question.starts_sentence(first)
-
-    def _is_requested(self, first: int) -> bool:
-        """Return whether token `first` is asked about, as in "seen X", "hits on X" or "did X"."""
-        if first == 1 and self.keys[0] in _AUXILIARY_VERBS:
-            return True
-        first -= self.question.get_key(first - 1) in _PREPOSITIONS
-        return first > 0 and self.classes[first - 1] == WordClass.BOILERPLATE
-
-    def _rate_party(self, first: int, is_certain: bool) -> int:
-        """Return the `max_topic_words` of a name at token `first`, from the words before it."""
-        question = self.question
-        is_subject = self._is_counterparty(first) or (
-            self._is_requested(first) and question.follows_request(first)
-        )
-        if question.is_narrative:
-            # A narrative also names its victim and the bank's staff, whom no other member knows.
-            return ALWAYS if is_certain and is_subject else NEVER
-        if not is_certain and question.get_key(first - 1) in _DESCRIPTIVE_PREFIXES:
-            return 0
-        if not question.is_investigative and not _INTERROGATIVES.isdisjoint(self.keys):
-            return 1 if is_certain else 0
-        if is_certain or (is_subject and question.is_investigative):
-            return ALWAYS
-        return 8 if question.is_investigative else 1
 
     def find_unspaced_names(self) -> Iterator[Mention]:
         """Yield short runs of a script without spaces, which are indexed character by character."""

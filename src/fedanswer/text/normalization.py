@@ -27,6 +27,8 @@ _LETTERS = str.maketrans(
     }
 )
 _ACCENT = re.compile("[\u0300-\u036f\u0591-\u05c7\u0640\u064b-\u065f]")
+# Normalization sorts consecutive combining marks in quadratic time.
+_EXCESS_MARKS = re.compile(r"([^\w\s\x00-\x7f]{30})[^\w\s\x00-\x7f]+")
 _NON_ASCII_DIGIT = re.compile(r"[^\D0-9]")
 _DEFANGED = re.compile(r" ?[\[({](?:(\.|dot)|(@|at)|:)[\])}] ?", re.IGNORECASE)
 _SPELLED_ADDRESS = re.compile(
@@ -41,7 +43,8 @@ _SPELLED_SEPARATORS = {"dot": ".", "at": "@", "underscore": "_", "dash": "-"}
 def normalize_text(text: str) -> str:
     """Return `text` with ASCII digits and punctuation and no defanging; keep case and accents."""
     if not text.isascii():
-        text = unicodedata.normalize("NFKC", text.translate(_PUNCTUATION))
+        text = _EXCESS_MARKS.sub(r"\1", text.translate(_PUNCTUATION))
+        text = unicodedata.normalize("NFKC", text)
         text = _NON_ASCII_DIGIT.sub(lambda match: str(int(match[0])), text)
     if "[" in text or "(" in text or "{" in text:
         text = _DEFANGED.sub(lambda match: "." if match[1] else "@" if match[2] else ":", text)

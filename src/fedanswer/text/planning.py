@@ -6,26 +6,31 @@ from collections.abc import Sequence
 from dataclasses import dataclass
 from datetime import date
 from functools import lru_cache
+from itertools import pairwise
 
 from fedanswer.errors import RefusalError
 from fedanswer.protocol.search import MAX_DAY, MAX_IDENTIFIERS, MIN_DAY, TERM_CAPACITIES, Plan
 from fedanswer.text import lexicon, vocabulary
-from fedanswer.text.dates import extract_date_filters
+from fedanswer.text.companies import find_companies
+from fedanswer.text.dates import extract_date_filters, has_period
 from fedanswer.text.filing import remove_filing_statements
 from fedanswer.text.identifiers import find_identifiers
 from fedanswer.text.masking import mask_text
 from fedanswer.text.names import find_names
 from fedanswer.text.normalization import join_spelled_addresses, normalize_text
-from fedanswer.text.question import ALWAYS, Mention, Question, parse_question
+from fedanswer.text.question import ALWAYS, PROBABLE, Mention, Question, get_indices, parse_question
 from fedanswer.text.terms import get_bigrams, hash_key
 from fedanswer.text.vocabulary import WordClass
 
-MAX_QUESTION_LENGTH = 40_000
-MAX_QUESTION_WORDS = 4_000
+MAX_QUESTION_LENGTH = 30_000
+MAX_QUESTION_WORDS = 3_000
 MAX_LABEL_LENGTH = 100
 KEYWORD_BYTES_PER_TERM = 12
 
 _EPOCH_ORDINAL = date(1970, 1, 1).toordinal()
+_WORD = re.compile(r"[^\W_]+")
+_SENTENCE_BOUNDARY = re.compile(r"(?<=[?!])(?=\s)|(?:(?<=[a-z\d]{3}\.)|(?<=\W\.))(?=\s[A-Z])")
+_LIST_SEPARATOR = re.compile(r"[,;\n]|\b(?:or|and)\b", re.IGNORECASE)
 _UNPRINTABLE = re.compile("[\x00-\x08\x0e-\x1f\x7f-\x9f\ud800-\udfff]")
 _MEMBER_PHRASE = re.compile(
     r"\b(?:(?:which|what|any|other|another|member|or|and)\s(?:credit\sunions?|financial\sinstitutions?)"
@@ -65,7 +70,7 @@ def plan_question(
     Raises RefusalError with code `invalid_question`, `question_too_long` or `too_many_identifiers`.
     """
     _check_length(question)
-    text = _prepare_text(question)
+    text = _prepare_text(question.strip())
     parsed, since, until = _apply_date_filters(parse_question(text), since, until, today)
     mentions = _select_mentions(parsed)
     identifiers = _hash_mentions(mentions)
@@ -99,7 +104,8 @@ def _check_length(question: str) -> None:
     if len(question) > MAX_QUESTION_LENGTH:
         message = f"question has {len(question)} characters; the limit is {MAX_QUESTION_LENGTH}."
         raise RefusalError("question_too_long", message)
-    if (word_count := len(question.split())) > MAX_QUESTION_WORDS:
+    word_count = len(_WORD.findall(question)) if len(question) > MAX_QUESTION_WORDS else 0
+    if word_count > MAX_QUESTION_WORDS:
         message = f"question has {word_count} words; the limit is {MAX_QUESTION_WORDS}."
         raise RefusalError("question_too_long", message)
 
@@ -124,50 +130,69 @@ def _apply_date_filters(
 
     A date in a narrative or a general-knowledge question dates an event, so it is no filter.
     """
-    if not question.is_narrative:
-        text, first_day, last_day = extract_date_filters(question.text, today)
-        if text != question.text and _requests_records(remainder := parse_question(text)):
-            since = since if first_day == date.min else max(first_day, since or date.min)
-            until = until if last_day == date.max else min(last_day, until or date.max)
-            question = remainder
+    if not question.is_narrative and has_period(question.text):
+        sentences = _SENTENCE_BOUNDARY.split(question.text)
+        for index, sentence in enumerate(sentences):
+            remainder, first_day, last_day = extract_date_filters(sentence, today)
+            if remainder != sentence and _requests_records(remainder, len(sentences) == 1):
+                since = since if first_day == date.min else max(first_day, since or date.min)
+                until = until if last_day == date.max else min(last_day, until or date.max)
+                sentences[index] = remainder
+        if (text := "".join(sentences)) != question.text:
+            question = parse_question(text)
     if since and until and since > until:
         raise RefusalError("invalid_question", f"since={since} is after until={until}.")
     return question, since, until
 
 
-def _requests_records(question: Question) -> bool:
-    """Return whether `question` is a request alone, with no sentence that recounts events."""
-    requests = [i for i, key in enumerate(question.keys) if key in vocabulary.REQUEST_WORDS]
-    if not requests:
-        mentions = _select_mentions(question)
-        is_lookup = bool(mentions) or question.is_investigative
-        return is_lookup and _count_topic_words(question, mentions) <= (1 if mentions else 6)
-    sentence_starts = [i for i in range(1, len(question.keys)) if question.starts_sentence(i)]
-    return not any(
-        len(question.keys[index - 1]) > 4 or ";" in question.get_separator(index)
-        for index in sentence_starts
-    )
-
-
-def _get_indices(mentions: Sequence[Mention]) -> set[int]:
-    return {index for mention in mentions for index in range(mention.first, mention.last)}
+def _requests_records(sentence: str, is_whole_question: bool) -> bool:
+    """Return whether `sentence` addresses the consortium, or is a whole question of few words."""
+    question = parse_question(sentence)
+    if not vocabulary.REQUEST_WORDS.isdisjoint(question.keys):
+        return True
+    mentions = _select_mentions(question)
+    is_lookup = is_whole_question and (bool(mentions) or question.is_investigative)
+    return is_lookup and _count_topic_words(question, mentions) <= (1 if mentions else 6)
 
 
 def _count_topic_words(question: Question, mentions: Sequence[Mention]) -> int:
-    used, minimum = _get_indices(mentions), WordClass.COMMON
+    used, minimum = get_indices(mentions), WordClass.COMMON
     return sum([w.word_class >= minimum for i, w in enumerate(question.words) if i not in used])
 
 
 def _select_mentions(question: Question) -> list[Mention]:
     """Return the mentions that restrict the search, in question order."""
     mentions = find_identifiers(question)
-    mentions += find_names(question, _get_indices(mentions))
+    mentions += find_companies(question, get_indices(mentions))
+    mentions += find_names(question, get_indices(mentions))
     uncertain_count = sum([mention.max_topic_words != ALWAYS for mention in mentions])
     if uncertain_count:
         # To one uncertain mention, each of the others is a topic word.
         topic_count = _count_topic_words(question, mentions) + uncertain_count - 1
         mentions = [mention for mention in mentions if topic_count <= mention.max_topic_words]
-    return sorted(mentions, key=lambda mention: mention.first)
+    mentions.sort(key=lambda mention: mention.first)
+    # Holding any one identifier is a match, so in "$9,500 to account 48392017" the amount must not
+    # be a second identifier, whereas in "$9,500 or account 48392017" it is.
+    if uncertain_count and any(mention.max_topic_words >= PROBABLE for mention in mentions):
+        listed = {
+            mention.first
+            for left, right in pairwise(mentions)
+            if _is_list(question, left, right)
+            for mention in (left, right)
+        }
+        return [
+            item for item in mentions if item.max_topic_words >= PROBABLE or item.first in listed
+        ]
+    return mentions
+
+
+def _is_list(question: Question, left: Mention, right: Mention) -> bool:
+    start, end = question.tokens[left.last - 1].end, question.tokens[right.first].start
+    return _LIST_SEPARATOR.search(question.text, start, end) is not None and all(
+        question.keys[index] in ("and", "or", "the")
+        or question.words[index].word_class == WordClass.LABEL
+        for index in range(left.last, right.first)
+    )
 
 
 def _hash_mentions(mentions: Sequence[Mention]) -> dict[Identifier, Mention]:
@@ -195,7 +220,7 @@ def _hash_mentions(mentions: Sequence[Mention]) -> dict[Identifier, Mention]:
 
 def _get_ranking_keys(question: Question, mentions: Sequence[Mention]) -> list[str]:
     """Return the keys outside `mentions`. Boilerplate counts only if nothing else remains."""
-    used = _get_indices(mentions)
+    used = get_indices(mentions)
     if mentions:
         minimums = [WordClass.COMMON]
     elif question.is_investigative:

@@ -2,6 +2,8 @@
 
 import re
 import sys
+from bisect import bisect_left
+from collections.abc import Sequence
 from dataclasses import dataclass
 
 from fedanswer.text import vocabulary
@@ -10,7 +12,9 @@ from fedanswer.text.tokens import Token, scan_tokens
 from fedanswer.text.vocabulary import Word, WordClass, classify_word
 
 MIN_NARRATIVE_WORDS = 50
+# Values of `Mention.max_topic_words`.
 ALWAYS = sys.maxsize
+PROBABLE = 8
 NEVER = -1
 
 Phrase = tuple[str, ...]
@@ -60,6 +64,15 @@ class Question:
         """Return the text of tokens `first:last`."""
         return self.text[self.tokens[first].start : self.tokens[last - 1].end]
 
+    def get_token_range(self, start: int, end: int) -> range:
+        """Return the indices of the tokens that begin in `text[start:end]`."""
+        return range(
+            *[
+                bisect_left(self.tokens, offset, key=lambda token: token.start)
+                for offset in (start, end)
+            ]
+        )
+
     def starts_sentence(self, index: int) -> bool:
         """Return whether token `index` is the first of a sentence or a line."""
         return index == 0 or _SENTENCE_END.search(self.get_separator(index)) is not None
@@ -72,6 +85,11 @@ class Question:
             if self.keys[position - 1] in vocabulary.REQUEST_WORDS:
                 return True
         return False
+
+
+def get_indices(mentions: Sequence[Mention]) -> set[int]:
+    """Return the indices of the tokens of `mentions`."""
+    return {index for mention in mentions for index in range(mention.first, mention.last)}
 
 
 def parse_question(text: str) -> Question:

@@ -3,10 +3,12 @@
 import numpy as np
 
 from fedanswer.protocol.search import PASSAGE_TEXT_BYTES
-from fedanswer.text import chunks as flags
-from fedanswer.text.chunks import Chunks, Indices, Mask
+from fedanswer.text import records
+from fedanswer.text.chunk_cache import Indices
+from fedanswer.text.chunks import Chunks, Mask
 from fedanswer.text.filing import find_filing_mentions
 
+MIN_WRAPPED_LINE_BYTES = 45
 NEGATION_SCOPE_WORDS = 14
 FILING_CONTEXT_WORDS = 12
 # Text without sentence punctuation loses this many words on each side of a filing mention.
@@ -34,8 +36,8 @@ def split_sentences(chunks: Chunks, continues_run: Mask) -> tuple[Indices, Mask]
 def _find_sentence_starts(chunks: Chunks) -> Mask:
     headers = chunks.headers
     is_start = np.zeros(len(headers), np.bool_)
-    is_start[1:] = chunks.has_flag(flags.TERMINATOR)[:-1]
-    is_start[1:] |= chunks.has_flag(flags.ABBREVIATION)[:-1] & chunks.has_flag(flags.OPENER)[1:]
+    is_start[1:] = chunks.has_flag(records.TERMINATOR)[:-1]
+    is_start[1:] |= chunks.has_flag(records.ABBREVIATION)[:-1] & chunks.has_flag(records.OPENER)[1:]
     is_start[chunks.field_offsets[chunks.field_offsets < len(headers)]] = True
 
     # A single newline may be a hard wrap, so it needs other evidence to end a sentence.
@@ -44,11 +46,15 @@ def _find_sentence_starts(chunks: Chunks) -> Mask:
     lines, newline_counts = lines[lines < len(headers)], newline_counts[lines < len(headers)]
     field_lasts = chunks.field_offsets[chunks.fields[lines] + 1] - 1
     first, second = headers[lines], headers[np.minimum(lines + 1, field_lasts)]
-    opens = (first & (flags.OPENER | flags.LINE_LABEL) != 0) | (
-        (first & flags.CAPITALIZED != 0) & (second & flags.LINE_LABEL != 0)
+    opens = (first & (records.OPENER | records.LINE_LABEL) != 0) | (
+        (first & records.CAPITALIZED != 0) & (second & records.LINE_LABEL != 0)
     )
-    incomplete = flags.STOP_WORD | flags.NEGATION | flags.CLAUSE_END | flags.LINE_LABEL
-    is_complete = (headers[lines - 1] & incomplete == 0) | (first & flags.LINE_LABEL != 0)
+    line_starts = np.append(0, lines)[:-1]
+    is_short = chunks.ends[lines - 1] - chunks.starts[line_starts] < MIN_WRAPPED_LINE_BYTES
+    continues_name = headers[lines - 1] & first & records.PROPER != 0
+    opens |= is_short & (first & records.CAPITALIZED != 0) & ~continues_name
+    incomplete = records.STOP_WORD | records.NEGATION | records.CLAUSE_END | records.LINE_LABEL
+    is_complete = (headers[lines - 1] & incomplete == 0) | (first & records.LINE_LABEL != 0)
     is_start[lines[(newline_counts > 1) | (opens & is_complete)]] = True
     return is_start
 
@@ -56,7 +62,7 @@ def _find_sentence_starts(chunks: Chunks) -> Mask:
 def _find_filing_statements(chunks: Chunks, offsets: Indices) -> Mask:
     """Return for each chunk whether it is part of a filing statement."""
     is_dropped = np.zeros(len(chunks.headers), np.bool_)
-    triggers = np.flatnonzero(chunks.has_flag(flags.FILING_TRIGGER))
+    triggers = np.flatnonzero(chunks.has_flag(records.FILING_TRIGGER))
     windows = chunks.get_windows(triggers, FILING_CONTEXT_WORDS, FILING_CONTEXT_WORDS)
     byte_offsets = []
     for start, end in chunks.get_spans(*windows):
@@ -86,14 +92,14 @@ def _divide_sentence(chunks: Chunks, continues_run: Mask, first: int, end: int) 
     """
     headers, starts, ends = (a[first:end] for a in (chunks.headers, chunks.starts, chunks.ends))
     previous = np.append(0, headers[:-1])
-    negations = np.convolve(previous & flags.NEGATION, np.ones(NEGATION_SCOPE_WORDS, np.int64))
+    negations = np.convolve(previous & records.NEGATION, np.ones(NEGATION_SCOPE_WORDS, np.int64))
     scores = (
         -32 * continues_run[first:end]
         - 16 * (negations[: len(headers)] > 0)
-        + 8 * (previous & flags.CLAUSE_END != 0)
-        - 9 * (previous & headers & flags.CAPITALIZED != 0)
-        + 2 * (headers & flags.FUNCTION_WORD != 0)
-        + 1 * ((previous ^ headers) & flags.FUNCTION_WORD != 0)
+        + 8 * (previous & records.CLAUSE_END != 0)
+        - 9 * (previous & headers & records.CAPITALIZED != 0)
+        + 2 * (headers & records.FUNCTION_WORD != 0)
+        + 1 * ((previous ^ headers) & records.FUNCTION_WORD != 0)
     )
     cuts, cut = [], 0
     max_bytes = PASSAGE_TEXT_BYTES - 4  # Trailing whitespace must fit too.

@@ -79,7 +79,7 @@ def _add_token_keys(text: str, token: Token, positional: list[str], auxiliary: l
         # The short groups of a long number mean nothing alone, and would match amounts.
         positional.append(key)
         auxiliary += [part for part in token.parts if len(part) >= MIN_IDENTIFIER_LENGTH]
-        auxiliary += _get_code_keys(key, has_plus_prefix(text, token.start))
+        auxiliary += get_code_keys(key, has_plus_prefix(text, token.start))
     elif kind in ("word", "code"):
         for part in token.parts:
             if is_positional(part):
@@ -87,7 +87,7 @@ def _add_token_keys(text: str, token: Token, positional: list[str], auxiliary: l
             elif part not in lexicon.STOP_WORDS:
                 auxiliary.append(part)
         if kind == "code":
-            auxiliary += _get_code_keys(key, has_plus_prefix(text, token.start))
+            auxiliary += get_code_keys(key, has_plus_prefix(text, token.start))
             if len(token.parts) > 2 and token.parts[0].isalpha():
                 auxiliary.append("".join(token.parts[1:]))
         elif len(token.parts) > 1:
@@ -116,7 +116,7 @@ def _get_domain_keys(host: str) -> list[str]:
     return [".".join(labels[index:]) for index in range(len(labels) - 1)]
 
 
-def _get_code_keys(key: str, has_plus: bool) -> list[str]:
+def get_code_keys(key: str, has_plus: bool) -> list[str]:
     """Return `key` and the shorter keys by which the same identifier is also known."""
     if key.isdigit():
         if len(key) in (15, 16) and not has_plus and key[0] != "0":
@@ -125,7 +125,7 @@ def _get_code_keys(key: str, has_plus: bool) -> list[str]:
     unlabelled = key.lstrip(string.ascii_lowercase)
     number = unlabelled.partition("x")[0].removesuffix("e")  # Without a telephone extension.
     if len(number) >= 10 and number.isdigit():
-        return [key, *_get_code_keys(number, has_plus)]
+        return [key, *get_code_keys(number, has_plus)]
     return [key, unlabelled] if len(unlabelled) >= MIN_IDENTIFIER_LENGTH else [key]
 
 
@@ -143,7 +143,7 @@ def _add_run_keys(text: str, run: Sequence[Token], auxiliary: list[str]) -> list
     offsets = [0, *accumulate(map(len, keys))]
     has_pluses = [has_plus_prefix(text, token.start) for token in run]
     if offsets in _CARD_GROUP_OFFSETS and is_card_number(whole):
-        auxiliary += _get_code_keys(whole, has_pluses[0])
+        auxiliary += get_code_keys(whole, has_pluses[0])
         return []
     boundaries = [i for i in range(1, len(run) - 1) if not _divides_digits(keys[i - 1], keys[i])]
     boundaries = [0, *boundaries, len(run) - 1, len(run)]
@@ -165,7 +165,7 @@ def _add_run_keys(text: str, run: Sequence[Token], auxiliary: list[str]) -> list
             if len(key) > (MAX_GROUPED_DIGITS if key.isdigit() else MAX_GROUPED_LENGTH):
                 break
             if last - first > 1 and len(key) >= min_length and not key.isalpha():
-                auxiliary += _get_code_keys(key, has_pluses[first])
+                auxiliary += get_code_keys(key, has_pluses[first])
     return [token for index, token in enumerate(run) if index not in excluded]
 
 

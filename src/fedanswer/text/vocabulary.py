@@ -16,15 +16,16 @@ REQUEST_WORDS = parse_words(
 )
 BOILERPLATE = REQUEST_WORDS | parse_words(
     """activity advise alike anywhere appear appeared appearing appears asap associated aware came
-    come comparable concerning connected dealings dealt describe described describes describing
-    details elsewhere encounter everything experienced experiencing exposure familiar fi file files
-    fis flagged following fyi heard hello hey hi history hit hold holding holds identify info
-    information institution intel investigating involve involved involves involving kind kindly know
-    known knows lately like linked list look looking looks match matched matching member mention
-    mentioned mentioning mentions mo modus narrative need notes noticed observed operandi pasted
-    pattern patterns peers please pls plz recently recognise recognize record recorded referencing
-    regarding related relating reported reporting reports resemble resembles resembling saw see
-    seeing show showed shown shows similar sort spotted tell thank thanks thx tied ty typology"""
+    colleagues come comparable concerning connected connection dealing dealings dealt dear describe
+    described describes describing details elsewhere encounter everything experienced experiencing
+    exposure familiar fi file files fis flagged following fyi heard hello hey hi history hit hold
+    holding holds identify info information institution intel investigating involve involved
+    involves involving kind kindly know known knows lately like linked list look looking looks match
+    matched matching member mention mentioned mentioning mentions mo modus narrative need notes
+    noticed observed operandi pasted pattern patterns peers please pls plz recently recognise
+    recognize record recorded referencing regarding regards related relating reported reporting
+    reports resemble resembles resembling saw see seeing show showed shown shows similar sort
+    spotted tell thank thanks thx tied ty typology"""
 )
 # Words that say what kind of identifier follows.
 IDENTIFIER_LABELS = parse_words(

@@ -1,0 +1,123 @@
+"""Mentions of companies, read leftwards from a legal form or a word such as "Holdings"."""
+
+from collections.abc import Iterator
+
+from fedanswer.text import gazetteer, vocabulary
+from fedanswer.text.dictionary import parse_words
+from fedanswer.text.name_finder import MAX_NAME_TOKENS, NameFinder
+from fedanswer.text.name_variants import get_company_phrases, get_name_parts
+from fedanswer.text.question import Mention, Question
+from fedanswer.text.vocabulary import WordClass, classify_word
+
+_LEGAL_FORMS = gazetteer.LEGAL_FORMS | {*gazetteer.LEGAL_FORM_SYNONYMS, "co"}
+_COMPANY_ENDINGS = _LEGAL_FORMS | gazetteer.COMPANY_WORDS
+_COMPANY_NOUNS = parse_words("associates enterprises holdings industries partners ventures")
+_VERBS = parse_words("pay pays paid send sends sent wire use uses owns run runs got met")
+
+
+def find_companies(question: Question, used: set[int]) -> list[Mention]:
+    """Return the companies among the tokens of `question` whose indices are not in `used`."""
+    if _COMPANY_ENDINGS.isdisjoint(question.keys):
+        return []
+    return list(_CompanyFinder(question, used).find_companies())
+
+
+class _CompanyFinder(NameFinder):
+    def find_companies(self) -> Iterator[Mention]:
+        for index in reversed(range(1, len(self.keys))):
+            is_ending = self.keys[index] in _COMPANY_ENDINGS and index in self.available
+            if is_ending and (mention := self._read_company(index + 1)):
+                self.available.difference_update(range(mention.first, mention.last))
+                yield mention
+
+    def _read_company(self, last: int) -> Mention | None:
+        question, keys = self.question, self.keys
+        end = last
+        while end > max(1, last - 3) and (
+            keys[end - 1] in _LEGAL_FORMS or keys[end - 1 : last] == ["de", "cv"]
+        ):
+            end -= 1
+        if end - 1 not in self.available or (end < last and question.starts_sentence(end)):
+            return None
+        has_legal_form = any(
+            question.tokens[i].text not in gazetteer.LEGAL_FORM_SYNONYMS for i in range(end, last)
+        )
+        end -= keys[end - 1] == "and" and end > 1
+        first = self._find_company_start(end, has_legal_form)
+        if end - first == 1 and first and question.tokens[first - 1].kind == "code":
+            first -= len(keys[first - 1]) < 4  # "A1 Towing Inc"
+        parts = get_name_parts(question.tokens[first:end])
+        if len(parts) < (1 if end < last else 2):
+            return None
+        is_distinctive = any(
+            classify_word(part).word_class >= WordClass.UNLISTED and part not in _COMPANY_ENDINGS
+            for part in parts
+        )
+        is_capitalized = first in self.capitalized and last - 1 in self.capitalized
+        if has_legal_form:
+            max_topic_words = self._rate_party(
+                first, is_certain=len(parts) > 1 or len(keys[end]) > 2
+            )
+        elif self._is_well_known(first, end):
+            max_topic_words = 0
+        elif is_capitalized or (is_distinctive and keys[last - 1] in _COMPANY_NOUNS):
+            max_topic_words = self._rate_party(first, is_certain=False)
+        elif self._is_adjacent(last) and self.classes[last] > WordClass.BOILERPLATE:
+            return None  # "online trading platform"
+        elif is_distinctive and (self._is_counterparty(first) or self._is_requested(first)):
+            max_topic_words = self._rate_party(first, is_certain=False)
+        elif is_distinctive or self._is_counterparty(first) or keys[last - 1] in _COMPANY_NOUNS:
+            max_topic_words = 1
+        else:
+            return None  # "used car exports"
+        # Members often omit the legal form, so it is required only after one ordinary word.
+        needs_form = len(parts) == 1 and self.classes[first] != WordClass.UNLISTED
+        phrases = get_company_phrases(question, first, end, keys[end] if needs_form else "")
+        return Mention(first, last, phrases, max_topic_words)
+
+    def _find_company_start(self, end: int, has_legal_form: bool) -> int:
+        question, keys = self.question, self.keys
+        is_cased = end - 1 in self.capitalized
+        first = end - 1
+        if not is_cased and keys[first] not in gazetteer.COMPANY_WORDS:
+            is_adjective = keys[first] in ("shell", "new", "fake", "formed", "registered")
+            if is_adjective or self.classes[first] <= WordClass.LABEL:
+                return end
+        while first > max(0, end - MAX_NAME_TOKENS):
+            previous = first - 1
+            if keys[previous] == "and" or question.get_separator(first).strip() == "&":
+                # A conjunction joins one word to a name, but separates two whole names.
+                previous -= keys[previous] == "and"
+                if not self._is_company_word(previous, is_cased, has_legal_form=False) or (
+                    end - first > 1
+                    and self._is_adjacent(previous)
+                    and self._is_company_word(previous - 1, is_cased, has_legal_form=False)
+                ):
+                    break
+            elif not self._is_adjacent(first) or not self._is_company_word(
+                previous, is_cased, has_legal_form
+            ):
+                break
+            first = previous
+        return first
+
+    def _is_company_word(self, index: int, is_cased: bool, has_legal_form: bool) -> bool:
+        if index not in self.available or self.keys[index] in _LEGAL_FORMS:
+            return False
+        key, word_class = self.keys[index], self.classes[index]
+        if key in vocabulary.SUBJECT_ROLES or key in vocabulary.OTHER_ROLES or key == "the":
+            return False
+        if index in self.capitalized and not self.question.starts_sentence(index):
+            return True
+        if word_class <= WordClass.LABEL or key in _VERBS:
+            return False
+        if is_cased and self.question.tokens[index].text.islower():
+            return key in gazetteer.NAME_PARTICLES
+        if word_class >= WordClass.UNLISTED or key in gazetteer.COMPANY_WORDS:
+            return True
+        is_verb = word_class == WordClass.COMMON and len(key) > 3 and key.endswith(("ed", "ing"))
+        if is_verb and key not in ("united", "advanced", "spring", "speed"):
+            return False
+        if is_cased or has_legal_form or not self.question.words[index].is_fraud_word:
+            return True
+        return self._is_adjacent(index) and self.classes[index - 1] >= WordClass.UNLISTED

@@ -1,0 +1,85 @@
+"""The evidence, from letter case and neighboring words, that a name is a party to the case."""
+
+from fedanswer.text import gazetteer, vocabulary
+from fedanswer.text.dictionary import parse_words
+from fedanswer.text.question import ALWAYS, NEVER, PROBABLE, Question
+from fedanswer.text.vocabulary import WordClass
+
+MAX_NAME_TOKENS = 7
+
+_INTERROGATIVES = parse_words("what when where which who whom whose why how")
+# After these words a proper name is a location, a product or an impersonated organization.
+_DESCRIPTIVE_PREFIXES = parse_words("a an in near fake bogus impersonating spoofing spoofed")
+_SELF_INTRODUCTIONS = ("this is", "i am", "thanks", "thank you", "regards", "sincerely", "cheers")
+_PREPOSITIONS = parse_words("about across for into of on to up with")
+_AUXILIARY_VERBS = parse_words("did does has is was")
+_TRANSFER_WORDS = parse_words(
+    """ach check checks funds money paid payable payment payments proceeds sent transfer transferred
+    transfers wire wired wires zelle"""
+)
+
+
+class NameFinder:
+    """Shared state of the searches for names. `available` indexes the words in no mention yet."""
+
+    def __init__(self, question: Question, used: set[int]) -> None:
+        self.question = question
+        self.keys = question.keys
+        self.classes = [word.word_class for word in question.words]
+        self.available = {i for i, t in enumerate(question.tokens) if t.kind == "word"} - used
+        texts = [token.text for token in question.tokens]
+        self.capitalized = {
+            i for i in self.available if texts[i][0].isupper() and not texts[i].isupper()
+        }
+        # In A Question Typed Like This, capitals are no evidence.
+        if len(self.capitalized) > 4 and not any(map(str.islower, texts)):
+            is_title_case = self.classes.count(WordClass.FUNCTION) > 1
+            self.capitalized = set() if is_title_case else self.capitalized
+
+    def _is_adjacent(self, index: int) -> bool:
+        """Return whether token `index` and its predecessor can be consecutive words of a name."""
+        if index not in self.available or index - 1 not in self.available:
+            return False
+        separator = self.question.get_separator(index)
+        if separator == ". ":
+            return len(self.keys[index - 1]) == 1 or self.keys[index - 1] in ("st", "bros", "co")
+        return separator.isspace() and "\n" not in separator
+
+    def _is_well_known(self, first: int, last: int) -> bool:
+        classes = self.classes[first:last]
+        if WordClass.WELL_KNOWN in classes:
+            return self.keys[first] in ("san", "los", "las") or max(classes) == WordClass.WELL_KNOWN
+        return " ".join(self.keys[first:last]) in gazetteer.WELL_KNOWN_NAMES
+
+    def _is_counterparty(self, first: int) -> bool:
+        """Return whether token `first` follows a role such as "payee", or a transfer's "to"."""
+        previous = self.question.get_key(first - 1)
+        if previous in ("to", "from"):
+            return not _TRANSFER_WORDS.isdisjoint(self.keys[max(0, first - 5) : first])
+        return previous in vocabulary.SUBJECT_ROLES and not self.question.starts_sentence(first)
+
+    def _is_requested(self, first: int) -> bool:
+        """Return whether token `first` is asked about, as in "seen X", "hits on X" or "did X"."""
+        if first == 1 and self.keys[0] in _AUXILIARY_VERBS:
+            return True
+        first -= self.question.get_key(first - 1) in _PREPOSITIONS
+        return first > 0 and self.classes[first - 1] == WordClass.BOILERPLATE
+
+    def _rate_party(self, first: int, is_certain: bool) -> int:
+        """Return the `max_topic_words` of a name at token `first`, from the words before it."""
+        question = self.question
+        is_subject = self._is_counterparty(first) or (
+            self._is_requested(first) and question.follows_request(first)
+        )
+        if " ".join(self.keys[max(0, first - 2) : first]).endswith(_SELF_INTRODUCTIONS):
+            return 0
+        if question.is_narrative:
+            # A narrative also names its victim and the bank's staff, whom no other member knows.
+            return ALWAYS if is_certain and is_subject else NEVER
+        if not is_certain and question.get_key(first - 1) in _DESCRIPTIVE_PREFIXES:
+            return 0
+        if not question.is_investigative and not _INTERROGATIVES.isdisjoint(self.keys):
+            return 1 if is_certain else 0
+        if is_certain or (is_subject and question.is_investigative):
+            return ALWAYS
+        return PROBABLE if question.is_investigative else 1

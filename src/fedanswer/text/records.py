@@ -1,0 +1,163 @@
+"""The analysis of one chunk: a span of text between whitespace.
+
+Its result is a *record* of 64-bit values: a header of flags, then the chunk's terms.
+"""
+
+import re
+import struct
+from collections.abc import Sequence
+from functools import lru_cache
+
+from fedanswer.text import filing, lexicon, masking
+from fedanswer.text.normalization import normalize_text
+from fedanswer.text.terms import AUXILIARY_BIT, get_code_keys, get_indexed_keys, hash_key
+from fedanswer.text.tokens import (
+    Token,
+    get_group_key,
+    is_group,
+    is_iban_prefix,
+    is_long_code,
+    scan_tokens,
+)
+
+# The header's low byte is the chunk's digit count. Flags are integers because IntFlag operations
+# cost more than the rest of a cache miss.
+DIGIT_COUNT = 0xFF
+TERMINATOR = 1 << 8  # Ends a sentence.
+ABBREVIATION = 1 << 9  # Ends a sentence only before an OPENER.
+OPENER = 1 << 10  # A capitalized word that is unlikely to continue a name.
+CLAUSE_END = 1 << 11
+LINE_LABEL = 1 << 12  # A bullet, a speaker or a field name.
+CAPITALIZED = 1 << 13
+PROPER = 1 << 14  # Capitalized and not a common word.
+STOP_WORD = 1 << 15
+FUNCTION_WORD = 1 << 16
+NEGATION = 1 << 17
+JOINS_LEFT = 1 << 18  # Can continue a spaced identifier.
+JOINS_RIGHT = 1 << 19
+LONG_CODE = 1 << 20
+IBAN_PREFIX = 1 << 21
+FILING_TRIGGER = 1 << 22
+MASKING_LABEL = 1 << 23
+ADDRESS_SEPARATOR = 1 << 24  # The "dot" or "[at]" of a spelled address.
+
+_CLOSERS = "\"')]}*"
+_WORD_FLAGS = (
+    (lexicon.STOP_WORDS, STOP_WORD),
+    (lexicon.FUNCTION_WORDS, FUNCTION_WORD),
+    (lexicon.NEGATIONS, NEGATION),
+)
+_PLAIN_CHUNK = re.compile(rb"(?:([a-z]{5,}+)|(\d{9,}+|\d{2,5}+(?:-\d{2,5}+)++))([.,]?)")
+_FLAGGED_WORDS = lexicon.FUNCTION_WORDS.union(
+    lexicon.NEGATIONS,
+    lexicon.HONORIFICS,
+    lexicon.ABBREVIATIONS,
+    lexicon.DIGIT_WORDS,
+    filing.TRIGGER_WORDS,
+    masking.LABEL_WORDS,
+)
+_ENDING_FLAGS = {b"": 0, b".": TERMINATOR, b",": CLAUSE_END}
+_DIGITS_TO_NINES = bytes.maketrans(b"012345678", b"999999999")
+_pack_term = struct.Struct("<QQ").pack
+_ADDRESS_SEPARATORS = frozenset([b"dot", b"[dot]", b"(dot)", b"[.]", b"@", b"[at]", b"(at)"])
+
+
+def encode_record(header: int, text: str, tokens: Sequence[Token]) -> bytes:
+    """Return the record with `header` and the terms of `tokens`, which were scanned from `text`."""
+    positional, auxiliary = get_indexed_keys(text, tokens)
+    terms = [*map(hash_key, positional), *[hash_key(key) | AUXILIARY_BIT for key in auxiliary]]
+    return struct.pack(f"<Q{len(terms)}Q", header, *terms)
+
+
+def _get_punctuation_flags(text: str, last: Token | None) -> int:
+    ending = text.rstrip(_CLOSERS)[-1:]
+    if ending == "." and last is not None and last.kind == "word" and text[last.end] == ".":
+        if last.key in lexicon.HONORIFICS:
+            return 0
+        is_initial = len(last.key) == 1 or last.text[-2:-1] == "."
+        return ABBREVIATION if is_initial or last.key in lexicon.ABBREVIATIONS else TERMINATOR
+    # A heading such as "SAR narrative:" is a sentence, so that dropping it keeps the facts.
+    is_heading = ending == ":" and last is not None and last.key in ("narrative", "summary")
+    if is_heading or ending in (".", "!", "?"):
+        return TERMINATOR
+    if ending in (",", ";"):
+        return CLAUSE_END
+    return LINE_LABEL if ending == ":" or last is None or text[0] == "[" else 0
+
+
+def _get_flags(text: str, tokens: Sequence[Token]) -> int:
+    if not tokens:
+        flags = _get_punctuation_flags(text, None)
+        if text in ("-", "/", "+", "|", ":", "\u2022"):
+            return flags | JOINS_LEFT | JOINS_RIGHT
+        return flags | STOP_WORD if text == "&" else flags
+    first, last = tokens[0], tokens[-1]
+    suffix = text[last.end :]
+    flags = _get_punctuation_flags(text, last) if suffix else 0
+    digit_count = 0
+    for token in tokens:
+        key = get_group_key(token)
+        if key.isdigit():
+            digit_count += len(key)
+            continue
+        if not key.isalpha():
+            digit_count += sum(map(str.isdigit, key))
+        words = [part.rstrip("0123456789") for part in token.parts]
+        if not filing.TRIGGER_WORDS.isdisjoint(words):
+            flags |= FILING_TRIGGER
+        if not masking.LABEL_WORDS.isdisjoint(words):
+            flags |= MASKING_LABEL
+    if first.kind == "word":
+        for vocabulary, flag in _WORD_FLAGS:
+            if first.key in vocabulary:
+                flags |= flag
+        if len(first.key) == 1 and first.text.isupper():  # "A" and "I" may be initials.
+            flags &= ~STOP_WORD
+        if first.text[0].isupper():
+            flags |= CAPITALIZED if lexicon.is_common_word(first.key) else CAPITALIZED | PROPER
+            if first.key in lexicon.SENTENCE_OPENERS and suffix != ".":
+                flags |= OPENER
+    elif is_long_code(first):
+        flags |= LONG_CODE
+    if text[: first.start] in ("", "(", "-", "#") and is_group(first):
+        flags |= JOINS_LEFT
+    if suffix in ("", ")", "-") or (suffix == "," and last.key in lexicon.DIGIT_WORDS):
+        if is_group(last):
+            flags |= JOINS_RIGHT
+        if len(last.key) == 4 and is_iban_prefix(last.key):
+            flags |= IBAN_PREFIX
+    return flags | min(digit_count, DIGIT_COUNT)
+
+
+def analyze_chunk(chunk: bytes) -> bytes:
+    """Return the record of `chunk`, directly for the two kinds that most new chunks are."""
+    match = _PLAIN_CHUNK.fullmatch(chunk)
+    if match is None:
+        return tokenize_chunk(chunk)
+    word, number, ending = match.groups()
+    if word:
+        key = word.decode()
+        if key in _FLAGGED_WORDS:
+            return tokenize_chunk(chunk)
+        return _pack_term(_ENDING_FLAGS[ending], hash_key(key))
+    key = number.replace(b"-", b"").decode()
+    if len(key) < 9 or len(get_code_keys(key, has_plus=False)) > 1:
+        return tokenize_chunk(chunk)
+    return _pack_term(_get_number_header(chunk.translate(_DIGITS_TO_NINES)), hash_key(key))
+
+
+@lru_cache(maxsize=1024)
+def _get_number_header(shape: bytes) -> int:
+    return int.from_bytes(tokenize_chunk(shape)[:8], "little")
+
+
+def tokenize_chunk(chunk: bytes) -> bytes:
+    """Return the record of any `chunk`. It defines the result that `analyze_chunk` must equal."""
+    if chunk.lower() in _ADDRESS_SEPARATORS:
+        text = chunk.decode()
+        tokens, flags = scan_tokens(text), ADDRESS_SEPARATOR
+    else:
+        text = normalize_text(chunk.decode())
+        tokens = scan_tokens(text)
+        flags = _get_flags(text, tokens)
+    return encode_record(flags, text, tokens)
