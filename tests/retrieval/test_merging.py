@@ -15,7 +15,7 @@ def test_merges_bound_segment_count_and_rewrites(mean_size, is_idle):
         while indexes := choose_merge(sizes, is_idle):
             merged_size = sum(sizes.pop(index) for index in sorted(indexes, reverse=True))
             sizes.append(merged_size)
-            rewritten_size += merged_size if merged_size > 1 / 32 or not is_idle else 0
+            rewritten_size += merged_size if merged_size > 1 / 512 or not is_idle else 0
         assert max(sizes) <= 1 + 1e-9
-        assert len(sizes) <= 2 * sum(sizes) + (8 if is_idle else 32)
-    assert rewritten_size <= (8 if is_idle else 4) * sum(sizes)
+        assert len(sizes) <= 2 * sum(sizes) + (10 if is_idle else 32)
+    assert rewritten_size <= (12 if is_idle else 4) * sum(sizes)

@@ -83,7 +83,8 @@ def test_ranking_is_within_quantization_error_of_bm25(tmp_path, engine):
         counter = counts[document_id]
         norm = 1.2 * (0.25 + 0.75 * counter.total() / mean_length)
         return sum(
-            math.log((len(counts) + 1) / (frequencies[word] + 0.5)) / (1 + norm / counter[word])
+            math.log((len(counts) + 1) / (frequencies[word] + 0.5)) ** 2
+            / (1 + norm / counter[word])
             for word in words.split()
             if word in counter
         )

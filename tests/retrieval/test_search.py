@@ -8,6 +8,7 @@ from fedanswer.errors import ProtocolError
 from fedanswer.protocol.answer import Outcome
 from fedanswer.protocol.document import Document
 from fedanswer.protocol.search import PassageKind, pack_plans
+from fedanswer.retrieval import searching
 from tests.retrieval.support import (
     create_plan,
     find_ids,
@@ -154,3 +155,21 @@ def test_document_retracted_after_search_is_replaced_by_the_next_best(collection
     collection.remove_retracted(shape, plans, reply)
     assert get_document_ids(collection, reply) == ["second"]
     assert reply == collection.search(shape, plans, np.ones(2, bool), math.inf)
+
+
+def test_costly_ranking_keeps_the_rarest_terms_and_costly_phrases_truncate(tmp_path, monkeypatch):
+    plans = [
+        create_plan("wire falcon"),
+        create_plan("", ["wire cash"]),
+        create_plan("", ["falcon"]),
+    ]
+    with open_collection(tmp_path) as collection:
+        add_texts(collection, rare="Falcon.", **{str(i): "Cash wire." for i in range(1000)})
+        reply = search_plans(collection, plans)
+        assert reply["outcomes"].tolist() == [Outcome.CONTRIBUTED] * 3
+        assert reply["kinds"].sum(axis=1).tolist() == [3, 0, 1]
+        monkeypatch.setattr(searching, "MAX_RANKING_WORK", 5)
+        monkeypatch.setattr(searching, "MAX_PHRASE_WORK", 20_000)
+        reply = search_plans(collection, plans)
+        assert get_document_ids(collection, reply, 0) == ["rare"]
+        assert (reply["outcomes"] == Outcome.TRUNCATED).tolist() == [False, True, False]

@@ -1,4 +1,5 @@
 import errno
+import multiprocessing
 import os
 import subprocess
 import sys
@@ -9,7 +10,7 @@ import pytest
 
 from fedanswer.errors import FedanswerError
 from fedanswer.protocol.document import Document
-from fedanswer.retrieval import importing, merging
+from fedanswer.retrieval import importing, merging, workers
 from fedanswer.retrieval.building import SegmentBuilder
 from fedanswer.retrieval.segment import Segment
 from fedanswer.retrieval.types import ImportBatch, ImportCounts
@@ -138,7 +139,7 @@ def test_parallel_batches_commit_in_order(collection):
 
 
 def test_compressed_text_survives_merges_and_rebuilds(collection, monkeypatch):
-    monkeypatch.setattr(importing, "MAX_IMPORT_SEGMENT_BYTES", 50_000)
+    monkeypatch.setattr(workers, "MAX_IMPORT_SEGMENT_BYTES", 50_000)
     texts = [
         f"Café item{index}. " + "Routine paperwork done. " * (index % 7) for index in range(1500)
     ]
@@ -254,3 +255,19 @@ def test_killed_writer_loses_no_acknowledged_write(tmp_path, pytestconfig):
         assert find_ids(collection, "wire") == ["shared"]
         collection.compact()
         assert len(list(tmp_path.glob("segments/*"))) == 1
+
+
+def test_dead_worker_fails_one_import_and_is_replaced(collection):
+    def generate_batches():
+        other_children = set(multiprocessing.active_children())
+        yield ImportBatch([Document("1", "Mule.")])
+        while not (children := set(multiprocessing.active_children()) - other_children):
+            time.sleep(0.001)
+        children.pop().kill()
+        yield ImportBatch([Document("2", "Mule.")], b"second")
+
+    with expect_error("import_failed"):
+        list(collection.import_batches(generate_batches(), 1))
+    assert collection.get_import_tokens() == set()
+    list(collection.import_batches([ImportBatch([Document("2", "Wire.")])], 1))
+    assert find_ids(collection, "wire") == ["2"]

@@ -27,6 +27,7 @@ from fedanswer.retrieval.types import (
     ImportCounts,
 )
 from fedanswer.retrieval.warm_up import prepare_kernels
+from fedanswer.retrieval.workers import WorkerPool
 
 _REPEATED_SEARCH_TIMEOUT_S = 1.0
 _TERM_FIELDS = ("passage_frequencies", "term_frequencies", "term_sentences")
@@ -64,8 +65,9 @@ class Collection:
             directory.mkdir(0o700, parents=True, exist_ok=True)
             enter = stack.enter_context
             self._store = enter(closing(DocumentStore(directory, reference_key, builder)))
-            self._merger = enter(closing(Merger(self._store)))
-            self._importer = enter(closing(Importer(self._store, self._merger.wait_for_merges)))
+            workers = enter(closing(WorkerPool()))
+            self._merger = enter(closing(Merger(self._store, workers, thread_count)))
+            self._importer = Importer(self._store, workers, self._merger.wait_for_merges)
             searcher = Searcher(load_engine(engine), kinds, builder.model, thread_count)
             self._searcher = enter(closing(searcher))
             self._resources = stack.pop_all()

@@ -7,15 +7,15 @@ from fedanswer.retrieval.kernels import indexing as kernels
 from fedanswer.retrieval.kernels.dictionary import fill_slots, intern_terms
 from fedanswer.retrieval.kernels.forward import Passages, decode_segment, encode_passages
 from fedanswer.retrieval.kernels.layout import (
+    BITMAP_SPARSITY,
     LENGTH_CLASS_COUNT,
+    MAX_SEGMENT_PASSAGES,
     MAX_TERM_BITMAPS,
     TILE_PASSAGES,
     Array,
 )
 from fedanswer.retrieval.snapshot import LENGTH_CLASS_LIMITS, Snapshot
 
-# A set of passages is a bitmap if it holds at least this fraction of a segment.
-MIN_BITMAP_DENSITY = 1 / 128
 MIN_BITMAP_PASSAGES = 1024
 _MAX_VARINT_BYTES = 5
 
@@ -59,6 +59,8 @@ def build_index(
     references: Array, vocabulary: Array, passages: Passages, embeddings: Array, rows: Array
 ) -> dict[str, Array]:
     """Return the index columns of the `rows` of `passages`, whose tokens are overwritten."""
+    if len(rows) > MAX_SEGMENT_PASSAGES:
+        raise RuntimeError(f"passage_count={len(rows)} exceeds {MAX_SEGMENT_PASSAGES}.")
     lengths = np.diff(passages.token_offsets[passages.sentence_offsets])[rows]
     classes = np.searchsorted(LENGTH_CLASS_LIMITS[1:-1], lengths, "right").astype(np.uint8)
     order = rows[np.argsort(classes, kind="stable")]
@@ -102,7 +104,7 @@ def _invert_passages(
     term_map[ranking] = np.arange(len(ranking))
     kernels.map_tokens(passages.tokens, term_map)
 
-    min_count = max(MIN_BITMAP_PASSAGES, MIN_BITMAP_DENSITY * len(order))
+    min_count = max(MIN_BITMAP_PASSAGES, len(order) // BITMAP_SPARSITY)
     frequent_terms = ranking[: np.count_nonzero(passage_frequencies >= min_count)]
     bitmap_counts = (level_counts[frequent_terms, :-1] >= min_count).sum(axis=1)
     posting_counts = passage_frequencies[ranking]

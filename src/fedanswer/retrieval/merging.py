@@ -4,15 +4,16 @@ import ctypes
 import threading
 import time
 from collections.abc import Sequence
+from contextlib import nullcontext
 
 import numpy as np
 
 from fedanswer.logs import log_error, log_event
-from fedanswer.retrieval.building import MAX_IMPORT_SEGMENT_BYTES, split_by_size
 from fedanswer.retrieval.kernels.layout import MAX_SEGMENT_PASSAGES
 from fedanswer.retrieval.records import COMPRESSION_THRESHOLD_BYTES, get_encoded_document
 from fedanswer.retrieval.snapshot import SegmentView, Snapshot
 from fedanswer.retrieval.store import DocumentStore
+from fedanswer.retrieval.workers import WorkerPool, build_segments
 
 MAX_SEGMENT_BYTES = 1 << 30  # Bounds the memory and the additional disk space of a merge.
 MAX_DELETED_FRACTION = 0.2
@@ -21,8 +22,8 @@ IDLE_DELAY_S = 1.0
 _CHECK_INTERVAL_S = 60.0
 _MERGE_FACTOR = 8
 _MAX_UNMERGED_SEGMENTS = 128
-# Sizes are fractions of the largest allowed segment. Merging this much takes about 0.1 s.
-_SMALL_SIZE = 1 / 32
+# Sizes are fractions of the largest allowed segment. Merging this much takes about 20 ms.
+_SMALL_SIZE = 1 / 512
 
 
 def choose_merge(sizes: Sequence[float], is_idle: bool) -> list[int]:
@@ -61,16 +62,18 @@ def _needs_compaction(view: SegmentView) -> bool:
 class Merger:
     """Rewrites the segments of `store`, one group at a time. Writers never wait for a rewrite."""
 
-    def __init__(self, store: DocumentStore) -> None:
-        self._store = store
+    def __init__(self, store: DocumentStore, workers: WorkerPool, process_count: int) -> None:
+        self._store, self._workers, self._process_count = store, workers, process_count
+        # Unmapping a removed file is slow, so the merge thread, not a search, drops it last.
+        self._retired_views: Sequence[SegmentView] = ()
         self._lock = threading.Lock()
         self._stopped = threading.Event()
         self._thread = threading.Thread(target=self._run_merges, name="merge", daemon=True)
         self._has_failed = False
-        fingerprint = store.builder.fingerprint
-        for name in self._list_segments():
-            if (view := self._get_view(name)).segment.fingerprint != fingerprint:
-                self._rebuild_segment(view)
+        fingerprint, names = store.builder.fingerprint, self._list_segments()
+        self._rebuild_segments(
+            [name for name in names if self._get_view(name).segment.fingerprint != fingerprint]
+        )
         self._thread.start()
 
     def compact_segments(self) -> None:
@@ -85,8 +88,7 @@ class Merger:
     def rebuild_index(self) -> None:
         """Analyze every stored document again."""
         with self._lock:
-            for name in self._list_segments():
-                self._rebuild_segment(self._get_view(name))
+            self._rebuild_segments(self._list_segments())
 
     def wait_for_merges(self) -> None:
         """Block while so many segments await merging that searches would slow down."""
@@ -129,9 +131,10 @@ class Merger:
                 is_idle = not changed.wait(_CHECK_INTERVAL_S)
             else:
                 is_idle = not changed.wait(IDLE_DELAY_S)
+            self._retired_views = ()
 
-    def _merge_next(self, is_idle: bool) -> bool:
-        views = self._store.snapshot.views
+    def _merge_next(self, is_idle: bool, excluded_names: Sequence[str] = ()) -> bool:
+        views = [v for v in self._store.snapshot.views if v.segment.name not in excluded_names]
         indexes = choose_merge([_measure_size(view) for view in views], is_idle)
         sources = [views[index] for index in sorted(indexes)]
         sources = sources or [view for view in views if _needs_compaction(view)][:1]
@@ -149,19 +152,27 @@ class Merger:
                 name = builder.merge_segments(Snapshot(inputs), self._should_compress())
                 outputs.append(builder.open_segment(name))
             self._store.replace_segments(sources, outputs)
+        self._retired_views = sources
+
+    def _rebuild_segments(self, names: list[str]) -> None:
+        while names:
+            log_event("rebuilding_index", remaining_segment_count=len(names))
+            self._rebuild_segment(self._get_view(names.pop(0)))
+            while self._merge_next(is_idle=False, excluded_names=names):
+                pass
 
     def _rebuild_segment(self, view: SegmentView) -> None:
-        log_event("rebuilding_segment", segment=view.segment.name)
         builder, documents = self._store.builder, np.flatnonzero(view.is_live)
         references = view.segment.columns.references.reshape(-1, 3)[documents]
         encoded = map(get_encoded_document, view.segment.read_records(documents.tolist()))
-        with self._store.stage_segments() as outputs:
-            for group in split_by_size(encoded, MAX_IMPORT_SEGMENT_BYTES):
-                name = builder.build_segment(
-                    group, references[: len(group)], self._should_compress()
-                )
-                references = references[len(group) :]
-                outputs.append(builder.open_segment(name))
+        is_compressed = self._should_compress()  # Only such a large collection repays workers.
+        with (
+            self._workers.acquire_executor(self._process_count)
+            if is_compressed
+            else nullcontext() as executor,
+            self._store.stage_segments() as outputs,
+        ):
+            outputs.extend(build_segments(builder, encoded, references, is_compressed, executor))
             self._store.replace_segments([view], outputs)
 
 

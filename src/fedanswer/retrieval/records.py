@@ -4,11 +4,10 @@ The masked text nearly repeats the document, so compression stores it as a few b
 No dictionary is shared between blocks, because it would keep fragments of retracted documents.
 """
 
-from itertools import pairwise
-
 import numpy as np
 import zstandard
 
+from fedanswer.retrieval.arrays import compute_offsets
 from fedanswer.retrieval.kernels.layout import Array
 from fedanswer.retrieval.segment import Segment
 
@@ -33,15 +32,16 @@ class RecordWriter:
     """Accumulates the `records` and block columns of a new segment."""
 
     def __init__(self, is_compressed: bool) -> None:
-        self._compressor = zstandard.ZstdCompressor(level=3) if is_compressed else None
-        self._content, self._pending = bytearray(), bytearray()
-        self._document_count = 0
-        self._block_ends = [(0, 0)] if is_compressed else []
+        self._compressor = zstandard.ZstdCompressor(level=1) if is_compressed else None
+        self._pending, self._pending_count = bytearray(), 0
+        self._parts = [np.empty(0, np.uint8)]
+        self._block_sizes: list[int] = []
+        self._block_document_counts: list[int] = []
 
     def add_record(self, record: bytes | memoryview) -> None:
         """Append the next document's record."""
         self._pending += record
-        self._document_count += 1
+        self._pending_count += 1
         if len(self._pending) >= BLOCK_BYTES:
             self._flush_block()
 
@@ -50,23 +50,27 @@ class RecordWriter:
         if not (self._compressor and segment.is_compressed):
             self._copy_range(segment, is_live, 0, segment.document_count)
             return
-        live_flags, boundaries = is_live.tobytes(), segment.columns.block_document_offsets.tolist()
-        for block, (start, stop) in enumerate(pairwise(boundaries)):
-            if 0 in live_flags[start:stop] or stop == segment.document_count:
-                self._copy_range(segment, is_live, start, stop)
-            else:
+        boundaries, start = segment.columns.block_document_offsets, 0
+        is_reusable = np.logical_and.reduceat(is_live, boundaries[:-1])
+        is_reusable[-1] = False  # The last block is not full.
+        for block in np.flatnonzero(~is_reusable).tolist():
+            if start < block:
                 self._flush_block()
-                self._document_count += stop - start
-                self._add_block(segment.get_block(block))
+                self._parts.append(np.frombuffer(segment.get_blocks(start, block), np.uint8))
+                blocks = slice(start, block + 1)
+                self._block_sizes += np.diff(segment.columns.block_offsets[blocks]).tolist()
+                self._block_document_counts += np.diff(boundaries[blocks]).tolist()
+            self._copy_range(segment, is_live, boundaries[block], boundaries[block + 1])
+            start = block + 1
 
     def finish_columns(self) -> dict[str, Array]:
-        """Return the columns. The writer accepts no more records."""
+        """Return the columns."""
         self._flush_block()
-        block_ends = np.array(self._block_ends, np.int64).reshape(-1, 2)
+        offset_count = None if self._compressor else 0
         return {
-            "records": np.frombuffer(self._content, np.uint8),
-            "block_offsets": block_ends[:, 0],
-            "block_document_offsets": block_ends[:, 1],
+            "records": np.concatenate(self._parts),
+            "block_offsets": compute_offsets(self._block_sizes)[:offset_count],
+            "block_document_offsets": compute_offsets(self._block_document_counts)[:offset_count],
         }
 
     def _copy_range(self, segment: Segment, is_live: Array, start: int, stop: int) -> None:
@@ -74,12 +78,9 @@ class RecordWriter:
             self.add_record(record)
 
     def _flush_block(self) -> None:
-        if not self._compressor:
-            self._content += self._pending
-        elif self._pending:
-            self._add_block(self._compressor.compress(self._pending))
-        self._pending.clear()
-
-    def _add_block(self, block: bytes | memoryview) -> None:
-        self._content += block
-        self._block_ends.append((len(self._content), self._document_count))
+        if self._pending:
+            block = self._compressor.compress(self._pending) if self._compressor else self._pending
+            self._parts.append(np.frombuffer(block, np.uint8))
+            self._block_sizes.append(len(block))
+            self._block_document_counts.append(self._pending_count)
+            self._pending, self._pending_count = bytearray(), 0

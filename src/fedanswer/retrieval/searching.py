@@ -21,10 +21,15 @@ from fedanswer.retrieval.snapshot import Snapshot
 
 # Below this size a query costs less than handing it to another thread.
 MIN_PARALLEL_PASSAGES = 500_000
+# A query whose terms have more postings than this is ranked by its rarest terms. It allows any 128
+# terms at 20 million passages, and any plan below 5 million.
+MAX_RANKING_WORK = 20_000_000
+# A query whose phrase checks cost more than this, in units of about a nanosecond, is truncated.
+MAX_PHRASE_WORK = 100_000_000
 
 _UNKNOWN_FILTERS = ~np.uint32(sum(Filter))
 _OUTCOMES = np.array([Outcome.TRUNCATED, Outcome.CONTRIBUTED], np.uint8)
-_get_plan_fields = itemgetter(*PlanColumns._fields[:-1])
+_get_plan_fields = itemgetter(*PlanColumns._fields[:-3])
 _get_reply_fields = itemgetter(*ReplyColumns._fields)
 
 
@@ -53,7 +58,8 @@ class Searcher:
         reply = np.zeros((), get_reply_dtype(shape))
         # The copy is aligned and writable, so the kernels are compiled for one set of types.
         plans = np.ndarray((), get_plans_dtype(shape), bytearray(plans.tobytes()))
-        columns = PlanColumns._make((*_get_plan_fields(plans), reply["passage_frequencies"]))
+        additions = reply["passage_frequencies"], MAX_RANKING_WORK, MAX_PHRASE_WORK
+        columns = PlanColumns._make(_get_plan_fields(plans) + additions)
         if np.count_nonzero(columns.filters):
             is_unsupported = is_active & (columns.filters & _UNKNOWN_FILTERS != 0)
             reply["outcomes"][is_unsupported] = Outcome.UNSUPPORTED_FILTER

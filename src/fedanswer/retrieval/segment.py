@@ -7,6 +7,7 @@ checksums; and a trailer with the footer's size and checksum and the format vers
 import mmap
 import os
 import struct
+import threading
 from bisect import bisect_right
 from collections.abc import Iterator, Mapping
 from pathlib import Path
@@ -32,6 +33,14 @@ _ALIGNMENT = 64
 class _Footer(msgspec.Struct):
     fingerprint: str
     columns: dict[str, tuple[int, int, int]]  # Byte offset, element count and checksum.
+
+
+class _ThreadContext(threading.local):
+    def __init__(self) -> None:
+        self.decompressor = zstandard.ZstdDecompressor()
+
+
+_zstd = _ThreadContext()
 
 
 def write_segment(path: Path, columns: Mapping[str, Array], fingerprint: str) -> None:
@@ -95,10 +104,10 @@ class Segment:
                 is_index_intact = False
         return Columns(*columns), footer.fingerprint if is_index_intact else None
 
-    def get_block(self, block: int) -> memoryview:
-        """Return a compressed block."""
+    def get_blocks(self, start: int, stop: int) -> memoryview:
+        """Return a range of compressed blocks."""
         offsets = self.columns.block_offsets
-        return self.columns.records.data[offsets[block] : offsets[block + 1]]
+        return self.columns.records.data[offsets[start] : offsets[stop]]
 
     def read_records(self, documents: list[int]) -> Iterator[memoryview]:
         """Yield the records of the ascending `documents`, decompressing each block once."""
@@ -107,6 +116,6 @@ class Segment:
         for document in documents:
             if self.is_compressed and document >= block_end:
                 block = bisect_right(boundaries, document) - 1
-                data = memoryview(zstandard.decompress(self.get_block(block)))
+                data = memoryview(_zstd.decompressor.decompress(self.get_blocks(block, block + 1)))
                 data_offset, block_end = offsets[boundaries[block]], boundaries[block + 1]
             yield data[offsets[document] - data_offset : offsets[document + 1] - data_offset]

@@ -110,9 +110,9 @@ def _build_queries(search: Search, query_index: int, searcher: tantivy.Searcher)
                 phrases.append([])
             phrases[-1].append(word)
         elif local_frequency := searcher.doc_freq("terms", word):
-            # The boost replaces the segment's IDF by the collection's.
-            boost = _compute_idf(plans.passage_frequencies[column], search.snapshot.passage_count)
-            boost /= _compute_idf(local_frequency, searcher.num_docs)
+            # The boost replaces the segment's IDF by the square of the collection's.
+            idf = _compute_idf(plans.passage_frequencies[column], search.snapshot.passage_count)
+            boost = idf**2 / _compute_idf(local_frequency, searcher.num_docs)
             query = Query.term_query(_SCHEMA, "terms", word, "freq")
             clauses.append((Occur.Should, Query.boost_query(query, boost)))
     ranking = Query.boolean_query(clauses)

@@ -2,6 +2,7 @@
 
 from fedanswer.retrieval.kernels.collector import offer_passage
 from fedanswer.retrieval.kernels.compiler import subroutine
+from fedanswer.retrieval.kernels.forward import count_tokens
 from fedanswer.retrieval.kernels.intrinsics import (
     count_bits,
     find_lowest_bit,
@@ -10,13 +11,11 @@ from fedanswer.retrieval.kernels.intrinsics import (
 )
 from fedanswer.retrieval.kernels.layout import ABSENT, FREQUENCY_BITS, SCORE_BITS, Array, Struct
 
-# Ranking costs at most one pass over the index, but a phrase of common words can have millions of
-# candidates. Their cost is counted in units of about a nanosecond, and a query that exceeds the
-# budget is reported as truncated.
-WORK_BUDGET = 200_000_000
+# A phrase of common words can have millions of candidates. Their cost is subtracted from
+# `collector.remaining_work`, in units of about a nanosecond.
 _CANDIDATE_WORK = 6
-_VERIFICATION_WORK = 400
-_VERIFICATION_WORK_PER_TERM = 4
+_VERIFICATION_WORK = 150
+_TOKEN_WORK = 2  # To decode a token, and again for each identifier that is checked.
 
 
 @subroutine
@@ -79,14 +78,14 @@ def find_candidates(workspace: Struct, segment: Struct) -> bool:
 @subroutine
 def offer_candidate(workspace: Struct, segment: Struct, index: int, score: int) -> None:
     """Offer a candidate only if it would replace a hit when all of its phrases verify."""
-    collector, identifiers = workspace.collector, workspace.candidates.identifiers[index]
-    max_key = count_bits(identifiers) << SCORE_BITS | score
-    threshold = collector.hits[collector.top_k - 1].key
+    collector, possible = workspace.collector, workspace.candidates.identifiers[index]
+    max_key = count_bits(possible) << SCORE_BITS | score
+    threshold, identifiers = collector.hits[collector.top_k - 1].key, possible
     while identifiers:
         hit = collector.hits[collector.top_k + find_lowest_bit(identifiers)]
         threshold = min(threshold, hit.key)
         identifiers &= identifiers - 1
     if max_key > threshold and collector.remaining_work >= 0:
-        term_work = _VERIFICATION_WORK_PER_TERM * workspace.query.term_count
-        collector.remaining_work -= _VERIFICATION_WORK + term_work
-        offer_passage(workspace, segment, index, score)
+        offer_passage(workspace, segment, index, score, possible)
+        token_work = _TOKEN_WORK * count_tokens(workspace.passage) * (1 + count_bits(possible))
+        collector.remaining_work -= _VERIFICATION_WORK + workspace.query.term_count + token_work

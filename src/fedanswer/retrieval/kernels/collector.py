@@ -15,6 +15,8 @@ from fedanswer.retrieval.kernels.intrinsics import cast_address, count_bits, get
 from fedanswer.retrieval.kernels.layout import ABSENT, SCORE_BITS, Array, Struct
 from fedanswer.retrieval.kernels.query import PlanColumns, bind_query, load_query
 
+ALL_IDENTIFIERS = -1
+
 
 class Selection(NamedTuple):
     """An engine's result for a batch."""
@@ -44,12 +46,14 @@ def is_eligible(query: Struct, segment: Struct, index: int) -> bool:
 
 
 @subroutine
-def _find_identifiers(workspace: Struct, segment: Struct, index: int) -> int:
+def _find_identifiers(workspace: Struct, segment: Struct, index: int, possible: int) -> int:
     query, identifiers = workspace.query, 0
     decode_passage(workspace.passage, segment, index)
     for column in range(query.term_count):
-        if query.phrase_ends[column] and find_phrase(workspace.passage, query, column):
-            identifiers |= 1 << query.identifiers[column]
+        if query.phrase_ends[column]:
+            bit = 1 << query.identifiers[column] & possible & ~identifiers
+            if bit and find_phrase(workspace.passage, query, column):
+                identifiers |= bit
     return identifiers
 
 
@@ -59,11 +63,13 @@ def _set_hit(hit: Struct, values: tuple[int, int, int, int]) -> None:
 
 
 @subroutine
-def offer_passage(workspace: Struct, segment: Struct, index: int, score: int) -> None:
-    """Verify the phrases of an eligible passage of the bound segment, and keep it if it ranks."""
+def offer_passage(
+    workspace: Struct, segment: Struct, index: int, score: int, possible: int
+) -> None:
+    """Verify the `possible` identifiers of an eligible passage, and keep it if it ranks."""
     collector, identifiers = workspace.collector, 0
     if workspace.query.identifier_count:
-        identifiers = _find_identifiers(workspace, segment, index)
+        identifiers = _find_identifiers(workspace, segment, index, possible)
         if not identifiers:
             return
     hits, key = collector.hits, count_bits(identifiers) << SCORE_BITS | score
@@ -121,5 +127,5 @@ def collect_candidates(
     for row in range(len(candidates)):
         segment = segments[candidates[row, 0]]
         bind_query(workspace.query, segment)
-        offer_passage(workspace, segment, candidates[row, 1], candidates[row, 2])
+        offer_passage(workspace, segment, candidates[row, 1], candidates[row, 2], ALL_IDENTIFIERS)
     write_selection(workspace, selection, query_index)

@@ -64,7 +64,8 @@ def subroutine(function: Function) -> Function:
 
     By default numba compiles one copy for each combination of integer widths and literal values.
     """
-    dispatcher: Any = numba.njit(**_OPTIONS | {"no_cpython_wrapper": True})(function)
+    options: Any = {**_OPTIONS, "no_cpython_wrapper": True}
+    dispatcher: Any = numba.njit(**options)(function)
     get_call_template = dispatcher.get_call_template
     dispatcher.get_call_template = lambda arguments, keywords: get_call_template(
         [types.int64 if isinstance(type_, types.Integer) else type_ for type_ in arguments],
@@ -96,5 +97,8 @@ def fill_cache(module: str, names: tuple[str, ...]) -> None:
                 "compilation_failed",
                 f"Compiling kernels into {CACHE_DIRECTORY} failed with exit_codes={exit_codes}.",
             )
+        for path in CACHE_DIRECTORY.rglob("*.nb?"):  # numba fails on a file cut by a power loss.
+            with path.open("rb") as file:
+                os.fsync(file.fileno())
         for name in processes:
             markers[name].touch()

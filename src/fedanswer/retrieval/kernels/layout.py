@@ -20,6 +20,7 @@ SENTENCE_FLAG_BITS = 2
 FREQUENCY_BITS = 4
 MAX_FREQUENCY = (1 << FREQUENCY_BITS) - 1
 MAX_TERM_BITMAPS = 6
+BITMAP_SPARSITY = 128  # A set of at least one in this many passages is stored as a bitmap.
 LENGTH_CLASS_COUNT = 64
 SCORE_BITS = 16
 MAX_SCORE = (1 << SCORE_BITS) - 1
@@ -135,7 +136,6 @@ WORKSPACE_DTYPE = _define_struct(
     scorer=_define_struct(
         list_count="i8",
         bitmap_count="i8",
-        tiles=("i4", CHUNK_TILES),
         lists=(_define_struct(cursor="i8", end="i8", weight="i4", level="i4"), MAX_QUERY_TERMS),
         bitmaps=(
             _define_struct(offset="i8", weight="i4", level="i4", increment="i4", bound="i4"),

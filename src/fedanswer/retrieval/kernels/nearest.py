@@ -40,5 +40,5 @@ def search_nearest(
                 product = np.int32(product + embedding[dimension] * vector[dimension])
             threshold = workspace.collector.hits[top_k - 1].key
             if product > threshold and is_eligible(workspace.query, segment, index):
-                offer_passage(workspace, segment, index, int(product))
+                offer_passage(workspace, segment, index, int(product), 0)
     write_selection(workspace, selection, query_index)

@@ -197,5 +197,6 @@ def _write_text(
         span[3], span[4], span[5] = document, offset, size
     else:
         source = get_pointer(columns.records, columns.record_offsets[document] + offset)
+        target = get_pointer(reply.texts[query_index, slot], 0)
         for byte in range(size):
-            reply.texts[query_index, slot, byte] = source[byte]
+            target[byte] = source[byte]

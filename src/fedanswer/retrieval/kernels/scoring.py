@@ -10,8 +10,9 @@ import time
 
 import numpy as np
 
-from fedanswer.retrieval.kernels.candidates import WORK_BUDGET, find_candidates, offer_candidate
+from fedanswer.retrieval.kernels.candidates import find_candidates, offer_candidate
 from fedanswer.retrieval.kernels.collector import (
+    ALL_IDENTIFIERS,
     Selection,
     is_eligible,
     offer_passage,
@@ -23,6 +24,7 @@ from fedanswer.retrieval.kernels.forward import count_term, count_tokens, decode
 from fedanswer.retrieval.kernels.intrinsics import (
     add_masked,
     cast_address,
+    count_bits,
     find_in_range,
     find_lowest_bit,
     find_maximum,
@@ -103,17 +105,17 @@ def _set_increments(scorer: Struct, saturations: Array) -> None:
 
 
 @subroutine
-def _list_tiles(workspace: Struct, start: int, stop: int) -> int:
-    """List the tiles from passage `start` to `stop` that may hold a hit. Return their count."""
-    tile_count = 0
-    for tile in range(start // TILE_PASSAGES, (stop - 1) // TILE_PASSAGES + 1):
+def _find_tiles(workspace: Struct, first_word: int, tile_count: int) -> int:
+    """Return a bitmap of the chunk's tiles that may hold a hit."""
+    if not workspace.query.identifier_count:
+        return (1 << tile_count) - 1
+    tiles, words = 0, get_pointer(workspace.candidates.bitmap, first_word)
+    for tile in range(tile_count):
         candidate_bits = 0
-        if workspace.query.identifier_count:
-            for word in range(tile * TILE_WORDS, (tile + 1) * TILE_WORDS):
-                candidate_bits |= workspace.candidates.bitmap[word]
-        workspace.scorer.tiles[tile_count] = tile
-        tile_count += candidate_bits != 0 or workspace.query.identifier_count == 0
-    return tile_count
+        for word in range(TILE_WORDS):
+            candidate_bits |= words[tile * TILE_WORDS + word]
+        tiles |= (candidate_bits != 0) << tile
+    return tiles
 
 
 @subroutine
@@ -139,23 +141,21 @@ def _add_lists(
 
 
 @subroutine
-def _add_bitmaps(
-    scorer: Struct, bitmaps: Array, scores: Array, tile_count: int, threshold: int
-) -> int:
-    """Add all bitmaps, and keep the tiles with a score above `threshold`. Return their count."""
-    first, min_group_size = 0, 1 + scorer.bitmap_count // 12
+def _add_bitmaps(scorer: Struct, bitmaps: Array, scores: Array, tiles: int, threshold: int) -> int:
+    """Add all bitmaps to a chunk, and return those `tiles` with a score above `threshold`."""
+    first, min_group_size = 0, min(2 + scorer.bitmap_count // 8, _MAX_GROUP_BITMAPS)
     while True:
-        # No tile can be dropped while the remaining increments alone exceed the threshold.
+        # Few tiles can be dropped until the remaining increments are well below the threshold.
         last = min(first + min_group_size, scorer.bitmap_count)
         while last < min(first + _MAX_GROUP_BITMAPS, scorer.bitmap_count):
-            if scorer.bitmaps[last].bound <= threshold:
+            if scorer.bitmaps[last].bound <= threshold // 2:
                 break
             last += 1
         # A group that most tiles need will be needed in the next chunk too.
-        prefetch_distance = CHUNK_TILES * TILE_WORDS if 4 * tile_count > CHUNK_TILES else 0
-        cutoff, kept_count = threshold - scorer.bitmaps[last].bound, 0
-        for position in range(tile_count):
-            tile = scorer.tiles[position]
+        prefetch_distance = CHUNK_TILES * TILE_WORDS if 4 * count_bits(tiles) > CHUNK_TILES else 0
+        cutoff, kept_tiles = threshold - scorer.bitmaps[last].bound, 0
+        while tiles:
+            tile, tiles = find_lowest_bit(tiles), tiles & tiles - 1
             tile_scores = load_tile(get_pointer(scores, tile * TILE_PASSAGES))
             for slot in range(first, last):
                 bitmap = scorer.bitmaps[np.uint64(slot)]
@@ -163,11 +163,10 @@ def _add_bitmaps(
                 prefetch_line(get_pointer(words, prefetch_distance))
                 tile_scores = add_masked(tile_scores, words, bitmap.increment)
             store_tile(get_pointer(scores, tile * TILE_PASSAGES), tile_scores)
-            scorer.tiles[kept_count] = tile
-            kept_count += find_maximum(tile_scores) > cutoff
-        first, tile_count = last, kept_count
-        if first == scorer.bitmap_count or tile_count == 0:
-            return tile_count
+            kept_tiles |= (find_maximum(tile_scores) > cutoff) << tile
+        first, tiles = last, kept_tiles
+        if first == scorer.bitmap_count or not tiles:
+            return tiles
 
 
 @subroutine
@@ -199,7 +198,7 @@ def _offer_range(workspace: Struct, segment: Struct, scores: Array, start: int, 
             if query.identifier_count:
                 offer_candidate(workspace, segment, index, scores[index])
             elif scores[index] > _get_threshold(workspace):
-                offer_passage(workspace, segment, index, scores[index])
+                offer_passage(workspace, segment, index, scores[index], 0)
             bits &= bits - 1
 
 
@@ -209,20 +208,20 @@ def _search_chunk(
 ) -> None:
     """Search the passages from `start` to `stop`, which have one length class."""
     scorer, columns = workspace.scorer, get_columns(segment)
-    tile_count = _list_tiles(workspace, start, stop)
-    if tile_count == 0:
-        return
-    # `scores` is indexed by passage, from the first passage of the first tile.
     first, last = start & -TILE_PASSAGES, stop + TILE_PASSAGES - 1 & -TILE_PASSAGES
-    scores = get_pointer(workspace.scores, -first)
+    tiles = _find_tiles(workspace, first >> 6, (last - first) // TILE_PASSAGES)
+    if not tiles:
+        return
+    scores = get_pointer(workspace.scores, -first)  # Indexed by passage.
     for index in range(first, last):
         scores[index] = 0
     _add_lists(scorer, columns.postings, saturations, scores, start, stop)
-    threshold = _get_threshold(workspace)
-    for position in range(_add_bitmaps(scorer, columns.bitmaps, scores, tile_count, threshold)):
-        first = scorer.tiles[position] * TILE_PASSAGES
-        last = first + TILE_PASSAGES
-        _offer_range(workspace, segment, scores, max(start, first), min(stop, last))
+    bitmaps, threshold = get_pointer(columns.bitmaps, first >> 6), _get_threshold(workspace)
+    tiles = _add_bitmaps(scorer, bitmaps, get_pointer(scores, first), tiles, threshold)
+    while tiles:
+        tile_start, tiles = first + find_lowest_bit(tiles) * TILE_PASSAGES, tiles & tiles - 1
+        tile_stop = min(stop, tile_start + TILE_PASSAGES)
+        _offer_range(workspace, segment, scores, max(start, tile_start), tile_stop)
 
 
 @subroutine
@@ -255,12 +254,12 @@ def search_queries(
     selection: Selection,
     workspaces: Array,
 ) -> None:
-    """Select passages for each query that finishes before `deadline` and within WORK_BUDGET."""
+    """Select passages for each query that finishes before `deadline` and within its work limit."""
     workspace = workspaces[0]
     for query_index in query_indexes:
         load_query(workspace.query, segments, plans, query_index)
         reset_collector(workspace, selection.passages.shape[1])
-        workspace.collector.remaining_work = WORK_BUDGET
+        workspace.collector.remaining_work = plans.max_phrase_work
         for segment in segments:
             if is_expired(deadline):
                 break
@@ -303,5 +302,5 @@ def search_exhaustively(
                     frequency = count_term(passage, query.term_indexes[column], 0, token_count)
                     saturation = saturations[length_class, min(frequency, MAX_FREQUENCY)]
                     score += _compute_impact(query.weights[column], saturation)
-                offer_passage(workspace, segment, index, score)
+                offer_passage(workspace, segment, index, score, ALL_IDENTIFIERS)
         write_selection(workspace, selection, query_index)

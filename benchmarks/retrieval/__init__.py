@@ -1,0 +1,1 @@
+"""Benchmarks of one silo's collection, without the network or the enclaves."""

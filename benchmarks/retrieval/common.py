@@ -1,0 +1,73 @@
+"""Collections, plans and checked searches for the retrieval benchmarks."""
+
+import json
+from collections.abc import Mapping, Sequence
+from itertools import islice
+from pathlib import Path
+from typing import NamedTuple
+
+import numpy as np
+
+from fedanswer.protocol.answer import Outcome
+from fedanswer.protocol.search import BatchShape, Plan, Records, pack_plans
+from fedanswer.retrieval.building import DOCUMENT_TYPES
+from fedanswer.retrieval.collection import Collection
+from fedanswer.text.planning import plan_question
+from fedanswer.workload.corpus import Consortium
+from fedanswer.workload.questions import DEFAULT_MIX, generate_questions
+
+CONSORTIUM = Consortium(1, 120)
+SILO_INDEX = 0
+
+
+class Query(NamedTuple):
+    """A plan, and whether the silo must return a passage for it, if that is known."""
+
+    plan: Plan
+    has_match: bool | None = None
+
+
+class Batch(NamedTuple):
+    queries: Sequence[Query]
+    shape: BatchShape
+    plans: Records
+    is_active: np.ndarray
+
+
+def open_collection(directory: Path, engine: str, thread_count: int = 1) -> Collection:
+    disclosures = dict.fromkeys(DOCUMENT_TYPES, "excerpt")
+    return Collection(directory, bytes(32), disclosures, engine, thread_count=thread_count)
+
+
+def generate_queries(count: int, seed: int, mix: Mapping = DEFAULT_MIX) -> list[Query]:
+    """Return queries of distinct questions."""
+    queries = []
+    for question in islice(generate_questions(CONSORTIUM, seed, is_skewed=False, mix=mix), count):
+        plan = plan_question(question.text).plan
+        is_expected = CONSORTIUM.silo_names[SILO_INDEX] in question.expected_silos
+        is_known = is_expected or (question.is_exact and bool(plan.identifiers))
+        queries.append(Query(plan, is_expected if is_known else None))
+    return queries
+
+
+def pack_batches(queries: Sequence[Query], batch_size: int, top_k: int = 3) -> list[Batch]:
+    groups = [queries[start : start + batch_size] for start in range(0, len(queries), batch_size)]
+    return [
+        Batch(group, *pack_plans([query.plan for query in group], top_k), np.ones(len(group), bool))
+        for group in groups
+    ]
+
+
+def count_failures(batch: Batch, reply: Records) -> int:
+    """Return the number of queries that are truncated or contradict the planted truth."""
+    return sum(
+        bool(outcome != Outcome.CONTRIBUTED or query.has_match not in (None, kinds.any()))
+        for query, outcome, kinds in zip(
+            batch.queries, reply["outcomes"], reply["kinds"], strict=True
+        )
+    )
+
+
+def print_result(**fields: object) -> None:
+    values = {k: round(v, 3) if isinstance(v, float) else v for k, v in fields.items()}
+    print(json.dumps(values), flush=True)
