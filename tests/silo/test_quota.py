@@ -150,6 +150,16 @@ def test_steady_traffic_never_waits_even_across_midnight():
     assert boot.wait_count == 0
 
 
+def test_batch_admitted_while_its_day_is_opening_is_not_left_waiting():
+    boot = SimulatedBoot([])
+    boot.quota.admit_batch(MIDNIGHT_S, [ALICE], TOP_K)
+    opening = boot.quota.create_top_up()
+    admission = boot.quota.admit_batch(MIDNIGHT_S, [BOB], TOP_K)
+    boot.quota.commit_top_up(opening)
+    boot.commit_top_up()
+    assert boot.quota.is_reserved(admission)
+
+
 def test_clock_set_back_finds_the_earlier_day_spent():
     boot = SimulatedBoot(ledger := [], limit=30)
     boot.spend_remainder()

@@ -59,10 +59,6 @@ class DurableLedger:
         finally:
             await asyncio.shield(local_write)
 
-    async def append_locally(self, entries: Iterable[Entry]) -> None:
-        """Write `entries` to the local copy only. The next boot uploads them."""
-        await asyncio.to_thread(self._write_log, self._add_payloads(entries))
-
     async def checkpoint_if_due(self) -> None:
         """Replace both copies by their merge once they have doubled, which bounds the replay."""
         if self._stored_size <= max(2 * self._merged_size, MIN_CHECKPOINT_BYTES):

@@ -45,11 +45,12 @@ async def _serve_silo(
     config: SiloConfig, identity: Identity, collection: Collection, stop: asyncio.Event
 ) -> None:
     silo = Silo(config, identity, collection)
-    async with AsyncExitStack() as servers:
+    async with AsyncExitStack() as resources:
+        resources.callback(silo.close)
         if config.monitoring_address:
             from fedanswer.silo.monitoring import serve_monitoring  # Loads prometheus_client.
 
-            await servers.enter_async_context(serve_monitoring(silo, config.monitoring_address))
-        await servers.enter_async_context(serve_admin(silo))
+            await resources.enter_async_context(serve_monitoring(silo, config.monitoring_address))
+        await resources.enter_async_context(serve_admin(silo))
         log_event("silo_started", member=config.member)
         await silo.serve_until(stop)

@@ -156,7 +156,8 @@ class Quota:
             known = day.accounts
             accounts = [known.get(name) or self._add_account(day_number, name) for name in askers]
             refusals = {}
-            must_wait = not day.is_open
+            if must_wait := not day.is_open:
+                self._due.setdefault(day_number, {})
             for index, account in enumerate(accounts):
                 for level in (account, account.parent):
                     level.planned_count += top_k

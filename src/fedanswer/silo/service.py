@@ -1,6 +1,7 @@
 """One boot of a silo: recovery, background tasks, the operations of its administrator, and stop."""
 
 import asyncio
+import math
 import os
 import time
 from collections.abc import Iterable
@@ -28,8 +29,8 @@ from fedanswer.silo.releasing import Releaser
 from fedanswer.silo.trust import TrustDirectory
 
 FENCE_CHECK_INTERVAL_S = 3.0
-NEW_ACCOUNT_DELAY_S = 0.02
-MAX_NEW_ACCOUNT_DELAY_S = 2.0
+NEW_ACCOUNT_INTERVAL_S = 3.0
+NEW_ACCOUNT_BURST_COUNT = 10
 TRUST_RETRY_DELAY_S = 5.0
 FINAL_APPEND_TIMEOUT_S = 2.0
 
@@ -102,11 +103,14 @@ class Silo:
         finally:
             for task in tasks:
                 task.cancel()
-            self.store.close()
-            self._network.close()
             await asyncio.wait(tasks)
-            self._release_log.close()
-            self.ledger.close()
+
+    def close(self) -> None:
+        """Call this after the last administration request, which may still need the ledger."""
+        self.store.close()
+        self._network.close()
+        self._release_log.close()
+        self.ledger.close()
 
     async def commit_retraction(self, document_ids: Iterable[str]) -> None:
         """Return when documents that `collection` has retracted can never be released again."""
@@ -171,13 +175,16 @@ class Silo:
             self._accounts_added.set()
 
     async def _record_new_accounts(self) -> None:
+        """Append at once, but in the long run only once per NEW_ACCOUNT_INTERVAL_S."""
+        next_append_s = -math.inf
         while await self._accounts_added.wait():
             self._accounts_added.clear()
-            entries = self.releaser.quota.pop_new_accounts()
-            await self.ledger.append_locally(entries)
-            # The delay grows with the arrival rate, so that a write serves many batches.
-            extra_count = sum(len(entry.accounts) for entry in entries) - 1
-            await asyncio.sleep(min(extra_count * NEW_ACCOUNT_DELAY_S, MAX_NEW_ACCOUNT_DELAY_S))
+            with suppress(RefusalError):
+                entries = self.releaser.quota.pop_new_accounts()
+                await self.ledger.append_entries(entries, NEW_ACCOUNT_INTERVAL_S)
+            earliest_s = time.monotonic() - NEW_ACCOUNT_BURST_COUNT * NEW_ACCOUNT_INTERVAL_S
+            next_append_s = max(next_append_s, earliest_s) + NEW_ACCOUNT_INTERVAL_S
+            await asyncio.sleep(next_append_s - time.monotonic())
 
     def _handle_policy_change(self) -> None:
         log_event("policy_updated", policy_version=self.identity.chain.version)

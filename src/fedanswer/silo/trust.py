@@ -4,16 +4,16 @@ Commands change these files directly and then tell the silo, so they also work w
 """
 
 from collections.abc import Iterator
-from contextlib import contextmanager
+from contextlib import AbstractContextManager, contextmanager
 from pathlib import Path
 from typing import Literal
 
 import msgspec
 
 from fedanswer.config import read_json, write_json
+from fedanswer.directories import lock_directory
 from fedanswer.protocol.policy import Measurement, PolicyChain
 from fedanswer.protocol.signatures import Signed
-from fedanswer.silo.locks import lock_directory
 
 
 class Controls(msgspec.Struct, forbid_unknown_fields=True):
@@ -38,7 +38,7 @@ class TrustDirectory:
 
     def write_chain(self, chain: PolicyChain) -> None:
         """Store `chain`, unless the stored chain is at least as long."""
-        with lock_directory(self._directory):
+        with self._lock_files():
             is_stored = self._chain_path.exists()
             if not is_stored or self.read_chain(chain.service_id).version < chain.version:
                 chain.write(self._chain_path)
@@ -51,7 +51,7 @@ class TrustDirectory:
     @contextmanager
     def edit_controls(self) -> Iterator[Controls]:
         """Yield the stored controls, and store the caller's changes durably."""
-        with lock_directory(self._directory):
+        with self._lock_files():
             controls = self.read_controls()
             yield controls
             write_json(self._controls_path, controls)
@@ -60,3 +60,7 @@ class TrustDirectory:
         if not revocations <= self.read_controls().revocations:
             with self.edit_controls() as controls:
                 controls.revocations |= revocations
+
+    def _lock_files(self) -> AbstractContextManager[int]:
+        self._directory.mkdir(mode=0o700, parents=True, exist_ok=True)
+        return lock_directory(self._directory)

@@ -6,10 +6,11 @@ from collections.abc import Iterator
 from contextlib import contextmanager, suppress
 from typing import Any, TypeVar
 
+from fedanswer.directories import shorten_socket_path
 from fedanswer.errors import FedanswerError
 from fedanswer.protocol.encoding import decode_message
 from fedanswer.silo.admin.messages import Request, Response
-from fedanswer.silo.admin.transport import receive_frame, send_frame, shorten_socket_path
+from fedanswer.silo.admin.transport import receive_frame, send_frame
 from fedanswer.silo.config import SiloConfig
 
 T = TypeVar("T")

@@ -14,12 +14,13 @@ from pathlib import Path
 from typing import Any, TypeVar, cast
 
 from fedanswer.config import PRIVATE_MODE
+from fedanswer.directories import shorten_socket_path
 from fedanswer.errors import FedanswerError, RefusalError
 from fedanswer.protocol.document import Document
 from fedanswer.protocol.encoding import decode_message, encode_message
 from fedanswer.retrieval.types import ImportBatch, ImportCounts
 from fedanswer.silo.admin import messages
-from fedanswer.silo.admin.transport import receive_frame, send_frame, shorten_socket_path
+from fedanswer.silo.admin.transport import receive_frame, send_frame
 from fedanswer.silo.backup import write_backup
 from fedanswer.silo.durable_ledger import APPEND_TIMEOUT_S
 from fedanswer.silo.ledger import Entry

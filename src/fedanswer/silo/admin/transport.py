@@ -1,25 +1,11 @@
 """Length-prefixed MessagePack frames on a blocking Unix socket."""
 
-import os
 import socket
-from collections.abc import Iterator
-from contextlib import contextmanager
-from pathlib import Path
 
 from fedanswer.errors import ProtocolError
 from fedanswer.protocol.encoding import LENGTH_BYTES, encode_message
 
 MAX_FRAME_BYTES = 128 * 2**20
-
-
-@contextmanager
-def shorten_socket_path(path: Path) -> Iterator[str]:
-    """Yield an alias of `path` that fits the 108 bytes of `sockaddr_un`."""
-    descriptor = os.open(path.parent, os.O_PATH | os.O_DIRECTORY)
-    try:
-        yield f"/proc/self/fd/{descriptor}/{path.name}"
-    finally:
-        os.close(descriptor)
 
 
 def _check_frame_size(size: int) -> None:

@@ -1,0 +1,48 @@
+# The silo's ledger
+
+## Entries that commute
+
+The local copy and the stores' copy overlap in unknown ways, and an unacknowledged entry may appear at one boot
+and not at the next. Ordering them would need a reconciliation protocol. Every entry is instead idempotent and
+commutative, so recovery is a union, and "what the store lacks" is whatever changes the state when it is merged.
+
+The first version wrote a checkpoint only at boot. At 0.45 top-ups/s of about 300 bytes, 90 days of uptime would
+leave 1 GB to replay (extrapolated). The silo now writes a checkpoint whenever the ledger has doubled.
+
+Replay still reads every retracted ID, and the silo keeps them in memory, encrypted. At the ceiling of 50,000 a
+day that is 18 million a year. This was not measured. Skipping the ones that the document store already holds
+would need a token per retraction, as imports have.
+
+## Recognizing a repeated import
+
+A silo with an old disk must know which documents it lacks, and notice when they are back.
+
+| Ledger holds | Size for 20M documents | Recognizes |
+|---|---|---|
+| A hash of each file | Negligible | Only the same bytes; nothing imported through the SDK |
+| 8 bytes for each document | 160 MB, replayed at every boot | Everything |
+| A digest of each batch of 10,000 | 0.6 MB | The same batches; not `import A B` after `import A` and `import B` |
+| **The digest and first fingerprint; all fingerprints up to 2,000** | 0.6 MB | Small imports in any form; large ones as a consecutive run anywhere |
+
+Sizes are calculated. A large import in a new order is not recognized, and needs `accept-loss`.
+
+## Resuming an import
+
+The first design skipped the leading batches of an import whose files had the same sizes and times. It was written
+and then removed, because it could give a wrong result: import X, let import Y commit a batch and crash before the
+ledger, then import X again to undo Y. The second X was skipped.
+
+The document store already skips unchanged documents by content, so repeating the command is the resume. For
+600,000 generated documents and 6 worker processes, on a busy machine, one run each: 12.0 s the first time, 4.4 s
+again, and 1.9 s to parse alone. Skipping would have saved at most 2.5 s.
+
+## Acknowledging a retraction
+
+Checking retractions on the event loop just before sending would need a second search, charge and log record for
+the rare reply that is stale. The check runs before the charge instead, and the acknowledgment waits for the
+replies that have passed it. The query path pays one integer comparison.
+
+With three stores on loopback and 10,000 documents, 500 single retractions took 6.3 ms at the median, 15 ms at p99
+and 65 ms at worst. 50,000 at once, of 600,000 documents, took 0.6 s. No queries ran meanwhile.
+
+A superseded silo gets no batches, so it never appends and never learned that it was fenced. It now asks every 3 s.
