@@ -10,7 +10,7 @@ import pytest
 
 from fedanswer.errors import FedanswerError
 from fedanswer.protocol.document import Document
-from fedanswer.retrieval import importing, merging, workers
+from fedanswer.retrieval import building, importing, merging, workers
 from fedanswer.retrieval.building import SegmentBuilder
 from fedanswer.retrieval.segment import Segment
 from fedanswer.retrieval.types import ImportBatch, ImportCounts
@@ -206,6 +206,22 @@ def test_second_open_and_another_key_are_refused(tmp_path, monkeypatch):
     monkeypatch.setattr(support, "REFERENCE_KEY", bytes(32))
     with expect_error("reference_key_mismatch"):
         open_collection(tmp_path)
+
+
+def test_segments_without_a_catalog_are_refused_and_kept(tmp_path):
+    with open_collection(tmp_path) as collection:
+        collection.add_documents([Document("1", "Mule.")])
+    (tmp_path / "catalog.sqlite").unlink()
+    with expect_error("missing_catalog"):
+        open_collection(tmp_path)
+    assert b"Mule." in read_all_files(tmp_path)
+
+
+def test_worker_with_another_analyzer_version_is_refused(collection, monkeypatch):
+    monkeypatch.setattr(building, "ANALYZER_VERSION", 0)
+    with expect_error("import_failed"):
+        list(collection.import_batches([ImportBatch([Document("1", "Mule.")])], 1))
+    assert collection.passage_count == 0
 
 
 def test_backup_holds_one_commit(tmp_path):

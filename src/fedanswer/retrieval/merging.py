@@ -3,8 +3,8 @@
 import ctypes
 import threading
 import time
-from collections.abc import Sequence
-from contextlib import nullcontext
+from collections.abc import Iterable, Iterator, Sequence
+from contextlib import ExitStack, contextmanager, nullcontext
 
 import numpy as np
 
@@ -18,10 +18,12 @@ from fedanswer.retrieval.workers import WorkerPool, build_segments
 MAX_SEGMENT_BYTES = 1 << 30  # Bounds the memory and the additional disk space of a merge.
 MAX_DELETED_FRACTION = 0.2
 MAX_DELETION_AGE_S = 24 * 3600.0
+MAX_UNMERGED_SEGMENTS = 100
 IDLE_DELAY_S = 1.0
 _CHECK_INTERVAL_S = 60.0
 _MERGE_FACTOR = 8
-_MAX_UNMERGED_SEGMENTS = 128
+_MAX_MERGE_COUNT = 3
+_RELEASE_DELAY_S = 0.5
 # Sizes are fractions of the largest allowed segment. Merging this much takes about 20 ms.
 _SMALL_SIZE = 1 / 512
 
@@ -60,26 +62,30 @@ def _needs_compaction(view: SegmentView) -> bool:
 
 
 class Merger:
-    """Rewrites the segments of `store`, one group at a time. Writers never wait for a rewrite."""
+    """Rewrites the segments of `store`. Searches and writers continue during a rewrite.
+
+    A rewrite claims its sources. A background merge holds one of `_slots`; compaction, rebuilding
+    and closing hold all of them.
+    """
 
     def __init__(self, store: DocumentStore, workers: WorkerPool, process_count: int) -> None:
         self._store, self._workers, self._process_count = store, workers, process_count
-        # Unmapping a removed file is slow, so the merge thread, not a search, drops it last.
-        self._retired_views: Sequence[SegmentView] = ()
-        self._lock = threading.Lock()
+        self._slots, self._slots_lock = threading.Semaphore(_MAX_MERGE_COUNT), threading.Lock()
+        self._claimed_names: set[str] = set()
+        self._claims_lock = threading.Lock()
         self._stopped = threading.Event()
-        self._thread = threading.Thread(target=self._run_merges, name="merge", daemon=True)
         self._has_failed = False
         fingerprint, names = store.builder.fingerprint, self._list_segments()
         self._rebuild_segments(
             [name for name in names if self._get_view(name).segment.fingerprint != fingerprint]
         )
+        self._thread = threading.Thread(target=self._run_merges, name="merge", daemon=True)
         self._thread.start()
 
     def compact_segments(self) -> None:
         """Finish all worthwhile merges, and rewrite every segment that has a deleted document."""
-        with self._lock:
-            while self._merge_next(is_idle=True):
+        with self._hold_all_slots():
+            while self._merge_views(self._claim_sources(is_idle=True)):
                 pass
             for name in self._list_segments():
                 if (view := self._get_view(name)).document_count < view.segment.document_count:
@@ -87,21 +93,35 @@ class Merger:
 
     def rebuild_index(self) -> None:
         """Analyze every stored document again."""
-        with self._lock:
+        with self._hold_all_slots():
             self._rebuild_segments(self._list_segments())
 
     def wait_for_merges(self) -> None:
-        """Block while so many segments await merging that searches would slow down."""
+        """While too many small segments await merging, start another merge or else block."""
         while not self._has_failed:
-            count = sum(_measure_size(view) < 0.25 for view in self._store.snapshot.views)
-            if count <= _MAX_UNMERGED_SEGMENTS or self._stopped.wait(0.1):
+            with self._claims_lock:
+                count = sum(_measure_size(view) < 0.25 for view in self._list_unclaimed_views())
+            if count <= MAX_UNMERGED_SEGMENTS or self._stopped.is_set():
                 return
+            if not self._slots_lock.locked() and self._slots.acquire(blocking=False):
+                sources = self._claim_sources(is_idle=False)
+                threading.Thread(target=self._merge_in_slot, args=[sources], daemon=True).start()
+            self._stopped.wait(0.05)
 
     def close(self) -> None:
-        """Stop after the current merge."""
+        """Stop after the current merges."""
         self._stopped.set()
         self._store.changed.set()
         self._thread.join()
+        with self._hold_all_slots():
+            pass
+
+    @contextmanager
+    def _hold_all_slots(self) -> Iterator[None]:
+        with self._slots_lock, ExitStack() as stack:
+            for _ in range(_MAX_MERGE_COUNT):
+                stack.enter_context(self._slots)
+            yield
 
     def _list_segments(self) -> list[str]:
         """Return names, because holding the views would keep replaced files' space allocated."""
@@ -110,56 +130,81 @@ class Merger:
     def _get_view(self, name: str) -> SegmentView:
         return next(view for view in self._store.snapshot.views if view.segment.name == name)
 
+    def _list_unclaimed_views(self) -> list[SegmentView]:
+        views = self._store.snapshot.views
+        return [view for view in views if view.segment.name not in self._claimed_names]
+
+    def _claim_sources(self, is_idle: bool) -> list[SegmentView]:
+        with self._claims_lock:
+            views = self._list_unclaimed_views()
+            indexes = choose_merge([_measure_size(view) for view in views], is_idle)
+            sources = [views[index] for index in sorted(indexes)]
+            sources = sources or [view for view in views if _needs_compaction(view)][:1]
+            self._claimed_names.update(view.segment.name for view in sources)
+            return sources
+
+    def _release_claims(self, names: Iterable[str]) -> None:
+        with self._claims_lock:
+            self._claimed_names.difference_update(names)
+
     def _run_merges(self) -> None:
         changed, is_idle = self._store.changed, False
         while True:
             changed.clear()
             if self._stopped.is_set():
                 return
-            try:
-                with self._lock:
-                    has_merged, self._has_failed = self._merge_next(is_idle), False
-            except Exception as error:  # Such as a full disk. The sources are intact.
-                log_error("merge_failed", error)
-                self._has_failed = True
+            with self._slots_lock:
+                self._slots.acquire()
+            if self._merge_in_slot(self._claim_sources(is_idle)):
+                is_idle = False
+            elif self._has_failed:
                 self._stopped.wait(_CHECK_INTERVAL_S)
-                continue
-            if has_merged and not is_idle:
-                continue
-            if is_idle and not has_merged:
-                _release_free_memory()
-                is_idle = not changed.wait(_CHECK_INTERVAL_S)
             else:
-                is_idle = not changed.wait(IDLE_DELAY_S)
-            self._retired_views = ()
+                if is_idle:
+                    _release_free_memory()
+                is_idle = not changed.wait(_CHECK_INTERVAL_S if is_idle else IDLE_DELAY_S)
 
-    def _merge_next(self, is_idle: bool, excluded_names: Sequence[str] = ()) -> bool:
-        views = [v for v in self._store.snapshot.views if v.segment.name not in excluded_names]
-        indexes = choose_merge([_measure_size(view) for view in views], is_idle)
-        sources = [views[index] for index in sorted(indexes)]
-        sources = sources or [view for view in views if _needs_compaction(view)][:1]
-        if sources:
-            self._merge_views(sources)
-        return bool(sources)
+    def _merge_in_slot(self, sources: Sequence[SegmentView]) -> bool:
+        try:
+            has_merged, self._has_failed = self._merge_views(sources), False
+        except Exception as error:  # Such as a full disk. The sources are intact.
+            log_error("merge_failed", error)
+            has_merged, self._has_failed = False, True
+        finally:
+            self._slots.release()
+        return has_merged
+
+    def _merge_views(self, sources: Sequence[SegmentView]) -> bool:
+        """Replace `sources` by one segment, and return whether there were any."""
+        if not sources:
+            return False
+        builder = self._store.builder
+        try:
+            with self._store.stage_segments() as outputs:
+                if inputs := [view for view in sources if view.document_count]:
+                    name = builder.merge_segments(Snapshot(inputs), self._should_compress())
+                    outputs.append(builder.open_segment(name))
+                self._store.replace_segments(sources, outputs)
+        finally:
+            self._release_claims(view.segment.name for view in sources)
+        # Freeing a large removed file blocks whoever unmaps it, so let running searches end first.
+        self._stopped.wait(_RELEASE_DELAY_S * sum(map(_measure_size, sources)))
+        return True
 
     def _should_compress(self) -> bool:
         return self._store.snapshot.record_bytes > COMPRESSION_THRESHOLD_BYTES
 
-    def _merge_views(self, sources: Sequence[SegmentView]) -> None:
-        builder = self._store.builder
-        with self._store.stage_segments() as outputs:
-            if inputs := [view for view in sources if view.document_count]:
-                name = builder.merge_segments(Snapshot(inputs), self._should_compress())
-                outputs.append(builder.open_segment(name))
-            self._store.replace_segments(sources, outputs)
-        self._retired_views = sources
-
     def _rebuild_segments(self, names: list[str]) -> None:
-        while names:
-            log_event("rebuilding_index", remaining_segment_count=len(names))
-            self._rebuild_segment(self._get_view(names.pop(0)))
-            while self._merge_next(is_idle=False, excluded_names=names):
-                pass
+        with self._claims_lock:
+            self._claimed_names.update(names)
+        try:
+            for position, name in enumerate(names):
+                log_event("rebuilding_index", remaining_segment_count=len(names) - position)
+                self._rebuild_segment(self._get_view(name))
+                while self._merge_views(self._claim_sources(is_idle=False)):
+                    pass
+        finally:
+            self._release_claims(names)
 
     def _rebuild_segment(self, view: SegmentView) -> None:
         builder, documents = self._store.builder, np.flatnonzero(view.is_live)

@@ -24,7 +24,7 @@ from fedanswer.retrieval.building import (
     SegmentBuilder,
     compute_digests,
 )
-from fedanswer.retrieval.catalog import Catalog, Commit
+from fedanswer.retrieval.catalog import CATALOG_NAME, Catalog, Commit
 from fedanswer.retrieval.kernels.layout import ABSENT, INDEX_MASK, Array
 from fedanswer.retrieval.records import get_encoded_document
 from fedanswer.retrieval.segment import Segment
@@ -69,6 +69,9 @@ class DocumentStore:
         self.changed = threading.Event()
         self._lock = threading.Lock()
         self._hasher = hashlib.blake2s(key=reference_key, digest_size=REFERENCE_BYTES)
+        if not (directory / CATALOG_NAME).exists() and any(builder.directory.glob("*")):
+            message = f"{directory} has segments but no {CATALOG_NAME}. Restore it, or empty it."
+            raise FedanswerError("missing_catalog", message)
         self._catalog = Catalog(directory, key_check=self.get_reference(""))
         try:
             builder.directory.mkdir(exist_ok=True)
@@ -247,6 +250,9 @@ class DocumentStore:
     def _apply_commit(self, commit: Commit, segments: Sequence[Segment], is_live: Array) -> None:
         """Commit and publish. `is_live` has one element for each document of the new `segments`."""
         for segment in segments:
+            if segment.fingerprint != self.builder.fingerprint:
+                message = "A new segment's index is corrupt, or a worker ran an upgraded analyzer."
+                raise FedanswerError("import_failed", f"{message} Restart the silo.")
             commit.added_segments.append(segment.name)
             deleted = np.flatnonzero(~is_live[: segment.document_count])
             is_live = is_live[segment.document_count :]
