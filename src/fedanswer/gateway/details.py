@@ -92,5 +92,5 @@ def _find_span(text: str, run: Sequence[Token], terms: set[int]) -> Span | None:
     counts = range(1, len(run))
     last = bisect_left(counts, True, key=lambda count: matched <= match_terms(run[:count]))
     start, end = run[0].start, run[last].end
-    has_open_parenthesis = text.endswith("(", 0, start) and ")" in text[start:end]
-    return start - has_open_parenthesis, end
+    prefixes = ("+", "$", "(") if ")" in text[start:end] else ("+", "$")
+    return start - text.endswith(prefixes, 0, start), end
