@@ -1,0 +1,38 @@
+# IDs for records that have none
+
+## Problem
+
+Import replaces by ID, and retraction is permanent by ID. The CFPB and robocall tables, SAR batches
+(`SeqNum` is local to a file), captions and text files have no usable ID. A derived ID that collides
+loses a document silently. One that changes lets the next export undo a retraction.
+
+## Options
+
+| Derived from | Result |
+|---|---|
+| Row number | Not built: a second file overwrites the first |
+| File name and row number | Not built: inserting a row or renaming the export moves a retraction to another record |
+| Absolute path, for text files | Not built: moving the directory undoes retractions. The stem alone collides (`a/notes.txt`, `b/notes.txt`). |
+| Content hash | Stable, but keeps 857 of 1,432 robocall rows and 5,283 of 6,000 CFPB rows, since texts repeat |
+| Content hash and occurrence number within the table | Chosen: 1,432 and 6,000 documents |
+
+The hash covers only imported fields, so a changed status column does not change the ID. Occurrences
+are counted per table. Counting across files would give a retracted row the new ID `-2` as soon as a
+directory held two nightly exports.
+
+The counter is a temporary SQLite table with a 64 MiB cache. Hashing and counting lower CSV reading
+from 80,000-88,000 to 27,000-35,000 rows per CPU second (200,000 rows of 100 words, three runs).
+
+## What went wrong
+
+The first hash covered the exact text. Re-saving a sample with no-break spaces, trailing spaces or
+decomposed accents gave a new ID for text files, tables and SARs, which would have undone a
+retraction. The hash now covers NFC text with collapsed white space; the stored text is unchanged.
+
+## Remaining costs
+
+An edited record is a new document, and the old one stays until it is retracted. A derived ID does
+not say where its row is. Only a real ID column fixes both.
+
+An inferred column such as `case_id` may not be a key. Its repeats within a table are rejected
+instead of replacing each other. Repeats across files cannot be told from updates, and do replace.
