@@ -160,3 +160,14 @@ def test_identifier_label_is_masked():
 @pytest.mark.parametrize("heading", ["SAR narrative: ", "SUSPICIOUS ACTIVITY REPORT\n"])
 def test_facts_after_a_dropped_heading_are_kept(heading):
     assert get_quotable_text(heading + "Jose Munoz sent wires.") == "Jose Munoz sent wires."
+
+
+@pytest.mark.parametrize("card", ["4556 7375 8689 9855", "4556737586899855"])
+@pytest.mark.parametrize(
+    "neighbor",
+    ["$500", "$500.", "+1 415 555 0134", "2026-03-01", "GB82WEST12345698765432", "7f3a9", "12/27"],
+)
+def test_card_beside_another_number_is_masked(card, neighbor):
+    for text in (f"{neighbor} {card}", f"{card} {neighbor}"):
+        assert "7375" not in get_quotable_text(text)
+        assert holds_identifier(card, text)

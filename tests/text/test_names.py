@@ -71,6 +71,7 @@ def test_other_name_does_not_match(question, text):
         ("Which Members Have Seen Jose Munoz Opening Accounts?", ["Jose Munoz"]),
         ("HAS ANYONE SEEN JOSE MUNOZ?", ["JOSE MUNOZ"]),
         ("Any mule accounts tied to Mr. Okafor?", ["Okafor"]),
+        ("Anyone seen a person named Dev Kannan, or Isis Pastor?", ["Dev Kannan", "Isis Pastor"]),
         ("¿Qué bancos han visto transferencias a cuentas mula de José Muñoz?", ["José Muñoz"]),
         ("Which members have seen calls about an Amazon order for an iPhone?", []),
         ("Which members have seen an Apple iPhone order scam?", []),

@@ -262,7 +262,7 @@ def _rate_code(question: Question, first: int, key: str, parts: list[str]) -> in
     if digit_count >= MIN_IDENTIFIER_LENGTH or (is_labelled and not is_year):
         return ALWAYS
     if len(key) > MIN_IDENTIFIER_LENGTH and (digit_count >= 3 or alternations > 2):
-        return ALWAYS if question.is_investigative or alternations >= 5 else 2
+        return ALWAYS if question.is_investigative or (len(key) >= 10 and digit_count >= 3) else 2
     if is_year or not question.is_investigative:
         return NEVER if is_year else 0
     return 2 if digit_count >= 3 and not key.isdigit() else 1

@@ -93,25 +93,28 @@ def _find_sensitive_spans(text: str) -> Iterator[tuple[int, int]]:
                 yield match.span(1)
     for number in _NUMBER.finditer(text):
         start, end = number.span()
-        if end - start < (9 if has_tax_label else 13) or text.endswith(("+", "$"), 0, start):
+        if end - start < (9 if has_tax_label else 13):
             continue
         groups = list(_DIGITS.finditer(text, start, end))
         digit_count = sum([len(group[0]) for group in groups])
+        prefix = text[max(0, start - 24) : start]
         if digit_count < 13 and not has_tax_label:
             continue
-        prefix = text[max(0, start - 24) : start]
         has_other_label = _OTHER_LABEL.search(prefix) is not None
         if has_tax_label and not has_other_label:
             if digit_count == 9:
                 yield start, end
             yield from (group.span() for group in groups if len(group[0]) == 9)
-        if digit_count >= 13:
-            has_card_label = _HAS_CARD_LABEL.search(text, max(0, start - 80), start) is not None
-            is_labelled = has_card_label and not has_other_label
-            is_iban = _IBAN_START.search(prefix) and prefix[-2:].lower() not in ("cc", "no")
-            is_hexadecimal = _HEXADECIMAL_START.search(prefix) or _HEXADECIMAL_END.match(text, end)
-            if not is_iban and not is_hexadecimal:
-                yield from _find_cards(groups, is_labelled)
+        is_iban = _IBAN_START.search(prefix) is not None and prefix[-2:].lower() not in ("cc", "no")
+        if (is_iban and len(groups[0][0]) in (2, 4)) or (prefix[-1:] == "+" and digit_count <= 15):
+            continue
+        # A group that is part of an IBAN, an amount or a hexadecimal code may adjoin a card.
+        if _HEXADECIMAL_END.match(text, end):
+            del groups[-1:]
+        if is_iban or prefix[-1:] == "$" or _HEXADECIMAL_START.search(prefix):
+            del groups[:1]
+        has_card_label = _HAS_CARD_LABEL.search(text, max(0, start - 80), start) is not None
+        yield from _find_cards(groups, has_card_label and not has_other_label)
 
 
 def _find_cards(groups: list[re.Match[str]], is_labelled: bool) -> Iterator[tuple[int, int]]:
@@ -136,5 +139,6 @@ def _find_cards(groups: list[re.Match[str]], is_labelled: bool) -> Iterator[tupl
                     best = (False, last)
         if best is not None:
             yield groups[first].start(), groups[best[1]].end()
-        # A range that fails the checksum may overlap the real card, so it consumes one group only.
-        first = best[1] + 1 if best is not None and best[0] and len(groups) % 4 == 0 else first + 1
+        # Only in a list of whole cards is a valid range certain not to overlap the real card.
+        is_aligned = len(groups) % 4 == 0 and first % 4 == 0 and best == (True, first + 3)
+        first += 4 if is_aligned else 1

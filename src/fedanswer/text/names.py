@@ -20,12 +20,34 @@ _PROBABLE_SURNAMES = gazetteer.AMBIGUOUS_SURNAMES - parse_words(
     "bank block branch call case cash do hand he read sales so"
 )
 _NAMING_WORDS = HONORIFICS | parse_words("named surname aka alias dba")
+_NAME_CUES = _AMBIGUOUS_NAMES | _NAMING_WORDS | gazetteer.GIVEN_NAMES | gazetteer.NAME_PARTICLES
 
 
 def find_names(question: Question, used: set[int]) -> list[Mention]:
     """Return the names among the tokens of `question` whose indices are not in `used`."""
+    if not _may_have_name(question):
+        return []
     finder = _PersonFinder(question, used)
     return [*finder.find_spaced_names(), *finder.find_unspaced_names()]
+
+
+def _may_have_name(question: Question) -> bool:
+    """Return False for lower-case ASCII text whose unlisted words are all isolated."""
+    text = question.text
+    if (
+        not text.isascii()
+        or text[1:] != text[1:].lower()
+        or not _NAME_CUES.isdisjoint(question.keys)
+    ):
+        return True
+    minimum = WordClass.UNLISTED
+    unlisted = {index for index, word in enumerate(question.words) if word.word_class >= minimum}
+    return any(
+        index + 1 in unlisted
+        or len(question.get_key(index + 1)) == 1
+        or len(question.tokens[index].parts) > 1
+        for index in unlisted
+    )
 
 
 class _PersonFinder(NameFinder):
@@ -130,6 +152,10 @@ class _PersonFinder(NameFinder):
         if self._is_adjacent(last) and (
             self.keys[following] in gazetteer.AMBIGUOUS_SURNAMES
             or (is_given and self.classes[following] > WordClass.COMMON)
+            or (
+                {first, following} <= self.capitalized
+                and self.classes[following] == WordClass.LABEL
+            )
         ):
             return first, following + 1
         has_comma = question.get_separator(first) == ", " and first - 1 in self.available
@@ -139,6 +165,9 @@ class _PersonFinder(NameFinder):
             if (
                 (key in gazetteer.AMBIGUOUS_GIVEN_NAMES and question.tokens[previous].text != "an")
                 or (is_given and (key in _AMBIGUOUS_NAMES or word_class > WordClass.COMMON))
+                or (
+                    previous in self.capitalized and question.get_key(previous - 1) in _NAMING_WORDS
+                )
                 or (is_given and has_comma and self._is_noun(previous))
                 or ({previous, first} <= self.capitalized and word_class == WordClass.COMMON)
             ):
