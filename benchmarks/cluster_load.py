@@ -12,6 +12,7 @@ from benchmarks.generated_cluster import (
     create_load,
     create_parser,
     get_contract,
+    handle_termination,
     report_progress,
     start_generated_cluster,
 )
@@ -59,6 +60,7 @@ def run_benchmark(options: argparse.Namespace) -> bool:
 
 
 def main() -> None:
+    handle_termination()
     parser = create_parser(__doc__)
     parser.add_argument("--duration-s", type=float, default=30, help="of the measurement")
     parser.add_argument("--warmup-s", type=float, default=5, help="before the measurement")

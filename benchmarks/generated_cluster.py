@@ -3,6 +3,7 @@
 import argparse
 import os
 import re
+import signal
 import sys
 import tempfile
 from collections import Counter
@@ -13,17 +14,21 @@ from pathlib import Path
 
 from fedanswer.cluster.local import LocalCluster
 from fedanswer.cluster.settings import ClusterSettings
+from fedanswer.silo.config import DEFAULT_DAILY_LIMIT
 from fedanswer.workload.corpus import Consortium
 from fedanswer.workload.load import Load
 from fedanswer.workload.population import populate_silos
 from fedanswer.workload.promises import Contract
 
 ASKING_MEMBER_COUNT = 12
-# Limits stay enforced, but the busiest of the skewed investigators sends 9% of all queries.
-DAILY_LIMIT = 1_000_000
 LOGGED_ERROR = re.compile(r'"event": .*"location": "[^"]*"')
 
 report_progress = partial(print, file=sys.stderr, flush=True)
+
+
+def handle_termination() -> None:
+    """Make SIGTERM unwind the stack, because a cluster's processes outlive their parent."""
+    signal.signal(signal.SIGTERM, signal.default_int_handler)
 
 
 def create_parser(description: str | None) -> argparse.ArgumentParser:
@@ -47,7 +52,7 @@ def start_cluster(corpus_directory: Path, **settings: object) -> Iterator[LocalC
         tempfile.TemporaryDirectory(prefix="fedanswer-") as directory,
         LocalCluster(directory, report_progress) as cluster,
     ):
-        defaults = {"gateway": False, "daily_limit": DAILY_LIMIT}
+        defaults = {"gateway": False, "daily_limit": DEFAULT_DAILY_LIMIT}
         cluster.up(corpus_directory, ClusterSettings(**defaults | settings))
         try:
             yield cluster

@@ -14,7 +14,7 @@ from collections.abc import Callable
 from pathlib import Path
 from typing import NamedTuple
 
-from benchmarks.generated_cluster import start_cluster
+from benchmarks.generated_cluster import handle_termination, start_cluster
 from fedanswer import Client
 from fedanswer.workload.report import format_figures
 
@@ -94,6 +94,7 @@ def check_corpus(rows_by_silo: dict[str, list[Row]], column: str, probes: list[P
 
 
 def main() -> None:
+    handle_termination()
     parser = argparse.ArgumentParser(description=__doc__)
     parser.add_argument("robocalls_csv", type=Path)
     parser.add_argument("complaints_csv", type=Path)

@@ -11,7 +11,7 @@ import traceback
 
 from benchmarks.faults.scenarios import SCENARIOS
 from benchmarks.faults.trial import Trial
-from benchmarks.generated_cluster import create_parser
+from benchmarks.generated_cluster import create_parser, handle_termination
 
 ISOLATED_PROCESS_VARIABLE = "FEDANSWER_ISOLATED_PROCESS_ID"
 
@@ -30,6 +30,7 @@ def main() -> None:
     if unknown_names := set(options.scenarios) - SCENARIOS.keys():
         parser.error(f"unknown scenarios {sorted(unknown_names)}; expected {list(SCENARIOS)}")
     enter_private_namespaces()
+    handle_termination()
     failures = []
     for name in options.scenarios:
         print(f"== {name}", flush=True)

@@ -197,6 +197,7 @@ def race_retractions(trial: Trial) -> None:
     )
 
     old_disk = copy_disk(cluster, crashing_silo)
+    trial.restored_silos.append(crashing_silo)
     with trial.run_phase("rolled_back", mix=mix, silo_config_paths=()):
         for serial in range(4):
             document = trial.consortium.create_retractable_document(serial)
@@ -230,6 +231,7 @@ def exceed_limits(trial: Trial) -> None:
     documents = [trial.consortium.create_retractable_document(serial) for serial in range(100)]
     SiloAdmin.from_config(cluster.get_silo_config_path(silo)).import_documents(documents)
     old_disk = copy_disk(cluster, silo)
+    trial.restored_silos.append(silo)
     heavy_fields = {"investigator_count": 2, "mix": {"retractable": 1}, **fields}
     with (
         trial.run_phase("others", profile_paths=other_profiles, **fields),

@@ -122,7 +122,7 @@ def test_malformed_frames_close_only_their_connection(cluster):
 
 async def test_request_that_does_not_decrypt(cluster):
     address = cluster.topology.aggregator_addresses[0][0]
-    with expect_error("decryption_failed"):
+    with expect_error("invalid_ciphertext"):
         await call_enclave(address, HostKind.ENCRYPTED_REQUEST, bytes(2096))
 
 

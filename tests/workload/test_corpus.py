@@ -58,7 +58,7 @@ def test_each_canary_is_in_one_silo(texts_by_silo):
 def test_term_statistics(texts_by_silo):
     documents = [text.replace(".", "").split() for text in itertools.chain(*texts_by_silo.values())]
     frequencies = Counter(word for words in documents for word in set(words))
-    assert sum(map(len, documents)) / len(documents) == pytest.approx(100, abs=3)
+    assert sum(map(len, documents)) / len(documents) == pytest.approx(100, abs=5)
     assert frequencies[DOMAIN_WORDS[0]] / len(documents) == pytest.approx(0.41, abs=0.04)
     assert frequencies[DOMAIN_WORDS[-1]] / len(documents) == pytest.approx(0.02, abs=0.01)
 

@@ -111,16 +111,21 @@ def check_histories(
         list[str],
         typer.Option("--unhealthy-silo", default_factory=list, help="A silo that had a fault."),
     ],
+    restored_silos: Annotated[
+        list[str],
+        typer.Option("--restored-silo", default_factory=list, help="A silo that lost disk writes."),
+    ],
 ) -> None:
     """Merge histories, print their figures, and fail on a wrong answer or a violation of P2-P5."""
     history = read_history(*history_directories)
     roster = Consortium(0, silo_count).silo_names
-    verdicts = check_history(history, Contract(roster, quorum, daily_limit, clock_error_ms / 1000))
+    contract = Contract(roster, quorum, daily_limit, clock_error_ms / 1000, restored_silos)
+    verdicts = check_history(history, contract)
     for promise, (case_count, violations) in verdicts.items():
         print(f"{promise}: {len(violations)} violations in {case_count} cases")
         for violation in violations[:MAX_PRINTED_VIOLATIONS]:
             print(f"  {violation}")
-    report = summarize_history(history, unhealthy_silos)
+    report = summarize_history(history, unhealthy_silos + restored_silos)
     print(report.format_line())
     if report.wrong_answers or any(verdict.violations for verdict in verdicts.values()):
         raise typer.Exit(1)

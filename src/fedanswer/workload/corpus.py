@@ -152,7 +152,7 @@ class Consortium:
             template = random.choice(_IDENTIFIER_STATEMENTS)
             statement = template.format(label, random.choice(spellings))
         sentences = background.text.split(". ")
-        sentences[random.randrange(len(sentences) - 1)] = statement.removesuffix(".")
+        sentences.insert(random.randrange(len(sentences)), statement.removesuffix("."))
         text = ". ".join(sentences)
         return msgspec.structs.replace(background, id=f"RING-{ring_index}", text=text)
 

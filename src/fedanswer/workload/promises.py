@@ -24,12 +24,17 @@ TRANSIENT_ERRORS = ("unavailable", "overloaded", "timeout")
 
 
 class Contract(NamedTuple):
-    """The settings that the promises refer to, and how far the recorders' clocks may differ."""
+    """The settings that the promises refer to, and how far the recorders' clocks may differ.
+
+    `restored_silos` returned with an old or empty disk. Their usage may omit an investigator whom
+    only the ledger's opening reservation covers, but their limits must hold like any other's.
+    """
 
     roster: Sequence[str]
     quorum: int
     daily_limit: int
     clock_error_s: float = 0
+    restored_silos: Sequence[str] = ()
 
 
 class Verdict(NamedTuple):
@@ -126,6 +131,7 @@ def check_release_limits(history: Sequence[Event], contract: Contract) -> Verdic
                 violations.append(f"{subject}, above daily_limit={contract.daily_limit}")
             if (
                 (usage := usages.get(silo))
+                and (asker in usage.counts or silo not in contract.restored_silos)
                 and count > (charged_count := usage.counts.get(asker, 0))
                 and usage.sent_at > last_received_at[asker, day] + contract.clock_error_s
                 and str(datetime.fromtimestamp(usage.finished_at, UTC).date()) == day
