@@ -110,7 +110,7 @@ def test_import_reports_rejected_rows_without_their_content(run, ask, cluster, t
     assert citation.excerpt == "He phoned 2125550111 twice."
     assert run("resolve", citation.reference).out == "NOTE-1\n"
     assert "not_found" in run("resolve", "not-a-reference", exit_code=1).err
-    assert "already_exists" in run(*arguments, "--report", source, exit_code=2).err
+    assert "already_exists" in run(*arguments, "--report", source, exit_code=2).out
 
 
 def test_retracted_text_leaves_the_disk_at_compaction(run, ask, admin, tmp_path):

@@ -18,7 +18,7 @@ def _pack_batch(encoded_documents: list[bytes]) -> DocumentBatch:
 
 
 def create_batches(documents: Iterable[Document]) -> Iterator[DocumentBatch]:
-    """Yield batches whose boundaries depend only on `documents`, so their digests are repeatable."""
+    """Yield batches whose boundaries depend only on `documents`, so that digests repeat."""
     encoded_documents: list[bytes] = []
     size = 0
     for encoded in map(encode_message, documents):
