@@ -49,6 +49,7 @@ disclose. Low limits cost appends because a crash may forfeit only 5%.
   no next top-up was due. Found by reading the code; the random simulation checks safety and missed it.
 - **The opening block needs no names.** True for the limit, but after a crash `usage` omitted everyone who
   had not reached a top-up. New names are now appended too, at most once in 3 s after a burst of 10.
+  The fault harness then caught names lost inside those 3 s, so a boot also reads the release log's tail.
 
 ## Left open
 

@@ -16,7 +16,7 @@ from fedanswer.silo.admin.messages import MAX_BATCH_DOCUMENTS
 from tests.errors import expect_error
 from tests.platform.helpers import wait_until
 
-DAILY_LIMIT = 120
+DAILY_LIMIT = 180  # High enough that one query causes no top-up.
 BLOCK = DAILY_LIMIT // 20
 SILOS = ("rollback", "wipe", "limit", "standby", "racing")
 PHONES = {silo: f"415555013{index}" for index, silo in enumerate(SILOS)}
@@ -142,6 +142,17 @@ def test_standby_fences_a_paused_predecessor(cluster, client, tmp_path):
     assert standby.returncode == 0
     cluster.start_node("standby")
     assert find_cited_ids(client, admin) == DOCUMENT_IDS[2:]
+
+
+@pytest.mark.usefixtures("same_utc_day")
+def test_usage_lists_investigators_first_seen_just_before_a_crash(cluster, client):
+    names = [f"newcomer-{index}" for index in range(40)]
+    for name in names:
+        assert client.ask(PHONES["racing"], investigator=name, wait_for_all=True).citations
+    cluster.kill_node("racing")
+    cluster.start_node("racing")
+    usage = open_admin(cluster, "racing").get_usage()
+    assert all(usage[f"limit/{name}"] >= 3 for name in names)
 
 
 def test_document_retracted_during_its_import_is_never_cited(cluster, client):

@@ -233,6 +233,14 @@ class Quota:
             for account, covered_count in top_up.covered_counts:
                 account.covered_count = covered_count
 
+    def add_askers(self, timestamp_s: float, askers: Iterable[str]) -> None:
+        """Have `get_usage` list `askers`, whom an earlier boot served but may not have named."""
+        day_number = get_day(timestamp_s)
+        with self._lock:
+            if (day := self._days.get(day_number)) and day.is_requested:
+                for name in set(askers).difference(day.accounts):
+                    self._add_account(day_number, name)
+
     def pop_new_accounts(self) -> list[Reservation]:
         """Return entries that name new investigators, so that `get_usage` lists them after a crash.
 

@@ -54,6 +54,19 @@ def read_releases(directory: Path, start_s: float, end_s: float) -> Iterator[Rel
         raise ProtocolError("corrupt_release_log", message)
 
 
+def read_last_records(directory: Path, interval_s: float) -> Iterator[ReleaseRecord]:
+    """Yield the records of the log's last `interval_s`, newest first."""
+    start_s = None
+    for path in reversed(list_log_files(directory)):
+        for payload in filter(None, reversed(list(parse_records(path.read_bytes())))):
+            record = decode_message(payload, ReleaseRecord)
+            if start_s is None:
+                start_s = record.timestamp_s - interval_s
+            if record.timestamp_s < start_s:
+                return
+            yield record
+
+
 def _expand_record(record: ReleaseRecord) -> Iterator[Release]:
     time = datetime.fromtimestamp(record.timestamp_s, UTC).isoformat(timespec="milliseconds")
     top_k = len(record.kinds) // len(record.askers)

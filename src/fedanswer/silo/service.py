@@ -25,12 +25,14 @@ from fedanswer.silo.inline_budget import InlineBudget
 from fedanswer.silo.ledger import LedgerState, Reservation, Retraction
 from fedanswer.silo.quota import Quota
 from fedanswer.silo.record_log import RecordLog
+from fedanswer.silo.release_log import read_last_records
 from fedanswer.silo.releasing import Releaser
 from fedanswer.silo.trust import TrustDirectory
 
 FENCE_CHECK_INTERVAL_S = 3.0
 NEW_ACCOUNT_INTERVAL_S = 3.0
 NEW_ACCOUNT_BURST_COUNT = 10
+MAX_NEW_ACCOUNT_LAG_S = 30.0
 TRUST_RETRY_DELAY_S = 5.0
 FINAL_APPEND_TIMEOUT_S = 2.0
 
@@ -142,6 +144,7 @@ class Silo:
             now_s=time.time(),
         )
         del state  # It holds every retracted ID.
+        await asyncio.to_thread(self._restore_last_askers)
         await self._commit_top_up()
         self.recovered.set()
         self.review_gate()
@@ -154,6 +157,11 @@ class Silo:
     def _replay_ledger(self, state: LedgerState) -> ImportTracker:
         self.collection.retract_documents(list(state.retracted_ids))
         return ImportTracker(state.get_required_imports(), self.collection.get_import_tokens())
+
+    def _restore_last_askers(self) -> None:
+        """A crash can precede the append of new names, but never their release records."""
+        for record in read_last_records(self.config.release_log_directory, MAX_NEW_ACCOUNT_LAG_S):
+            self.releaser.quota.add_askers(record.timestamp_s, record.askers)
 
     async def _commit_top_up(self) -> None:
         top_up = self.releaser.quota.create_top_up()
