@@ -9,7 +9,7 @@ from contextlib import suppress
 from typing import Any
 
 from fedanswer.directories import shorten_socket_path
-from fedanswer.errors import FedanswerError
+from fedanswer.errors import FedanswerError, UsageError
 from fedanswer.logs import log_event
 from fedanswer.platform.attester import Attester
 from fedanswer.platform.config import PlatformConfig
@@ -31,7 +31,10 @@ class _PlatformServer(socketserver.ForkingMixIn, socketserver.UnixStreamServer):
     def server_activate(self) -> None:
         group = self._config.socket_group
         if group:
-            shutil.chown(self._config.socket_file, group=group)
+            try:
+                shutil.chown(self._config.socket_file, group=group)
+            except LookupError:
+                raise UsageError("invalid_config", f"socket_group={group!r} is unknown") from None
         self._config.socket_file.chmod(0o660 if group else 0o600)
         super().server_activate()
 
