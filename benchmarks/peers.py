@@ -104,6 +104,7 @@ def main() -> None:
     parser.add_argument("--engine", help="retrieval engine, instead of the silos' default")
     options, sys.argv[1:] = parser.parse_known_args()
     settings = vars(options)
+    sys.dont_write_bytecode = True  # The harness's directory stays unchanged.
     sys.path.append(settings.pop("harness_directory"))
     runner = import_module("run_benchmark")
     runner.PEER_TYPES = {"fedanswer": create_peer_type(settings)}

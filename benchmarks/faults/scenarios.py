@@ -120,7 +120,7 @@ def _measure_restart_s(trial: Trial, slot: int) -> float:
         time.sleep(0.05)
         with suppress(FedanswerError):
             status = asyncio.run(fetch_enclave_status(address, 5))
-            session_count = sum(status.silo_metrics["silo_connected"].values())
+            session_count = sum(status.silo_metrics.get("silo_connected", {}).values())
             if status.state == "ready" and session_count == len(trial.silos):
                 break
     return time.monotonic() - launched_at
@@ -225,7 +225,7 @@ def exceed_limits(trial: Trial) -> None:
     daily_limit = round(TOP_K * trial.options.rate / 4 * 15)  # Lasts 15 s.
     trial.start_cluster(daily_limit=daily_limit)
     cluster, silo = trial.cluster, trial.silos[-1]
-    heavy_profile, *other_profiles = map(cluster.get_profile_path, trial.silos[:4])
+    *other_profiles, heavy_profile = map(cluster.get_profile_path, trial.silos[-4:])
     fields = {"queries_per_s": trial.options.rate / 2, "silo_config_paths": ()}
     # Every passage that is released for these questions is cited, so clients can count them all.
     documents = [trial.consortium.create_retractable_document(serial) for serial in range(100)]

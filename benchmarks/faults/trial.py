@@ -102,8 +102,8 @@ class Trial(ExitStack):
         with self.run_phase("recovered"):
             pass
         self.require_answers("recovered")
-        profile_paths = create_load(self.cluster, self.options, 0).profile_paths
         history = read_history(self.history_directory)
+        profile_paths = map(self.cluster.get_profile_path, self.silos)
         with open_recorder(self.history_directory / "fetches") as record:
             asyncio.run(fetch_all_answers(history, profile_paths, record))
         fetches = read_history(self.history_directory / "fetches")
