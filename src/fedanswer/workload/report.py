@@ -35,6 +35,7 @@ class Report(msgspec.Struct):
     p99_ms: float
     max_ms: float
     worst_window_p99_ms: float
+    answered_p99_ms: float  # For diagnosis: omits refusals, and ignores correctness.
     completeness: float
     healthy_completeness: float
     most_missed_silos: dict[str, int]
@@ -113,6 +114,9 @@ def summarize_history(history: Sequence[Event], unhealthy_silos: Collection[str]
         max_ms=compute_percentile_ms(latencies_s, 100),
         worst_window_p99_ms=max(
             (compute_percentile_ms(window, 99) for window in windows.values()), default=math.nan
+        ),
+        answered_p99_ms=compute_percentile_ms(
+            (ask.finished_at - ask.scheduled_at for ask in asks if ask.answer), 99
         ),
         completeness=compute_completeness(all_silos),
         healthy_completeness=compute_completeness(all_silos - {*stopped_silos, *unhealthy_silos}),
