@@ -3,11 +3,12 @@
 Calls block and use only the standard library, so that a silo does not load an HTTP framework.
 """
 
-import urllib.error
-import urllib.request
+from base64 import b64encode
 from collections.abc import Sequence
-from http.client import HTTPException
+from contextlib import closing
+from http.client import HTTPConnection, HTTPException, HTTPSConnection
 from typing import TypeVar
+from urllib.parse import SplitResult, unquote, urlsplit
 
 import msgspec
 
@@ -26,8 +27,7 @@ class CoordinatorApi:
 
     def __init__(self, urls: Sequence[str], https_proxy: str | None = None) -> None:
         self._urls = urls
-        proxies = {"http": https_proxy, "https": https_proxy} if https_proxy else {}
-        self._opener = urllib.request.build_opener(urllib.request.ProxyHandler(proxies))
+        self._proxy = urlsplit(https_proxy) if https_proxy else None
 
     def fetch_directory(self, policy_version: int = 0, timeout_s: float = 2) -> Directory:
         """Return all enclaves, reachable or not, and the policies after `policy_version`."""
@@ -41,14 +41,31 @@ class CoordinatorApi:
         """Have an aggregator create the next storage key. It is unused until a policy holds it."""
         return self._call("storage-key", b"", AttestedManifest, 300)
 
+    def _create_connection(self, url: SplitResult, timeout_s: float) -> HTTPConnection:
+        """Unlike urllib, this tunnels plain HTTP too, and follows no coordinator's redirect."""
+        connection_type = HTTPSConnection if url.scheme == "https" else HTTPConnection
+        if self._proxy is None:
+            return connection_type(url.netloc, timeout=timeout_s)
+        credentials, _, proxy_address = self._proxy.netloc.rpartition("@")
+        token = b64encode(unquote(credentials).encode()).decode()
+        connection = connection_type(proxy_address, timeout=timeout_s)
+        headers = {"Proxy-Authorization": f"Basic {token}"} if token else {}
+        connection.set_tunnel(url.netloc, headers=headers)
+        return connection
+
     def _call(self, path: str, body: bytes | None, result_type: type[T], timeout_s: float) -> T:
         failures = []
         for url in self._urls:
             try:
-                with self._opener.open(f"{url.rstrip('/')}/v1/{path}", body, timeout_s) as response:
-                    return msgspec.json.decode(response.read(MAX_FRAME_BYTES), type=result_type)
-            except urllib.error.HTTPError as error:
-                failures.append(f"{url}: {error.read(MAX_ERROR_BYTES).decode(errors='replace')!r}")
+                parts = urlsplit(url.rstrip("/"))
+                with closing(self._create_connection(parts, timeout_s)) as connection:
+                    method = "GET" if body is None else "POST"
+                    connection.request(method, f"{parts.path}/v1/{path}", body)
+                    response = connection.getresponse()
+                    if response.status == 200:
+                        return msgspec.json.decode(response.read(MAX_FRAME_BYTES), type=result_type)
+                    message = response.read(MAX_ERROR_BYTES).decode(errors="replace")
+                    failures.append(f"{url}: {message!r}")
             except (OSError, HTTPException, ValueError) as error:
                 failures.append(f"{url}: {error}")
         raise FedanswerError("unavailable", f"No coordinator succeeded: {'; '.join(failures)}")

@@ -10,6 +10,7 @@ from typing import Annotated
 import aiohttp
 import msgspec
 
+from fedanswer.client.connector import create_connector
 from fedanswer.client.profile import Profile
 from fedanswer.client.route import TICK_INTERVAL_S, Route
 from fedanswer.errors import FedanswerError, RefusalError, VerificationError
@@ -17,7 +18,7 @@ from fedanswer.protocol.policy import PolicyChain
 from fedanswer.protocol.requests import Refusal, SavedAnswer
 
 DEADLINE_S = 2.85
-# An aggregator that is alive and has refused nothing is awaited this long: late beats never.
+# An aggregator that is alive and has refused nothing is awaited this long, as on a slow host.
 LATE_DEADLINE_S = 10.0
 MIN_ATTEMPT_S = 0.35
 MAX_CONCURRENT_ATTEMPTS = 3
@@ -42,9 +43,8 @@ class Router:
         self._profile = profile
         self._chain = chain
         self._session = aiohttp.ClientSession(
-            connector=aiohttp.TCPConnector(limit=0),
+            connector=create_connector(profile.https_proxy),
             timeout=aiohttp.ClientTimeout(total=LATE_DEADLINE_S),
-            proxy=profile.https_proxy,
         )
         self._coordinators = [url.rstrip("/") for url in profile.coordinators]
         random.shuffle(self._coordinators)
@@ -172,7 +172,7 @@ class _Failover:
         if not refusal.is_retryable:
             raise RefusalError(refusal.code, refusal.message, refusal.silos)
         self._tried.update(self._router.get_routes(route.aggregator))
-        if self._refusal is None or refusal.code != "unavailable":
+        if self._refusal is None or refusal.code == "quorum_not_met":  # The most specific cause.
             self._refusal = refusal
 
     def _advance(self, now_s: float) -> bool:
@@ -183,7 +183,7 @@ class _Failover:
             is_alive = not self._refusal and any(route.is_alive for route in routes)
             return is_alive and now_s < self._started_at_s + LATE_DEADLINE_S
         if remaining_s < MIN_ATTEMPT_S or self._lost_count >= MAX_LOST_RESPONSES:
-            return bool(routes)
+            return any(route.is_healthy or not self._refusal for route in routes)
         if routes and (
             now_s < self._next_attempt_at_s
             or len(routes) >= MAX_CONCURRENT_ATTEMPTS

@@ -85,6 +85,10 @@ class FrameConnection(asyncio.Protocol):
             if error:
                 log_error("connection_closed", error)
             self.transport.abort()
+            if not self.transport.is_closing():
+                # uvloop closes the socket of a cancelled connect without calling connection_lost.
+                self.transport = None
+                asyncio.get_running_loop().call_soon(self.connection_lost, None)
 
     def connection_made(self, transport: asyncio.BaseTransport) -> None:
         self.transport = cast(asyncio.Transport, transport)

@@ -19,7 +19,8 @@ STALL_TIMEOUT_S = 0.7
 class BatchScheduler:
     """Sends at once when idle. Under load the silos' replies pace it, and batches grow."""
 
-    def __init__(self, fan_out: FanOut, shed_query: Callable[[Query], None]) -> None:
+    def __init__(self, fan_out: FanOut, shed_query: Callable[[Query, bool], None]) -> None:
+        """`shed_query` also receives whether another aggregator might accept the query."""
         self.queue = AdmissionQueue()
         self._fan_out = fan_out
         self._shed_query = shed_query
@@ -31,7 +32,7 @@ class BatchScheduler:
         if self.queue.admit_query(query):
             self._wakeup.set()
         else:
-            self._shed_query(query)
+            self._shed_query(query, False)
 
     def handle_quorum(self) -> None:
         self._last_quorum_at_s = time.monotonic()
@@ -76,7 +77,7 @@ class BatchScheduler:
             if now_s < min(query.received_at_s + MAX_QUEUE_TIME_S, query.deadline_s):
                 queries.append(query)
             else:
-                self._shed_query(query)
+                self._shed_query(query, True)
         if queries:
             interval_s = BATCH_INTERVAL_PER_SILO_S * len(self._fan_out.connected_members)
             self._next_batch_at_s = now_s + interval_s

@@ -3,8 +3,10 @@
 import asyncio
 import math
 import time
-from collections.abc import Coroutine
+from collections import Counter
+from collections.abc import Awaitable, Coroutine
 from datetime import UTC, datetime
+from functools import partial
 from typing import Any
 
 from fedanswer.enclave.aggregator.archive import fetch_record
@@ -17,6 +19,7 @@ from fedanswer.enclave.aggregator.completion import (
 )
 from fedanswer.enclave.aggregator.fanout import FanOut
 from fedanswer.enclave.aggregator.key_manager import KeyManager
+from fedanswer.enclave.aggregator.long_questions import LONG_QUESTION_LENGTH, LongQuestionThrottle
 from fedanswer.enclave.aggregator.metrics import Metrics
 from fedanswer.enclave.aggregator.query import Query, Responder
 from fedanswer.enclave.aggregator.scheduler import STALL_TIMEOUT_S, BatchScheduler
@@ -52,6 +55,7 @@ class Aggregator:
         self._enclave = enclave
         self._chain = enclave.chain
         self._metrics = Metrics()
+        self._throttle = LongQuestionThrottle()
         revocations = RevocationSet()
         self._key_manager = KeyManager(enclave, revocations)
         self._fan_out = FanOut(
@@ -98,7 +102,10 @@ class Aggregator:
         connected_count = len(self._fan_out.connected_members)
         if connected_count < policy.quorum:
             self._joined_at_s = math.inf
-            return f"a quorum of silos: {connected_count} of {policy.quorum}"
+            sessions = self._fan_out.active_sessions.values()
+            absences = Counter(each.absence.name.lower() for each in sessions if each.absence)
+            causes = "".join(f", {count} {cause}" for cause, count in absences.items())
+            return f"a quorum of silos: {connected_count} of {policy.quorum}{causes}"
         # Answering as soon as a quorum has joined would miss the silos that are about to.
         window_s = 0 if connected_count == len(policy.members) else JOIN_WINDOW_S
         self._joined_at_s = min(self._joined_at_s, now_s + window_s)
@@ -154,13 +161,26 @@ class Aggregator:
             now_s = time.time()
             self._chain.get_unexpired(now_s)
             credential = self._authenticator.authenticate(envelope, request, now_s)
-            if isinstance(request.operation, Ask):
-                self._admit_question(responder, credential.member, request, request.operation)
-            else:
-                answer_id = request.operation.answer_id
-                self._start_task(
-                    self._fetch(responder, credential, request.investigator, answer_id)
-                )
+            self._dispatch_request(responder, credential, request)
+        except FedanswerError as error:
+            self._send_error(responder, error)
+
+    def _dispatch_request(
+        self, responder: Responder, credential: Credential, request: Request
+    ) -> None:
+        operation, investigator = request.operation, request.investigator
+        if not isinstance(operation, Ask):
+            job = self._fetch_answer(responder, credential, investigator, operation.answer_id)
+        else:
+            admit = partial(self._admit_question, responder, credential.member, request, operation)
+            if len(operation.question) < LONG_QUESTION_LENGTH:
+                return admit()
+            job = self._throttle.run_job(credential.member, investigator, admit)
+        return self._start_task(self._report_failure(responder, job))
+
+    async def _report_failure(self, responder: Responder, job: Awaitable[None]) -> None:
+        try:
+            await job
         except FedanswerError as error:
             self._send_error(responder, error)
 
@@ -193,23 +213,19 @@ class Aggregator:
             )
             self._scheduler.submit_query(query)
 
-    async def _fetch(
+    async def _fetch_answer(
         self, responder: Responder, credential: Credential, investigator: str, answer_id: str
     ) -> None:
-        try:
-            if not self._key_manager.keys:
-                raise RefusalError("unavailable", "The service is waiting for the storage key")
-            padded = await fetch_record(self._store, self._key_manager.keys, answer_id)
-            encoded = remove_padding(padded)
-            record = decode_message(encoded, AnswerRecord)
-            is_reader = credential.role == "auditor" or record.investigator == investigator
-            if record.member != credential.member or not is_reader:
-                message = "Only the asker and an auditor of the asker's member can fetch an answer"
-                raise RefusalError("forbidden", message)
-        except FedanswerError as error:
-            self._send_error(responder, error)
-        else:
-            self._send_answer(responder, answer_id, encoded, len(padded) - LENGTH_BYTES)
+        if not self._key_manager.keys:
+            raise RefusalError("unavailable", "The service is waiting for the storage key")
+        padded = await fetch_record(self._store, self._key_manager.keys, answer_id)
+        encoded = remove_padding(padded)
+        record = decode_message(encoded, AnswerRecord)
+        is_reader = credential.role == "auditor" or record.investigator == investigator
+        if record.member != credential.member or not is_reader:
+            message = "Only the asker and an auditor of the asker's member can fetch an answer"
+            raise RefusalError("forbidden", message)
+        self._send_answer(responder, answer_id, encoded, len(padded) - LENGTH_BYTES)
 
     def _handle_quorum(self) -> None:
         self._scheduler.handle_quorum()
@@ -252,9 +268,9 @@ class Aggregator:
         is_retryable = error.code in ("unavailable", "overloaded", "request_expired")
         self._send_refusal(responder, Refusal(error.code, error.message, [], is_retryable))
 
-    def _shed_query(self, query: Query) -> None:
-        refusal = Refusal("overloaded", "The service is overloaded; ask again shortly")
-        self._send_refusal(query.responder, refusal)
+    def _shed_query(self, query: Query, is_retryable: bool) -> None:
+        message = "The service is overloaded; ask again shortly"
+        self._send_refusal(query.responder, Refusal("overloaded", message, [], is_retryable))
 
     def _start_task(self, coroutine: Coroutine[Any, Any, None]) -> None:
         task = asyncio.create_task(coroutine)
