@@ -30,8 +30,8 @@ requires_root = pytest.mark.skipif(os.geteuid() != 0, reason="reads memory or ca
 def secrets():
     """Recompute in this process what OWNER sends to the enclave, and how the enclave scores it."""
     silos = [list(CONSORTIUM.generate_documents(index, DOCUMENT_COUNT)) for index in range(3)]
-    ((_, _, plans, replies),) = search_silos(silos, [SCORED_QUESTION]).batches
-    scores = score_batch(plans, replies, np.ones((3, 1), bool), replies["kinds"] > 0).scores[0, 0]
+    ((questions, _, plans, replies),) = search_silos(silos, [SCORED_QUESTION]).batches
+    scores = score_batch(questions, plans, replies, np.ones((3, 1), bool))[0].scores[:3]
     return {
         "passage": CANARY,
         "index_size": replies[0]["passage_count"].tobytes() + replies[0]["total_length"].tobytes(),

@@ -21,6 +21,11 @@ Phrase = tuple[str, ...]
 
 _NOT_A_WORD = Word(WordClass.COMMON, is_fraud_word=False)
 _FUNCTION_WORD = Word(WordClass.FUNCTION, is_fraud_word=False)
+_REQUEST_PHRASE = re.compile(
+    r"\b(?:any(?:thing)? similar|(?:any|which)(?: other)? member|(?:come|came|run|ran) across"
+    r"|(?:am|are|'m|'re) (?:investigating|seeing)|looking for|any reports)",
+    re.IGNORECASE,
+)
 _SENTENCE_END = re.compile(r"[.!?]\S{0,2}\s|\n")
 
 
@@ -103,7 +108,9 @@ def parse_question(text: str) -> Question:
         words = [
             _FUNCTION_WORD if k in foreign_words else w for k, w in zip(keys, words, strict=True)
         ]
-    is_investigative = sum([word.investigative_weight for word in words]) >= 2
+    is_investigative = sum([word.investigative_weight for word in words]) >= 2 or bool(
+        _REQUEST_PHRASE.search(text)
+    )
     is_narrative = len(tokens) >= MIN_NARRATIVE_WORDS and (
         sum(word.word_class == WordClass.FUNCTION for word in words) * 8 > len(tokens)
     )

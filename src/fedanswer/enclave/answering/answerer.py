@@ -23,9 +23,11 @@ class Evidence(msgspec.Struct, frozen=True, gc=False):
 
     silo_names: Sequence[str]
     asker_silo: int
+    question: str
     missed_silos: list[int]
     excluded_silos: list[int]
     citation_silos: list[int]
+    has_partial_matches: bool
     quotations: list[Quotation]
     identifier_labels: list[str]
     identifier_holders: list[list[int]]
@@ -50,7 +52,10 @@ class Answerer(Protocol):
     """Words an answer. It cannot change the matches or the citations."""
 
     def write_text(self, evidence: Evidence) -> Segments:
-        """Return `Findings.segments`, in which a silo's roster index expands to its name."""
+        """Return `Findings.segments`, in which a silo's roster index expands to its name.
+
+        The findings must stay within `get_findings_size_limit`.
+        """
 
 
 class ExtractiveAnswerer:
@@ -61,7 +66,9 @@ class ExtractiveAnswerer:
         own_markers = markers.pop(evidence.asker_silo, "")
         segments: Segments = [_write_headline(evidence, len(markers))]
         segments += _write_own_status(evidence, own_markers)
-        segments += _write_silo_list("\nNo reply in time from: ", evidence.missed_silos)
+        if evidence.has_partial_matches:
+            segments.append(" These are the closest records, and some hold only part of the query.")
+        segments += _write_silo_list("\nMissing from this answer: ", evidence.missed_silos)
         segments += _write_silo_list("\nExcluded from this search: ", evidence.excluded_silos)
         if markers:
             segments += ["\n\nOther members, best match first: ", *_write_sources(markers), "."]

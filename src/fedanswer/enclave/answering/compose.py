@@ -1,9 +1,6 @@
 """Composition of the findings of a batch of queries from the silos' replies."""
 
-from __future__ import annotations
-
 from collections.abc import Sequence
-from typing import TYPE_CHECKING
 
 import numpy as np
 from numpy.typing import NDArray
@@ -13,10 +10,8 @@ from fedanswer.enclave.answering.excerpts import select_quotations
 from fedanswer.enclave.answering.scoring import score_batch
 from fedanswer.protocol.answer import Outcome
 from fedanswer.protocol.findings import FINDINGS_VERSION, Findings, get_label_budget
-from fedanswer.protocol.search import BatchShape, PassageKind, Records
-
-if TYPE_CHECKING:
-    from fedanswer.text.planning import PlannedQuestion
+from fedanswer.protocol.search import BatchShape, Records
+from fedanswer.text.planning import PlannedQuestion
 
 DEFAULT_ANSWERER = ExtractiveAnswerer()
 
@@ -31,51 +26,51 @@ def compose_findings(
     asker_indexes: Sequence[int],
     answerer: Answerer = DEFAULT_ANSWERER,
 ) -> list[Findings]:
-    """Return the findings of each question. `replies` is untrusted and is not modified."""
-    is_contributed = outcomes == Outcome.CONTRIBUTED
-    kinds = replies["kinds"]
-    is_real = (kinds == PassageKind.EXCERPT) | (kinds == PassageKind.MATCH_ONLY)
-    is_real &= is_contributed[:, :, None]
-    batch = score_batch(plans, replies, is_contributed, is_real)
-    results = []
-    for query, question in enumerate(questions):
-        is_match, holders, labels = batch.is_match[:, query], [], []
-        if count := len(question.plan.identifiers):
-            bits = replies["passage_identifiers"][:, query] & np.uint64(2**count - 1)
-            is_match = is_real[:, query] & (bits != 0)
-            held = replies["held_identifiers"][:, query] * is_match.any(1) | np.bitwise_or.reduce(
-                bits * is_match, 1
-            )
-            holders = [np.flatnonzero(held >> index & 1).tolist() for index in range(count)]
-            limit = get_label_budget(question.plan.term_capacity) // count
-            labels = [
-                label.encode()[:limit].decode(errors="ignore")
-                for label in question.identifier_labels
-            ]
-        silos, slots = np.nonzero(is_match)
-        order = np.argsort(-batch.scores[silos, query, slots], kind="stable")
-        silos, slots = silos[order], slots[order]
-        quotations = select_quotations(replies, query, silos, slots)
-        is_excluded = outcomes[:, query] == Outcome.EXCLUDED
+    """Return the findings of each question, whatever bytes `replies` holds, without modifying it.
+
+    `replies` has one row per roster silo, and only the cells of `outcomes[silo, query]` that are
+    CONTRIBUTED are used. A question's findings do not depend on the rest of its batch.
+    """
+    is_contributed = outcomes == Outcome.CONTRIBUTED.value
+    is_excluded = Outcome.EXCLUDED.value == outcomes.T
+    is_missed = ~(is_contributed.T | is_excluded)
+    findings = []
+    for query, result in enumerate(score_batch(questions, plans, replies, is_contributed)):
+        silos, slots = np.divmod(result.cited_passages, shape.top_k)
         evidence = Evidence(
-            silo_names,
-            asker_indexes[query],
-            np.flatnonzero(~is_contributed[:, query] & ~is_excluded).tolist(),
-            np.flatnonzero(is_excluded).tolist(),
-            silos.tolist(),
-            quotations,
-            labels,
-            holders,
+            silo_names=silo_names,
+            asker_silo=asker_indexes[query],
+            question=questions[query].text,
+            missed_silos=is_missed[query].nonzero()[0].tolist(),
+            excluded_silos=is_excluded[query].nonzero()[0].tolist(),
+            citation_silos=silos.tolist(),
+            has_partial_matches=result.has_partial_matches,
+            quotations=select_quotations(replies, query, result) if len(silos) else [],
+            identifier_labels=_truncate_labels(questions[query]),
+            identifier_holders=result.identifier_holders,
         )
-        results.append(
+        findings.append(
             Findings(
-                FINDINGS_VERSION,
-                answerer.write_text(evidence),
-                evidence.citation_silos,
-                replies["references"][silos, query, slots].tobytes(),
-                {q.citation_numbers[0]: q.text for q in quotations},
-                labels,
-                holders,
+                version=FINDINGS_VERSION,
+                segments=answerer.write_text(evidence),
+                citation_silos=evidence.citation_silos,
+                references=replies["references"][silos, query, slots].tobytes(),
+                excerpts={item.citation_numbers[0]: item.text for item in evidence.quotations},
+                identifier_labels=evidence.identifier_labels,
+                identifier_holders=evidence.identifier_holders,
             )
         )
-    return results
+    return findings
+
+
+def _truncate_labels(question: PlannedQuestion) -> list[str]:
+    """Return the identifier labels, shortened if they exceed their budget in the record."""
+    labels = [label.encode() for label in question.identifier_labels]
+    budget = get_label_budget(question.plan.term_capacity) if labels else 0
+    if sum(map(len, labels)) <= budget:
+        return list(question.identifier_labels)
+    limit = budget // len(labels)
+    return [
+        (label if len(label) <= limit else label[: limit - 3] + b"...").decode(errors="ignore")
+        for label in labels
+    ]

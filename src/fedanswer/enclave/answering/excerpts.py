@@ -1,29 +1,111 @@
 """Selection of whole-sentence excerpts, and grouping of near-duplicates."""
 
+import string
+from collections import defaultdict
+from collections.abc import Iterator
+
 import numpy as np
 from numpy.typing import NDArray
 
 from fedanswer.enclave.answering.answerer import Quotation
+from fedanswer.enclave.answering.questions import QuestionKind
+from fedanswer.enclave.answering.scoring import ScoredQuery
 from fedanswer.protocol.findings import MAX_EXCERPTS
-from fedanswer.protocol.search import PassageKind, Records
+from fedanswer.protocol.search import PASSAGE_SENTENCES, PASSAGE_TEXT_BYTES, PassageKind, Records
+from fedanswer.text.lexicon import NEGATIONS
+
+# An excerpt runs from the first to the last sentence with this share of the best sentence's weight.
+MIN_SENTENCE_SHARE = 0.25
+MIN_DUPLICATE_JACCARD = 0.8
+# Distinct texts beyond this count are not compared word by word, which bounds a query's cost.
+MAX_COMPARED_TEXTS = 24
+
+_NEGATIONS = frozenset(word.encode() for word in NEGATIONS)
+_LOWER_CASE = bytes(range(256)).lower()
+# With the bytes of U+2019, so that both apostrophes spell a negation alike.
+_PUNCTUATION = f"{string.punctuation}\u2019".encode()
+_NON_DIGITS = bytes(range(256)).translate(None, string.digits.encode())
 
 
-def select_quotations(
-    replies: Records, query: int, silos: NDArray[np.intp], slots: NDArray[np.intp]
-) -> list[Quotation]:
-    quotations: dict[str, Quotation] = {}
-    for index in np.flatnonzero(replies["kinds"][silos, query, slots] == PassageKind.EXCERPT)[
-        :MAX_EXCERPTS
-    ].tolist():
-        key = silos[index], query, slots[index]
-        try:
-            text = (
-                replies["texts"][key][: replies["sentence_ends"][key].max()]
-                .tobytes()
-                .decode()
-                .strip()
-            )
-        except UnicodeDecodeError:
-            continue
-        quotations.setdefault(text, Quotation(text, [])).citation_numbers.append(index + 1)
-    return list(quotations.values())
+def select_quotations(replies: Records, query: int, result: ScoredQuery) -> list[Quotation]:
+    """Return at most MAX_EXCERPTS quotations, in citation order."""
+    quotations: list[Quotation] = []
+    quotations_by_text: dict[bytes, Quotation | None] = {}
+    word_sets: dict[tuple[bytes, frozenset[bytes]], list[tuple[set[bytes], Quotation]]] = (
+        defaultdict(list)
+    )
+    for number, text in _list_excerpts(replies, query, result):
+        if len(quotations_by_text) < MAX_COMPARED_TEXTS and text not in quotations_by_text:
+            words = set(text.translate(_LOWER_CASE, _PUNCTUATION).split())
+            # Texts that differ in a number or a negation state different facts.
+            candidates = word_sets[text.translate(None, _NON_DIGITS), _NEGATIONS & words]
+            quotation = _find_near_duplicate(words, candidates)
+            if not quotation and len(quotations) < MAX_EXCERPTS and (excerpt := _decode_text(text)):
+                quotation = Quotation(excerpt, [])
+                quotations.append(quotation)
+                candidates.append((words, quotation))
+            quotations_by_text[text] = quotation
+        if quotation := quotations_by_text.get(text):
+            quotation.citation_numbers.append(number)
+    return sorted(quotations, key=lambda quotation: quotation.citation_numbers[0])
+
+
+def _list_excerpts(
+    replies: Records, query: int, result: ScoredQuery
+) -> Iterator[tuple[int, bytes]]:
+    """Return citation numbers with their text: each member's best first, then the remainder."""
+    silos, slots = np.divmod(result.cited_passages, replies["kinds"].shape[2])
+    starts, stops = _locate_excerpts(replies["sentence_ends"][silos, query, slots], result)
+    is_quotable = (replies["kinds"][silos, query, slots] == PassageKind.EXCERPT.value) & (
+        starts < stops
+    )
+    (indexes,) = is_quotable.nonzero()
+    best_indexes = np.full(len(replies), len(silos))
+    np.minimum.at(best_indexes, silos[indexes], indexes)
+    indexes = indexes[(best_indexes[silos[indexes]] != indexes).argsort(kind="stable")]
+    texts = replies["texts"][silos, query, slots].tobytes()
+    offsets = indexes * PASSAGE_TEXT_BYTES
+    spans = zip(
+        (offsets + starts[indexes]).tolist(), (offsets + stops[indexes]).tolist(), strict=True
+    )
+    return zip(
+        (indexes + 1).tolist(), [texts[start:stop].strip() for start, stop in spans], strict=True
+    )
+
+
+def _locate_excerpts(
+    sentence_ends: NDArray[np.uint16], result: ScoredQuery
+) -> tuple[Records, Records]:
+    """Return the byte offsets at which each cited passage's excerpt starts and stops."""
+    weights = result.weights_by_sentence.take(result.cited_passages, axis=1)
+    if result.kind is QuestionKind.IDENTIFIER:
+        first = last = weights.argmax(axis=0)
+    elif result.kind is QuestionKind.FACT:
+        last = sentence_ends.argmax(axis=1)
+        first = np.zeros_like(last)
+    else:
+        is_relevant = weights >= MIN_SENTENCE_SHARE * weights.max(axis=0)
+        is_relevant &= sentence_ends.T > 0
+        first = is_relevant.argmax(axis=0)
+        last = PASSAGE_SENTENCES - 1 - is_relevant[::-1].argmax(axis=0)
+    rows = np.arange(len(sentence_ends))
+    starts = sentence_ends[rows, first - 1] * (first > 0)
+    return starts, np.minimum(sentence_ends[rows, last], PASSAGE_TEXT_BYTES)
+
+
+def _find_near_duplicate(
+    words: set[bytes], candidates: list[tuple[set[bytes], Quotation]]
+) -> Quotation | None:
+    for other_words, quotation in candidates:
+        shared_count = len(words & other_words)
+        if shared_count >= MIN_DUPLICATE_JACCARD * (len(words) + len(other_words) - shared_count):
+            return quotation
+    return None
+
+
+def _decode_text(text: bytes) -> str:
+    """Return `text` decoded, or an empty string if it is not UTF-8."""
+    try:
+        return text.decode()
+    except UnicodeDecodeError:
+        return ""

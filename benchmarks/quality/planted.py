@@ -1,0 +1,183 @@
+"""Fraud corpora with planted rings, worded independently of `fedanswer.workload`."""
+
+import itertools
+from collections.abc import Sequence
+from random import Random
+
+from benchmarks.quality.cases import Case, CaseKind, Dataset, Split, load_phrases, select_split
+from benchmarks.quality.identifiers import IDENTIFIER_FORMATS, create_identifier_pair
+from fedanswer.protocol.document import Document
+from fedanswer.workload.vocabulary import GOODS, ROLES, VICTIMS
+
+_CITIES = ("Denver", "Tampa", "Boise", "Akron", "Reno", "Tulsa", "Fresno", "Albany")
+_MONTHS = ("January", "March", "April", "June", "August", "October")
+_DESCRIPTION_KINDS: tuple[CaseKind, ...] = ("pattern", "loose_pattern", "short_pattern")
+_COMPOSITE_RECORDS = (
+    "The holder was drawn in by {}. The account received {}, and the money went on {}.",
+    "It started with {}; we then saw {} followed by {}.",
+    "The customer mentioned {}. Credits were {}. Nearly everything was spent on {}.",
+)
+_COMPOSITE_DESCRIPTIONS = (
+    "mules recruited through {} who receive {} and cash out with {}",
+    "{}, then {}, then {}",
+    "accounts linked to {} that take in {} and buy {}",
+)
+_VARIANT_RECORDS = (
+    "A caller posing as a {0} offered {1} a {2} and kept the deposit.",
+    "Several {1} paid for a {2}, and the fake {0} never delivered it.",
+    "The supposed {0} approached {1} about a {2} that does not exist.",
+)
+
+
+class CorpusBuilder:
+    """Silos of background documents: `background_texts`, or else routine case notes."""
+
+    def __init__(
+        self,
+        split: Split,
+        silo_count: int,
+        documents_per_silo: int,
+        background_texts: Sequence[str] = (),
+        seed: int = 0,
+    ) -> None:
+        self.split = split
+        self.random = Random(f"{split}/{silo_count}/{documents_per_silo}/{seed}")
+        self.silos: list[list[Document]] = [[] for _ in range(silo_count)]
+        self._is_padded = documents_per_silo > 0
+        texts = list(background_texts)
+        self.random.shuffle(texts)
+        for index in range(silo_count * documents_per_silo):
+            text = texts.pop() if texts else self.write_note([], self.random.randint(3, 8))
+            self._add_document(index % silo_count, text)
+
+    def write_note(
+        self, statements: Sequence[str], filler_count: int, filler_list: str = "routine_sentences"
+    ) -> str:
+        """Return `statements` at random positions among `filler_count` sentences of `filler_list`."""
+        random = self.random
+        templates = load_phrases(filler_list, self.split)
+        sentences = [
+            template.format(
+                amount=f"${random.randrange(20, 20_000):,}",
+                city=random.choice(_CITIES),
+                date=f"{random.choice(_MONTHS)} {random.randint(1, 28)}",
+            )
+            for template in random.choices(templates, k=filler_count)
+        ]
+        for statement in statements:
+            sentences.insert(random.randint(0, len(sentences)), statement)
+        return " ".join(sentences)
+
+    def plant_ring(self, statements: Sequence[str], max_size: int = 100) -> frozenset[int]:
+        """Give a log-uniform number of silos one of `statements` each, and return those silos."""
+        random = self.random
+        size = round(min(max_size, len(self.silos)) ** random.random())
+        members = random.sample(range(len(self.silos)), size)
+        for silo_index in members:
+            # One document in 50 has about 5,000 words.
+            sentence_count = 400 if random.random() < 0.02 else random.randint(1, 6)
+            text = self.write_note([random.choice(statements)], sentence_count * self._is_padded)
+            self._add_document(silo_index, text)
+        return frozenset(members)
+
+    def write_question(self, description: str) -> str:
+        """Return `description` inside one of the phrasings that investigators use."""
+        template: str = self.random.choice(load_phrases("pattern_questions", self.split))
+        return template.format(description)
+
+    def write_narratives(self, statement: str) -> list[str]:
+        """Return `statement` alone, among asides, and in notes of up to about 2,000 words."""
+        return [
+            statement,
+            self.write_note([statement], self.random.choice([2, 6, 12]), "narrative_asides"),
+            self.write_note([statement], 5),
+            self.write_note([statement], self.random.choice([20, 140])),
+        ]
+
+    def _add_document(self, silo_index: int, text: str) -> None:
+        silo = self.silos[silo_index]
+        silo.append(Document(str(len(silo)), text))
+
+
+def build_identifier_dataset(builder: CorpusBuilder) -> Dataset:
+    """Return rings that share an identifier or name, and questions that are one character off."""
+    random, cases = builder.random, []
+    for serial in range(8 * len(IDENTIFIER_FORMATS)):
+        label, spellings, absent_spellings = create_identifier_pair(random, serial)
+        members = builder.plant_ring(
+            [
+                template.format(label=label, value=value)
+                for template in load_phrases("identifier_records", builder.split)
+                for value in spellings
+            ]
+        )
+        for template in random.sample(load_phrases("identifier_questions", builder.split), 2):
+            question = template.format(label=label, value=random.choice(spellings))
+            absent_question = template.format(label=label, value=random.choice(absent_spellings))
+            cases += [
+                Case("identifier", question, members),
+                Case("absent_identifier", absent_question),
+            ]
+    return Dataset(builder.silos, cases)
+
+
+def build_scheme_dataset(
+    builder: CorpusBuilder, planted_count: int = 16, unrelated_questions: Sequence[str] = ()
+) -> Dataset:
+    """Return schemes that each member words differently. Those not planted are unanswerable."""
+    random, schemes = builder.random, load_phrases("schemes", builder.split)
+    cases = [
+        Case("unanswerable", question)
+        for question in (*load_phrases("unrelated_questions", builder.split), *unrelated_questions)
+    ]
+    for index, scheme in enumerate(random.sample(schemes, len(schemes))[: 2 * planted_count]):
+        members = builder.plant_ring(scheme["records"]) if index < planted_count else frozenset()
+        questions = [
+            (kind, builder.write_question(description))
+            for kind, description in zip(_DESCRIPTION_KINDS, scheme["descriptions"], strict=True)
+        ]
+        questions.append(("pattern", builder.write_question(scheme["descriptions"][0])))
+        questions += [("narrative", text) for text in builder.write_narratives(scheme["narrative"])]
+        cases += [
+            Case(kind if members else "unanswerable", question, members)
+            for kind, question in questions
+        ]
+    return Dataset(builder.silos, cases)
+
+
+def build_composite_dataset(builder: CorpusBuilder, planted_count: int = 12) -> Dataset:
+    """Return three-part schemes whose parts other schemes share.
+
+    A `near_miss` question combines three parts that occur, but never in one document.
+    """
+    random, cases = builder.random, []
+    part_lists = [load_phrases(name, builder.split) for name in ("lures", "inflows", "outflows")]
+    schemes = random.sample(list(itertools.product(*part_lists)), planted_count * 3 // 2)
+    for index, parts in enumerate(schemes):
+        statements = [
+            template.format(*wordings)
+            for template in _COMPOSITE_RECORDS
+            for wordings in itertools.product(*parts)
+        ]
+        members = builder.plant_ring(statements, 40) if index < planted_count else frozenset()
+        for template in _COMPOSITE_DESCRIPTIONS:
+            question = builder.write_question(template.format(*map(random.choice, parts)))
+            cases.append(Case("pattern" if members else "near_miss", question, members))
+        if members:
+            narratives = builder.write_narratives(random.choice(statements))
+            cases += [Case("narrative", text, members) for text in narratives]
+    return Dataset(builder.silos, cases)
+
+
+def build_variant_dataset(builder: CorpusBuilder, planted_count: int = 40) -> Dataset:
+    """Return variants of one scheme, which differ only in the role, the victims and the goods."""
+    random, cases = builder.random, []
+    word_lists = [select_split(words, builder.split) for words in (ROLES, VICTIMS, GOODS)]
+    for words in random.sample(list(itertools.product(*word_lists)), planted_count):
+        statements = [template.format(*words) for template in _VARIANT_RECORDS]
+        members = builder.plant_ring(statements, 40)
+        for template in ("a fake {} selling {} a {}", "someone posing as a {} who offers {} a {}"):
+            cases.append(Case("pattern", builder.write_question(template.format(*words)), members))
+        narratives = builder.write_narratives(random.choice(statements))
+        cases += [Case("narrative", text, members) for text in narratives]
+    return Dataset(builder.silos, cases)

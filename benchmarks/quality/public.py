@@ -1,0 +1,138 @@
+"""Data sets made from public corpora. `docs/quality.md` gives their sources and layout."""
+
+import csv
+import json
+import re
+from collections import defaultdict
+from pathlib import Path
+from random import Random
+from typing import Any
+
+from sklearn.cluster import KMeans
+from sklearn.decomposition import TruncatedSVD
+from sklearn.feature_extraction.text import TfidfVectorizer
+from sklearn.pipeline import make_pipeline
+from sklearn.preprocessing import Normalizer
+
+from benchmarks.quality.cases import (
+    Case,
+    Dataset,
+    Split,
+    group_documents,
+    load_phrases,
+    select_split,
+)
+from benchmarks.quality.planted import CorpusBuilder
+from fedanswer.protocol.document import Document
+
+
+def read_csv_rows(path: Path, delimiter: str = ",") -> list[dict[str, str]]:
+    """Return the rows of a delimited file with a header."""
+    with path.open(newline="") as file:
+        return list(csv.DictReader(file, delimiter=delimiter))
+
+
+def load_complaints(data_directory: Path) -> list[str]:
+    """Return the CFPB complaint narratives."""
+    return [row["narrative"] for row in read_csv_rows(data_directory / "cfpb/complaints.csv")]
+
+
+def build_retelling_dataset(data_directory: Path, split: Split, silo_count: int) -> Dataset:
+    """Return real complaints as narratives, of which each ring member holds half the sentences.
+
+    Encyclopedia articles are the unanswerable narratives.
+    """
+    texts = list(dict.fromkeys(load_complaints(data_directory)))
+    stories = [text for text in texts if "scam" in text.lower() and 80 < len(text.split()) < 2000]
+    stories = select_split(stories, split)[:40]
+    texts = [text for text in texts if text not in stories]
+    builder = CorpusBuilder(split, silo_count, len(texts) // silo_count, texts)
+    cases = []
+    for story in stories:
+        sentences = re.split(r"(?<=[.!?])\s+", story)
+        parts = (
+            sentences[::2],
+            sentences[: len(sentences) // 2 + 1],
+            sentences[len(sentences) // 2 :],
+        )
+        cases.append(Case("narrative", story, builder.plant_ring(list(map(" ".join, parts)))))
+    for article in select_split(_load_articles(data_directory), split):
+        paragraphs = [paragraph["context"] for paragraph in article["paragraphs"]]
+        cases += [Case("unanswerable", text) for text in (*paragraphs[:3], " ".join(paragraphs))]
+    return Dataset(builder.silos, cases)
+
+
+def build_robocall_dataset(data_directory: Path, split: Split, silo_count: int) -> Dataset:
+    """Return real call transcripts in random silos, with questions about their campaigns."""
+    random = Random(split)
+    rows = read_csv_rows(data_directory / "robocalls/transcripts.csv")
+    texts = [row["transcript"] for row in rows if row["transcript"].strip()]
+    documents = [Document(str(index), text) for index, text in enumerate(texts)]
+    silo_indexes = [index % silo_count for index in random.sample(range(len(texts)), len(texts))]
+    cases = [Case("unanswerable", text) for text in load_phrases("unrelated_questions", split)]
+    for description, *expressions in load_phrases("robocall_campaigns", split):
+        members = frozenset(
+            silo_index
+            for text, silo_index in zip(texts, silo_indexes, strict=True)
+            if all(re.search(expression, text, re.IGNORECASE) for expression in expressions)
+        )
+        cases += [
+            Case("pattern", template.format(description), members)
+            for template in load_phrases("pattern_questions", split)
+        ]
+    return Dataset(group_documents(documents, silo_indexes, silo_count), cases)
+
+
+def build_scifact_dataset(
+    data_directory: Path, split: Split, silo_count: int, *, is_topical: bool
+) -> Dataset:
+    """Return SciFact's abstracts in random silos, or in silos that are k-means clusters."""
+    directory = data_directory / "scifact"
+    rows = map(json.loads, (directory / "corpus.jsonl").read_bytes().splitlines())
+    documents = [Document(row["id"], row["text"], title=row["title"]) for row in rows]
+    Random(split).shuffle(documents)
+    silo_indexes = [index % silo_count for index in range(len(documents))]
+    if is_topical:
+        silo_indexes = make_pipeline(
+            TfidfVectorizer(stop_words="english", sublinear_tf=True, min_df=3),
+            TruncatedSVD(100, random_state=0),
+            Normalizer(),
+            KMeans(silo_count, random_state=0),
+        ).fit_predict([document.text for document in documents])
+    relevant_ids = defaultdict(set)
+    for row in read_csv_rows(directory / "qrels-train.tsv", "\t"):
+        relevant_ids[row["query-id"]].add(row["corpus-id"])
+    # A claim and its negation share their evidence, so the split is by evidence document.
+    split_ids = set(select_split(sorted({min(ids) for ids in relevant_ids.values()}), split))
+    cases = [
+        Case("ranking", row["text"], relevant_ids=frozenset(relevant_ids[row["_id"]]))
+        for row in map(json.loads, (directory / "queries-train.jsonl").read_bytes().splitlines())
+        if min(relevant_ids[row["_id"]]) in split_ids
+    ]
+    return Dataset(group_documents(documents, silo_indexes, silo_count), cases)
+
+
+def build_xquad_dataset(data_directory: Path, split: Split, silo_count: int) -> Dataset:
+    """Return all XQuAD paragraphs, and the questions on the articles of `split`."""
+    articles = _load_articles(data_directory)
+    documents: list[Document] = []
+    cases = []
+    for article in articles:
+        for paragraph in article["paragraphs"]:
+            documents.append(Document(str(len(documents)), paragraph["context"]))
+            if article in select_split(articles, split):
+                cases += [
+                    Case(
+                        "reading",
+                        item["question"],
+                        relevant_ids=frozenset([documents[-1].id]),
+                        expected_answers=tuple(answer["text"] for answer in item["answers"]),
+                    )
+                    for item in paragraph["qas"]
+                ]
+    silo_indexes = [index % silo_count for index in range(len(documents))]
+    return Dataset(group_documents(documents, silo_indexes, silo_count), cases)
+
+
+def _load_articles(data_directory: Path) -> list[Any]:
+    return json.loads((data_directory / "xquad/xquad.en.even-articles.json").read_bytes())["data"]

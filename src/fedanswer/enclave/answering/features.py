@@ -1,0 +1,103 @@
+"""Rescoring of the released passages on one scale. No score of a silo's own is used.
+
+A passage's features depend only on that passage and on the combined term statistics.
+"""
+
+from functools import lru_cache
+from typing import NamedTuple
+
+import numpy as np
+from numpy.typing import NDArray
+
+from fedanswer.enclave.answering.statistics import Floats, combine_statistics
+from fedanswer.protocol.search import PASSAGE_SENTENCES, Records
+
+BM25_K1 = 1.0
+BM25_B = 0.6
+# A narrative is matched by its best run of this many consecutive terms, about one sentence.
+WINDOW_TERMS = 12
+SENTENCE_BITS = 1 << np.arange(PASSAGE_SENTENCES, dtype=np.uint8)[:, None]
+
+
+class PassageFeatures(NamedTuple):
+    """Arrays of [query, passage], where passage is `silo * top_k + slot`."""
+
+    bm25: Floats  # As a share of the highest possible score.
+    has_all_terms: NDArray[np.bool_]
+    term_coverage: Floats  # Share of the question's terms that the passage holds.
+    window_weight: Floats  # Sum of squared term weights that it holds, in its best question window.
+    window_coverage: Floats  # The same, as a share of the heaviest window.
+    sentence_coverage: Floats  # Share of the question's weight that its best sentence holds.
+    relative_length: Floats
+    unknown_share: Floats  # [query]: share of the terms that no silo holds.
+    weights_by_sentence: Floats  # [query, sentence, passage]
+
+
+def compute_features(
+    replies: Records,
+    queries: NDArray[np.intp],
+    columns: NDArray[np.intp],
+    importances: Floats,
+    is_contributed: NDArray[np.bool_],
+) -> PassageFeatures:
+    """Return the features of `queries`, whose terms are `columns[query, term]`.
+
+    `importances` scales each term's weight, and is zero for padding.
+    """
+    weights, is_unknown, mean_lengths = combine_statistics(replies, columns, is_contributed)
+    weights *= importances
+    term_shares = importances / (importances.sum(axis=1, keepdims=True) + 1e-9)
+    total_weights = weights.sum(axis=1, keepdims=True) + 1e-9
+    frequencies = _gather_terms(replies["term_frequencies"], columns)
+    sentence_masks = _gather_terms(replies["term_sentences"], columns)
+    # A term counts half if it is in the title, or elsewhere outside the released sentences.
+    presence = ((frequencies > 0).view(np.uint8) + (sentence_masks > 0)) * np.float32(0.5)
+
+    relative_length = gather_passages(replies["lengths"], queries) / mean_lengths
+    saturation = BM25_K1 * (1 - BM25_B) + BM25_K1 * BM25_B * relative_length[:, None]
+    impacts = frequencies.astype(np.float32)
+    impacts /= impacts + saturation
+
+    windows = _get_windows(columns.shape[1]) * weights[:, None] ** 2
+    window_weight = (windows @ presence).max(axis=1)
+    weights_by_sentence = _weigh_sentences(weights, sentence_masks)
+    return PassageFeatures(
+        bm25=_sum_terms(weights / total_weights, impacts),
+        has_all_terms=_sum_terms(term_shares, frequencies > 0) > 0.999,
+        term_coverage=_sum_terms(term_shares, presence),
+        window_weight=window_weight,
+        window_coverage=window_weight / (windows.sum(axis=2).max(axis=1, keepdims=True) + 1e-9),
+        sentence_coverage=weights_by_sentence.max(axis=1) / total_weights,
+        relative_length=relative_length,
+        unknown_share=(is_unknown * term_shares).sum(axis=1),
+        weights_by_sentence=weights_by_sentence,
+    )
+
+
+def gather_passages(field: Records, queries: NDArray[np.intp]) -> Records:
+    """Return a reply field of [silo, query, slot] as [query, passage]."""
+    return field.transpose(1, 0, 2)[queries].reshape(len(queries), -1)
+
+
+def _gather_terms(field: Records, columns: NDArray[np.intp]) -> NDArray[np.uint8]:
+    """Return a reply field of [silo, slot, column] as [query, term, passage]."""
+    return field.transpose(2, 0, 1)[columns].reshape(*columns.shape, -1)
+
+
+def _sum_terms(weights: Floats, values: Records) -> Floats:
+    total: Floats = (weights[:, None] @ values.astype(np.float32, copy=False))[:, 0]
+    return total
+
+
+def _weigh_sentences(weights: Floats, sentence_masks: NDArray[np.uint8]) -> Floats:
+    is_present = (sentence_masks[:, :, None] & SENTENCE_BITS) > 0
+    totals = _sum_terms(weights, is_present.reshape(*weights.shape, -1))
+    return totals.reshape(len(weights), PASSAGE_SENTENCES, -1)
+
+
+@lru_cache(maxsize=128)
+def _get_windows(term_count: int) -> Floats:
+    """Return the [window, term] indicator matrix of every second run of WINDOW_TERMS terms."""
+    starts = np.arange(0, max(term_count - WINDOW_TERMS, 0) + 1, 2)
+    distances = np.arange(term_count) - starts[:, None]
+    return ((distances >= 0) & (distances < WINDOW_TERMS)).astype(np.float32)

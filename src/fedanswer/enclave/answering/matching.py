@@ -1,0 +1,71 @@
+"""The match decision. `journal/match-decision.md` records its calibration and the alternatives.
+
+The decision is monotone: a passage is compared with fixed thresholds and never with another
+silo's passage, so no reply can outscore another member's match. Weaker passages are accepted only
+when two silos match confidently, so one silo alone cannot make another member match.
+"""
+
+from collections.abc import Sequence
+from typing import NamedTuple
+
+import numpy as np
+from numpy.typing import NDArray
+
+from fedanswer.enclave.answering.features import PassageFeatures
+from fedanswer.enclave.answering.questions import QuestionKind
+from fedanswer.enclave.answering.statistics import Floats
+
+
+class Thresholds(NamedTuple):
+    """The evidence that a passage needs alone, and when two silos have confident evidence."""
+
+    confident: float
+    corroborated: float
+
+
+class EvidenceWeights(NamedTuple):
+    """The coefficients of `compute_evidence`, fitted by `benchmarks.quality.calibrate`."""
+
+    window_weight: float
+    window_coverage: float
+    term_coverage: float
+    relative_length: float
+
+
+EVIDENCE_WEIGHTS = EvidenceWeights(1.2, 0.55, 0.67, -0.5)
+THRESHOLDS = {
+    QuestionKind.IDENTIFIER: Thresholds(np.inf, np.inf),
+    QuestionKind.PATTERN: Thresholds(1.0, 0.78),
+    QuestionKind.FACT: Thresholds(0.8, 0.7),
+    QuestionKind.SEARCH: Thresholds(1.0, 1.0),
+}
+# A passage with this share of the terms matches, however common they are and however long it is.
+SUFFICIENT_TERM_COVERAGE = 0.8
+
+
+def compute_evidence(
+    features: PassageFeatures, weights: EvidenceWeights = EVIDENCE_WEIGHTS
+) -> Floats:
+    """Return the evidence of each [query, passage], on a scale where 1 is a confident match."""
+    evidence: Floats = (
+        weights.window_weight * np.log1p(features.window_weight)
+        + weights.window_coverage * features.window_coverage
+        + weights.term_coverage * features.term_coverage
+        + weights.relative_length
+        * np.log1p(np.minimum(np.maximum(features.relative_length, 0.5), 3))
+    )
+    is_sufficient = features.has_all_terms | (features.term_coverage >= SUFFICIENT_TERM_COVERAGE)
+    return np.maximum(evidence, is_sufficient)
+
+
+def decide_matches(
+    evidence: Floats, thresholds: Sequence[Thresholds], top_k: int
+) -> NDArray[np.bool_]:
+    """Return whether each [query, passage] matches. Padding must have no `evidence`."""
+    confident, corroborated = np.array(thresholds, np.float32).T[..., None]
+    is_confident = evidence >= confident
+    is_silo_confident = np.logical_or.reduce(
+        [is_confident[:, slot::top_k] for slot in range(top_k)]
+    )
+    is_corroborated = is_silo_confident.sum(axis=1, keepdims=True) >= 2
+    return evidence >= np.where(is_corroborated, corroborated, confident)

@@ -1,0 +1,58 @@
+"""Consortium-wide statistics on which one silo has no more influence than an honest member.
+
+Every function reduces axis 0, the silos. Silos that did not contribute must be zero.
+"""
+
+from typing import NamedTuple
+
+import numpy as np
+from numpy.typing import NDArray
+
+from fedanswer.protocol.search import Records
+
+Floats = NDArray[np.float32]
+
+# Pseudo-passages that hold no term, so that a word in all six passages of a tiny consortium still
+# has weight, and an absent word does not outweigh all the others.
+PRIOR_PASSAGE_COUNT = 300
+MAX_PASSAGE_COUNT = 2**32
+
+
+class TermStatistics(NamedTuple):
+    """`weights[query, term]` is IDF scaled to (0, 1], where 1 is a term that no passage holds.
+
+    Independent terms whose weights sum to 1 occur together in about one passage by chance.
+    """
+
+    weights: Floats
+    is_unknown: NDArray[np.bool_]
+    mean_lengths: Floats
+
+
+def get_second_largest(values: Floats) -> Floats:
+    """Return the second largest of the non-negative `values`, which no single silo can choose."""
+    return np.sort(values, axis=0)[-2] if len(values) > 1 else np.zeros_like(values[0])
+
+
+def sum_winsorized(values: Floats) -> Floats:
+    """Return the sum of `values`, with the largest reduced to the second largest plus one."""
+    total: Floats = np.minimum(values, get_second_largest(values) + 1).sum(axis=0)
+    return total
+
+
+def combine_statistics(
+    replies: Records, columns: NDArray[np.intp], is_contributed: NDArray[np.bool_]
+) -> TermStatistics:
+    """Return the statistics of `columns[query, term]`, given `is_contributed[silo, query]`."""
+    counts = np.minimum(replies["passage_count"], MAX_PASSAGE_COUNT).astype(np.float32)
+    counts = counts[:, None] * is_contributed
+    lengths = replies["total_length"].astype(np.float32)[:, None] * is_contributed
+    frequencies = replies["passage_frequencies"][:, columns].astype(np.float32)
+    # One array, so that a single sort winsorizes all three.
+    totals = sum_winsorized(
+        np.dstack([np.minimum(frequencies, counts[..., None]), counts, lengths])
+    )
+    frequencies, counts, lengths = totals[:, :-2], totals[:, -2:-1], totals[:, -1:]
+    prior_counts = counts + PRIOR_PASSAGE_COUNT
+    weights = np.log1p(prior_counts / (frequencies + 0.5)) / np.log1p(prior_counts / 0.5)
+    return TermStatistics(weights, frequencies == 0, (lengths + 50) / (counts + 1))
