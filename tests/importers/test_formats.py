@@ -45,7 +45,8 @@ def test_sar_blocks_are_ordered_and_an_account_cut_between_blocks_is_rejoined(re
 def test_sar_has_subject_identifiers_and_no_filing_details(read_file):
     batch = create_batch(SUBJECT, SUBJECT + create_block(1, "Funds moved."))
     [document], [rejection] = read_file("batch.xml", batch)
-    assert document.text == "Funds moved.\n\nJosé Muñoz; account 99887766; tax ID 123456789."
+    assert document.text == "Funds moved."
+    assert document.title == "José Muñoz; account 99887766; tax ID 123456789."
     assert (document.type, str(document.created_at.date())) == ("sar", "2026-03-14")
     assert rejection.row == 1
 

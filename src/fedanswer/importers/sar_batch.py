@@ -1,7 +1,7 @@
 """FinCEN SAR batch XML: one document per Activity element.
 
-The text is the narrative followed by the subjects' identifiers. It omits the filer, the filing
-date and the form's labels, which would tell a reader of an excerpt that a report exists.
+The text is the narrative. The subjects' identifiers are the title, which is searched but never
+quoted: their layout would tell a reader that a report exists. The filer and filing date are unread.
 """
 
 from collections.abc import Iterator
@@ -77,7 +77,8 @@ def _get_fields(activity: Element) -> dict[str, object]:
         activity, ".//SuspiciousActivityToDateText", ".//SuspiciousActivityFromDateText"
     )
     return {
-        "text": "\n\n".join([_join_narrative(activity), *sentences]),
+        "text": _join_narrative(activity),
+        "title": "\n\n".join(sentences),
         "type": "sar",
         "created_at": dates[0] if dates else None,
     }
@@ -111,7 +112,7 @@ def _get_subject_values(party: Element) -> Iterator[str]:
         yield f"account {number}"
     for identification in party.iterfind("PartyIdentification"):
         if number := _join_texts(identification, "PartyIdentificationNumberText"):
-            # Masking recognizes nine unformatted digits as a tax ID by the label before them.
+            # The label makes the index store nine unformatted digits in masked form.
             is_tax_id = _join_texts(identification, "PartyIdentificationTypeCode") in _TAX_ID_CODES
             yield f"tax ID {number}" if is_tax_id else f"ID {number}"
 

@@ -1,0 +1,34 @@
+from fedanswer import Client
+from tests.importers.test_formats import SUBJECT, create_batch, create_block
+
+NARRATIVE = "Cash deposits were wired abroad on the day that they arrived."
+PASSPORT_HOLDER = """
+<Party><ActivityPartyTypeCode>33</ActivityPartyTypeCode>
+  <PartyName><RawPartyFullName>Marta Kowalczyk</RawPartyFullName></PartyName>
+  <Address><RawStreetAddress1Text>{0} Harbor Road</RawStreetAddress1Text></Address>
+  <PhoneNumber><PhoneNumberText>4155550{0}</PhoneNumberText></PhoneNumber>
+  <PartyIdentification><PartyIdentificationNumberText>X48213{0}</PartyIdentificationNumberText>
+    <PartyIdentificationTypeCode>6</PartyIdentificationTypeCode></PartyIdentification></Party>
+"""
+
+
+def test_subject_identifiers_match_but_are_never_quoted(start_cluster, tmp_path):
+    # 200 subjects exceed the sentences and the bytes of one passage.
+    subjects = SUBJECT + "".join(map(PASSPORT_HOLDER.format, range(100, 300)))
+    (tmp_path / "bank-a.xml").write_text(create_batch(subjects + create_block(1, NARRATIVE)))
+    cluster = start_cluster(tmp_path, replica_count=1, coordinator_count=1)
+    with Client.from_profile(cluster.get_profile_path("bank-a")) as client:
+        for topic in (
+            "José Muñoz",
+            "account 99887766",
+            "SSN 123-45-6789",
+            "passport X48213100",
+            "passport X48213299",
+            "phone (415) 555-0200",
+            "cash deposits wired abroad",
+        ):
+            answer = client.ask(f"Who has seen {topic}?", investigator="alice")
+            assert len(answer.citations) == 1, topic
+            excerpt = answer.citations[0].excerpt
+            assert excerpt in (NARRATIVE, None), topic
+        assert excerpt == NARRATIVE
