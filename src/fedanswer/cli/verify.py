@@ -11,6 +11,7 @@ from fedanswer.client.profile import Profile
 from fedanswer.client.receipt import Receipt, verify_receipt
 from fedanswer.config import read_config, read_json
 from fedanswer.errors import UsageError
+from fedanswer.protocol.policy import PolicyChain
 
 app = create_app()
 
@@ -32,7 +33,7 @@ def verify_receipt_file(
             )
         service_id = read_config(profile, Profile).service_id
     receipt = read_json(receipt_file, Receipt)
-    enclave = verify_receipt(receipt, service_id)
+    enclave = verify_receipt(receipt, PolicyChain(service_id))
     if as_json:
         typer.echo(receipt.answer.to_json())
     else:

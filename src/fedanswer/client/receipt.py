@@ -22,14 +22,18 @@ class Receipt(msgspec.Struct, frozen=True, kw_only=True):
     policies: list[SignedPolicy]
 
 
-def verify_receipt(receipt: Receipt, service_id: str) -> VerifiedEnclave:
-    """Return the enclave that signed `receipt`, or raise VerificationError."""
+def verify_receipt(receipt: Receipt, chain: PolicyChain) -> VerifiedEnclave:
+    """Return the enclave that signed `receipt`, or raise VerificationError.
+
+    `chain` pins the service and may be empty. Only the policies that it lacks are verified, and
+    they are appended to it.
+    """
     # 1. The members of the pinned service signed the policies.
-    chain = PolicyChain(service_id, receipt.policies)
+    chain.extend(receipt.policies)
     # 2. They had approved the signer, whose evidence was valid when it was issued.
     saved = receipt.saved
     policy = chain.get_policy(saved.policy_version)
-    enclave = verify_recorded_enclave(receipt.evidence, service_id, policy)
+    enclave = verify_recorded_enclave(receipt.evidence, chain.service_id, policy)
     # 3. It signed this record under this ID.
     statement = encode_receipt_statement(saved.answer_id, saved.record)
     verify_signature(enclave.signing_key, "receipt", Signed(statement, saved.signature))

@@ -19,6 +19,7 @@ from fedanswer.gateway.sessions import Person
 from fedanswer.gateway.sign_in import SignIn
 from fedanswer.logs import log_error
 from fedanswer.protocol.answer import Answer
+from fedanswer.protocol.policy import PolicyChain
 from fedanswer.protocol.requests import Ask
 
 MAX_CONCURRENT_REQUESTS_PER_PERSON = 128
@@ -30,6 +31,7 @@ class Api:
 
     def __init__(self, client: AsyncClient, history: History, sign_in: SignIn) -> None:
         self._client = client
+        self._receipt_chain = PolicyChain(client.credential.service_id)
         self._history = history
         self._sign_in = sign_in
         self._request_counts: Counter[str] = Counter()
@@ -79,7 +81,7 @@ class Api:
     async def fetch_details(self, person: Person, answer_id: str) -> AnswerDetails:
         """Verify an answer's receipt, and return its attestation and its excerpts' highlights."""
         receipt = bytes(await self.fetch_receipt(person, answer_id))
-        return await asyncio.to_thread(compute_details, receipt, self._client.credential.service_id)
+        return await asyncio.to_thread(compute_details, receipt, self._receipt_chain)
 
     async def _run_operation(self, operation: Operation, request: web.Request) -> web.Response:
         person = await self._sign_in.authenticate_request(request)

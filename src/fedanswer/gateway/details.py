@@ -3,6 +3,7 @@
 from bisect import bisect_left
 from collections.abc import Sequence
 from datetime import UTC, datetime
+from threading import Lock
 
 import msgspec
 from cryptography import x509
@@ -10,6 +11,7 @@ from cryptography import x509
 from fedanswer.client.receipt import Receipt, verify_receipt
 from fedanswer.errors import RefusalError
 from fedanswer.protocol.answer import Answer
+from fedanswer.protocol.policy import PolicyChain
 from fedanswer.protocol.search import Plan
 from fedanswer.text.normalization import normalize_text
 from fedanswer.text.planning import plan_question
@@ -17,6 +19,8 @@ from fedanswer.text.terms import get_indexed_keys, hash_key
 from fedanswer.text.tokens import Token, scan_tokens, split_runs
 
 Span = tuple[int, int]
+
+_CHAIN_LOCK = Lock()  # Worker threads share one PolicyChain, which verify_receipt extends.
 
 
 class Attestation(msgspec.Struct, frozen=True):
@@ -35,10 +39,11 @@ class AnswerDetails(msgspec.Struct, frozen=True):
     attestation: Attestation
 
 
-def compute_details(encoded_receipt: bytes, service_id: str) -> AnswerDetails:
+def compute_details(encoded_receipt: bytes, chain: PolicyChain) -> AnswerDetails:
     """Verify the receipt as `fedanswer verify` does, and describe its answer."""
     receipt = msgspec.json.decode(encoded_receipt, type=Receipt)
-    enclave = verify_receipt(receipt, service_id)
+    with _CHAIN_LOCK:
+        enclave = verify_receipt(receipt, chain)
     platform = x509.load_der_x509_certificate(enclave.root).subject.rfc4514_string()
     issued_at = datetime.fromtimestamp(enclave.issued_at_s, UTC)
     plan = _get_plan(receipt.answer)
