@@ -10,19 +10,27 @@ from msgspec.structs import replace
 from typer import Argument, Option
 
 from fedanswer.cli.application import create_app
+from fedanswer.cli.silo.options import ConfigPath
+from fedanswer.cli.silo.output import escape_for_terminal
 from fedanswer.client.directory import CoordinatorApi
 from fedanswer.config import read_config, read_json, write_json
 from fedanswer.crypto.keys import PrivateKeys
 from fedanswer.errors import FedanswerError, UsageError
 from fedanswer.governance.changes import PolicyChanges, create_genesis, create_successor
 from fedanswer.governance.display import describe_difference, describe_policy
+from fedanswer.governance.files import write_public_file
 from fedanswer.governance.proposals import Approval, Proposal, combine_approvals, review_proposal
+from fedanswer.governance.rollout import check_enclave
 from fedanswer.protocol.encoding import encode_message
 from fedanswer.protocol.policy import Member, Policy, PolicyChain
 from fedanswer.silo.config import SiloConfig
+from fedanswer.silo.membership import find_own_member
 from fedanswer.silo.trust import TrustDirectory
 
 app = create_app("Propose, review, sign and apply the consortium's policy.")
+
+# Longer than the coordinator's poll interval, so a status from before a restart is never read.
+STATUS_POLL_INTERVAL_S = 0.5
 
 ProposalArgument = Annotated[Path, Argument(help="The proposal file.")]
 ChainOption = Annotated[Path, Option("--chain", help="The file of all signed policies.")]
@@ -48,7 +56,11 @@ def _read_root(path: Path) -> bytes:
 
 def _read_chain(path: Path | None, proposal: Proposal) -> PolicyChain:
     """Return the chain in `path`, or with no file the empty chain that `proposal` would found."""
-    return PolicyChain.read(path) if path and path.exists() else PolicyChain(proposal.digest.hex())
+    if proposal.is_genesis and not (path and path.exists()):
+        return PolicyChain(proposal.digest.hex())
+    if path is None:
+        raise UsageError("missing_option", "A proposal after the first needs --chain")
+    return PolicyChain.read(path)
 
 
 def _compute_expiry(valid_days: int) -> int:
@@ -64,7 +76,7 @@ def _write_proposal(path: Path, policy: Policy, chain_file: Path | None) -> None
     proposal = Proposal(encode_message(policy))
     chain = _read_chain(chain_file, proposal)
     _print_difference(proposal, review_proposal(proposal, chain), chain)
-    write_json(path, proposal)
+    write_public_file(path, proposal)
 
 
 @app.command("init")
@@ -108,6 +120,7 @@ def propose_changes(
     minimum_daily_limit: int | None = None,
     top_k: int | None = None,
     grace_period_ms: int | None = None,
+    max_deadline_ms: int | None = None,
     valid_days: ValidDaysOption = 365,
 ) -> None:
     """Propose the next policy. Options that name an item can be repeated."""
@@ -120,6 +133,7 @@ def propose_changes(
         "minimum_daily_limit": minimum_daily_limit,
         "top_k": top_k,
         "grace_period_ms": grace_period_ms,
+        "max_deadline_ms": max_deadline_ms,
         "expires_at_s": _compute_expiry(valid_days),
     }
     api = CoordinatorApi(coordinators or ())
@@ -160,7 +174,7 @@ def show_difference(
 @app.command("sign")
 def sign_proposal(
     proposal_file: ProposalArgument,
-    config_file: Annotated[Path, Option("--config", help="The member's silo.toml.")],
+    config_file: ConfigPath,
     output: Annotated[Path, Option(help="The public signature file to write.")],
     supersede: Annotated[
         bool, Option("--supersede", help="Sign although you signed another of this version.")
@@ -170,11 +184,12 @@ def sign_proposal(
     proposal = read_json(proposal_file, Proposal)
     config = read_config(config_file, SiloConfig)
     trust = TrustDirectory(config.trust_directory)
-    service_id = config.service_id
+    service_id = config.service_id if proposal.is_genesis else config.get_service_id()
     chain = trust.read_chain(service_id) if service_id else _read_chain(None, proposal)
     policy = review_proposal(proposal, chain, trust.read_controls().vetoed_measurements)
-    signed = PrivateKeys.read(config.key_file).sign_bytes("policy", proposal.digest)
-    approval = Approval(config.member, signed)
+    keys = PrivateKeys.read(config.key_file)
+    find_own_member(chain.current if chain.version else policy, config.member, keys)
+    approval = Approval(config.member, keys.sign_bytes("policy", proposal.digest))
     record_path = config.trust_directory / f"approval-{policy.version}.json"
     if not supersede and record_path.exists() and read_json(record_path, Approval) != approval:
         raise FedanswerError(
@@ -183,7 +198,7 @@ def sign_proposal(
             "consortium; pass --supersede only if the other cannot reach its threshold",
         )
     write_json(record_path, approval)
-    write_json(output, approval)
+    write_public_file(output, approval)
     _print_difference(proposal, policy, chain)
 
 
@@ -204,3 +219,28 @@ def apply_proposal(
     if coordinators:
         version = CoordinatorApi(coordinators).apply_policies(chain.signed_policies)
         print(f"version in force: {version}")
+
+
+@app.command("status")
+def check_rollout(
+    chain_file: ChainOption,
+    coordinators: Annotated[list[str], Option("--coordinator", help="A coordinator URL.")],
+    timeout_s: Annotated[float, Option(min=0, help="Wait this long for all to be ready.")] = 0,
+) -> None:
+    """Print each enclave's measurement. Exits with 1 unless all serve under the current policy."""
+    chain, api = PolicyChain.read(chain_file), CoordinatorApi(coordinators)
+    deadline_s = time.monotonic() + timeout_s
+    while True:
+        time.sleep(STATUS_POLL_INTERVAL_S)
+        directory = api.fetch_directory(chain.version)
+        entries = [*directory.stores, *directory.aggregators]
+        checks = [check_enclave(entry, chain, time.time()) for entry in entries]
+        unready_count = sum(not check.is_ready for check in checks)
+        if not unready_count or time.monotonic() >= deadline_s:
+            break
+    for entry, check in zip(entries, checks, strict=True):
+        verdict = "ready" if check.is_ready else "FAIL"
+        print(escape_for_terminal(f"{verdict:<5} {entry.role:<10} {entry.address} {check.detail}"))
+    if unready_count:
+        message = f"{unready_count} of {len(entries)} enclaves are not ready"
+        raise FedanswerError("unavailable", message)

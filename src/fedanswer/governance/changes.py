@@ -87,6 +87,14 @@ def create_successor(chain: PolicyChain, changes: PolicyChanges) -> Policy:
     old = chain.current
     members = _update_members(old, changes)
     threshold = min(max(old.signature_threshold, len(members) // 2 + 1), len(members))
+    quorum = changes.values.get("quorum", old.quorum)
+    active_count = sum(not member.is_suspended for member in members)
+    if quorum > active_count:
+        raise UsageError(
+            "invalid_change",
+            f"quorum={quorum} exceeds the {active_count} members that are not suspended, so every "
+            "query would be refused; lower the quorum in the same proposal",
+        )
     return replace(
         old,
         version=old.version + 1,

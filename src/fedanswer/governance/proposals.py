@@ -7,9 +7,13 @@ import msgspec
 
 from fedanswer.attestation.enclave import verify_recorded_enclave
 from fedanswer.errors import VerificationError
-from fedanswer.protocol.encoding import compute_digest
+from fedanswer.protocol.encoding import compute_digest, decode_message
 from fedanswer.protocol.policy import Policy, PolicyChain, SignedPolicy
 from fedanswer.protocol.signatures import Signed, verify_signature
+
+
+class _Versioned(msgspec.Struct):
+    version: int
 
 
 class Proposal(msgspec.Struct, frozen=True):
@@ -21,6 +25,10 @@ class Proposal(msgspec.Struct, frozen=True):
     @property
     def digest(self) -> bytes:
         return compute_digest(self.policy)
+
+    @property
+    def is_genesis(self) -> bool:
+        return decode_message(self.policy, _Versioned).version == 1
 
 
 class Approval(msgspec.Struct, frozen=True):

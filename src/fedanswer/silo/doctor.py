@@ -46,7 +46,7 @@ def _check_membership(config: SiloConfig) -> Problems:
     if not member.is_active(time.time()):
         yield (
             "The member is suspended, or its registration has lapsed",
-            "Ask the operator to propose a policy that reinstates it",
+            "Ask the operator to reinstate it, or run `fedanswer silo renew`",
         )
     if min(config.daily_limit, config.get_member_limit()) < policy.minimum_daily_limit:
         yield (

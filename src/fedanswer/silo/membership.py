@@ -74,6 +74,14 @@ def find_own_member(policy: Policy, name: str, keys: PrivateKeys) -> Member:
     return member
 
 
+def create_renewal(config: SiloConfig, registered_until_s: int, contact: str | None) -> Member:
+    """Return this member's roster entry with `registered_until_s`, and `contact` if given."""
+    policy = TrustDirectory(config.trust_directory).read_chain(config.get_service_id()).current
+    member = find_own_member(policy, config.member, PrivateKeys.read(config.key_file))
+    changes = {"registered_until_s": registered_until_s, "contact": contact or member.contact}
+    return _validate_fields(msgspec.structs.asdict(member) | changes, Member)
+
+
 def join_service(config_path: Path, chain: PolicyChain, coordinators: list[str]) -> None:
     """Pin `chain.service_id` in the configuration and store `chain`."""
     config = read_config(config_path, SiloConfig)

@@ -18,6 +18,7 @@ app = create_app("Run and administer a member's silo.")
 _COMMANDS: dict[str, Callable[..., None]] = {
     "init": lifecycle.initialize_member,
     "join": lifecycle.join_consortium,
+    "renew": lifecycle.renew_registration,
     "run": lifecycle.run_in_foreground,
     "status": diagnostics.print_status,
     "doctor": diagnostics.diagnose_silo,

@@ -11,11 +11,30 @@ import typer
 from fedanswer.cli.silo.options import ConfigPath
 from fedanswer.config import read_config, read_json
 from fedanswer.errors import UsageError
+from fedanswer.governance.files import write_public_file
 from fedanswer.protocol.document import Disclosure
 from fedanswer.protocol.policy import PolicyChain, SignedPolicy
 from fedanswer.silo.config import DEFAULT_DAILY_LIMIT, Disclosures, SiloConfig
 
 REGISTRATION_LIFETIME_S = 365 * 86_400
+
+RegistrationOption = Annotated[
+    datetime | None,
+    typer.Option(
+        formats=["%Y-%m-%d"],
+        help="When your information-sharing registration lapses. Default: in one year.",
+    ),
+]
+
+
+def _compute_registration_end(registered_until: datetime | None) -> int:
+    if registered_until is None:
+        return int(time.time()) + REGISTRATION_LIFETIME_S
+    lapses_at_s = int(registered_until.replace(tzinfo=UTC).timestamp())
+    if lapses_at_s <= time.time():
+        message = f"--registered-until={registered_until:%Y-%m-%d} is not in the future"
+        raise UsageError("invalid_argument", message)
+    return lapses_at_s
 
 
 def initialize_member(
@@ -28,13 +47,7 @@ def initialize_member(
     daily_limit: Annotated[
         int, typer.Option(help="Passages per investigator per UTC day.")
     ] = DEFAULT_DAILY_LIMIT,
-    registered_until: Annotated[
-        datetime | None,
-        typer.Option(
-            formats=["%Y-%m-%d"],
-            help="When your information-sharing registration lapses. Default: in one year.",
-        ),
-    ] = None,
+    registered_until: RegistrationOption = None,
     data_directory: Annotated[Path | None, typer.Option(help="Default: DIRECTORY/data.")] = None,
     https_proxy: Annotated[str | None, typer.Option(help="http://HOST:PORT")] = None,
     monitoring_address: Annotated[
@@ -44,17 +57,11 @@ def initialize_member(
     """Create a member's private keys, configuration and public join request."""
     from fedanswer.silo.membership import CONFIG_NAME, JOIN_REQUEST_NAME, create_member_files
 
-    lapses_at_s = time.time() + REGISTRATION_LIFETIME_S
-    if registered_until:
-        lapses_at_s = registered_until.replace(tzinfo=UTC).timestamp()
-        if lapses_at_s <= time.time():
-            message = f"--registered-until={registered_until:%Y-%m-%d} is not in the future"
-            raise UsageError("invalid_argument", message)
     member, _ = create_member_files(
         directory,
         name=name,
         contact=contact,
-        registered_until_s=int(lapses_at_s),
+        registered_until_s=_compute_registration_end(registered_until),
         disclosure=Disclosures(sar=sar, case_note=case_note, call_transcript=call_transcript),
         daily_limit=daily_limit,
         data_directory=data_directory and data_directory.absolute(),
@@ -85,6 +92,21 @@ def join_consortium(
     chain = PolicyChain(service_id.lower(), signed_policies)
     join_service(config, chain, coordinator)
     print(f"Joined service {chain.service_id} at policy version {chain.version}.")
+
+
+def renew_registration(
+    config: ConfigPath,
+    output: Annotated[Path, typer.Option(help="The new public join request.")],
+    registered_until: RegistrationOption = None,
+    contact: Annotated[str | None, typer.Option(help="Default: the one in the policy.")] = None,
+) -> None:
+    """Write a join request with the same keys and a renewed registration."""
+    from fedanswer.silo.membership import create_renewal
+
+    registered_until_s = _compute_registration_end(registered_until)
+    member = create_renewal(read_config(config, SiloConfig), registered_until_s, contact)
+    write_public_file(output, member)
+    print(f"Send {output} to the operator, for `fedanswer policy propose --update-member`.")
 
 
 def run_in_foreground(
