@@ -39,7 +39,7 @@ class Route:
     ) -> None:
         self.coordinator = coordinator
         self.aggregator = aggregator
-        self.health = Health(is_progressing=True, traffic_share=1.0)
+        self.health = Health(is_progressing=True, traffic_share=1.0, disconnected_silo_count=0)
         self._session = session
         self._profile = profile
         self._chain = chain

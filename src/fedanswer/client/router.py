@@ -103,6 +103,9 @@ class Router:
             ]
             lowest = min(suspicions)
             candidates = [r for r, n in zip(candidates, suspicions, strict=True) if n == lowest]
+        # After a restart or a partial partition, one aggregator can miss silos that others reach.
+        fewest = min(route.health.disconnected_silo_count for route in candidates)
+        candidates = [r for r in candidates if r.health.disconnected_silo_count == fewest]
         previous = None
         for route in candidates:
             if route.aggregator != previous and random.random() < route.health.traffic_share:

@@ -40,6 +40,7 @@ class Health(msgspec.Struct, frozen=True, array_like=True):
 
     is_progressing: bool
     traffic_share: float
+    disconnected_silo_count: int
 
 
 class EnclaveStatus(msgspec.Struct, frozen=True, kw_only=True):

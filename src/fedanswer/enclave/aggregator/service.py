@@ -141,7 +141,10 @@ class Aggregator:
         )
         # One decimal, because the exact CPU time depends on how many passages matched.
         traffic_share = math.ceil(10 * self._metrics.traffic_share) / 10
-        request.send_response(encode_message(Health(is_progressing, traffic_share)))
+        disconnected_count = len(self._chain.current.members) - len(self._fan_out.connected_members)
+        request.send_response(
+            encode_message(Health(is_progressing, traffic_share, disconnected_count))
+        )
 
     def _handle_request(self, host_request: HostRequest) -> None:
         if (
