@@ -30,6 +30,8 @@ class AggregatorLinks:
         self._identity = identity
         self._releaser = releaser
         self._handle_revocations = handle_revocations
+        self._share_requesters: set[Link] = set()
+        identity.chain.listeners.append(self._repeat_share_releases)
 
     def announce_boot(self, boot: Boot) -> None:
         self.boot = boot
@@ -54,6 +56,7 @@ class AggregatorLinks:
         if kind == FanoutKind.BATCH:
             self._releaser.handle_batch(link, self.measurements[link], decode_batch(payload))
         elif kind == FanoutKind.SHARE_REQUEST:
+            self._share_requesters.add(link)
             self._release_share(link)
         elif kind != FanoutKind.REVOCATIONS:
             raise ProtocolError("unexpected_frame", f"kind={kind} is not an aggregator's message")
@@ -62,10 +65,17 @@ class AggregatorLinks:
 
     def handle_close(self, link: Link) -> None:
         self.measurements.pop(link, None)
+        self._share_requesters.discard(link)
 
     def _send_hello(self, link: Link) -> None:
         hello = SiloHello(self.boot, ANALYZER_VERSION, list(self.revocations.signed_revocations))
         link.send(FanoutKind.SILO_HELLO, encode_message(hello))
+
+    def _repeat_share_releases(self) -> None:
+        """An aggregator requests a share once, possibly before this silo has the policy with it."""
+        for link in self._share_requesters:
+            if link.is_open:  # Network has already closed the links that the policy revokes.
+                self._release_share(link)
 
     def _release_share(self, link: Link) -> None:
         """This needs no ledger, so a cold start has no cycle. A paused silo does it too."""
