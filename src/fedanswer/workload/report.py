@@ -36,6 +36,7 @@ class Report(msgspec.Struct):
     max_ms: float
     worst_window_p99_ms: float
     answered_p99_ms: float  # For diagnosis: omits refusals, and ignores correctness.
+    send_lag_p99_ms: float  # High if the load generator itself lacked CPU time.
     completeness: float
     healthy_completeness: float
     most_missed_silos: dict[str, int]
@@ -118,6 +119,7 @@ def summarize_history(history: Sequence[Event], unhealthy_silos: Collection[str]
         answered_p99_ms=compute_percentile_ms(
             (ask.finished_at - ask.scheduled_at for ask in asks if ask.answer), 99
         ),
+        send_lag_p99_ms=compute_percentile_ms((ask.sent_at - ask.scheduled_at for ask in asks), 99),
         completeness=compute_completeness(all_silos),
         healthy_completeness=compute_completeness(all_silos - {*stopped_silos, *unhealthy_silos}),
         most_missed_silos=dict(misses.most_common(5)),
