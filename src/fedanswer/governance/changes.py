@@ -82,11 +82,19 @@ def _update_members(policy: Policy, changes: PolicyChanges) -> tuple[Member, ...
     return tuple(members[name] for name in sorted(members) if name not in changes.removed_members)
 
 
+def _compute_threshold(old: Policy, member_count: int) -> int:
+    """A simple majority stays one as the roster changes. A chosen higher threshold is kept."""
+    majority = member_count // 2 + 1
+    if old.signature_threshold == len(old.members) // 2 + 1:
+        return majority
+    return min(max(old.signature_threshold, majority), member_count)
+
+
 def create_successor(chain: PolicyChain, changes: PolicyChanges) -> Policy:
-    """Return the next policy. Unless set, the signature threshold moves only to stay a majority."""
+    """Return the next policy. The quorum changes only if `changes.values` sets it."""
     old = chain.current
     members = _update_members(old, changes)
-    threshold = min(max(old.signature_threshold, len(members) // 2 + 1), len(members))
+    threshold = _compute_threshold(old, len(members))
     quorum = changes.values.get("quorum", old.quorum)
     active_count = sum(not member.is_suspended for member in members)
     if quorum > active_count:
