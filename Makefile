@@ -4,7 +4,7 @@ PIP := $(BIN)/python -m pip install --quiet
 # A test file may start a dozen processes, so each worker gets three cores.
 TEST_WORKERS ?= $(shell echo $$(( ($$(nproc) + 2) / 3 )))
 
-.PHONY: install demo test lint lock
+.PHONY: install demo test test-packaging lint lock
 
 install: .venv/.installed
 
@@ -12,6 +12,10 @@ install: .venv/.installed
 	$(PYTHON) -m venv .venv
 	$(PIP) --require-hashes --no-deps --requirement requirements.txt
 	$(PIP) --no-deps --no-build-isolation --editable .
+	@# Compiling now takes this work out of the first start of a cluster.
+	$(BIN)/python -m compileall -q src
+	$(BIN)/python -c 'from fedanswer.retrieval import types, warm_up; \
+		warm_up.prepare_kernels(types.DEFAULT_ENGINE, has_embeddings=False)'
 	touch $@
 
 demo: install
@@ -19,6 +23,10 @@ demo: install
 
 test: install
 	$(BIN)/pytest --numprocesses $(TEST_WORKERS) --dist loadfile
+
+# These tests install the last commit into new environments, so they need the package index.
+test-packaging: install
+	$(BIN)/pytest -m packaging tests/deployment/test_packaging.py
 
 lint: install
 	$(BIN)/ruff check .

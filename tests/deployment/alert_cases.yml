@@ -1,0 +1,40 @@
+# Cases for `promtool test rules`. Two coordinators export the same enclaves.
+rule_files: [../../deploy/prometheus/alerts.yml]
+tests:
+  - name: A silo that refuses 20% of queries alerts, and one that refuses 8% does not
+    interval: 1m
+    input_series:
+      - {series: 'fedanswer_aggregator_queries_answered_total{address="a"}', values: 0+80x30}
+      - {series: 'fedanswer_aggregator_queries_release_limit_exceeded_total{address="a"}', values: 0+20x30}
+      - {series: 'fedanswer_aggregator_queries_quorum_not_met_total{address="a"}', values: 0+0x20 5+5x9}
+      - {series: 'fedanswer_aggregator_queries_overloaded_total{address="a"}', values: 0+0x30}
+      - {series: 'fedanswer_aggregator_queries_unavailable_total{address="a"}', values: 0+0x30}
+      - {series: 'fedanswer_aggregator_queries_internal_error_total{address="a"}', values: 0+0x30}
+      - {series: 'fedanswer_aggregator_silo_refusals_total{address="a",silo="x",instance="1"}', values: 0+20x30}
+      - {series: 'fedanswer_aggregator_silo_refusals_total{address="a",silo="y",instance="1"}', values: 0+8x30}
+      - {series: 'fedanswer_aggregator_silo_refusals_total{address="a",silo="y",instance="2"}', values: 0+8x30}
+    alert_rule_test:
+      - alertname: FedanswerSiloRefusesWidely
+        eval_time: 20m
+        exp_alerts:
+          - exp_labels: {severity: critical, silo: x}
+            exp_annotations: {summary: x refuses over 10% of all queries. Contact or suspend it.}
+      - {alertname: FedanswerQueriesFailing, eval_time: 20m, exp_alerts: []}
+    promql_expr_test:
+      - expr: count(ALERTS{alertname="FedanswerQueriesFailing",alertstate="firing"})
+        eval_time: 30m
+        exp_samples: [{labels: "{}", value: 1}]
+
+  - name: The second failed store of three alerts, and the first does not
+    interval: 1m
+    input_series:
+      - {series: 'fedanswer_enclave_ready{role="store",address="a"}', values: 0+0x10}
+      - {series: 'fedanswer_enclave_ready{role="store",address="b"}', values: 1+0x4 0+0x5}
+      - {series: 'fedanswer_enclave_ready{role="store",address="c"}', values: 1+0x10}
+    alert_rule_test:
+      - {alertname: FedanswerNoStoreMajority, eval_time: 4m, exp_alerts: []}
+      - alertname: FedanswerNoStoreMajority
+        eval_time: 8m
+        exp_alerts:
+          - exp_labels: {severity: critical}
+            exp_annotations: {summary: Answers cannot be saved. Start every replica.}

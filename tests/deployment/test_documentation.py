@@ -1,0 +1,55 @@
+import re
+import shlex
+from importlib import import_module
+from typing import get_args
+
+import pytest
+
+from fedanswer.cli.main import COMMANDS
+from fedanswer.cluster.local import LocalCluster
+from fedanswer.platform.builder import PACKAGE_DIRECTORY
+from fedanswer.protocol.answer import Answer, Audit, Citation, DeadlineRule, Match, Outcome
+from fedanswer.workload.demo import DEMO_MATCHING_SILOS
+from tests.deployment.machines import REPOSITORY, create_environment, run_shell
+
+README = (REPOSITORY / "README.md").read_text()
+REFERENCE = (REPOSITORY / "docs/reference.md").read_text()
+README_BLOCKS = {
+    language: re.findall(rf"```{language}\n(.*?)```", README, re.DOTALL)
+    for language in ("sh", "python")
+}
+
+
+def test_readme_commands_run(tmp_path):
+    make_block, start_block, stop_block = README_BLOCKS["sh"]
+    # `make test` runs this test, and test_packaging.py runs `make demo`.
+    run_shell(make_block.replace("make ", "make --dry-run "), cwd=REPOSITORY)
+    (tmp_path / ".venv/bin").mkdir(parents=True)
+    (tmp_path / ".venv/bin/activate").touch()  # create_environment has the same effect.
+    options = {"cwd": tmp_path, "env": create_environment()}
+    with LocalCluster(tmp_path / "cluster") as cluster:
+        outputs = [
+            run_shell(start_block, **options),
+            run_shell(f"python -c {shlex.quote(*README_BLOCKS['python'])}", **options),
+        ]
+        assert all(silo in output for output in outputs for silo in DEMO_MATCHING_SILOS)
+        assert "3 other members have matching records" in outputs[0]
+        run_shell(stop_block, **options)
+        assert {node.state for node in cluster.get_status().nodes} == {"stopped"}
+
+
+@pytest.mark.parametrize("group", COMMANDS)
+def test_reference_lists_every_command(group):
+    rows = " ".join(line for line in REFERENCE.splitlines() if line.startswith(f"| `{group}` |"))
+    commands = import_module(f"fedanswer.cli.{group}").app.registered_commands
+    assert rows
+    assert [each.name for each in commands if each.name and f"`{each.name}`" not in rows] == []
+
+
+def test_reference_lists_every_error_code_outcome_and_answer_field():
+    source = "".join(path.read_text() for path in PACKAGE_DIRECTORY.rglob("*.py"))
+    names = set(re.findall(r'(?:Error|Refusal)\(\s*"([a-z_]+)",', source))
+    assert "quorum_not_met" in names
+    names.update(get_args(DeadlineRule), (outcome.name.lower() for outcome in Outcome))
+    names.update(*(struct.__struct_fields__ for struct in (Answer, Audit, Citation, Match)))
+    assert names - set(re.findall(r"`(\w+)`", REFERENCE)) == set()
