@@ -105,6 +105,8 @@ def read_cpu_seconds(process_id: int) -> float:
 
 
 def _run_worker(load: Load, index: int, barrier: Barrier, stop: Event, directory: Path) -> None:
+    # Linux shares CPU time equally among sessions, and each local node is one.
+    os.setsid()
     try:
         with open_recorder(directory) as record, suppress(BrokenBarrierError):
             uvloop.run(_Worker(load, index, record).run(barrier, stop))
