@@ -47,6 +47,21 @@ class Dataset(NamedTuple):
         return [f"bank-{index:03d}" for index in range(len(self.silos))]
 
 
+class CitedDocument(NamedTuple):
+    """A citation whose reference its silo has resolved."""
+
+    silo_index: int
+    document_id: str
+    excerpt: str | None
+
+
+class Observation(NamedTuple):
+    """The matching silos and the citations of one answer."""
+
+    matching_silos: frozenset[int]
+    citations: list[CitedDocument]
+
+
 def select_split(items: Sequence[Item], split: Split) -> list[Item]:
     """Return the even `items` for tuning, or the odd ones as held-out data."""
     return list(items[split == "held-out" :: 2])

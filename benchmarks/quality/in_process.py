@@ -8,8 +8,7 @@ from typing import NamedTuple, get_args
 
 import numpy as np
 
-from benchmarks.quality.cases import Dataset
-from benchmarks.quality.metrics import CitedDocument, Observation
+from benchmarks.quality.cases import CitedDocument, Dataset, Observation
 from fedanswer.enclave.answering.compose import compose_findings
 from fedanswer.protocol.document import Document, DocumentType
 from fedanswer.protocol.findings import expand_findings

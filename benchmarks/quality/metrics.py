@@ -5,31 +5,14 @@ import re
 from collections import defaultdict
 from collections.abc import Sequence
 from statistics import fmean
-from typing import NamedTuple
 
 import numpy as np
 import Stemmer
 from sklearn.feature_extraction.text import CountVectorizer
 
-from benchmarks.quality.cases import Case, CaseKind, Dataset
+from benchmarks.quality.cases import Case, CaseKind, Dataset, Observation
 
 _MASKED_RUN = re.compile(r"(?:\\\*|•)+")
-
-
-class CitedDocument(NamedTuple):
-    """A citation whose reference its silo has resolved."""
-
-    silo_index: int
-    document_id: str
-    excerpt: str | None
-
-
-class Observation(NamedTuple):
-    """The matching silos and the citations of one answer."""
-
-    matching_silos: frozenset[int]
-    citations: list[CitedDocument]
-
 
 Results = Sequence[tuple[Case, Observation]]
 

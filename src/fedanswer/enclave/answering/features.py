@@ -12,8 +12,8 @@ from numpy.typing import NDArray
 from fedanswer.enclave.answering.statistics import Floats, combine_statistics
 from fedanswer.protocol.search import PASSAGE_SENTENCES, Records
 
-BM25_K1 = 1.0
-BM25_B = 0.6
+BM25_K1 = 1.2
+BM25_B = 0.75
 # A narrative is matched by its best run of this many consecutive terms, about one sentence.
 WINDOW_TERMS = 12
 SENTENCE_BITS = 1 << np.arange(PASSAGE_SENTENCES, dtype=np.uint8)[:, None]
@@ -53,7 +53,7 @@ def compute_features(
     # A term counts half if it is in the title, or elsewhere outside the released sentences.
     presence = ((frequencies > 0).view(np.uint8) + (sentence_masks > 0)) * np.float32(0.5)
 
-    relative_length = gather_passages(replies["lengths"], queries) / mean_lengths
+    relative_length = gather_passages(replies["lengths"], queries).astype(np.float32) / mean_lengths
     saturation = BM25_K1 * (1 - BM25_B) + BM25_K1 * BM25_B * relative_length[:, None]
     impacts = frequencies.astype(np.float32)
     impacts /= impacts + saturation

@@ -36,7 +36,7 @@ EVIDENCE_WEIGHTS = EvidenceWeights(1.2, 0.55, 0.67, -0.5)
 THRESHOLDS = {
     QuestionKind.IDENTIFIER: Thresholds(np.inf, np.inf),
     QuestionKind.PATTERN: Thresholds(1.0, 0.78),
-    QuestionKind.FACT: Thresholds(0.8, 0.7),
+    QuestionKind.FACT: Thresholds(1.0, 1.0),
     QuestionKind.SEARCH: Thresholds(1.0, 1.0),
 }
 # A passage with this share of the terms matches, however common they are and however long it is.
@@ -68,4 +68,5 @@ def decide_matches(
         [is_confident[:, slot::top_k] for slot in range(top_k)]
     )
     is_corroborated = is_silo_confident.sum(axis=1, keepdims=True) >= 2
-    return evidence >= np.where(is_corroborated, corroborated, confident)
+    minimums: Floats = np.where(is_corroborated, corroborated, confident)
+    return evidence >= minimums

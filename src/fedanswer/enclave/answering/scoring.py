@@ -102,11 +102,16 @@ def score_batch(
     return [results[query] for query in range(len(questions))]
 
 
+def get_padded_term_count(question: PlannedQuestion) -> int:
+    """Return a power of two that holds the ranking terms and is within the plan's capacity."""
+    return max(8, 1 << (len(question.plan.terms) - 1).bit_length())
+
+
 def _group_queries(questions: Sequence[PlannedQuestion]) -> Iterator[tuple[int, list[int]]]:
     """Yield a padded term count, and indexes of the questions that have it."""
     groups = defaultdict(list)
     for query, question in enumerate(questions):
-        groups[max(8, 1 << (len(question.plan.terms) - 1).bit_length())].append(query)
+        groups[get_padded_term_count(question)].append(query)
     for width, queries in groups.items():
         group_size = max(1, GROUP_COLUMN_COUNT // width)
         for start in range(0, len(queries), group_size):

@@ -31,7 +31,8 @@ class TermStatistics(NamedTuple):
 
 def get_second_largest(values: Floats) -> Floats:
     """Return the second largest of the non-negative `values`, which no single silo can choose."""
-    return np.sort(values, axis=0)[-2] if len(values) > 1 else np.zeros_like(values[0])
+    second: Floats = np.sort(values, axis=0)[-2] if len(values) > 1 else np.zeros_like(values[0])
+    return second
 
 
 def sum_winsorized(values: Floats) -> Floats:
