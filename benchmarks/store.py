@@ -5,6 +5,7 @@ Run as `python -m benchmarks.store DIRECTORY`, with DIRECTORY on the disk to mea
 
 import argparse
 import asyncio
+import gc
 import json
 import os
 import random
@@ -77,21 +78,25 @@ def print_result(name, **fields):
     print(json.dumps({"name": name, **fields}), flush=True)
 
 
-async def measure_appends(group, load, members, duration_s):
-    silos = [group.connect_client(member) for member in members]
-    await asyncio.gather(*(silo.open_ledger(os.urandom(32)) for silo in silos))
-    process = psutil.Process(group.pids[1])
+async def measure_appends(group, load, members, ledger_rate, duration_s):
+    silos = []
+    for member in members:  # One at a time, because this process performs every handshake.
+        silos.append(group.connect_client(member))
+        await silos[-1].open_ledger(os.urandom(32))
+    gc.freeze()  # Otherwise, collections traverse every silo's copy of the policy.
+    processes = {"store": psutil.Process(group.pids[1]), "load": psutil.Process()}
     for rate, batch_size in [(400, 1), (2000, 1), (2000, 16), (2000, 64)]:
-        started_cpu_s = sum(process.cpu_times()[:2])
+        for process in processes.values():
+            process.cpu_percent()
         answers, ledgers = await asyncio.gather(
             measure_latency(
                 lambda size=batch_size: load.append_batch(size), rate / batch_size, duration_s
             ),
             measure_latency(
-                lambda: random.choice(silos).append_ledger([bytes(512)]), 4 * len(silos), duration_s
+                lambda: random.choice(silos).append_ledger([bytes(512)]), ledger_rate, duration_s
             ),
         )
-        cores = round((sum(process.cpu_times()[:2]) - started_cpu_s) / duration_s, 2)
+        cores = {name: round(process.cpu_percent()) / 100 for name, process in processes.items()}
         print_result("append", rate=rate, batch=batch_size, cores=cores, **answers, ledger=ledgers)
 
 
@@ -122,7 +127,7 @@ async def run_benchmark(directory, arguments):
             measure_latency(lambda: load.append_batch(1), 400, arguments.duration_s),
         )
         print_result("catch_up_under_load", mb_per_s=round(megabytes / elapsed_s), **latency)
-        await measure_appends(group, load, members, arguments.duration_s)
+        await measure_appends(group, load, members, arguments.ledger_rate, arguments.duration_s)
         await restart_store(group, is_wiped=False)
         await load.verify_store(0)
 
@@ -132,6 +137,7 @@ def main():
     parser.add_argument("directory", type=Path)
     parser.add_argument("--record-counts", type=int, nargs="+", default=[1000, 10_000, 100_000])
     parser.add_argument("--silo-count", type=int, default=120)
+    parser.add_argument("--ledger-rate", type=float, default=480, help="appends/s of all silos")
     parser.add_argument("--duration-s", type=float, default=5)
     arguments = parser.parse_args()
     with tempfile.TemporaryDirectory(dir=arguments.directory) as directory:

@@ -79,7 +79,7 @@ class StoreClient:
         await self._run_operation(read, time.monotonic() + timeout_s)
         return read.payload
 
-    async def open_ledger(self, ledger_key: bytes = b"", timeout_s: float = 60.0) -> OpenedLedger:
+    async def open_ledger(self, ledger_key: bytes, timeout_s: float = 60.0) -> OpenedLedger:
         """Fence this member's earlier boots, and return their entries since the last checkpoint.
 
         Every acknowledged entry is included. An unacknowledged one may appear at any later boot.

@@ -30,7 +30,7 @@ def test_every_disk_replaced_one_minority_at_a_time(start_cluster, tmp_path, rep
     replicas = [f"replica-{slot}" for slot in range(replica_count)]
     backups = {
         node: shutil.copytree(cluster.get_node(node).data_directory, tmp_path / node)
-        for node in replicas[::2]
+        for node in [*replicas[::2], "bank-b"]
     }
     with Client.from_profile(cluster.get_profile_path("bank-a")) as client:
         answers = [client.ask(QUESTION, investigator="alice")]
@@ -43,5 +43,8 @@ def test_every_disk_replaced_one_minority_at_a_time(start_cluster, tmp_path, rep
             for node in minority:
                 cluster.start_node(node)
             answers.append(client.ask(QUESTION, investigator="alice"))
+        replace_disk(cluster, "bank-b", backups["bank-b"])  # Only the stores hold the retraction.
+        cluster.start_node("bank-b")
+        answers.append(client.ask(QUESTION, investigator="alice"))
         assert [client.fetch(answer.id, investigator="alice") for answer in answers] == answers
-    assert [len(answer.matches) for answer in answers] == [2, 1, 1, 1]
+    assert [len(answer.matches) for answer in answers] == [2, 1, 1, 1, 1]
