@@ -47,6 +47,10 @@ so one edited disk could have hidden every retraction of a member, or replaced a
 of another valid ciphertext. The hash chain has no key and does not help. Entry positions and
 checkpoints now carry a MAC under the member's key, and a store that serves a wrong one does not vote.
 
+A review then found that a checkpoint's stream name had no length limit. One member could have made
+every listing exceed the frame size, and so blocked all recovery. The property tests had generated
+only short names. Stream names are now bounded in the decoder.
+
 ## Evidence
 
 3,000 simulation seeds ran 23.5 million messages, 692,049 saved answers, 504,948 ledger entries,

@@ -19,6 +19,7 @@ MEMBER, OTHER_MEMBER = Sender("member", "bank-a"), Sender("member", "bank-b")
 AGGREGATOR = Sender("aggregator", slot=0, boot_key=b"key")
 BOOT = Boot(1, b"key")
 OTHER_STREAM = get_ledger_stream(OTHER_MEMBER.member, BOOT)
+OVERSIZED = messages.Checkpoint(RecordKey(bytes(1000), 0))
 OTHER_APPEND = messages.AppendLedger(0, 0, [(bytes(32), b"private entry")], BOOT)
 
 integers = st.integers(0, 3) | st.sampled_from([-1, 2**40 - 2, 2**40, 2**63 - 1, 2**64 - 1])
@@ -74,6 +75,8 @@ def test_no_client_payload_crashes_a_store_or_reaches_another_ledger(payloads):
         (MEMBER, messages.ReadAnswer(0, b""), "wrong_role"),
         (MEMBER, messages.Records(0, []), "wrong_role"),
         (MEMBER, messages.AppendLedger(0, 0, [], Boot(-1, b"")), "malformed_message"),
+        (MEMBER, messages.AppendLedger(0, 0, [], BOOT, OVERSIZED), "malformed_message"),
+        (MEMBER, messages.FenceAndRead(0, BOOT, OVERSIZED.start), "malformed_message"),
         (Sender("store", slot=1), messages.Acknowledgment(0, (BOOT,)), "malformed_message"),
     ],
 )

@@ -25,14 +25,16 @@ _ANSWER_TAG, _LEDGER_TAG = b"A", b"L"
 _INDEX_BYTES = INDEX_BITS // 8
 _COUNTER_BYTES = 8
 LEDGER_PREFIX_BYTES = 17
+_MAX_STREAM_BYTES = LEDGER_PREFIX_BYTES + _COUNTER_BYTES + MAX_BOOT_KEY_BYTES
 
+Stream = Annotated[bytes, msgspec.Meta(max_length=_MAX_STREAM_BYTES)]
 Index = Annotated[int, msgspec.Meta(ge=0, lt=2**INDEX_BITS)]
 Payload = Annotated[bytes, msgspec.Meta(max_length=MAX_PAYLOAD_BYTES + TAG_BYTES)]
 Tag = Annotated[bytes, msgspec.Meta(max_length=TAG_BYTES)]
 
 
 class RecordKey(NamedTuple):
-    stream: bytes
+    stream: Stream
     record_index: Index
 
 
@@ -42,7 +44,7 @@ FIRST_KEY = RecordKey(b"", 0)
 class Extent(NamedTuple):
     """The records of `stream` from index `start` up to but excluding `end`."""
 
-    stream: bytes
+    stream: Stream
     start: Index
     end: Index
 
@@ -50,7 +52,7 @@ class Extent(NamedTuple):
 class Record(msgspec.Struct, frozen=True, array_like=True, tag=0, gc=False):
     """`previous_digest` is `compute_chain_digest` of the record at `index - 1`."""
 
-    stream: bytes
+    stream: Stream
     index: Index
     previous_digest: Bytes32
     payload: Payload
