@@ -42,4 +42,4 @@ def build_complaint_dataset(
     builder = CorpusBuilder(split, silo_count, 2 * len(texts) // silo_count, texts, seed)
     cases = public.build_xquad_dataset(data_directory, split, silo_count).cases
     questions = [case.question for case in builder.random.sample(cases, 60)]
-    return planted.build_scheme_dataset(builder, unrelated_questions=questions)
+    return planted.build_scheme_dataset(builder, trivia_questions=questions)

@@ -33,7 +33,7 @@ def compute_metrics(
 
 def _measure_kind(dataset: Dataset, kind: CaseKind, results: Results) -> dict[str, float]:
     match kind:
-        case "absent_identifier" | "unanswerable" | "near_miss":
+        case "absent_identifier" | "unanswerable" | "unplanted_scheme" | "near_miss" | "trivia":
             return {"any_match": fmean(bool(result.matching_silos) for _, result in results)}
         case "ranking":
             return _measure_ranking(dataset, results)

@@ -53,7 +53,7 @@ class CorpusBuilder:
     def write_note(
         self, statements: Sequence[str], filler_count: int, filler_list: str = "routine_sentences"
     ) -> str:
-        """Return `statements` at random positions among `filler_count` sentences of `filler_list`."""
+        """Return `statements` scattered among `filler_count` sentences of `filler_list`."""
         random = self.random
         templates = load_phrases(filler_list, self.split)
         sentences = [
@@ -122,14 +122,14 @@ def build_identifier_dataset(builder: CorpusBuilder) -> Dataset:
 
 
 def build_scheme_dataset(
-    builder: CorpusBuilder, planted_count: int = 16, unrelated_questions: Sequence[str] = ()
+    builder: CorpusBuilder, planted_count: int = 16, trivia_questions: Sequence[str] = ()
 ) -> Dataset:
     """Return schemes that each member words differently. Those not planted are unanswerable."""
     random, schemes = builder.random, load_phrases("schemes", builder.split)
     cases = [
-        Case("unanswerable", question)
-        for question in (*load_phrases("unrelated_questions", builder.split), *unrelated_questions)
+        Case("unanswerable", text) for text in load_phrases("unrelated_questions", builder.split)
     ]
+    cases += [Case("trivia", text) for text in trivia_questions]
     for index, scheme in enumerate(random.sample(schemes, len(schemes))[: 2 * planted_count]):
         members = builder.plant_ring(scheme["records"]) if index < planted_count else frozenset()
         questions = [
@@ -139,7 +139,7 @@ def build_scheme_dataset(
         questions.append(("pattern", builder.write_question(scheme["descriptions"][0])))
         questions += [("narrative", text) for text in builder.write_narratives(scheme["narrative"])]
         cases += [
-            Case(kind if members else "unanswerable", question, members)
+            Case(kind if members else "unplanted_scheme", question, members)
             for kind, question in questions
         ]
     return Dataset(builder.silos, cases)

@@ -120,6 +120,8 @@ def _write_identifiers(evidence: Evidence) -> Segments:
             segments += [": held by ", evidence.get_holders_segment(index)]
         else:
             segments.append(": at no searched member")
+    if segments and set(evidence.citation_silos).difference(*evidence.identifier_holders):
+        segments.append("\nMembers that hold none of these match the described pattern only.")
     return segments
 
 

@@ -7,7 +7,7 @@ from numpy.typing import NDArray
 
 from fedanswer.enclave.answering.answerer import Answerer, Evidence, ExtractiveAnswerer
 from fedanswer.enclave.answering.excerpts import select_quotations
-from fedanswer.enclave.answering.scoring import score_batch
+from fedanswer.enclave.answering.scoring import rank_passages, score_batch
 from fedanswer.protocol.answer import Outcome
 from fedanswer.protocol.findings import FINDINGS_VERSION, Findings, get_label_budget
 from fedanswer.protocol.search import BatchShape, Records
@@ -32,11 +32,12 @@ def compose_findings(
     CONTRIBUTED are used. A question's findings do not depend on the rest of its batch.
     """
     is_contributed = outcomes == Outcome.CONTRIBUTED.value
-    is_excluded = Outcome.EXCLUDED.value == outcomes.T
+    is_excluded = np.equal(outcomes.T, Outcome.EXCLUDED.value)
     is_missed = ~(is_contributed.T | is_excluded)
     findings = []
     for query, result in enumerate(score_batch(questions, plans, replies, is_contributed)):
-        silos, slots = np.divmod(result.cited_passages, shape.top_k)
+        passages = rank_passages(result.scores, result.is_cited)
+        silos, slots = np.divmod(passages, shape.top_k)
         evidence = Evidence(
             silo_names=silo_names,
             asker_silo=asker_indexes[query],
@@ -45,7 +46,7 @@ def compose_findings(
             excluded_silos=is_excluded[query].nonzero()[0].tolist(),
             citation_silos=silos.tolist(),
             has_partial_matches=result.has_partial_matches,
-            quotations=select_quotations(replies, query, result) if len(silos) else [],
+            quotations=select_quotations(replies, query, result, passages) if len(silos) else [],
             identifier_labels=_truncate_labels(questions[query]),
             identifier_holders=result.identifier_holders,
         )

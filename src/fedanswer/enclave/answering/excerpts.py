@@ -27,14 +27,16 @@ _PUNCTUATION = f"{string.punctuation}\u2019".encode()
 _NON_DIGITS = bytes(range(256)).translate(None, string.digits.encode())
 
 
-def select_quotations(replies: Records, query: int, result: ScoredQuery) -> list[Quotation]:
-    """Return at most MAX_EXCERPTS quotations, in citation order."""
+def select_quotations(
+    replies: Records, query: int, result: ScoredQuery, passages: NDArray[np.intp]
+) -> list[Quotation]:
+    """Return at most MAX_EXCERPTS quotations of the cited `passages`, in their order."""
     quotations: list[Quotation] = []
     quotations_by_text: dict[bytes, Quotation | None] = {}
     word_sets: dict[tuple[bytes, frozenset[bytes]], list[tuple[set[bytes], Quotation]]] = (
         defaultdict(list)
     )
-    for number, text in _list_excerpts(replies, query, result):
+    for number, text in _list_excerpts(replies, query, result, passages):
         if len(quotations_by_text) < MAX_COMPARED_TEXTS and text not in quotations_by_text:
             words = set(text.translate(_LOWER_CASE, _PUNCTUATION).split())
             # Texts that differ in a number or a negation state different facts.
@@ -51,11 +53,13 @@ def select_quotations(replies: Records, query: int, result: ScoredQuery) -> list
 
 
 def _list_excerpts(
-    replies: Records, query: int, result: ScoredQuery
+    replies: Records, query: int, result: ScoredQuery, passages: NDArray[np.intp]
 ) -> Iterator[tuple[int, bytes]]:
     """Return citation numbers with their text: each member's best first, then the remainder."""
-    silos, slots = np.divmod(result.cited_passages, replies["kinds"].shape[2])
-    starts, stops = _locate_excerpts(replies["sentence_ends"][silos, query, slots], result)
+    silos, slots = np.divmod(passages, replies["kinds"].shape[2])
+    starts, stops = _locate_excerpts(
+        replies["sentence_ends"][silos, query, slots], result, passages
+    )
     is_quotable = (replies["kinds"][silos, query, slots] == PassageKind.EXCERPT.value) & (
         starts < stops
     )
@@ -74,10 +78,10 @@ def _list_excerpts(
 
 
 def _locate_excerpts(
-    sentence_ends: NDArray[np.uint16], result: ScoredQuery
+    sentence_ends: NDArray[np.uint16], result: ScoredQuery, passages: NDArray[np.intp]
 ) -> tuple[Records, Records]:
     """Return the byte offsets at which each cited passage's excerpt starts and stops."""
-    weights = result.weights_by_sentence.take(result.cited_passages, axis=1)
+    weights = result.weights_by_sentence.take(passages, axis=1)
     if result.kind is QuestionKind.IDENTIFIER:
         first = last = weights.argmax(axis=0)
     elif result.kind is QuestionKind.FACT:

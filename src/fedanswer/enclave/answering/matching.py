@@ -5,22 +5,13 @@ silo's passage, so no reply can outscore another member's match. Weaker passages
 when two silos match confidently, so one silo alone cannot make another member match.
 """
 
-from collections.abc import Sequence
 from typing import NamedTuple
 
 import numpy as np
 from numpy.typing import NDArray
 
 from fedanswer.enclave.answering.features import PassageFeatures
-from fedanswer.enclave.answering.questions import QuestionKind
 from fedanswer.enclave.answering.statistics import Floats
-
-
-class Thresholds(NamedTuple):
-    """The evidence that a passage needs alone, and when two silos have confident evidence."""
-
-    confident: float
-    corroborated: float
 
 
 class EvidenceWeights(NamedTuple):
@@ -33,12 +24,8 @@ class EvidenceWeights(NamedTuple):
 
 
 EVIDENCE_WEIGHTS = EvidenceWeights(1.2, 0.55, 0.67, -0.5)
-THRESHOLDS = {
-    QuestionKind.IDENTIFIER: Thresholds(np.inf, np.inf),
-    QuestionKind.PATTERN: Thresholds(1.0, 0.78),
-    QuestionKind.FACT: Thresholds(1.0, 1.0),
-    QuestionKind.SEARCH: Thresholds(1.0, 1.0),
-}
+CONFIDENT_EVIDENCE = 1.0
+CORROBORATED_EVIDENCE = 0.78
 # A passage with this share of the terms matches, however common they are and however long it is.
 SUFFICIENT_TERM_COVERAGE = 0.8
 
@@ -59,14 +46,15 @@ def compute_evidence(
 
 
 def decide_matches(
-    evidence: Floats, thresholds: Sequence[Thresholds], top_k: int
+    evidence: Floats, top_k: int, corroborated_evidence: float = CORROBORATED_EVIDENCE
 ) -> NDArray[np.bool_]:
     """Return whether each [query, passage] matches. Padding must have no `evidence`."""
-    confident, corroborated = np.array(thresholds, np.float32).T[..., None]
-    is_confident = evidence >= confident
+    is_confident = evidence >= CONFIDENT_EVIDENCE
     is_silo_confident = np.logical_or.reduce(
         [is_confident[:, slot::top_k] for slot in range(top_k)]
     )
     is_corroborated = is_silo_confident.sum(axis=1, keepdims=True) >= 2
-    minimums: Floats = np.where(is_corroborated, corroborated, confident)
-    return evidence >= minimums
+    is_match: NDArray[np.bool_] = is_confident | is_corroborated & (
+        evidence >= corroborated_evidence
+    )
+    return is_match

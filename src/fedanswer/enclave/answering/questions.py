@@ -1,8 +1,12 @@
 """What a question asks for, and how much each of its words says about a matching record."""
 
 import re
+from collections.abc import Sequence
 from enum import Enum, auto
 from functools import lru_cache
+
+import numpy as np
+from numpy.typing import NDArray
 
 from fedanswer.text.dictionary import parse_words
 from fedanswer.text.lexicon import stem_word
@@ -24,8 +28,9 @@ _GENERIC_STEMS = frozenset(
         ),
     )
 )
-_INTERROGATIVE = re.compile(r"\?|^\s*(?:who|what|when|where|which|why|how)\b", re.IGNORECASE)
-_PERSONAL_PRONOUN = re.compile(r"\b(?:[Ww]e|[Oo]ur|[Mm]y|[Ss]?he|He|his|her|anyone|anybody)\b|^I\b")
+_OPEN_QUESTION = re.compile(r"\s*(?:what|when|where|why|how)\b(?! about)", re.IGNORECASE)
+_PERSONAL_PRONOUN = re.compile(r"\b(?:[Ww]e|[Oo]ur|[Mm]y|She|He)\b|^I\b")
+_WORD = re.compile(r"\w+")
 
 
 class QuestionKind(Enum):
@@ -40,19 +45,37 @@ class QuestionKind(Enum):
 def classify_question(question: PlannedQuestion) -> QuestionKind:
     """Return the kind of `question`."""
     if question.plan.identifiers:
-        return QuestionKind.IDENTIFIER
-    if question.is_investigative or question.is_narrative:
+        return (
+            QuestionKind.PATTERN
+            if question.plan.is_identifier_optional
+            else QuestionKind.IDENTIFIER
+        )
+    if question.is_narrative or _PERSONAL_PRONOUN.search(question.text):
         return QuestionKind.PATTERN
-    if _INTERROGATIVE.search(question.text):
-        return QuestionKind.FACT
-    return QuestionKind.PATTERN if _PERSONAL_PRONOUN.search(question.text) else QuestionKind.SEARCH
+    is_open_question = _OPEN_QUESTION.match(question.text) is not None
+    if not question.is_investigative:
+        return (
+            QuestionKind.FACT if is_open_question or "?" in question.text else QuestionKind.SEARCH
+        )
+    if is_open_question:
+        words = list(map(classify_word, _WORD.findall(question.text.lower())))
+        asks_for_records = any(word.word_class == WordClass.BOILERPLATE for word in words)
+        if not asks_for_records and sum(word.is_fraud_word for word in words) <= 1:
+            return QuestionKind.FACT
+    return QuestionKind.PATTERN
 
 
-def get_term_importances(question: PlannedQuestion, kind: QuestionKind) -> list[float]:
-    """Return a factor in (0, 1] for the weight of each of `question.plan.terms`."""
-    if kind in (QuestionKind.FACT, QuestionKind.SEARCH):
-        return [1.0] * len(question.words)
-    return list(map(_get_importance, question.words))
+def get_term_importances(
+    questions: Sequence[PlannedQuestion], kinds: Sequence[QuestionKind], width: int
+) -> NDArray[np.float32]:
+    """Return a factor in (0, 1] for the weight of each [question, term], padded with zeros."""
+    importances = np.zeros((len(questions), width), np.float32)
+    for row, question, kind in zip(importances, questions, kinds, strict=True):
+        is_about_fraud = kind is QuestionKind.PATTERN or kind is QuestionKind.IDENTIFIER
+        row[: len(question.words)] = (
+            list(map(_get_importance, question.words)) if is_about_fraud else 1
+        )
+    return importances
 
 
 @lru_cache(maxsize=1 << 15)

@@ -13,7 +13,7 @@ from fedanswer.enclave.answering.features import (
     compute_features,
     gather_passages,
 )
-from fedanswer.enclave.answering.matching import THRESHOLDS, compute_evidence, decide_matches
+from fedanswer.enclave.answering.matching import compute_evidence, decide_matches
 from fedanswer.enclave.answering.questions import (
     QuestionKind,
     classify_question,
@@ -25,20 +25,25 @@ from fedanswer.text.planning import PlannedQuestion
 
 SENTENCE_BONUS = 0.2
 SIMILARITY_BONUS = 0.6
+IDENTIFIER_BONUS = np.float32(10)  # Per identifier held. It exceeds the range of all other scores.
 # Beyond this many terms BM25 mostly rewards routine words, and the evidence ranks better.
 MAX_BM25_TERMS = 32
-SEARCH_RESULT_COUNT = 10
+# A FACT or SEARCH question also cites its best partial matches, if silos hold most of its words.
+PARTIAL_MATCH_COUNT = 10
+MIN_FACT_EVIDENCE = 0.65
 MIN_SEARCH_BM25 = 0.06
-MAX_SEARCH_UNKNOWN_SHARE = 0.45
+MAX_UNKNOWN_SHARE = 0.45
 # The term columns that are scored at once, which keeps the arrays within the CPU cache.
 GROUP_COLUMN_COUNT = 128
+
+_IS_REAL_KIND = np.isin(np.arange(256), [PassageKind.EXCERPT, PassageKind.MATCH_ONLY])
 
 
 class ScoredQuery(NamedTuple):
     """One query's results. A passage is `silo * top_k + slot`."""
 
     kind: QuestionKind
-    cited_passages: NDArray[np.intp]  # Best first. Ties are in roster order.
+    is_cited: NDArray[np.bool_]  # [passage]
     scores: Floats  # [passage]
     weights_by_sentence: Floats  # [sentence, passage]
     identifier_holders: list[list[int]]
@@ -52,54 +57,57 @@ def score_batch(
     is_contributed: NDArray[np.bool_],
 ) -> list[ScoredQuery]:
     """Return the results of each question, from the [silo, query] cells that contributed."""
-    kinds = list(map(classify_question, questions))
-    is_real = (replies["kinds"] == PassageKind.EXCERPT.value) | (
-        replies["kinds"] == PassageKind.MATCH_ONLY.value
-    )
-    is_real &= is_contributed[..., None]
-    offsets, results = plans["term_offsets"], {}
+    results: dict[int, ScoredQuery] = {}
     for width, group in _group_queries(questions):
-        queries = np.array(group)
-        importances = np.zeros((len(group), width), np.float32)
-        for row, query in enumerate(group):
-            factors = get_term_importances(questions[query], kinds[query])
-            importances[row, : len(factors)] = factors
-        columns = offsets[queries, None] + np.arange(width)
-        features = compute_features(
-            replies, queries, columns, importances, is_contributed[:, queries]
+        group_questions = [questions[query] for query in group]
+        group_results = _score_group(
+            group_questions, np.array(group), width, plans, replies, is_contributed[:, group]
         )
-        is_candidate = gather_passages(is_real, queries)
-        evidence = compute_evidence(features) * is_candidate
-        thresholds = [THRESHOLDS[kinds[query]] for query in group]
-        is_match = decide_matches(evidence, thresholds, top_k=is_real.shape[2])
-        scores = (
-            evidence
-            if width > MAX_BM25_TERMS
-            else _compute_relevance(features, replies, queries, is_candidate)
-        )
-        for row, query in enumerate(group):
-            result = ScoredQuery(
-                kinds[query],
-                _rank_passages(scores[row], is_match[row]),
-                scores[row],
-                features.weights_by_sentence[row],
-                [],
-            )
-            if result.kind is QuestionKind.IDENTIFIER:
-                plan = questions[query].plan
-                phrase_columns = slice(offsets[query] + len(plan.terms), offsets[query + 1])
-                result = _cite_holders(
-                    result, replies, query, phrase_columns, len(plan.identifiers), is_candidate[row]
-                )
-            elif (
-                result.kind is QuestionKind.SEARCH
-                and features.unknown_share[row] <= MAX_SEARCH_UNKNOWN_SHARE
-            ):
-                result = _add_partial_matches(
-                    result, is_candidate[row] & (features.bm25[row] >= MIN_SEARCH_BM25)
-                )
-            results[query] = result
+        results.update(zip(group, group_results, strict=True))
     return [results[query] for query in range(len(questions))]
+
+
+def _score_group(
+    questions: Sequence[PlannedQuestion],
+    queries: NDArray[np.intp],
+    width: int,
+    plans: Records,
+    replies: Records,
+    is_contributed: NDArray[np.bool_],
+) -> Iterator[ScoredQuery]:
+    """Yield the results of `questions`, which have at most `width` terms each."""
+    kinds = list(map(classify_question, questions))
+    offsets, top_k = plans["term_offsets"], replies["kinds"].shape[2]
+    importances = get_term_importances(questions, kinds, width)
+    columns = offsets[queries, None] + np.arange(width)
+    features = compute_features(replies, queries, columns, importances, is_contributed)
+    is_real = _IS_REAL_KIND.take(gather_passages(replies["kinds"], queries))
+    is_real &= is_contributed.T.repeat(top_k, axis=1)
+    evidence = compute_evidence(features) * is_real
+    is_match = decide_matches(evidence, top_k)
+    scores = (
+        evidence
+        if width > MAX_BM25_TERMS
+        else _compute_relevance(features, replies, queries, is_real)
+    )
+    for row, (query, kind) in enumerate(zip(queries.tolist(), kinds, strict=True)):
+        plan = questions[row].plan
+        result = ScoredQuery(
+            kind, is_match[row], scores[row], features.weights_by_sentence[row], []
+        )
+        if plan.identifiers:
+            phrase_columns = slice(offsets[query] + len(plan.terms), offsets[query + 1])
+            yield _cite_holders(
+                result, replies, query, phrase_columns, len(plan.identifiers), is_real[row]
+            )
+        elif kind is QuestionKind.PATTERN or features.unknown_share[row] > MAX_UNKNOWN_SHARE:
+            yield result
+        elif kind is QuestionKind.FACT:
+            yield _add_partial_matches(result, evidence[row] >= MIN_FACT_EVIDENCE)
+        else:
+            yield _add_partial_matches(
+                result, is_real[row] & (features.bm25[row] >= MIN_SEARCH_BM25)
+            )
 
 
 def get_padded_term_count(question: PlannedQuestion) -> int:
@@ -136,19 +144,19 @@ def _compute_relevance(
     return scores
 
 
-def _rank_passages(scores: Floats, is_included: NDArray[np.bool_]) -> NDArray[np.intp]:
+def rank_passages(scores: Floats, is_included: NDArray[np.bool_]) -> NDArray[np.intp]:
+    """Return the included passages, best first. Ties are in roster order."""
     (passages,) = is_included.nonzero()
     return passages[(-scores[passages]).argsort(kind="stable")]
 
 
 def _add_partial_matches(result: ScoredQuery, is_candidate: NDArray[np.bool_]) -> ScoredQuery:
-    """Return `result` with the SEARCH_RESULT_COUNT best candidates cited as well."""
-    is_cited = np.zeros_like(is_candidate)
-    is_cited[result.cited_passages] = True
-    is_cited[_rank_passages(result.scores, is_candidate)[:SEARCH_RESULT_COUNT]] = True
-    passages = _rank_passages(result.scores, is_cited)
+    """Return `result` with the PARTIAL_MATCH_COUNT best candidates cited as well."""
+    best_passages = rank_passages(result.scores, is_candidate)[:PARTIAL_MATCH_COUNT]
+    is_cited = result.is_cited.copy()
+    is_cited[best_passages] = True
     return result._replace(
-        cited_passages=passages, has_partial_matches=len(passages) > len(result.cited_passages)
+        is_cited=is_cited, has_partial_matches=not result.is_cited[best_passages].all()
     )
 
 
@@ -160,7 +168,7 @@ def _cite_holders(
     identifier_count: int,
     is_candidate: NDArray[np.bool_],
 ) -> ScoredQuery:
-    """Return `result` with exactly the passages that hold an identifier cited."""
+    """Return `result` with the passages that hold an identifier cited, first or exclusively."""
     bitmaps = replies["passage_identifiers"][:, query] & np.uint64(2**identifier_count - 1)
     bitmaps *= is_candidate.reshape(bitmaps.shape)
     cited_bitmaps = np.bitwise_or.reduce(bitmaps, axis=1)
@@ -170,8 +178,13 @@ def _cite_holders(
     counts = np.bitwise_count(bitmaps).ravel()
     phrase_sentences = replies["term_sentences"][..., phrase_columns].transpose(2, 0, 1).copy()
     has_phrase = np.bitwise_or.reduce(phrase_sentences).ravel() & SENTENCE_BITS > 0
-    return result._replace(
-        cited_passages=_rank_passages(result.scores + np.float32(10) * counts, counts > 0),
-        weights_by_sentence=(result.weights_by_sentence + 1) * has_phrase,
+    is_holder = counts > 0
+    return ScoredQuery(
+        kind=result.kind,
+        is_cited=is_holder
+        if result.kind is QuestionKind.IDENTIFIER
+        else is_holder | result.is_cited,
+        scores=result.scores + IDENTIFIER_BONUS * counts,
+        weights_by_sentence=(result.weights_by_sentence + is_holder) * (has_phrase | ~is_holder),
         identifier_holders=[row.nonzero()[0].tolist() for row in is_held],
     )

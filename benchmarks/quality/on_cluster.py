@@ -1,0 +1,57 @@
+"""Evaluation through the public interface of a real local cluster with default settings."""
+
+import asyncio
+import tempfile
+from pathlib import Path
+
+from benchmarks.generated_cluster import start_cluster
+from benchmarks.quality.cases import CitedDocument, Dataset, Observation
+from fedanswer import AsyncClient, AsyncSiloAdmin
+from fedanswer.cluster.local import LocalCluster
+from fedanswer.protocol.answer import Answer
+from fedanswer.workload.corpus import write_documents
+
+
+def evaluate_on_cluster(dataset: Dataset, embedding_model: str | None) -> list[Observation]:
+    """Start one process per silo of `dataset`, and return the observation of each case."""
+    with tempfile.TemporaryDirectory() as directory:
+        for name, documents in zip(dataset.silo_names, dataset.silos, strict=True):
+            write_documents(Path(directory, f"{name}.jsonl"), documents)
+        with start_cluster(Path(directory), embedding_model=embedding_model) as cluster:
+            return asyncio.run(_observe_answers(cluster, dataset))
+
+
+async def _observe_answers(cluster: LocalCluster, dataset: Dataset) -> list[Observation]:
+    names = dataset.silo_names
+    async with AsyncClient.from_profile(cluster.get_profile_path(names[0])) as client:
+        answers = [
+            await client.ask(case.question, investigator="evaluator", wait_for_all=True)
+            for case in dataset.cases
+        ]
+    incomplete_count = sum(bool(answer.missed_deadline) for answer in answers)
+    print(f"answer_count={len(answers)} incomplete_answer_count={incomplete_count}")
+    document_ids = {name: await _resolve_references(cluster, name, answers) for name in names}
+    return [
+        Observation(
+            frozenset(names.index(match.silo) for match in answer.matches),
+            [
+                CitedDocument(
+                    names.index(item.silo), document_ids[item.silo][item.reference], item.excerpt
+                )
+                for item in answer.citations
+            ],
+        )
+        for answer in answers
+    ]
+
+
+async def _resolve_references(
+    cluster: LocalCluster, silo: str, answers: list[Answer]
+) -> dict[str, str]:
+    references = list(
+        {item.reference for answer in answers for item in answer.citations if item.silo == silo}
+    )
+    if not references:
+        return {}
+    async with AsyncSiloAdmin.from_config(cluster.get_silo_config_path(silo)) as admin:
+        return dict(zip(references, await admin.resolve_references(references), strict=True))
