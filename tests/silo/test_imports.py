@@ -49,3 +49,13 @@ def test_replacement_survives_a_restart_and_is_itself_required():
     required = LedgerState(lost + replacement).get_required_imports()
     assert ImportTracker(required, {replacement[0].token}).is_complete
     assert ImportTracker(required, ()).get_missing_imports() == [MissingImport("second export", 3)]
+
+
+def test_ledger_is_not_current_while_it_lacks_a_committed_batch():
+    assert not ImportTracker([], [b"committed before a crash"]).is_ledger_current(set())
+    tracker = ImportTracker([], ())
+    tracker.add_token(b"own")
+    tracker.add_token(b"concurrent")
+    assert not tracker.is_ledger_current({b"own"})
+    tracker.confirm_tokens({b"concurrent"})
+    assert tracker.is_ledger_current({b"own"})

@@ -70,6 +70,28 @@ def test_retraction_survives_a_crash_and_an_old_disk(cluster, client, tmp_path):
     assert admin.resolve_references(result.references[:1]) == ["CASE-2026-001"]
 
 
+def test_old_disk_is_missed_only_if_it_lacks_an_import_that_changed_a_document(cluster, tmp_path):
+    admin, documents = open_admin(cluster, "rollback"), [{"id": "NOTE", "text": "First."}]
+
+    def restore_old_disk():
+        cluster.kill_node("rollback")
+        shutil.rmtree(admin.config.collection_directory)
+        shutil.copytree(tmp_path / "old", admin.config.collection_directory)
+        cluster.start_node("rollback")
+
+    admin.import_documents(documents)
+    cluster.stop_node("rollback")
+    shutil.copytree(admin.config.collection_directory, tmp_path / "old")
+    cluster.start_node("rollback")
+    assert admin.import_documents(documents).unchanged_count == 1
+    restore_old_disk()
+    assert admin.get_status().state == "ready"
+
+    admin.import_documents([{"id": "NOTE", "text": "Second."}], source="update")
+    restore_old_disk()
+    assert [missing.source for missing in admin.accept_loss()] == ["update"]
+
+
 def test_empty_disk_is_missed_until_each_import_is_repeated_or_accepted_as_lost(cluster, client):
     admin = open_admin(cluster, "wipe")
     admin.import_documents([{"id": "LOST", "text": "No copy exists."}], source="lost.csv")

@@ -2,7 +2,7 @@
 
 import threading
 from collections import Counter
-from collections.abc import Container
+from collections.abc import Collection, Set
 
 from fedanswer.protocol.encoding import compute_digest
 from fedanswer.silo.admin.messages import FINGERPRINT_BYTES, MAX_BATCH_DOCUMENTS, MissingImport
@@ -26,11 +26,17 @@ class ImportTracker:
 
     A small batch is replaced once each of its documents is imported again, in any grouping. A large
     one is replaced by a batch of the same documents, or by a consecutive run across batches.
+    A batch that changed nothing is not required, if the ledger has every batch that did.
     """
 
-    def __init__(self, required_imports: list[Import], stored_tokens: Container[bytes]) -> None:
+    def __init__(self, required_imports: list[Import], stored_tokens: Collection[bytes]) -> None:
         self._lock = threading.Lock()
-        self._missing = {e.token: e for e in required_imports if e.token not in stored_tokens}
+        self._unconfirmed_tokens = set(stored_tokens) - {e.token for e in required_imports}
+        self._missing = {
+            entry.token: entry
+            for entry in required_imports
+            if entry.document_count and entry.token not in stored_tokens
+        }
         self._missing_fingerprints = {
             token: set(_split_fingerprints(entry.fingerprints))
             for token, entry in self._missing.items()
@@ -50,6 +56,21 @@ class ImportTracker:
         for source, _, document_count in batches:
             counts[source] += document_count
         return [MissingImport(*item) for item in sorted(counts.items())]
+
+    def add_token(self, token: bytes) -> None:
+        """Call this before the batch `token` is committed."""
+        with self._lock:
+            self._unconfirmed_tokens.add(token)
+
+    def confirm_tokens(self, tokens: Set[bytes]) -> None:
+        """Call this once the stores hold the entries of the batches `tokens`."""
+        with self._lock:
+            self._unconfirmed_tokens -= tokens
+
+    def is_ledger_current(self, ignored_tokens: Set[bytes]) -> bool:
+        """Return whether the ledger and the document store have the same other batches."""
+        with self._lock:
+            return not self._missing and self._unconfirmed_tokens <= ignored_tokens
 
     def record_batch(self, token: bytes, source: str, content: bytes) -> list[Entry]:
         """Return the ledger entries for a committed batch whose fingerprints are `content`."""

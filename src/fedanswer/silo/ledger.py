@@ -57,7 +57,7 @@ class Import(msgspec.Struct, frozen=True, array_like=True, tag=3):
     """A batch of documents that the document store committed together with `token`.
 
     `digest` covers the fingerprints of all documents. `fingerprints` holds all of them for a small
-    batch, and otherwise only the first.
+    batch, and otherwise only the first. `document_count` is 0 for a batch that changed nothing.
     """
 
     token: bytes

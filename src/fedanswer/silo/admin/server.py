@@ -23,7 +23,7 @@ from fedanswer.silo.admin import messages
 from fedanswer.silo.admin.transport import receive_frame, send_frame
 from fedanswer.silo.backup import write_backup
 from fedanswer.silo.durable_ledger import APPEND_TIMEOUT_S
-from fedanswer.silo.ledger import Entry
+from fedanswer.silo.ledger import Entry, Import
 from fedanswer.silo.service import Silo
 from fedanswer.silo.status import get_state, get_status
 from fedanswer.silo.threaded_server import serve_connections
@@ -64,6 +64,7 @@ class _RequestHandler:
         self._loop = loop
         self._connection = connection
         self._uncommitted: deque[tuple[bytes, bytes]] = deque()  # Tokens and fingerprints.
+        self._tokens: set[bytes] = set()
         self._input_error: Exception | None = None
 
     def respond(self) -> None:
@@ -136,10 +137,15 @@ class _RequestHandler:
     def _import_documents(self, command: messages.StartImport) -> None:
         """A batch enters the ledger only after its commit, so a crash leaves none missing."""
         self._run_on_loop(self._wait_for_recovery())
+        imports = self._silo.imports
         append: Future[None] | None = None
         for counts in self._commit_batches(command):
             token, fingerprints = self._uncommitted.popleft()
-            entries = self._silo.imports.record_batch(token, command.source, fingerprints)
+            is_unchanged = counts.added_count == counts.updated_count == 0
+            if is_unchanged and imports.is_ledger_current(self._tokens):
+                entries: list[Entry] = [Import(token, command.source, 0, b"", b"")]
+            else:
+                entries = imports.record_batch(token, command.source, fingerprints)
             if append:  # A dismissal must not precede the batches that justify it.
                 append.result()
             append = asyncio.run_coroutine_threadsafe(self._append_import(entries), self._loop)
@@ -147,6 +153,7 @@ class _RequestHandler:
                 self._send_result(counts)
         if append:
             append.result()
+        imports.confirm_tokens(self._tokens)
         if self._input_error:
             raise self._input_error
 
@@ -173,6 +180,8 @@ class _RequestHandler:
         try:
             while batch := decode_message(receive_frame(self._connection), frame_type):
                 token = secrets.token_bytes(TOKEN_BYTES)
+                self._tokens.add(token)
+                self._silo.imports.add_token(token)
                 self._uncommitted.append((token, batch.fingerprints))
                 yield ImportBatch(batch.documents, token)
         except (ConnectionError, FedanswerError) as error:
