@@ -8,7 +8,7 @@ import msgspec
 from fedanswer.errors import UsageError
 from fedanswer.protocol.document import Disclosure, DocumentType
 from fedanswer.protocol.policy import MemberName
-from fedanswer.retrieval.types import DEFAULT_ENGINE, EngineName
+from fedanswer.retrieval.types import EngineName
 
 # 33,000 questions a day, each with a full reply (journal/release-quota.md).
 DEFAULT_DAILY_LIMIT = 100_000
@@ -55,7 +55,7 @@ class SiloConfig(msgspec.Struct, frozen=True, kw_only=True, forbid_unknown_field
     daily_limit: Limit = DEFAULT_DAILY_LIMIT  # Passages per investigator per UTC day.
     member_daily_limit: Limit | None = None  # Default: MEMBER_LIMIT_FACTOR * daily_limit.
 
-    engine: EngineName = DEFAULT_ENGINE
+    engine: EngineName | None = None  # Default: the installed version's DEFAULT_ENGINE.
     embedding_model: str | None = None
     search_thread_count: WorkerCount | None = None  # Default: the available CPUs.
     import_process_count: WorkerCount | None = None  # Default: half of the available CPUs.

@@ -12,6 +12,7 @@ from fedanswer.logs import log_event, run_service
 from fedanswer.network.session import Identity
 from fedanswer.replication.client import FencedError
 from fedanswer.retrieval.collection import Collection
+from fedanswer.retrieval.types import DEFAULT_ENGINE
 from fedanswer.silo.admin.server import serve_admin
 from fedanswer.silo.config import SiloConfig
 from fedanswer.silo.locks import lock_data_directory
@@ -29,7 +30,7 @@ def run_silo(config: SiloConfig) -> None:
             config.collection_directory,
             derive_key(identity.keys.seed, "reference"),
             config.disclosure.to_mapping(),
-            config.engine,
+            config.engine or DEFAULT_ENGINE,
             config.embedding_model,
             config.search_thread_count or len(os.sched_getaffinity(0)),
         ) as collection,
