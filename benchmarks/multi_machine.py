@@ -11,7 +11,6 @@ from typing import Annotated
 
 from typer import Option
 
-from benchmarks.generated_cluster import DAILY_LIMIT
 from fedanswer.cli.application import create_app
 from fedanswer.cluster.local import LocalCluster
 from fedanswer.cluster.processes import Supervisor
@@ -22,6 +21,8 @@ from fedanswer.platform.builder import build_image
 from fedanswer.workload.corpus import Consortium
 
 PLATFORM_START_TIMEOUT_S = 30
+# The busiest of the skewed investigators sends 9% of all queries, and each costs up to 3 passages.
+DAILY_LIMIT = 2_000_000
 
 app = create_app(__doc__)
 
