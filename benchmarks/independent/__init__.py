@@ -1,0 +1,1 @@
+"""A black-box check of the promises. It uses only the command line, the SDK and signals."""

@@ -1,0 +1,123 @@
+"""Record client histories under faults on local clusters, and check them against the promises.
+
+    python -m benchmarks.independent OUTPUT_DIRECTORY [SCENARIO]...
+
+Exits with 1 after a violation, or if a check accepts a falsified history.
+"""
+
+import argparse
+import asyncio
+import math
+import shutil
+import string
+import sys
+import tempfile
+import time
+import traceback
+from collections import Counter
+from concurrent.futures import ProcessPoolExecutor
+from contextlib import AsyncExitStack
+from functools import partial
+from pathlib import Path
+
+import msgspec
+
+from benchmarks.independent.checker import CHECKS, find_healthy_silos
+from benchmarks.independent.cluster import Cluster
+from benchmarks.independent.corpus import generate_documents
+from benchmarks.independent.history import History
+from benchmarks.independent.mutations import count_mutated_violations
+from benchmarks.independent.recorder import Recorder
+from benchmarks.independent.scenarios import SCENARIOS, Scenario, run_scenario
+
+SCENARIO_TIMEOUT_S = 300
+MAX_PRINTED_VIOLATIONS = 4
+
+
+async def record_history(scenario: Scenario, seed: int, log_directory: Path) -> History:
+    silos = [f"bank-{letter}" for letter in string.ascii_lowercase[: scenario.silo_count]]
+    texts = {
+        silo: {document["id"]: document["text"] for document in generate_documents(silo, seed)}
+        for silo in silos
+    }
+    history = History(math.ceil(2 * len(silos) / 3), scenario.daily_limit, texts)
+    try:
+        async with AsyncExitStack() as stack, asyncio.timeout(SCENARIO_TIMEOUT_S):
+            cluster = Cluster(Path(stack.enter_context(tempfile.TemporaryDirectory())), history)
+            logs = cluster.directory / "logs"
+            stack.callback(shutil.copytree, logs, log_directory, dirs_exist_ok=True)
+            stack.push_async_callback(cluster.stop_cluster)
+            await cluster.create_nodes(scenario.replica_count)
+            recorder = Recorder(cluster, history, seed)
+            await recorder.open_clients(stack)
+            await run_scenario(scenario, recorder)
+            await recorder.record_final_state()
+    except Exception:
+        history.failures.append(traceback.format_exc())
+    return history
+
+
+def check_history(encoded_history: bytes) -> tuple[Counter[str], list[str]]:
+    """Return the counts of cases, and descriptions of the first violations of each check."""
+    history = msgspec.json.decode(encoded_history, type=History)
+    counts = Counter(ask.error_code or "answered" for ask in history.asks)
+    counts["outages"] = len(history.outages)
+    problems = list(history.failures)
+    if not history.scans:  # The scenario did not finish.
+        return counts, problems
+    for ask in history.list_answered():
+        healthy_silos = find_healthy_silos(history, ask)
+        counts["healthy_silos"] += len(healthy_silos)
+        counts["healthy_silos_missed"] += len(healthy_silos - set(ask.answer["contributed"]))
+    for name, check in CHECKS.items():
+        cases = list(check(history))
+        violations = [f"{name}: {description}" for is_valid, description in cases if not is_valid]
+        counts[f"{name}_cases"], counts[f"{name}_violations"] = len(cases), len(violations)
+        problems += violations[:MAX_PRINTED_VIOLATIONS]
+        if count_mutated_violations(encoded_history, name) > len(violations):
+            counts["mutations_detected"] += 1
+        else:
+            problems.append(f"{name}: the falsified history has no additional violation")
+    return counts, problems
+
+
+def run_check(arguments: argparse.Namespace, name: str) -> tuple[Counter[str], list[str]]:
+    start_s = time.monotonic()
+    history_file = arguments.output_directory / f"{name}.json"
+    if not arguments.check_only:
+        log_directory = arguments.output_directory / f"{name}-logs"
+        history = asyncio.run(record_history(SCENARIOS[name], arguments.seed, log_directory))
+        history_file.write_bytes(msgspec.json.encode(history))
+    counts, problems = check_history(history_file.read_bytes())
+    print(format_counts(name, counts, start_s), *problems, sep="\n  VIOLATION ", flush=True)
+    return counts, problems
+
+
+def format_counts(name: str, counts: Counter[str], start_s: float) -> str:
+    pairs = " ".join(f"{key}={count}" for key, count in sorted(counts.items()) if count)
+    return f"scenario={name} duration_s={time.monotonic() - start_s:.0f} {pairs}"
+
+
+def main() -> int:
+    parser = argparse.ArgumentParser(description=__doc__)
+    parser.add_argument("output_directory", type=Path, help="Receives histories and node logs")
+    parser.add_argument("scenarios", nargs="*", help=f"Default: {' '.join(SCENARIOS)}")
+    parser.add_argument("--seed", type=int, default=1)
+    parser.add_argument("--cluster-count", type=int, default=3, help="Clusters that run at once")
+    parser.add_argument("--check-only", action="store_true", help="Check the saved histories")
+    arguments = parser.parse_args()
+    if unknown := set(arguments.scenarios) - set(SCENARIOS):
+        parser.error(f"scenarios={sorted(unknown)} are unknown")
+    arguments.output_directory.mkdir(parents=True, exist_ok=True)
+    start_s = time.monotonic()
+    with ProcessPoolExecutor(arguments.cluster_count) as executor:
+        names = arguments.scenarios or SCENARIOS
+        results = list(executor.map(partial(run_check, arguments), names))
+    has_failed = any(problems for _, problems in results)
+    print(format_counts("total", sum((counts for counts, _ in results), Counter()), start_s))
+    print(f"result={'failed' if has_failed else 'passed'}")
+    return int(has_failed)
+
+
+if __name__ == "__main__":
+    sys.exit(main())

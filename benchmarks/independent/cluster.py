@@ -1,0 +1,193 @@
+"""Start a local cluster and inject faults, recording the interval of each outage."""
+
+import asyncio
+import json
+import os
+import shutil
+import signal
+import sys
+import time
+from collections.abc import Iterable, Iterator
+from contextlib import suppress
+from pathlib import Path
+from typing import Any
+
+from benchmarks.independent.corpus import get_canary
+from benchmarks.independent.history import NEVER_S, History, Outage, Scan
+
+COMMAND_TIMEOUT_S = 150
+SIGNAL_DELIVERY_S = 0.05
+
+
+async def run_command(*arguments: object) -> tuple[int, str, str]:
+    """Return the exit code, standard output and standard error of `fedanswer ARGUMENTS`."""
+    process = await asyncio.create_subprocess_exec(
+        Path(sys.executable).with_name("fedanswer"),
+        *map(str, arguments),
+        stdout=asyncio.subprocess.PIPE,
+        stderr=asyncio.subprocess.PIPE,
+    )
+    try:
+        output, errors = await asyncio.wait_for(process.communicate(), COMMAND_TIMEOUT_S)
+    finally:
+        if process.returncode is None:
+            process.kill()
+    return await process.wait(), output.decode(), errors.decode()
+
+
+async def run_checked_command(*arguments: object) -> str:
+    exit_code, output, errors = await run_command(*arguments)
+    if exit_code:
+        raise RuntimeError(f"arguments={arguments} gave exit_code={exit_code}: {errors[-600:]}")
+    return output
+
+
+class Cluster:
+    def __init__(self, directory: Path, history: History) -> None:
+        self.directory = directory / "cluster"
+        self.corpus_directory = directory / "corpus"
+        self._copy_directory = directory / "copies"
+        self._history = history
+        self._nodes: dict[str, dict[str, Any]] = {}
+
+    def get_member_file(self, silo: str, name: str) -> Path:
+        return self.directory / "members" / silo / name
+
+    async def create_nodes(self, replica_count: int) -> None:
+        self.corpus_directory.mkdir()
+        for silo, texts in self._history.texts.items():
+            lines = [json.dumps({"id": key, "text": text}) + "\n" for key, text in texts.items()]
+            (self.corpus_directory / f"{silo}.jsonl").write_text("".join(lines))
+        options = ["--replicas", replica_count, "--daily-limit", self._history.daily_limit]
+        await self._run_subcommand("up", "--corpus", self.corpus_directory, *options)
+        await self.refresh_status()
+
+    async def refresh_status(self) -> None:
+        status = json.loads(await self._run_subcommand("status", "--json"))
+        self._nodes = {node["name"]: node for node in status["nodes"]}
+        self._history.roles = {name: node["role"] for name, node in self._nodes.items()}
+        for name, node in self._nodes.items():
+            if not node["pids"] and not self._list_open_outages([name]):
+                raise RuntimeError(f"node={name} exited without an injected fault")
+
+    async def kill_nodes(self, *names: str) -> None:
+        await self._begin_outages(names, "kill", signal.SIGKILL)
+
+    async def pause_nodes(self, *names: str, kind: str = "pause") -> None:
+        await self._begin_outages(names, kind, signal.SIGSTOP)
+
+    def resume_nodes(self, *names: str) -> None:
+        for outage in self._list_open_outages(names):
+            outage.restart_s = time.monotonic()
+            self._send_signal(outage.node, signal.SIGCONT)
+            outage.end_s = time.monotonic()
+
+    async def stop_nodes(self, *names: str) -> None:
+        await self._begin_outages(names, "stop")
+        await asyncio.gather(*(self._run_subcommand("stop", name) for name in names))
+        self._set_time(names, "effective_s")
+
+    async def start_nodes(self, *names: str, needs_import: bool = False) -> None:
+        """Start one node at a time, so each must return even if it waits for a later one."""
+        self._set_time(names, "restart_s")
+        for name in names:
+            await self._run_subcommand("start", name)
+            if needs_import:
+                await self.import_corpus(name)
+        self._set_time(names, "end_s")
+
+    async def stop_cluster(self) -> None:
+        await self._begin_outages(self._nodes, "stop")
+        await self._run_subcommand("down")
+
+    async def reopen_cluster(self) -> None:
+        self._set_time(self._nodes, "restart_s")
+        await self._run_subcommand("up")
+        self._set_time(self._nodes, "end_s")
+
+    async def start_without_recovery(self, *names: str) -> None:
+        """Start nodes whose outage continues, because they wait for stopped peers."""
+        self._set_time(names, "restart_s")
+        await asyncio.gather(*(self._run_subcommand("start", name) for name in names))
+
+    async def import_corpus(self, silo: str) -> None:
+        config_file = self.get_member_file(silo, "silo.toml")
+        corpus_file = self.corpus_directory / f"{silo}.jsonl"
+        await run_checked_command("silo", "import", "--config", config_file, corpus_file)
+
+    async def copy_data(self, name: str) -> None:
+        """Take a crash-consistent copy of the data directory."""
+        await self.pause_nodes(name)
+        await asyncio.to_thread(
+            shutil.copytree, self._get_data_directory(name), self._copy_directory / name
+        )
+        self.resume_nodes(name)
+
+    def wipe_data(self, name: str) -> None:
+        for path in self._get_data_directory(name).iterdir():
+            (shutil.rmtree if path.is_dir() else os.unlink)(path)
+
+    def restore_data(self, name: str) -> None:
+        shutil.rmtree(self._get_data_directory(name))
+        shutil.copytree(self._copy_directory / name, self._get_data_directory(name))
+
+    def scan_nodes(self) -> None:
+        canaries = {silo: get_canary(silo).encode() for silo in self._history.texts}
+        for name, node in self._nodes.items():
+            locations = {
+                "data": _read_files(self._get_data_directory(name).rglob("*")),
+                "log": _read_files([Path(node["log_file"])]),
+            }
+            if node["role"] == "coordinator":
+                locations["memory"] = _read_memory(node["pids"][0])
+            for location, chunks in locations.items():
+                owners = {silo for chunk in chunks for silo in canaries if canaries[silo] in chunk}
+                self._history.scans.append(Scan(name, location, sorted(owners)))
+
+    async def _run_subcommand(self, subcommand: str, *arguments: object) -> str:
+        return await run_checked_command("cluster", subcommand, self.directory, *arguments)
+
+    def _get_data_directory(self, name: str) -> Path:
+        return Path(self._nodes[name]["data_directory"])
+
+    async def _begin_outages(self, names: Iterable[str], kind: str, signal_number: int = 0) -> None:
+        if signal_number and not all(self._nodes[name]["pids"] for name in names):
+            await self.refresh_status()
+        for name in names:
+            self._history.outages.append(Outage(name, kind, time.monotonic()))
+            if signal_number:
+                self._send_signal(name, signal_number)
+            if signal_number != signal.SIGSTOP:
+                self._nodes[name]["pids"] = []
+        if signal_number:
+            await asyncio.sleep(SIGNAL_DELIVERY_S)
+            self._set_time(names, "effective_s")
+
+    def _send_signal(self, name: str, signal_number: int) -> None:
+        for pid in self._nodes[name]["pids"]:
+            with suppress(ProcessLookupError):  # A replica's enclaves exit together.
+                os.kill(pid, signal_number)
+
+    def _list_open_outages(self, names: Iterable[str]) -> list[Outage]:
+        outages = self._history.outages
+        return [outage for outage in outages if outage.node in names and outage.end_s == NEVER_S]
+
+    def _set_time(self, names: Iterable[str], field: str) -> None:
+        for outage in self._list_open_outages(names):
+            setattr(outage, field, min(getattr(outage, field), time.monotonic()))
+
+
+def _read_files(paths: Iterable[Path]) -> Iterator[bytes]:
+    for path in paths:
+        with suppress(FileNotFoundError, IsADirectoryError):
+            yield path.read_bytes()
+
+
+def _read_memory(pid: int) -> Iterator[bytes]:
+    with Path(f"/proc/{pid}/mem").open("rb", buffering=0) as memory:
+        for line in Path(f"/proc/{pid}/maps").read_text().splitlines():
+            addresses, permissions = line.split()[:2]
+            start, end = (int(address, 16) for address in addresses.split("-"))
+            if permissions.startswith("rw"):
+                with suppress(OSError):  # The region was unmapped after it was listed.
+                    yield os.pread(memory.fileno(), end - start, start)

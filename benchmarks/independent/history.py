@@ -1,0 +1,90 @@
+"""What the clients of one cluster sent and received. Times are on one monotonic clock."""
+
+from typing import Any
+
+import msgspec
+
+NEVER_S = 1e18
+
+
+class Call(msgspec.Struct, kw_only=True):
+    """A call has either `answer` or `error_code`. A command also has `output` and `exit_code`."""
+
+    asker: str
+    start_s: float
+    end_s: float = NEVER_S
+    answer: dict[str, Any] = {}
+    error_code: str = ""
+    error_message: str = ""
+    output: str = ""
+    exit_code: int | None = None
+
+
+class Ask(Call, kw_only=True):
+    phase: str
+    account: str
+    question: str
+    wait_for_all: bool
+    excluded: list[str]
+
+
+class Fetch(Call, kw_only=True):
+    """`must_succeed` means that the nodes that a fetch needs were running."""
+
+    answer_id: str
+    must_succeed: bool
+
+
+class Retraction(msgspec.Struct):
+    silo: str
+    document_id: str
+    start_s: float
+    acknowledged_s: float = NEVER_S
+
+
+class Outage(msgspec.Struct):
+    """`node` may be down from `start_s` to `end_s`, and is from `effective_s` to `restart_s`."""
+
+    node: str
+    kind: str
+    start_s: float
+    effective_s: float = NEVER_S
+    restart_s: float = NEVER_S
+    end_s: float = NEVER_S
+
+    def overlaps_call(self, call: Call) -> bool:
+        return self.start_s <= call.end_s and call.start_s <= self.end_s
+
+    def covers_call(self, call: Call) -> bool:
+        return self.effective_s <= call.start_s and call.end_s <= self.restart_s
+
+
+class Scan(msgspec.Struct):
+    """The silos whose canaries are in the data directory, log or memory of `node`."""
+
+    node: str
+    location: str
+    canary_owners: list[str]
+
+
+class History(msgspec.Struct):
+    """`texts` maps silo and document ID to text, `references` silo and reference to document ID."""
+
+    quorum: int
+    daily_limit: int
+    texts: dict[str, dict[str, str]]
+    roles: dict[str, str] = {}
+    asks: list[Ask] = []
+    fetches: list[Fetch] = []
+    retractions: list[Retraction] = []
+    outages: list[Outage] = []
+    scans: list[Scan] = []
+    references: dict[str, dict[str, str | None]] = {}
+    usage: dict[str, dict[str, int]] = {}
+    failures: list[str] = []  # Commands that failed and nodes that exited by themselves.
+
+    def list_answered(self) -> list[Ask]:
+        return [ask for ask in self.asks if ask.answer]
+
+    def list_nodes(self, role: str) -> list[str]:
+        return [name for name, node_role in self.roles.items() if node_role == role]

@@ -1,0 +1,179 @@
+"""Clients that record every call and its result, and judge nothing."""
+
+import asyncio
+import json
+import random
+import time
+from collections.abc import AsyncIterator, Awaitable, Callable, Coroutine, Sequence
+from contextlib import AsyncExitStack, asynccontextmanager, suppress
+from typing import Any
+
+import msgspec
+
+from benchmarks.independent.cluster import Cluster, run_command
+from benchmarks.independent.corpus import HOT_ACCOUNT, SHARED_ACCOUNT, SPARSE_ACCOUNTS
+from benchmarks.independent.history import Ask, Call, Fetch, History, Retraction
+from fedanswer import AsyncClient, AsyncSiloAdmin, FedanswerError, RefusalError
+
+ASKING_MEMBER_COUNT = 3
+FETCH_CONCURRENCY = 64
+
+
+class Recorder:
+    """An asker is MEMBER/INVESTIGATOR. `phase` labels the asks that start while it is set."""
+
+    def __init__(self, cluster: Cluster, history: History, seed: int) -> None:
+        self.cluster = cluster
+        self.history = history
+        self.phase = "start"
+        self.random = random.Random(seed)
+        self._clients: dict[str, AsyncClient] = {}
+        self._admins: dict[str, AsyncSiloAdmin] = {}
+        self._answered: list[Ask] = []
+
+    async def open_clients(self, stack: AsyncExitStack) -> None:
+        for index, silo in enumerate(self.history.texts):
+            admin = AsyncSiloAdmin.from_config(self.cluster.get_member_file(silo, "silo.toml"))
+            self._admins[silo] = await stack.enter_async_context(admin)
+            if index < ASKING_MEMBER_COUNT:
+                profile_file = self.cluster.get_member_file(silo, "profile.toml")
+                client = AsyncClient.from_profile(profile_file)
+                self._clients[silo] = await stack.enter_async_context(client)
+
+    def create_asker(self) -> str:
+        return f"{self.random.choice(list(self._clients))}/person-{self.random.getrandbits(40)}"
+
+    async def ask_question(
+        self,
+        account: str = SHARED_ACCOUNT,
+        asker: str = "",
+        *,
+        wait_for_all: bool = False,
+        excluded: Sequence[str] = (),
+        use_command: bool = False,
+    ) -> Ask:
+        ask = Ask(
+            asker=asker or self.create_asker(),
+            start_s=time.monotonic(),
+            phase=self.phase,
+            account=account,
+            question=f"Which other members have seen account {account}?",
+            wait_for_all=wait_for_all,
+            excluded=list(excluded),
+        )
+        member, investigator = ask.asker.split("/")
+        if use_command or excluded:
+            options = [f"--exclude-silo={silo}" for silo in excluded]
+            options += ["--wait-for-all"] * wait_for_all
+            await self._record_command(ask, "ask", *options, ask.question)
+        else:
+            client = self._clients[member]
+            await _record_result(
+                ask, client.ask(ask.question, investigator=investigator, wait_for_all=wait_for_all)
+            )
+        self.history.asks.append(ask)
+        if ask.answer:
+            self._answered.append(ask)
+        return ask
+
+    async def fetch_answer(
+        self, answer_id: str, asker: str, *, must_succeed: bool = False, use_command: bool = False
+    ) -> None:
+        fetch = Fetch(
+            asker=asker, start_s=time.monotonic(), answer_id=answer_id, must_succeed=must_succeed
+        )
+        member, name = asker.split("/")
+        if use_command:
+            await self._record_command(fetch, "fetch", answer_id)
+        else:
+            await _record_result(fetch, self._clients[member].fetch(answer_id, investigator=name))
+        self.history.fetches.append(fetch)
+
+    async def fetch_all_answers(self) -> None:
+        asks = iter(list(self._answered))
+
+        async def fetch_remaining() -> None:
+            for ask in asks:
+                await self.fetch_answer(ask.answer["id"], ask.asker, must_succeed=True)
+
+        await asyncio.gather(*(fetch_remaining() for _ in range(FETCH_CONCURRENCY)))
+        for ask in [ask for ask in self._answered if ask.output][:3]:
+            await self.fetch_answer(
+                ask.answer["id"], ask.asker, must_succeed=True, use_command=True
+            )
+
+    async def retract_cited_document(self, silo: str = "") -> None:
+        """Retract the document that the next hot question would cite first."""
+        silo = silo or self.random.choice(list(self._admins))
+        citations = (await self.ask_question(HOT_ACCOUNT)).answer.get("citations", [])
+        references = [citation["reference"] for citation in citations if citation["silo"] == silo]
+        with suppress(FedanswerError):  # The silo or the stores are down.
+            for document_id in await self._admins[silo].resolve_references(references[:1]):
+                retraction = Retraction(silo, str(document_id), time.monotonic())
+                self.history.retractions.append(retraction)
+                await self._admins[silo].retract_documents([retraction.document_id])
+                retraction.acknowledged_s = time.monotonic()
+
+    async def ask_random_question(self) -> None:
+        account = self.random.choice([HOT_ACCOUNT, self.random.choice(SPARSE_ACCOUNTS)])
+        member = self.random.choice(list(self._clients))
+        await self.ask_question(account, f"{member}/regular-{int(self.random.paretovariate(1))}")
+
+    async def fetch_random_answer(self) -> None:
+        if self._answered:
+            ask = self.random.choice([self._answered[-1], self.random.choice(self._answered)])
+            await self.fetch_answer(ask.answer["id"], ask.asker)
+
+    @asynccontextmanager
+    async def generate_load(
+        self, operation: Callable[[], Coroutine[Any, Any, object]], rate: float
+    ) -> AsyncIterator[None]:
+        """Start `operation` at Poisson arrival times, `rate` times per second, open-loop."""
+
+        async def start_operations() -> None:
+            next_start_s = time.monotonic()
+            while True:
+                next_start_s += self.random.expovariate(rate)
+                await asyncio.sleep(next_start_s - time.monotonic())
+                group.create_task(operation())
+
+        async with asyncio.TaskGroup() as group:
+            generator = group.create_task(start_operations())
+            yield
+            generator.cancel()
+
+    async def record_final_state(self) -> None:
+        await self.cluster.refresh_status()
+        await self.fetch_all_answers()
+        citations = [citation for ask in self._answered for citation in ask.answer["citations"]]
+        for silo, admin in self._admins.items():
+            references = list({item["reference"] for item in citations if item["silo"] == silo})
+            document_ids = await admin.resolve_references(references)
+            self.history.references[silo] = dict(zip(references, document_ids, strict=True))
+            self.history.usage[silo] = await admin.get_usage()
+        self.cluster.scan_nodes()
+
+    async def _record_command(self, call: Call, command: str, *arguments: str) -> None:
+        member, investigator = call.asker.split("/")
+        profile_file = self.cluster.get_member_file(member, "profile.toml")
+        options = ["--profile", profile_file, "--investigator", investigator, "--json"]
+        call.exit_code, call.output, errors = await run_command(command, *options, *arguments)
+        call.end_s = time.monotonic()
+        try:
+            result = json.loads(call.output)
+            if error := result.get("error"):
+                call.error_code, call.error_message = error["code"], error["message"]
+            else:
+                call.answer = result
+        except (ValueError, KeyError):
+            call.error_code, call.error_message = "malformed_output", errors
+
+
+async def _record_result(call: Call, result: Awaitable[object]) -> None:
+    try:
+        call.answer = msgspec.to_builtins(await result)
+    except RefusalError as error:
+        call.error_code, call.error_message = error.code, str(error)
+    except Exception as error:
+        call.error_code, call.error_message = "unexpected_exception", repr(error)
+    call.end_s = time.monotonic()
