@@ -3,10 +3,9 @@
     python -m benchmarks.peers HARNESS_DIRECTORY DATA_DIRECTORY fedanswer 120 --concurrency 128 256
 
 Everything after HARNESS_DIRECTORY goes to that directory's `run_benchmark.py`, which supplies the
-corpus, the queries, the phases and the accounting. Only the validity check is replaced. The peers
-return the top 10 whole documents for an OR of the terms, whereas an answer quotes excerpts of the
-documents that match well enough. Every silo still searches and releases its top passages, so a
-phase is valid if each excerpt holds a term, and the run fails unless the silos charged for them.
+corpus, the queries, the phases and the accounting. Its check of each reply is unchanged: an answer
+counts only if it quotes ten whole documents that each hold a term. The last line compares a sample
+of answers with exhaustive BM25 over all silos, and shows what one silo charged.
 """
 
 import argparse
@@ -14,11 +13,14 @@ import asyncio
 import os
 import sys
 import tempfile
+from collections import deque
+from collections.abc import Sequence
 from contextlib import AsyncExitStack
 from importlib import import_module
 from pathlib import Path
 from typing import Any
 
+import numpy as np
 import psutil
 
 from benchmarks.generated_cluster import report_progress, start_cluster
@@ -29,19 +31,38 @@ from fedanswer.workload.questions import INVESTIGATOR_COUNT
 from fedanswer.workload.report import format_figures
 
 MIN_PASSAGES_PER_QUERY = 2.9  # Of 3: a few queries have fewer than three hits in a silo.
+SAMPLE_SIZE = 30
+BM25_K1 = 1.2
 
 
-def classify_result(terms: list[str], result: Any) -> str:
-    if not all(any(term in text for term in terms) for text in result.texts):
-        return "invalid"
-    return "partial" if result.is_partial else "complete"
+def parse_words(texts: Sequence[str]) -> np.ndarray:
+    """Return the ranks of the words `wNNNNN`, one row for each of the equally long `texts`."""
+    characters = np.frombuffer(" ".join([*texts, ""]).encode(), np.uint8).reshape(len(texts), -1, 7)
+    return (characters[..., 1:6] - ord("0")) @ np.array([10_000, 1000, 100, 10, 1], np.uint16)
+
+
+def read_rows(data_directory: Path, silo_index: int) -> list[list[str]]:
+    path = import_module("workload").get_corpus_path(data_directory, silo_index)
+    return [row.split("\t") for row in path.read_text().splitlines()]
+
+
+def measure_precision(corpus: np.ndarray, terms: list[str], excerpts: list[str]) -> float:
+    """Return the share of `excerpts` whose BM25 score is among the ten best of `corpus`."""
+    scores, excerpt_scores = np.zeros(len(corpus)), np.zeros(len(excerpts))
+    for term in np.unique(parse_words(terms)):
+        documents = np.flatnonzero(corpus == term) // corpus.shape[1]
+        counts = np.bincount(documents, minlength=len(corpus))
+        excerpt_counts = (parse_words(excerpts) == term).sum(axis=1)
+        idf = np.log((len(corpus) + 1) / (np.count_nonzero(counts) + 0.5))
+        scores += idf * counts / (counts + BM25_K1)
+        excerpt_scores += idf * excerpt_counts / (excerpt_counts + BM25_K1)
+    return float(np.mean(excerpt_scores >= np.sort(scores)[-10]))
 
 
 def convert_corpus(data_directory: Path, silo_count: int, output_directory: Path) -> None:
     for index in range(silo_count):
-        with import_module("workload").get_corpus_path(data_directory, index).open() as rows:
-            documents = (Document(*row.rstrip("\n").split("\t")) for row in rows)
-            write_documents(output_directory / f"silo-{index:03d}.jsonl", documents)
+        documents = (Document(*row) for row in read_rows(data_directory, index))
+        write_documents(output_directory / f"silo-{index:03d}.jsonl", documents)
 
 
 def create_peer_type(settings: dict[str, object]) -> type:
@@ -53,6 +74,7 @@ def create_peer_type(settings: dict[str, object]) -> type:
         async def start(self) -> None:
             self.stack = AsyncExitStack()
             self.answer_count = self.excerpt_count = self.query_count = 0
+            self.sample: deque[tuple[list[str], list[str]]] = deque(maxlen=SAMPLE_SIZE)
             corpus_directory = Path(self.stack.enter_context(tempfile.TemporaryDirectory()))
             convert_corpus(self.work_directory, self.silo_count, corpus_directory)
             context = start_cluster(corpus_directory, **settings)
@@ -62,6 +84,14 @@ def create_peer_type(settings: dict[str, object]) -> type:
                 self.processes[role] += map(psutil.Process, node.pids)
             client = AsyncClient.from_profile(self.cluster.get_profile_path("silo-000"))
             self.client = await self.stack.enter_async_context(client)
+
+        def list_processes(self, role: str) -> list[psutil.Process]:
+            """The harness would list only its own descendants, which forked silos are not."""
+            return self.processes[role]
+
+        def read_private_memory_gb(self) -> float:
+            usages = [each.memory_info() for row in self.processes.values() for each in row]
+            return sum(usage.rss - usage.shared for usage in usages) / 1e9
 
         async def send_query(self, terms: list[str], silo_timeout_s: float | None) -> Any:
             self.query_count += 1
@@ -73,6 +103,7 @@ def create_peer_type(settings: dict[str, object]) -> type:
             excerpts = [citation.excerpt for citation in answer.citations if citation.excerpt]
             self.answer_count += 1
             self.excerpt_count += len(excerpts)
+            self.sample.append((terms, excerpts))
             return harness.QueryResult(excerpts, bool(answer.missed_deadline))
 
         async def stop(self) -> None:
@@ -83,10 +114,14 @@ def create_peer_type(settings: dict[str, object]) -> type:
         def check_releases(self) -> None:
             config_path = self.cluster.get_silo_config_path(self.cluster.silo_names[-1])
             passage_count = sum(SiloAdmin.from_config(config_path).get_usage().values())
+            silos = (read_rows(self.work_directory, index) for index in range(self.silo_count))
+            corpus = np.concatenate([parse_words([text for _, text in rows]) for rows in silos])
+            precisions = [measure_precision(corpus, *item) for item in self.sample]
             figures = {
                 "cpu_count": len(os.sched_getaffinity(0)),
                 "passages_per_silo_per_answer": round(passage_count / self.answer_count, 2),
                 "excerpts_per_answer": round(self.excerpt_count / self.answer_count, 2),
+                "precision_at_10": round(float(np.mean(precisions)), 3),
             }
             report_progress(format_figures(figures))
             if passage_count < MIN_PASSAGES_PER_QUERY * self.answer_count:
@@ -108,7 +143,6 @@ def main() -> None:
     sys.path.append(settings.pop("harness_directory"))
     runner = import_module("run_benchmark")
     runner.PEER_TYPES = {"fedanswer": create_peer_type(settings)}
-    import_module("harness").classify_result = classify_result
     runner.main()
 
 
