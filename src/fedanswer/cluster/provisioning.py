@@ -132,8 +132,7 @@ def _read_newest_chain(layout: Layout, topology: Topology) -> PolicyChain:
     chain = PolicyChain.read(layout.policy_file)
     for config in _read_silo_configs(layout, topology):
         if config.service_id is not None:
-            silo_chain = TrustDirectory(config.trust_directory).read_chain(chain.service_id)
-            chain.extend(silo_chain.signed_policies)
+            chain.extend(TrustDirectory(config.trust_directory).read_unverified_policies())
     return chain
 
 

@@ -12,7 +12,7 @@ import msgspec
 
 from fedanswer.config import read_json, write_json
 from fedanswer.directories import lock_directory
-from fedanswer.protocol.policy import Measurement, PolicyChain
+from fedanswer.protocol.policy import Measurement, PolicyChain, SignedPolicy
 from fedanswer.protocol.signatures import Signed
 
 
@@ -35,6 +35,9 @@ class TrustDirectory:
 
     def read_chain(self, service_id: str) -> PolicyChain:
         return PolicyChain.read(self._chain_path, service_id)
+
+    def read_unverified_policies(self) -> list[SignedPolicy]:
+        return read_json(self._chain_path, list[SignedPolicy])
 
     def write_chain(self, chain: PolicyChain) -> None:
         """Store `chain`, unless the stored chain is at least as long."""
