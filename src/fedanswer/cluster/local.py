@@ -5,12 +5,13 @@ import shutil
 import signal
 import time
 from collections.abc import Callable, Sequence
-from contextlib import ExitStack
+from contextlib import ExitStack, closing
 from itertools import islice
 from pathlib import Path
 from typing import Self
 
 from fedanswer.cluster import corpus as corpora
+from fedanswer.cluster.fork_server import ForkServer
 from fedanswer.cluster.planning import check_settings, plan_topology
 from fedanswer.cluster.processes import Supervisor
 from fedanswer.cluster.provisioning import create_storage_key, provision_cluster
@@ -109,6 +110,7 @@ class LocalCluster:
                 silo_names = list(corpora.list_sources(corpus))
             check_settings(settings, silo_names, previous)
             was_running = previous is not None and self._is_running()
+            fork_server = stack.enter_context(closing(ForkServer(self.layout)))
             try:
                 measurement = self._install_image(image_file, settings)
                 if previous and self._is_running():
@@ -119,7 +121,7 @@ class LocalCluster:
                 write_json(self.layout.topology_file, previous or topology)
                 provision_cluster(self.layout, topology, measurement, previous)
                 write_json(self.layout.topology_file, topology)
-                self._start_all_nodes()
+                self._start_all_nodes(fork_server)
                 if corpus:
                     corpora.import_corpus(self.layout, corpus, self._report)
                 self._wait_until_settled()
@@ -219,18 +221,21 @@ class LocalCluster:
         for roles in _STOP_ORDER:
             self._supervisor.stop_nodes(self._list_nodes(*roles))
 
-    def _start_all_nodes(self) -> None:
+    def _start_all_nodes(self, fork_server: ForkServer) -> None:
         replicas, silos = self._list_nodes("replica"), self._list_nodes("silo")
         self._report(f"Starting {len(replicas)} attested replicas and {len(silos)} silos.")
         self._start_nodes(self._list_nodes("platform"))
         operator_nodes = replicas + self._list_nodes("coordinator")
         self._start_nodes(operator_nodes, lambda status: status.state != "starting")
         _retry_while_unavailable(lambda: create_storage_key(self.layout, self.topology))
-        self._start_nodes(self._list_nodes("gateway") + silos)
+        self._start_nodes(self._list_nodes("gateway") + silos, fork_server=fork_server)
         self._start_nodes(operator_nodes)
 
     def _start_nodes(
-        self, nodes: Sequence[Node], is_started: Callable[[NodeStatus], bool] | None = None
+        self,
+        nodes: Sequence[Node],
+        is_started: Callable[[NodeStatus], bool] | None = None,
+        fork_server: ForkServer | None = None,
     ) -> None:
         """Start a few `nodes` per CPU at a time, so that no handshake times out in the backlog."""
         is_started = is_started or (lambda node: node.state == "connecting" or _is_settled(node))
@@ -239,7 +244,7 @@ class LocalCluster:
         deadline_s = time.monotonic() + START_TIMEOUT_S
         while True:
             for node in islice(queue, window - len(pending)):
-                self._supervisor.start_node(node)
+                self._supervisor.start_node(node, fork_server)
                 pending.add(node.name)
             if not pending:
                 return

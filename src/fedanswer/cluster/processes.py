@@ -11,6 +11,7 @@ from contextlib import suppress
 from pathlib import Path
 from typing import Literal, NamedTuple
 
+from fedanswer.cluster.fork_server import ForkServer
 from fedanswer.cluster.settings import Layout, Node
 from fedanswer.config import read_json
 from fedanswer.directories import lock_directory
@@ -55,21 +56,27 @@ class Supervisor:
             return "stopped"
         return "paused" if "paused" in states else "running"
 
-    def start_node(self, node: Node) -> None:
+    def start_node(self, node: Node, fork_server: ForkServer | None = None) -> None:
         """Start `node`, or resume it if it is paused, without waiting for it to serve."""
         with lock_directory(self._layout.get_config_file(node).parent):
             if self.get_state(node) == "stopped":
-                self._spawn_process(node)
+                self._start_process(node, fork_server)
             else:
                 self.signal_node(node, signal.SIGCONT)
 
-    def _spawn_process(self, node: Node) -> None:
+    def _start_process(self, node: Node, fork_server: ForkServer | None) -> None:
         self.stop_nodes([node])  # A replica that lost one enclave may still be stopping the rest.
         self._get_enclave_pid_file(node).unlink(missing_ok=True)
-        log_file = self._layout.get_log_file(node)
-        log_file.parent.mkdir(exist_ok=True)
+        self._layout.get_log_file(node).parent.mkdir(exist_ok=True)
         self._layout.get_data_directory(node).mkdir(mode=0o700, parents=True, exist_ok=True)
-        with log_file.open("ab") as log:
+        if fork_server and node.role == "silo":
+            pid = fork_server.start_silo(node.name)
+        else:
+            pid = self._spawn_process(node)
+        self._get_pid_file(node).write_text(self._identify_process(pid))
+
+    def _spawn_process(self, node: Node) -> int:
+        with self._layout.get_log_file(node).open("ab") as log:
             process = subprocess.Popen(
                 self._build_command(node),
                 cwd=self._layout.directory,
@@ -78,8 +85,8 @@ class Supervisor:
                 stderr=log,
                 start_new_session=True,
             )
-        self._get_pid_file(node).write_text(self._identify_process(process.pid))
         threading.Thread(target=process.wait, daemon=True).start()  # Reaps the process.
+        return process.pid
 
     def signal_node(self, node: Node, signal_number: int) -> None:
         _send_signal(self.get_pids(node), signal_number)
