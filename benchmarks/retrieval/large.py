@@ -36,6 +36,12 @@ def measure_cpu_s() -> float:
     return time.process_time() + children.ru_utime + children.ru_stime
 
 
+def measure_run_queue_wait_s() -> float:
+    """Return how long this process's threads have been runnable without a CPU."""
+    paths = Path("/proc/self/task").glob("*/schedstat")
+    return sum(int(path.read_text().split()[1]) for path in paths) / 1e9
+
+
 def run_import(arguments: argparse.Namespace) -> None:
     count = arguments.documents
     batches = (
@@ -146,13 +152,14 @@ def run_load(arguments: argparse.Namespace) -> None:
             futures.append(executor.submit(search_batch, batch, scheduled_time))
         stopped.set()
         latencies_ms, failure_counts = zip(*(future.result() for future in futures), strict=True)
-        elapsed_s = time.monotonic() - start
+        elapsed_s, wait_s = time.monotonic() - start, measure_run_queue_wait_s()
     print_result(
         p50_ms=np.percentile(latencies_ms, 50),
         p99_ms=np.percentile(latencies_ms, 99),
         max_ms=max(latencies_ms),
         failure_count=sum(failure_counts),
         used_cores=(measure_cpu_s() - start_cpu_s) / elapsed_s,
+        run_queue_wait_s=wait_s,
         peak_resident_gib=resource.getrusage(resource.RUSAGE_SELF).ru_maxrss / 2**20,
         **writer.result(),
     )

@@ -2,7 +2,7 @@
 
 import time
 from collections.abc import Iterable, Iterator, Mapping, Sequence
-from contextlib import ExitStack, closing
+from contextlib import ExitStack, closing, suppress
 from pathlib import Path
 from typing import Self, get_args
 
@@ -17,7 +17,7 @@ from fedanswer.retrieval.engine import load_engine
 from fedanswer.retrieval.importing import Importer
 from fedanswer.retrieval.kernels.layout import ABSENT
 from fedanswer.retrieval.merging import Merger
-from fedanswer.retrieval.searching import Searcher
+from fedanswer.retrieval.searching import MIN_PARALLEL_PASSAGES, Searcher
 from fedanswer.retrieval.store import DocumentStore, report_storage_errors
 from fedanswer.retrieval.types import (
     DEFAULT_ENGINE,
@@ -26,7 +26,7 @@ from fedanswer.retrieval.types import (
     ImportBatch,
     ImportCounts,
 )
-from fedanswer.retrieval.warm_up import prepare_kernels
+from fedanswer.retrieval.warm_up import load_indexing_kernels, prepare_kernels
 from fedanswer.retrieval.workers import WorkerPool
 
 _REPEATED_SEARCH_TIMEOUT_S = 1.0
@@ -70,6 +70,9 @@ class Collection:
             self._importer = Importer(self._store, workers, self._merger.wait_for_merges)
             searcher = Searcher(load_engine(engine), kinds, builder.model, thread_count)
             self._searcher = enter(closing(searcher))
+            if self.passage_count >= MIN_PARALLEL_PASSAGES:
+                with suppress(OSError):  # A full disk must not prevent searches.
+                    load_indexing_kernels()
             self._resources = stack.pop_all()
 
     def __enter__(self) -> Self:

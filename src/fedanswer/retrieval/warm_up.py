@@ -22,6 +22,8 @@ from fedanswer.retrieval.snapshot import SegmentView, Snapshot
 from fedanswer.retrieval.store import pack_references
 from fedanswer.retrieval.types import EngineName
 
+_REFERENCES = pack_references([bytes(REFERENCE_BYTES)])
+
 
 def prepare_kernels(engine: EngineName, has_embeddings: bool) -> None:
     """Compile what this machine has not compiled, and load the kernels on the query path."""
@@ -31,16 +33,20 @@ def prepare_kernels(engine: EngineName, has_embeddings: bool) -> None:
         _run_group(group)
 
 
+def load_indexing_kernels() -> None:
+    """Load the kernels of merges, whose first use would otherwise hold the GIL for 150 ms."""
+    with tempfile.TemporaryDirectory() as directory:
+        builder = SegmentBuilder(Path(directory))
+        encoded = msgspec.msgpack.encode(Document("1", "One passage."))
+        segment = builder.open_segment(builder.build_segment([encoded], _REFERENCES, False))
+        builder.merge_segments(Snapshot([SegmentView(segment)]), False)
+
+
 def _run_group(group: str) -> None:
-    references = pack_references([bytes(REFERENCE_BYTES)])
     if group == "indexing":
-        with tempfile.TemporaryDirectory() as directory:
-            builder = SegmentBuilder(Path(directory))
-            encoded = msgspec.msgpack.encode(Document("1", "One passage."))
-            segment = builder.open_segment(builder.build_segment([encoded], references, False))
-            builder.merge_segments(Snapshot([SegmentView(segment)]), False)
+        load_indexing_kernels()
     elif group == "reply":
-        Snapshot([]).find_documents(references)
+        Snapshot([]).find_documents(_REFERENCES)
         _run_engine(lambda _search, _query_indexes: None)
     else:
         _run_engine(_search_nearest if group == "nearest" else load_engine(cast(EngineName, group)))
