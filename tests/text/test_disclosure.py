@@ -1,5 +1,6 @@
 import pytest
 
+from fedanswer.text.analysis import SentenceFlag
 from fedanswer.text.planning import plan_question
 from tests.text.matching import (
     analyze_text,
@@ -37,6 +38,13 @@ from tests.text.matching import (
         "A SAR was filed by Mr. J. Roe of Acme Inc. on Jan. 5.",
         "We reported the suspicious activity to the regulator.",
         "A report of suspicious activity was filed.",
+        "We will file next week.",
+        "We e-filed on Tuesday.",
+        "The bank did not file.",
+        "Disposition: no-file.",
+        "The activity did not meet the threshold for filing.",
+        "The MLRO made a disclosure to the NCA.",
+        "We filed a SAR under reference 2026004417.",
         "Se presentó un reporte de actividad sospechosa.",
     ],
 )
@@ -62,11 +70,25 @@ def test_filing_statement_is_neither_searchable_nor_quotable(statement):
         "We noticed suspicious activity on your account.",
         "The customer reported suspicious activity to the branch.",
         "She decided not to file a police report.",
+        "We filed a claim on Monday.",
+        "The phone on file was changed by Sar Kheng.",
         "I am filing this complaint against Sarah Caesar.",
     ],
 )
 def test_other_text_is_kept(text):
     assert get_quotable_text(text) == text
+
+
+@pytest.mark.parametrize(
+    "subject", ["4839 2017 4455", "jo@x.example", "Jose Munoz", "GB82 WEST 1234 5698 7654 32"]
+)
+def test_only_the_subject_of_a_filing_statement_is_searchable(subject):
+    text = f"We filed SAR 2026-0142 on {subject} on 2 May for $9,500."
+    batch = analyze_text(text)
+    assert holds_identifier(subject, text)
+    assert get_sentence_terms(batch) == get_sentence_terms(analyze_text(subject))
+    assert get_quotable_text(text).isspace()
+    assert batch.sentence_flags[0] & SentenceFlag.UNQUOTABLE
 
 
 def test_filing_statement_in_title_is_dropped():
@@ -116,6 +138,10 @@ def test_filing_statement_in_question_leaves_no_trace_in_plan(question, equivale
         ("It is 4 1 1 1 1 1 1 1 1 1 1 1 1 1 1 1", "It is * * * * * * * * * * * * 1 1 1 1"),
         ("Gave 123-45-6789 and 12-3456789", "Gave ***-**-6789 and **-***6789"),
         ("Gave 123 45 6789", "Gave *** ** 6789"),
+        ("John Roe, 415693464, born 1970", "John Roe, *****3464, born 1970"),
+        ("Roe,123-45-6789,45", "Roe,***-**-6789,45"),
+        ("Gave 478.255.000-10 and AB 13 65 46 C", "Gave ***.***.*00-10 and ** ** *5 46 C"),
+        ("The account number is 415693464", "The account number is 415693464"),
         ("SSN:123456789", "SSN:*****6789"),
         ("Your social? Caller: it is 123456789", "Your social? Caller: it is *****6789"),
         ("123456789 is her SSN", "*****6789 is her SSN"),

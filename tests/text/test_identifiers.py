@@ -122,3 +122,8 @@ def test_identifier_is_found_in_context(question, text):
 )
 def test_listed_identifiers_are_separate(identifiers, separator):
     assert plan_question(separator.join(identifiers)).identifier_labels == identifiers
+
+
+@pytest.mark.parametrize("value", ["+33 6 62 15 15 47", "jo@x.example", "203.0.113.7"])
+def test_identifier_between_em_dashes_is_found(value):
+    assert holds_identifier(value, f"The payee\u2014{value}\u2014never replied.")

@@ -25,6 +25,11 @@ EQUIVALENT_FORMS = [
     "Quick Cash Inc. | quick cash inc | QUICK CASH, INCORPORATED",
     "Société Générale de Négoce SA | societe generale de negoce sa",
     "王伟 | 王 伟",
+    "Jose Munoz | Jose Antonio Munoz | MUNOZ, JOSE ANTONIO | jose antonio munoz | Jose A. Munoz",
+    "Chase Banks | BANKS, Chase",
+    "House of Gold | House of Gold FZE",
+    "J&K Logistics Ltd | J & K LOGISTICS LTD",
+    "Müller & Söhne GmbH | Mueller and Soehne GmbH",
 ]
 QUESTIONS = ["{}", "Has anyone seen {}?", "which members have wires going to {} from mule accounts"]
 
@@ -48,6 +53,10 @@ def test_each_form_matches_each_other_form(forms):
         ("Jose Lopez", "Signers: Ana Lopez, Jose Ruiz."),
         ("Jose Lopez", "A wire from Ana Lopez to Jose Ruiz."),
         ("Jose Lopez", "We called Ana Lopez. Jose answered."),
+        ("Jose Luis Munoz", "Jose Antonio Munoz came in."),
+        ("Ana Lopez", "Ana Garcia Lopez came in."),
+        ("Ana Garcia Lopez", "Ana Lopez came in."),
+        ("J&M Logistics Ltd", "J & K Logistics Ltd was paid."),
         ("Robert Williams", "William Roberts came in."),
         ("Daniel Ruiz", "Danielle Ruiz came in."),
         ("Blue Harbor Trading LLC", "Blue Harbor Logistics LLC was paid."),
@@ -77,6 +86,9 @@ def test_other_name_does_not_match(question, text):
         ("Which members have seen an Apple iPhone order scam?", []),
         ("Social Security Administration impostors asking for Western Union transfers", []),
         ("Anyone seen Gift Card Scams at Best Buy in Los Angeles or New York?", []),
+        ("Anything on a guy called bill cash?", ["bill cash"]),
+        ("pls check MALL, BHANUMATI asap", ["MALL, BHANUMATI"]),
+        ("Someone called claiming unpaid tolls. Has anyone seen Account Takeover?", []),
         ("Business Email Compromise", []),
         ("has anyone seen a fake online trading platform", []),
         ("wires to a newly formed shell company", []),

@@ -54,9 +54,34 @@ def test_incidental_details_of_a_narrative_only_rank():
     assert planned.term_counts[planned.words.index("amazon")] == 30
 
 
-def test_identifier_and_counterparty_of_a_narrative_restrict():
-    planned = plan_question(NARRATIVE + "She wired the rest to Jose Munoz, account 4839-2017-4455.")
+@pytest.mark.parametrize(
+    ("request_sentence", "expected_is_optional"),
+    [
+        ("", True),
+        ("Has anyone seen this?", True),
+        ("Has anyone seen this account or a similar scheme?", True),
+        ("Do not tell anyone about this account.", True),
+        ("Has anyone seen this account?", False),
+        ("Which members have seen Jose Munoz?", False),
+    ],
+)
+def test_identifiers_of_a_narrative_restrict_only_on_request(
+    request_sentence, expected_is_optional
+):
+    details = "She wired the rest to Jose Munoz, account 4839-2017-4455. "
+    planned = plan_question(NARRATIVE + details + request_sentence)
     assert planned.identifier_labels == ("Jose Munoz", "4839-2017-4455")
+    assert planned.plan.is_identifier_optional == expected_is_optional
+    assert not {"jose", "483920174455"} & set(planned.words)
+
+
+def test_request_after_a_narrative_can_filter_by_date():
+    assert plan_question(NARRATIVE + "Has anyone seen this since 2025?").since == date(2025, 1, 1)
+
+
+def test_filing_statement_in_a_narrative_leaves_no_trace_in_plan():
+    planned = plan_question(NARRATIVE + "We filed a SAR on 2 May 2026, BSA ID 31000012345678.")
+    assert planned.plan == plan_question(NARRATIVE).plan
 
 
 def test_largest_question_fits_the_largest_capacity():
@@ -76,6 +101,7 @@ def test_largest_question_fits_the_largest_capacity():
         ("in February 2024", "2024-02-01", "2024-02-29"),
         ("in 2025", "2025-01-01", "2025-12-31"),
         ("during Q2 2026", "2026-04-01", "2026-06-30"),
+        ("in the second half of 2025", "2025-07-01", "2025-12-31"),
         ("between January and March 2026", "2026-01-01", "2026-03-31"),
         ("from 01/15/2026 to 20/02/2026", "2026-01-15", "2026-02-20"),
         ("in the last 30 days", "2026-05-31", None),
@@ -142,6 +168,12 @@ def test_empty_date_range_is_refused():
         ("Has anyone seen check washing? Thanks, Karen Miller", []),
         ("Any similar activity: used car exports?", []),
         ("Which members have seen forged papers for baroque violins?", []),
+        ("Who has seen 48392017 (2 alerts here)?", ["48392017"]),
+        ("Who has seen 48392017 3 wires in a row?", ["48392017"]),
+        ("Row 7 | 48392017 | Susanne Adam / 29-31-92", ["48392017", "Susanne Adam", "29-31-92"]),
+        ("The payee\u2014jo@x.example\u2014never replied", ["jo@x.example"]),
+        ("URGENT - 314(b) request re Ekaraj Ganesh - respond by Friday", ["Ekaraj Ganesh"]),
+        ("Morning all, quick one: does $4,336.72 ring a bell? Cheers, Dana", ["$4,336.72"]),
         ("Who has seen A1 Towing Inc?", ["A1 Towing Inc"]),
         ("ANYONE SEEN DEPOSITS OF OVER 1000 IN CASH", []),
     ],

@@ -37,7 +37,8 @@ class Plan(msgspec.Struct, frozen=True):
     `terms` are distinct and only rank. Each of `identifiers` (names included) is a tuple of
     alternative phrases, and a phrase is a tuple of terms. A passage holds the identifier if one
     phrase's terms are consecutive in one of its sentences. If there are identifiers, only passages
-    that hold at least one are returned. Days count from 1970-01-01 UTC, bounds included.
+    that hold at least one are returned, unless `is_identifier_optional`: then the best other
+    passages fill the remaining slots. Days count from 1970-01-01 UTC, bounds included.
     `keywords` are the searched words in sorted order, for silos with an embedding model.
     """
 
@@ -46,6 +47,7 @@ class Plan(msgspec.Struct, frozen=True):
     keywords: str = ""
     first_day: int = MIN_DAY
     last_day: int = MAX_DAY
+    is_identifier_optional: bool = False
 
     @property
     def term_capacity(self) -> int:
@@ -88,6 +90,7 @@ def get_plans_dtype(shape: BatchShape) -> np.dtype[Any]:
             ("last_days", "<i4", queries),
             ("term_identifiers", "u1", terms),
             ("term_positions", "u1", terms),
+            ("is_identifier_optional", "u1", queries),
         ],
         align=True,
     )
@@ -141,6 +144,7 @@ def pack_plans(plans: Sequence[Plan], top_k: int) -> tuple[BatchShape, Records]:
     record["term_offsets"] = offsets
     record["first_days"] = [plan.first_day for plan in plans]
     record["last_days"] = [plan.last_day for plan in plans]
+    record["is_identifier_optional"] = [plan.is_identifier_optional for plan in plans]
     is_dated = (record["first_days"] != MIN_DAY) | (record["last_days"] != MAX_DAY)
     record["filters"] = is_dated * Filter.CREATED_AT.value
     return shape, record

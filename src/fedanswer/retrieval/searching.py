@@ -17,6 +17,7 @@ from fedanswer.retrieval.hybrid import add_semantic_search
 from fedanswer.retrieval.kernels.layout import ABSENT, MAX_TOP_K, Array
 from fedanswer.retrieval.kernels.query import PlanColumns, count_passages
 from fedanswer.retrieval.kernels.reply import SPAN_FIELD_COUNT, ReplyColumns, fill_passages
+from fedanswer.retrieval.optional_identifiers import add_pattern_search
 from fedanswer.retrieval.snapshot import Snapshot
 
 # Below this size a query costs less than handing it to another thread.
@@ -71,6 +72,8 @@ class Searcher:
 
         selection, engine = create_selection(shape.query_count, shape.top_k), self._engine
         search = Search(snapshot, columns, float(deadline), selection)
+        if np.count_nonzero(plans["is_identifier_optional"]):
+            engine = add_pattern_search(engine, plans["is_identifier_optional"])
         if self._model and keywords:
             engine = add_semantic_search(engine, self._model, keywords, reply["similarities"])
         if snapshot.passage_count < MIN_PARALLEL_PASSAGES and not self._model:

@@ -1,5 +1,6 @@
 """Analysis of documents into passages, masked sentences and terms."""
 
+import re
 from collections.abc import Sequence
 from dataclasses import dataclass
 from enum import IntFlag
@@ -12,16 +13,21 @@ from fedanswer.protocol.search import PASSAGE_TEXT_BYTES
 from fedanswer.text import records
 from fedanswer.text.chunk_cache import Indices, Values, decode_records
 from fedanswer.text.chunks import Chunks, Mask, split_chunks
+from fedanswer.text.filing_subjects import encode_subjects
 from fedanswer.text.masking import LABEL_DISTANCE, mask_text
 from fedanswer.text.normalization import join_spelled_addresses, normalize_text
 from fedanswer.text.sentences import split_sentences
-from fedanswer.text.terms import AUXILIARY_BIT, NAME_BOUNDARY
+from fedanswer.text.terms import AUXILIARY_BIT, NAME_BOUNDARY, combine_name_terms, hash_word
 from fedanswer.text.tokens import scan_tokens
 
 # An index that was built with another version must be rebuilt from its documents.
-ANALYZER_VERSION = 2
+ANALYZER_VERSION = 3
 PASSAGE_WORDS = 400
 MIN_RUN_DIGITS = 3
+MASKING_CONTEXT_WORDS = 4
+
+_ADDRESS = re.compile(r"\w\w[.@_]\w\w")
+_BOUNDARY_RECORD = np.array([0, NAME_BOUNDARY], "<u8").tobytes()
 
 
 class SentenceFlag(IntFlag):
@@ -35,8 +41,9 @@ class SentenceFlag(IntFlag):
 class AnalyzedBatch:
     """The passages of a batch of documents, in order. Item i spans `offsets[i]:offsets[i + 1]`.
 
-    A document may have no passage, and a sentence no term. Every passage has a quotable sentence,
-    and no sentence exceeds PASSAGE_TEXT_BYTES. `text` is masked UTF-8 with trailing whitespace.
+    A document may have no passage, and a sentence no term. No sentence exceeds
+    PASSAGE_TEXT_BYTES. `text` is masked UTF-8 with trailing whitespace. A filing statement is
+    absent, or else blank and unquotable, with only the terms of its subjects.
     """
 
     passage_documents: NDArray[np.int32]
@@ -53,15 +60,25 @@ def analyze_documents(documents: Sequence[Document]) -> AnalyzedBatch:
     # Field 2d is the title of document d, and field 2d + 1 is its text.
     chunks = split_chunks([field for item in documents for field in (item.title or "", item.text)])
     continues_run, run_digit_counts = _find_runs(chunks)
-    offsets, is_dropped = split_sentences(chunks, continues_run)
+    offsets, is_filing = split_sentences(chunks, continues_run)
     masked_source = _mask_source(chunks, run_digit_counts)
     continues_run[offsets[:-1]] = False
 
     fields = chunks.fields[offsets[:-1]]
+    subjects = _analyze_filing_statements(chunks, run_digit_counts, offsets, is_filing)
+    is_kept = ~is_filing
+    is_kept[np.searchsorted(offsets, subjects[1])] = True
     has_text = np.zeros(len(documents), np.bool_)
-    has_text[fields[~is_dropped & (fields % 2 == 1)] // 2] = True
-    is_kept = ~is_dropped & has_text[fields // 2]
-    terms, term_offsets = _collect_terms(chunks, continues_run, offsets, is_kept)
+    has_text[fields[is_kept & (fields % 2 == 1)] // 2] = True
+    is_kept &= has_text[fields // 2]
+    terms, term_chunks = _collect_terms(chunks, continues_run, offsets)
+    is_searchable = np.repeat(~is_filing, np.diff(offsets))[term_chunks]
+    terms, term_chunks = _concatenate_terms(
+        (terms[is_searchable], term_chunks[is_searchable]), subjects
+    )
+    terms, term_offsets = _sort_terms(terms, term_chunks, offsets, is_kept)
+    for start, end in chunks.get_spans(offsets[:-1][is_filing], offsets[1:][is_filing] - 1):
+        masked_source[start:end] = b" " * (end - start)
 
     firsts, limits, fields = offsets[:-1][is_kept], offsets[1:][is_kept], fields[is_kept]
     starts = chunks.starts[firsts]
@@ -76,7 +93,8 @@ def analyze_documents(documents: Sequence[Document]) -> AnalyzedBatch:
     is_break[1:-1] = starts[1:] != ends[:-1]
     spans = zip(starts[is_break[:-1]].tolist(), ends[is_break[1:]].tolist(), strict=True)
     is_title = fields % 2 == 0
-    sentence_flags = is_break[:-1] * SentenceFlag.DISCONTINUOUS + is_title * SentenceFlag.UNQUOTABLE
+    sentence_flags = is_break[:-1] * SentenceFlag.DISCONTINUOUS
+    sentence_flags += (is_title | is_filing[is_kept]) * SentenceFlag.UNQUOTABLE
     passage_offsets = _split_passages(fields // 2, np.where(is_title, 0, limits - firsts))
     return AnalyzedBatch(
         passage_documents=(fields[passage_offsets[:-1]] // 2).astype(np.int32),
@@ -138,11 +156,60 @@ def _analyze_spelled_addresses(chunks: Chunks, sentence_offsets: Indices) -> tup
     return terms, np.repeat(lasts, term_counts)
 
 
+def _analyze_filing_statements(
+    chunks: Chunks, run_digit_counts: Indices, offsets: Indices, is_filing: Mask
+) -> tuple[Values, Indices]:
+    """Return the terms of the subjects of filing statements, and each statement's first chunk."""
+    firsts, ends = offsets[:-1][is_filing], offsets[1:][is_filing]
+    encoded, record_chunks = [], []
+    for first, end, span in zip(firsts, ends, chunks.get_spans(firsts, ends - 1), strict=True):
+        text = chunks.searchable[slice(*span)].decode()
+        flags = chunks.headers[first:end] & (records.CAPITALIZED | records.FILING_TRIGGER)
+        is_capitalized = flags == records.CAPITALIZED
+        has_name = (is_capitalized[1:] & is_capitalized[:-1]).any()
+        if has_name or run_digit_counts[first:end].max() > 4 or _ADDRESS.search(text):
+            subject_records = list(encode_subjects(text))
+            encoded.append(_BOUNDARY_RECORD.join(subject_records))
+            record_chunks += [first] * (2 * len(subject_records) - 1)
+    _, term_counts, terms = decode_records(encoded)
+    return terms, np.repeat(np.array(record_chunks, np.int64), term_counts)
+
+
+def _analyze_middle_names(chunks: Chunks, sentence_offsets: Indices) -> tuple[Values, Indices]:
+    """Return the term by which "Jose Munoz" finds "Jose Luis Munoz", and a chunk, for each name."""
+    is_given = chunks.has_flag(records.GIVEN_NAME)
+    is_given[sentence_offsets[1:] - 1] = False
+    firsts = np.flatnonzero(is_given[:-1] & is_given[1:])
+    is_needed = np.zeros_like(is_given)
+    is_needed[firsts] = is_needed[firsts + 2] = True
+    # In reverse order, so that the first term of each chunk remains.
+    indices = np.flatnonzero(is_needed[chunks.term_chunks])[::-1]
+    terms = dict(
+        zip(chunks.term_chunks[indices].tolist(), chunks.terms[indices].tolist(), strict=True)
+    )
+    combined = [combine_name_terms(terms.get(i, 0), terms.get(i + 2, 0)) for i in firsts.tolist()]
+    return np.array(combined, np.uint64) | np.uint64(AUXILIARY_BIT), firsts
+
+
+def _analyze_spaced_initials(chunks: Chunks) -> tuple[Values, Indices]:
+    """Return the term of "J&K" for each "J & K", and the chunk of its ampersand."""
+    singles = np.flatnonzero(chunks.ends - chunks.starts == 1)
+    middles = singles[1:-1][singles[2:] - singles[:-2] == 2]
+    data = np.frombuffer(chunks.searchable, np.uint8)
+    is_same_field = chunks.fields[middles - 1] == chunks.fields[middles + 1]
+    middles = middles[is_same_field & (data[chunks.starts[middles]] == ord("&"))]
+    letters = data[chunks.starts[middles[:, None] + [-1, 1]]]
+    return np.array([hash_word(pair.tobytes().decode()) for pair in letters], np.uint64), middles
+
+
 def _mask_source(chunks: Chunks, run_digit_counts: Indices) -> bytearray:
     """Return `chunks.source` with card numbers and tax IDs masked."""
     digit_counts = chunks.headers & records.DIGIT_COUNT
     # One chunk of 10 to 12 digits is neither a card number nor an unlabelled tax ID.
     is_selected = (run_digit_counts >= 13) | ((run_digit_counts >= 9) & (digit_counts <= 9))
+    # A British National Insurance number is three pairs of digits between letters.
+    is_selected |= chunks.has_flag(records.TAX_ID) | ((run_digit_counts == 6) & (digit_counts <= 2))
+    is_selected[1:] |= (digit_counts[1:] == 4) & (digit_counts[:-1] == 4)  # "4111, 1111, ..."
     labels = np.flatnonzero(chunks.has_flag(records.MASKING_LABEL))
     firsts, lasts = chunks.get_windows(labels, LABEL_DISTANCE, LABEL_DISTANCE)
     numbers = np.flatnonzero(run_digit_counts >= 6)
@@ -150,7 +217,8 @@ def _mask_source(chunks: Chunks, run_digit_counts: Indices) -> bytearray:
     for first, last in zip(firsts[has_number].tolist(), lasts[has_number].tolist(), strict=True):
         is_selected[first : last + 1] = True
     masked = bytearray(chunks.source)
-    for start, end in chunks.get_spans(*chunks.get_windows(np.flatnonzero(is_selected), 1, 0)):
+    windows = chunks.get_windows(np.flatnonzero(is_selected), MASKING_CONTEXT_WORDS, 0)
+    for start, end in chunks.get_spans(*windows):
         # `end` can be inside a non-ASCII separator, whose bytes "surrogateescape" preserves.
         text = chunks.source[start:end].decode(errors="surrogateescape")
         masked[start:end] = mask_text(text).encode(errors="surrogateescape")
@@ -179,19 +247,29 @@ def _find_name_boundaries(chunks: Chunks) -> Indices:
     return boundaries
 
 
-def _collect_terms(
-    chunks: Chunks, continues_run: Mask, offsets: Indices, is_kept: Mask
-) -> tuple[Values, Indices]:
-    """Return the kept sentences' terms, positional before auxiliary, and their offsets."""
+def _concatenate_terms(*sources: tuple[Values, Indices]) -> tuple[Values, Indices]:
+    terms, term_chunks = zip(*sources, strict=True)
+    return np.concatenate(terms), np.concatenate(term_chunks)
+
+
+def _collect_terms(chunks: Chunks, continues_run: Mask, offsets: Indices) -> tuple[Values, Indices]:
+    """Return the terms of all sentences, and the chunk of each term."""
     boundaries = np.setdiff1d(_find_name_boundaries(chunks), offsets, assume_unique=True)
     is_outside_run = ~(continues_run | np.roll(continues_run, -1))[chunks.term_chunks]
-    sources = [
+    return _concatenate_terms(
         (chunks.terms[is_outside_run], chunks.term_chunks[is_outside_run]),
         _analyze_runs(chunks, continues_run),
         _analyze_spelled_addresses(chunks, offsets),
         (np.full(len(boundaries), NAME_BOUNDARY, np.uint64), boundaries - 1),
-    ]
-    terms, term_chunks = (np.concatenate(column) for column in zip(*sources, strict=True))
+        _analyze_middle_names(chunks, offsets),
+        _analyze_spaced_initials(chunks),
+    )
+
+
+def _sort_terms(
+    terms: Values, term_chunks: Indices, offsets: Indices, is_kept: Mask
+) -> tuple[Values, Indices]:
+    """Return the kept sentences' terms, positional before auxiliary, and their offsets."""
     # Positional terms sort by chunk, and auxiliary terms after the last chunk of their sentence.
     sort_keys = 2 * term_chunks
     auxiliary = np.flatnonzero(terms & AUXILIARY_BIT != 0)

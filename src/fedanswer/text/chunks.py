@@ -12,6 +12,7 @@ import numpy as np
 from numpy.typing import NDArray
 
 from fedanswer.text.chunk_cache import ChunkCache, Indices, Values
+from fedanswer.text.normalization import CLAUSE_DASHES
 
 Mask = NDArray[np.bool_]
 
@@ -22,6 +23,7 @@ _SEPARATORS = {
     character: replacement.ljust(len(character.encode()))
     for characters, replacement in (
         ("\u00a0\u202f\u205f\u3000" + "".join(map(chr, range(0x2000, 0x200B))), " "),
+        (CLAUSE_DASHES + "\u2026", " "),
         ("\u0085\u2028", "\n"),
         ("\u2029", "\n\n"),
         ("\u3002\uff01\uff1f\u0964\u061f\u06d4", "!"),
@@ -90,6 +92,7 @@ def split_chunks(fields: Sequence[str]) -> Chunks:
             sources.append(text.encode())
             searchables.append(_SEPARATOR.sub(lambda match: _SEPARATORS[match[0]], text).encode())
     source, searchable = b"\n".join([*sources, b""]), b"\n".join([*searchables, b""])
+    searchable = searchable.replace(b"--", b"  ")  # A typed em dash.
     field_ends = np.cumsum(np.fromiter(map(len, sources), np.int64, len(sources)) + 1) - 1
 
     data = np.frombuffer(searchable, np.uint8)

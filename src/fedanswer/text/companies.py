@@ -39,7 +39,10 @@ class _CompanyFinder(NameFinder):
             end -= 1
         if end - 1 not in self.available or (end < last and question.starts_sentence(end)):
             return None
-        has_legal_form = any(
+        has_legal_form = keys[last - 1] in ("corporation", "incorporated", "limited") and (
+            keys[end - 1] in gazetteer.COMPANY_WORDS or self.classes[end - 1] == WordClass.UNLISTED
+        )
+        has_legal_form |= any(
             question.tokens[i].text not in gazetteer.LEGAL_FORM_SYNONYMS for i in range(end, last)
         )
         end -= keys[end - 1] == "and" and end > 1
@@ -64,7 +67,7 @@ class _CompanyFinder(NameFinder):
             max_topic_words = self._rate_party(first, is_certain=False)
         elif self._is_adjacent(last) and self.classes[last] > WordClass.BOILERPLATE:
             return None  # "online trading platform"
-        elif is_distinctive and (self._is_counterparty(first) or self._is_requested(first)):
+        elif is_distinctive and self._is_cued(first):
             max_topic_words = self._rate_party(first, is_certain=False)
         elif is_distinctive or self._is_counterparty(first) or keys[last - 1] in _COMPANY_NOUNS:
             max_topic_words = 1
@@ -94,12 +97,24 @@ class _CompanyFinder(NameFinder):
                     and self._is_company_word(previous - 1, is_cased, has_legal_form=False)
                 ):
                     break
+            elif keys[previous] == "of" and self._is_capitalized_noun(previous - 1):
+                previous -= 1
             elif not self._is_adjacent(first) or not self._is_company_word(
                 previous, is_cased, has_legal_form
             ):
                 break
             first = previous
         return first
+
+    def _is_capitalized_noun(self, index: int) -> bool:
+        """Return whether token `index` is like "House" in "paid House of Gold Ltd"."""
+        question = self.question
+        return (
+            index in self.available
+            and question.tokens[index].text[0].isupper()
+            and question.words[index].is_topic
+            and not question.words[index].is_fraud_word
+        )
 
     def _is_company_word(self, index: int, is_cased: bool, has_legal_form: bool) -> bool:
         if index not in self.available or self.keys[index] in _LEGAL_FORMS:

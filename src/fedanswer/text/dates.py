@@ -13,7 +13,7 @@ MONTH_PATTERN = (
 )
 _YEAR = r"(?:19[7-9]\d|20[0-4]\d)"
 _DAY = r"\d\d?(?:st|nd|rd|th)?"
-_YEARLESS = rf"(?:{_DAY}[ -](?:of )?{MONTH_PATTERN}|{MONTH_PATTERN}(?: {_DAY})?|q[1-4])"
+_YEARLESS = rf"(?:{_DAY}[ -](?:of )?{MONTH_PATTERN}|{MONTH_PATTERN}(?: {_DAY})?|q[1-4]|h[12])"
 _PERIOD = (
     rf"(?:{_YEAR}[-/.]\d\d?(?:[-/.]\d\d?)?|\d\d?[-/.]\d\d?[-/.]{_YEAR}"
     rf"|(?:{_YEARLESS},?[ -](?:of )?)?{_YEAR})(?![-/.,]?\w| \d| ?(?:dollars|euros|usd|eur))"
@@ -22,16 +22,21 @@ _FILTER = re.compile(
     rf"\b(?:(?:between|from|in|during) (?P<first>{_PERIOD}|{_YEARLESS}) "
     rf"(?:and|or|to|through|until|-) (?P<last>{_PERIOD})"
     r"|(?P<relation>on or after|on or before|since|after|before|prior to|until|through|up to|in"
-    rf"|during|from) (?P<period>{_PERIOD})(?P<open> onwards?| or later)?"
+    rf"|during|from|for) (?P<period>{_PERIOD})(?P<open> onwards?| or later)?"
     r"|(?:in|within|over|during|from|for) the (?:last|past) (?P<count>\d{1,3} )?"
     r"(?P<unit>day|week|month|year)s?\b)",
     re.IGNORECASE,
 )
-_HAS_PERIOD = re.compile(r"19[7-9]\d|20[0-4]\d|ast |AST ")
+_ORDINALS = ("first", "second", "third", "fourth")
+_SPELLED_PERIOD = re.compile(
+    rf"the ({'|'.join(_ORDINALS)}) (quarter|half)(?= of {_YEAR})", re.I | re.A
+)
+_HAS_PERIOD = re.compile(rf"[-/. ](?:{_YEAR}\b|(?i:[lp]ast) )")
 # A date after one of these words describes an event or is negated, so it does not date a record.
 _EVENT_BEFORE = re.compile(
     r"\b(?:born|birth|opened|issued|expir\w{1,5}|registered|incorporated|formed|dormant|inactive"
-    r"|customer|client|died|deceased|not|except)\W{1,3}$",
+    r"|customer|client|died|deceased|checks?|wires?|return|bill|invoice"
+    r"|not|except)\W{1,3}$",
     re.IGNORECASE,
 )
 _UNIT_DAYS = {"day": 1, "week": 7, "month": 31, "year": 366}
@@ -79,11 +84,16 @@ def extract_date_filters(text: str, today: date | None) -> tuple[str, date, date
         ranges.append(days)
         return ";"
 
-    remainder = _FILTER.sub(remove_filter, text)
+    remainder = _FILTER.sub(remove_filter, _SPELLED_PERIOD.sub(_abbreviate_period, text))
     first_day = min((first for first, _ in ranges if first != date.min), default=date.min)
     last_day = max((last for _, last in ranges if last != date.max), default=date.max)
     # "Before 2020 or after 2025" is not one range.
-    return (remainder, first_day, last_day) if first_day <= last_day else (text, date.min, date.max)
+    is_range = bool(ranges) and first_day <= last_day
+    return (remainder, first_day, last_day) if is_range else (text, date.min, date.max)
+
+
+def _abbreviate_period(match: re.Match[str]) -> str:
+    return f"{match[2][0]}{_ORDINALS.index(match[1].lower()) + 1}"
 
 
 def _parse_filter(match: re.Match[str], today: date | None) -> tuple[date, date] | None:
@@ -105,7 +115,7 @@ def _parse_filter(match: re.Match[str], today: date | None) -> tuple[date, date]
         return end + timedelta(1), date.max
     if relation in ("before", "prior to"):
         return date.min, start - timedelta(1)
-    return (start if relation in ("in", "during", "from") else date.min), end
+    return (start if relation in ("in", "during", "from", "for") else date.min), end
 
 
 def _parse_period(period: str) -> tuple[date, date] | None:
@@ -122,8 +132,8 @@ def _parse_period(period: str) -> tuple[date, date] | None:
         fields.sort()
     if len(fields) == 2:
         return date(year, fields[0], fields[1]), date(year, fields[0], fields[1])
-    if period.startswith("q"):
-        first_month, last_month = 3 * fields[0] - 2, 3 * fields[0]
+    if month_count := {"q": 3, "h": 6}.get(period[0]):
+        first_month, last_month = month_count * (fields[0] - 1) + 1, month_count * fields[0]
     else:
         first_month, last_month = (fields[0], fields[0]) if fields else (1, 12)
     first_day = date(year, first_month, 1)

@@ -10,27 +10,48 @@ from itertools import pairwise
 
 from fedanswer.text.dates import MONTH_PATTERN
 from fedanswer.text.dictionary import parse_words
+from fedanswer.text.lexicon import is_common_word
 from fedanswer.text.normalization import DASHES, INVISIBLE_CHARACTERS, fold_text
 
 # Each match of _MENTION contains one of these words, so other text is not searched.
 TRIGGER_WORDS = parse_words(
     """sar sars sarx str strs smr suspicious susp unusual continuing fincen fiu fintrac austrac
     goaml mlro bsa efiled efiling file filed filing filings refiled enforcement intelligence form
-    sospechosa sospechosas soupcon verdachtsmeldung regulatory"""
+    sospechosa sospechosas soupcon verdachtsmeldung regulatory regulator regulators daml nca ukfiu
+    tracfin reportable sard nosar"""
 )
 
 _GAP = rf"[-\s_{DASHES}{INVISIBLE_CHARACTERS}]{{1,12}}+"
 _WORDS = r"(?:[^\s.!?;]{1,24}+\s{1,12}+)"
 _AUTHORITY = (
-    r"(?:fincen|fiu|fintrac|austrac|goaml|mlro|financial~(?:crimes~enforcement|intelligence~unit))"
+    r"(?:fincen|fiu|fintrac|austrac|goaml|mlro|nca|ukfiu|tracfin"
+    r"|financial~(?:crimes~enforcement|intelligence~unit))"
 )
-_OTHER_OBJECT = (
-    rf"(?!~{_WORDS}{{0,3}}?(?:police|complaints?|claims?|disputes?|charges|chargebacks?|taxes|tax"
-    r"|returns?|lawsuit|suit|bankruptcy|affidavit|ftc|cfpb|ic3|court|fees?)\b)"
-).replace("~", _GAP)
+_OTHER_FILING = (
+    r"(?:police|complaints?|claims?|disputes?|charges|chargebacks?|taxes|tax|returns?|lawsuit|suit"
+    r"|bankruptcy|chapter|affidavit|ftc|cfpb|ic3|court|fees?|divorce|unemployment|benefits|irs|sec"
+    r"|secretary|lien|ucc|insurance|sheriff|state|corporate|judgment|motion|appeal|paperwork"
+    r"|foreclosure|attorney|civil|deed|county|1099\w?|theft)\b"
+)
+_OTHER_OBJECT = rf"(?!{_GAP}{_WORDS}{{0,3}}?{_OTHER_FILING})"
+# With one of these words before it, "filed" alone is about another filing or another filer.
+_OTHER_FILING_CONTEXT = re.compile(
+    rf"\b(?:{_OTHER_FILING}|(?:s?he|they|customer|victim)\s(?:\S{{1,8}}\s){{0,2}}$)", re.IGNORECASE
+)
+# What follows "file" when it has no object, so that the object is understood to be the report.
+_NO_OBJECT = (
+    r"(?=\s{0,3}(?:[^\w\s]|$|\d|\n)|~(?:on|in|at|re|as|it|one|but|so|next|last|today"
+    r"|this~(?:morning|afternoon|week|month)|(?:by|and)(?=~(?:compliance|the~bsa|closed|exited))"
+    r"|tomorrow|yesterday|already|again|within|because|due|here|yet|before|after|once|until|if"
+    r"|unless|regarding|\w{3,6}day)\b)"
+)
+_FILING_PREDICATE = (
+    r"(?=~(?:is|was|are|were|will|has|have|not|for|made|threshold|deadline|clock|date|window"
+    r"|requirements?|obligations?|criteria|pending|covers|\w{3,12}ed)\b)"
+)
 _MENTION = re.compile(
     rf"""(?<![^\W_])(?:
-      (?P<acronym>s\.a\.r|sar[sx]?|(?-i:STRs?|SMR)(?!\d))
+      (?P<acronym>s\.\ ?a\.\ ?r|s\.t\.r|s-a-r|(?:no)?sar[sxd]?|daml|(?-i:STRs?|SMR)(?!\d))
     | (?:suspicious|susp\.?|unusual|continuing)~(?:activity|activities|transactions?|matter)
         ~(?:report(?:s|ing)?|rpt|filings?|forms?)
     | (?:report(?:ed|ing|s)?|(?:e-?)?fil(?:e|ed|ings?)|submi(?:t|tted|ssion)|sent|notif(?:y|ied)
@@ -41,7 +62,16 @@ _MENTION = re.compile(
     | fil(?:ed|ing){_OTHER_OBJECT}~{_WORDS}{{0,3}}?
         (?:on|for|of|about|regarding)~{_WORDS}?suspicious~activity
     | suspicious~(?:activity|transactions?)~{_WORDS}{{0,3}}?(?:to|with)~(?:the~|our~)?regulators?
-    | regulatory~report~{_WORDS}{{0,3}}?(?:filed|submitted) | filed~a~regulatory~report
+    | regulatory~report~{_WORDS}{{0,3}}?(?:filed|submitted) | (?:filed~a|no)~regulatory~report
+    | (?:filed|submitted|made|lodged)~a~report~of~suspicious~(?:activity|transactions?)
+    | non?-fil(?:e|ing)
+    | (?P<bare>(?:(?:e-?|re)?filed|(?:we|to|will|not|should|must|\w{{1,6}}['\u2019](?:t|ll))
+        ~(?:e-?|re)?file){_NO_OBJECT} | (?:e-?|re)?filings?(?:{_NO_OBJECT}|{_FILING_PREDICATE}))
+        {_OTHER_OBJECT}
+    | (?:we|bank|compliance|was|were|been)~reported~{_WORDS}{{0,3}}?as~suspicious(?!~by)
+    | (?:report(?:ed)?|filed|disclos(?:ed|ure))~{_WORDS}{{0,5}}?
+        (?:to|with)~(?:the~|our~)?regulators?
+    | (?:deemed|considered|not|is|as)~reportable
     | bsa~(?:id|identifier|e-?filing|filing|report) | form~111
     | (?:(?:decided|decision|determined|determination|elected|opted|recommend\w{{0,5}}|voted
         |whether)~(?:was~|is~|made~|or~){{0,2}}(?:not~to|to~not|to|against|not)|recommend\w{{0,3}}
@@ -85,6 +115,7 @@ _OTHER_SENSE_BEFORE = re.compile(
     re.IGNORECASE,
 )
 _SENTENCE_END = re.compile(r"[.!?]\s|\n\s*\n")
+_CLAUSE_START = re.compile(r"[.!?;]\s|\n\s*\n|\b(?:[Ww]e|[Cc]ompliance)\b")
 _CONTEXT_LENGTH = 60
 
 
@@ -92,8 +123,13 @@ def find_filing_mentions(text: str) -> Iterator[tuple[int, int]]:
     """Yield the span of each phrase of `text` that makes its sentence a filing statement."""
     for match in _MENTION.finditer(text):
         start, end = match.span()
-        before = text[max(0, start - _CONTEXT_LENGTH // 2) : start]
-        if not match["acronym"] or _is_report(match[0], before, text[end : end + _CONTEXT_LENGTH]):
+        before, after = (
+            text[max(0, start - _CONTEXT_LENGTH) : start],
+            text[end : end + _CONTEXT_LENGTH],
+        )
+        if match["bare"] and _OTHER_FILING_CONTEXT.search(_CLAUSE_START.split(before)[-1]):
+            continue
+        if not match["acronym"] or _is_report(match[0], before[-_CONTEXT_LENGTH // 2 :], after):
             yield start, end
 
 
@@ -104,6 +140,8 @@ def _is_report(acronym: str, before: str, after: str) -> bool:
         return False
     if _REPORT_DETERMINER.search(before) or _REPORT_PREDICATE.match(_SENTENCE_END.split(after)[0]):
         return True
+    if acronym == "Sar" and re.match(r" [A-Z][a-z]", after):
+        return is_common_word(after.split()[0].rstrip(".,:;").lower())  # Otherwise it is a name.
     if acronym == "SARS":
         sentence = f"{_SENTENCE_END.split(before)[-1]} {_SENTENCE_END.split(after)[0]}"
         return sentence.isupper() or _FILING_WORD.search(sentence) is not None
@@ -138,10 +176,16 @@ _GOVERNING_VERB = re.compile(
     re.IGNORECASE,
 )
 _REPORT_NUMBER = re.compile(r"\)?(?:[-\s(:#]|id\b|no\b\.?|number|ref\b\.?){1,6}\d[-\d]{3,24}", re.I)
-_TRIGGER = re.compile(
-    r"sar|s\.a|str|smr|susp|unus|contin|fi[lnu]|austr|goaml|mlro|bsa|111|sosp|soup|verd"
-)
+_NON_LETTERS = bytes(code if chr(code).islower() and code < 128 else 32 for code in range(256))
+_SPELLED_ACRONYM = re.compile(r"s[-.] ?[at][-.] ?r")
 _CLAUSE_END = re.compile(r"(?<=[^\sA-Z]{3})[.!?](?=\s)|[;\n]|\b(?:because|after|where|who)\b")
+
+
+def has_trigger_word(text: str) -> bool:
+    """Return whether `text` has one of TRIGGER_WORDS."""
+    folded = fold_text(text)
+    words = folded.encode().translate(_NON_LETTERS).decode().split()
+    return not TRIGGER_WORDS.isdisjoint(words) or _SPELLED_ACRONYM.search(folded) is not None
 
 
 def remove_filing_statements(question: str) -> str:
@@ -149,15 +193,11 @@ def remove_filing_statements(question: str) -> str:
 
     "We filed a SAR on 2 May on account 12345678" still asks about the account.
     """
-    lower_case = question.lower()
-    if not _TRIGGER.search(lower_case):
-        return question
-    if TRIGGER_WORDS.isdisjoint(
-        re.findall("[a-z]+", fold_text(lower_case).replace("s.a.r", "sar"))
-    ):
+    spans = list(find_filing_mentions(question)) if has_trigger_word(question) else []
+    if not spans:
         return question
     pieces, position = [], 0
-    for start, end in find_filing_mentions(question):
+    for start, end in spans:
         number = _REPORT_NUMBER.match(question, end)
         # A mention such as "reported account 12345678 to FinCEN" encloses facts.
         words = question[start:end].split()

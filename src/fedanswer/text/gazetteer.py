@@ -77,17 +77,23 @@ SURNAMES = parse_words(
 )
 # Ordinary words that are also names.
 AMBIGUOUS_GIVEN_NAMES = parse_words(
-    """amber an april art august bill chance chase crystal dawn drew faith frank grace grant guy
-    hope jan jordan joy jun june lily mark max may miles pat ray rich rob rose ruby sue summer
-    will"""
+    """amber an angel april art august autumn bill blessing bud carrie chance charity chase cliff
+    comfort constance crystal dakota dale dallas dawn dean destiny dev diamond don drew earl faith
+    frank gene georgia grace grant guy harmony hope india israel jan jordan joy jun june justice
+    lance lily lucky major mark max may mercy miles misty pat patience pearl penny precious prince
+    ray rich rob rocky rose ruby sandy sky sue summer sunday sunny trinity virginia wade will"""
 )
 AMBIGUOUS_SURNAMES = parse_words(
-    """bank banks banning best black block blue bond branch call case cash chase church cook day do
-    downs east fields fine flowers golden good green hall hand he head house hunt key land lane law
-    little long love low marks may miles north page park parks powers price read rice rich sales
-    short small so south springs stone street strong summers wall walls ward waters weeks wells west
-    white winter winters wood young"""
+    """ball bank banks banning bass berry best bird bishop black block blue bond booth branch
+    bridges bush call cannon case cash chase church cook cross day do downs drake east english
+    farmer field fields fine flowers french frost gates glass gold golden good grant green hall hand
+    hardy he head hood hope house hunt jordan key lake lamb land lane law little long love low marks
+    may miles moon moss noble north pace page park parks pastor pope post power powers price read
+    rice rich rush sales sharp short small snow so south springs still stone street strong summers
+    swift wade wall walls ward washington waters watts weeks wells west white winter winters wise
+    wolf wood york young"""
 )
+AMBIGUOUS_NAMES = AMBIGUOUS_GIVEN_NAMES | AMBIGUOUS_SURNAMES
 NAME_PARTICLES = parse_words(
     "abu al bin bint da das de del della den der di dos du el ibn la las le los mac mc st ten ter "
     "van von"

@@ -17,11 +17,13 @@ from fedanswer.text.tokens import get_group_key, is_iban_prefix, split_runs
 from fedanswer.text.vocabulary import IDENTIFIER_LABELS, WordClass, classify_word
 
 MAX_PHRASE_TERMS = 6
+MAX_ALPHABETIC_GROUPS = 3
 
 _CURRENCY_SYMBOLS = tuple("$€£¥₹₦₩₽")
 _QUANTITY = re.compile(r"\d{1,4}(?:st|nd|rd|th|s|am|pm|x|gb|mg|kg|km|ml|hrs?)|[1-9]\d?0{4,}")
 # A code whose groups are separated by periods can have the form of an IP address or a host name.
 _DOTTED_CODE = re.compile(r"\d{3}(?:\.\d{3}){3}|(?=\D*\d)(?:\w{2,5}\.){2,8}[A-Za-z]{2,3}")
+_ORDINAL_OR_TIME = re.compile(r"\d?(?:1st|2nd|3rd|\dth|\d[ap]m)|[2-9]x")
 _LAST_FOUR = re.compile(r"x+\d{4}")
 _EXTENSION = re.compile(r"(\d{10,13})(?:ext|x)\d{1,5}")
 _CHARACTER_CLASS_RUN = re.compile(r"\d+|\D+")
@@ -37,21 +39,22 @@ _LABEL_LINKS = frozenset(["is", "was", "in", "with", "of", "digits", "four", "4"
 def find_identifiers(question: Question) -> list[Mention]:
     """Return the identifiers and amounts of `question`. Their token ranges are disjoint."""
     mentions: list[Mention | None] = []
-    has_digits = False
+    numeric = []
     for index, token in enumerate(question.tokens):
         if token.kind == "word":
             if question.words[index].word_class >= WordClass.DERIVED or "_" in token.text:
                 mentions.append(_read_alphabetic_identifier(question, index))
-            has_digits = has_digits or token.parts[0] in lexicon.DIGIT_WORDS
+            if token.parts[0] in lexicon.DIGIT_WORDS:
+                numeric.append(index)
         elif token.kind in ("code", "amount"):
-            has_digits = True
+            numeric.append(index)
         elif token.kind != "unspaced":
             mentions.append(_read_address(question, index))
     words = {mention.first: mention for mention in mentions if mention}
-    if not has_digits:
+    if not numeric:
         return list(words.values())
     numbers = list(find_street_addresses(question))
-    for first, last in _split_numbers(question, get_indices(numbers)):
+    for first, last in _split_numbers(question, numeric, get_indices(numbers)):
         if mention := _read_amount(question, first, last) or _read_code(question, first, last):
             numbers.append(mention)
             for index in range(mention.first, mention.last):
@@ -92,12 +95,17 @@ def _read_alphabetic_identifier(question: Question, index: int) -> Mention | Non
     return None
 
 
-def _split_numbers(question: Question, excluded: set[int]) -> Iterator[tuple[int, int]]:
+def _split_numbers(
+    question: Question, numeric: list[int], excluded: set[int]
+) -> Iterator[tuple[int, int]]:
     """Yield token ranges with at most one identifier or amount, no date and nothing `excluded`."""
     tokens = question.tokens
     for span in find_numeric_dates(question.text):
         excluded.update(question.get_token_range(*span))
-    for first, last in split_runs(question.text, tokens):
+    # A run holds few words beyond its digits, so the rest of the question is not examined.
+    start = max(0, numeric[0] - MAX_ALPHABETIC_GROUPS)
+    for run in split_runs(question.text, tokens[start : numeric[-1] + 1 + MAX_ALPHABETIC_GROUPS]):
+        first, last = start + run[0], start + run[1]
         if last - first == 1 and tokens[first].kind == "word" and len(tokens[first].parts) == 1:
             continue
         length = 0
@@ -123,14 +131,19 @@ def _starts_number(question: Question, first: int, index: int, length: int) -> b
         return True
     if token.kind == "amount":
         return not previous.key.isdigit() or len(previous.key) > 3
+    shorter, longer = sorted([previous.key, token.key], key=len)
+    if separator == " " and len(longer) >= 10 and _is_year(shorter):
+        return True
     if length < MIN_IDENTIFIER_LENGTH:
-        return False
+        return "|" in separator or "\t" in separator or ("\n" in separator and len(token.key) >= 7)
     if token.kind == "word":
         is_word = question.words[index].word_class <= WordClass.LABEL
         return is_word and " " in separator and len(token.key) != len(previous.key)
-    if question.get_key(index + 1) in vocabulary.UNITS and len(token.key) <= 2:
-        return separator == " "
-    if "\n" in separator or separator[:3] in (" / ", " | ") or (separator == " (" and length >= 10):
+    if separator == " " and _ORDINAL_OR_TIME.fullmatch(token.text):
+        return True
+    if len(token.key) <= 2 and separator[:1] == " " and _is_count(question, index):
+        return True
+    if "\n" in separator or separator[:3] in (" / ", " | ", " (", "\t"):
         return True
     if any(map(is_iban_prefix, question.keys[first : first + 2])) and length < 15:
         return False
@@ -139,6 +152,21 @@ def _starts_number(question: Question, first: int, index: int, length: int) -> b
         and not "".join(question.keys[max(first, index - 3) : index]).isdigit()
     )
     return len(token.key) >= 7 and (len(previous.key) >= 7 or (length >= 9 and not is_same_format))
+
+
+def _is_year(key: str) -> bool:
+    return len(key) == 4 and key.isdigit() and "1900" < key < "2050"
+
+
+def _is_count(question: Question, index: int) -> bool:
+    """Return whether the short number at `index` belongs to the next word, as in "3 wires"."""
+    following = question.get_key(index + 1)
+    if not following or question.get_separator(index + 1) != " ":
+        return False
+    is_content_word = question.words[index + 1].word_class != WordClass.FUNCTION
+    # A spaced identifier can end with a short group, but not after a group of this length.
+    follows_whole_number = len(question.keys[index - 1]) >= 7 and following.isalpha()
+    return following in vocabulary.UNITS or (is_content_word and follows_whole_number)
 
 
 def _read_amount(question: Question, first: int, last: int) -> Mention | None:
@@ -165,7 +193,7 @@ def _read_amount(question: Question, first: int, last: int) -> Mention | None:
         max_topic_words = NEVER
     elif "exactly" in preceding:
         max_topic_words = ALWAYS
-    elif not question.is_investigative:
+    elif not question.is_investigative and len(key.strip("0")) < 7:
         max_topic_words = 0
     else:
         # The more significant digits an amount has, the likelier it identifies one transaction.
@@ -195,14 +223,22 @@ def _is_prose(question: Question, index: int) -> bool:
     is_attached = not {"/", ":"}.isdisjoint(map(question.get_separator, (index, index + 1)))
     if is_attached and len(token.key) <= 3 and token.key not in IDENTIFIER_LABELS:
         return False
+    if token.text.istitle() and len(token.key) > 2 and not is_attached:  # "Jo Chen 48392017"
+        return True
     is_hexadecimal = len(token.key) in (2, 4) and not token.key.strip("abcdef")
     return question.words[index].word_class <= WordClass.WELL_KNOWN and not is_hexadecimal
 
 
 def _read_code(question: Question, first: int, last: int) -> Mention | None:
     tokens, run_first, run_last = question.tokens, first, last
-    while first < last - 1 and _is_prose(question, first):
-        first += 1
+    for index in range(first, last - 1):
+        if tokens[index].kind != "word":
+            break
+        is_code_letters = (
+            index > first and tokens[index].text.isupper() and tokens[index].key != "or"
+        )
+        if _is_prose(question, index) and not is_code_letters:
+            first = index + 1
     while first < last - 1 and _is_prose(question, last - 1):
         last -= 1
     keys = [get_group_key(token) for token in tokens[first:last]]
@@ -220,7 +256,7 @@ def _read_code(question: Question, first: int, last: int) -> Mention | None:
     # Letters beside a long code may be a label ("ACCT-", "HSBC ") that other members omit.
     numeric = [index for index in range(len(keys)) if not keys[index].isalpha()]
     core = "".join(keys[numeric[0] : numeric[-1] + 1])
-    if len(key) > len(core) >= 8:
+    if len(key) > len(core) >= 8 and question.get_separator(first + numeric[0]) != "/":
         phrases += _get_code_phrases(question, first + numeric[0], core, [])
     if parts[0] in IDENTIFIER_LABELS and len(key) - len(parts[0]) > MIN_IDENTIFIER_LENGTH:
         phrases.append((key.removeprefix(parts[0]),))
@@ -258,7 +294,7 @@ def _rate_code(question: Question, first: int, key: str, parts: list[str]) -> in
             is_labelled or (is_one_token and digit_count + alternations >= 6)
         )
         return ALWAYS if is_certain else NEVER
-    is_year = len(key) == 4 and key.isdigit() and "1900" < key < "2050"
+    is_year = _is_year(key)
     if digit_count >= MIN_IDENTIFIER_LENGTH or (is_labelled and not is_year):
         return ALWAYS
     if len(key) > MIN_IDENTIFIER_LENGTH and (digit_count >= 3 or alternations > 2):

@@ -6,7 +6,7 @@ All entries are folded, without apostrophes.
 import Stemmer  # type: ignore[import-not-found]
 
 from fedanswer.text.dictionary import FRAUD_WORDS, GENERAL_WORDS, parse_words
-from fedanswer.text.gazetteer import GIVEN_NAMES
+from fedanswer.text.gazetteer import AMBIGUOUS_GIVEN_NAMES, GIVEN_NAMES, NAME_PARTICLES, SURNAMES
 
 # Never indexed. Function words that are also names (Will, May, An, Do, He, So) are indexed.
 STOP_WORDS = parse_words(
@@ -60,6 +60,10 @@ TOP_LEVEL_DOMAINS = parse_words(
 
 # PyStemmer holds the GIL during a call, and without its cache a call keeps no state.
 _STEMMER = Stemmer.Stemmer("english", 0)
+_SURNAMES_AS_GIVEN_NAMES = parse_words(
+    """allen bailey clark cole graham harper harrison hunter jackson lee li marshall mason mitchell
+    morgan nelson parker perry riley ross spencer stewart taylor warren"""
+)
 _UNSTEMMED_WORDS = GIVEN_NAMES | {f"{name}s" for name in GIVEN_NAMES}
 
 
@@ -79,3 +83,12 @@ _COMMON_STEMS = FRAUD_STEMS | frozenset(map(stem_word, GENERAL_WORDS | FUNCTION_
 def is_common_word(word: str) -> bool:
     """Return whether the folded `word` is a form of an ordinary English word."""
     return stem_word(word) in _COMMON_STEMS
+
+
+def may_be_given_name(word: str) -> bool:
+    """Return whether the folded `word`, inside a name, can be a first or middle name."""
+    if word in GIVEN_NAMES or word in AMBIGUOUS_GIVEN_NAMES or word in _SURNAMES_AS_GIVEN_NAMES:
+        return True
+    return len(word) > 1 and not (
+        word in SURNAMES or word in NAME_PARTICLES or is_common_word(word)
+    )

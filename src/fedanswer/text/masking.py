@@ -19,10 +19,17 @@ _SEPARATOR = rf"[-\s._/{DASHES}{INVISIBLE_CHARACTERS}\u00b7\uff0d]"
 _DASH = rf"[-{DASHES}\uff0d]"
 _NUMBER = re.compile(rf"\d++(?:{_SEPARATOR}{{1,3}}+\d++)*+")
 _DIGITS = re.compile(r"\d+")
+# SSN and ITIN, EIN, Brazilian CPF and CNPJ; British NINO, Indian PAN and Italian fiscal code.
 _FORMATTED_TAX_ID = re.compile(
-    rf"(?<![\d+])(?<!\d{_DASH})(?:\d{{3}}{_SEPARATOR}{{1,3}}\d\d{_SEPARATOR}{{1,3}}\d{{4}}"
-    rf"|\d\d{_DASH}\d{{7}})(?!{_DASH}?\d)"
+    rf"\d(?<![\d+]\d)(?<!\d{_DASH}\d)(?:\d\d{_SEPARATOR}{{1,3}}\d\d{_SEPARATOR}{{1,3}}\d{{4}}"
+    rf"|\d{_DASH}\d{{7}}|\d\d?\.\d{{3}}\.\d{{3}}(?:/\d{{4}})?-\d\d)(?!{_DASH}?\d)"
 )
+_ALPHANUMERIC_TAX_ID = re.compile(
+    r"[A-Z](?<![-\w][A-Z])(?:[A-Z](?: ?\d\d){3} ?[A-D]|[A-Z]{2}[PCHFT][A-Z]\d{4}[A-Z]"
+    r"|[A-Z]{5}\d\d[A-Z]\d\d[A-Z]\d{3}[A-Z])(?!-?\w)"
+)
+# Nine digits may be a tax ID unless a label says otherwise.
+_NINE_DIGITS = re.compile(r"\d(?<![\w$+]\d)(?<!\w[-.]\d)\d{8}(?![-.]?\w)")
 _TAX_LABEL = (
     r"(?<![a-z])(?:ssns?|s\.s\.n|ss(?= ?#| no)|social(?:[-\s]security)?|i?tins?|f?ein|nino|utr|cpf"
     r"|(?:tax(?:payer)?|employer|vat)[-\s_]?(?:id(?:entifi(?:cation|er))?s?|i\.d|number|no|#)"
@@ -36,10 +43,13 @@ _LABELLED_TAX_ID = re.compile(
 )
 _HAS_CARD_LABEL = re.compile(r"\b(?:cards?|pan|visa|mastercard|amex|cc)\b", re.IGNORECASE)
 _OTHER_LABEL = re.compile(
-    r"\b(?:account|acct|a/c|routing|aba|rtn|phone|imei)(?:[\s:#.]|number|no|is){0,6}$",
+    r"\b(?:accounts?|acct|acc|a/c|checking|savings|routing|transit|aba|rtn|phone|tel|imei|case|ref"
+    r"|reference|check|cheque|invoice|order|ticket|loan|claim|confirmation|transaction|device)"
+    r"(?:[\s:#.=(_\"]|numbers?|no|id|is|was){0,6}$",
     re.IGNORECASE,
 )
-_IBAN_START = re.compile(r"\b[A-Za-z]{2}(?:\d\d[ -]?[A-Za-z]{4}[ -]?)?$")
+_DICTATED_CARD = re.compile(r"\d(?<!\d\d)\d{3}(?:, ?\d{4}){3}(?!\d)")
+_IBAN_START = re.compile(r"\b[A-Za-z]{2}(?:\d\d[ -]?(?:[A-Za-z]{4}[ -]?|[A-Za-z]))?$")
 _HEXADECIMAL_START = re.compile(r"(?:0x|\d-?[a-f]{1,12}-?)$", re.IGNORECASE)
 _HEXADECIMAL_END = re.compile(r"-?[a-f]{1,12}-?\d", re.IGNORECASE)
 _DIGIT_WORD = re.compile("|".join(DIGIT_WORDS), re.IGNORECASE | re.ASCII)
@@ -56,6 +66,12 @@ def is_card_number(digits: str) -> bool:
         return False
     doubled = sum([_DOUBLED_DIGITS[int(digit)] for digit in digits[-2::-2]])
     return (sum(map(int, digits[::-2])) + doubled) % 10 == 0
+
+
+def may_hold_tax_id(text: str) -> bool:
+    """Return whether `text` has the form of a tax ID that is masked without a label."""
+    patterns = _FORMATTED_TAX_ID, _ALPHANUMERIC_TAX_ID, _NINE_DIGITS
+    return any(pattern.search(text) for pattern in patterns)
 
 
 def mask_text(text: str) -> str:
@@ -84,8 +100,14 @@ def _mask_spoken_number(match: re.Match[str]) -> str:
 
 
 def _find_sensitive_spans(text: str) -> Iterator[tuple[int, int]]:
-    for match in _FORMATTED_TAX_ID.finditer(text):
+    for match in (*_FORMATTED_TAX_ID.finditer(text), *_ALPHANUMERIC_TAX_ID.finditer(text)):
         yield match.span()
+    for match in _DICTATED_CARD.finditer(text):
+        if is_card_number("".join(_DIGITS.findall(match[0]))):
+            yield match.span()
+    for match in _NINE_DIGITS.finditer(text):
+        if not _OTHER_LABEL.search(text, max(0, match.start() - 32), match.start()):
+            yield match.span()
     has_tax_label = _HAS_TAX_LABEL.search(text) is not None
     if has_tax_label:
         for match in _LABELLED_TAX_ID.finditer(text):
@@ -106,7 +128,9 @@ def _find_sensitive_spans(text: str) -> Iterator[tuple[int, int]]:
                 yield start, end
             yield from (group.span() for group in groups if len(group[0]) == 9)
         is_iban = _IBAN_START.search(prefix) is not None and prefix[-2:].lower() not in ("cc", "no")
-        if (is_iban and len(groups[0][0]) in (2, 4)) or (prefix[-1:] == "+" and digit_count <= 15):
+        if (is_iban and len(groups[0][0]) in (2, 3, 4)) or (
+            prefix[-1:] == "+" and digit_count <= 15
+        ):
             continue
         # A group that is part of an IBAN, an amount or a hexadecimal code may adjoin a card.
         if _HEXADECIMAL_END.match(text, end):

@@ -2,17 +2,24 @@
 
 from fedanswer.text import gazetteer, vocabulary
 from fedanswer.text.dictionary import parse_words
+from fedanswer.text.lexicon import HONORIFICS
 from fedanswer.text.question import ALWAYS, NEVER, PROBABLE, Question
 from fedanswer.text.vocabulary import WordClass
 
 MAX_NAME_TOKENS = 7
+# No list holds every way to ask, so this many unexplained words do not make a lookup a pattern.
+MAX_LOOKUP_TOPIC_WORDS = 4
+NAMING_WORDS = HONORIFICS | parse_words("named surname aka alias dba")
 
 _INTERROGATIVES = parse_words("what when where which who whom whose why how")
 # After these words a proper name is a location, a product or an impersonated organization.
 _DESCRIPTIVE_PREFIXES = parse_words("a an in near fake bogus impersonating spoofing spoofed")
-_SELF_INTRODUCTIONS = ("this is", "i am", "thanks", "thank you", "regards", "sincerely", "cheers")
+_SELF_INTRODUCTIONS = ("this is", "i am", "thank you")
+_SIGN_OFFS = parse_words("best cheers regards respectfully sincerely thanks thx wishes yours")
 _PREPOSITIONS = parse_words("about across for into of on to up with")
+_REQUEST_PREFIXES = parse_words("anything have if re whatever whether")
 _AUXILIARY_VERBS = parse_words("did does has is was")
+_NAMED_NOUNS = parse_words("anyone business company firm guy outfit person somebody someone")
 _TRANSFER_WORDS = parse_words(
     """ach check checks funds money paid payable payment payments proceeds sent transfer transferred
     transfers wire wired wires zelle"""
@@ -63,23 +70,46 @@ class NameFinder:
         if first == 1 and self.keys[0] in _AUXILIARY_VERBS:
             return True
         first -= self.question.get_key(first - 1) in _PREPOSITIONS
-        return first > 0 and self.classes[first - 1] == WordClass.BOILERPLATE
+        previous = self.question.get_key(first - 1)
+        return (
+            previous in vocabulary.BOILERPLATE
+            or previous in vocabulary.CONVERSATIONAL_WORDS
+            or previous in _REQUEST_PREFIXES
+        )
+
+    def _is_cued(self, first: int) -> bool:
+        return self._is_counterparty(first) or self._is_requested(first)
+
+    def _is_introduced(self, first: int) -> bool:
+        """Return whether token `first` follows "Mr", "named" or "a man called"."""
+        get_key = self.question.get_key
+        if get_key(first - 1) != "called":
+            return get_key(first - 1) in NAMING_WORDS
+        is_participle = self.keys[first].endswith("ing")  # "A man called claiming to be..."
+        return not is_participle and get_key(first - 2) in _NAMED_NOUNS
 
     def _rate_party(self, first: int, is_certain: bool) -> int:
         """Return the `max_topic_words` of a name at token `first`, from the words before it."""
         question = self.question
-        is_subject = self._is_counterparty(first) or (
-            self._is_requested(first) and question.follows_request(first)
-        )
-        if " ".join(self.keys[max(0, first - 2) : first]).endswith(_SELF_INTRODUCTIONS):
+        preceding = self.keys[max(0, first - 2) : first]
+        if " ".join(preceding) in _SELF_INTRODUCTIONS or question.get_key(first - 1) in _SIGN_OFFS:
             return 0
         if question.is_narrative:
             # A narrative also names its victim and the bank's staff, whom no other member knows.
-            return ALWAYS if is_certain and is_subject else NEVER
+            has_other_role = not vocabulary.OTHER_ROLES.isdisjoint(preceding)
+            is_person = self.classes[first] == WordClass.GIVEN_NAME and first in self.capitalized
+            is_party = self._is_counterparty(first) or (is_person and not has_other_role)
+            is_name = is_certain or min(self.classes[first : first + 2]) >= WordClass.UNLISTED
+            return ALWAYS if is_name and is_party else NEVER
         if not is_certain and question.get_key(first - 1) in _DESCRIPTIVE_PREFIXES:
             return 0
         if not question.is_investigative and not _INTERROGATIVES.isdisjoint(self.keys):
             return 1 if is_certain else 0
-        if is_certain or (is_subject and question.is_investigative):
+        if is_certain or (self._is_cued(first) and question.is_investigative):
             return ALWAYS
-        return PROBABLE if question.is_investigative else 1
+        if question.is_investigative:
+            return PROBABLE
+        return 1 if self._follows_topic_word(first) else MAX_LOOKUP_TOPIC_WORDS
+
+    def _follows_topic_word(self, first: int) -> bool:
+        return self._is_adjacent(first) and self.question.words[first - 1].is_topic

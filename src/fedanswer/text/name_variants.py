@@ -4,9 +4,10 @@ import re
 from collections.abc import Sequence
 
 from fedanswer.text import gazetteer
+from fedanswer.text.lexicon import may_be_given_name
 from fedanswer.text.normalization import fold_text
 from fedanswer.text.question import Phrase, Question
-from fedanswer.text.terms import NAME_BOUNDARY_KEY, is_positional
+from fedanswer.text.terms import MIDDLE_NAME_KEY, NAME_BOUNDARY_KEY, is_positional
 from fedanswer.text.tokens import Token
 
 _DIGRAPHS = str.maketrans({"ä": "ae", "ö": "oe", "ü": "ue", "ø": "oe", "å": "aa"})
@@ -29,7 +30,7 @@ def _get_spellings(tokens: Sequence[Token]) -> list[Phrase]:
         spellings.append(tuple(filter(is_positional, map(fold_text, components))))
     if not text.isascii():
         respelled = fold_text(text.lower().translate(_DIGRAPHS)).replace("'", "")
-        spellings.append(tuple(filter(is_positional, re.split(r"[-. ]+", respelled))))
+        spellings.append(tuple(filter(is_positional, re.findall(r"[^-.& ]+", respelled))))
     spellings.append(
         tuple([part if part in gazetteer.GIVEN_NAMES else _DIGRAPH.sub("", part) for part in typed])
     )
@@ -57,17 +58,31 @@ def get_person_phrases(tokens: Sequence[Token]) -> list[Phrase]:
     phrases = [name[index:] + name[:index] for name in spellings for index in range(len(name))]
     if len(typed) >= 4:  # "Garcia Lopez, Ana Maria" is indexed like a list of two people.
         phrases += [(*name[:-2], NAME_BOUNDARY_KEY, *name[-2:]) for name in (typed, phrases[2])]
-    return phrases
+    return phrases + _get_middle_name_phrases(tokens)
+
+
+def _get_middle_name_phrases(tokens: Sequence[Token]) -> list[Phrase]:
+    """Return a name of two words with any middle name, or a name of three without its own."""
+    keys = [token.key for token in tokens if is_positional(token.key)]
+    if len(keys) < 2:
+        return []
+    if len(tokens[0].key) > 1 and tokens[1].start - tokens[0].end > 1:  # "Family, Given Middle"
+        keys = [*keys[1:], keys[0]]
+    if len(keys) == 2:
+        return [(keys[0], MIDDLE_NAME_KEY, keys[1])]
+    if len(keys) > 3 or not all(map(may_be_given_name, keys[:2])):
+        return []
+    return [(keys[0], keys[2]), (keys[2], keys[0])]
 
 
 def get_company_phrases(question: Question, first: int, last: int, legal_form: str) -> list[Phrase]:
     """Return the spellings of the company in tokens `first:last`, followed by `legal_form`."""
-    phrases = _get_spellings(question.tokens[first:last])
-    typed = phrases[0]
+    spellings = _get_spellings(question.tokens[first:last])
+    phrases, typed = list(spellings), spellings[0]
     for index in range(first + 1, last):
         if question.keys[index] in ("and", "of") or "&" in question.get_separator(index):
             length = len(get_name_parts(question.tokens[first:index]))
-            phrases.append((*typed[:length], NAME_BOUNDARY_KEY, *typed[length:]))
+            phrases += [(*name[:length], NAME_BOUNDARY_KEY, *name[length:]) for name in spellings]
     if "&" in question.tokens[first].text:
         phrases.append((typed[0], NAME_BOUNDARY_KEY, *typed[1:]))
     pair_count = len(typed) - 1 - (typed[-1] in gazetteer.COMPANY_WORDS and len(typed) > 2)

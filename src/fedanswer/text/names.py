@@ -8,35 +8,40 @@ from itertools import pairwise
 
 from fedanswer.text import gazetteer
 from fedanswer.text.dictionary import parse_words
-from fedanswer.text.lexicon import HONORIFICS
-from fedanswer.text.name_finder import MAX_NAME_TOKENS, NameFinder
+from fedanswer.text.name_finder import (
+    MAX_LOOKUP_TOPIC_WORDS,
+    MAX_NAME_TOKENS,
+    NAMING_WORDS,
+    NameFinder,
+)
 from fedanswer.text.name_variants import get_name_parts, get_person_phrases
 from fedanswer.text.question import NEVER, Mention, Question
 from fedanswer.text.vocabulary import WordClass
 
-_AMBIGUOUS_NAMES = gazetteer.AMBIGUOUS_GIVEN_NAMES | gazetteer.AMBIGUOUS_SURNAMES
-_PROBABLE_GIVEN_NAMES = gazetteer.AMBIGUOUS_GIVEN_NAMES - {"an", "chase"}
-_PROBABLE_SURNAMES = gazetteer.AMBIGUOUS_SURNAMES - parse_words(
-    "bank block branch call case cash do hand he read sales so"
+_PROBABLE_GIVEN_NAMES = gazetteer.AMBIGUOUS_GIVEN_NAMES - parse_words(
+    "an charity chase dev diamond gene india israel justice major"
 )
-_NAMING_WORDS = HONORIFICS | parse_words("named surname aka alias dba")
-_NAME_CUES = _AMBIGUOUS_NAMES | _NAMING_WORDS | gazetteer.GIVEN_NAMES | gazetteer.NAME_PARTICLES
+_PROBABLE_SURNAMES = gazetteer.AMBIGUOUS_SURNAMES - parse_words(
+    "bank block branch call case cash do hand he post power read sales so still swift"
+)
+_NAME_CUES = (
+    gazetteer.AMBIGUOUS_NAMES | NAMING_WORDS | gazetteer.GIVEN_NAMES | gazetteer.NAME_PARTICLES
+)
 
 
 def find_names(question: Question, used: set[int]) -> list[Mention]:
     """Return the names among the tokens of `question` whose indices are not in `used`."""
-    if not _may_have_name(question):
+    if not _may_have_name(question, used):
         return []
     finder = _PersonFinder(question, used)
     return [*finder.find_spaced_names(), *finder.find_unspaced_names()]
 
 
-def _may_have_name(question: Question) -> bool:
+def _may_have_name(question: Question, used: set[int]) -> bool:
     """Return False for lower-case ASCII text whose unlisted words are all isolated."""
-    text = question.text
     if (
-        not text.isascii()
-        or text[1:] != text[1:].lower()
+        not question.text.isascii()
+        or any(t.text != t.key and i not in used for i, t in enumerate(question.tokens[1:], 1))
         or not _NAME_CUES.isdisjoint(question.keys)
     ):
         return True
@@ -66,7 +71,7 @@ class _PersonFinder(NameFinder):
 
     def _is_name_word(self, index: int) -> bool:
         word_class, key = self.classes[index], self.keys[index]
-        if len(key) == 1 or key in gazetteer.GENERATIONAL_SUFFIXES:
+        if len(key) == 1 or key in gazetteer.GENERATIONAL_SUFFIXES or key == "cheers":
             return False
         if index not in self.capitalized:
             if word_class == WordClass.GIVEN_NAME or self.question.is_english:
@@ -76,7 +81,7 @@ class _PersonFinder(NameFinder):
             return True
         if self.question.starts_sentence(index):
             return False
-        return word_class == WordClass.COMMON or key in _AMBIGUOUS_NAMES
+        return word_class == WordClass.COMMON or key in gazetteer.AMBIGUOUS_NAMES
 
     def _is_connector(self, index: int) -> bool:
         key = self.keys[index]
@@ -118,7 +123,15 @@ class _PersonFinder(NameFinder):
         if self._is_connector(index) or self._is_connector(last - 1):
             return False
         # "Jose munoz" is careless typing, unlike "Jose Munoz cashout" or "the Yuan dynasty".
-        is_careless = first == 0 or self.classes[first] == WordClass.GIVEN_NAME
+        is_careless = (
+            first == 0
+            or self.classes[first] == WordClass.GIVEN_NAME
+            or (
+                self.classes[first] == WordClass.UNLISTED
+                and tokens[first].text.istitle()
+                and self._is_cued(first)
+            )
+        )
         return not (is_careless and last - first == 1)
 
     def _find_ambiguous_pairs(self) -> Iterator[int]:
@@ -164,10 +177,14 @@ class _PersonFinder(NameFinder):
             key, word_class = self.keys[previous], self.classes[previous]
             if (
                 (key in gazetteer.AMBIGUOUS_GIVEN_NAMES and question.tokens[previous].text != "an")
-                or (is_given and (key in _AMBIGUOUS_NAMES or word_class > WordClass.COMMON))
                 or (
-                    previous in self.capitalized and question.get_key(previous - 1) in _NAMING_WORDS
+                    is_given
+                    and (
+                        key in gazetteer.AMBIGUOUS_NAMES
+                        or (word_class > WordClass.COMMON and question.words[previous].is_topic)
+                    )
                 )
+                or (previous in self.capitalized and question.get_key(previous - 1) in NAMING_WORDS)
                 or (is_given and has_comma and self._is_noun(previous))
                 or ({previous, first} <= self.capitalized and word_class == WordClass.COMMON)
             ):
@@ -177,10 +194,42 @@ class _PersonFinder(NameFinder):
             return first, last + (is_inverted or (is_given and self._is_adjacent(last)))
         return first, last + (is_given and self._is_adjacent(last) and self._is_noun(last))
 
+    def _is_delimited_pair(self, first: int) -> bool:
+        """Return whether a name word and an ordinary word are all that is asked about.
+
+        Examples are "seen john hering?", "pls check MALL, BHANUMATI asap" and "white, kieran".
+        """
+        question, last = self.question, first + 2
+        if (
+            not {first, first + 1} <= self.available
+            or (self._follows_topic_word(first)
+            and not self._is_cued(first))
+        ):
+            return False
+        words, text = question.words[first:last], question.get_text(first, last)
+        has_comma = question.get_separator(first + 1) == ", "
+        return (
+            (has_comma or self._is_adjacent(first + 1))
+            and not (self._is_adjacent(last) and question.words[last].is_topic and text.islower())
+            and all(
+                (word.is_topic and (text.isupper() or not word.is_fraud_word))
+                or key in _PROBABLE_SURNAMES
+                for key, word in zip(self.keys[first:last], words, strict=True)
+            )
+            and max(self.classes[first:last]) >= WordClass.UNLISTED
+            and (text.islower() or text.isupper())
+            and (
+                WordClass.GIVEN_NAME in self.classes[first:last]
+                or (text.isupper() and not question.text.isupper())
+                or (not _PROBABLE_SURNAMES.isdisjoint(self.keys[first:last]) and has_comma)
+            )
+        )
+
     def _is_noun(self, index: int) -> bool:
         """Return whether token `index` is an ordinary word that could also be a surname."""
         return (
             self.classes[index] == WordClass.COMMON
+            and self.question.words[index].is_topic
             and not self.question.words[index].is_fraud_word
             and not self.keys[index].endswith(("ed", "ing", "ly"))
         )
@@ -192,18 +241,25 @@ class _PersonFinder(NameFinder):
         # "Contact Ana Ruiz" and "Ana Ruiz Zelle": ordinary words beside a whole name.
         if sum(word_class >= WordClass.UNLISTED for word_class in self.classes[first:last]) > 1:
             while (
-                self.classes[first] <= WordClass.COMMON and self.keys[first] not in _AMBIGUOUS_NAMES
+                self.classes[first] <= WordClass.COMMON
+                and self.keys[first] not in gazetteer.AMBIGUOUS_NAMES
             ):
                 first += 1
             while question.words[last - 1].is_fraud_word or self.keys[last - 1].endswith("day"):
-                if last - first == 2:
+                has_surname = set(self.classes[first : last - 1]) != {WordClass.GIVEN_NAME}
+                if last - first == 2 or (
+                    self.keys[last - 1] in _PROBABLE_SURNAMES and not has_surname
+                ):
                     break
                 last -= 1
         if last - first == 1:
             start, end = self._complete_name(first, last)
             if question.tokens[start].text.islower() == question.tokens[end - 1].text.islower():
                 first, last = start, end
-        is_introduced = question.get_key(first - 1) in _NAMING_WORDS
+        if last - first == 1:
+            pairs = (start for start in (first, first - 1) if self._is_delimited_pair(start))
+            first, last = next(((start, start + 2) for start in pairs), (first, last))
+        is_introduced = self._is_introduced(first)
         tokens = question.tokens[first:last]
         if not (1 if is_introduced else 2) <= len(get_name_parts(tokens)) <= MAX_NAME_TOKENS:
             return None
@@ -228,8 +284,18 @@ class _PersonFinder(NameFinder):
         if self.keys[last - 1] in gazetteer.PUBLIC_NAME_WORDS and not has_given_name:
             return 1 if question.is_investigative and max(classes) >= WordClass.UNLISTED else 0
         is_lower_case = question.tokens[last - 1].text.islower()
+        if (
+            keys[-1] in gazetteer.SURNAMES
+            and min(classes) >= WordClass.DERIVED
+            and not keys[0].endswith(("ed", "ing"))
+        ):
+            return self._rate_party(first, is_certain=True)
         if is_lower_case and WordClass.GIVEN_NAME not in classes and not question.is_investigative:
-            return 0 if len(set(keys) - gazetteer.NAME_PARTICLES) == 2 else NEVER
+            return (
+                self._rate_lower_case_name(first, last)
+                if len(set(keys) - gazetteer.NAME_PARTICLES) == 2
+                else NEVER
+            )
         has_surname = min(classes) >= WordClass.UNLISTED and not gazetteer.SURNAMES.isdisjoint(keys)
         if has_given_name or has_surname:
             return self._rate_party(first, is_certain=True)
@@ -246,11 +312,23 @@ class _PersonFinder(NameFinder):
             if not (
                 self._is_counterparty(first) or (self._is_requested(first) and not is_modifier)
             ):
-                return 0
-        is_cued = self._is_counterparty(first) or self._is_requested(first)
-        if min(classes) < WordClass.UNLISTED and not is_cued:
+                return self._rate_lower_case_name(first, last)
+        if min(classes) < WordClass.UNLISTED and not self._is_cued(first):
             return 2 if question.is_investigative else 0  # It may be a product.
         return self._rate_party(first, is_certain=False)
+
+    def _rate_lower_case_name(self, first: int, last: int) -> int:
+        """Rate unlisted words without a cue. Rare English seldom stands alone in a question."""
+        question, unlisted = self.question, WordClass.UNLISTED
+        is_noun_phrase = question.get_key(first - 1) in ("a", "an", "the", "for", "of") or (
+            self._is_adjacent(last) and question.words[last].is_topic
+        )
+        is_noun_phrase |= self._follows_topic_word(first) and not question.is_investigative
+        rare = [i for i, word_class in enumerate(self.classes) if word_class >= unlisted]
+        is_alone = 2 <= sum([first <= index < last for index in rare]) <= 3 and all(
+            first <= index < last or len(self.keys[index]) <= 3 for index in rare
+        )
+        return MAX_LOOKUP_TOPIC_WORDS - 1 if is_alone and not is_noun_phrase else 0
 
     def find_unspaced_names(self) -> Iterator[Mention]:
         """Yield short runs of a script without spaces, which are indexed character by character."""

@@ -5,13 +5,14 @@ import sys
 from bisect import bisect_left
 from collections.abc import Sequence
 from dataclasses import dataclass
+from itertools import pairwise
 
-from fedanswer.text import vocabulary
+from fedanswer.text import lexicon, vocabulary
 from fedanswer.text.gazetteer import NAME_PARTICLES
+from fedanswer.text.terms import get_bigrams
 from fedanswer.text.tokens import Token, scan_tokens
 from fedanswer.text.vocabulary import Word, WordClass, classify_word
 
-MIN_NARRATIVE_WORDS = 50
 # Values of `Mention.max_topic_words`.
 ALWAYS = sys.maxsize
 PROBABLE = 8
@@ -19,14 +20,20 @@ NEVER = -1
 
 Phrase = tuple[str, ...]
 
-_NOT_A_WORD = Word(WordClass.COMMON, is_fraud_word=False)
-_FUNCTION_WORD = Word(WordClass.FUNCTION, is_fraud_word=False)
+_NOT_A_WORD = Word(WordClass.COMMON, is_fraud_word=False, is_topic=True)
+_NUMBER = Word(WordClass.COMMON, is_fraud_word=False, is_topic=False)
+_FUNCTION_WORD = Word(WordClass.FUNCTION, is_fraud_word=False, is_topic=False)
+_FOREIGN_NAME = Word(WordClass.UNLISTED, is_fraud_word=False, is_topic=True)
 _REQUEST_PHRASE = re.compile(
     r"\b(?:any(?:thing)? similar|(?:any|which)(?: other)? member|(?:come|came|run|ran) across"
-    r"|(?:am|are|'m|'re) (?:investigating|seeing)|looking for|any reports)",
+    r"|(?:am|are|'m|'re) (?:investigating|seeing)|looking for|any reports|who else|any history)",
     re.IGNORECASE,
 )
 _SENTENCE_END = re.compile(r"[.!?]\S{0,2}\s|\n")
+_SENTENCE_BOUNDARY = re.compile(
+    r"[.?!\n](?:(?<=[?!])(?=\s)|(?<=\n)(?=\r?\n)"
+    r"|(?:(?<=[a-z\d]{3}\.)|(?<=[A-Z]{4}\.)|(?<=\W\.))(?<!(?i:susp|acct)\.)(?=\s{1,3}[A-Z]))"
+)
 
 
 @dataclass(slots=True, repr=False)
@@ -82,53 +89,62 @@ class Question:
         """Return whether token `index` is the first of a sentence or a line."""
         return index == 0 or _SENTENCE_END.search(self.get_separator(index)) is not None
 
-    def follows_request(self, index: int) -> bool:
-        """Return whether a request word shortly precedes token `index` in its sentence."""
-        for position in range(index, max(0, index - 10), -1):
-            if self.starts_sentence(position):
-                break
-            if self.keys[position - 1] in vocabulary.REQUEST_WORDS:
-                return True
-        return False
-
 
 def get_indices(mentions: Sequence[Mention]) -> set[int]:
     """Return the indices of the tokens of `mentions`."""
     return {index for mention in mentions for index in range(mention.first, mention.last)}
 
 
-def parse_question(text: str) -> Question:
-    """Return the tokens of the normalized `text`, classified."""
+def get_ranking_keys(token: Token) -> Sequence[str]:
+    """Return the keys by which `token` ranks passages."""
+    if token.kind == "unspaced":
+        return get_bigrams(token.key) or [token.key]
+    if len(token.parts) == 1 or token.key.isdigit():
+        return () if token.key in lexicon.STOP_WORDS else (token.key,)
+    return [part for part in token.parts if part not in lexicon.FUNCTION_WORDS]
+
+
+def split_sentences(text: str) -> list[str]:
+    """Return the sentences of `text`, whose concatenation is `text`."""
+    offsets = [0, *[match.end() for match in _SENTENCE_BOUNDARY.finditer(text)], len(text)]
+    return [text[start:end] for start, end in pairwise(offsets)]
+
+
+def parse_question(text: str, is_narrative: bool = False) -> Question:
+    """Return the classified tokens of the normalized `text`, a request or a narrative's details."""
     tokens = scan_tokens(text)
     keys = [token.key for token in tokens]
-    words = list(map(_classify_token, tokens))
+    words = list(map(classify_token, tokens))
     foreign_words = vocabulary.FOREIGN_FUNCTION_WORDS.intersection(keys)
     is_english = len(foreign_words) < 2 or _is_english(keys, words, foreign_words)
     if not is_english:
         words = [
             _FUNCTION_WORD if k in foreign_words else w for k, w in zip(keys, words, strict=True)
         ]
-    is_investigative = sum([word.investigative_weight for word in words]) >= 2 or bool(
-        _REQUEST_PHRASE.search(text)
-    )
-    is_narrative = len(tokens) >= MIN_NARRATIVE_WORDS and (
-        sum(word.word_class == WordClass.FUNCTION for word in words) * 8 > len(tokens)
+    is_investigative = (
+        is_narrative
+        or sum([word.investigative_weight for word in words]) >= 2
+        or bool(_REQUEST_PHRASE.search(text))
     )
     return Question(text, tokens, keys, words, is_narrative, is_english, is_investigative)
 
 
-def _classify_token(token: Token) -> Word:
+def classify_token(token: Token) -> Word:
     """Classify `token`, and a compound such as "mule-account" by its parts unless it is listed."""
     if token.kind != "word":
-        return _NOT_A_WORD
+        if token.key in vocabulary.BOILERPLATE:
+            return classify_word(token.key)
+        return _NUMBER if token.key.isdigit() else _NOT_A_WORD
     word = classify_word(token.key)
+    if not token.text.isascii() and token.text[0].isupper() and word.word_class == WordClass.COMMON:
+        return _FOREIGN_NAME  # "Şide" is not "side".
     if len(token.parts) == 1 or word.word_class < WordClass.DERIVED:
         return word
     parts = [classify_word(part) for part in token.parts]
     if any(part.word_class >= WordClass.UNLISTED for part in parts):
         return word
     weight = max(part.investigative_weight for part in parts)
-    return Word(WordClass.COMMON, any(part.is_fraud_word for part in parts), weight)
+    return Word(WordClass.COMMON, any(part.is_fraud_word for part in parts), True, weight)
 
 
 def _is_english(keys: list[str], words: list[Word], foreign_words: frozenset[str]) -> bool:

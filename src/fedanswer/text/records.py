@@ -9,6 +9,7 @@ from collections.abc import Sequence
 from functools import lru_cache
 
 from fedanswer.text import filing, lexicon, masking
+from fedanswer.text.gazetteer import GIVEN_NAMES
 from fedanswer.text.normalization import normalize_text
 from fedanswer.text.terms import AUXILIARY_BIT, get_code_keys, get_indexed_keys, hash_key
 from fedanswer.text.tokens import (
@@ -40,6 +41,8 @@ IBAN_PREFIX = 1 << 21
 FILING_TRIGGER = 1 << 22
 MASKING_LABEL = 1 << 23
 ADDRESS_SEPARATOR = 1 << 24  # The "dot" or "[at]" of a spelled address.
+TAX_ID = 1 << 25
+GIVEN_NAME = 1 << 26  # Can be a first or middle name, and has no punctuation after it.
 
 _CLOSERS = "\"')]}*"
 _WORD_FLAGS = (
@@ -55,6 +58,7 @@ _FLAGGED_WORDS = lexicon.FUNCTION_WORDS.union(
     lexicon.DIGIT_WORDS,
     filing.TRIGGER_WORDS,
     masking.LABEL_WORDS,
+    GIVEN_NAMES,
 )
 _ENDING_FLAGS = {b"": 0, b".": TERMINATOR, b",": CLAUSE_END}
 _DIGITS_TO_NINES = bytes.maketrans(b"012345678", b"999999999")
@@ -107,7 +111,12 @@ def _get_flags(text: str, tokens: Sequence[Token]) -> int:
             flags |= FILING_TRIGGER
         if not masking.LABEL_WORDS.isdisjoint(words):
             flags |= MASKING_LABEL
+    if digit_count >= 4 and masking.may_hold_tax_id(text):
+        flags |= TAX_ID
     if first.kind == "word":
+        is_name = first.text[0].isupper() or first.key in GIVEN_NAMES
+        if is_name and first.end == len(text) and lexicon.may_be_given_name(first.key):
+            flags |= GIVEN_NAME
         for vocabulary, flag in _WORD_FLAGS:
             if first.key in vocabulary:
                 flags |= flag

@@ -48,6 +48,19 @@ def hash_word(word: str) -> int:
 # Separates two names, so that "Ana Lopez and Jose Ruiz" does not hold "Lopez, Jose".
 NAME_BOUNDARY_KEY = "<boundary>"
 NAME_BOUNDARY = hash_key(NAME_BOUNDARY_KEY)
+# In a phrase of three keys, stands for any middle name.
+MIDDLE_NAME_KEY = "<middle>"
+
+
+def combine_name_terms(given_name: int, family_name: int) -> int:
+    """Return the auxiliary term of a name that has a middle name between these two terms."""
+    return (given_name ^ family_name >> 1) & ~AUXILIARY_BIT | TERM_BIT
+
+
+def hash_phrase(keys: Sequence[str]) -> tuple[int, ...]:
+    """Return the consecutive terms under which a document holds the phrase `keys`."""
+    terms = tuple(map(hash_key, keys))
+    return (combine_name_terms(terms[0], terms[-1]),) if MIDDLE_NAME_KEY in keys else terms
 
 
 def is_positional(part: str) -> bool:
@@ -90,6 +103,9 @@ def _add_token_keys(text: str, token: Token, positional: list[str], auxiliary: l
             auxiliary += get_code_keys(key, has_plus_prefix(text, token.start))
             if len(token.parts) > 2 and token.parts[0].isalpha():
                 auxiliary.append("".join(token.parts[1:]))
+            if len(token.parts) > 2 and token.parts[-1].isalpha():  # "415-555-0134-closed"
+                number = key.strip(string.ascii_lowercase)
+                auxiliary += [number] if len(number) >= 9 and number.isdigit() else []
         elif len(token.parts) > 1:
             auxiliary.append(get_group_key(token))
     elif kind == "unspaced":

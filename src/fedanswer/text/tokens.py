@@ -55,6 +55,7 @@ _AMOUNT = re.compile(r"\D*(0(?=\.)|[\d,.']+?)(?:[.,](\d\d?|(?<=\.)\d+))?(k|m|[a-
 _URL = re.compile(r"(?:\w+://)?(?:www\.(?=.+\.))?([^/:?]+)(?::\d+)?([^?#]*)\??([^#]*)")
 _GROUP_SEPARATOR = re.compile(r"\)?\s{0,3}[-/:#|*~+\\\u2022]{0,2}\s{0,3}\(?|\s\.\s")
 _TWO_LETTER_WORDS = lexicon.FUNCTION_WORDS - {"me", "us", "in", "to"}
+_TRACKING_FIELDS = ("utm_", "utm=", "fbclid=", "gclid=", "msclkid=")
 _IBAN_PREFIX = re.compile(r"[a-z]{2}\d\d")
 
 
@@ -133,7 +134,7 @@ def _get_url_key(url: str) -> str:
     if match is None:
         return url
     host, path, query = match.groups()
-    query = "&".join(field for field in query.split("&") if not field.startswith("utm_"))
+    query = "&".join(field for field in query.split("&") if not field.startswith(_TRACKING_FIELDS))
     return host + path.rstrip("/") + (f"?{query}" if query else "")
 
 

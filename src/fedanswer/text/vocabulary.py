@@ -7,7 +7,7 @@ from functools import lru_cache
 import msgspec
 
 from fedanswer.text import gazetteer, lexicon
-from fedanswer.text.dictionary import parse_words
+from fedanswer.text.dictionary import GENERAL_WORDS, parse_words
 
 # Words that address the consortium, so that their sentence is a request for records.
 REQUEST_WORDS = parse_words(
@@ -15,17 +15,30 @@ REQUEST_WORDS = parse_words(
     hits matches search find lookup bancos miembros banques membres banken mitglieder banche"""
 )
 BOILERPLATE = REQUEST_WORDS | parse_words(
-    """activity advise alike anywhere appear appeared appearing appears asap associated aware came
-    colleagues come comparable concerning connected connection dealing dealings dealt dear describe
-    described describes describing details elsewhere encounter everything experienced experiencing
-    exposure familiar fi file files fis flagged following fyi heard hello hey hi history hit hold
-    holding holds identify info information institution intel investigating involve involved
-    involves involving kind kindly know known knows lately like linked list look looking looks match
-    matched matching member mention mentioned mentioning mentions mo modus narrative need notes
-    noticed observed operandi pasted pattern patterns peers please pls plz recently recognise
-    recognize record recorded referencing regarding regards related relating reported reporting
-    reports resemble resembles resembling saw see seeing show showed shown shows similar sort
-    spotted tell thank thanks thx tied ty typology"""
+    """314 314b activity advise alike anywhere appear appeared appearing appears asap associated
+    aware came colleagues come comparable concerning connected connection dealing dealings dealt
+    dear describe described describes describing details elsewhere encounter everything experienced
+    experiencing exposure familiar fi file files fis flagged following fyi heard hello hey hi
+    history hit hold holding holds identify info information institution intel investigating involve
+    involved involves involving kind kindly know known knows lately like linked list look looking
+    looks match matched matching member mention mentioned mentioning mentions mo modus narrative
+    need notes noticed observed operandi pasted pattern patterns peers please pls plz recently
+    recognise recognize record recorded referencing regarding regards related relating reported
+    reporting reports resemble resembles resembling saw see seeing show showed shown shows similar
+    sort spotted tell thank thanks thx tied ty typology"""
+)
+# Words of greetings, apologies and instructions. They rank, because "an urgent request" can be a
+# pattern, but they do not show that a question is about more than the name or amount in it.
+CONVERSATIONAL_WORDS = parse_words(
+    """adverse afternoon alert alerts apologies appreciate appreciated ask asked asking b background
+    bell blacklist blacklisted books bother chance check checking cheers confirm crop crops crossed
+    curious data database databases day deadline eod evening everybody everyone favor favour folks
+    friday get give good got grateful greetings guy guys help helpful hope hoping idea inquiry
+    interested keep keeps kept lady let monday morning negative news old past ping popped popping
+    pops possible previous previously prior priority pull query question quick quickly radar reply
+    request requesting respond response review reviewing ring rings run screen share sorry surfaced
+    system systems team think throwing thursday today tomorrow trying tuesday turn turned turns
+    urgent urgently verify want wanted watchlist wednesday week weekend wonder wondered wondering"""
 )
 # Words that say what kind of identifier follows.
 IDENTIFIER_LABELS = parse_words(
@@ -75,6 +88,11 @@ _POLYSEMOUS_WORDS = parse_words(
     shell structuring synthetic transfer wash withdrawal"""
 )
 _POLYSEMOUS_STEMS = frozenset(map(lexicon.stem_word, _POLYSEMOUS_WORDS))
+# A general-knowledge question seldom has these words.
+_ADDRESSING_WORDS = REQUEST_WORDS | parse_words(
+    """314 314b advise anything anywhere asap blacklist blacklisted cheers hello hi kindly our
+    please pls plz thanks thx urgent watchlist we your"""
+)
 _REDACTION = re.compile(r"x{2,}")
 
 
@@ -96,6 +114,7 @@ class Word(msgspec.Struct, frozen=True, gc=False):
 
     word_class: WordClass
     is_fraud_word: bool
+    is_topic: bool
     # A question is investigative if the weights of its words total at least 2.
     investigative_weight: int = 0
 
@@ -105,8 +124,10 @@ def classify_word(key: str) -> Word:
     """Return the classification of the folded word `key`."""
     stem = lexicon.stem_word(key)
     is_fraud_word = stem in lexicon.FRAUD_STEMS
-    weight = 1 if stem in _POLYSEMOUS_STEMS else 2 * (is_fraud_word or key in REQUEST_WORDS)
-    return Word(_get_word_class(key), is_fraud_word, weight)
+    weight = 1 if stem in _POLYSEMOUS_STEMS else 2 * (is_fraud_word or key in _ADDRESSING_WORDS)
+    word_class = _get_word_class(key)
+    is_topic = word_class >= WordClass.COMMON and key not in CONVERSATIONAL_WORDS
+    return Word(word_class, is_fraud_word, is_topic, weight)
 
 
 def _get_word_class(key: str) -> WordClass:
@@ -122,6 +143,7 @@ def _get_word_class(key: str) -> WordClass:
         return WordClass.UNLISTED
     if key in gazetteer.WELL_KNOWN_WORDS:
         return WordClass.WELL_KNOWN
-    if lexicon.is_common_word(key):
+    # "Carrie" and "Kari" share a stem with an English word, but are not forms of it.
+    if lexicon.is_common_word(key) and (not key.endswith(("i", "ie")) or key in GENERAL_WORDS):
         return WordClass.COMMON
     return WordClass.DERIVED if _DERIVATIONAL_SUFFIX.search(key[-12:]) else WordClass.UNLISTED

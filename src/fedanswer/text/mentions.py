@@ -1,0 +1,81 @@
+"""Selection of the identifiers and names that a question is about."""
+
+import re
+from collections.abc import Sequence
+from itertools import pairwise
+
+from fedanswer.text.companies import find_companies
+from fedanswer.text.identifiers import find_identifiers
+from fedanswer.text.masking import LABEL_WORDS, mask_text, may_hold_tax_id
+from fedanswer.text.names import find_names
+from fedanswer.text.ordinary_names import find_ordinary_names
+from fedanswer.text.question import ALWAYS, PROBABLE, Mention, Question, get_indices
+from fedanswer.text.vocabulary import WordClass
+
+MAX_LABEL_LENGTH = 100
+
+_LIST_SEPARATOR = re.compile(r"[,;/|&\n]|\b(?:or|and|plus)\b", re.IGNORECASE)
+
+
+def select_mentions(question: Question) -> list[Mention]:
+    """Return the mentions that are searched as identifiers, in question order."""
+    if not question.tokens:
+        return []
+    mentions = find_identifiers(question)
+    # A question with an account number or an address is not about general knowledge.
+    question.is_investigative |= any(mention.max_topic_words == ALWAYS for mention in mentions)
+    used = get_indices(mentions)
+    for find_mentions in (find_companies, find_ordinary_names, find_names):
+        if names := find_mentions(question, used):
+            mentions += names
+            used |= get_indices(names)
+    mentions.sort(key=lambda mention: mention.first)
+    if all(mention.max_topic_words == ALWAYS for mention in mentions):
+        return mentions
+    listed = {
+        mention.first
+        for left, right in pairwise(mentions)
+        if _is_list(question, left, right)
+        for mention in (left, right)
+        if mention.max_topic_words > 0
+    }
+    # To one uncertain mention, each of the others is a topic word, unless they form a list.
+    uncertain_count = sum([m.max_topic_words != ALWAYS and m.first not in listed for m in mentions])
+    topic_count = count_topic_words(question, mentions) + max(uncertain_count - 1, 0)
+    mentions = [mention for mention in mentions if topic_count <= mention.max_topic_words]
+    # Holding any one identifier is a match, so in "$9,500 to account 48392017" the amount must not
+    # be a second identifier, whereas in "$9,500 or account 48392017" it is.
+    if any(mention.max_topic_words >= PROBABLE for mention in mentions):
+        return [m for m in mentions if m.max_topic_words >= PROBABLE or m.first in listed]
+    return mentions
+
+
+def count_topic_words(question: Question, mentions: Sequence[Mention]) -> int:
+    """Return the number of words outside `mentions` that describe a topic."""
+    used = get_indices(mentions)
+    return sum([word.is_topic for index, word in enumerate(question.words) if index not in used])
+
+
+def _is_list(question: Question, left: Mention, right: Mention) -> bool:
+    start, end = question.tokens[left.last - 1].end, question.tokens[right.first].start
+    return _LIST_SEPARATOR.search(question.text, start, end) is not None and all(
+        question.keys[index] in ("and", "or", "plus", "the")
+        or question.words[index].word_class == WordClass.LABEL
+        for index in range(left.last, right.first)
+    )
+
+
+def get_label(question: Question, mention: Mention) -> str:
+    """Return `mention` as typed, masked in its context like an excerpt."""
+    start, end = question.tokens[mention.first].start, question.tokens[mention.last - 1].end
+    if ")" in question.text[start:end] and question.text.endswith("(", 0, start):
+        start -= 1
+    start -= question.text.endswith(("+", "$", "@", "€", "£"), 0, start)
+    label = question.text[start:end]
+    digit_count = sum(map(str.isdigit, label))
+    if digit_count >= 13 or (
+        digit_count >= 4 and (may_hold_tax_id(label) or not LABEL_WORDS.isdisjoint(question.keys))
+    ):
+        label = mask_text(question.text[max(0, start - 40) : end])[start - end :]
+    label = " ".join(label.split())
+    return label if len(label) <= MAX_LABEL_LENGTH else label[: MAX_LABEL_LENGTH - 1] + "…"
