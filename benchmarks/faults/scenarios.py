@@ -277,6 +277,8 @@ def overload_service(trial: Trial) -> None:
         if trial.summarize_phase(f"ramp_{rate}").p99_ms > DEADLINE_MS:
             break
         rate, peak_rate = round(1.4 * rate), rate
+    if not peak_rate:
+        raise RuntimeError(f"The service does not sustain {rate=}")
     initial_memory_mb = _read_private_memory_mb(trial)
     with trial.run_phase("overloaded", queries_per_s=3 * peak_rate, silo_config_paths=()):
         time.sleep(20)

@@ -31,7 +31,8 @@ def secrets():
     """Recompute in this process what OWNER sends to the enclave, and how the enclave scores it."""
     silos = [list(CONSORTIUM.generate_documents(index, DOCUMENT_COUNT)) for index in range(3)]
     ((questions, _, plans, replies),) = search_silos(silos, [SCORED_QUESTION]).batches
-    scores = score_batch(questions, plans, replies, np.ones((3, 1), bool))[0].scores[:3]
+    # free() overwrites the first 16 bytes of an array, so those cannot be found afterwards.
+    scores = score_batch(questions, plans, replies, np.ones((3, 1), bool))[0].scores[4:]
     return {
         "passage": CANARY,
         "index_size": replies[0]["passage_count"].tobytes() + replies[0]["total_length"].tobytes(),

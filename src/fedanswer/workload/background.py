@@ -13,6 +13,7 @@ from numpy.typing import NDArray
 from fedanswer.workload.vocabulary import (
     DOMAIN_WORDS,
     FUNCTION_WORDS,
+    ORDINARY_WORDS,
     PSEUDOWORD_COUNT,
     format_pseudoword,
 )
@@ -31,11 +32,12 @@ def build_sampling_table() -> tuple[NDArray[np.bytes_], NDArray[np.int32]]:
     function_rates = 1 / np.arange(3, len(FUNCTION_WORDS) + 3)
     function_rates *= 42 / function_rates.sum()
     domain_rates = 0.6 * np.arange(1, len(DOMAIN_WORDS) + 1) ** -0.617
-    tail_rates = 1 / np.arange(350, PSEUDOWORD_COUNT + 350)
+    tail_words = [*ORDINARY_WORDS, *map(format_pseudoword, range(PSEUDOWORD_COUNT))]
+    tail_rates = 1 / np.arange(350, len(tail_words) + 350)
     tail_rates *= (MEAN_WORD_COUNT - function_rates.sum() - domain_rates.sum()) / tail_rates.sum()
     rates = np.concatenate([function_rates, domain_rates, tail_rates])
     repeats = np.rint(rates * SAMPLING_TABLE_SIZE / MEAN_WORD_COUNT).astype(np.int64)
-    words = [*FUNCTION_WORDS, *DOMAIN_WORDS, *map(format_pseudoword, range(PSEUDOWORD_COUNT))]
+    words = [*FUNCTION_WORDS, *DOMAIN_WORDS, *tail_words]
     cells = np.array([f" {word}" for word in words], f"S{CELL_BYTES}")
     return cells, np.repeat(np.arange(len(words), dtype=np.int32), repeats)
 

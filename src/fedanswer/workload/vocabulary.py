@@ -25,6 +25,10 @@ envelope receipt ledger audit compliance sanction watchlist screening referral e
 investigator manager agent officer attorney police subpoena affidavit recovery recall freeze
 closure restriction reimbursement loss exposure settlement clearing endorsement payee memo
 """
+# The remaining words of planted patterns. They are ordinary in real text, so they must not be rare.
+_ORDINARY_WORDS = """
+paid used several someone listed supposed followed offered promised messages fake demanded posing
+"""
 _SLOT_WORDS = """
 notary sheriff recruiter plumber surgeon diplomat pastor realtor bailiff dentist astrologer
 locksmith auditor veterinarian paralegal roofer coroner pilot chaplain surveyor
@@ -38,6 +42,7 @@ sculpture trampoline greenhouse aquarium snowmobile tapestry kayak chandelier ha
 
 FUNCTION_WORDS = _FUNCTION_WORDS.split()
 DOMAIN_WORDS = _DOMAIN_WORDS.split()
+ORDINARY_WORDS = _ORDINARY_WORDS.split()
 ROLES, VICTIMS, GOODS = (block.split() for block in _SLOT_WORDS.split("\n\n"))
 FIRST_NAMES = ["José", "Zoë", "André", "Inés", "Marta", "Dmitri", "Amara", "Wei", "Priya", "Omar"]
 # Background documents hold only the pseudowords with a rank below PSEUDOWORD_COUNT.
