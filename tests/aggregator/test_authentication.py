@@ -6,6 +6,7 @@ from msgspec.structs import replace
 from fedanswer.crypto.keys import PrivateKeys
 from fedanswer.enclave.aggregator.authentication import Authenticator
 from fedanswer.protocol.credentials import Credential, Revocation, RevocationSet
+from fedanswer.protocol.encoding import encode_message
 from fedanswer.protocol.requests import Ask, Envelope, Fetch, Request
 from tests.consortium import MemoryConsortium
 from tests.errors import expect_error
@@ -95,3 +96,11 @@ def test_revoked_person_needs_a_newer_personal_credential():
     scenario.add_revocation(public_key=scenario.client_keys.signing_key)
     with expect_error("credential_revoked"):
         scenario.authenticate(investigator="bob")
+
+
+def test_revocation_inflated_by_a_duplicate_key_is_not_stored():
+    scenario = Scenario()
+    body = encode_message(Revocation("bank-0", scenario.now_s, "alice"))
+    inflated = bytes([body[0] + 1]) + body[1:] + encode_message("member") + encode_message("bank-0")
+    signed = [scenario.keys["bank-0"].sign_bytes("revocation", each) for each in (inflated, body)]
+    assert scenario.revocations.add(signed, scenario.chain.current) == signed[1:]

@@ -1,4 +1,5 @@
 import asyncio
+import contextlib
 import json
 import signal
 import subprocess
@@ -6,7 +7,7 @@ import sys
 
 import pytest
 
-from fedanswer import AsyncClient, Client
+from fedanswer import AsyncClient, Client, RefusalError
 from tests.errors import expect_error
 
 QUESTION = "Who has seen account 4471902238?"
@@ -106,3 +107,10 @@ def test_receipt_verifies_and_any_alteration_fails(cluster, tmp_path):
     ]:
         path.write_text(receipt.replace(old, new))
         assert code in run_command(cluster, "verify", path).stderr
+
+
+async def test_overlong_name_crashes_nothing(client):
+    with contextlib.suppress(RefusalError):
+        await client.ask("named " + "'".join(["Мария"] * 300), investigator="alice")
+    answer = await client.ask(QUESTION, investigator="alice", wait_for_all=True)
+    assert list_matches(answer) == ["bank-b", "bank-c"]

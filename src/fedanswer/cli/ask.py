@@ -43,6 +43,7 @@ def ask_question(
     text = sys.stdin.read() if question == "-" else question
     run_request(
         profile,
+        investigator,
         lambda client: client.ask(
             text,
             investigator=investigator,

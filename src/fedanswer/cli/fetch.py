@@ -22,5 +22,9 @@ def fetch_answer(
 ) -> None:
     """Print a saved answer. It never changes, and no silo is contacted or charged."""
     run_request(
-        profile, lambda client: client.fetch(answer_id, investigator=investigator), as_json, receipt
+        profile,
+        investigator,
+        lambda client: client.fetch(answer_id, investigator=investigator),
+        as_json,
+        receipt,
     )

@@ -13,6 +13,7 @@ import typer
 
 from fedanswer.client.asynchronous import AsyncClient
 from fedanswer.config import PRIVATE_MODE, write_file
+from fedanswer.errors import UsageError
 from fedanswer.protocol.answer import Answer
 
 ProfileOption = Annotated[
@@ -70,6 +71,7 @@ def print_answer(answer: Answer) -> None:
 
 def run_request(
     profile: Path,
+    investigator: str | None,
     request: Callable[[AsyncClient], Awaitable[Answer]],
     as_json: bool,
     receipt_path: Path | None,
@@ -81,6 +83,8 @@ def run_request(
             return await request(client)
 
     client = AsyncClient.from_profile(profile)
+    if investigator is None and client.credential.investigator is None:
+        raise UsageError("missing_option", "This profile is not personal; pass --investigator")
     answer = asyncio.run(request_answer())
     if as_json:
         typer.echo(answer.to_json())

@@ -1,10 +1,9 @@
 """The asyncio client."""
 
-import asyncio
 import contextlib
 import os
 import time
-from collections.abc import AsyncIterator, Iterable
+from collections.abc import Iterable
 from datetime import date
 from functools import partial
 from pathlib import Path
@@ -16,6 +15,7 @@ from fedanswer.client.profile import Profile
 from fedanswer.client.receipt import Receipt
 from fedanswer.client.route import Route
 from fedanswer.client.router import ResponseLostError, Result, Router
+from fedanswer.client.window import RequestWindow
 from fedanswer.config import read_config
 from fedanswer.crypto.keys import PrivateKeys, encrypt_to_key
 from fedanswer.crypto.symmetric import KEY_BYTES, decrypt_record
@@ -39,8 +39,6 @@ from fedanswer.protocol.requests import (
 
 T = TypeVar("T")
 
-MAX_REQUESTS_IN_FLIGHT = 512
-MAX_STANDING_QUEUE_S = 0.5
 MAX_ANSWER_ID_LENGTH = 256
 
 
@@ -57,8 +55,7 @@ class AsyncClient:
         self._keys = PrivateKeys(profile.private_seed)
         self._chain = chain or PolicyChain(profile.service_id)
         self._router: Router | None = None
-        self._slots = asyncio.Semaphore(MAX_REQUESTS_IN_FLIGHT)
-        self._queue_delay_s = 0.0
+        self._window = RequestWindow()
 
     @classmethod
     def from_profile(cls, profile_path: str | os.PathLike[str]) -> Self:
@@ -133,22 +130,12 @@ class AsyncClient:
         receipt = Receipt(answer=answer, saved=saved, evidence=evidence, policies=policies)
         return msgspec.json.format(msgspec.json.encode(receipt))
 
-    @contextlib.asynccontextmanager
-    async def _acquire_slot(self) -> AsyncIterator[None]:
-        """Queue a burst of any size, but refuse calls that would join a standing queue."""
-        if self._slots.locked() and self._queue_delay_s > MAX_STANDING_QUEUE_S:
-            raise RefusalError("overloaded", "Calls arrive faster than they are answered")
-        queued_at_s = time.monotonic()
-        async with self._slots:
-            self._queue_delay_s = time.monotonic() - queued_at_s
-            yield
-
     async def _request_answer(self, operation: Ask | Fetch, investigator: str | None) -> Answer:
         if investigator is None:
             investigator = self.credential.investigator
         name: str = _validate("investigator", investigator, InvestigatorName)
         router = self._router = self._router or Router(self._profile, self._chain)
-        async with self._acquire_slot():
+        async with self._window:
             result = await router.run_request(partial(self._send_request, operation, name))
         answer = expand_answer(result[0], self._chain)
         vars(answer)["_result"] = result

@@ -15,12 +15,13 @@ from fedanswer.client.profile import Profile
 from fedanswer.client.route import TICK_INTERVAL_S, Route
 from fedanswer.errors import FedanswerError, RefusalError, VerificationError
 from fedanswer.protocol.policy import PolicyChain
-from fedanswer.protocol.requests import Refusal, SavedAnswer
+from fedanswer.protocol.requests import OVERLOADED, Refusal, SavedAnswer
 
 DEADLINE_S = 2.85
 # An aggregator that is alive and has refused nothing is awaited this long, as on a slow host.
 LATE_DEADLINE_S = 10.0
 MIN_ATTEMPT_S = 0.35
+MIN_TIMEOUT_S = 0.25
 MAX_CONCURRENT_ATTEMPTS = 3
 # Each attempt whose response is lost may have been charged to the investigator.
 MAX_LOST_RESPONSES = 4
@@ -142,7 +143,6 @@ class _Failover:
         self._router = router
         self._attempt = attempt
         self._started_at_s = time.monotonic()
-        self._next_attempt_at_s = 0.0
         self._running: dict[asyncio.Task[Result | Refusal | None], Route] = {}
         self._tried: set[Route] = set()
         self._lost_count = 0
@@ -182,31 +182,30 @@ class _Failover:
         """Start another attempt if one is needed, and return whether to keep waiting."""
         remaining_s = self._started_at_s + DEADLINE_S - now_s
         routes = self._running.values()
-        if remaining_s <= 0:
-            is_alive = not self._refusal and any(route.is_alive for route in routes)
-            return is_alive and now_s < self._started_at_s + LATE_DEADLINE_S
-        if remaining_s < MIN_ATTEMPT_S or self._lost_count >= MAX_LOST_RESPONSES:
-            return any(route.is_healthy or not self._refusal for route in routes)
-        if routes and (
-            now_s < self._next_attempt_at_s
-            or len(routes) >= MAX_CONCURRENT_ATTEMPTS
-            or any(route.is_healthy for route in routes)
-        ):
-            return True
+        if any(route.is_healthy for route in routes):
+            return now_s < self._started_at_s + (DEADLINE_S if self._refusal else LATE_DEADLINE_S)
+        # An aggregator can die just before it would have answered, which leaves no time to retry.
+        may_run_late = self._lost_count == 1 and not (routes or self._refusal)
+        may_start = self._lost_count < MAX_LOST_RESPONSES and (
+            remaining_s >= (0 if may_run_late else MIN_ATTEMPT_S)
+        )
+        if not may_start:
+            return bool(routes) and remaining_s > 0 and not self._refusal
         route = self._router.choose_route(self._tried, now_s)
-        if route:
+        # Hedging to another unhealthy aggregator would only multiply the load and the charges.
+        if route and (not routes or (route.is_healthy and len(routes) < MAX_CONCURRENT_ATTEMPTS)):
             self._tried.add(route)
-            self._next_attempt_at_s = 0 if route.is_healthy else now_s + 2 * MIN_ATTEMPT_S
-            attempt = self._run_attempt(route, remaining_s - MIN_ATTEMPT_S / 2)
+            attempt = self._run_attempt(route, max(remaining_s - MIN_ATTEMPT_S / 2, MIN_TIMEOUT_S))
             self._running[asyncio.create_task(attempt)] = route
         elif not routes:
-            if self._router.is_overloaded(now_s):
-                self._refusal = Refusal(
-                    "overloaded", "The service is overloaded; ask again shortly"
-                )
+            if self._router.is_overloaded(now_s) and not self._has_final_refusal():
+                self._refusal = OVERLOADED
             self._tried.clear()
-            return self._refusal is None or self._refusal.code == "unavailable"
+            return not self._has_final_refusal()
         return True
+
+    def _has_final_refusal(self) -> bool:
+        return self._refusal is not None and self._refusal.code != "unavailable"
 
     async def _run_attempt(self, route: Route, timeout_s: float) -> Result | Refusal | None:
         try:

@@ -10,7 +10,7 @@ from fedanswer.protocol.encoding import Bytes32, decode_message
 from fedanswer.protocol.policy import Policy
 from fedanswer.protocol.signatures import Signed, verify_signature
 
-MAX_REVOCATIONS_PER_MEMBER = 10_000
+MAX_REVOCATIONS_PER_MEMBER = 1000  # All members' revocations travel in one frame.
 
 InvestigatorName = Annotated[str, msgspec.Meta(pattern=r"\A[^\x00-\x1f\x7f]+\Z", max_length=128)]
 CredentialRole = Literal["investigator", "auditor"]
@@ -77,7 +77,8 @@ class RevocationSet:
             except (ProtocolError, VerificationError):
                 continue
             count = self._counts.get(revocation.member, 0)
-            if count < MAX_REVOCATIONS_PER_MEMBER:
+            is_canonical = signed.body == encode_message(revocation)  # This bounds its size.
+            if is_canonical and count < MAX_REVOCATIONS_PER_MEMBER:
                 self._counts[revocation.member] = count + 1
                 subject = (revocation.member, revocation.public_key or revocation.investigator)
                 previous_s = self._revoked_at_s.get(subject, 0)

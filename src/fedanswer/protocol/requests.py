@@ -71,6 +71,10 @@ class Refusal(msgspec.Struct, frozen=True, tag=True):
     is_retryable: bool = False
 
 
+OVERLOADED = Refusal("overloaded", "The service is overloaded; ask again shortly")
+INTERNAL_ERROR = Refusal("internal_error", "The enclave failed to process the request")
+
+
 class Response(msgspec.Struct, frozen=True, array_like=True):
     result: SavedAnswer | Refusal
 

@@ -13,8 +13,11 @@ import msgspec
 import numpy as np
 from numpy.typing import NDArray
 
+from fedanswer.errors import RefusalError
+
 TERM_CAPACITIES = (16, 64, 512)
 MAX_IDENTIFIERS = 64
+MAX_PHRASE_TERMS = 255
 PASSAGE_TEXT_BYTES = 704
 PASSAGE_SENTENCES = 8
 REFERENCE_BYTES = 12
@@ -48,6 +51,11 @@ class Plan(msgspec.Struct, frozen=True):
     first_day: int = MIN_DAY
     last_day: int = MAX_DAY
     is_identifier_optional: bool = False
+
+    def __post_init__(self) -> None:
+        if any(len(p) > MAX_PHRASE_TERMS for phrases in self.identifiers for p in phrases):
+            message = f"A name or identifier has more than {MAX_PHRASE_TERMS} words"
+            raise RefusalError("invalid_question", message)
 
     @property
     def term_capacity(self) -> int:

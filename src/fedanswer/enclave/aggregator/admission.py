@@ -13,6 +13,7 @@ CONGESTED_WAIT_S = 0.6
 MAX_QUERY_COUNT = 768
 MAX_WAIT_S = 1.0
 MAX_BATCH_TERMS = 4096
+TIMEOUT_STEP_S = 0.1
 
 
 class Lane(NamedTuple):
@@ -21,6 +22,7 @@ class Lane(NamedTuple):
     wait_for_all: bool
     exclude_silos: frozenset[str]
     is_costly: bool
+    timeout_steps: int = 0  # Only for wait_for_all, whose batch may use all of its time.
 
 
 DEFAULT_LANE = Lane(wait_for_all=False, exclude_silos=frozenset(), is_costly=False)
@@ -48,7 +50,9 @@ class AdmissionQueue:
         inventing investigators.
         """
         is_costly = query.term_capacity == TERM_CAPACITIES[-1]
-        lane = Lane(query.ask.wait_for_all, query.ask.exclude_silos, is_costly)
+        ask, timeout_s = query.ask, query.deadline_s - query.received_at_s
+        timeout_steps = round(timeout_s / TIMEOUT_STEP_S) if ask.wait_for_all else 0
+        lane = Lane(ask.wait_for_all, ask.exclude_silos, is_costly, timeout_steps)
         queries = self._lanes.get(lane)
         wait_s = query.received_at_s - queries[0].received_at_s if queries else 0
         counts = self._counts_by_member.get(query.member)

@@ -12,7 +12,7 @@ from fedanswer.protocol.answer import DeadlineRule, Outcome
 from fedanswer.protocol.encoding import add_padding, encode_message
 from fedanswer.protocol.findings import Findings, get_findings_size_limit
 from fedanswer.protocol.policy import Policy
-from fedanswer.protocol.requests import AnswerRecord, Refusal
+from fedanswer.protocol.requests import INTERNAL_ERROR, AnswerRecord, Refusal
 from fedanswer.replication.client import StoreClient
 
 Outcomes = NDArray[np.uint8]
@@ -85,7 +85,7 @@ class BatchCompleter:
             if isinstance(error, RefusalError):
                 refusal = Refusal(error.code, error.message, is_retryable=True)
             else:
-                refusal = Refusal("internal_error", "The enclave failed to build the answer")
+                refusal = INTERNAL_ERROR
             for index in range(len(self._batch.queries)):
                 self.completions.setdefault(index, refusal)
 

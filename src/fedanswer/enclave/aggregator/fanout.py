@@ -54,6 +54,7 @@ class FanOut:
         handle_batch: Callable[[Batch, DeadlineRule], None],
     ) -> None:
         self._revocations = revocations
+        self.last_reply_at_s = 0.0
         self.batches: dict[int, Batch] = {}
         self.active_sessions: dict[str, SiloSession] = {}
         self.connected_members: set[str] = set()
@@ -178,7 +179,7 @@ class FanOut:
         collector = batch.collector
         if silo not in collector.pending_silos:
             return
-        now_s = time.monotonic()
+        now_s = self.last_reply_at_s = time.monotonic()
         had_quorum = collector.has_quorum
         batch.record_reply(silo, memoryview(payload)[REPLY_HEADER.size :], now_s)
         if collector.has_quorum == had_quorum:

@@ -4,26 +4,30 @@ import asyncio
 import time
 from collections.abc import Callable
 
+from msgspec.structs import replace
+
 from fedanswer.enclave.aggregator.admission import AdmissionQueue
 from fedanswer.enclave.aggregator.fanout import FanOut
-from fedanswer.enclave.aggregator.query import Query
+from fedanswer.enclave.aggregator.query import Query, Responder
+from fedanswer.logs import log_error
 from fedanswer.protocol.fanout import MAX_BATCH_QUERIES
+from fedanswer.protocol.requests import INTERNAL_ERROR, OVERLOADED, Refusal
 
 # Every batch costs every silo a wake-up and a frame, so the interval grows with the roster.
 BATCH_INTERVAL_PER_SILO_S = 0.00025
 MAX_BATCHES_BELOW_QUORUM = 4
 MAX_QUEUE_TIME_S = 1.5
 STALL_TIMEOUT_S = 0.7
+REPLY_SILENCE_S = 0.25
 
 
 class BatchScheduler:
     """Sends at once when idle. Under load the silos' replies pace it, and batches grow."""
 
-    def __init__(self, fan_out: FanOut, shed_query: Callable[[Query, bool], None]) -> None:
-        """`shed_query` also receives whether another aggregator might accept the query."""
+    def __init__(self, fan_out: FanOut, refuse: Callable[[Responder, Refusal], None]) -> None:
         self.queue = AdmissionQueue()
         self._fan_out = fan_out
-        self._shed_query = shed_query
+        self._refuse = refuse
         self._next_batch_at_s = 0.0
         self._last_quorum_at_s = 0.0
         self._wakeup = asyncio.Event()
@@ -32,7 +36,7 @@ class BatchScheduler:
         if self.queue.admit_query(query):
             self._wakeup.set()
         else:
-            self._shed_query(query, False)
+            self._refuse(query.responder, OVERLOADED)
 
     def handle_quorum(self) -> None:
         self._last_quorum_at_s = time.monotonic()
@@ -67,8 +71,12 @@ class BatchScheduler:
     def _can_send(self, now_s: float) -> bool:
         if now_s < self._next_batch_at_s and self.queue.query_count < MAX_BATCH_QUERIES:
             return False
-        # With no quorum the window never opens, and the right refusal is not `overloaded`.
-        return len(self._list_send_times()) < MAX_BATCHES_BELOW_QUORUM or self.is_stalled(now_s)
+        send_times_s = self._list_send_times()
+        if len(send_times_s) < MAX_BATCHES_BELOW_QUORUM:
+            return True
+        # Silence means that the remaining silos are down and not busy, so waiting relieves none.
+        closed_at_s = send_times_s[MAX_BATCHES_BELOW_QUORUM - 1]
+        return now_s - max(closed_at_s, self._fan_out.last_reply_at_s) > REPLY_SILENCE_S
 
     def _send_batch(self, now_s: float) -> None:
         lane, waiting = self.queue.pop_batch()
@@ -77,8 +85,15 @@ class BatchScheduler:
             if now_s < min(query.received_at_s + MAX_QUEUE_TIME_S, query.deadline_s):
                 queries.append(query)
             else:
-                self._shed_query(query, True)
+                self._refuse(query.responder, replace(OVERLOADED, is_retryable=True))
         if queries:
             interval_s = BATCH_INTERVAL_PER_SILO_S * len(self._fan_out.connected_members)
             self._next_batch_at_s = now_s + interval_s
-            self._fan_out.send_batch(lane, queries)
+            try:
+                self._fan_out.send_batch(lane, queries)
+            except (
+                Exception
+            ) as error:  # A crash would follow the client's failover to all replicas.
+                log_error("batch_failed", error)
+                for query in queries:
+                    self._refuse(query.responder, INTERNAL_ERROR)

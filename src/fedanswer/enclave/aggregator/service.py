@@ -9,6 +9,7 @@ from datetime import UTC, datetime
 from functools import partial
 from typing import Any
 
+from fedanswer.enclave.aggregator.admission import MAX_WAIT_S
 from fedanswer.enclave.aggregator.archive import fetch_record
 from fedanswer.enclave.aggregator.authentication import Authenticator
 from fedanswer.enclave.aggregator.batch import Batch
@@ -18,6 +19,7 @@ from fedanswer.enclave.aggregator.completion import (
     get_record_capacity,
 )
 from fedanswer.enclave.aggregator.fanout import FanOut
+from fedanswer.enclave.aggregator.intake import Intake
 from fedanswer.enclave.aggregator.key_manager import KeyManager
 from fedanswer.enclave.aggregator.long_questions import LONG_QUESTION_LENGTH, LongQuestionThrottle
 from fedanswer.enclave.aggregator.metrics import Metrics
@@ -30,6 +32,8 @@ from fedanswer.protocol.credentials import Credential, RevocationSet
 from fedanswer.protocol.encoding import LENGTH_BYTES, decode_message, encode_message, remove_padding
 from fedanswer.protocol.host import EnclaveStatus, Health, HostKind
 from fedanswer.protocol.requests import (
+    INTERNAL_ERROR,
+    OVERLOADED,
     AnswerRecord,
     Ask,
     Envelope,
@@ -55,13 +59,14 @@ class Aggregator:
         self._enclave = enclave
         self._chain = enclave.chain
         self._metrics = Metrics()
+        self._intake = Intake(self._handle_request)
         self._throttle = LongQuestionThrottle()
         revocations = RevocationSet()
         self._key_manager = KeyManager(enclave, revocations)
         self._fan_out = FanOut(
             self._chain, self._key_manager, revocations, self._handle_quorum, self._handle_batch
         )
-        self._scheduler = BatchScheduler(self._fan_out, self._shed_query)
+        self._scheduler = BatchScheduler(self._fan_out, self._send_refusal)
         self._authenticator = Authenticator(self._chain, enclave.keys.encryption_key, revocations)
         self._store = StoreClient(self._chain.current.store_slot_count, enclave.keys.signing_key)
         self._tasks: set[asyncio.Task[None]] = set()
@@ -78,7 +83,7 @@ class Aggregator:
             self._get_status,
             {
                 HostKind.PING: self._handle_ping,
-                HostKind.ENCRYPTED_REQUEST: self._handle_request,
+                HostKind.ENCRYPTED_REQUEST: self._receive_request,
                 HostKind.CREATE_STORAGE_KEY: self._key_manager.handle_create_request,
             },
         )
@@ -146,14 +151,24 @@ class Aggregator:
             encode_message(Health(is_progressing, traffic_share, disconnected_count))
         )
 
-    def _handle_request(self, host_request: HostRequest) -> None:
-        if (
-            self._scheduler.queue.is_full(time.monotonic())
+    def _receive_request(self, host_request: HostRequest) -> None:
+        now_s = time.monotonic()
+        self._refuse_if(self._intake.is_full(now_s) or self._scheduler.queue.is_full(now_s))
+        self._intake.submit_request(host_request, now_s)
+
+    def _refuse_if(self, is_overloaded: bool) -> None:
+        """Refuse a request before its decryption, which is most of the cost of refusing."""
+        if is_overloaded:
+            self._metrics.count_refusal(OVERLOADED.code)
+            raise RefusalError(OVERLOADED.code, OVERLOADED.message)
+
+    def _handle_request(self, host_request: HostRequest, received_at_s: float) -> None:
+        self._refuse_if(
+            time.monotonic() - received_at_s > MAX_WAIT_S
+            or self._scheduler.queue.is_full(received_at_s)
             or self._unsaved_count >= MAX_UNSAVED_QUERIES
             or len(self._tasks) >= MAX_STORE_OPERATIONS
-        ):
-            self._metrics.count_refusal("overloaded")
-            raise RefusalError("overloaded", "The aggregator's queue is full")
+        )
         plaintext = self._enclave.keys.decrypt("request", host_request.payload)
         envelope = decode_message(remove_padding(plaintext), Envelope)
         request = decode_message(envelope.request.body, Request)
@@ -164,31 +179,32 @@ class Aggregator:
             now_s = time.time()
             self._chain.get_unexpired(now_s)
             credential = self._authenticator.authenticate(envelope, request, now_s)
-            self._dispatch_request(responder, credential, request)
-        except FedanswerError as error:
+            self._dispatch_request(responder, credential, request, received_at_s)
+        except Exception as error:
             self._send_error(responder, error)
 
     def _dispatch_request(
-        self, responder: Responder, credential: Credential, request: Request
+        self, responder: Responder, credential: Credential, request: Request, received_at_s: float
     ) -> None:
         operation, investigator = request.operation, request.investigator
         if not isinstance(operation, Ask):
             job = self._fetch_answer(responder, credential, investigator, operation.answer_id)
         else:
-            admit = partial(self._admit_question, responder, credential.member, request, operation)
+            member = credential.member
+            admit = partial(self._admit_question, responder, member, request, operation)
             if len(operation.question) < LONG_QUESTION_LENGTH:
-                return admit()
-            job = self._throttle.run_job(credential.member, investigator, admit)
+                return admit(received_at_s)
+            job = self._throttle.run_job(member, investigator, lambda: admit(time.monotonic()))
         return self._start_task(self._report_failure(responder, job))
 
     async def _report_failure(self, responder: Responder, job: Awaitable[None]) -> None:
         try:
             await job
-        except FedanswerError as error:
+        except Exception as error:
             self._send_error(responder, error)
 
     def _admit_question(
-        self, responder: Responder, member: str, request: Request, ask: Ask
+        self, responder: Responder, member: str, request: Request, ask: Ask, received_at_s: float
     ) -> None:
         policy = self._chain.current
         if unknown := [name for name in ask.exclude_silos if name not in policy.members_by_name]:
@@ -203,7 +219,6 @@ class Aggregator:
         elif dependency := self._find_missing_dependency():
             raise RefusalError("unavailable", f"The service is waiting for {dependency}")
         else:
-            now_s = time.monotonic()
             query = Query(
                 responder=responder,
                 member=member,
@@ -211,8 +226,8 @@ class Aggregator:
                 ask=ask,
                 planned=planned,
                 term_capacity=planned.plan.term_capacity,
-                received_at_s=now_s,
-                deadline_s=now_s + request.timeout_s,
+                received_at_s=received_at_s,
+                deadline_s=received_at_s + min(request.timeout_s, policy.max_deadline_ms / 1000),
             )
             self._scheduler.submit_query(query)
 
@@ -267,13 +282,13 @@ class Aggregator:
         self._metrics.count_refusal(refusal.code)
         responder.send_result(refusal, capacity)
 
-    def _send_error(self, responder: Responder, error: FedanswerError) -> None:
-        is_retryable = error.code in ("unavailable", "overloaded", "request_expired")
-        self._send_refusal(responder, Refusal(error.code, error.message, [], is_retryable))
-
-    def _shed_query(self, query: Query, is_retryable: bool) -> None:
-        message = "The service is overloaded; ask again shortly"
-        self._send_refusal(query.responder, Refusal("overloaded", message, [], is_retryable))
+    def _send_error(self, responder: Responder, error: Exception) -> None:
+        if isinstance(error, FedanswerError):
+            is_retryable = error.code in ("unavailable", "overloaded", "request_expired")
+            self._send_refusal(responder, Refusal(error.code, error.message, [], is_retryable))
+        else:
+            log_error("request_failed", error)
+            self._send_refusal(responder, INTERNAL_ERROR)
 
     def _start_task(self, coroutine: Coroutine[Any, Any, None]) -> None:
         task = asyncio.create_task(coroutine)
