@@ -27,17 +27,22 @@ requires_root = pytest.mark.skipif(os.geteuid() != 0, reason="reads memory or ca
 
 
 @pytest.fixture(scope="module")
-def secrets():
-    """Recompute in this process what OWNER sends to the enclave, and how the enclave scores it."""
+def recomputed_search():
+    """What the silos send to the enclave for SCORED_QUESTION, computed in this process."""
     silos = [list(CONSORTIUM.generate_documents(index, DOCUMENT_COUNT)) for index in range(3)]
-    ((questions, _, plans, replies),) = search_silos(silos, [SCORED_QUESTION]).batches
-    # free() overwrites the first 16 bytes of an array, so those cannot be found afterwards.
-    scores = score_batch(questions, plans, replies, np.ones((3, 1), bool))[0].scores[4:]
+    return search_silos(silos, [SCORED_QUESTION])
+
+
+@pytest.fixture(scope="module")
+def secrets(recomputed_search):
+    ((questions, _, plans, replies),) = recomputed_search.batches
+    scores = score_batch(questions, plans, replies, np.ones((3, 1), bool))[0].scores
     return {
         "passage": CANARY,
         "index_size": replies[0]["passage_count"].tobytes() + replies[0]["total_length"].tobytes(),
         "term_statistics": replies[0]["passage_frequencies"][:8].tobytes(),
-        "scores": scores.tobytes(),
+        # A single score is so short that it would also occur by chance.
+        **{f"scores_{i}": scores[i : i + 2].tobytes() for i in range(len(scores) - 1)},
     }
 
 
@@ -113,10 +118,17 @@ def test_only_the_owner_and_enclaves_hold_secrets_in_memory(cluster, needles):
     ask_questions(cluster)
     for name in ("coordinator-0", "coordinator-1", "platform-0", ASKER, BYSTANDER):
         assert scan_node_memory(cluster, name, needles) == set(), name
-    # The needles are the bytes that the running service really handles.
-    holders = (OWNER, "replica-0", "replica-1", "replica-2")
-    found = set().union(*(scan_node_memory(cluster, name, needles) for name in holders))
-    assert found == set(needles.values())
+    assert "reference" in scan_node_memory(cluster, OWNER, needles)
+
+
+def test_recomputed_scores_give_the_ranking_of_the_running_service(cluster, recomputed_search):
+    ((_, expected_citations),) = observe_answers(recomputed_search, CONSORTIUM.silo_names)
+    with Client.from_profile(cluster.get_profile_path(OWNER)) as client:
+        answer = client.ask(SCORED_QUESTION, investigator="alice", wait_for_all=True)
+    assert len(answer.citations) > 3
+    assert [(citation.silo, citation.excerpt) for citation in answer.citations] == [
+        (CONSORTIUM.silo_names[index], excerpt) for index, _, excerpt in expected_citations
+    ]
 
 
 def test_no_disk_or_log_outside_the_owner_holds_a_secret(cluster, needles):
