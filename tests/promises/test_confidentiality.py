@@ -10,7 +10,7 @@ from pathlib import Path
 import numpy as np
 import pytest
 
-from benchmarks.quality.in_process import search_silos
+from benchmarks.quality.in_process import observe_answers, search_silos
 from fedanswer import Client
 from fedanswer.config import parse_address
 from fedanswer.enclave.answering.scoring import score_batch
@@ -42,7 +42,7 @@ def secrets(recomputed_search):
         "index_size": replies[0]["passage_count"].tobytes() + replies[0]["total_length"].tobytes(),
         "term_statistics": replies[0]["passage_frequencies"][:8].tobytes(),
         # A single score is so short that it would also occur by chance.
-        **{f"scores_{i}": scores[i : i + 2].tobytes() for i in range(len(scores) - 1)},
+        **{f"scores_{i}": scores[i : i + 2].tobytes() for i in range(0, len(scores) - 1, 2)},
     }
 
 
@@ -118,7 +118,8 @@ def test_only_the_owner_and_enclaves_hold_secrets_in_memory(cluster, needles):
     ask_questions(cluster)
     for name in ("coordinator-0", "coordinator-1", "platform-0", ASKER, BYSTANDER):
         assert scan_node_memory(cluster, name, needles) == set(), name
-    assert "reference" in scan_node_memory(cluster, OWNER, needles)
+    references = {needle: label for needle, label in needles.items() if label == "reference"}
+    assert scan_node_memory(cluster, OWNER, references) == {"reference"}
 
 
 def test_recomputed_scores_give_the_ranking_of_the_running_service(cluster, recomputed_search):

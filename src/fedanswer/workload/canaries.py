@@ -40,7 +40,8 @@ def scan_chunks(chunks: Iterable[bytes], needles: Needles) -> set[str]:
     labels: set[str] = set()
     window = b""
     for chunk in chunks:
-        window = window[-overlap_bytes:] + chunk
+        is_blank = chunk == bytes(len(chunk))  # Most of an address space is never written.
+        window = window[-overlap_bytes:] + (chunk[:overlap_bytes] if is_blank else chunk)
         for prefix, group in needles_by_prefix.items():
             if prefix in window:
                 labels.update(needles[needle] for needle in group if needle in window)
