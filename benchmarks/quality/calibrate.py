@@ -41,7 +41,6 @@ KIND_WEIGHTS = {
     "unanswerable": 2,
     "unplanted_scheme": 3,
 }
-PRECISION_WEIGHT = 0.6
 
 
 class Examples(NamedTuple):
@@ -64,6 +63,8 @@ def extract_examples(dataset: Dataset) -> list[tuple[str, Examples]]:
                 features = compute_features(
                     batch.replies, np.array([query]), columns, importances, is_contributed
                 )
+                # The arrays by term differ in width, and the decision does not use them.
+                features = features._replace(term_weights=np.empty(0), term_sentences=np.empty(0))
                 is_expected = np.isin(np.arange(SILO_COUNT), list(case.expected_silos))
                 examples.append((case.kind, Examples(features, is_expected[None])))
     return examples
@@ -112,7 +113,7 @@ def measure_rule(
                 correct_count / is_expected.sum(),
                 correct_count / max(is_match.sum(), 1),
             )
-            losses.append(1 - recall + PRECISION_WEIGHT * (1 - precision))
+            losses.append(2 - recall - precision)
             lines.append(f"{name} {kind}: recall={recall:.3f} precision={precision:.3f}")
         else:
             losses.append(is_match.any(axis=1).mean())

@@ -17,7 +17,6 @@ from fedanswer.retrieval.collection import Collection
 from fedanswer.text.planning import PlannedQuestion, plan_question
 
 TOP_K = 3
-BATCH_SIZE = 16
 SEARCH_TIMEOUT_S = 600
 
 
@@ -38,12 +37,15 @@ class SearchResults(NamedTuple):
 
 
 def search_silos(
-    silos: Sequence[Sequence[Document]], texts: Sequence[str], embedding_model: str | None = None
+    silos: Sequence[Sequence[Document]],
+    texts: Sequence[str],
+    embedding_model: str | None = None,
+    batch_size: int = 16,
 ) -> SearchResults:
     """Index each of `silos` in turn, and search it for every question of `texts`."""
     batches, document_ids = [], {}
-    for start in range(0, len(texts), BATCH_SIZE):
-        questions = [plan_question(text) for text in texts[start : start + BATCH_SIZE]]
+    for start in range(0, len(texts), batch_size):
+        questions = [plan_question(text) for text in texts[start : start + batch_size]]
         shape, plans = pack_plans([question.plan for question in questions], TOP_K)
         replies = np.zeros(len(silos), get_reply_dtype(shape))
         batches.append(SearchedBatch(questions, shape, plans, replies))

@@ -18,10 +18,14 @@ MAX_EXCERPT_BYTES = 704
 MAX_LABELS = 64
 MEAN_LABEL_BYTES = 48
 REFERENCE_BYTES = 12
-MAX_PROSE_BYTES = 1024
+MAX_PROSE_BYTES = 768
 
+_EXCERPT_LINE_BYTES = 40
+_IDENTIFIER_LINE_BYTES = 40
 _CONTROL_CHARACTERS = re.compile("[\x00-\x1f\x7f-\x9f\u2028-\u202e\u2066-\u2069]+")
 _CITATION_MARKER = re.compile(r"\[(\d+)\]")
+
+Segment = str | int | list[int]
 
 
 class Findings(msgspec.Struct, frozen=True, array_like=True, gc=False):
@@ -29,17 +33,18 @@ class Findings(msgspec.Struct, frozen=True, array_like=True, gc=False):
 
     The text is the concatenation of `segments`. An integer segment indexes the sequence of all silo
     names, then `excerpts`, then `identifier_labels`, then each identifier's list of holders.
+    A list segment holds citation numbers, and expands to `bank-a [1][3], bank-b [2]`.
     Citation n is entry n - 1 of `citation_silos` and of the fixed-width `references`.
-    `excerpts` maps citation numbers to quoted text.
+    `excerpts` maps citation numbers to quoted text. Holders are little-endian bitmaps of silos.
     """
 
     version: int
-    segments: list[str | int]
+    segments: list[Segment]
     citation_silos: list[int]
     references: bytes
     excerpts: dict[int, str]
     identifier_labels: list[str]
-    identifier_holders: list[list[int]]
+    identifier_holders: list[bytes]
 
     def __repr__(self) -> str:
         return "Findings(...)"
@@ -51,18 +56,21 @@ def get_label_budget(term_capacity: int) -> int:
 
 
 def get_findings_size_limit(silo_names: Sequence[str], top_k: int, term_capacity: int) -> int:
-    """Return an upper bound on the msgpack size of `Findings`, from public values only."""
+    """Return an upper bound on the msgpack size of `Findings`, from public values only.
+
+    Naming a silo as missing takes fewer bytes than one citation of it.
+    """
     silo_count = len(silo_names)
     citation_count = silo_count * top_k
     label_count = min(term_capacity, MAX_LABELS)
     index_bytes = len(msgspec.msgpack.encode(silo_count - 1))
-    marker_bytes = len(f"[{citation_count}]")
+    number_bytes = len(msgspec.msgpack.encode(citation_count))
     return (
         MAX_PROSE_BYTES
-        + min(citation_count, MAX_EXCERPTS) * (MAX_EXCERPT_BYTES + 64)
-        + citation_count * (REFERENCE_BYTES + index_bytes + marker_bytes)
-        + silo_count * (index_bytes + 5)
-        + label_count * (silo_count * index_bytes + 32)
+        + min(citation_count, MAX_EXCERPTS) * (MAX_EXCERPT_BYTES + _EXCERPT_LINE_BYTES)
+        # The text lists a citation once with its member, and at most once with an excerpt.
+        + citation_count * (REFERENCE_BYTES + index_bytes + 2 * number_bytes)
+        + label_count * (silo_count // 8 + _IDENTIFIER_LINE_BYTES)
         + get_label_budget(term_capacity)
     )
 
@@ -93,14 +101,28 @@ def expand_findings(
         *map(_escape_excerpt, findings.excerpts.values()),
         *findings.identifier_labels,
     ]
-    for label, holders in zip(findings.identifier_labels, findings.identifier_holders, strict=True):
-        substitutions.append(", ".join([silo_names[silo] for silo in holders]))
-        for silo in holders:
-            matches[silo].identifiers.append(label)
-    text = "".join(
-        [substitutions[part] if isinstance(part, int) else part for part in findings.segments]
-    )
-    return text, list(matches.values()), citations
+    for label, bitmap in zip(findings.identifier_labels, findings.identifier_holders, strict=True):
+        holders = [
+            match for silo, match in sorted(matches.items()) if bitmap[silo >> 3] >> (silo & 7) & 1
+        ]
+        substitutions.append(", ".join([match.silo for match in holders]))
+        for match in holders:
+            match.identifiers.append(label)
+    parts = []
+    for segment in findings.segments:
+        if isinstance(segment, list):
+            parts.append(_format_sources(segment, cited_names))
+        else:
+            parts.append(substitutions[segment] if isinstance(segment, int) else segment)
+    return "".join(parts), list(matches.values()), citations
+
+
+def _format_sources(citation_numbers: list[int], cited_names: list[str]) -> str:
+    sources: dict[str, str] = {}
+    for number in citation_numbers:
+        name = cited_names[number - 1]
+        sources[name] = f"{sources[name]}[{number}]" if name in sources else f"{name} [{number}]"
+    return ", ".join(sources.values())
 
 
 def _escape_excerpt(excerpt: str) -> str:

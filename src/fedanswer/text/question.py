@@ -136,7 +136,7 @@ def classify_token(token: Token) -> Word:
             return classify_word(token.key)
         return _NUMBER if token.key.isdigit() else _NOT_A_WORD
     word = classify_word(token.key)
-    if not token.text.isascii() and token.text[0].isupper() and word.word_class == WordClass.COMMON:
+    if not token.text.isascii() and WordClass.COMMON <= word.word_class <= WordClass.DERIVED:
         return _FOREIGN_NAME  # "Şide" is not "side".
     if len(token.parts) == 1 or word.word_class < WordClass.DERIVED:
         return word

@@ -7,12 +7,13 @@ from functools import lru_cache
 import msgspec
 
 from fedanswer.text import gazetteer, lexicon
-from fedanswer.text.dictionary import GENERAL_WORDS, parse_words
+from fedanswer.text.dictionary import FRAUD_WORDS, GENERAL_WORDS, parse_words
+from fedanswer.text.question_words import QUESTION_WORDS
 
 # Words that address the consortium, so that their sentence is a request for records.
 REQUEST_WORDS = parse_words(
-    """members banks institutions unions consortium anyone anybody seen encountered records cases
-    hits matches search find lookup bancos miembros banques membres banken mitglieder banche"""
+    """anybody anyone banche bancos banken banks banques cases consortium encountered find hits
+    institutions lookup matches members membres miembros mitglieder records search seen unions"""
 )
 BOILERPLATE = REQUEST_WORDS | parse_words(
     """314 314b activity advise alike anywhere appear appeared appearing appears asap associated
@@ -30,15 +31,16 @@ BOILERPLATE = REQUEST_WORDS | parse_words(
 # Words of greetings, apologies and instructions. They rank, because "an urgent request" can be a
 # pattern, but they do not show that a question is about more than the name or amount in it.
 CONVERSATIONAL_WORDS = parse_words(
-    """adverse afternoon alert alerts apologies appreciate appreciated ask asked asking b background
-    bell blacklist blacklisted books bother chance check checking cheers confirm crop crops crossed
-    curious data database databases day deadline eod evening everybody everyone favor favour folks
-    friday get give good got grateful greetings guy guys help helpful hope hoping idea inquiry
-    interested keep keeps kept lady let monday morning negative news old past ping popped popping
-    pops possible previous previously prior priority pull query question quick quickly radar reply
-    request requesting respond response review reviewing ring rings run screen share sorry surfaced
-    system systems team think throwing thursday today tomorrow trying tuesday turn turned turns
-    urgent urgently verify want wanted watchlist wednesday week weekend wonder wondered wondering"""
+    """adverse afternoon age alert alerts apologies appreciate appreciated ask asked asking b
+    background bell blacklist blacklisted books bother chance check checking cheers confirm crop
+    crops crossed curious data database databases day deadline diligence dob due eod evening
+    everybody everyone favor favour folks friday fw fwd get give good got grateful greetings guy
+    guys help helpful hope hoping idea inquiry interested keep keeps kept lady let monday morning
+    negative news old past ping popped popping pops possible previous previously prior priority pull
+    query question quick quickly radar refer reply request requesting respond response review
+    reviewing ring rings run screen share sorry surfaced system systems team think throwing thursday
+    today tomorrow transcripts trying tuesday turn turned turns urgent urgently verify want wanted
+    watchlist wednesday week weekend wonder wondered wondering"""
 )
 # Words that say what kind of identifier follows.
 IDENTIFIER_LABELS = parse_words(
@@ -69,7 +71,7 @@ CURRENCY_WORDS = lexicon.CURRENCY_CODES | parse_words(
 UNITS = parse_words("times days weeks months years hours minutes people percent miles")
 # Function words and request verbs of Spanish, Portuguese, French, German and Italian.
 FOREIGN_FUNCTION_WORDS = parse_words(
-    """al algun alguna alguem alguien altre andere anderen au auf aus autres aux avec banco che chi
+    """al alguem alguien algun alguna altre andere anderen au auf aus autres aux avec banco che chi
     com como con cual cuales da dans das de dei del della dem den der des di die do dos du ein eine
     einem einen el em en es est esta este et fur gesehen ha haben han hanno hat hay il im ist jemand
     la las le les lo los mit na oder ont os otras otros ou outros par para pelo por pour quais
@@ -93,6 +95,8 @@ _ADDRESSING_WORDS = REQUEST_WORDS | parse_words(
     """314 314b advise anything anywhere asap blacklist blacklisted cheers hello hi kindly our
     please pls plz thanks thx urgent watchlist we your"""
 )
+_QUESTION_STEMS = frozenset(map(lexicon.stem_word, QUESTION_WORDS | CONVERSATIONAL_WORDS))
+_LISTED_WORDS = FRAUD_WORDS | GENERAL_WORDS | QUESTION_WORDS | CONVERSATIONAL_WORDS
 _REDACTION = re.compile(r"x{2,}")
 
 
@@ -130,6 +134,12 @@ def classify_word(key: str) -> Word:
     return Word(word_class, is_fraud_word, is_topic, weight)
 
 
+def _is_false_inflection(key: str) -> bool:
+    """Return whether `key` only shares its stem with an English word, like Denis or Coste."""
+    has_silent_e = key.endswith("e") and key[:-1] in _LISTED_WORDS
+    return key not in _LISTED_WORDS and (has_silent_e or key.endswith(("i", "ie", "is")))
+
+
 def _get_word_class(key: str) -> WordClass:
     if key in lexicon.FUNCTION_WORDS or _REDACTION.fullmatch(key):
         return WordClass.FUNCTION
@@ -143,7 +153,7 @@ def _get_word_class(key: str) -> WordClass:
         return WordClass.UNLISTED
     if key in gazetteer.WELL_KNOWN_WORDS:
         return WordClass.WELL_KNOWN
-    # "Carrie" and "Kari" share a stem with an English word, but are not forms of it.
-    if lexicon.is_common_word(key) and (not key.endswith(("i", "ie")) or key in GENERAL_WORDS):
+    is_common = lexicon.is_common_word(key) or lexicon.stem_word(key) in _QUESTION_STEMS
+    if is_common and not _is_false_inflection(key):
         return WordClass.COMMON
     return WordClass.DERIVED if _DERIVATIONAL_SUFFIX.search(key[-12:]) else WordClass.UNLISTED

@@ -1,11 +1,15 @@
 """The answerer interface, and the deterministic extractive answerer."""
 
-from collections.abc import Iterable, Sequence
+from collections.abc import Sequence
 from typing import Protocol
 
 import msgspec
+import numpy as np
+from numpy.typing import NDArray
 
-Segments = list[str | int]
+from fedanswer.protocol.findings import Segment
+
+Segments = list[Segment]
 
 
 class Quotation(msgspec.Struct, gc=False):
@@ -30,7 +34,7 @@ class Evidence(msgspec.Struct, frozen=True, gc=False):
     has_partial_matches: bool
     quotations: list[Quotation]
     identifier_labels: list[str]
-    identifier_holders: list[list[int]]
+    is_held: NDArray[np.bool_]  # [identifier, silo]
 
     def get_quotation_segment(self, index: int) -> int:
         """Return the segment that expands to the text of `quotations[index]`."""
@@ -41,7 +45,7 @@ class Evidence(msgspec.Struct, frozen=True, gc=False):
         return len(self.silo_names) + len(self.quotations) + index
 
     def get_holders_segment(self, index: int) -> int:
-        """Return the segment that expands to the names of `identifier_holders[index]`."""
+        """Return the segment that expands to the names of the holders of identifier `index`."""
         return self.get_label_segment(index) + len(self.identifier_labels)
 
     def __repr__(self) -> str:
@@ -62,16 +66,21 @@ class ExtractiveAnswerer:
     """States who matches, who is missing and who holds each identifier, then quotes excerpts."""
 
     def write_text(self, evidence: Evidence) -> Segments:
-        markers = _group_markers(evidence, range(1, len(evidence.citation_silos) + 1))
-        own_markers = markers.pop(evidence.asker_silo, "")
-        segments: Segments = [_write_headline(evidence, len(markers))]
-        segments += _write_own_status(evidence, own_markers)
+        own_numbers: list[int] = []
+        other_numbers: list[int] = []
+        for number, silo in enumerate(evidence.citation_silos, 1):
+            (own_numbers if silo == evidence.asker_silo else other_numbers).append(number)
+        other_count = len(set(evidence.citation_silos)) - bool(own_numbers)
+        segments = [
+            _write_headline(evidence, other_count),
+            *_write_own_status(evidence, own_numbers),
+        ]
         if evidence.has_partial_matches:
             segments.append(" These are the closest records, and some hold only part of the query.")
         segments += _write_silo_list("\nMissing from this answer: ", evidence.missed_silos)
         segments += _write_silo_list("\nExcluded from this search: ", evidence.excluded_silos)
-        if markers:
-            segments += ["\n\nOther members, best match first: ", *_write_sources(markers), "."]
+        if other_numbers:
+            segments += ["\n\nOther members, best match first: ", other_numbers, "."]
         return segments + _write_identifiers(evidence) + _write_quotations(evidence)
 
 
@@ -93,15 +102,12 @@ def _write_headline(evidence: Evidence, match_count: int) -> str:
     )
 
 
-def _write_own_status(evidence: Evidence, markers: str) -> Segments:
+def _write_own_status(evidence: Evidence, citation_numbers: list[int]) -> Segments:
     silo = evidence.asker_silo
-    if markers:
-        status = f"has matching records {markers}"
-    elif silo in evidence.missed_silos or silo in evidence.excluded_silos:
-        status = "was not searched"
-    else:
-        status = "did not match"
-    return [" Your own silo, ", silo, f", {status}."]
+    if citation_numbers:
+        return [" Your own silo has matching records: ", citation_numbers, "."]
+    is_absent = silo in evidence.missed_silos or silo in evidence.excluded_silos
+    return [" Your own silo was not searched." if is_absent else " Your own silo did not match."]
 
 
 def _write_silo_list(heading: str, silos: list[int]) -> Segments:
@@ -114,13 +120,15 @@ def _write_silo_list(heading: str, silos: list[int]) -> Segments:
 
 def _write_identifiers(evidence: Evidence) -> Segments:
     segments: Segments = ["\n\nIdentifiers:"] if evidence.identifier_labels else []
-    for index, holders in enumerate(evidence.identifier_holders):
+    for index, is_held in enumerate(evidence.is_held):
         segments += ["\n- ", evidence.get_label_segment(index)]
-        if holders:
+        if is_held.any():
             segments += [": held by ", evidence.get_holders_segment(index)]
         else:
             segments.append(": at no searched member")
-    if segments and set(evidence.citation_silos).difference(*evidence.identifier_holders):
+    if segments and len(set(evidence.citation_silos)) > np.count_nonzero(
+        evidence.is_held.any(axis=0)
+    ):
         segments.append("\nMembers that hold none of these match the described pattern only.")
     return segments
 
@@ -129,27 +137,7 @@ def _write_quotations(evidence: Evidence) -> Segments:
     segments: Segments = ["\n\nExcerpts:"] if evidence.quotations else []
     for index, quotation in enumerate(evidence.quotations):
         number, *duplicate_numbers = quotation.citation_numbers
-        silo = evidence.citation_silos[number - 1]
-        segments += ["\n- ", silo, f' [{number}]: "', evidence.get_quotation_segment(index), '"']
+        segments += ["\n- ", [number], ': "', evidence.get_quotation_segment(index), '"']
         if duplicate_numbers:
-            sources = _write_sources(_group_markers(evidence, duplicate_numbers))
-            segments += [" Similar at ", *sources, "."]
-    return segments
-
-
-def _group_markers(evidence: Evidence, citation_numbers: Iterable[int]) -> dict[int, str]:
-    """Return each silo's citation markers, such as `[1][4]`, in order of first appearance."""
-    markers: dict[int, str] = {}
-    silos = evidence.citation_silos
-    for number in citation_numbers:
-        silo = silos[number - 1]
-        markers[silo] = f"{markers.get(silo, '')}[{number}]"
-    return markers
-
-
-def _write_sources(markers: dict[int, str]) -> Segments:
-    segments: Segments = [""] * (2 * len(markers))
-    segments[::2] = markers
-    segments[1::2] = [f" {silo_markers}, " for silo_markers in markers.values()]
-    segments[-1] = str(segments[-1]).removesuffix(", ")
+            segments += [" Similar at ", duplicate_numbers, "."]
     return segments

@@ -48,7 +48,7 @@ def compose_findings(
             has_partial_matches=result.has_partial_matches,
             quotations=select_quotations(replies, query, result, passages) if len(silos) else [],
             identifier_labels=_truncate_labels(questions[query]),
-            identifier_holders=result.identifier_holders,
+            is_held=result.is_held,
         )
         findings.append(
             Findings(
@@ -58,7 +58,9 @@ def compose_findings(
                 references=replies["references"][silos, query, slots].tobytes(),
                 excerpts={item.citation_numbers[0]: item.text for item in evidence.quotations},
                 identifier_labels=evidence.identifier_labels,
-                identifier_holders=evidence.identifier_holders,
+                identifier_holders=[
+                    np.packbits(row, bitorder="little").tobytes() for row in result.is_held
+                ],
             )
         )
     return findings

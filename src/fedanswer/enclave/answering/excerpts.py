@@ -8,18 +8,22 @@ import numpy as np
 from numpy.typing import NDArray
 
 from fedanswer.enclave.answering.answerer import Quotation
+from fedanswer.enclave.answering.features import SENTENCE_BITS
 from fedanswer.enclave.answering.questions import QuestionKind
 from fedanswer.enclave.answering.scoring import ScoredQuery
 from fedanswer.protocol.findings import MAX_EXCERPTS
-from fedanswer.protocol.search import PASSAGE_SENTENCES, PASSAGE_TEXT_BYTES, PassageKind, Records
+from fedanswer.protocol.search import PASSAGE_TEXT_BYTES, PassageKind, Records
 from fedanswer.text.lexicon import NEGATIONS
 
-# An excerpt runs from the first to the last sentence with this share of the best sentence's weight.
-MIN_SENTENCE_SHARE = 0.25
+# An excerpt is the best sentence, extended to the terms that it lacks if they have this share of
+# the heaviest term's weight.
+MIN_TERM_SHARE = 0.4
 MIN_DUPLICATE_JACCARD = 0.8
 # Distinct texts beyond this count are not compared word by word, which bounds a query's cost.
 MAX_COMPARED_TEXTS = 24
 
+_HIGHEST_BITS = np.array([bitmap.bit_length() - 1 for bitmap in range(256)])
+_LOWEST_BITS = _HIGHEST_BITS[[bitmap & -bitmap for bitmap in range(256)]]
 _NEGATIONS = frozenset(word.encode() for word in NEGATIONS)
 _LOWER_CASE = bytes(range(256)).lower()
 # With the bytes of U+2019, so that both apostrophes spell a negation alike.
@@ -81,17 +85,16 @@ def _locate_excerpts(
     sentence_ends: NDArray[np.uint16], result: ScoredQuery, passages: NDArray[np.intp]
 ) -> tuple[Records, Records]:
     """Return the byte offsets at which each cited passage's excerpt starts and stops."""
-    weights = result.weights_by_sentence.take(passages, axis=1)
-    if result.kind is QuestionKind.IDENTIFIER:
-        first = last = weights.argmax(axis=0)
-    elif result.kind is QuestionKind.FACT:
+    if result.kind is QuestionKind.FACT:
         last = sentence_ends.argmax(axis=1)
         first = np.zeros_like(last)
     else:
-        is_relevant = weights >= MIN_SENTENCE_SHARE * weights.max(axis=0)
-        is_relevant &= sentence_ends.T > 0
-        first = is_relevant.argmax(axis=0)
-        last = PASSAGE_SENTENCES - 1 - is_relevant[::-1].argmax(axis=0)
+        best_bits = SENTENCE_BITS.take(result.weights_by_sentence.T[passages].argmax(axis=1))
+        term_sentences = result.term_sentences.take(passages, axis=1)
+        is_important = result.term_weights > MIN_TERM_SHARE * result.term_weights.max()
+        term_sentences *= (term_sentences & best_bits == 0) & is_important[:, None]
+        bitmaps = best_bits | np.bitwise_or.reduce(term_sentences)
+        first, last = _LOWEST_BITS.take(bitmaps), _HIGHEST_BITS.take(bitmaps)
     rows = np.arange(len(sentence_ends))
     starts = sentence_ends[rows, first - 1] * (first > 0)
     return starts, np.minimum(sentence_ends[rows, last], PASSAGE_TEXT_BYTES)

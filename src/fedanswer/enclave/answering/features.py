@@ -31,6 +31,8 @@ class PassageFeatures(NamedTuple):
     relative_length: Floats
     unknown_share: Floats  # [query]: share of the terms that no silo holds.
     weights_by_sentence: Floats  # [query, sentence, passage]
+    term_weights: Floats  # [query, term]
+    term_sentences: NDArray[np.uint8]  # [query, term, passage]: bitmaps of sentences.
 
 
 def compute_features(
@@ -71,6 +73,8 @@ def compute_features(
         relative_length=relative_length,
         unknown_share=(is_unknown * term_shares).sum(axis=1),
         weights_by_sentence=weights_by_sentence,
+        term_weights=weights,
+        term_sentences=sentence_masks,
     )
 
 

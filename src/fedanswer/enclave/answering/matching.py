@@ -23,9 +23,9 @@ class EvidenceWeights(NamedTuple):
     relative_length: float
 
 
-EVIDENCE_WEIGHTS = EvidenceWeights(1.2, 0.55, 0.67, -0.5)
+EVIDENCE_WEIGHTS = EvidenceWeights(1.24, 0.6, 0.64, -0.58)
 CONFIDENT_EVIDENCE = 1.0
-CORROBORATED_EVIDENCE = 0.78
+CORROBORATED_EVIDENCE = 0.71
 # A passage with this share of the terms matches, however common they are and however long it is.
 SUFFICIENT_TERM_COVERAGE = 0.8
 

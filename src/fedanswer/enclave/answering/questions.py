@@ -14,20 +14,24 @@ from fedanswer.text.planning import PlannedQuestion
 from fedanswer.text.vocabulary import WordClass, classify_word
 
 GENERIC_IMPORTANCE = 0.25
-LABEL_IMPORTANCE = 0.7
+ROUTINE_IMPORTANCE = 0.65
 
 # An investigator uses these words about a record, which seldom uses them about itself.
-_GENERIC_STEMS = frozenset(
-    map(
-        stem_word,
-        parse_words(
-            """apparent appreciate attempt case colleague currently curious example fraud fraudster
-            get group happen help incident indicator instance investigation keep lately possible
-            potential question quick recent ring run scam scammer scheme sign spike suspect team
-            trend type uptick wave week wonder work"""
-        ),
-    )
+_GENERIC_WORDS = parse_words(
+    """apparent appreciate attempt case colleague currently curious example fraud fraudster get
+    group happen help incident indicator instance investigation keep lately possible potential
+    question quick recent ring run scam scammer scheme sign spike suspect team trend type uptick
+    wave week wonder work"""
 )
+# These are frequent in any bank's records, even if a small consortium's statistics say otherwise.
+_ROUTINE_WORDS = parse_words(
+    "alert balance bank call deposit fund money new payment receive review send transaction "
+    "transfer use wire"
+)
+_IMPORTANCES_BY_STEM = {
+    **dict.fromkeys(map(stem_word, _GENERIC_WORDS), GENERIC_IMPORTANCE),
+    **dict.fromkeys(map(stem_word, _ROUTINE_WORDS), ROUTINE_IMPORTANCE),
+}
 _OPEN_QUESTION = re.compile(r"\s*(?:what|when|where|why|how)\b(?! about)", re.IGNORECASE)
 _PERSONAL_PRONOUN = re.compile(r"\b(?:[Ww]e|[Oo]ur|[Mm]y|She|He)\b|^I\b")
 _WORD = re.compile(r"\w+")
@@ -81,6 +85,7 @@ def get_term_importances(
 @lru_cache(maxsize=1 << 15)
 def _get_importance(word: str) -> float:
     word_class = classify_word(word).word_class
-    if word_class == WordClass.BOILERPLATE or stem_word(word) in _GENERIC_STEMS:
+    if word_class == WordClass.BOILERPLATE:
         return GENERIC_IMPORTANCE
-    return LABEL_IMPORTANCE if word_class == WordClass.LABEL else 1.0
+    default = ROUTINE_IMPORTANCE if word_class == WordClass.LABEL else 1.0
+    return _IMPORTANCES_BY_STEM.get(stem_word(word), default)

@@ -46,7 +46,9 @@ class ScoredQuery(NamedTuple):
     is_cited: NDArray[np.bool_]  # [passage]
     scores: Floats  # [passage]
     weights_by_sentence: Floats  # [sentence, passage]
-    identifier_holders: list[list[int]]
+    term_weights: Floats
+    term_sentences: NDArray[np.uint8]  # [term, passage]
+    is_held: NDArray[np.bool_] = np.zeros((0, 0), np.bool_)  # [identifier, silo]
     has_partial_matches: bool = False
 
 
@@ -93,7 +95,12 @@ def _score_group(
     for row, (query, kind) in enumerate(zip(queries.tolist(), kinds, strict=True)):
         plan = questions[row].plan
         result = ScoredQuery(
-            kind, is_match[row], scores[row], features.weights_by_sentence[row], []
+            kind,
+            is_match[row],
+            scores[row],
+            features.weights_by_sentence[row],
+            features.term_weights[row],
+            features.term_sentences[row],
         )
         if plan.identifiers:
             phrase_columns = slice(offsets[query] + len(plan.terms), offsets[query + 1])
@@ -186,5 +193,7 @@ def _cite_holders(
         else is_holder | result.is_cited,
         scores=result.scores + IDENTIFIER_BONUS * counts,
         weights_by_sentence=(result.weights_by_sentence + is_holder) * (has_phrase | ~is_holder),
-        identifier_holders=[row.nonzero()[0].tolist() for row in is_held],
+        term_weights=result.term_weights,
+        term_sentences=result.term_sentences * ~is_holder,
+        is_held=is_held > 0,
     )

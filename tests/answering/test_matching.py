@@ -1,0 +1,116 @@
+import numpy as np
+import pytest
+
+from benchmarks.quality.in_process import evaluate_in_process
+from benchmarks.quality.planted import CorpusBuilder, build_scheme_dataset
+from fedanswer.enclave.answering.matching import CORROBORATED_EVIDENCE, decide_matches
+from fedanswer.enclave.answering.questions import QuestionKind, classify_question
+from fedanswer.text.planning import plan_question
+from tests.answering.support import ROUTINE_NOTE, ask_question, compose_answers, search_texts
+
+QUESTION = "Who has seen students recruited on social media to forward funds to a crypto exchange?"
+CLOSE_RECORD = "A student recruited on social media forwarded the funds to a crypto exchange."
+LOOSE_RECORD = "The student bought crypto."
+
+
+@pytest.mark.parametrize(
+    ("question", "expected_kind"),
+    [
+        ("Who has seen account 4417238890?", QuestionKind.IDENTIFIER),
+        (QUESTION, QuestionKind.PATTERN),
+        ("check washing", QuestionKind.PATTERN),
+        ("What do we have on puppy breeders?", QuestionKind.PATTERN),
+        ("When did the empire run out of money?", QuestionKind.FACT),
+        ("Aspirin lowers the risk of stroke.", QuestionKind.SEARCH),
+        ("w00123 w04000 w00777 w09000", QuestionKind.SEARCH),
+    ],
+)
+def test_question_kind(question, expected_kind):
+    assert classify_question(plan_question(question)) is expected_kind
+
+
+def test_differently_worded_record_matches_and_unrelated_record_does_not():
+    reworded = "Recruiters on social media paid students to move money through an exchange."
+    silos = [[ROUTINE_NOTE, "Funds were wired."], [ROUTINE_NOTE, CLOSE_RECORD], [reworded]]
+    assert [match.silo for match in ask_question(silos, QUESTION).matches] == ["bank-1", "bank-2"]
+
+
+def test_unanswerable_question_has_no_citation():
+    silos = [[ROUTINE_NOTE, CLOSE_RECORD]] * 3
+    answer = ask_question(silos, "Who has seen funds raised for asteroid mining shares?")
+    assert answer == ("No other member has matching records. Your own silo did not match.", [], [])
+
+
+@pytest.mark.parametrize(("confident_count", "is_expected"), [(0, False), (1, False), (2, True)])
+def test_weak_passage_needs_two_confident_silos(confident_count, is_expected):
+    evidence = np.zeros((4, 3), np.float32)
+    evidence[0, 0], evidence[1 : 1 + confident_count] = CORROBORATED_EVIDENCE, 100
+    assert decide_matches(evidence.reshape(1, -1), top_k=3)[0, 0] == is_expected
+
+
+def test_local_idf_buries_neither_a_specialist_nor_a_tiny_silo():
+    silos = [
+        [ROUTINE_NOTE] * 200 + [f"{ROUTINE_NOTE} " * 5 + "Staff attended a talk on mule accounts."],
+        [f"Mule account {index} paid another mule account." for index in range(500)],
+        [ROUTINE_NOTE, "The analyst closed a mule account last week."],
+        [ROUTINE_NOTE] * 200,
+    ]
+    answer = ask_question(silos, "Which members have seen mule accounts?")
+    assert [match.silo for match in answer.matches] == ["bank-1", "bank-2", "bank-0"]
+
+
+def test_decision_holds_with_the_statistics_of_millions_of_documents():
+    batch = search_texts([[CLOSE_RECORD], [LOOSE_RECORD]], QUESTION)
+    replies = np.tile(batch.replies, 60)
+    replies["passage_count"], replies["total_length"] = 5_000_000, 50_000_000
+    replies["passage_frequencies"] = 100_000
+    (answer,) = compose_answers(batch._replace(replies=replies))
+    assert answer.silos == {f"bank-{index}" for index in range(0, 120, 2)}
+
+
+def test_one_sentence_of_a_long_narrative_finds_one_sentence_of_a_long_transcript():
+    asides = [
+        f"Then the clerk wrote down item{'abcdefgh'[n % 8] * (1 + n // 8)}." for n in range(80)
+    ]
+    narrative = " ".join([*asides[:40], CLOSE_RECORD, *asides[40:]])
+    transcript = f"{ROUTINE_NOTE} " * 300 + CLOSE_RECORD + f" {ROUTINE_NOTE}" * 250
+    answer = ask_question([[ROUTINE_NOTE], [transcript], ["The clerk resigned."]], narrative)
+    assert (answer.silos, answer.excerpts) == ({"bank-1"}, [CLOSE_RECORD])
+
+
+def test_keyword_search_cites_ten_partial_matches_and_says_so():
+    words = ["w00101", "w00202", "w00303", "w00404"]
+    silos = [
+        [f"{word} w1{silo}{index}00 w20000" for index, word in enumerate(words)]
+        for silo in range(5)
+    ]
+    answer = ask_question(silos, " ".join(words))
+    assert len(answer.excerpts) == len(answer.citations) == 10
+    assert "only part of the query" in answer.text
+
+
+def test_answer_does_not_depend_on_its_batch():
+    silos = [[CLOSE_RECORD, ROUTINE_NOTE], [LOOSE_RECORD], ["Account 4417238890 is a mule."]]
+    questions = [QUESTION, "4417238890", "mailing address", f"{CLOSE_RECORD} {ROUTINE_NOTE}"]
+    expected = [ask_question(silos, question) for question in questions]
+    assert all(answer.matches for answer in expected)
+    assert compose_answers(search_texts(silos, *questions)) == expected
+
+
+def test_similarity_reorders_citations_but_cannot_create_a_match():
+    batch = search_texts([[CLOSE_RECORD], [CLOSE_RECORD], ["The funds arrived."]], QUESTION)
+    batch.replies["similarities"][:, 0, 0] = 100, 200, 255
+    assert [match.silo for match in compose_answers(batch)[0].matches] == ["bank-1", "bank-0"]
+
+
+def test_described_patterns_keep_their_recall_and_precision():
+    dataset = build_scheme_dataset(CorpusBuilder("tuning", silo_count=12, documents_per_silo=200))
+    pairs = [
+        (case.expected_silos, observation.matching_silos)
+        for case, observation in zip(dataset.cases, evaluate_in_process(dataset, None), strict=True)
+        if case.kind in ("pattern", "unanswerable")
+    ]
+    correct_count = sum(len(expected & actual) for expected, actual in pairs)
+    assert correct_count >= 0.85 * sum(len(expected) for expected, _ in pairs)
+    assert correct_count >= 0.85 * sum(len(actual) for _, actual in pairs)
+    assert not any(actual for expected, actual in pairs if not expected)
