@@ -15,12 +15,17 @@ from fedanswer import Client
 from fedanswer.config import parse_address
 from fedanswer.enclave.answering.scoring import score_batch
 from fedanswer.workload.canaries import encode_needles, scan_files, scan_process_memory
+from fedanswer.workload.questions import generate_questions
 from tests.platform.helpers import wait_until
 from tests.promises.support import ASKER, BYSTANDER, CONSORTIUM, DOCUMENT_COUNT, OWNER
 
 CANARY = CONSORTIUM.get_canary(0)
 CANARY_QUESTION = f"Who has seen account {CONSORTIUM.get_canary_account(0)}?"
-SCORED_QUESTION = "transfer payment deposit card wire branch check cash"
+SCORED_QUESTION = next(
+    question.text
+    for question in generate_questions(CONSORTIUM, mix={"narrative": 1})
+    if len(question.expected_silos) == CONSORTIUM.silo_count
+)
 CAPTURE_END_MARKER = "end of the packet capture"
 
 requires_root = pytest.mark.skipif(os.geteuid() != 0, reason="reads memory or captures packets")
@@ -126,7 +131,7 @@ def test_recomputed_scores_give_the_ranking_of_the_running_service(cluster, reco
     ((_, expected_citations),) = observe_answers(recomputed_search, CONSORTIUM.silo_names)
     with Client.from_profile(cluster.get_profile_path(OWNER)) as client:
         answer = client.ask(SCORED_QUESTION, investigator="alice", wait_for_all=True)
-    assert len(answer.citations) > 3
+    assert len(answer.matches) == CONSORTIUM.silo_count
     assert [(citation.silo, citation.excerpt) for citation in answer.citations] == [
         (CONSORTIUM.silo_names[index], excerpt) for index, _, excerpt in expected_citations
     ]
