@@ -40,5 +40,7 @@ single runs, and other jobs used the same cores.
 | The same clone, second run | 25 | 14.3 s | 16.8 s |
 | Kernels and bytecode compiled by `make install`, root | 73 | 17.7 s | 20.5 s |
 | The same, ordinary user and Debian's Python | 75 | 14.2 s | 16.1 s |
+| Also with silos forked from one loaded process, root | 16 | 12.3 s | 11.5 s |
+| The same, ordinary user and Debian's Python | 14 | 10.6 s | 8.7 s |
 
 The work is moved to the installation, not removed. An installation from a wheel still compiles on its first start.
