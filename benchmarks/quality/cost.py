@@ -52,10 +52,11 @@ def main() -> None:
         for kind in KINDS
         for serial in range(QUESTION_COUNT)
     ]
+    texts += ["Who has seen a transfer with a payment or a deposit?"] * QUESTION_COUNT
     print(f"size_limit_bytes={[get_findings_size_limit(names, TOP_K, size) for size in (16, 64)]}")
     for batch_size in BATCH_SIZES:
         batches = iter(search_silos(silos, texts, batch_size=batch_size).batches)
-        for kind in KINDS:
+        for kind in (*KINDS, "all_match"):
             kind_batches = [next(batches) for _ in range(QUESTION_COUNT // batch_size)]
             records = compose_batches(kind_batches, names)
             print(

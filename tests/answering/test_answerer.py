@@ -57,7 +57,7 @@ def test_absent_silo_is_named_and_unused_and_prevents_an_all_clear(outcome):
 def test_another_answerer_changes_only_the_text():
     class TerseAnswerer:
         def write_text(self, evidence):
-            return [evidence.citation_silos[0], " says ", evidence.get_quotation_segment(0)]
+            return [int(evidence.citation_silos[0]), " says ", evidence.get_quotation_segment(0)]
 
     batch = search_texts([[ROUTINE_NOTE], ["We closed 4417238890."]], "4417238890")
     expected = compose_answers(batch)[0]._replace(text="bank-1 says We closed 4417238890.")
@@ -87,3 +87,15 @@ def test_largest_findings_fit_the_size_limit(silo_count, identifier_count):
     (answer,) = compose_answers(batch._replace(replies=replies))  # This checks the size.
     assert len(answer.excerpts) == min(10, 3 * silo_count)
     assert all(len(match.identifiers) == identifier_count for match in answer.matches)
+
+
+def test_narrative_cites_holders_first_and_then_members_with_the_pattern():
+    pattern = "A student recruited on social media forwarded the funds to a crypto exchange."
+    narrative = f"{pattern} The money came from account 4417238890. " + f"{ROUTINE_NOTE} " * 5
+    answer = ask_question([["Nothing to report."], [pattern], ["We closed 4417238890."]], narrative)
+    assert [(match.silo, match.identifiers) for match in answer.matches] == [
+        ("bank-2", ["4417238890"]),
+        ("bank-1", []),
+    ]
+    assert answer.excerpts == ["We closed 4417238890.", pattern]
+    assert "match the described pattern only" in answer.text

@@ -19,7 +19,7 @@ def batch():
         "A courier delivered the statement.",
         "An elderly customer gave a courier cash for her grandson's bail. She phoned 4417238890.",
         "The grandson supposedly needed bail, so a courier came.",
-        "We closed 4417238890.",
+        "We closed 4417238890. Elderly victims paid cash bail to a courier for a grandson.",
         "The courier took cash for bail from an elderly man with a grandson. See 4417238890.",
     ]
     return search_texts(
@@ -46,7 +46,7 @@ def test_one_reply_changes_no_other_members_match(batch, corruptions):
     replies.flags.writeable = False
     answers = compose_answers(batch._replace(replies=replies), batch.replies["outcomes"])
     honest_silos = [answer.silos - {f"bank-{HOSTILE_INDEX}"} for answer in answers]
-    assert honest_silos == [{"bank-1", "bank-2"}, {"bank-1", "bank-3"}, set()]
+    assert honest_silos == [{"bank-1", "bank-2", "bank-3"}, {"bank-1", "bank-3"}, set()]
     assert all(
         set(match.identifiers) == {"4417238890"}
         for match in answers[1].matches

@@ -30,11 +30,16 @@ class Evidence(msgspec.Struct, frozen=True, gc=False):
     question: str
     missed_silos: list[int]
     excluded_silos: list[int]
-    citation_silos: list[int]
+    citation_silos: NDArray[np.intp]
     has_partial_matches: bool
     quotations: list[Quotation]
     identifier_labels: list[str]
     is_held: NDArray[np.bool_]  # [identifier, silo]
+
+    @property
+    def match_count(self) -> int:
+        """The number of matching members, the asker included."""
+        return int(np.count_nonzero(np.bincount(self.citation_silos)))
 
     def get_quotation_segment(self, index: int) -> int:
         """Return the segment that expands to the text of `quotations[index]`."""
@@ -66,11 +71,10 @@ class ExtractiveAnswerer:
     """States who matches, who is missing and who holds each identifier, then quotes excerpts."""
 
     def write_text(self, evidence: Evidence) -> Segments:
-        own_numbers: list[int] = []
-        other_numbers: list[int] = []
-        for number, silo in enumerate(evidence.citation_silos, 1):
-            (own_numbers if silo == evidence.asker_silo else other_numbers).append(number)
-        other_count = len(set(evidence.citation_silos)) - bool(own_numbers)
+        is_own = np.equal(evidence.citation_silos, evidence.asker_silo)
+        numbers = np.arange(1, len(is_own) + 1)
+        own_numbers, other_numbers = numbers[is_own].tolist(), numbers[~is_own].tolist()
+        other_count = evidence.match_count - bool(own_numbers)
         segments = [
             _write_headline(evidence, other_count),
             *_write_own_status(evidence, own_numbers),
@@ -126,9 +130,7 @@ def _write_identifiers(evidence: Evidence) -> Segments:
             segments += [": held by ", evidence.get_holders_segment(index)]
         else:
             segments.append(": at no searched member")
-    if segments and len(set(evidence.citation_silos)) > np.count_nonzero(
-        evidence.is_held.any(axis=0)
-    ):
+    if segments and evidence.match_count > np.count_nonzero(evidence.is_held.any(axis=0)):
         segments.append("\nMembers that hold none of these match the described pattern only.")
     return segments
 

@@ -44,7 +44,7 @@ def compose_findings(
             question=questions[query].text,
             missed_silos=is_missed[query].nonzero()[0].tolist(),
             excluded_silos=is_excluded[query].nonzero()[0].tolist(),
-            citation_silos=silos.tolist(),
+            citation_silos=silos,
             has_partial_matches=result.has_partial_matches,
             quotations=select_quotations(replies, query, result, passages) if len(silos) else [],
             identifier_labels=_truncate_labels(questions[query]),
@@ -54,7 +54,7 @@ def compose_findings(
             Findings(
                 version=FINDINGS_VERSION,
                 segments=answerer.write_text(evidence),
-                citation_silos=evidence.citation_silos,
+                citation_silos=silos.tolist(),
                 references=replies["references"][silos, query, slots].tobytes(),
                 excerpts={item.citation_numbers[0]: item.text for item in evidence.quotations},
                 identifier_labels=evidence.identifier_labels,

@@ -1,8 +1,7 @@
 """Selection of whole-sentence excerpts, and grouping of near-duplicates."""
 
 import string
-from collections import defaultdict
-from collections.abc import Iterator
+from collections.abc import Hashable
 
 import numpy as np
 from numpy.typing import NDArray
@@ -19,8 +18,9 @@ from fedanswer.text.lexicon import NEGATIONS
 # the heaviest term's weight.
 MIN_TERM_SHARE = 0.4
 MIN_DUPLICATE_JACCARD = 0.8
-# Distinct texts beyond this count are not compared word by word, which bounds a query's cost.
-MAX_COMPARED_TEXTS = 24
+# Excerpts beyond this count are not compared word by word, which bounds a query's cost.
+MAX_COMPARED_EXCERPTS = 40
+_MAX_TRAILING_WHITESPACE = 2
 
 _HIGHEST_BITS = np.array([bitmap.bit_length() - 1 for bitmap in range(256)])
 _LOWEST_BITS = _HIGHEST_BITS[[bitmap & -bitmap for bitmap in range(256)]]
@@ -35,49 +35,78 @@ def select_quotations(
     replies: Records, query: int, result: ScoredQuery, passages: NDArray[np.intp]
 ) -> list[Quotation]:
     """Return at most MAX_EXCERPTS quotations of the cited `passages`, in their order."""
-    quotations: list[Quotation] = []
-    quotations_by_text: dict[bytes, Quotation | None] = {}
-    word_sets: dict[tuple[bytes, frozenset[bytes]], list[tuple[set[bytes], Quotation]]] = (
-        defaultdict(list)
-    )
-    for number, text in _list_excerpts(replies, query, result, passages):
-        if len(quotations_by_text) < MAX_COMPARED_TEXTS and text not in quotations_by_text:
-            words = set(text.translate(_LOWER_CASE, _PUNCTUATION).split())
-            # Texts that differ in a number or a negation state different facts.
-            candidates = word_sets[text.translate(None, _NON_DIGITS), _NEGATIONS & words]
-            quotation = _find_near_duplicate(words, candidates)
-            if not quotation and len(quotations) < MAX_EXCERPTS and (excerpt := _decode_text(text)):
-                quotation = Quotation(excerpt, [])
-                quotations.append(quotation)
-                candidates.append((words, quotation))
-            quotations_by_text[text] = quotation
-        if quotation := quotations_by_text.get(text):
-            quotation.citation_numbers.append(number)
-    return sorted(quotations, key=lambda quotation: quotation.citation_numbers[0])
+    texts, spans = replies["texts"][:, query], _list_spans(replies, query, result, passages)
+    selector = _QuotationSelector()
+    compared_count = 0
+    for number, silo, slot, start, stop in spans[:MAX_COMPARED_EXCERPTS].tolist():
+        selector.add_excerpt(number, texts[silo, slot, start:stop].tobytes().strip())
+        compared_count += 1
+        if compared_count == len(selector.quotations) == MAX_EXCERPTS:
+            break  # The best excerpts all differ, so the rest are checked for exact copies only.
+    if len(spans := spans[compared_count:]):
+        is_quoted_length = np.zeros(PASSAGE_TEXT_BYTES + 1, np.bool_)
+        for text in selector.quotations_by_text:
+            is_quoted_length[len(text) : len(text) + _MAX_TRAILING_WHITESPACE + 1] = True
+        spans = spans[is_quoted_length[spans[:, -1] - spans[:, -2]]]
+        for number, silo, slot, start, stop in spans.tolist():
+            text = texts[silo, slot, start:stop].tobytes().strip()
+            if quotation := selector.quotations_by_text.get(text):
+                quotation.citation_numbers.append(number)
+    return sorted(selector.quotations, key=lambda quotation: quotation.citation_numbers[0])
 
 
-def _list_excerpts(
+class _QuotationSelector:
+    """Quotes the first MAX_EXCERPTS distinct excerpts, and attaches their near-duplicates."""
+
+    def __init__(self) -> None:
+        self.quotations: list[Quotation] = []
+        self.quotations_by_text: dict[bytes, Quotation] = {}
+        self._word_sets: dict[Hashable, list[tuple[set[bytes], Quotation]]] = {}
+
+    def add_excerpt(self, citation_number: int, text: bytes) -> None:
+        if quotation := self.quotations_by_text.get(text) or self._find_or_create_quotation(text):
+            quotation.citation_numbers.append(citation_number)
+            self.quotations_by_text[text] = quotation
+
+    def _find_or_create_quotation(self, text: bytes) -> Quotation | None:
+        words = set(text.translate(_LOWER_CASE, _PUNCTUATION).split())
+        # Texts that differ in a number or a negation state different facts.
+        candidates = self._word_sets.setdefault(
+            (text.translate(None, _NON_DIGITS), _NEGATIONS & words), []
+        )
+        for other_words, quotation in candidates:
+            shared_count = len(words & other_words)
+            union_count = len(words) + len(other_words) - shared_count
+            if shared_count >= MIN_DUPLICATE_JACCARD * union_count:
+                return quotation
+        if len(self.quotations) == MAX_EXCERPTS:
+            return None
+        try:
+            quotation = Quotation(text.decode(), [])
+        except UnicodeDecodeError:
+            return None
+        self.quotations.append(quotation)
+        candidates.append((words, quotation))
+        return quotation
+
+
+def _list_spans(
     replies: Records, query: int, result: ScoredQuery, passages: NDArray[np.intp]
-) -> Iterator[tuple[int, bytes]]:
-    """Return citation numbers with their text: each member's best first, then the remainder."""
+) -> NDArray[np.intp]:
+    """Return rows of (citation number, silo, slot, start, stop), with each member's best first."""
     silos, slots = np.divmod(passages, replies["kinds"].shape[2])
     starts, stops = _locate_excerpts(
-        replies["sentence_ends"][silos, query, slots], result, passages
+        replies["sentence_ends"][:, query][silos, slots], result, passages
     )
-    is_quotable = (replies["kinds"][silos, query, slots] == PassageKind.EXCERPT.value) & (
-        starts < stops
-    )
-    (indexes,) = is_quotable.nonzero()
+    is_excerpt = replies["kinds"][:, query].take(passages) == PassageKind.EXCERPT.value
+    (indexes,) = (is_excerpt & (starts < stops)).nonzero()
     best_indexes = np.full(len(replies), len(silos))
     np.minimum.at(best_indexes, silos[indexes], indexes)
     indexes = indexes[(best_indexes[silos[indexes]] != indexes).argsort(kind="stable")]
-    texts = replies["texts"][silos, query, slots].tobytes()
-    offsets = indexes * PASSAGE_TEXT_BYTES
-    spans = zip(
-        (offsets + starts[indexes]).tolist(), (offsets + stops[indexes]).tolist(), strict=True
-    )
-    return zip(
-        (indexes + 1).tolist(), [texts[start:stop].strip() for start, stop in spans], strict=True
+    return (
+        np.array([np.arange(1, len(silos) + 1), silos, slots, starts, stops])
+        .take(indexes, axis=1)
+        .T
     )
 
 
@@ -98,21 +127,3 @@ def _locate_excerpts(
     rows = np.arange(len(sentence_ends))
     starts = sentence_ends[rows, first - 1] * (first > 0)
     return starts, np.minimum(sentence_ends[rows, last], PASSAGE_TEXT_BYTES)
-
-
-def _find_near_duplicate(
-    words: set[bytes], candidates: list[tuple[set[bytes], Quotation]]
-) -> Quotation | None:
-    for other_words, quotation in candidates:
-        shared_count = len(words & other_words)
-        if shared_count >= MIN_DUPLICATE_JACCARD * (len(words) + len(other_words) - shared_count):
-            return quotation
-    return None
-
-
-def _decode_text(text: bytes) -> str:
-    """Return `text` decoded, or an empty string if it is not UTF-8."""
-    try:
-        return text.decode()
-    except UnicodeDecodeError:
-        return ""

@@ -85,7 +85,9 @@ def gather_passages(field: Records, queries: NDArray[np.intp]) -> Records:
 
 def _gather_terms(field: Records, columns: NDArray[np.intp]) -> NDArray[np.uint8]:
     """Return a reply field of [silo, slot, column] as [query, term, passage]."""
-    return field.transpose(2, 0, 1)[columns].reshape(*columns.shape, -1)
+    # Each row of `columns` is a range. Copying ranges is up to 4 times faster than indexing.
+    ranges = [field[..., start : start + columns.shape[1]] for start in columns[:, 0].tolist()]
+    return np.concatenate(ranges, axis=2).transpose(2, 0, 1).copy().reshape(*columns.shape, -1)
 
 
 def _sum_terms(weights: Floats, values: Records) -> Floats:
