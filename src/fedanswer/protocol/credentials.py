@@ -6,7 +6,7 @@ from typing import Annotated, Literal
 import msgspec
 
 from fedanswer.errors import ProtocolError, VerificationError
-from fedanswer.protocol.encoding import Bytes32, decode_message
+from fedanswer.protocol.encoding import Bytes32, decode_message, encode_message
 from fedanswer.protocol.policy import Policy
 from fedanswer.protocol.signatures import Signed, verify_signature
 

@@ -27,6 +27,7 @@ from fedanswer.enclave.aggregator.query import Query, Responder
 from fedanswer.enclave.aggregator.scheduler import STALL_TIMEOUT_S, BatchScheduler
 from fedanswer.enclave.runtime import Enclave, HostRequest
 from fedanswer.errors import FedanswerError, RefusalError
+from fedanswer.logs import log_error
 from fedanswer.protocol.answer import DeadlineRule
 from fedanswer.protocol.credentials import Credential, RevocationSet
 from fedanswer.protocol.encoding import LENGTH_BYTES, decode_message, encode_message, remove_padding
