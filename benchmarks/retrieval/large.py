@@ -1,6 +1,7 @@
 """One large collection: `import` builds it, `cost` times each query kind, `load` is open-loop."""
 
 import argparse
+import gc
 import itertools
 import math
 import random
@@ -145,6 +146,7 @@ def run_load(arguments: argparse.Namespace) -> None:
     ):
         writer = executor.submit(write_continuously, collection, arguments, stopped)
         time.sleep(3)
+        gc.freeze()  # As a silo does. A full collection would stop every thread for 200 ms.
         start, start_cpu_s, futures = time.monotonic(), measure_cpu_s(), []
         schedule = start + np.cumsum(gaps) * arguments.seconds / gaps.sum()
         for batch, scheduled_time in zip(batches, schedule, strict=True):

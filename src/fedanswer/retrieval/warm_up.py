@@ -34,7 +34,7 @@ def prepare_kernels(engine: EngineName, has_embeddings: bool) -> None:
 
 
 def load_indexing_kernels() -> None:
-    """Load the kernels of merges, whose first use would otherwise hold the GIL for 150 ms."""
+    """Load the kernels of merges, whose first use would otherwise hold the GIL under load."""
     with tempfile.TemporaryDirectory() as directory:
         builder = SegmentBuilder(Path(directory))
         encoded = msgspec.msgpack.encode(Document("1", "One passage."))
