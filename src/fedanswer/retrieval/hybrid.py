@@ -11,11 +11,23 @@ from fedanswer.retrieval.engine import Engine, Search, create_selection
 from fedanswer.retrieval.kernels.layout import ABSENT, INDEX_MASK, Array
 from fedanswer.retrieval.kernels.nearest import search_nearest
 
+# In 255ths of a cosine. `journal/hybrid-retrieval.md` compares other margins.
+SIMILARITY_MARGIN = 25
 
-def fuse_rankings(lexical: list[int], semantic: list[int], top_k: int) -> list[int]:
-    """Return passages in order of preference. The first `top_k` distinct documents are released."""
-    lexical_count = top_k - top_k // 3
-    return [*lexical[:lexical_count], *semantic[: top_k // 3], *lexical[lexical_count:], *semantic]
+
+def fuse_rankings(
+    lexical: list[int], semantic: list[int], similarities: dict[int, int], top_k: int
+) -> list[int]:
+    """Return passages in order of preference. The first `top_k` distinct documents are released.
+
+    A semantic hit replaces one of the last third of the lexical hits if it is clearly more similar.
+    """
+    kept_count = top_k - top_k // 3
+    contenders = sorted(
+        [*lexical[kept_count:], *semantic],
+        key=lambda location: -similarities[location] - SIMILARITY_MARGIN * (location in lexical),
+    )
+    return [*lexical[:kept_count], *contenders]
 
 
 def add_semantic_search(
@@ -39,26 +51,29 @@ def add_semantic_search(
             lexical, semantic = (row[row != ABSENT].tolist() for row in rows)
             selection.passages[query] = ABSENT
             if selection.is_complete[query]:
-                ranking = fuse_rankings(lexical, semantic, top_k)
-                _write_ranking(search, query, ranking, vector, similarities[query])
+                cosines = {
+                    item: _compute_similarity(search, item, vector) for item in lexical + semantic
+                }
+                ranking = fuse_rankings(lexical, semantic, cosines, top_k)
+                ranking = _remove_repeated_documents(search, ranking)[:top_k]
+                selection.passages[query, : len(ranking)] = ranking
+                similarities[query, : len(ranking)] = [cosines[item] for item in ranking]
             else:
                 selection.held_identifiers[query] = 0
 
     return search_hybrid
 
 
-def _write_ranking(
-    search: Search, query_index: int, ranking: list[int], vector: Array, similarities: Array
-) -> None:
-    documents: list[tuple[int, int]] = []
+def _compute_similarity(search: Search, location: int, vector: Array) -> int:
+    """Return 255 times the cosine of `vector` and the passage at `location`, as a byte."""
+    embeddings = search.snapshot.views[location >> 32].segment.columns.embeddings
+    product = embeddings.reshape(-1, len(vector))[location & INDEX_MASK] @ vector.astype(np.int32)
+    return min(max(round(255 * int(product) / VECTOR_SCALE**2), 0), 255)
+
+
+def _remove_repeated_documents(search: Search, ranking: list[int]) -> list[int]:
+    locations: dict[tuple[int, int], int] = {}
     for location in ranking:
-        columns, index = (
-            search.snapshot.views[location >> 32].segment.columns,
-            location & INDEX_MASK,
-        )
-        document, slot = (location >> 32, columns.passage_documents[index]), len(documents)
-        if slot < len(similarities) and document not in documents:
-            documents.append(document)
-            product = columns.embeddings.reshape(-1, len(vector))[index] @ vector.astype(np.int32)
-            search.selection.passages[query_index, slot] = location
-            similarities[slot] = min(max(round(255 * product / VECTOR_SCALE**2), 0), 255)
+        documents = search.snapshot.views[location >> 32].segment.columns.passage_documents
+        locations.setdefault((location >> 32, documents[location & INDEX_MASK]), location)
+    return list(locations.values())

@@ -92,7 +92,7 @@ class _QuotationSelector:
 
 def _list_spans(
     replies: Records, query: int, result: ScoredQuery, passages: NDArray[np.intp]
-) -> NDArray[np.intp]:
+) -> Records:
     """Return rows of (citation number, silo, slot, start, stop), with each member's best first."""
     silos, slots = np.divmod(passages, replies["kinds"].shape[2])
     starts, stops = _locate_excerpts(

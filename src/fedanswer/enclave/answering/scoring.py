@@ -24,7 +24,7 @@ from fedanswer.protocol.search import PassageKind, Records
 from fedanswer.text.planning import PlannedQuestion
 
 SENTENCE_BONUS = 0.2
-SIMILARITY_BONUS = 0.6
+SIMILARITY_BONUS = 0.4
 IDENTIFIER_BONUS = np.float32(10)  # Per identifier held. It exceeds the range of all other scores.
 # Beyond this many terms BM25 mostly rewards routine words, and the evidence ranks better.
 MAX_BM25_TERMS = 32
