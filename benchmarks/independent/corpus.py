@@ -16,14 +16,18 @@ def get_canary(silo: str) -> str:
 
 
 def generate_documents(silo: str, seed: int) -> list[dict[str, str]]:
-    """Return documents whose IDs are ACCOUNT-INDEX. The same IDs occur in several silos."""
+    """Return documents whose IDs are ACCOUNT-INDEX. The same IDs occur in several silos.
+
+    The transfer numbers differ, because an answer quotes near-duplicates only once.
+    """
     generator = random.Random(f"{seed}/{silo}")
     counts = {account: generator.choice([0, 0, 0, 1, 2, 4]) for account in SPARSE_ACCOUNTS[4:]}
     counts |= {HOT_ACCOUNT: HOT_DOCUMENT_COUNT, SHARED_ACCOUNT: 4}
     return [
         {
             "id": f"{account}-{index}",
-            "text": f"Transfer {index} to account {account} was flagged as {get_canary(silo)}.",
+            "text": f"Transfer {generator.randrange(10**10, 10**11)} to account {account} "
+            f"was flagged as {get_canary(silo)}.",
         }
         for account, count in counts.items()
         for index in range(count)
