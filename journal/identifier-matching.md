@@ -6,6 +6,8 @@ Plain BM25 found 55% of the members that held an identifier, because each bank f
 differently. The targets are 99.5% of holders, and at most 1% false matches for an identifier with
 one digit changed, on formats that we have not seen.
 
+Later changes and their figures are in `independent-text-evaluation.md`.
+
 ## Design
 
 Documents are indexed without deciding what anything is. Each range of adjacent groups gets a term

@@ -125,5 +125,13 @@ def test_listed_identifiers_are_separate(identifiers, separator):
 
 
 @pytest.mark.parametrize("value", ["+33 6 62 15 15 47", "jo@x.example", "203.0.113.7"])
-def test_identifier_between_em_dashes_is_found(value):
-    assert holds_identifier(value, f"The payee\u2014{value}\u2014never replied.")
+@pytest.mark.parametrize("dash", ["\u2014", "--"])
+def test_identifier_between_em_dashes_is_found(value, dash):
+    assert holds_identifier(value, f"The payee{dash}{value}{dash}never replied.")
+
+
+def test_mobile_number_without_a_plus_sign_matches_its_national_form():
+    assert holds_identifier("07700 900123", "It was 447700900123.")
+    assert holds_identifier("447700900123", "It was 07700 900123.")
+    assert not holds_identifier("917700900123", "It was 447700900123.")
+    assert not holds_identifier("+33 7700900123", "It was +44-7700900123.")

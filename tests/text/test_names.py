@@ -98,3 +98,8 @@ def test_other_name_does_not_match(question, text):
 )
 def test_only_parties_restrict_the_search(question, expected_labels):
     assert list(plan_question(question).identifier_labels) == expected_labels
+
+
+@pytest.mark.parametrize("text", ["Co-signer (RUIZ, ANA MARIA)", "Payee=Ana Maria Ruiz|Country=US"])
+def test_middle_name_is_skipped_beside_a_label(text):
+    assert holds_identifier("Ana Ruiz", text)

@@ -21,7 +21,7 @@ from fedanswer.text.terms import AUXILIARY_BIT, NAME_BOUNDARY, combine_name_term
 from fedanswer.text.tokens import scan_tokens
 
 # An index that was built with another version must be rebuilt from its documents.
-ANALYZER_VERSION = 3
+ANALYZER_VERSION = 4
 PASSAGE_WORDS = 400
 MIN_RUN_DIGITS = 3
 MASKING_CONTEXT_WORDS = 4
@@ -182,12 +182,14 @@ def _analyze_middle_names(chunks: Chunks, sentence_offsets: Indices) -> tuple[Va
     firsts = np.flatnonzero(is_given[:-1] & is_given[1:])
     is_needed = np.zeros_like(is_given)
     is_needed[firsts] = is_needed[firsts + 2] = True
-    # In reverse order, so that the first term of each chunk remains.
-    indices = np.flatnonzero(is_needed[chunks.term_chunks])[::-1]
-    terms = dict(
+    indices = np.flatnonzero(is_needed[chunks.term_chunks] & (chunks.terms & AUXILIARY_BIT == 0))
+    pairs = list(
         zip(chunks.term_chunks[indices].tolist(), chunks.terms[indices].tolist(), strict=True)
     )
-    combined = [combine_name_terms(terms.get(i, 0), terms.get(i + 2, 0)) for i in firsts.tolist()]
+    last_terms, first_terms = dict(pairs), dict(reversed(pairs))
+    combined = [
+        combine_name_terms(last_terms.get(i, 0), first_terms.get(i + 2, 0)) for i in firsts.tolist()
+    ]
     return np.array(combined, np.uint64) | np.uint64(AUXILIARY_BIT), firsts
 
 
@@ -240,6 +242,9 @@ def _find_name_boundaries(chunks: Chunks) -> Indices:
     ) == 0
     outer_first, outer_last = (words.take(pairs + shift, mode="clip") for shift in (-2, 1))
     is_list &= outer_last - outer_first == 3
+    is_list &= np.frombuffer(chunks.searchable, np.uint8)[chunks.starts[words[pairs - 1]]] != ord(
+        "("
+    )
     is_list &= chunks.fields[outer_first] == chunks.fields[outer_last]
     is_same_field = chunks.fields[words[pairs]] == chunks.fields[words[pairs - 1]]
     follows_stop_word = is_same_field & (words[pairs] - words[pairs - 1] > 1)

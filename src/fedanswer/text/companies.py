@@ -10,14 +10,14 @@ from fedanswer.text.question import Mention, Question
 from fedanswer.text.vocabulary import WordClass, classify_word
 
 _LEGAL_FORMS = gazetteer.LEGAL_FORMS | {*gazetteer.LEGAL_FORM_SYNONYMS, "co"}
-_COMPANY_ENDINGS = _LEGAL_FORMS | gazetteer.COMPANY_WORDS
+COMPANY_ENDINGS = _LEGAL_FORMS | gazetteer.COMPANY_WORDS
 _COMPANY_NOUNS = parse_words("associates enterprises holdings industries partners ventures")
 _VERBS = parse_words("pay pays paid send sends sent wire use uses owns run runs got met")
 
 
 def find_companies(question: Question, used: set[int]) -> list[Mention]:
     """Return the companies among the tokens of `question` whose indices are not in `used`."""
-    if _COMPANY_ENDINGS.isdisjoint(question.keys):
+    if COMPANY_ENDINGS.isdisjoint(question.keys):
         return []
     return list(_CompanyFinder(question, used).find_companies())
 
@@ -25,7 +25,7 @@ def find_companies(question: Question, used: set[int]) -> list[Mention]:
 class _CompanyFinder(NameFinder):
     def find_companies(self) -> Iterator[Mention]:
         for index in reversed(range(1, len(self.keys))):
-            is_ending = self.keys[index] in _COMPANY_ENDINGS and index in self.available
+            is_ending = self.keys[index] in COMPANY_ENDINGS and index in self.available
             if is_ending and (mention := self._read_company(index + 1)):
                 self.available.difference_update(range(mention.first, mention.last))
                 yield mention
@@ -53,7 +53,7 @@ class _CompanyFinder(NameFinder):
         if len(parts) < (1 if end < last else 2):
             return None
         is_distinctive = any(
-            classify_word(part).word_class >= WordClass.UNLISTED and part not in _COMPANY_ENDINGS
+            classify_word(part).word_class >= WordClass.UNLISTED and part not in COMPANY_ENDINGS
             for part in parts
         )
         is_capitalized = first in self.capitalized and last - 1 in self.capitalized

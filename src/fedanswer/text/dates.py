@@ -53,9 +53,9 @@ _NUMERIC_DATE = re.compile(
 )
 
 
-def find_numeric_dates(text: str) -> list[tuple[int, int]]:
-    """Return the spans of the dates, ranges of years and times of day in `text`."""
-    return [match.span() for match in _NUMERIC_DATE.finditer(text)]
+def find_numeric_dates(text: str, start: int, end: int) -> list[tuple[int, int]]:
+    """Return the spans of the dates, ranges of years and times of day in `text[start:end]`."""
+    return [match.span() for match in _NUMERIC_DATE.finditer(text, start, end)]
 
 
 def has_period(text: str) -> bool:

@@ -18,14 +18,14 @@ TRIGGER_WORDS = parse_words(
     """sar sars sarx str strs smr suspicious susp unusual continuing fincen fiu fintrac austrac
     goaml mlro bsa efiled efiling file filed filing filings refiled enforcement intelligence form
     sospechosa sospechosas soupcon verdachtsmeldung regulatory regulator regulators daml nca ukfiu
-    tracfin reportable sard nosar"""
+    tracfin reportable sard nosar secrecy"""
 )
 
 _GAP = rf"[-\s_{DASHES}{INVISIBLE_CHARACTERS}]{{1,12}}+"
 _WORDS = r"(?:[^\s.!?;]{1,24}+\s{1,12}+)"
 _AUTHORITY = (
     r"(?:fincen|fiu|fintrac|austrac|goaml|mlro|nca|ukfiu|tracfin"
-    r"|financial~(?:crimes~enforcement|intelligence~unit))"
+    r"|bank~secrecy~act|financial~(?:crimes~enforcement|intelligence~unit))"
 )
 _OTHER_FILING = (
     r"(?:police|complaints?|claims?|disputes?|charges|chargebacks?|taxes|tax|returns?|lawsuit|suit"
@@ -43,7 +43,7 @@ _NO_OBJECT = (
     r"(?=\s{0,3}(?:[^\w\s]|$|\d|\n)|~(?:on|in|at|re|as|it|one|but|so|next|last|today"
     r"|this~(?:morning|afternoon|week|month)|(?:by|and)(?=~(?:compliance|the~bsa|closed|exited))"
     r"|tomorrow|yesterday|already|again|within|because|due|here|yet|before|after|once|until|if"
-    r"|unless|regarding|\w{3,6}day)\b)"
+    r"|unless|regarding|(?-i:I|We|The|This|My|He|She|They)|\w{3,6}day)\b)"
 )
 _FILING_PREDICATE = (
     r"(?=~(?:is|was|are|were|will|has|have|not|for|made|threshold|deadline|clock|date|window"
@@ -51,7 +51,7 @@ _FILING_PREDICATE = (
 )
 _MENTION = re.compile(
     rf"""(?<![^\W_])(?:
-      (?P<acronym>s\.\ ?a\.\ ?r|s\.t\.r|s-a-r|(?:no)?sar[sxd]?|daml|(?-i:STRs?|SMR)(?!\d))
+      (?P<acronym>s[-.\ ]{{1,2}}[at][-.\ ]{{1,2}}r|(?:no)?sar[sxd]?|daml|(?-i:STRs?|SMR)(?!\d))
     | (?:suspicious|susp\.?|unusual|continuing)~(?:activity|activities|transactions?|matter)
         ~(?:report(?:s|ing)?|rpt|filings?|forms?)
     | (?:report(?:ed|ing|s)?|(?:e-?)?fil(?:e|ed|ings?)|submi(?:t|tted|ssion)|sent|notif(?:y|ied)
@@ -177,7 +177,7 @@ _GOVERNING_VERB = re.compile(
 )
 _REPORT_NUMBER = re.compile(r"\)?(?:[-\s(:#]|id\b|no\b\.?|number|ref\b\.?){1,6}\d[-\d]{3,24}", re.I)
 _NON_LETTERS = bytes(code if chr(code).islower() and code < 128 else 32 for code in range(256))
-_SPELLED_ACRONYM = re.compile(r"s[-.] ?[at][-.] ?r")
+_SPELLED_ACRONYM = re.compile(r"s[-. ]{1,2}[at][-. ]{1,2}r\b")
 _CLAUSE_END = re.compile(r"(?<=[^\sA-Z]{3})[.!?](?=\s)|[;\n]|\b(?:because|after|where|who)\b")
 
 

@@ -5,7 +5,7 @@ No list needs to be complete, since capitalization and unfamiliar words are evid
 
 from fedanswer.text.dictionary import parse_words
 
-# These are never stemmed, so a change requires a new ANALYZER_VERSION.
+# A change to the lists of personal names requires a new ANALYZER_VERSION. These are never stemmed.
 GIVEN_NAMES = parse_words(
     """aaliyah aaron abdul abdullah abigail abraham adam ade adebayo adrian adriana agnes agnieszka
     ahmad ahmed aiden aisha akira alan albert alberto alejandra alejandro aleksander aleksandr alex
@@ -77,11 +77,12 @@ SURNAMES = parse_words(
 )
 # Ordinary words that are also names.
 AMBIGUOUS_GIVEN_NAMES = parse_words(
-    """amber an angel april art august autumn bill blessing bud carrie chance charity chase cliff
-    comfort constance crystal dakota dale dallas dawn dean destiny dev diamond don drew earl faith
-    frank gene georgia grace grant guy harmony hope india israel jan jordan joy jun june justice
-    lance lily lucky major mark max may mercy miles misty pat patience pearl penny precious prince
-    ray rich rob rocky rose ruby sandy sky sue summer sunday sunny trinity virginia wade will"""
+    """amber an angel april art august autumn bill blessing bud carolina carrie chance charity chase
+    cliff comfort constance crystal dakota dale dallas dawn dean destiny dev diamond don drew earl
+    faith frank gene georgia grace grant guy harmony hope india israel jan jordan joy jun june
+    justice lance lily lucky major mark max may mercy miles misty pat patience pearl penny precious
+    prince ray rich rob rocky rose ruby sandy sky sue summer sunday sunny trinity virginia wade
+    will"""
 )
 AMBIGUOUS_SURNAMES = parse_words(
     """ball bank banks banning bass berry best bird bishop black block blue bond booth branch
@@ -107,8 +108,8 @@ LEGAL_FORM_SYNONYMS = {
     "company": "co",
 }
 LEGAL_FORMS = parse_words(
-    """llc llp lp inc ltd ltda corp plc pllc gmbh ag kg sa sarl sas srl sl bv nv oy ab pte pty fze
-    fzco cv"""
+    """ab ag bv corp cv fzco fze gmbh inc kg llc llp lp ltd ltda nv oy plc pllc pte pty sa sarl sas
+    sl srl"""
 )
 # Words that end a company's name, and are otherwise ordinary.
 COMPANY_WORDS = parse_words(

@@ -100,7 +100,9 @@ def _split_numbers(
 ) -> Iterator[tuple[int, int]]:
     """Yield token ranges with at most one identifier or amount, no date and nothing `excluded`."""
     tokens = question.tokens
-    for span in find_numeric_dates(question.text):
+    for span in find_numeric_dates(
+        question.text, tokens[max(0, numeric[0] - 2)].start, tokens[numeric[-1]].end + 10
+    ):
         excluded.update(question.get_token_range(*span))
     # A run holds few words beyond its digits, so the rest of the question is not examined.
     start = max(0, numeric[0] - MAX_ALPHABETIC_GROUPS)
@@ -166,6 +168,13 @@ def _is_count(question: Question, index: int) -> bool:
     is_content_word = question.words[index + 1].word_class != WordClass.FUNCTION
     # A spaced identifier can end with a short group, but not after a group of this length.
     follows_whole_number = len(question.keys[index - 1]) >= 7 and following.isalpha()
+    follows_whole_number |= (
+        question.get_separator(index) == " - " != question.get_separator(index - 1)
+    )
+    is_plural = question.words[index + 1].is_fraud_word and following.endswith("s")
+    follows_whole_number |= is_plural and len(question.keys[index]) == 1 < len(
+        question.keys[index - 1]
+    )
     return following in vocabulary.UNITS or (is_content_word and follows_whole_number)
 
 
@@ -189,7 +198,9 @@ def _read_amount(question: Question, first: int, last: int) -> Mention | None:
     preceding = question.keys[max(0, first - 2) : first]
     if preceding and preceding[-1] in vocabulary.CURRENCY_WORDS:
         preceding.pop()
-    if question.is_narrative or not vocabulary.COMPARATORS.isdisjoint(preceding[-1:]):
+    if question.is_narrative or (
+        key.endswith("0") and not vocabulary.COMPARATORS.isdisjoint(preceding[-1:])
+    ):
         max_topic_words = NEVER
     elif "exactly" in preceding:
         max_topic_words = ALWAYS

@@ -81,8 +81,11 @@ def mask_text(text: str) -> str:
     """
     text = _SPOKEN_NUMBER.sub(_mask_spoken_number, text)
     spans = list(_find_sensitive_spans(text))
-    if not spans:
-        return text
+    return mask_spans(text, spans) if spans else text
+
+
+def mask_spans(text: str, spans: list[tuple[int, int]]) -> str:
+    """Replace all but the last four letters and digits of each of `spans` with asterisks."""
     characters = list(text)
     for start, end in spans:
         offsets = [offset for offset in range(start, end) if text[offset].isalnum()]

@@ -4,9 +4,17 @@ import re
 from collections.abc import Sequence
 from itertools import pairwise
 
-from fedanswer.text.companies import find_companies
+from fedanswer.text import gazetteer
+from fedanswer.text.companies import COMPANY_ENDINGS, find_companies
 from fedanswer.text.identifiers import find_identifiers
-from fedanswer.text.masking import LABEL_WORDS, mask_text, may_hold_tax_id
+from fedanswer.text.masking import (
+    LABEL_WORDS,
+    is_card_number,
+    mask_spans,
+    mask_text,
+    may_hold_tax_id,
+)
+from fedanswer.text.name_finder import NAMING_WORDS
 from fedanswer.text.names import find_names
 from fedanswer.text.ordinary_names import find_ordinary_names
 from fedanswer.text.question import ALWAYS, PROBABLE, Mention, Question, get_indices
@@ -14,21 +22,30 @@ from fedanswer.text.vocabulary import WordClass
 
 MAX_LABEL_LENGTH = 100
 
+_NAME_FINDERS = (find_companies, find_ordinary_names, find_names)
+_NAME_CUES = NAMING_WORDS.union(
+    COMPANY_ENDINGS,
+    gazetteer.AMBIGUOUS_GIVEN_NAMES - {"an"},
+    gazetteer.GIVEN_NAMES,
+    gazetteer.NAME_PARTICLES,
+    gazetteer.SURNAMES,
+    ["called"],
+)
 _LIST_SEPARATOR = re.compile(r"[,;/|&\n]|\b(?:or|and|plus)\b", re.IGNORECASE)
 
 
 def select_mentions(question: Question) -> list[Mention]:
     """Return the mentions that are searched as identifiers, in question order."""
-    if not question.tokens:
-        return []
     mentions = find_identifiers(question)
     # A question with an account number or an address is not about general knowledge.
     question.is_investigative |= any(mention.max_topic_words == ALWAYS for mention in mentions)
     used = get_indices(mentions)
-    for find_mentions in (find_companies, find_ordinary_names, find_names):
+    for find_mentions in _NAME_FINDERS if _has_name_evidence(question, used) else ():
         if names := find_mentions(question, used):
             mentions += names
             used |= get_indices(names)
+    if not mentions:
+        return []
     mentions.sort(key=lambda mention: mention.first)
     if all(mention.max_topic_words == ALWAYS for mention in mentions):
         return mentions
@@ -48,6 +65,24 @@ def select_mentions(question: Question) -> list[Mention]:
     if any(mention.max_topic_words >= PROBABLE for mention in mentions):
         return [m for m in mentions if m.max_topic_words >= PROBABLE or m.first in listed]
     return mentions
+
+
+def _has_name_evidence(question: Question, used: set[int]) -> bool:
+    """Return False if the words outside `used` are lower-case ASCII, and unlisted ones isolated."""
+    if not question.text.isascii() or not _NAME_CUES.isdisjoint(question.keys):
+        return True
+    unlisted, follows_unlisted = WordClass.UNLISTED, False
+    for index, token in enumerate(question.tokens):
+        is_unlisted = question.words[index].word_class >= unlisted
+        if is_unlisted and question.get_key(index - 1) in gazetteer.AMBIGUOUS_SURNAMES:
+            return True
+        if (
+            follows_unlisted
+            and (is_unlisted or len(token.key) == 1 or token.key in gazetteer.AMBIGUOUS_SURNAMES)
+        ) or (token.text != token.key and index not in used and (index or len(token.parts) > 1)):
+            return True
+        follows_unlisted = is_unlisted
+    return False
 
 
 def count_topic_words(question: Question, mentions: Sequence[Mention]) -> int:
@@ -72,9 +107,13 @@ def get_label(question: Question, mention: Mention) -> str:
         start -= 1
     start -= question.text.endswith(("+", "$", "@", "€", "£"), 0, start)
     label = question.text[start:end]
-    digit_count = sum(map(str.isdigit, label))
-    if digit_count >= 13 or (
-        digit_count >= 4 and (may_hold_tax_id(label) or not LABEL_WORDS.isdisjoint(question.keys))
+    key = mention.phrases[0][0]
+    if is_card_number(key) and label[0] != "+":
+        label = mask_spans(label, [(0, len(label))])
+    elif not key.isalpha() and (
+        (key[:16].isdigit() and len(key) >= 16)
+        or not LABEL_WORDS.isdisjoint(question.keys)
+        or may_hold_tax_id(label)
     ):
         label = mask_text(question.text[max(0, start - 40) : end])[start - end :]
     label = " ".join(label.split())

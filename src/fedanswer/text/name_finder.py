@@ -39,7 +39,11 @@ class NameFinder:
             i for i in self.available if texts[i][0].isupper() and not texts[i].isupper()
         }
         # In A Question Typed Like This, capitals are no evidence.
-        if len(self.capitalized) > 4 and not any(map(str.islower, texts)):
+        if any(map(str.islower, texts)):  # Adjacent upper-case words are marked, unlike acronyms.
+            upper_case = {i for i in self.available if len(texts[i]) > 3 and texts[i].isupper()}
+            upper_case = {i for i in upper_case if question.words[i].is_topic}
+            self.capitalized |= {i for i in upper_case if {i - 1, i + 1} & upper_case}
+        elif len(self.capitalized) > 4:
             is_title_case = self.classes.count(WordClass.FUNCTION) > 1
             self.capitalized = set() if is_title_case else self.capitalized
 

@@ -18,41 +18,19 @@ from fedanswer.text.name_variants import get_name_parts, get_person_phrases
 from fedanswer.text.question import NEVER, Mention, Question
 from fedanswer.text.vocabulary import WordClass
 
+_MAX_LOOKUP_TOKENS = 64
 _PROBABLE_GIVEN_NAMES = gazetteer.AMBIGUOUS_GIVEN_NAMES - parse_words(
     "an charity chase dev diamond gene india israel justice major"
 )
 _PROBABLE_SURNAMES = gazetteer.AMBIGUOUS_SURNAMES - parse_words(
     "bank block branch call case cash do hand he post power read sales so still swift"
 )
-_NAME_CUES = (
-    gazetteer.AMBIGUOUS_NAMES | NAMING_WORDS | gazetteer.GIVEN_NAMES | gazetteer.NAME_PARTICLES
-)
 
 
 def find_names(question: Question, used: set[int]) -> list[Mention]:
     """Return the names among the tokens of `question` whose indices are not in `used`."""
-    if not _may_have_name(question, used):
-        return []
     finder = _PersonFinder(question, used)
     return [*finder.find_spaced_names(), *finder.find_unspaced_names()]
-
-
-def _may_have_name(question: Question, used: set[int]) -> bool:
-    """Return False for lower-case ASCII text whose unlisted words are all isolated."""
-    if (
-        not question.text.isascii()
-        or any(t.text != t.key and i not in used for i, t in enumerate(question.tokens[1:], 1))
-        or not _NAME_CUES.isdisjoint(question.keys)
-    ):
-        return True
-    minimum = WordClass.UNLISTED
-    unlisted = {index for index, word in enumerate(question.words) if word.word_class >= minimum}
-    return any(
-        index + 1 in unlisted
-        or len(question.get_key(index + 1)) == 1
-        or len(question.tokens[index].parts) > 1
-        for index in unlisted
-    )
 
 
 class _PersonFinder(NameFinder):
@@ -71,7 +49,7 @@ class _PersonFinder(NameFinder):
 
     def _is_name_word(self, index: int) -> bool:
         word_class, key = self.classes[index], self.keys[index]
-        if len(key) == 1 or key in gazetteer.GENERATIONAL_SUFFIXES or key == "cheers":
+        if len(key) == 1 or key in gazetteer.GENERATIONAL_SUFFIXES:
             return False
         if index not in self.capitalized:
             if word_class == WordClass.GIVEN_NAME or self.question.is_english:
@@ -186,7 +164,7 @@ class _PersonFinder(NameFinder):
                 )
                 or (previous in self.capitalized and question.get_key(previous - 1) in NAMING_WORDS)
                 or (is_given and has_comma and self._is_noun(previous))
-                or ({previous, first} <= self.capitalized and word_class == WordClass.COMMON)
+                or ({previous, first} <= self.capitalized and question.words[previous].is_topic)
             ):
                 return previous, last
         if last in self.available and self.keys[last] in gazetteer.AMBIGUOUS_GIVEN_NAMES:
@@ -200,10 +178,8 @@ class _PersonFinder(NameFinder):
         Examples are "seen john hering?", "pls check MALL, BHANUMATI asap" and "white, kieran".
         """
         question, last = self.question, first + 2
-        if (
-            not {first, first + 1} <= self.available
-            or (self._follows_topic_word(first)
-            and not self._is_cued(first))
+        if not {first, first + 1} <= self.available or (
+            self._follows_topic_word(first) and not self._is_cued(first)
         ):
             return False
         words, text = question.words[first:last], question.get_text(first, last)
@@ -234,10 +210,23 @@ class _PersonFinder(NameFinder):
             and not self.keys[index].endswith(("ed", "ing", "ly"))
         )
 
+    def _is_opening_verb(self, index: int) -> bool:
+        """Return whether token `index` is like "Re-screen" or "Vet" before a whole name."""
+        text, following = (token.text for token in self.question.tokens[index : index + 2])
+        is_sentence_case = text[0].isupper() and text[1:].islower()
+        if not is_sentence_case or not self.question.starts_sentence(index):
+            return False
+        has_other_case = following.isupper() and len(following) > 1
+        is_compound = "-" in text and self.classes[index + 1] == WordClass.GIVEN_NAME
+        is_name = self.classes[index] == WordClass.GIVEN_NAME or self._is_connector(index + 1)
+        return (has_other_case or is_compound) and not is_name
+
     def _read_name(self, first: int, last: int) -> Mention | None:
         question = self.question
         if first not in self.available:
             return None
+        if last - first > 2 and self._is_opening_verb(first):
+            first += 1
         # "Contact Ana Ruiz" and "Ana Ruiz Zelle": ordinary words beside a whole name.
         if sum(word_class >= WordClass.UNLISTED for word_class in self.classes[first:last]) > 1:
             while (
@@ -285,7 +274,7 @@ class _PersonFinder(NameFinder):
             return 1 if question.is_investigative and max(classes) >= WordClass.UNLISTED else 0
         is_lower_case = question.tokens[last - 1].text.islower()
         if (
-            keys[-1] in gazetteer.SURNAMES
+            keys[0 if "," in question.get_separator(first + 1) else -1] in gazetteer.SURNAMES
             and min(classes) >= WordClass.DERIVED
             and not keys[0].endswith(("ed", "ing"))
         ):
@@ -313,22 +302,37 @@ class _PersonFinder(NameFinder):
                 self._is_counterparty(first) or (self._is_requested(first) and not is_modifier)
             ):
                 return self._rate_lower_case_name(first, last)
-        if min(classes) < WordClass.UNLISTED and not self._is_cued(first):
+        is_distinctive = min(classes) >= WordClass.UNLISTED or (
+            question.is_investigative
+            and WordClass.UNLISTED in classes
+            and WordClass.WELL_KNOWN not in classes
+        )
+        if not is_distinctive and not self._is_cued(first):
             return 2 if question.is_investigative else 0  # It may be a product.
         return self._rate_party(first, is_certain=False)
 
     def _rate_lower_case_name(self, first: int, last: int) -> int:
         """Rate unlisted words without a cue. Rare English seldom stands alone in a question."""
         question, unlisted = self.question, WordClass.UNLISTED
-        is_noun_phrase = question.get_key(first - 1) in ("a", "an", "the", "for", "of") or (
+        if len(self.keys) > _MAX_LOOKUP_TOKENS:
+            return 0
+        is_noun_phrase = question.get_key(first - 1) in ("a", "an", "the") or (
             self._is_adjacent(last) and question.words[last].is_topic
         )
-        is_noun_phrase |= self._follows_topic_word(first) and not question.is_investigative
+        is_noun_phrase |= question.get_key(first - 1) in ("for", "of") and self.keys[
+            last - 1
+        ].endswith("s")
+        if not question.is_investigative:  # "Anthrax spores are...", "...injury represses kinase"
+            is_noun_phrase |= self._follows_topic_word(first) or first in self.capitalized
         rare = [i for i, word_class in enumerate(self.classes) if word_class >= unlisted]
         is_alone = 2 <= sum([first <= index < last for index in rare]) <= 3 and all(
             first <= index < last or len(self.keys[index]) <= 3 for index in rare
         )
-        return MAX_LOOKUP_TOPIC_WORDS - 1 if is_alone and not is_noun_phrase else 0
+        return (
+            MAX_LOOKUP_TOPIC_WORDS - (not question.is_investigative)
+            if is_alone and not is_noun_phrase
+            else 0
+        )
 
     def find_unspaced_names(self) -> Iterator[Mention]:
         """Yield short runs of a script without spaces, which are indexed character by character."""

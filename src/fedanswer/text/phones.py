@@ -11,6 +11,10 @@ import re
 _INTERNATIONAL = re.compile(
     r"(?>([17]|2[07]|3[0-469]|4[013-9]|5[1-8]|6[0-6]|8[1246]|9[0-58]|[2-9]\d\d))0?(\d{6,12})"
 )
+# Without a prefix, only North American and large mobile ranges are told apart from accounts.
+_WITHOUT_PREFIX = re.compile(
+    r"(?:1[2-9]|447|639|861|91[6-9]|923|234[7-9]|8801)\d{9}|(?:33[67]|614|2547|9665|9715)\d{8}"
+)
 
 
 def split_country_code(digits: str, has_plus: bool) -> tuple[str, str] | None:
@@ -18,7 +22,7 @@ def split_country_code(digits: str, has_plus: bool) -> tuple[str, str] | None:
     if not has_plus:
         if len(digits) >= 12 and digits.startswith(("00", "011")):
             digits = digits[2:] if digits[1] == "0" else digits[3:]
-        elif len(digits) != 11 or digits[0] != "1" or digits[1] < "2":
+        elif not _WITHOUT_PREFIX.fullmatch(digits):
             return None
     match = _INTERNATIONAL.fullmatch(digits)
     return (match[1], match[2]) if match else None

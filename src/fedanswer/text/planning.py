@@ -1,7 +1,6 @@
 """Analysis of a question into the plan that silos search."""
 
 import re
-from collections import Counter
 from collections.abc import Sequence
 from dataclasses import dataclass
 from datetime import date
@@ -248,10 +247,10 @@ def _count_terms(keys: list[str], capacity: int) -> tuple[tuple[str, ...], dict[
     """Return one word and the occurrence count for each of at most `capacity` distinct terms."""
     words: dict[int, str] = {}
     counts: dict[int, int] = {}
-    for key, count in Counter(keys).items():
+    for key in keys:
         term = _get_term(key)
         words.setdefault(term, key)
-        counts[term] = counts.get(term, 0) + count
+        counts[term] = counts.get(term, 0) + 1
     if len(counts) > capacity:
         common = WordClass.COMMON
         weights = {t: counts[t] + (classify_word(words[t]).word_class > common) for t in counts}

@@ -114,7 +114,10 @@ def parse_question(text: str, is_narrative: bool = False) -> Question:
     """Return the classified tokens of the normalized `text`, a request or a narrative's details."""
     tokens = scan_tokens(text)
     keys = [token.key for token in tokens]
-    words = list(map(classify_token, tokens))
+    words = [
+        classify_word(t.key) if t.kind == "word" and t.text == t.key else classify_token(t)
+        for t in tokens
+    ]
     foreign_words = vocabulary.FOREIGN_FUNCTION_WORDS.intersection(keys)
     is_english = len(foreign_words) < 2 or _is_english(keys, words, foreign_words)
     if not is_english:

@@ -113,17 +113,19 @@ def _get_flags(text: str, tokens: Sequence[Token]) -> int:
             flags |= MASKING_LABEL
     if digit_count >= 4 and masking.may_hold_tax_id(text):
         flags |= TAX_ID
+    is_name = last.kind == "word" and (last.text[0].isupper() or last.key in GIVEN_NAMES)
+    if is_name and not suffix and lexicon.may_be_given_name(last.key):
+        flags |= GIVEN_NAME
     if first.kind == "word":
-        is_name = first.text[0].isupper() or first.key in GIVEN_NAMES
-        if is_name and first.end == len(text) and lexicon.may_be_given_name(first.key):
-            flags |= GIVEN_NAME
         for vocabulary, flag in _WORD_FLAGS:
             if first.key in vocabulary:
                 flags |= flag
         if len(first.key) == 1 and first.text.isupper():  # "A" and "I" may be initials.
             flags &= ~STOP_WORD
         if first.text[0].isupper():
-            flags |= CAPITALIZED if lexicon.is_common_word(first.key) else CAPITALIZED | PROPER
+            is_compound = len(first.parts) > 1 and first.text[1:].islower()  # "Co-owner"
+            is_common = lexicon.is_common_word(first.parts[-1] if is_compound else first.key)
+            flags |= CAPITALIZED if is_common else CAPITALIZED | PROPER
             if first.key in lexicon.SENTENCE_OPENERS and suffix != ".":
                 flags |= OPENER
     elif is_long_code(first):

@@ -62,7 +62,10 @@ def _find_sentence_starts(chunks: Chunks) -> Mask:
 def _find_filing_statements(chunks: Chunks, offsets: Indices) -> Mask:
     """Return for each chunk whether it is part of a filing statement."""
     is_dropped = np.zeros(len(chunks.headers), np.bool_)
-    triggers = np.flatnonzero(chunks.has_flag(records.FILING_TRIGGER))
+    is_trigger = chunks.has_flag(records.FILING_TRIGGER)
+    initials = np.frombuffer(chunks.searchable, np.uint8)[chunks.starts] | 0x20  # In lower case.
+    is_trigger |= (initials == ord("r")) & (chunks.ends - chunks.starts <= 2)  # "S A R"
+    triggers = np.flatnonzero(is_trigger)
     windows = chunks.get_windows(triggers, FILING_CONTEXT_WORDS, FILING_CONTEXT_WORDS)
     byte_offsets = []
     for start, end in chunks.get_spans(*windows):

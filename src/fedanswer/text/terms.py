@@ -91,8 +91,9 @@ def _add_token_keys(text: str, token: Token, positional: list[str], auxiliary: l
     if kind == "code" and len(key) >= 9 and key.isdigit():
         # The short groups of a long number mean nothing alone, and would match amounts.
         positional.append(key)
-        auxiliary += [part for part in token.parts if len(part) >= MIN_IDENTIFIER_LENGTH]
-        auxiliary += get_code_keys(key, has_plus_prefix(text, token.start))
+        if not (has_plus := has_plus_prefix(text, token.start)):
+            auxiliary += [part for part in token.parts if len(part) >= MIN_IDENTIFIER_LENGTH]
+        auxiliary += get_code_keys(key, has_plus)
     elif kind in ("word", "code"):
         for part in token.parts:
             if is_positional(part):

@@ -78,11 +78,14 @@ def scan_tokens(text: str) -> list[Token]:
     tokens = []
     for match in _TOKEN.finditer(text):
         kind, source = match.lastgroup, match[0]
-        key = source.lower() if kind == "word" else fold_text(source)
-        parts: Sequence[str] = (key,)
+        start, end = match.span()
         if kind == "word":
-            pass
-        elif kind == "digits":
+            key = source.lower()
+            tokens.append(Token("word", source, key, (key,), start, end))
+            continue
+        key = fold_text(source)
+        parts: Sequence[str] = (key,)
+        if kind == "digits":
             kind = "code"
         elif kind == "compound" or (kind == "url" and not _is_url(source, key)):
             parts = _PART_SEPARATOR.split(_CLITIC.sub("", key) if "'" in key else key)
@@ -99,7 +102,7 @@ def scan_tokens(text: str) -> list[Token]:
             key = _get_url_key(key)
         elif kind == "ip":
             key = _get_ip_key(key)
-        tokens.append(Token(cast("TokenKind", kind), source, key, parts, *match.span()))
+        tokens.append(Token(cast("TokenKind", kind), source, key, parts, start, end))
     return tokens
 
 
