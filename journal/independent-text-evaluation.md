@@ -59,7 +59,7 @@ also selects 28 phrases in 5,299 complaints (1 before, and 105 with fewer except
 | The pattern counts only if nobody holds one | Not built. The asker's own silo, or one false claim, would suppress every other match. |
 | Holders, then pattern matches, unless the request names a party | Chosen. All 36 long lookups still name only holders. |
 
-A silo runs such a plan twice, which needs no change to an engine. Its precision is 84% (134 of 159
+A silo runs such a plan twice, which needs no change to an engine. Its precision is 84% (133 of 158
 members over four sets). With 1,900 words of unrelated complaints pasted first, recall is 100% and
 precision 50%, although members that match those complaints are arguably right.
 
