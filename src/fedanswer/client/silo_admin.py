@@ -19,8 +19,9 @@ import msgspec
 
 from fedanswer.config import read_config
 from fedanswer.errors import FedanswerError, UsageError
+from fedanswer.protocol.credentials import MAX_REVOCATIONS_PER_MEMBER, Revocation
 from fedanswer.protocol.document import Document
-from fedanswer.protocol.encoding import encode_message
+from fedanswer.protocol.encoding import decode_message, encode_message
 from fedanswer.protocol.policy import Measurement
 from fedanswer.protocol.signatures import Signed
 from fedanswer.retrieval.types import ImportCounts
@@ -190,6 +191,12 @@ class SiloAdmin:
     def add_revocation(self, revocation: Signed) -> int:
         """Store a member-signed Revocation, and return how many aggregators it was sent to."""
         with self._trust.edit_controls() as controls:
+            stored = (decode_message(each.body, Revocation) for each in controls.revocations)
+            if sum(each.member == self.member for each in stored) >= MAX_REVOCATIONS_PER_MEMBER:
+                message = (
+                    f"Nothing was revoked: this member has reached {MAX_REVOCATIONS_PER_MEMBER=}"
+                )
+                raise FedanswerError("invalid_request", message)
             controls.revocations.add(revocation)
         return self._reload_controls()
 
