@@ -103,11 +103,8 @@ def _list_spans(
     best_indexes = np.full(len(replies), len(silos))
     np.minimum.at(best_indexes, silos[indexes], indexes)
     indexes = indexes[(best_indexes[silos[indexes]] != indexes).argsort(kind="stable")]
-    return (
-        np.array([np.arange(1, len(silos) + 1), silos, slots, starts, stops])
-        .take(indexes, axis=1)
-        .T
-    )
+    spans: NDArray[np.intp] = np.array([np.arange(1, len(silos) + 1), silos, slots, starts, stops])
+    return spans.T[indexes]
 
 
 def _locate_excerpts(

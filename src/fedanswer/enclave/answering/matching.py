@@ -1,8 +1,8 @@
 """The match decision. `journal/match-decision.md` records its calibration and the alternatives.
 
-The decision is monotone: a passage is compared with fixed thresholds and never with another
-silo's passage, so no reply can outscore another member's match. Weaker passages are accepted only
-when two silos match confidently, so one silo alone cannot make another member match.
+A passage is compared with fixed thresholds and never with another silo's passage, so adding a
+passage cannot remove a match. Weaker passages are accepted only when two silos match confidently,
+so one silo cannot make others match a question that no honest passage answers.
 """
 
 from typing import NamedTuple

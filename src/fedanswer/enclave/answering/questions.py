@@ -32,7 +32,10 @@ _IMPORTANCES_BY_STEM = {
     **dict.fromkeys(map(stem_word, _GENERIC_WORDS), GENERIC_IMPORTANCE),
     **dict.fromkeys(map(stem_word, _ROUTINE_WORDS), ROUTINE_IMPORTANCE),
 }
-_OPEN_QUESTION = re.compile(r"\s*(?:what|when|where|why|how)\b(?! about)", re.IGNORECASE)
+_EXISTENCE_QUESTION = re.compile(
+    r"(?:ha(?:s|ve)|any\w*|(?:is|are) there|who (?:has|else))\b", re.IGNORECASE
+)
+_OPEN_QUESTION = re.compile(r"(?:what|when|where|why|how)\b(?! about)", re.IGNORECASE)
 _PERSONAL_PRONOUN = re.compile(r"\b(?:[Ww]e|[Oo]ur|[Mm]y|She|He)\b|^I\b")
 _WORD = re.compile(r"\w+")
 
@@ -54,18 +57,21 @@ def classify_question(question: PlannedQuestion) -> QuestionKind:
             if question.plan.is_identifier_optional
             else QuestionKind.IDENTIFIER
         )
-    if question.is_narrative or _PERSONAL_PRONOUN.search(question.text):
+    text = question.text.strip()
+    if question.is_narrative or _EXISTENCE_QUESTION.match(text) or _PERSONAL_PRONOUN.search(text):
         return QuestionKind.PATTERN
-    is_open_question = _OPEN_QUESTION.match(question.text) is not None
+    is_open_question = _OPEN_QUESTION.match(text) is not None
     if not question.is_investigative:
-        return (
-            QuestionKind.FACT if is_open_question or "?" in question.text else QuestionKind.SEARCH
-        )
-    if is_open_question:
-        words = list(map(classify_word, _WORD.findall(question.text.lower())))
-        asks_for_records = any(word.word_class == WordClass.BOILERPLATE for word in words)
-        if not asks_for_records and sum(word.is_fraud_word for word in words) <= 1:
+        return QuestionKind.FACT if is_open_question or "?" in text else QuestionKind.SEARCH
+    if is_open_question or text.endswith("."):
+        # One word such as "money" or "cases" does not make a sentence a request for fraud records.
+        words = list(map(classify_word, _WORD.findall(text.lower())))
+        request_count = sum(word.word_class == WordClass.BOILERPLATE for word in words)
+        fraud_count = sum(word.is_fraud_word for word in words)
+        if is_open_question and request_count == 0 and fraud_count <= 1:
             return QuestionKind.FACT
+        if not is_open_question and request_count == 1 and fraud_count == 0 and len(words) > 8:
+            return QuestionKind.SEARCH
     return QuestionKind.PATTERN
 
 
