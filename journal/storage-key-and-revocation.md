@@ -1,0 +1,39 @@
+# Where the key manifest and revocations live
+
+## The manifest
+
+A cold start must find the encrypted shares. The starting design pinned the manifest's hash in the policy and
+copied the manifest to every store before the first save.
+
+| Option | Cost | Failure modes |
+|---|---|---|
+| Manifest on the stores | A second kind of stored object, and a write to all slots | Genesis blocks on one dead store; silos need a store to learn their share |
+| **Manifest inside the policy** | About 130 bytes per member in each policy version | None new: whoever has the policy has its share |
+
+Shamir sharing is PyCryptodome's, which is pure Python. One 16-byte half of the key, one run:
+
+| Members | Split | Combine |
+|---|---|---|
+| 61 of 120 | 0.12 s | 0.18 s |
+| 151 of 300 | 0.91 s | 1.16 s |
+
+The cost is quadratic, so it runs on a thread, and a restarted aggregator first asks a peer for the key.
+
+Three ways to lose answers appeared while writing the checks, and the chain now rejects each: a policy that drops
+the manifest, a manifest made under an older policy (it would omit the current key), and removing so many members
+that no threshold of shares remains. An ID's MAC always uses the first epoch's key. With the current key, an
+aggregator that missed a rotation would call a valid ID `not_found`.
+
+## Revoked investigators
+
+| Option | Why not |
+|---|---|
+| In the policy | A majority of banks would have to sign each departure |
+| Sent only by the member's own silo | The operator hides it from a new aggregator by disconnecting that silo |
+| Read from the store at every query | A store round trip before each fan-out |
+| **A grow-only set that every silo keeps** | An aggregator needs a quorum of silos, so it learns the set |
+
+The set travels in one frame, which the first version forgot. It bounded the count but not the size, and a
+MessagePack map with a repeated key is valid at any size: two 17 MiB revocations from one member would have
+made every silo's first message exceed the frame limit for good. A revocation must now be canonical, and each
+member has 1,000. That bound is the price of this design; chunked transfer would lift it.
