@@ -16,6 +16,7 @@ from typing import Any, TypeVar, cast
 import numba
 from llvmlite import binding  # type: ignore[import-untyped]
 from numba.core import types
+from numba.core.caching import FunctionCache
 
 from fedanswer.errors import FedanswerError
 from fedanswer.protocol import search
@@ -49,14 +50,26 @@ def _find_cache_directory() -> Path:
 CACHE_DIRECTORY = _find_cache_directory()
 
 
+class _KernelCache(FunctionCache):
+    """Loads machine code without importing the compiler's library and scipy (journal/start-up.md).
+
+    Kernels do not use numba's runtime, which is the only part of those that loaded code can need.
+    """
+
+    def load_overload(self, sig: Any, target_context: Any) -> Any:
+        return cast(Any, self)._load_overload(sig, target_context)
+
+
 def kernel(function: Function) -> Function:
     """Compile `function` for calls from Python."""
+    dispatcher: Any = numba.njit(nogil=True, **_OPTIONS)(function)
     config: Any = numba.config
     previous_directory, config.CACHE_DIR = config.CACHE_DIR, str(CACHE_DIRECTORY)
     try:
-        return cast(Function, numba.njit(nogil=True, cache=True, **_OPTIONS)(function))
+        dispatcher._cache = cast(Any, _KernelCache)(function)
     finally:
         config.CACHE_DIR = previous_directory
+    return cast(Function, dispatcher)
 
 
 def subroutine(function: Function) -> Function:
