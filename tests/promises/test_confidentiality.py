@@ -123,8 +123,12 @@ def test_only_the_owner_and_enclaves_hold_secrets_in_memory(cluster, needles):
     ask_questions(cluster)
     for name in ("coordinator-0", "coordinator-1", "platform-0", ASKER, BYSTANDER):
         assert scan_node_memory(cluster, name, needles) == set(), name
-    references = {needle: label for needle, label in needles.items() if label == "reference"}
-    assert scan_node_memory(cluster, OWNER, references) == {"reference"}
+    # These needles are bytes that the running service really handles. Scores are exempt, because
+    # the enclave reuses their small buffer at once.
+    controls = {needle: label for needle, label in needles.items() if "scores" not in label}
+    holders = (OWNER, "replica-0", "replica-1", "replica-2")
+    found = set().union(*(scan_node_memory(cluster, name, controls) for name in holders))
+    assert found == set(controls.values())
 
 
 def test_recomputed_scores_give_the_ranking_of_the_running_service(cluster, recomputed_search):
