@@ -1,0 +1,112 @@
+# Independent check of the promises
+
+The project's own checker shares its authors' assumptions. A reviewer who wrote none of the product
+listed the promises, wrote a second recorder and checker, and read the trusted code.
+
+    .venv/bin/python -m benchmarks.independent OUTPUT_DIRECTORY [SCENARIO]...
+
+## Promises
+
+A name in code font is a check in `benchmarks/independent/checker.py`. *Probe* is a one-time test,
+and *read* is code review alone.
+
+| Promise | Evidence |
+|---|---|
+| P1: no passage in a coordinator's memory, or in another node's disk or log | `p1_canaries` |
+| P1: none in traffic; no score or embedding; sizes, logs and metrics do not depend on hits | Read |
+| P2: every returned ID fetches identical content and is never `not_found`; a fetch needs no majority of voting stores; only the asker fetches | `p2_fetches` |
+| P2: saved means fsynced on a majority; a cloned store is fenced; receipts verify offline | Read |
+| P3: the lists partition the roster; a quorum contributed; a dead or paused silo did not | `p3_lists` |
+| P3: every contributor that holds the identifier is cited; a changed digit does not match; excerpts are source text; references resolve, retracted ones too | `p3_citations` |
+| P4: no citation after the acknowledgment, across old and empty disks and repeated imports | `p4_retractions` |
+| P4: an unknown ID is acknowledged and blocked; a longer ID stays; 50,000 in under 10 s | Probe (0.4 s, unknown IDs) |
+| P5: passages received are at most `usage`, which is at most the limit | `p5_limits` |
+| P5: padding is free; a clean stop forfeits nothing; other investigators are answered | `refusals` |
+| P4, P5: a standby fences a paused silo; midnight; a clock set back; the member limit | Read |
+| P6: a veto ends releases | Probe |
+| P6: only approved, non-debug code under a pinned root gets a per-boot key; no policy substitution or rollback; single-use requests | Read |
+| The storage key survives the loss of all replicas; `up` reopens all data | `p2_fetches` |
+| Exactly a quorum is answered and one fewer is `quorum_not_met`; no query fails with a minority of replicas or one coordinator down | `refusals` |
+| An answer or refusal arrives within 3 s | `deadline` |
+| `start` returns when the node serves; a restarted or resumed silo contributes again | `completeness` |
+| Exit codes, JSON fields, one entry per citation marker, ten excerpts | `interface`, probe |
+| One client is safe for thousands of concurrent calls; a revoked person is refused | Probe |
+| Identifier formats, plain-text questions, masking, negation, filing statements in documents | Probe, 18 questions |
+| Corrupt or truncated store files and silo ledgers are repaired | Probe under load |
+| Bad input crashes no node; no member can block the rest | Question fuzzer, read |
+| The gateway accepts only signed tokens of its issuer and audience | Probe (signatures), read |
+| Kernel isolation, reproducible images, governance commands, import formats, ranking quality, hostile replies, full disks, partitions, overload, latency at 120 silos | Not checked here |
+
+## Method
+
+Ten scenarios each start a cluster of 6 to 12 silos with about 450 documents each, and 3 or 5
+replicas. Seven run open-loop load of 55 asks, 10 fetches and 5 retractions per second. They pause,
+kill, wipe and roll back replicas and silos, kill all nodes at once, reopen the cluster, and cross the
+quorum. Each retraction removes the document that the hot question cites first. Three exhaust limits
+of 10, 30 and 100 concurrently across crashes and rollbacks.
+
+The recorder uses only the command line, the SDK, signals and data directories. It logs when each
+node may have been down and when it certainly was, and the checker derives what each call was allowed
+to return. Every history is then falsified once per check, and that check must report it.
+
+The checker tolerates two things:
+
+- After a silo loses disk writes, `usage` can omit a recent first asker, as the member guide says.
+  That was 59 of 15,826 cases in the first run. The limit is still checked for them.
+- A silo that was paused for over 10 s gets 1 s to reconnect.
+
+SIGKILL keeps the page cache and all processes share one clock, so no scenario tests `fsync` or skew.
+
+## Results
+
+Three clusters ran at once on 32 shared cores, at load averages of 11 to 59. No run violated P1 to P5.
+
+| Commit | Duration | Asks | Fetches | Retractions | Node outages | Healthy silos missed | Falsifications caught | Other violations |
+|---|---|---|---|---|---|---|---|---|
+| 11fe0b7, nine scenarios | 250 s | 19,449 | 19,205 | 1,244 | 373 | 11 of 109,581 | 90 of 90 | 3 refusals, 3 deadlines |
+| 5456891 | 220 s | 18,985 | 19,288 | 1,216 | 392 | 22 of 107,962 | 100 of 100 | 8,356 excerpt counts (12) |
+| 1f5d314 | 311 s | 26,588 | 28,334 | 1,918 | 392 | 22 of 162,644 | 100 of 100 | 81 deadlines (14) |
+| c41bcad | 278 s | 21,868 | 22,189 | 1,429 | 392 | 18 of 126,513 | 100 of 100 | None |
+
+Node outages include each cluster's final stop.
+
+## Findings
+
+| | Finding | Found by | State |
+|---|---|---|---|
+| 1 | One question with a 300-word name overflowed a byte in the batch scheduler, and failover crashed every replica | Reading, then fuzzing | Fixed; in `edge-cases` |
+| 2 | One member's revocations, inflated by duplicate MessagePack keys, made every silo's first message exceed the frame limit | Reading, unit probe | Fixed |
+| 3 | A silo that held every document stayed `recovering` after a rollback past an import that changed nothing | Reading, probe | Fixed; in `edge-cases` |
+| 4 | One member's oversized checkpoint made store listings exceed the frame limit, which blocks recovery | Reading, unit probe | Fixed |
+| 5 | `overloaded` at 55 queries/s when one silo of an exact quorum paused for 1 s | `refusals` | Fixed |
+| 6 | A retried query shared a fresh query's deadline, and took up to 4.0 s | `deadline` | Fixed |
+| 7 | A `wait_for_all` query was refused if its replica died in its last 0.35 s | `refusals` | Fixed |
+| 8 | With 2,000 workers on one client, 2,992 of 6,000 asks were `overloaded` | Probe | Fixed: 0 of 6,000 |
+| 9 | A missing `--investigator` exited with 3; two pages stated different word limits | Probe | Fixed |
+| 10 | The fix of 2 lacked an import, which broke every revocation | Repeating the probe | Fixed |
+| 11 | A member's 1,001st revocation printed "Revoked" and had no effect | Reading the fix of 2, probe | Fixed |
+| 12 | When six members hold near-duplicates, only 3 of 18 citations have an excerpt, all of one member | `interface` | Open |
+| 13 | A commit imported an untracked module | Running from an export | Fixed |
+| 14 | 81 right answers, asked within 1.1 s while two wiped replicas of five restarted, took 3 to 6.9 s | `deadline` | Open |
+
+Finding 12 is a conflict between two rules: quote near-duplicates once, and spread ten excerpts over
+the members. Grouping only in the text would satisfy both. The reviewer first called it a regression.
+The corpus now has distinct documents under the same assertion, and a second reader accepted that.
+
+During finding 14 the machine stalled: the two other clusters went from 0.1 s to 1.3 s and 1.4 s. That
+is the likely cause, but it is not proved. In the same run, a burst of 3,000 asks by one investigator
+on a fourth cluster got 278 `overloaded`. The next run passed with no change aimed at it.
+
+## Against the specifications
+
+The review is of 11fe0b7 and of the fixes of findings 1 to 4.
+
+| Specification | Result |
+|---|---|
+| RFC 9180 | Library HPKE in base mode, with a distinct `info` per purpose. A session key is bound to its sender and the enclave's nonce, and signed. No fault found. |
+| RFC 9052, Nitro | The `Sig_structure`, pinned algorithm, chain, expiry and debug check are right. Two small deviations: a tagged COSE_Sign1 is rejected, and the leaf's `digitalSignature` key usage is not required. |
+| OpenID Connect Core | State, nonce, PKCE, issuer, audience and expiry are checked. Unsigned tokens are rejected even if the provider advertises `none`, against the reviewer's guess. |
+| `fsync`, SQLite | Data is synced before its acknowledgment, and a new file's directory too. The store rewrites pages after a failed sync. The catalog uses WAL with `synchronous = FULL`. No fault found. |
+
+The three faults that could stop the whole service (1, 2 and 4) were all unbounded fields from an
+authenticated party. No fault schedule would have found them.
