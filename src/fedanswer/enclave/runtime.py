@@ -17,7 +17,6 @@ from fedanswer.logs import log_error, log_event, run_service
 from fedanswer.network.links import Link, LinkHandler, Network
 from fedanswer.network.session import Identity
 from fedanswer.protocol.encoding import decode_message, encode_message
-from fedanswer.protocol.framing import FrameConnection
 from fedanswer.protocol.host import REQUEST_ID, EnclaveStatus, HostError, HostKind
 from fedanswer.protocol.launch import EnclaveConfig, EnclaveRole
 from fedanswer.protocol.policy import PolicyChain, SignedPolicy
@@ -30,16 +29,16 @@ LISTEN_BACKLOG = 4096
 class HostRequest:
     """A request from the host. Its handler responds exactly once, or raises FedanswerError."""
 
-    connection: FrameConnection
+    connection: "_InboundConnection"
     request_id: bytes
     payload: bytes
 
     def send_response(self, payload: bytes) -> None:
-        self.connection.send_frame(HostKind.RESPONSE, self.request_id + payload)
+        self.connection.complete_request(HostKind.RESPONSE, self.request_id + payload)
 
     def send_error(self, error: FedanswerError) -> None:
         payload = encode_message(HostError(error.code, error.message))
-        self.connection.send_frame(HostKind.ERROR, self.request_id + payload)
+        self.connection.complete_request(HostKind.ERROR, self.request_id + payload)
 
 
 HostHandlers = Mapping[int, Callable[[HostRequest], None]]
@@ -51,6 +50,16 @@ class _InboundConnection(Link):
     def __init__(self, network: Network, handler: LinkHandler, host_handlers: HostHandlers) -> None:
         super().__init__(network, handler)
         self._host_handlers = host_handlers
+        self._pending_count = 0
+
+    def complete_request(self, kind: HostKind, body: bytes) -> None:
+        self._pending_count -= 1
+        self.send_frame(kind, body)
+
+    def handle_tick(self) -> None:
+        if self._pending_count:  # A host that waits for a slow response is not idle.
+            self._ticks_since_receive = 0
+        super().handle_tick()
 
     def handle_frame(self, kind: int, body: memoryview) -> None:
         if kind not in self._host_handlers:
@@ -59,6 +68,7 @@ class _InboundConnection(Link):
         if len(body) < REQUEST_ID.size:
             raise ProtocolError("malformed_message", "The request has no ID")
         request = HostRequest(self, bytes(body[: REQUEST_ID.size]), bytes(body[REQUEST_ID.size :]))
+        self._pending_count += 1
         try:
             self._host_handlers[kind](request)
         except FedanswerError as error:
