@@ -39,7 +39,7 @@ def test_two_passages_of_one_document_are_one_citation():
 def test_near_duplicates_are_quoted_once_with_every_source():
     scripts = [[SCRIPT.format(ending)] for ending in ("today.", "today.", "yesterday!")]
     answer = ask_question([[ROUTINE_NOTE], *scripts], SCRIPT_QUESTION)
-    assert answer.excerpts == scripts[0]
+    assert answer.excerpts == scripts[0] + scripts[2]
     assert answer.text.endswith(f'bank-1 [1]: "{scripts[0][0]}" Similar at bank-2 [2], bank-3 [3].')
 
 

@@ -20,6 +20,7 @@ LOOSE_RECORD = "The student bought crypto."
         (QUESTION, QuestionKind.PATTERN),
         ("check washing", QuestionKind.PATTERN),
         ("What do we have on puppy breeders?", QuestionKind.PATTERN),
+        ("Background on oakline medical", QuestionKind.PATTERN),
         ("When did the empire run out of money?", QuestionKind.FACT),
         ("Aspirin lowers the risk of stroke.", QuestionKind.SEARCH),
         ("w00123 w04000 w00777 w09000", QuestionKind.SEARCH),

@@ -6,7 +6,7 @@ import numpy as np
 from numpy.typing import NDArray
 
 from fedanswer.enclave.answering.answerer import Answerer, Evidence, ExtractiveAnswerer
-from fedanswer.enclave.answering.excerpts import select_quotations
+from fedanswer.enclave.answering.excerpts import select_excerpts
 from fedanswer.enclave.answering.scoring import rank_passages, score_batch
 from fedanswer.protocol.answer import Outcome
 from fedanswer.protocol.findings import FINDINGS_VERSION, Findings, get_label_budget
@@ -38,6 +38,7 @@ def compose_findings(
     for query, result in enumerate(score_batch(questions, plans, replies, is_contributed)):
         passages = rank_passages(result.scores, result.is_cited)
         silos, slots = np.divmod(passages, shape.top_k)
+        quotations, excerpts = select_excerpts(replies, query, result, passages)
         evidence = Evidence(
             silo_names=silo_names,
             asker_silo=asker_indexes[query],
@@ -46,7 +47,7 @@ def compose_findings(
             excluded_silos=is_excluded[query].nonzero()[0].tolist(),
             citation_silos=silos,
             has_partial_matches=result.has_partial_matches,
-            quotations=select_quotations(replies, query, result, passages) if len(silos) else [],
+            quotations=quotations,
             identifier_labels=_truncate_labels(questions[query]),
             is_held=result.is_held,
         )
@@ -56,7 +57,7 @@ def compose_findings(
                 segments=answerer.write_text(evidence),
                 citation_silos=silos.tolist(),
                 references=replies["references"][silos, query, slots].tobytes(),
-                excerpts={item.citation_numbers[0]: item.text for item in evidence.quotations},
+                excerpts=excerpts,
                 identifier_labels=evidence.identifier_labels,
                 identifier_holders=[
                     np.packbits(row, bitorder="little").tobytes() for row in result.is_held

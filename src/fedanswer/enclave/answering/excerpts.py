@@ -31,10 +31,16 @@ _PUNCTUATION = f"{string.punctuation}\u2019".encode()
 _NON_DIGITS = bytes(range(256)).translate(None, string.digits.encode())
 
 
-def select_quotations(
+def select_excerpts(
     replies: Records, query: int, result: ScoredQuery, passages: NDArray[np.intp]
-) -> list[Quotation]:
-    """Return at most MAX_EXCERPTS quotations of the cited `passages`, in their order."""
+) -> tuple[list[Quotation], dict[int, str]]:
+    """Return the quotations for the text, and at most MAX_EXCERPTS excerpts by citation number.
+
+    The excerpts start with the quotations. Near-duplicates that differ in a word, which may be a
+    payee's name, fill the remainder.
+    """
+    if not len(passages):
+        return [], {}
     texts, spans = replies["texts"][:, query], _list_spans(replies, query, result, passages)
     selector = _QuotationSelector()
     compared_count = 0
@@ -52,7 +58,9 @@ def select_quotations(
             text = texts[silo, slot, start:stop].tobytes().strip()
             if quotation := selector.quotations_by_text.get(text):
                 quotation.citation_numbers.append(number)
-    return sorted(selector.quotations, key=lambda quotation: quotation.citation_numbers[0])
+    quotations = sorted(selector.quotations, key=lambda quotation: quotation.citation_numbers[0])
+    excerpts = [(quotation.citation_numbers[0], quotation.text) for quotation in quotations]
+    return quotations, dict([*excerpts, *selector.variants][:MAX_EXCERPTS])
 
 
 class _QuotationSelector:
@@ -60,15 +68,20 @@ class _QuotationSelector:
 
     def __init__(self) -> None:
         self.quotations: list[Quotation] = []
+        self.variants: list[tuple[int, str]] = []
         self.quotations_by_text: dict[bytes, Quotation] = {}
         self._word_sets: dict[Hashable, list[tuple[set[bytes], Quotation]]] = {}
 
-    def add_excerpt(self, citation_number: int, text: bytes) -> None:
-        if quotation := self.quotations_by_text.get(text) or self._find_or_create_quotation(text):
-            quotation.citation_numbers.append(citation_number)
+    def add_excerpt(self, number: int, text: bytes) -> None:
+        if quotation := self.quotations_by_text.get(text) or self._assign_quotation(number, text):
+            quotation.citation_numbers.append(number)
             self.quotations_by_text[text] = quotation
 
-    def _find_or_create_quotation(self, text: bytes) -> Quotation | None:
+    def _assign_quotation(self, number: int, text: bytes) -> Quotation | None:
+        try:
+            excerpt = text.decode()
+        except UnicodeDecodeError:
+            return None
         words = set(text.translate(_LOWER_CASE, _PUNCTUATION).split())
         # Texts that differ in a number or a negation state different facts.
         candidates = self._word_sets.setdefault(
@@ -78,13 +91,12 @@ class _QuotationSelector:
             shared_count = len(words & other_words)
             union_count = len(words) + len(other_words) - shared_count
             if shared_count >= MIN_DUPLICATE_JACCARD * union_count:
+                if shared_count < union_count:
+                    self.variants.append((number, excerpt))
                 return quotation
         if len(self.quotations) == MAX_EXCERPTS:
             return None
-        try:
-            quotation = Quotation(text.decode(), [])
-        except UnicodeDecodeError:
-            return None
+        quotation = Quotation(excerpt, [])
         self.quotations.append(quotation)
         candidates.append((words, quotation))
         return quotation
@@ -92,7 +104,7 @@ class _QuotationSelector:
 
 def _list_spans(
     replies: Records, query: int, result: ScoredQuery, passages: NDArray[np.intp]
-) -> Records:
+) -> NDArray[np.intp]:
     """Return rows of (citation number, silo, slot, start, stop), with each member's best first."""
     silos, slots = np.divmod(passages, replies["kinds"].shape[2])
     starts, stops = _locate_excerpts(
@@ -104,7 +116,7 @@ def _list_spans(
     np.minimum.at(best_indexes, silos[indexes], indexes)
     indexes = indexes[(best_indexes[silos[indexes]] != indexes).argsort(kind="stable")]
     spans: NDArray[np.intp] = np.array([np.arange(1, len(silos) + 1), silos, slots, starts, stops])
-    return spans.T[indexes]
+    return spans.take(indexes, axis=1).T
 
 
 def _locate_excerpts(

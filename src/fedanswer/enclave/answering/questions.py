@@ -11,8 +11,9 @@ from numpy.typing import NDArray
 from fedanswer.text.dictionary import parse_words
 from fedanswer.text.lexicon import stem_word
 from fedanswer.text.planning import PlannedQuestion
-from fedanswer.text.vocabulary import WordClass, classify_word
+from fedanswer.text.vocabulary import CONVERSATIONAL_WORDS, WordClass, classify_word
 
+MIN_SENTENCE_WORDS = 9
 GENERIC_IMPORTANCE = 0.25
 ROUTINE_IMPORTANCE = 0.65
 
@@ -61,17 +62,27 @@ def classify_question(question: PlannedQuestion) -> QuestionKind:
     if question.is_narrative or _EXISTENCE_QUESTION.match(text) or _PERSONAL_PRONOUN.search(text):
         return QuestionKind.PATTERN
     is_open_question = _OPEN_QUESTION.match(text) is not None
+    is_claim = text.endswith(".") and not is_open_question
+    if question.is_investigative and not (is_open_question or is_claim):
+        return QuestionKind.PATTERN
+    words = list(map(classify_word, _WORD.findall(text.lower())))
     if not question.is_investigative:
-        return QuestionKind.FACT if is_open_question or "?" in text else QuestionKind.SEARCH
-    if is_open_question or text.endswith("."):
-        # One word such as "money" or "cases" does not make a sentence a request for fraud records.
-        words = list(map(classify_word, _WORD.findall(text.lower())))
-        request_count = sum(word.word_class == WordClass.BOILERPLATE for word in words)
-        fraud_count = sum(word.is_fraud_word for word in words)
-        if is_open_question and request_count == 0 and fraud_count <= 1:
+        if is_open_question or "?" in text:
             return QuestionKind.FACT
-        if not is_open_question and request_count == 1 and fraud_count == 0 and len(words) > 8:
-            return QuestionKind.SEARCH
+        is_keyword_list = all(word.word_class != WordClass.FUNCTION for word in words)
+        is_sentence = len(words) >= MIN_SENTENCE_WORDS and not text[0].islower()
+        return (
+            QuestionKind.SEARCH
+            if is_claim or is_sentence or is_keyword_list
+            else QuestionKind.PATTERN
+        )
+    # One word such as "money" or "cases" does not make a sentence a request for fraud records.
+    request_count = sum(word.word_class == WordClass.BOILERPLATE for word in words)
+    fraud_count = sum(word.is_fraud_word for word in words)
+    if is_open_question and request_count == 0 and fraud_count <= 1:
+        return QuestionKind.FACT
+    if is_claim and request_count == 1 and fraud_count == 0 and len(words) >= MIN_SENTENCE_WORDS:
+        return QuestionKind.SEARCH
     return QuestionKind.PATTERN
 
 
@@ -91,7 +102,7 @@ def get_term_importances(
 @lru_cache(maxsize=1 << 15)
 def _get_importance(word: str) -> float:
     word_class = classify_word(word).word_class
-    if word_class == WordClass.BOILERPLATE:
+    if word_class == WordClass.BOILERPLATE or word in CONVERSATIONAL_WORDS:
         return GENERIC_IMPORTANCE
     default = ROUTINE_IMPORTANCE if word_class == WordClass.LABEL else 1.0
     return _IMPORTANCES_BY_STEM.get(stem_word(word), default)
