@@ -7,7 +7,7 @@ from fedanswer.protocol.document import Document
 
 # "exhaustive" scores every passage from the forward index. It is the test oracle of "numba".
 EngineName = Literal["numba", "tantivy", "exhaustive"]
-DEFAULT_ENGINE: EngineName = "tantivy"
+DEFAULT_ENGINE: EngineName = "numba"
 
 
 class ImportBatch(NamedTuple):
