@@ -79,6 +79,17 @@ def test_one_sentence_of_a_long_narrative_finds_one_sentence_of_a_long_transcrip
     assert (answer.silos, answer.excerpts) == ({"bank-1"}, [CLOSE_RECORD])
 
 
+@pytest.mark.parametrize(("separator", "expected_silos"), [(" ", {"bank-0"}), (". ", set())])
+def test_moderate_evidence_in_one_sentence_needs_no_corroboration(separator, expected_silos):
+    words = [f"W{index:05d}" for index in range(100, 130)]
+    batch = search_texts(
+        [[separator.join(words[::4])], [ROUTINE_NOTE]], f"We saw {' '.join(words)}".lower()
+    )
+    batch.replies["passage_count"], batch.replies["total_length"] = 10_000, 500_000
+    batch.replies["passage_frequencies"] = 80
+    assert compose_answers(batch)[0].silos == expected_silos
+
+
 def test_keyword_search_cites_ten_partial_matches_and_says_so():
     words = ["w00101", "w00202", "w00303", "w00404"]
     silos = [

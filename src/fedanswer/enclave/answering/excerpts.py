@@ -116,7 +116,8 @@ def _list_spans(
     np.minimum.at(best_indexes, silos[indexes], indexes)
     indexes = indexes[(best_indexes[silos[indexes]] != indexes).argsort(kind="stable")]
     spans: NDArray[np.intp] = np.array([np.arange(1, len(silos) + 1), silos, slots, starts, stops])
-    return spans.take(indexes, axis=1).T
+    spans = spans.take(indexes, axis=1)
+    return spans.T
 
 
 def _locate_excerpts(

@@ -15,7 +15,7 @@ from fedanswer.protocol.search import PASSAGE_SENTENCES, Records
 BM25_K1 = 1.2
 BM25_B = 0.75
 # A narrative is matched by its best run of this many consecutive terms, about one sentence.
-WINDOW_TERMS = 12
+WINDOW_TERMS = 14
 SENTENCE_BITS = 1 << np.arange(PASSAGE_SENTENCES, dtype=np.uint8)[:, None]
 
 
@@ -27,7 +27,8 @@ class PassageFeatures(NamedTuple):
     term_coverage: Floats  # Share of the question's terms that the passage holds.
     window_weight: Floats  # Sum of squared term weights that it holds, in its best question window.
     window_coverage: Floats  # The same, as a share of the heaviest window.
-    sentence_coverage: Floats  # Share of the question's weight that its best sentence holds.
+    sentence_weight: Floats  # Sum of the term weights in its best sentence.
+    sentence_coverage: Floats  # The same, as a share of the question's weight.
     relative_length: Floats
     unknown_share: Floats  # [query]: share of the terms that no silo holds.
     weights_by_sentence: Floats  # [query, sentence, passage]
@@ -63,13 +64,15 @@ def compute_features(
     windows = _get_windows(columns.shape[1]) * weights[:, None] ** 2
     window_weight = (windows @ presence).max(axis=1)
     weights_by_sentence = _weigh_sentences(weights, sentence_masks)
+    sentence_weight = weights_by_sentence.max(axis=1)
     return PassageFeatures(
         bm25=_sum_terms(weights / total_weights, impacts),
         has_all_terms=_sum_terms(term_shares, frequencies > 0) > 0.999,
         term_coverage=_sum_terms(term_shares, presence),
         window_weight=window_weight,
         window_coverage=window_weight / (windows.sum(axis=2).max(axis=1, keepdims=True) + 1e-9),
-        sentence_coverage=weights_by_sentence.max(axis=1) / total_weights,
+        sentence_weight=sentence_weight,
+        sentence_coverage=sentence_weight / total_weights,
         relative_length=relative_length,
         unknown_share=(is_unknown * term_shares).sum(axis=1),
         weights_by_sentence=weights_by_sentence,

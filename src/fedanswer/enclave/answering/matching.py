@@ -28,6 +28,10 @@ CONFIDENT_EVIDENCE = 1.0
 CORROBORATED_EVIDENCE = 0.71
 # A passage with this share of the terms matches, however common they are and however long it is.
 SUFFICIENT_TERM_COVERAGE = 0.8
+# Moderate evidence needs no corroboration if one sentence holds far more than chance would give.
+DENSE_SENTENCE_EVIDENCE = 0.75
+DENSE_SENTENCE_WEIGHT = 2.4
+DENSE_SENTENCE_COVERAGE = 0.14
 
 
 def compute_evidence(
@@ -42,6 +46,11 @@ def compute_evidence(
         * np.log1p(np.minimum(np.maximum(features.relative_length, 0.5), 3))
     )
     is_sufficient = features.has_all_terms | (features.term_coverage >= SUFFICIENT_TERM_COVERAGE)
+    is_sufficient |= (
+        (evidence >= DENSE_SENTENCE_EVIDENCE)
+        & (features.sentence_weight >= DENSE_SENTENCE_WEIGHT)
+        & (features.sentence_coverage >= DENSE_SENTENCE_COVERAGE)
+    )
     return np.maximum(evidence, is_sufficient)
 
 

@@ -19,10 +19,9 @@ ROUTINE_IMPORTANCE = 0.65
 
 # An investigator uses these words about a record, which seldom uses them about itself.
 _GENERIC_WORDS = parse_words(
-    """apparent appreciate attempt case colleague currently curious example fraud fraudster get
-    group happen help incident indicator instance investigation keep lately possible potential
-    question quick recent ring run scam scammer scheme sign spike suspect team trend type uptick
-    wave week wonder work"""
+    """apparent attempt case colleague currently example fraud fraudster group happen incident
+    indicator instance investigation lately potential recent scam scammer scheme sign spike
+    suspect trend type uptick wave work"""
 )
 # These are frequent in any bank's records, even if a small consortium's statistics say otherwise.
 _ROUTINE_WORDS = parse_words(
@@ -101,8 +100,9 @@ def get_term_importances(
 
 @lru_cache(maxsize=1 << 15)
 def _get_importance(word: str) -> float:
-    word_class = classify_word(word).word_class
-    if word_class == WordClass.BOILERPLATE or word in CONVERSATIONAL_WORDS:
+    entry = classify_word(word)
+    is_conversational = word in CONVERSATIONAL_WORDS and not entry.is_fraud_word
+    if is_conversational or entry.word_class == WordClass.BOILERPLATE:
         return GENERIC_IMPORTANCE
-    default = ROUTINE_IMPORTANCE if word_class == WordClass.LABEL else 1.0
+    default = ROUTINE_IMPORTANCE if entry.word_class == WordClass.LABEL else 1.0
     return _IMPORTANCES_BY_STEM.get(stem_word(word), default)
