@@ -152,13 +152,8 @@ class _Failover:
     async def run(self) -> Result:
         try:
             while self._advance(time.monotonic()):
-                if not self._running:
-                    await asyncio.sleep(TICK_INTERVAL_S)
-                    continue
-                done, _ = await asyncio.wait(
-                    self._running, timeout=TICK_INTERVAL_S, return_when=asyncio.FIRST_COMPLETED
-                )
-                for task in done:
+                await self._wait_for_change()
+                for task in [task for task in self._running if task.done()]:
                     route, result = self._running.pop(task), task.result()
                     if isinstance(result, tuple):
                         return result
@@ -170,6 +165,19 @@ class _Failover:
         if self._refusal:
             raise RefusalError(self._refusal.code, self._refusal.message, self._refusal.silos)
         raise RefusalError(self._error.code, self._error.message)
+
+    async def _wait_for_change(self) -> None:
+        """Poll only after a failure, because polling every request doubles a busy client's CPU."""
+        failures = [route.failure for route in self._running.values() if route.is_healthy]
+        timeout_s = TICK_INTERVAL_S
+        if failures and not self._refusal:
+            timeout_s = self._started_at_s + LATE_DEADLINE_S - time.monotonic()
+        if futures := [*self._running, *failures]:
+            await asyncio.wait(futures, timeout=timeout_s, return_when=asyncio.FIRST_COMPLETED)
+        else:
+            # Exponential backoff, so that waiting clients do not overload a service that recovers.
+            elapsed_s = time.monotonic() - self._started_at_s
+            await asyncio.sleep(min(max(elapsed_s, TICK_INTERVAL_S), MIN_ATTEMPT_S))
 
     def _record_refusal(self, route: Route, refusal: Refusal) -> None:
         if not refusal.is_retryable:

@@ -19,7 +19,7 @@ RESULT_CODES = (
     "internal_error",
     "rejected",
 )
-TARGET_UTILIZATION = 0.8
+TARGET_UTILIZATION = 0.87
 MIN_TRAFFIC_SHARE = 0.02
 
 
@@ -53,11 +53,13 @@ class Metrics:
             for silo in np.flatnonzero(counts).tolist():
                 counter[names[silo]] += int(counts[silo])
 
-    def update_traffic_share(self) -> None:
+    def update_traffic_share(self, is_backlogged: bool) -> None:
         now_s, cpu_s = time.monotonic(), time.process_time()
-        utilization = (cpu_s - self._cpu_s) / (now_s - self._sampled_at_s)
+        utilization = max((cpu_s - self._cpu_s) / (now_s - self._sampled_at_s), is_backlogged)
         self._sampled_at_s, self._cpu_s = now_s, cpu_s
-        share = self.traffic_share * (1 + (TARGET_UTILIZATION - utilization) / 2)
+        # Utilization stops at 1 however large the overload is, so the share must fall faster.
+        gain = 2 if utilization > TARGET_UTILIZATION else 0.5
+        share = self.traffic_share * (1 + gain * (TARGET_UTILIZATION - utilization))
         self.traffic_share = min(1.0, max(MIN_TRAFFIC_SHARE, share))
 
     def get_values(self) -> dict[str, float]:

@@ -15,6 +15,8 @@ from fedanswer.protocol.requests import INTERNAL_ERROR, OVERLOADED, Refusal
 
 # Every batch costs every silo a wake-up and a frame, so the interval grows with the roster.
 BATCH_INTERVAL_PER_SILO_S = 0.00025
+# It also grows with the square root of the last batch's size (journal/throughput.md).
+MAX_INTERVAL_FACTOR = 2.2
 MAX_BATCHES_BELOW_QUORUM = 4
 MAX_QUEUE_TIME_S = 1.5
 STALL_TIMEOUT_S = 0.7
@@ -44,6 +46,11 @@ class BatchScheduler:
 
     def handle_close(self) -> None:
         self._wakeup.set()
+
+    @property
+    def is_backlogged(self) -> bool:
+        """Whether replies lag, as on a saturated network link, which CPU time does not show."""
+        return len(self._list_send_times()) >= MAX_BATCHES_BELOW_QUORUM - 1
 
     def is_stalled(self, now_s: float) -> bool:
         """Return whether batches wait and none reaches quorum, as when this replica is cut off."""
@@ -88,6 +95,7 @@ class BatchScheduler:
                 self._refuse(query.responder, replace(OVERLOADED, is_retryable=True))
         if queries:
             interval_s = BATCH_INTERVAL_PER_SILO_S * len(self._fan_out.connected_members)
+            interval_s *= min(len(queries) ** 0.5, MAX_INTERVAL_FACTOR)
             self._next_batch_at_s = now_s + interval_s
             try:
                 self._fan_out.send_batch(lane, queries)

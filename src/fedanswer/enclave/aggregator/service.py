@@ -92,7 +92,7 @@ class Aggregator:
             sender = group.create_task(self._scheduler.send_forever())
             while not enclave.stop.is_set():
                 await asyncio.sleep(TICK_INTERVAL_S)
-                self._metrics.update_traffic_share()
+                self._metrics.update_traffic_share(self._scheduler.is_backlogged)
                 self._find_missing_dependency()
             deadline_s = time.monotonic() + DRAIN_TIMEOUT_S
             while time.monotonic() < deadline_s and (
