@@ -40,6 +40,7 @@ class Route:
         self.coordinator = coordinator
         self.aggregator = aggregator
         self.health = Health(is_progressing=True, traffic_share=1.0, disconnected_silo_count=0)
+        self.failure = asyncio.Future[Any]()  # Completed and replaced at each unhealthy tick.
         self._session = session
         self._profile = profile
         self._chain = chain
@@ -154,6 +155,9 @@ class Route:
                 break
             if self._pending or self._is_ping_pending:
                 self._silent_ticks += 1
+            if not self.is_healthy:
+                self.failure.set_result(None)
+                self.failure = asyncio.Future()
             is_idle = self.is_healthy and self.health.traffic_share == 1 and not self._pending
             is_due = tick % (IDLE_PING_TICKS if is_idle else PING_TICKS) == 0
             if is_due and not self._is_ping_pending:
