@@ -2,6 +2,9 @@
 
 The server reads no key or document, so its children share none. Each child then runs
 `fedanswer silo run`, and outlives the server.
+
+The children share one session, to which Linux gives one CPU share, and run as SCHED_BATCH. The
+silos that an aggregator wakes would otherwise preempt it (journal/throughput.md).
 """
 
 import gc
@@ -29,6 +32,7 @@ class ForkServer:
             bufsize=0,
             stdin=subprocess.PIPE,
             stdout=subprocess.PIPE,
+            start_new_session=True,
         )
 
     def start_silo(self, name: str) -> int:
@@ -50,9 +54,11 @@ def _fork_silos() -> Node | None:
     import_module("fedanswer.silo.process")
     import_module("fedanswer.retrieval.warm_up").prepare_kernels(DEFAULT_ENGINE, False)
     gc.freeze()  # A collection in a child would copy every shared page that it visits.
+    with suppress(OSError):  # Some sandboxes forbid the call.
+        os.sched_setscheduler(0, os.SCHED_BATCH, os.sched_param(0))
     for line in sys.stdin:
         if (pid := os.fork()) == 0:
-            os.setsid()
+            os.setpgrp()
             return Node(line.strip(), "silo")
         print(pid, flush=True)
     return None
