@@ -29,7 +29,12 @@ BOOTSTRAP_FILE = "bootstrap.py"
 MODULE_BY_ROLE = {"store": "fedanswer.enclave.store", "aggregator": "fedanswer.enclave.aggregator"}
 
 # An enclave's whole environment, so the host's PYTHONPATH and LD_PRELOAD have no effect.
-ENVIRONMENT = {"OPENBLAS_NUM_THREADS": "1"}
+ENVIRONMENT = {
+    "OPENBLAS_NUM_THREADS": "1",
+    # glibc keeps freed reply buffers, instead of faulting megabytes in again for every batch.
+    "MALLOC_MMAP_THRESHOLD_": str(32 << 20),
+    "MALLOC_TRIM_THRESHOLD_": str(128 << 20),
+}
 
 _MEASUREMENT_PREFIX = b"fedanswer image 1\0"
 
