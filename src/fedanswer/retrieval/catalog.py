@@ -5,6 +5,7 @@ import time
 from collections.abc import Iterator, Sequence
 from contextlib import closing
 from dataclasses import dataclass, field
+from itertools import chain
 from pathlib import Path
 
 import numpy as np
@@ -92,9 +93,14 @@ class Catalog:
         """Return the token of every committed import."""
         return {token for (token,) in self._connection.execute("SELECT token FROM import_tokens")}
 
+    def read_retracted_ids(self) -> Iterator[str]:
+        """Yield the ID of every retracted document."""
+        return chain.from_iterable(self._connection.execute("SELECT document_id FROM retractions"))
+
     def find_retractions(self, references: Sequence[bytes]) -> dict[bytes, tuple[str, bool]]:
         """Return the document ID of each retracted reference, and whether it was ever stored."""
         found = {}
+        references = sorted(references)  # Reads each page of the table at most once.
         for start in range(0, len(references) if self.retracted_count else 0, _LOOKUP_SIZE):
             group = references[start : start + _LOOKUP_SIZE]
             query = f"SELECT * FROM retractions WHERE reference IN ({','.join('?' * len(group))})"

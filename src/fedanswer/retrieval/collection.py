@@ -158,6 +158,11 @@ class Collection:
         """Delete documents, block their later import, and return the IDs that were never stored."""
         return self._store.retract_documents(document_ids)
 
+    @report_storage_errors()
+    def replay_retractions(self, document_ids: set[str]) -> None:
+        """Retract `document_ids`, most of which are expected to be retracted already."""
+        self._store.retract_documents(list(self._store.find_unretracted(document_ids)))
+
     def get_reference(self, document_id: str) -> bytes:
         """Return the opaque reference of `document_id`, which depends only on `reference_key`."""
         return self._store.get_reference(document_id)

@@ -165,6 +165,11 @@ class DocumentStore:
                 self.retraction_version += 1
         return [document_id for key, document_id in ids.items() if not retractions[key][1]]
 
+    def find_unretracted(self, document_ids: set[str]) -> set[str]:
+        """Return the `document_ids` that are not retracted, by one scan of all that are."""
+        with self._lock:
+            return document_ids.difference(self._catalog.read_retracted_ids())
+
     def replace_segments(self, sources: Sequence[SegmentView], outputs: Sequence[Segment]) -> None:
         """Replace `sources` by `outputs`, which hold their live documents in the same order.
 

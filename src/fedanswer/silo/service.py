@@ -155,7 +155,7 @@ class Silo:
             await self._commit_top_up()
 
     def _replay_ledger(self, state: LedgerState) -> ImportTracker:
-        self.collection.retract_documents(list(state.retracted_ids))
+        self.collection.replay_retractions(state.retracted_ids)
         return ImportTracker(state.get_required_imports(), self.collection.get_import_tokens())
 
     def _restore_last_askers(self) -> None:
