@@ -1,6 +1,7 @@
 """The entry point of a silo process."""
 
 import asyncio
+import ctypes
 import os
 from contextlib import AsyncExitStack
 from functools import partial
@@ -19,9 +20,20 @@ from fedanswer.silo.locks import lock_data_directory
 from fedanswer.silo.service import Silo
 from fedanswer.silo.trust import TrustDirectory
 
+MAX_RETAINED_HEAP_BYTES = 2 * 2**20  # Per thread.
+_M_TRIM_THRESHOLD, _M_MMAP_THRESHOLD = -1, -3
+
+
+def _limit_retained_heap() -> None:
+    """glibc would keep up to 64 MiB for each thread that has handled an import's batch."""
+    if set_option := getattr(ctypes.CDLL(None), "mallopt", None):
+        for option in (_M_TRIM_THRESHOLD, _M_MMAP_THRESHOLD):
+            set_option(option, MAX_RETAINED_HEAP_BYTES)
+
 
 def run_silo(config: SiloConfig) -> None:
     """Serve until SIGTERM or SIGINT. Raises RefusalError if a standby takes over."""
+    _limit_retained_heap()
     chain = TrustDirectory(config.trust_directory).read_chain(config.get_service_id())
     identity = Identity(PrivateKeys.read(config.key_file), chain, config.member)
     with (

@@ -31,7 +31,8 @@ from fedanswer.silo.threaded_server import serve_connections
 T = TypeVar("T")
 
 # A smaller import is analyzed in this process, sooner than a worker process could start.
-MAX_IN_PROCESS_IMPORT_BYTES = 512 * 1024
+MAX_IN_PROCESS_IMPORT_BYTES = 2 * 2**20
+MAX_DEFAULT_PROCESS_COUNT = 12  # One client cannot parse documents faster than they analyze.
 TOKEN_BYTES = 16
 
 
@@ -170,7 +171,8 @@ class _RequestHandler:
                 decode_message(cast(bytes, encoded), list[Document]), token
             )
         elif first_batches:
-            default_count = max(len(os.sched_getaffinity(0)) // 2, 1)
+            cpu_count = len(os.sched_getaffinity(0))
+            default_count = min(max(cpu_count - 1, 1), MAX_DEFAULT_PROCESS_COUNT)
             process_count = command.process_count or config.import_process_count or default_count
             yield from collection.import_batches(chain(first_batches, batches), process_count)
 
