@@ -1,13 +1,16 @@
 """Open-loop fraud questions against a whole consortium on this machine.
 
-The last line holds the figures. The exit code is 1 after a wrong answer or a broken promise.
+One line holds each phase's figures. The exit code is 1 after a wrong answer or a broken promise.
 """
 
 import argparse
 import os
 import sys
+import time
 from dataclasses import replace
+from pathlib import Path
 
+from benchmarks.faults.injection import pause_nodes
 from benchmarks.generated_cluster import (
     create_load,
     create_parser,
@@ -17,10 +20,13 @@ from benchmarks.generated_cluster import (
     start_generated_cluster,
 )
 from fedanswer.cluster.local import LocalCluster
-from fedanswer.workload.history import read_history
+from fedanswer.cluster.processes import Supervisor
+from fedanswer.workload.history import Outage, open_recorder, read_history
 from fedanswer.workload.load import run_load
 from fedanswer.workload.promises import check_history
 from fedanswer.workload.report import format_figures, summarize_history
+
+PHASES = ("skewed", "unique", "faults")
 
 
 def get_process_roles(cluster: LocalCluster) -> dict[int, str]:
@@ -32,22 +38,46 @@ def get_process_roles(cluster: LocalCluster) -> dict[int, str]:
     }
 
 
+def restart_replicas_and_pause_silo(cluster: LocalCluster, history_directory: Path) -> None:
+    """Restart each replica in turn, and pause one silo for 2 s during each restart."""
+    silo = cluster.silo_names[-1]
+    for node in cluster.topology.list_nodes():
+        if node.role == "replica":
+            time.sleep(4)
+            cluster.stop_node(node.name)
+            Supervisor(cluster.layout).start_node(node)
+            started_at = time.time()
+            with pause_nodes(cluster, silo):
+                time.sleep(2)
+            with open_recorder(history_directory) as record:
+                record(Outage(silo, started_at, time.time()))
+
+
 def run_benchmark(options: argparse.Namespace) -> bool:
-    """Print the figures, and return whether every answer was right and every promise held."""
     with start_generated_cluster(options) as cluster:
-        load = create_load(cluster, options, options.duration_s)
-        load = replace(load, is_skewed=not options.unique)
-        warm_up = replace(load, duration_s=options.warmup_s, stream_seed=1, silo_config_paths=())
+        warm_up = replace(create_load(cluster, options, options.warmup_s), silo_config_paths=())
         with run_load(warm_up, cluster.directory / "warm-up"):
             report_progress(f"Warming up for {options.warmup_s:g} s.")
-        with run_load(load, cluster.directory / "history", get_process_roles(cluster)):
-            report_progress(f"Measuring for {options.duration_s:g} s.")
-        history = read_history(cluster.directory / "history")
-        verdicts = check_history(history, get_contract(cluster))
+        results = [measure_phase(cluster, options, phase) for phase in options.phases]
+    return all(results)
+
+
+def measure_phase(cluster: LocalCluster, options: argparse.Namespace, phase: str) -> bool:
+    """Print the figures, and return whether every answer was right and every promise held."""
+    load = create_load(cluster, options, options.duration_s)
+    load = replace(load, is_skewed=phase != "unique", stream_seed=1 + PHASES.index(phase))
+    roles = {} if phase == "faults" else get_process_roles(cluster)  # A restart loses CPU times.
+    with run_load(load, cluster.directory / phase, roles):
+        report_progress(f"Measuring for {options.duration_s:g} s.")
+        if phase == "faults":
+            restart_replicas_and_pause_silo(cluster, cluster.directory / phase)
+    history = read_history(cluster.directory / phase)
+    verdicts = check_history(history, get_contract(cluster))
     violations = [violation for verdict in verdicts.values() for violation in verdict.violations]
     for violation in violations[:10]:
         report_progress(violation)
     conditions = {
+        "phase": phase,
         "silo_count": options.silo_count,
         "documents_per_silo": options.document_count,
         "cpu_count": len(os.sched_getaffinity(0)),
@@ -55,7 +85,7 @@ def run_benchmark(options: argparse.Namespace) -> bool:
         "violation_count": len(violations),
     }
     report = summarize_history(history)
-    print(format_figures(conditions), report.format_line())
+    print(format_figures(conditions), report.format_line(), flush=True)
     return not (violations or report.wrong_answers)
 
 
@@ -64,7 +94,13 @@ def main() -> None:
     parser = create_parser(__doc__)
     parser.add_argument("--duration-s", type=float, default=30, help="of the measurement")
     parser.add_argument("--warmup-s", type=float, default=5, help="before the measurement")
-    parser.add_argument("--unique", action="store_true", help="never repeat a question")
+    parser.add_argument(
+        "--phases",
+        nargs="+",
+        choices=PHASES,
+        default=PHASES[:1],
+        help="`unique` repeats no question",
+    )
     sys.exit(0 if run_benchmark(parser.parse_args()) else 1)
 
 
