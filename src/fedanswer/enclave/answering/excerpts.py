@@ -115,9 +115,9 @@ def _list_spans(
     best_indexes = np.full(len(replies), len(silos))
     np.minimum.at(best_indexes, silos[indexes], indexes)
     indexes = indexes[(best_indexes[silos[indexes]] != indexes).argsort(kind="stable")]
-    spans: NDArray[np.intp] = np.array([np.arange(1, len(silos) + 1), silos, slots, starts, stops])
-    spans = spans.take(indexes, axis=1)
-    return spans.T
+    fields = np.array([np.arange(1, len(silos) + 1), silos, slots, starts, stops])
+    spans: NDArray[np.intp] = fields.take(indexes, axis=1).T
+    return spans
 
 
 def _locate_excerpts(
