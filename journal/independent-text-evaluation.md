@@ -93,4 +93,5 @@ cache of whole plans was rejected, because its timing would tell one member what
 - A lower-case company of ordinary words with no legal form (`prime time tickets`) only ranks.
 - A spaced code with a word-like group (`NTHS US 3N ENT`, `20260315 IOREDHAS 247385`) is not joined.
 - `double eight` in a dictated number is not read as digits.
-- `sent SAR to his family`, with no amount, is dropped as a filing statement.
+
+A third evaluation is in [code-words.md](code-words.md).

@@ -20,7 +20,7 @@ NARRATIVE = (
     [
         ("Which other members have seen this mule-account pattern?", "mule account"),
         ("Has any other bank or credit union encountered similar check kiting?", "check kiting"),
-        ("re: who paid O'Brien (wire", "paid obrien wire"),
+        ("re: who paid the mule (wire", "paid mule wire"),
         ("mule -wire", "mule wire"),
         ("mule AND", "mule"),
         ('title:"mule"^2 OR wire*', "title mule 2 wire"),

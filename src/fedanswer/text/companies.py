@@ -12,6 +12,7 @@ from fedanswer.text.vocabulary import WordClass, classify_word
 _LEGAL_FORMS = gazetteer.LEGAL_FORMS | {*gazetteer.LEGAL_FORM_SYNONYMS, "co"}
 COMPANY_ENDINGS = _LEGAL_FORMS | gazetteer.COMPANY_WORDS
 _COMPANY_NOUNS = parse_words("associates enterprises holdings industries partners ventures")
+_NAME_WORDS = gazetteer.BRAND_WORDS | gazetteer.COMPANY_WORDS
 _VERBS = parse_words("pay pays paid send sends sent wire use uses owns run runs got met")
 
 
@@ -53,7 +54,8 @@ class _CompanyFinder(NameFinder):
         if len(parts) < (1 if end < last else 2):
             return None
         is_distinctive = any(
-            classify_word(part).word_class >= WordClass.UNLISTED and part not in COMPANY_ENDINGS
+            (classify_word(part).word_class >= WordClass.UNLISTED and part not in COMPANY_ENDINGS)
+            or (part in gazetteer.BRAND_WORDS and len(parts) > 2)
             for part in parts
         )
         is_capitalized = first in self.capitalized and last - 1 in self.capitalized
@@ -76,7 +78,18 @@ class _CompanyFinder(NameFinder):
         # Members often omit the legal form, so it is required only after one ordinary word.
         needs_form = len(parts) == 1 and self.classes[first] != WordClass.UNLISTED
         phrases = get_company_phrases(question, first, end, keys[end] if needs_form else "")
+        if end - first > 2 and self._may_be_verb(first, end):
+            phrases += get_company_phrases(question, first + 1, end, "")
         return Mention(first, last, phrases, max_topic_words)
+
+    def _may_be_verb(self, first: int, end: int) -> bool:
+        """Return whether token `first` is like "block" in "did you block velmora textiles ltd"."""
+        is_ordinary = self.classes[first] == WordClass.COMMON and (
+            first not in self.capitalized or self.question.starts_sentence(first)
+        )
+        precedes_whole_name = end - first > 3 or self.classes[first + 1] >= WordClass.UNLISTED
+        is_name_word = self.keys[first] in _NAME_WORDS or self._is_cued(first) or first == 0
+        return is_ordinary and precedes_whole_name and not is_name_word
 
     def _find_company_start(self, end: int, has_legal_form: bool) -> int:
         question, keys = self.question, self.keys

@@ -114,6 +114,14 @@ _OTHER_SENSE_BEFORE = re.compile(
     r"\s(?:in|into|to))\s?\(?$",
     re.IGNORECASE,
 )
+# "Sent SAR to ..." is a payment only if the recipient is one to whom no report would be sent.
+_PAYMENT_VERB = re.compile(r"\b(?:sen[dt]s?|sending|wired|remitted|transferred|paid)\s$", re.I)
+_PRIVATE_RECIPIENT = re.compile(
+    r"\s(?:abroad|overseas|home\b(?!\soffice)|to\s(?:(?:an?|the|his|her|their|my)\s)?"
+    r"(?:family|relatives?|friends?|wife|husband|mother|father|parents|brother|sister|son|daughter"
+    r"|cousin|account\s\d+|beneficiary|payee|supplier|seller|riyadh|jeddah)\b)",
+    re.IGNORECASE,
+)
 _SENTENCE_END = re.compile(r"[.!?]\s|\n\s*\n")
 _CLAUSE_START = re.compile(r"[.!?;]\s|\n\s*\n|\b(?:[Ww]e|[Cc]ompliance)\b")
 _CONTEXT_LENGTH = 60
@@ -147,6 +155,8 @@ def _is_report(acronym: str, before: str, after: str) -> bool:
         return sentence.isupper() or _FILING_WORD.search(sentence) is not None
     if acronym.lower() != "sar":
         return True
+    if _PAYMENT_VERB.search(before) and _PRIVATE_RECIPIENT.match(after):
+        return False
     return not (_AMOUNT_AFTER.match(after) or _OTHER_SENSE_BEFORE.search(before))
 
 

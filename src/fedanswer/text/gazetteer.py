@@ -111,6 +111,13 @@ LEGAL_FORMS = parse_words(
     """ab ag bv corp cv fzco fze gmbh inc kg llc llp lp ltd ltda nv oy plc pllc pte pty sa sarl sas
     sl srl"""
 )
+# Ordinary words that begin a company's name more often than the description of a pattern.
+BRAND_WORDS = parse_words(
+    """alpine anchor apex atlas beacon blue bright cedar clear coastal copper crest crown eagle
+    elite emerald evergreen falcon golden granite harbor harbour heritage horizon iron liberty lucky
+    maple meridian north oak pacific peak pine pinnacle pioneer premier prime ridge river royal
+    silver star sterling stone summit sunrise sunset valley vista willow"""
+)
 # Words that end a company's name, and are otherwise ordinary.
 COMPANY_WORDS = parse_words(
     """advisors advisory associates autos bros brothers builders capital commodities construction

@@ -5,7 +5,7 @@ searched by its characters without separators, which is also how documents are i
 """
 
 import re
-from collections.abc import Iterator
+from collections.abc import Iterator, Sequence
 
 from fedanswer.text import lexicon, vocabulary
 from fedanswer.text.dates import find_numeric_dates
@@ -24,6 +24,8 @@ _QUANTITY = re.compile(r"\d{1,4}(?:st|nd|rd|th|s|am|pm|x|gb|mg|kg|km|ml|hrs?)|[1
 # A code whose groups are separated by periods can have the form of an IP address or a host name.
 _DOTTED_CODE = re.compile(r"\d{3}(?:\.\d{3}){3}|(?=\D*\d)(?:\w{2,5}\.){2,8}[A-Za-z]{2,3}")
 _ORDINAL_OR_TIME = re.compile(r"\d?(?:1st|2nd|3rd|\dth|\d[ap]m)|[2-9]x")
+_PUNCTUATED_CODE = re.compile(r"^(?=.*[A-Za-z])\W*\w+(?:[-./:]\w+){2}")
+_PREFIXED_WORD = re.compile(r"[A-Z]{5,}-[a-z]{5,}(?<!ed)(?<!ing)")
 _LAST_FOUR = re.compile(r"x+\d{4}")
 _EXTENSION = re.compile(r"(\d{10,13})(?:ext|x)\d{1,5}")
 _CHARACTER_CLASS_RUN = re.compile(r"\d+|\D+")
@@ -87,12 +89,20 @@ def _read_alphabetic_identifier(question: Question, index: int) -> Mention | Non
     if len(token.key) < 5:
         return None
     previous = question.get_key(index - 1)
-    is_handle = "_" in token.text or question.text.endswith(("@", "$"), 0, token.start)
-    is_code = token.text.isupper() and (len(token.parts) > 2 or previous in _ALPHABETIC_LABELS)
+    if token.text.isupper():
+        is_code = len(token.parts) > 2 or previous in _ALPHABETIC_LABELS
+    else:
+        is_code = "-" in token.text and _PREFIXED_WORD.fullmatch(token.text) is not None
     is_username = previous in _USER_LABELS
-    if is_handle or ((is_code or is_username) and not question.is_narrative):
-        return Mention(index, index + 1, [(token.key,), *_get_part_phrases([*token.parts])], ALWAYS)
+    if _is_handle(question, index) or ((is_code or is_username) and not question.is_narrative):
+        return Mention(index, index + 1, get_letter_code_phrases(token.key, token.parts), ALWAYS)
     return None
+
+
+def _is_handle(question: Question, index: int) -> bool:
+    token = question.tokens[index]
+    has_sigil = token.key[0].isalpha() and question.text.endswith(("@", "$"), 0, token.start)
+    return has_sigil or "_" in token.text
 
 
 def _split_numbers(
@@ -138,6 +148,8 @@ def _starts_number(question: Question, first: int, index: int, length: int) -> b
         return True
     if length < MIN_IDENTIFIER_LENGTH:
         return "|" in separator or "\t" in separator or ("\n" in separator and len(token.key) >= 7)
+    if "\n" in separator or (separator == " " and _are_whole_codes(question, index)):
+        return True
     if token.kind == "word":
         is_word = question.words[index].word_class <= WordClass.LABEL
         return is_word and " " in separator and len(token.key) != len(previous.key)
@@ -145,7 +157,7 @@ def _starts_number(question: Question, first: int, index: int, length: int) -> b
         return True
     if len(token.key) <= 2 and separator[:1] == " " and _is_count(question, index):
         return True
-    if "\n" in separator or separator[:3] in (" / ", " | ", " (", "\t"):
+    if separator[:3] in (" / ", " | ", " (", "\t"):
         return True
     if any(map(is_iban_prefix, question.keys[first : first + 2])) and length < 15:
         return False
@@ -154,6 +166,17 @@ def _starts_number(question: Question, first: int, index: int, length: int) -> b
         and not "".join(question.keys[max(first, index - 3) : index]).isdigit()
     )
     return len(token.key) >= 7 and (len(previous.key) >= 7 or (length >= 9 and not is_same_format))
+
+
+def _are_whole_codes(question: Question, index: int) -> bool:
+    """Return whether the space before token `index` separates two codes, and not two groups."""
+    start = question.tokens[index].start
+    left = question.text[max(0, start - 40) : start].split()[-1]
+    right = question.text[start : start + 40].split()[0]
+    if len(question.keys[index - 1]) > 24:
+        return True
+    is_long = min(len(left), len(right)) >= MIN_IDENTIFIER_LENGTH
+    return is_long and any(map(_PUNCTUATED_CODE.search, (left, right)))
 
 
 def _is_year(key: str) -> bool:
@@ -195,6 +218,8 @@ def _read_amount(question: Question, first: int, last: int) -> Mention | None:
         has_currency or tokens[last - 1].kind == "amount"
     ):
         return None
+    if tokens[first].text.lower() == "401k" and not has_currency:  # A retirement plan.
+        return Mention(first, last, [(key,)], NEVER)
     preceding = question.keys[max(0, first - 2) : first]
     if preceding and preceding[-1] in vocabulary.CURRENCY_WORDS:
         preceding.pop()
@@ -240,6 +265,13 @@ def _is_prose(question: Question, index: int) -> bool:
     return question.words[index].word_class <= WordClass.WELL_KNOWN and not is_hexadecimal
 
 
+def _is_code_suffix(question: Question, first: int, index: int) -> bool:
+    """Return whether the word at `index` completes a code too short without it: "AQ71 DOT"."""
+    key = "".join(question.keys[first:index])
+    is_partial = len(key) < MIN_IDENTIFIER_LENGTH and key[0].isalpha()
+    return is_partial and question.tokens[index].text.isupper() and question.words[index].is_topic
+
+
 def _read_code(question: Question, first: int, last: int) -> Mention | None:
     tokens, run_first, run_last = question.tokens, first, last
     for index in range(first, last - 1):
@@ -251,6 +283,8 @@ def _read_code(question: Question, first: int, last: int) -> Mention | None:
         if _is_prose(question, index) and not is_code_letters:
             first = index + 1
     while first < last - 1 and _is_prose(question, last - 1):
+        if _is_code_suffix(question, first, last - 1):
+            break
         last -= 1
     keys = [get_group_key(token) for token in tokens[first:last]]
     key = "".join(keys)
@@ -293,12 +327,14 @@ def _rate_code(question: Question, first: int, key: str, parts: list[str]) -> in
     alternations = len(_CHARACTER_CLASS_RUN.findall(key))
     if digit_count >= 7 or (len(key) >= 13 and alternations >= 5):
         return ALWAYS
-    # "30-day" and "COVID-19" are words.
+    if _is_handle(question, first) or question.get_key(first - 1) in _USER_LABELS:
+        return ALWAYS
+    is_distinctive = _is_distinctive_code(question, first, key)
+    # "30-day" and "top-10" are words.
     is_word = digit_count < 4 and any(len(p) > 2 and lexicon.is_common_word(p) for p in parts)
-    if is_word and parts[0] not in IDENTIFIER_LABELS:
-        if "_" in question.tokens[first].text or question.get_key(first - 1) in _USER_LABELS:
-            return ALWAYS
-        return 1 if alternations > 3 else NEVER
+    if is_word and not is_distinctive and parts[0] not in IDENTIFIER_LABELS:
+        is_upper_case = parts[0].isalpha() and question.tokens[first].text.isupper()
+        return 1 if alternations > 3 or is_upper_case else NEVER
     if question.is_narrative:
         is_one_token = question.keys[first] == key
         is_certain = len(key) >= 8 and (
@@ -310,9 +346,31 @@ def _rate_code(question: Question, first: int, key: str, parts: list[str]) -> in
         return ALWAYS
     if len(key) > MIN_IDENTIFIER_LENGTH and (digit_count >= 3 or alternations > 2):
         return ALWAYS if question.is_investigative or (len(key) >= 10 and digit_count >= 3) else 2
+    if is_distinctive:
+        return PROBABLE if question.is_investigative else 2
     if is_year or not question.is_investigative:
-        return NEVER if is_year else 0
+        return NEVER if is_year else int(len(key) > MIN_IDENTIFIER_LENGTH)
+    if len(key) == digit_count == 5 and not key.endswith("00"):
+        return 3
     return 2 if digit_count >= 3 and not key.isdigit() else 1
+
+
+def _is_distinctive_code(question: Question, first: int, key: str) -> bool:
+    """Return whether the short code `key` is like GX8NUJ or RING-015, and not like 401k or W-2."""
+    token = question.tokens[first]
+    if len(key) < MIN_IDENTIFIER_LENGTH or key.isdigit():
+        return False
+    if token.key != key and not token.text.isupper():
+        return question.is_investigative and key[0].isalpha() and key[-1].isalpha()
+    runs = _CHARACTER_CLASS_RUN.findall(key)
+    letters = [part for part in token.parts if part.isalpha()]
+    if key[0].isdigit() and any(map(lexicon.is_common_word, letters)):  # "2-for-1"
+        return False
+    if len(runs) > 2:
+        return token.text.isupper() or not token.parts[-1].isalpha()  # Not "covid-19-related".
+    word_class = classify_word(runs[0]).word_class
+    is_serial = len(runs[1]) > 2 or runs[1][0] == "0" or word_class >= WordClass.DERIVED
+    return runs[0].isalpha() and is_serial and word_class != WordClass.WELL_KNOWN
 
 
 def _get_code_phrases(question: Question, first: int, key: str, parts: list[str]) -> list[Phrase]:
@@ -321,14 +379,21 @@ def _get_code_phrases(question: Question, first: int, key: str, parts: list[str]
     if key.isdigit():
         has_plus = has_plus_prefix(question.text, question.tokens[first].start)
         return [(key,), *[(other,) for other in get_searched_phone_keys(key, has_plus)]]
-    # A document that spaces the code may not have joined it, if a group reads as a word.
-    return [
-        (key,),
-        *_get_part_phrases(parts),
-        *_get_part_phrases(_CHARACTER_CLASS_RUN.findall(key)),
-    ]
+    return get_letter_code_phrases(key, parts)
 
 
-def _get_part_phrases(parts: list[str]) -> list[Phrase]:
+def get_letter_code_phrases(key: str, parts: Sequence[str]) -> list[Phrase]:
+    """Return `key` whole and in groups. A document joins no groups that read as words."""
+    groupings = [parts, _CHARACTER_CLASS_RUN.findall(key)]
+    if len(parts) == 1 and len(key) >= 12 and sum(map(str.isdigit, key)) < 4:
+        groupings += [
+            [key[start : start + size] for start in range(0, len(key), size)]
+            for size in (4, 5)
+            if len(key) % size == 0
+        ]
+    return [(key,), *[phrase for groups in groupings for phrase in _get_part_phrases(groups)]]
+
+
+def _get_part_phrases(parts: Sequence[str]) -> list[Phrase]:
     is_usable = 1 < len(parts) <= MAX_PHRASE_TERMS and all(map(is_positional, parts))
     return [tuple(parts)] if is_usable and any(map(str.isalpha, parts)) else []

@@ -30,6 +30,8 @@ _ALPHANUMERIC_TAX_ID = re.compile(
 )
 # Nine digits may be a tax ID unless a label says otherwise.
 _NINE_DIGITS = re.compile(r"\d(?<![\w$+]\d)(?<!\w[-.]\d)\d{8}(?![-.]?\w)")
+_ROUTING_PREFIX = re.compile(r"0[1-9]|1[0-2]|2[1-9]|3[0-2]")
+_PAYMENT_WORD = re.compile(r"\b(?:aba|ach|bank|rout|rtn|transfer|(?:fed)?wire)", re.IGNORECASE)
 _TAX_LABEL = (
     r"(?<![a-z])(?:ssns?|s\.s\.n|ss(?= ?#| no)|social(?:[-\s]security)?|i?tins?|f?ein|nino|utr|cpf"
     r"|(?:tax(?:payer)?|employer|vat)[-\s_]?(?:id(?:entifi(?:cation|er))?s?|i\.d|number|no|#)"
@@ -66,6 +68,18 @@ def is_card_number(digits: str) -> bool:
         return False
     doubled = sum([_DOUBLED_DIGITS[int(digit)] for digit in digits[-2::-2]])
     return (sum(map(int, digits[::-2])) + doubled) % 10 == 0
+
+
+def _is_routing_number(digits: str, prefix: str) -> bool:
+    """Return whether the nine `digits`, which follow the text `prefix`, are an ABA routing number.
+
+    About 4% of SSNs also have a valid prefix and checksum, so those alone are not enough: `prefix`
+    must be about a payment, or `digits` must have a field of zeros, which no SSN has.
+    """
+    checksum = sum([int(digit) * (3, 7, 1)[index % 3] for index, digit in enumerate(digits)])
+    if checksum % 10 or not _ROUTING_PREFIX.match(digits):
+        return False
+    return digits[3:5] == "00" or digits[5:] == "0000" or bool(_PAYMENT_WORD.search(prefix))
 
 
 def may_hold_tax_id(text: str) -> bool:
@@ -109,7 +123,8 @@ def _find_sensitive_spans(text: str) -> Iterator[tuple[int, int]]:
         if is_card_number("".join(_DIGITS.findall(match[0]))):
             yield match.span()
     for match in _NINE_DIGITS.finditer(text):
-        if not _OTHER_LABEL.search(text, max(0, match.start() - 32), match.start()):
+        prefix = text[max(0, match.start() - 32) : match.start()]
+        if not _OTHER_LABEL.search(prefix) and not _is_routing_number(match[0], prefix):
             yield match.span()
     has_tax_label = _HAS_TAX_LABEL.search(text) is not None
     if has_tax_label:

@@ -18,6 +18,7 @@ from fedanswer.text.name_finder import NAMING_WORDS
 from fedanswer.text.names import find_names
 from fedanswer.text.ordinary_names import find_ordinary_names
 from fedanswer.text.question import ALWAYS, PROBABLE, Mention, Question, get_indices
+from fedanswer.text.rare_words import find_only_subject, find_random_words, list_rare_words
 from fedanswer.text.vocabulary import WordClass
 
 MAX_LABEL_LENGTH = 100
@@ -26,11 +27,13 @@ _NAME_FINDERS = (find_companies, find_ordinary_names, find_names)
 _NAME_CUES = NAMING_WORDS.union(
     COMPANY_ENDINGS,
     gazetteer.AMBIGUOUS_GIVEN_NAMES - {"an"},
+    gazetteer.BRAND_WORDS,
     gazetteer.GIVEN_NAMES,
     gazetteer.NAME_PARTICLES,
     gazetteer.SURNAMES,
     ["called"],
 )
+_FILE_NOUNS = frozenset(["alert", "case", "file", "ref", "reference", "ticket"])
 _LIST_SEPARATOR = re.compile(r"[,;/|&\n]|\b(?:or|and|plus)\b", re.IGNORECASE)
 
 
@@ -38,17 +41,28 @@ def select_mentions(question: Question) -> list[Mention]:
     """Return the mentions that are searched as identifiers, in question order."""
     mentions = find_identifiers(question)
     # A question with an account number or an address is not about general knowledge.
-    question.is_investigative |= any(mention.max_topic_words == ALWAYS for mention in mentions)
+    if not question.is_investigative and any(m.max_topic_words == ALWAYS for m in mentions):
+        question.is_investigative = True
+        if any(mention.max_topic_words != ALWAYS for mention in mentions):
+            mentions = find_identifiers(question)
     used = get_indices(mentions)
+    rare = [index for index in list_rare_words(question) if index not in used]
+    if rare and (random_words := find_random_words(question, rare)):
+        mentions += random_words
+        used |= get_indices(random_words)
     for find_mentions in _NAME_FINDERS if _has_name_evidence(question, used) else ():
         if names := find_mentions(question, used):
             mentions += names
             used |= get_indices(names)
+    may_have_subject = 0 < len(rare) <= 2  # The second may be a signature.
+    if not may_have_subject and all(mention.max_topic_words == ALWAYS for mention in mentions):
+        return sorted(mentions, key=lambda mention: mention.first)
+    subjects = [mention for mention in mentions if not _is_own_reference(question, mention)]
+    if may_have_subject and all(mention.max_topic_words <= 0 for mention in subjects):
+        mentions += find_only_subject(question, rare) if used.isdisjoint(rare) else []
     if not mentions:
         return []
     mentions.sort(key=lambda mention: mention.first)
-    if all(mention.max_topic_words == ALWAYS for mention in mentions):
-        return mentions
     listed = {
         mention.first
         for left, right in pairwise(mentions)
@@ -62,9 +76,15 @@ def select_mentions(question: Question) -> list[Mention]:
     mentions = [mention for mention in mentions if topic_count <= mention.max_topic_words]
     # Holding any one identifier is a match, so in "$9,500 to account 48392017" the amount must not
     # be a second identifier, whereas in "$9,500 or account 48392017" it is.
-    if any(mention.max_topic_words >= PROBABLE for mention in mentions):
+    if any(mention.max_topic_words >= max(PROBABLE, topic_count) for mention in subjects):
         return [m for m in mentions if m.max_topic_words >= PROBABLE or m.first in listed]
     return mentions
+
+
+def _is_own_reference(question: Question, mention: Mention) -> bool:
+    """Return whether `mention` is like "our case 2026-88412", which is not what is asked about."""
+    preceding = question.keys[max(0, mention.first - 3) : mention.first]
+    return ("our" in preceding or "my" in preceding) and not _FILE_NOUNS.isdisjoint(preceding)
 
 
 def _has_name_evidence(question: Question, used: set[int]) -> bool:

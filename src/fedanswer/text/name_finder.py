@@ -11,11 +11,11 @@ MAX_NAME_TOKENS = 7
 MAX_LOOKUP_TOPIC_WORDS = 4
 NAMING_WORDS = HONORIFICS | parse_words("named surname aka alias dba")
 
-_INTERROGATIVES = parse_words("what when where which who whom whose why how")
+INTERROGATIVES = parse_words("what when where which who whom whose why how")
 # After these words a proper name is a location, a product or an impersonated organization.
 _DESCRIPTIVE_PREFIXES = parse_words("a an in near fake bogus impersonating spoofing spoofed")
 _SELF_INTRODUCTIONS = ("this is", "i am", "thank you")
-_SIGN_OFFS = parse_words("best cheers regards respectfully sincerely thanks thx wishes yours")
+SIGN_OFFS = parse_words("best cheers regards respectfully sincerely thanks thx wishes yours")
 _PREPOSITIONS = parse_words("about across for into of on to up with")
 _REQUEST_PREFIXES = parse_words("anything have if re whatever whether")
 _AUXILIARY_VERBS = parse_words("did does has is was")
@@ -96,7 +96,7 @@ class NameFinder:
         """Return the `max_topic_words` of a name at token `first`, from the words before it."""
         question = self.question
         preceding = self.keys[max(0, first - 2) : first]
-        if " ".join(preceding) in _SELF_INTRODUCTIONS or question.get_key(first - 1) in _SIGN_OFFS:
+        if " ".join(preceding) in _SELF_INTRODUCTIONS or question.get_key(first - 1) in SIGN_OFFS:
             return 0
         if question.is_narrative:
             # A narrative also names its victim and the bank's staff, whom no other member knows.
@@ -107,8 +107,8 @@ class NameFinder:
             return ALWAYS if is_name and is_party else NEVER
         if not is_certain and question.get_key(first - 1) in _DESCRIPTIVE_PREFIXES:
             return 0
-        if not question.is_investigative and not _INTERROGATIVES.isdisjoint(self.keys):
-            return 1 if is_certain else 0
+        if not question.is_investigative and not INTERROGATIVES.isdisjoint(self.keys):
+            return int(is_certain or min(self.classes[first : first + 2]) >= WordClass.UNLISTED)
         if is_certain or (self._is_cued(first) and question.is_investigative):
             return ALWAYS
         if question.is_investigative:

@@ -58,6 +58,8 @@ def get_person_phrases(tokens: Sequence[Token]) -> list[Phrase]:
     phrases = [name[index:] + name[:index] for name in spellings for index in range(len(name))]
     if len(typed) >= 4:  # "Garcia Lopez, Ana Maria" is indexed like a list of two people.
         phrases += [(*name[:-2], NAME_BOUNDARY_KEY, *name[-2:]) for name in (typed, phrases[2])]
+    if len(keys) > 2 and len(set(map(len, keys))) == 1:  # It may be a code: "NXBR OJZA MBUS".
+        phrases.append(("".join(keys),))
     return phrases + _get_middle_name_phrases(tokens)
 
 

@@ -12,6 +12,7 @@ from fedanswer.text.name_finder import (
     MAX_LOOKUP_TOPIC_WORDS,
     MAX_NAME_TOKENS,
     NAMING_WORDS,
+    SIGN_OFFS,
     NameFinder,
 )
 from fedanswer.text.name_variants import get_name_parts, get_person_phrases
@@ -139,9 +140,12 @@ class _PersonFinder(NameFinder):
         """Extend a run of one word by a neighbor that can be a name: "john banks", "Will Roe"."""
         question = self.question
         is_given = self.classes[first] == WordClass.GIVEN_NAME
+        is_given |= self.keys[first] in _PROBABLE_GIVEN_NAMES and first in self.capitalized
+        is_modifier = not is_given and question.tokens[first].text.islower()  # "the lavozak case"
+        surnames = _PROBABLE_SURNAMES if is_modifier else gazetteer.AMBIGUOUS_SURNAMES
         following = last + (self._is_adjacent(last + 1) and self._is_connector(last))
         if self._is_adjacent(last) and (
-            self.keys[following] in gazetteer.AMBIGUOUS_SURNAMES
+            self.keys[following] in surnames
             or (is_given and self.classes[following] > WordClass.COMMON)
             or (
                 {first, following} <= self.capitalized
@@ -325,6 +329,7 @@ class _PersonFinder(NameFinder):
         if not question.is_investigative:  # "Anthrax spores are...", "...injury represses kinase"
             is_noun_phrase |= self._follows_topic_word(first) or first in self.capitalized
         rare = [i for i, word_class in enumerate(self.classes) if word_class >= unlisted]
+        rare = [index for index in rare if question.get_key(index - 1) not in SIGN_OFFS]
         is_alone = 2 <= sum([first <= index < last for index in rare]) <= 3 and all(
             first <= index < last or len(self.keys[index]) <= 3 for index in rare
         )

@@ -17,7 +17,7 @@ _CATEGORY_WORDS = gazetteer.PUBLIC_NAME_WORDS - gazetteer.AMBIGUOUS_SURNAMES | p
     kiting laundering mule mules operations order orders pattern pay payment payments phishing ring
     scam scams scheme schemes swap takeover theft transfer transfers unit washing"""
 )
-_NAMING_VERBS = frozenset(["named", "called"])
+_CUE_WORDS = gazetteer.BRAND_WORDS | {"named", "called"}
 
 
 def find_ordinary_names(question: Question, used: set[int]) -> list[Mention]:
@@ -32,7 +32,7 @@ def find_ordinary_names(question: Question, used: set[int]) -> list[Mention]:
             for i in marked
         ]
     )
-    if (len(marked) < 2 or not ordinary_count) and _NAMING_VERBS.isdisjoint(question.keys):
+    if (len(marked) < 2 or not ordinary_count) and _CUE_WORDS.isdisjoint(question.keys):
         return []
     return _OrdinaryNameFinder(question, used).find_mentions(marked)
 
@@ -45,11 +45,26 @@ class _OrdinaryNameFinder(NameFinder):
         for index in self.available:
             if self._is_introduced(index) and self._is_adjacent(index + 1):
                 marked.update(filter(self._is_content_word, (index, index + 1)))
+            elif self.keys[index] in gazetteer.BRAND_WORDS and index not in self.capitalized:
+                marked.update(self._find_brand(index))
         runs: list[tuple[int, int]] = []
         for index in sorted(marked):
             first = runs.pop()[0] if runs and self._continues_run(*runs[-1], index) else index
             runs.append((first, index + 1))
         return [mention for run in runs if (mention := self._read_name(*run))]
+
+    def _find_brand(self, first: int) -> range:
+        """Return the indices of an uncapitalized name like "sunrise pet care" at token `first`."""
+        words, last = self.question.words, first + 1
+        while last - first < 5 and self._is_adjacent(last) and words[last].is_topic:
+            last += 1
+        is_name = (
+            3 <= last - first <= 4
+            and (not self._is_adjacent(first) or not words[first - 1].is_topic)
+            and not any(word.is_fraud_word for word in words[first:last])
+            and not any(key.endswith(("lly", "ed")) for key in self.keys[first:last])
+        )
+        return range(first, last if is_name else first)
 
     def _is_content_word(self, index: int) -> bool:
         return (
@@ -73,13 +88,16 @@ class _OrdinaryNameFinder(NameFinder):
     def _read_name(self, first: int, last: int) -> Mention | None:
         question, keys = self.question, self.keys[first:last]
         tokens = question.tokens[first:last]
+        is_brand = len(keys) > 2 and keys[0] in gazetteer.BRAND_WORDS
         if (
             not 2 <= len(get_name_parts(tokens)) <= MAX_NAME_TOKENS
-            or max(self.classes[first:last]) > WordClass.WELL_KNOWN
+            or max(self.classes[first + is_brand : last]) > WordClass.WELL_KNOWN
             or not _CATEGORY_WORDS.isdisjoint(keys)
         ):
             return None
-        is_inverted = question.get_separator(first + 1) == ", "
+        is_inverted = question.get_separator(first + 1) == ", " or (
+            tokens[0].text.isupper() and keys[-1] in gazetteer.AMBIGUOUS_GIVEN_NAMES  # "LONG Rose"
+        )
         given, family = (keys[-1], keys[0]) if is_inverted else (keys[0], keys[-1])
         has_given_name = given in gazetteer.AMBIGUOUS_GIVEN_NAMES
         has_surname = family in gazetteer.AMBIGUOUS_NAMES

@@ -82,7 +82,8 @@ def plan_question(
         subjects, keys, is_optional = _read_narrative(narrative, request, mentions)
     else:
         subjects = [(get_label(request, mention), mention.phrases) for mention in mentions]
-        keys, is_optional = _list_ranking_keys(request, mentions), False
+        is_optional = bool(mentions) and all(mention.is_optional for mention in mentions)
+        keys = _list_ranking_keys(request, [] if is_optional else mentions)
     identifiers = _hash_identifiers(subjects)
     capacity = TERM_CAPACITIES[-1] - sum([len(p) for phrases in identifiers for p in phrases])
     words, counts = _count_terms(keys, capacity)

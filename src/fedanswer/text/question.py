@@ -26,7 +26,8 @@ _FUNCTION_WORD = Word(WordClass.FUNCTION, is_fraud_word=False, is_topic=False)
 _FOREIGN_NAME = Word(WordClass.UNLISTED, is_fraud_word=False, is_topic=True)
 _REQUEST_PHRASE = re.compile(
     r"\b(?:any(?:thing)? similar|(?:any|which)(?: other)? member|(?:come|came|run|ran) across"
-    r"|(?:am|are|'m|'re) (?:investigating|seeing)|looking for|any reports|who else|any history)",
+    r"|(?:am|are|'m|'re) (?:investigating|reviewing|seeing)|looking for|wh(?:o|ere) else"
+    r"|any (?:reports|history|intel|info|of you))",
     re.IGNORECASE,
 )
 _SENTENCE_END = re.compile(r"[.!?]\S{0,2}\s|\n")
@@ -41,13 +42,15 @@ class Mention:
     """Tokens `first:last`, which may be an identifier or a name, and its alternative key phrases.
 
     A mention restricts the search if the question has at most `max_topic_words` other words that
-    describe a topic. Otherwise it is a detail of a pattern, and its words only rank.
+    describe a topic. Otherwise it is a detail of a pattern, and its words only rank. If all
+    mentions have `is_optional`, their holders match and so do the members that match the pattern.
     """
 
     first: int
     last: int
     phrases: list[Phrase]
     max_topic_words: int
+    is_optional: bool = False
 
 
 @dataclass(slots=True, repr=False)

@@ -41,6 +41,11 @@ CONVERSATIONAL_WORDS = parse_words(
     reviewing ring rings run screen share sorry surfaced system systems team think throwing thursday
     today tomorrow transcripts trying tuesday turn turned turns urgent urgently verify want wanted
     watchlist wednesday week weekend wonder wondered wondering"""
+) | parse_words(  # These refer to the records or to the search, and not to their subject.
+    """canary codename codeword contain containing contains context document documents happened
+    intelligence investigation investigations keyword keywords knows marker naming note passage
+    passages phrase referral references say says sighting sightings summarise summarize summary
+    tagged term word"""
 )
 # Words that say what kind of identifier follows.
 IDENTIFIER_LABELS = parse_words(
@@ -92,8 +97,8 @@ _POLYSEMOUS_WORDS = parse_words(
 _POLYSEMOUS_STEMS = frozenset(map(lexicon.stem_word, _POLYSEMOUS_WORDS))
 # A general-knowledge question seldom has these words.
 _ADDRESSING_WORDS = REQUEST_WORDS | parse_words(
-    """314 314b advise anything anywhere asap blacklist blacklisted cheers hello hi kindly our
-    please pls plz thanks thx urgent watchlist we your"""
+    """314 314b advise anything anywhere asap blacklist blacklisted cheers hello hi kindly
+    mentioning mentions our please pls plz referral sightings thanks thx urgent watchlist we your"""
 )
 _QUESTION_STEMS = frozenset(map(lexicon.stem_word, QUESTION_WORDS | CONVERSATIONAL_WORDS))
 _LISTED_WORDS = FRAUD_WORDS | GENERAL_WORDS | QUESTION_WORDS | CONVERSATIONAL_WORDS
