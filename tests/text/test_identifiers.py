@@ -85,6 +85,8 @@ def test_each_form_matches_each_other_form(forms):
         ("secure-pay.example", "securepay.example"),
         ("ZX-4471-KQ", "ZX-4471-KR"),
         (WALLET, WALLET[:-1] + "8"),
+        ("account 004483920174", "Funds reached account 000083920174."),
+        ("account 002083920174", "Funds reached account 83920174."),
     ],
 )
 def test_similar_identifier_does_not_match(question, text):

@@ -21,7 +21,7 @@ from fedanswer.text.terms import AUXILIARY_BIT, NAME_BOUNDARY, combine_name_term
 from fedanswer.text.tokens import scan_tokens
 
 # An index that was built with another version must be rebuilt from its documents.
-ANALYZER_VERSION = 4
+ANALYZER_VERSION = 5
 PASSAGE_WORDS = 400
 MIN_RUN_DIGITS = 3
 MASKING_CONTEXT_WORDS = 4

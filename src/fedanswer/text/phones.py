@@ -37,7 +37,10 @@ def get_indexed_phone_keys(digits: str, has_plus: bool) -> list[str]:
 def get_searched_phone_keys(digits: str, has_plus: bool) -> list[str]:
     """Return the keys that a question about `digits` searches, besides the digits themselves."""
     if number := split_country_code(digits, has_plus):
-        keys = ["".join(number), number[1]]
+        keys = ["".join(number)]
+        # Without a plus sign, a short national number is usually a zero-padded account's suffix.
+        if has_plus or len(number[1]) > 8:
+            keys.append(number[1])
         # Without a plus sign, 11 digits that start with 1 may also be a Chinese national number.
         return keys if has_plus else [*keys, f"tel:{digits}"]
     return [f"tel:{digits.lstrip('0')}"] if 7 <= len(digits) <= 12 else []
