@@ -31,6 +31,8 @@ __all__ = [
 
 MAX_PENDING_BYTES = 128 * 2**20
 MAX_PENDING_OPERATIONS = 8192
+# On a congested link the first copy is still queued, and a second would only add to the queue.
+MAX_QUEUED_BYTES_TO_RETRANSMIT = 2**14
 
 
 class AppendResult(NamedTuple):
@@ -179,11 +181,13 @@ class StoreClient:
         if operation.error:
             raise operation.error
 
-    def _send_requests(self, operation: Operation) -> None:
+    def _send_requests(
+        self, operation: Operation, max_queued_bytes: int = messages.MAX_SEND_QUEUE_BYTES
+    ) -> None:
         requests = dict(operation.create_requests(time.monotonic()))
         encoded_request, payload = None, b""
         for link, slot in self._slots.items():
-            if slot in requests and link.queued_bytes < messages.MAX_SEND_QUEUE_BYTES:
+            if slot in requests and link.queued_bytes < max_queued_bytes:
                 if requests[slot] is not encoded_request:
                     encoded_request = requests[slot]
                     payload = messages.encode_store_message(encoded_request)
@@ -198,4 +202,4 @@ class StoreClient:
         self._timer = None
         self._schedule_retransmission()
         for operation, _ in self._pending.values():
-            self._send_requests(operation)
+            self._send_requests(operation, MAX_QUEUED_BYTES_TO_RETRANSMIT)

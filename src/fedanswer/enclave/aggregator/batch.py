@@ -31,7 +31,6 @@ class Batch:
         self.queries = queries
         self.policy = policy
         self.timestamp_s = time.time()
-        self.sent_at_s = time.monotonic()
         self.shape, self.plans = pack_plans([query.planned.plan for query in queries], policy.top_k)
         expires_at_s = min(
             queries[0].received_at_s + policy.max_deadline_ms / 1000,

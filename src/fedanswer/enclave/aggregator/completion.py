@@ -76,7 +76,8 @@ class BatchCompleter:
         self._rule = rule
         self._measurement = measurement
 
-    async def complete(self, store: StoreClient, keys: list[bytes]) -> None:
+    async def complete(self, store: StoreClient, keys: list[bytes]) -> bool:
+        """Fill `completions`, and return whether every save succeeded."""
         try:
             while indexes := self._list_answerable():
                 await self._save_answers(indexes, store, keys)
@@ -88,6 +89,8 @@ class BatchCompleter:
                 refusal = INTERNAL_ERROR
             for index in range(len(self._batch.queries)):
                 self.completions.setdefault(index, refusal)
+            return False
+        return True
 
     def _list_answerable(self) -> list[int]:
         self.completions = find_refusals(self._batch.policy, self.outcomes) | self.completions

@@ -11,6 +11,7 @@ from dataclasses import dataclass, field
 from fedanswer.enclave.aggregator.admission import Lane
 from fedanswer.enclave.aggregator.batch import Batch
 from fedanswer.enclave.aggregator.deadline import StallDetector
+from fedanswer.enclave.aggregator.health import Stage
 from fedanswer.enclave.aggregator.key_manager import KeyManager
 from fedanswer.enclave.aggregator.query import Query
 from fedanswer.errors import ProtocolError
@@ -55,6 +56,7 @@ class FanOut:
     ) -> None:
         self._revocations = revocations
         self.last_reply_at_s = 0.0
+        self.quorum_stage = Stage()
         self.batches: dict[int, Batch] = {}
         self.active_sessions: dict[str, SiloSession] = {}
         self.connected_members: set[str] = set()
@@ -92,6 +94,7 @@ class FanOut:
                 batch.boots[silo] = session.boot
                 session.link.send(FanoutKind.BATCH, payload)
         self.batches[batch.deadline.batch_id] = batch
+        self.quorum_stage.start_batch(batch, now_s)
         self._await_deadline(batch)
 
     def handle_open(self, link: Link) -> None:
@@ -185,6 +188,7 @@ class FanOut:
         if collector.has_quorum == had_quorum:
             self._close_if_complete(batch)
         else:
+            self.quorum_stage.finish_batch(batch, now_s, has_succeeded=True)
             self._await_deadline(batch)
             self._handle_quorum()
 
@@ -211,5 +215,6 @@ class FanOut:
         if batch.timer:
             batch.timer.cancel()
         del self.batches[batch.deadline.batch_id]
+        self.quorum_stage.finish_batch(batch, time.monotonic(), has_succeeded=False)
         self._handle_batch(batch, rule)
         return True

@@ -1,6 +1,5 @@
 """Counters for the host. None depends on whether, or where, a question matched."""
 
-import time
 from collections import Counter
 from collections.abc import Sequence
 
@@ -19,22 +18,17 @@ RESULT_CODES = (
     "internal_error",
     "rejected",
 )
-TARGET_UTILIZATION = 0.87
-MIN_TRAFFIC_SHARE = 0.02
 
 
 class Metrics:
-    """`traffic_share` shrinks while this process is busier than TARGET_UTILIZATION."""
+    """Counts of this boot."""
 
     def __init__(self) -> None:
-        self.traffic_share = 1.0
         self.missed_counts: Counter[str] = Counter()
         self.refused_counts: Counter[str] = Counter()
         self._result_counts = Counter(dict.fromkeys(RESULT_CODES, 0))
         self._slow_counts = dict.fromkeys(LATENCY_BOUNDS_MS, 0)
         self._batch_count = 0
-        self._sampled_at_s = time.monotonic()
-        self._cpu_s = time.process_time()
 
     def count_refusal(self, code: str) -> None:
         self._result_counts[code if code in RESULT_CODES else "rejected"] += 1
@@ -52,15 +46,6 @@ class Metrics:
             counts = mask.sum(axis=1)
             for silo in np.flatnonzero(counts).tolist():
                 counter[names[silo]] += int(counts[silo])
-
-    def update_traffic_share(self, is_backlogged: bool) -> None:
-        now_s, cpu_s = time.monotonic(), time.process_time()
-        utilization = max((cpu_s - self._cpu_s) / (now_s - self._sampled_at_s), is_backlogged)
-        self._sampled_at_s, self._cpu_s = now_s, cpu_s
-        # Utilization stops at 1 however large the overload is, so the share must fall faster.
-        gain = 2 if utilization > TARGET_UTILIZATION else 0.5
-        share = self.traffic_share * (1 + gain * (TARGET_UTILIZATION - utilization))
-        self.traffic_share = min(1.0, max(MIN_TRAFFIC_SHARE, share))
 
     def get_values(self) -> dict[str, float]:
         return {

@@ -1,4 +1,4 @@
-"""Decide when the waiting queries leave as a batch (journal/batching.md)."""
+"""Decide when the waiting queries leave as a batch (journal/throughput.md)."""
 
 import asyncio
 import time
@@ -15,11 +15,10 @@ from fedanswer.protocol.requests import INTERNAL_ERROR, OVERLOADED, Refusal
 
 # Every batch costs every silo a wake-up and a frame, so the interval grows with the roster.
 BATCH_INTERVAL_PER_SILO_S = 0.00025
-# It also grows with the square root of the last batch's size (journal/throughput.md).
+# It also grows with the square root of the last batch's size.
 MAX_INTERVAL_FACTOR = 2.2
 MAX_BATCHES_BELOW_QUORUM = 4
 MAX_QUEUE_TIME_S = 1.5
-STALL_TIMEOUT_S = 0.7
 REPLY_SILENCE_S = 0.25
 
 
@@ -31,7 +30,6 @@ class BatchScheduler:
         self._fan_out = fan_out
         self._refuse = refuse
         self._next_batch_at_s = 0.0
-        self._last_quorum_at_s = 0.0
         self._wakeup = asyncio.Event()
 
     def submit_query(self, query: Query) -> None:
@@ -40,22 +38,9 @@ class BatchScheduler:
         else:
             self._refuse(query.responder, OVERLOADED)
 
-    def handle_quorum(self) -> None:
-        self._last_quorum_at_s = time.monotonic()
+    def handle_progress(self) -> None:
+        """Call this when a batch reaches its quorum or closes."""
         self._wakeup.set()
-
-    def handle_close(self) -> None:
-        self._wakeup.set()
-
-    @property
-    def is_backlogged(self) -> bool:
-        """Whether replies lag, as on a saturated network link, which CPU time does not show."""
-        return len(self._list_send_times()) >= MAX_BATCHES_BELOW_QUORUM - 1
-
-    def is_stalled(self, now_s: float) -> bool:
-        """Return whether batches wait and none reaches quorum, as when this replica is cut off."""
-        sent_at_s = min(self._list_send_times(), default=now_s)
-        return now_s - max(sent_at_s, self._last_quorum_at_s) > STALL_TIMEOUT_S
 
     async def send_forever(self) -> None:
         loop = asyncio.get_running_loop()
@@ -71,14 +56,10 @@ class BatchScheduler:
                 delay_s = self._next_batch_at_s - time.monotonic()
                 timer = loop.call_later(delay_s + 0.001 if delay_s > 0 else 0.01, self._wakeup.set)
 
-    def _list_send_times(self) -> list[float]:
-        batches = self._fan_out.batches.values()
-        return [batch.sent_at_s for batch in batches if not batch.collector.has_quorum]
-
     def _can_send(self, now_s: float) -> bool:
         if now_s < self._next_batch_at_s and self.queue.query_count < MAX_BATCH_QUERIES:
             return False
-        send_times_s = self._list_send_times()
+        send_times_s = list(self._fan_out.quorum_stage.started_at_s.values())
         if len(send_times_s) < MAX_BATCHES_BELOW_QUORUM:
             return True
         # Silence means that the remaining silos are down and not busy, so waiting relieves none.

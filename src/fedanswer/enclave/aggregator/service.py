@@ -19,12 +19,13 @@ from fedanswer.enclave.aggregator.completion import (
     get_record_capacity,
 )
 from fedanswer.enclave.aggregator.fanout import FanOut
+from fedanswer.enclave.aggregator.health import Stage, TrafficController
 from fedanswer.enclave.aggregator.intake import Intake
 from fedanswer.enclave.aggregator.key_manager import KeyManager
 from fedanswer.enclave.aggregator.long_questions import LONG_QUESTION_LENGTH, LongQuestionThrottle
 from fedanswer.enclave.aggregator.metrics import Metrics
 from fedanswer.enclave.aggregator.query import Query, Responder
-from fedanswer.enclave.aggregator.scheduler import STALL_TIMEOUT_S, BatchScheduler
+from fedanswer.enclave.aggregator.scheduler import BatchScheduler
 from fedanswer.enclave.runtime import Enclave, HostRequest
 from fedanswer.errors import FedanswerError, RefusalError
 from fedanswer.logs import log_error
@@ -72,7 +73,9 @@ class Aggregator:
         self._store = StoreClient(self._chain.current.store_slot_count, enclave.keys.signing_key)
         self._tasks: set[asyncio.Task[None]] = set()
         self._unsaved_count = 0
-        self._saved_at_s = 0.0
+        self._save_stage = Stage()
+        self._stages = (self._fan_out.quorum_stage, self._save_stage)
+        self._traffic = TrafficController(time.monotonic(), time.process_time())
         self._joined_at_s = math.inf
 
     async def serve(self) -> None:
@@ -92,7 +95,9 @@ class Aggregator:
             sender = group.create_task(self._scheduler.send_forever())
             while not enclave.stop.is_set():
                 await asyncio.sleep(TICK_INTERVAL_S)
-                self._metrics.update_traffic_share(self._scheduler.is_backlogged)
+                now_s = time.monotonic()
+                slow_stages = [stage for stage in self._stages if stage.pop_is_slow(now_s)]
+                self._traffic.update_share(now_s, time.process_time(), bool(slow_stages))
                 self._find_missing_dependency()
             deadline_s = time.monotonic() + DRAIN_TIMEOUT_S
             while time.monotonic() < deadline_s and (
@@ -139,17 +144,13 @@ class Aggregator:
 
     def _handle_ping(self, request: HostRequest) -> None:
         now_s = time.monotonic()
-        is_stalled = self._scheduler.is_stalled(now_s) or (
-            self._unsaved_count and now_s - self._saved_at_s > STALL_TIMEOUT_S
-        )
+        is_stalled = any(stage.is_stalled(now_s) for stage in self._stages)
         is_progressing = not (
             is_stalled or self._enclave.stop.is_set() or self._find_missing_dependency()
         )
-        # One decimal, because the exact CPU time depends on how many passages matched.
-        traffic_share = math.ceil(10 * self._metrics.traffic_share) / 10
         disconnected_count = len(self._chain.current.members) - len(self._fan_out.connected_members)
         request.send_response(
-            encode_message(Health(is_progressing, traffic_share, disconnected_count))
+            encode_message(Health(is_progressing, self._traffic.share, disconnected_count))
         )
 
     def _receive_request(self, host_request: HostRequest) -> None:
@@ -247,27 +248,27 @@ class Aggregator:
         self._send_answer(responder, answer_id, encoded, len(padded) - LENGTH_BYTES)
 
     def _handle_quorum(self) -> None:
-        self._scheduler.handle_quorum()
+        self._scheduler.handle_progress()
 
     def _handle_batch(self, batch: Batch, rule: DeadlineRule) -> None:
-        self._scheduler.handle_close()
+        self._scheduler.handle_progress()
         self._start_task(self._complete_batch(batch, rule))
 
     async def _complete_batch(self, batch: Batch, rule: DeadlineRule) -> None:
-        if not self._unsaved_count:
-            self._saved_at_s = time.monotonic()
+        self._save_stage.start_batch(batch, time.monotonic())
         self._unsaved_count += len(batch.queries)
         completer = BatchCompleter(batch, rule, self._enclave.measurement)
-        await completer.complete(self._store, self._key_manager.keys)
+        has_succeeded = await completer.complete(self._store, self._key_manager.keys)
         self._unsaved_count -= len(batch.queries)
-        self._saved_at_s = time.monotonic()
+        now_s = time.monotonic()
+        self._save_stage.finish_batch(batch, now_s, has_succeeded)
         self._metrics.count_batch(batch.policy.member_names, completer.outcomes)
         for index, query in enumerate(batch.queries):
             completion, capacity = completer.completions[index], get_record_capacity(batch, index)
             if isinstance(completion, Refusal):
                 self._send_refusal(query.responder, completion, capacity)
             else:
-                self._metrics.count_answer(self._saved_at_s - query.received_at_s)
+                self._metrics.count_answer(now_s - query.received_at_s)
                 self._send_answer(query.responder, *completion, capacity)
 
     def _send_answer(

@@ -1,0 +1,70 @@
+"""Sans-IO judgement of whether this aggregator keeps up, and how much traffic it asks for."""
+
+import math
+from collections.abc import Hashable
+
+TARGET_UTILIZATION = 0.87
+IDLE_UTILIZATION = 0.3
+MIN_TRAFFIC_SHARE = 0.02
+MAX_SHARE_INCREASE = 0.01
+SLOW_STAGE_S = 0.15
+STALL_TIMEOUT_S = 0.7
+MAX_STAGE_S = 1.2
+
+
+class Stage:
+    """The batches in one stage of a query: waiting for a quorum, or being saved."""
+
+    def __init__(self) -> None:
+        self.started_at_s: dict[Hashable, float] = {}
+        self._succeeded_at_s = 0.0
+        self._durations_s: list[float] = []
+
+    def start_batch(self, batch: Hashable, now_s: float) -> None:
+        self.started_at_s[batch] = now_s
+
+    def finish_batch(self, batch: Hashable, now_s: float, has_succeeded: bool) -> None:
+        if (started_at_s := self.started_at_s.pop(batch, None)) is not None:
+            self._durations_s.append(now_s - started_at_s)
+            if has_succeeded:
+                self._succeeded_at_s = now_s
+
+    def is_stalled(self, now_s: float) -> bool:
+        """Return whether batches wait and none succeeds, or only too late to be of use."""
+        age_s = self._get_oldest_age_s(now_s)
+        return min(age_s, now_s - self._succeeded_at_s) > STALL_TIMEOUT_S or age_s > MAX_STAGE_S
+
+    def pop_is_slow(self, now_s: float) -> bool:
+        """Return whether any batch has exceeded SLOW_STAGE_S since the last call."""
+        durations_s, self._durations_s = self._durations_s, []
+        return max([self._get_oldest_age_s(now_s), *durations_s]) > SLOW_STAGE_S
+
+    def _get_oldest_age_s(self, now_s: float) -> float:
+        return now_s - min(self.started_at_s.values(), default=now_s)
+
+
+class TrafficController:
+    """Lowers the share of traffic quickly under pressure, and raises it slowly."""
+
+    def __init__(self, now_s: float, cpu_s: float) -> None:
+        self._share = 1.0
+        self._sampled_at_s = now_s
+        self._cpu_s = cpu_s
+
+    @property
+    def share(self) -> float:
+        """Rounded up to one decimal, because the exact CPU time depends on what matched."""
+        return math.ceil(10 * self._share) / 10
+
+    def update_share(self, now_s: float, cpu_s: float, is_slow: bool) -> None:
+        """`is_slow` counts as full utilization, since CPU time does not show a saturated link."""
+        utilization = max((cpu_s - self._cpu_s) / (now_s - self._sampled_at_s), is_slow)
+        self._sampled_at_s, self._cpu_s = now_s, cpu_s
+        headroom = TARGET_UTILIZATION - utilization
+        if headroom < 0:
+            change = 2 * headroom * self._share
+        elif utilization < IDLE_UTILIZATION:
+            change = headroom * self._share / 2
+        else:
+            change = min(headroom * self._share / 2, MAX_SHARE_INCREASE)
+        self._share = min(1.0, max(MIN_TRAFFIC_SHARE, self._share + change))
