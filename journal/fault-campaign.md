@@ -1,0 +1,65 @@
+# Fault campaign on one machine
+
+`python -m benchmarks.faults --document-count 1000 --rate 200`: 120 silos, 3 replicas, the numba engine.
+Two clusters ran at once on 16 CPUs of a shared 32-core VM, so **the latencies are those of a starved
+service**: with no fault at all, p99 was 2,315 ms in the first pass and 670 ms in the second. 400 queries/s
+was not sustained there, hence 200. The scenarios and their limits were the same in both passes.
+
+- Pass 1: `c41bcad` (`baseline`), load average 45 to 148. It was stopped to test a fix, after seven complete
+  scenarios and part of an eighth.
+- Pass 2: `dfbbd1c`, load average 30 to 137, all eleven scenarios.
+
+In the 18 complete runs, all 190,491 answers were fetched again afterwards, and no check found a violation
+of P1 to P5. Five of the eleven scenarios met every requirement in pass 2. Times below are in ms.
+
+| Scenario | Requirement | Pass 1 | Pass 2 | Met in pass 2 |
+|---|---|---|---|---|
+| `pause_silo` | p99 at most 500: one paused; six slow or dead | 801; 1,199 | 698; 797 | No |
+| | 99.9% of healthy silos | 100% | 100% | Yes |
+| `lose_quorum` | Answered at quorum | max 472 | max 201 | Yes |
+| | Refused within 3,000 below it | max 2,836; 6 of 1,224 as `overloaded` | max 2,957 | Yes |
+| `fail_replicas` | Within 3,000: replica killed | 2 refused | max 804 | Yes |
+| | Coordinator killed | 164 refused | max 882 | Yes |
+| | Replica paused | p99 1,414 | p99 1,394; 1 wrong answer | No |
+| | Replica partitioned | p99 1,156 | p99 3,159; 12 of 6,396 refused | No |
+| `restart_replicas` | Serving with 120 silos within 3,000 | 2,369 to 2,795 | 2,179 to 2,487 | Yes |
+| | p99 up by at most 20% | 21%; 26 refused | 8% | Yes, within the noise |
+| | p99 at most 500 while a silo pauses too | Not run | 2,520 | No |
+| `lose_store_disks` | Every ID fetches the same bytes | 11,929 of 11,929 | All | Yes |
+| | Every query answered meanwhile | 273 refused | 56 of 13,459 refused | No |
+| `race_retractions` | Acknowledgment p99 at most 100; 50,000 in 10,000 | 452; 809 | 73; 611 | Yes |
+| `exceed_limits` | At most 2,250 passages received; others answered | 2,109 | 2,142 | Yes |
+| `overload_service` (5 CPUs) | 80% of 274 queries/s, with 822 offered; bounded memory | Not run | 317 queries/s; 3% more memory | Yes |
+| | `overloaded` within 3,000 | Not run | max 10,629; 65 other codes | No |
+| `fill_disks` | Answered with a minority full; recovery without restart | Not run | max 443 | Yes |
+| | `unavailable` within 3,000 with all full | Not run | max 3,002; 1 other code | No |
+| `corrupt_messages` | Charged at most 3 passages per intact request | 8,130 of 8,133 | 8,046 of 8,049 | Yes |
+| | Other members' p99 at most 500 | 428 | 445 | Yes |
+| `observe_responses` | One response size | Not run | 1 | Yes |
+
+The probability that an answer with a match is slower than one without was 0.46 at 15 queries/s (541
+queries) and 0.50 at 200 (6,807). Two runs with 18 silos gave 0.54 and 0.50. Contention hides small
+differences, so this does not show that a quiet deployment leaks nothing.
+
+## What it found
+
+- **`silo usage` omitted investigators after a crash.** Their names were written to the ledger lazily. The
+  limit held, because the opening reservation covers everyone. The silo now reads the release log's tail at
+  boot. After an old or empty disk those names are unknowable, so the checker was relaxed to accept an absent
+  name, but not a low count, from such a silo. That remains a gap in the usage report.
+- **Below quorum, 9% of refusals said `overloaded`, and the slowest took 3.7 s** (400 queries/s, before
+  pass 1). Changes to hedging and batch scheduling left the 6 and 0 cases above.
+- **Narratives missed a ring member** in about 0.2% of all queries. Accepting evidence that lies in one dense
+  sentence left 2 such answers in pass 2's 120,564. They fail `pause_silo` and `fail_replicas`.
+
+## Open
+
+- A starved aggregator refuses slowly, up to 10.6 s under overload.
+- When a coordinator drops a message but relays pings, the client waits 10 s and does not ask again (243 of
+  2,616 queries in `corrupt_messages`).
+- One run of `lose_store_disks` with five replicas, at `bc997d4`, had only 96.7% completeness and 88 refusals
+  in 39,765 queries. It reached its time limit before the promises were checked, so five replicas are
+  unverified. That commit gives all local silos one shared CPU share, which could starve them on a busy
+  machine; this cause was not confirmed.
+- Whether the latency misses are due only to contention needs a run on a quiet machine.
+- Not covered here: real power loss, midnight and clock faults, forged policies, and malformed silo replies.
