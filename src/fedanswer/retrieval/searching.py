@@ -18,10 +18,13 @@ from fedanswer.retrieval.kernels.layout import ABSENT, MAX_TOP_K, Array
 from fedanswer.retrieval.kernels.query import PlanColumns, count_passages
 from fedanswer.retrieval.kernels.reply import SPAN_FIELD_COUNT, ReplyColumns, fill_passages
 from fedanswer.retrieval.optional_identifiers import add_pattern_search
+from fedanswer.retrieval.segment import read_scattered_records
 from fedanswer.retrieval.snapshot import Snapshot
 
 # Below this size a query costs less than handing it to another thread.
 MIN_PARALLEL_PASSAGES = 500_000
+# Queries times passages. Smaller tasks spend their time waiting for the GIL.
+PASSAGES_PER_TASK = 12_000_000
 # A query whose terms have more postings than this is ranked by its rarest terms. It allows any 128
 # terms at 20 million passages, and any plan below 5 million.
 MAX_RANKING_WORK = 20_000_000
@@ -97,11 +100,17 @@ class Searcher:
     def _search_in_parallel(self, engine: Engine, search: Search, query_indexes: Array) -> None:
         """Search the queries with the fewest terms first, so a deadline truncates the costliest.
 
-        A helper task runs one query and then queues its successor behind the tasks of other
+        A helper task runs a few queries and then queues its successor behind the tasks of other
         batches, which shares the threads in round-robin order.
         """
         order = np.argsort(np.diff(search.plans.term_offsets)[query_indexes], kind="stable")
-        pending = deque(query_indexes[order].reshape(-1, 1))
+        ordered, passage_count = query_indexes[order], search.snapshot.passage_count
+        size = (
+            1
+            if self._model
+            else max(1, PASSAGES_PER_TASK // max(passage_count, MIN_PARALLEL_PASSAGES, 1))
+        )
+        pending = deque(ordered[start : start + size] for start in range(0, len(ordered), size))
         tasks: deque[Future[None]] = deque()
 
         def search_next() -> bool:
@@ -130,6 +139,7 @@ class Searcher:
         span_count = fill_passages(
             snapshot.table, kinds, search.plans, passages, reply, spans, get_workspace()
         )
-        for query_index, slot, segment_index, document, offset, size in spans[:span_count].tolist():
-            [record] = snapshot.views[segment_index].segment.read_records([document])
+        rows = spans[:span_count].tolist()
+        records = read_scattered_records([(snapshot.views[row[2]].segment, row[3]) for row in rows])
+        for (query_index, slot, _, _, offset, size), record in zip(rows, records, strict=True):
             reply.texts[query_index, slot, :size] = np.frombuffer(record, np.uint8, size, offset)
