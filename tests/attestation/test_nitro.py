@@ -5,6 +5,7 @@ from pathlib import Path
 
 import cbor2
 import pytest
+from cryptography import x509
 from hypothesis import given, settings
 from hypothesis import strategies as st
 
@@ -37,6 +38,36 @@ def test_simulated_document_is_accepted():
     assert (verified.issued_at_s, verified.expires_at_s) == (NOW_S, NOW_S + 600)
     assert verified.root == ATTESTER.root
     assert b"SIMULATED" in verified.root
+
+
+def add_tag(document, tag=18):
+    return cbor2.dumps(cbor2.CBORTag(tag, cbor2.loads(document)))
+
+
+def test_tagged_document_is_equivalent_to_the_untagged_one():
+    expected = verify_document(DOCUMENT, [ATTESTER.root], NOW_S)
+    assert verify_document(add_tag(DOCUMENT), [ATTESTER.root], NOW_S) == expected
+    assert get_error_code(add_tag(replace_fields(DOCUMENT, nonce=b"x"))) == "forged_evidence"
+
+
+def test_other_or_repeated_tag_is_rejected():
+    assert get_error_code(add_tag(DOCUMENT, tag=17)) == "malformed_evidence"
+    assert get_error_code(add_tag(add_tag(DOCUMENT))) == "malformed_evidence"
+
+
+@pytest.mark.parametrize("has_key_usage", [True, False])
+def test_leaf_without_digital_signature_usage_is_rejected(monkeypatch, has_key_usage):
+    add_extension = x509.CertificateBuilder.add_extension
+    commitment_usage = x509.KeyUsage(False, True, *[False] * 7)
+
+    def replace_key_usage(builder, extension, critical):
+        if not isinstance(extension, x509.KeyUsage):
+            return add_extension(builder, extension, critical)
+        return add_extension(builder, commitment_usage, critical) if has_key_usage else builder
+
+    monkeypatch.setattr(x509.CertificateBuilder, "add_extension", replace_key_usage)
+    document = ATTESTER.sign_document(MEASUREMENT, b"key", b"data", NOW_S)
+    assert get_error_code(document) == "forged_evidence"
 
 
 @pytest.mark.parametrize("roots", [[], [Attester.generate().root]], ids=["none", "other"])

@@ -23,6 +23,7 @@ MAX_CLOCK_SKEW_S = 300
 PCR_BYTES = 48
 COORDINATE_BYTES = 48
 PROTECTED_HEADER = cbor2.dumps({1: -35})  # alg: ES384
+COSE_SIGN1_TAG = b"\xd2"  # CBOR tag 18, which RFC 9052 makes optional.
 
 BoundedBytes = Annotated[bytes, msgspec.Meta(max_length=1024)]
 _Pcr = Annotated[bytes, msgspec.Meta(min_length=PCR_BYTES, max_length=PCR_BYTES)]
@@ -62,7 +63,7 @@ def encode_signed_data(payload: bytes) -> bytes:
 
 def verify_document(document: bytes, roots: Sequence[bytes], now_s: float) -> VerifiedDocument:
     """Verify `document` against the DER certificates `roots`, or raise `VerificationError`."""
-    # 1. It is an untagged COSE_Sign1 message, signed with ES384, whose payload has AWS's schema.
+    # 1. It is a COSE_Sign1 message, signed with ES384, whose payload has AWS's schema.
     payload, encoded_payload, signature = _decode_document(document)
 
     # 2. It names a pinned root.
@@ -111,9 +112,10 @@ def _decode_document(document: bytes) -> tuple[Payload, bytes, bytes]:
             "malformed_evidence",
             f"The document has {len(document)} bytes, more than {MAX_DOCUMENT_BYTES}",
         )
+    message = document.removeprefix(COSE_SIGN1_TAG)
     try:
         header, _, encoded_payload, signature = msgspec.convert(
-            cbor2.loads(document, max_depth=4), _CoseSign1, builtin_types=[bytes]
+            cbor2.loads(message, max_depth=4), _CoseSign1, builtin_types=[bytes]
         )
         payload = msgspec.convert(
             cbor2.loads(encoded_payload, max_depth=4), Payload, builtin_types=[bytes]
@@ -133,13 +135,16 @@ def _verify_chain(payload: Payload, issued_at_s: float) -> list[x509.Certificate
     authority_policy = permissive.require_present(
         x509.BasicConstraints, verification.Criticality.AGNOSTIC, None
     ).require_present(x509.KeyUsage, verification.Criticality.AGNOSTIC, _check_authority_usage)
+    leaf_policy = permissive.require_present(
+        x509.KeyUsage, verification.Criticality.AGNOSTIC, _check_leaf_usage
+    )
     try:
         root, *intermediates = map(x509.load_der_x509_certificate, payload.cabundle)
         verifier = (
             verification.PolicyBuilder()
             .store(verification.Store([root]))
             .time(datetime.fromtimestamp(issued_at_s, UTC))
-            .extension_policies(ca_policy=authority_policy, ee_policy=permissive)
+            .extension_policies(ca_policy=authority_policy, ee_policy=leaf_policy)
             .build_client_verifier()
         )
         leaf = x509.load_der_x509_certificate(payload.certificate)
@@ -155,6 +160,13 @@ def _check_authority_usage(
 ) -> None:
     if not usage.key_cert_sign:
         raise ValueError("a certificate authority lacks the keyCertSign usage")
+
+
+def _check_leaf_usage(
+    policy: verification.Policy, certificate: x509.Certificate, usage: x509.KeyUsage
+) -> None:
+    if not usage.digital_signature:
+        raise ValueError("the leaf certificate lacks the digitalSignature usage")
 
 
 def _verify_signature(leaf: x509.Certificate, payload: bytes, signature: bytes) -> None:
