@@ -3,8 +3,8 @@
 The server reads no key or document, so its children share none. Each child then runs
 `fedanswer silo run`, and outlives the server.
 
-The children share one session, to which Linux gives one CPU share, and run as SCHED_BATCH. The
-silos that an aggregator wakes would otherwise preempt it (journal/throughput.md).
+The children run as SCHED_BATCH, because the silos that an aggregator wakes would otherwise preempt
+it (journal/throughput.md).
 """
 
 import gc
@@ -32,7 +32,6 @@ class ForkServer:
             bufsize=0,
             stdin=subprocess.PIPE,
             stdout=subprocess.PIPE,
-            start_new_session=True,
         )
 
     def start_silo(self, name: str) -> int:
@@ -58,7 +57,7 @@ def _fork_silos() -> Node | None:
         os.sched_setscheduler(0, os.SCHED_BATCH, os.sched_param(0))
     for line in sys.stdin:
         if (pid := os.fork()) == 0:
-            os.setpgrp()
+            os.setsid()
             return Node(line.strip(), "silo")
         print(pid, flush=True)
     return None
