@@ -16,7 +16,7 @@ anything. Figures are from a shared 32-core VM at load averages of 18 to 65, one
 The first run at 120 silos cost 4 to 5 CPU seconds per silo. uv installs no bytecode, and `PYTHONDONTWRITEBYTECODE` was set, so every
 silo compiled numba's sources. With bytecode, which `make install` writes for the dependencies, a silo's start and import cost 2.1 s. That
 is still most of the total. Forking silos from one warm process would remove much of it, but they would no longer be the command that a
-member runs, so it was not built.
+member runs, so it was not built at first (see `start-up.md`).
 
 ## Decisions
 

@@ -1,0 +1,31 @@
+# Start-up time and idle memory
+
+`benchmarks.interfaces` first ran on a busy machine. Its worst gaps were a 41 s restart with 2 million retracted
+IDs, 70 s to create 120 silos, and 143 to 200 MB in an idle silo after an import or a bulk retraction.
+"Quiet" below is one run on 8 CPUs of an idle machine, beside `baseline`. "Shared" means a load average above 40.
+
+| Change | Before | After | Machine |
+|---|---|---|---|
+| Load cached kernels without refreshing numba's target context | 1.24, 1.52, 1.41 CPU s and 84 MB | 0.78, 0.93, 0.96 s and 58 MB | Shared |
+| Fork a local cluster's silos from one loaded process | About 1 CPU s a silo | 0.2 s | Shared |
+| Verify each policy once on reopening, not once a silo | 22,143 signatures, 2 s | One chain's signatures; not timed alone | Shared |
+| Analyze imports of up to 2 MiB, not 0.5, without a worker: `up` of 120 silos | 32.1 s | 21.0 s | Quiet |
+| Import on all CPUs but one, not half: 4 CPUs | 26,800 documents/s | 35,600 | Quiet |
+| Replay retractions by one scan, not a hash and a lookup for each ID | 27.6 s | 8.0 s | Quiet |
+| Fix glibc's trim and mmap thresholds: idle after 300,000 documents | 155 MB | 104 MB | Quiet |
+
+Loading a cached function makes numba import its whole library, and scipy with it. The kernels need neither.
+Skipping that overrides a private method, so a numba upgrade may break it; every retrieval test would then fail.
+
+Forking had been rejected because a forked silo is not the command that a member runs. It calls the same function,
+and `cluster start` still runs the command, so tests cover both.
+
+`malloc_trim` was already called when idle. It does not shrink the top of a thread's arena, and glibc raises its
+thresholds after the first large free.
+
+## Left open
+
+- Reopening spends about 5 s rebuilding the enclave image.
+- A restart still reads every retracted ID, about 3 s a million, and the silo keeps about 20 bytes for each.
+- Retracting 2 million IDs takes 25 s. Sorting the lookups gained little (27 s before); the rest was not profiled.
+- On the shared machine, one sample 6 s after an import was 295 MB. A merge was probably still running.

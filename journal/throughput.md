@@ -1,0 +1,52 @@
+# Throughput on ten CPUs
+
+## Problem
+
+On an idle machine the first comparison gave 570 to 680 queries/s in a closed loop, against OpenSearch's 377.
+Only 5.5 of the 10 CPUs were busy.
+
+The first guess was the silos' cost for each batch. Their profile was flat, though: about 0.85 ms for a batch of 12,
+of which the search is 15%. A wall-clock profile of the aggregator showed the cause. It spent 26% of its time in
+`send_frame`, because each silo that it woke preempted it. Its CPU time stayed near the 80% at which clients start to
+use another aggregator, so almost no traffic moved, although it was saturated.
+
+## Each change
+
+120 silos of 10,000 documents on 10 CPUs of an idle machine. Each row adds to the one above, and is one run of 7 s with
+512 concurrent queries, then 4 s at 400 queries/s. CPU time includes the client.
+
+| Change | Queries/s | CPU ms a query | Of which the client | CPU ms at 400 queries/s |
+|---|---|---|---|---|
+| None | 491 | 10.5 | 1.01 | 12.6 |
+| The client waits for a route's failure, and does not poll each request every 50 ms | 490 | 10.2 | 0.71 | 14.1 |
+| Silos run as `SCHED_BATCH`, in one session | 738 | 11.4 | 0.75 | 21.4 |
+| The batch interval grows linearly with the last batch | 985 | 8.7 | 0.64 | 19.8 |
+| Enclaves keep freed buffers | 890 | 9.7 | 0.70 | 18.2 |
+| Two batches in flight, not four (not kept) | 1,375 | 6.4 | 0.52 | 15.8 |
+
+The host's speed drifts: the last row's client is 25% cheaper with no change of its own. The last two rows therefore
+prove nothing. Two batches in flight deserves a repeat. It was not kept because two costly batches would then block all
+others, and it halves the capacity over a long round trip. Keeping buffers rests on the profile alone, in which page
+faults were a few percent.
+
+The last column shows a cost. Once the aggregator looked busy, it spilled at 400 queries/s, and a second aggregator
+sent batches of five at the full batch rate. So the final rule stretches the interval by the square root of the last
+batch's size, up to 2.2 times, which also slows a lightly loaded aggregator. Questions asked one at a time wait no longer.
+Spilling starts at 87% and reacts four times as fast. On 32 CPUs at 400 queries/s, all changes together cut 24.7 CPU ms a
+query to 14.0, and raised the median from 45 to 86 ms. `MAX_INTERVAL_FACTOR = 1` restores the other side of that trade.
+
+The final comparison reached only 693 to 809 queries/s in a closed loop. OpenSearch and Sphinx then loaded the machine's other 20 CPUs,
+and the rule had changed. Which of the two explains the difference from 985 was not separated.
+
+## One session for all silos was a mistake
+
+Linux gives each session one CPU share, so other busy sessions starved all 120 silos together. On 2 CPUs of a busy
+machine at 20 queries/s, none of 160 answers was complete. With a session for each silo, on two other CPUs, all 160 were.
+Each silo has its own session again, and keeps `SCHED_BATCH`.
+
+## What is left
+
+- Three aggregators send three streams of batches, and each batch costs every silo about 0.6 ms. One batching process
+  with several answering processes would keep batches at 64. That is the largest estimated gain: about 2.5 ms a query.
+- Each request costs the aggregator 0.4 ms of HPKE and Ed25519. A session key for each client would remove most of it.
+- Finding near-duplicate excerpts costs about 0.15 ms a query, even when no two have the same digits.
