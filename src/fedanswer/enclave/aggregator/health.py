@@ -18,16 +18,17 @@ class Stage:
     def __init__(self) -> None:
         self.started_at_s: dict[Hashable, float] = {}
         self._succeeded_at_s = 0.0
-        self._durations_s: list[float] = []
+        self.last_duration_s = 0.0
+        self._max_duration_s = 0.0
 
     def start_batch(self, batch: Hashable, now_s: float) -> None:
         self.started_at_s[batch] = now_s
 
     def finish_batch(self, batch: Hashable, now_s: float, has_succeeded: bool) -> None:
         if (started_at_s := self.started_at_s.pop(batch, None)) is not None:
-            self._durations_s.append(now_s - started_at_s)
+            self._max_duration_s = max(self._max_duration_s, now_s - started_at_s)
             if has_succeeded:
-                self._succeeded_at_s = now_s
+                self._succeeded_at_s, self.last_duration_s = now_s, now_s - started_at_s
 
     def is_stalled(self, now_s: float) -> bool:
         """Return whether batches wait and none succeeds, or only too late to be of use."""
@@ -36,8 +37,8 @@ class Stage:
 
     def pop_is_slow(self, now_s: float) -> bool:
         """Return whether any batch has exceeded SLOW_STAGE_S since the last call."""
-        durations_s, self._durations_s = self._durations_s, []
-        return max([self._get_oldest_age_s(now_s), *durations_s]) > SLOW_STAGE_S
+        duration_s, self._max_duration_s = self._max_duration_s, 0.0
+        return max(self._get_oldest_age_s(now_s), duration_s) > SLOW_STAGE_S
 
     def _get_oldest_age_s(self, now_s: float) -> float:
         return now_s - min(self.started_at_s.values(), default=now_s)

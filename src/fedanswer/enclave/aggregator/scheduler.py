@@ -8,6 +8,7 @@ from msgspec.structs import replace
 
 from fedanswer.enclave.aggregator.admission import AdmissionQueue
 from fedanswer.enclave.aggregator.fanout import FanOut
+from fedanswer.enclave.aggregator.health import SLOW_STAGE_S
 from fedanswer.enclave.aggregator.query import Query, Responder
 from fedanswer.logs import log_error
 from fedanswer.protocol.fanout import MAX_BATCH_QUERIES
@@ -57,14 +58,21 @@ class BatchScheduler:
                 timer = loop.call_later(delay_s + 0.001 if delay_s > 0 else 0.01, self._wakeup.set)
 
     def _can_send(self, now_s: float) -> bool:
-        if now_s < self._next_batch_at_s and self.queue.query_count < MAX_BATCH_QUERIES:
+        stage = self._fan_out.quorum_stage
+        send_times_s = list(stage.started_at_s.values())
+        is_batch_full = self.queue.query_count >= MAX_BATCH_QUERIES
+        if now_s < self._next_batch_at_s and not is_batch_full:
             return False
-        send_times_s = list(self._fan_out.quorum_stage.started_at_s.values())
-        if len(send_times_s) < MAX_BATCHES_BELOW_QUORUM:
+        if not send_times_s:
+            return True
+        # Batches that queue at busy silos spread the replies beyond the grace period, and one large
+        # batch costs a silo less than several small ones.
+        is_slow = max(stage.last_duration_s, now_s - send_times_s[0]) > SLOW_STAGE_S
+        if len(send_times_s) < (1 + is_batch_full if is_slow else MAX_BATCHES_BELOW_QUORUM):
             return True
         # Silence means that the remaining silos are down and not busy, so waiting relieves none.
-        closed_at_s = send_times_s[MAX_BATCHES_BELOW_QUORUM - 1]
-        return now_s - max(closed_at_s, self._fan_out.last_reply_at_s) > REPLY_SILENCE_S
+        is_silent = now_s - self._fan_out.last_reply_at_s > REPLY_SILENCE_S
+        return is_silent and now_s - send_times_s[0] > REPLY_SILENCE_S
 
     def _send_batch(self, now_s: float) -> None:
         lane, waiting = self.queue.pop_batch()

@@ -96,8 +96,9 @@ class Aggregator:
             while not enclave.stop.is_set():
                 await asyncio.sleep(TICK_INTERVAL_S)
                 now_s = time.monotonic()
-                slow_stages = [stage for stage in self._stages if stage.pop_is_slow(now_s)]
-                self._traffic.update_share(now_s, time.process_time(), bool(slow_stages))
+                # Slow silos are no reason to spill: more aggregators would send them more batches.
+                is_slow = self._save_stage.pop_is_slow(now_s)
+                self._traffic.update_share(now_s, time.process_time(), is_slow)
                 self._find_missing_dependency()
             deadline_s = time.monotonic() + DRAIN_TIMEOUT_S
             while time.monotonic() < deadline_s and (
