@@ -1,4 +1,4 @@
-"""Fit the constants of `enclave/answering/matching.py` to the tuning split.
+"""Refit `MatchRule` and `PartRule` of `enclave/answering` to the tuning split.
 
 Run as `python -m benchmarks.quality.calibrate DATA_DIRECTORY`.
 """
@@ -6,151 +6,185 @@ Run as `python -m benchmarks.quality.calibrate DATA_DIRECTORY`.
 import argparse
 from collections import defaultdict
 from collections.abc import Callable, Iterator
-from concurrent.futures import ProcessPoolExecutor
+from multiprocessing import get_context
 from pathlib import Path
 from typing import NamedTuple
 
 import numpy as np
 
-from benchmarks.quality import catalog, planted
-from benchmarks.quality.cases import Dataset
-from benchmarks.quality.in_process import TOP_K, search_silos
+from benchmarks.quality import catalog, planted, public
+from benchmarks.quality.cases import Case, Dataset
+from benchmarks.quality.in_process import TOP_K, SearchedBatch, search_silos
 from fedanswer.enclave.answering.features import PassageFeatures, compute_features
-from fedanswer.enclave.answering.matching import EvidenceWeights, compute_evidence, decide_matches
+from fedanswer.enclave.answering.matching import MatchRule, compute_evidence, decide_matches
+from fedanswer.enclave.answering.parts import PartRule, reject_incomplete_matches
 from fedanswer.enclave.answering.questions import (
     QuestionKind,
     classify_question,
+    describes_single_scheme,
     get_term_importances,
 )
 from fedanswer.enclave.answering.scoring import get_padded_term_count
 
 SILO_COUNT = 120
-DATASET_NAMES = (
-    "schemes",
-    "complaints",
-    "retellings",
-    "robocalls",
-    "workload",
-    "composites",
-    "variants",
-)
+PROCESS_COUNT = 12
+DATASET_WEIGHTS = {
+    "schemes": 1.5,
+    "complaints": 1.2,
+    "retellings": 1,
+    "robocalls": 1,
+    "workload": 1,
+    "composites": 1.6,
+    "reworded": 1,
+    "variants": 0.5,
+}
 KIND_WEIGHTS = {
-    "loose_pattern": 0.3,
-    "near_miss": 0.1,
+    "loose_pattern": 0.2,
+    "short_pattern": 0.5,
+    "near_miss": 0.15,
     "trivia": 0,
-    "unanswerable": 2,
+    "unanswerable": 3,
     "unplanted_scheme": 3,
 }
+# A load test fails on one missing member.
+WORKLOAD_MISS_COST = 40
 
 
-class Examples(NamedTuple):
-    """Questions of one kind on one data set, and their expected [question, silo] matches."""
+class Example(NamedTuple):
+    """One question's features, as a group of one query, and its expected matches by silo."""
 
     features: PassageFeatures
+    is_single_scheme: np.ndarray
     is_expected: np.ndarray
 
 
-def extract_examples(dataset: Dataset) -> list[tuple[str, Examples]]:
-    """Return the case kind and the example of each pattern question in `dataset`."""
-    examples, cases = [], iter(dataset.cases)
-    is_contributed = np.ones((SILO_COUNT, 1), bool)
-    for batch in search_silos(dataset.silos, [case.question for case in dataset.cases]).batches:
-        for query, (question, case) in enumerate(zip(batch.questions, cases, strict=False)):
-            if (kind := classify_question(question)) is QuestionKind.PATTERN:
-                width = get_padded_term_count(question)
-                columns = batch.plans["term_offsets"][query] + np.arange(width)[None]
-                importances = get_term_importances([question], [kind], width)
-                features = compute_features(
-                    batch.replies, np.array([query]), columns, importances, is_contributed
-                )
-                # The arrays by term differ in width, and the decision does not use them.
-                features = features._replace(term_weights=np.empty(0), term_sentences=np.empty(0))
-                is_expected = np.isin(np.arange(SILO_COUNT), list(case.expected_silos))
-                examples.append((case.kind, Examples(features, is_expected[None])))
-    return examples
+Rule = Callable[[Example], np.ndarray]
+# By data set name and case kind. It is global so that forked workers share its gigabytes.
+EXAMPLES: dict[tuple[str, str], list[Example]] = defaultdict(list)
+
+
+def add_examples(name: str, cases: list[Case], batches: list[SearchedBatch]) -> None:
+    """Add the pattern questions of the data set `name` to EXAMPLES."""
+    queries = [(batch, *item) for batch in batches for item in enumerate(batch.questions)]
+    for case, (batch, query, question) in zip(cases, queries, strict=True):
+        if (kind := classify_question(question)) is not QuestionKind.PATTERN:
+            continue
+        width, silo_count = get_padded_term_count(question), len(batch.replies)
+        features = compute_features(
+            batch.replies,
+            np.array([query]),
+            batch.plans["term_offsets"][query] + np.arange(width)[None],
+            get_term_importances([question], [kind], width),
+            np.ones((silo_count, 1), bool),
+        )
+        is_single_scheme = np.array([describes_single_scheme(question, kind)])
+        is_expected = np.isin(np.arange(silo_count), list(case.expected_silos))
+        EXAMPLES[name, case.kind].append(Example(features, is_single_scheme, is_expected))
 
 
 def generate_datasets(data_directory: Path) -> Iterator[tuple[str, Dataset]]:
-    """Yield the tuning data sets, and the scheme sets again at other sizes and seeds."""
+    """Yield the tuning data sets, and some again with other sizes, seeds and backgrounds."""
     builders = catalog.list_datasets(data_directory, "tuning", SILO_COUNT, 200)
-    yield from ((name, builders[name]()) for name in DATASET_NAMES)
-    for seed, document_count in enumerate((5, 50, 1000), 1):
-        builder = planted.CorpusBuilder("tuning", SILO_COUNT, document_count)
+    yield from ((name, builders[name]()) for name in DATASET_WEIGHTS)
+    for seed, (silo_count, document_count) in enumerate(((12, 300), (120, 30), (120, 1000)), 1):
+        builder = planted.CorpusBuilder("tuning", silo_count, document_count)
         yield "schemes", planted.build_scheme_dataset(builder)
         yield (
             "complaints",
-            catalog.build_complaint_dataset(data_directory, "tuning", SILO_COUNT, seed),
+            catalog.build_complaint_dataset(data_directory, "tuning", silo_count, seed),
+        )
+    texts = public.load_complaints(data_directory)
+    for name, build_dataset in (
+        ("composites", planted.build_composite_dataset),
+        ("reworded", planted.build_reworded_dataset),
+        ("variants", planted.build_variant_dataset),
+    ):
+        yield name, build_dataset(planted.CorpusBuilder("tuning", SILO_COUNT, 50, texts))
+
+
+def search_dataset(dataset: Dataset) -> tuple[list[Case], list[SearchedBatch]]:
+    """Return the cases of `dataset`, and the silos' replies to them."""
+    texts = [case.question for case in dataset.cases]
+    return dataset.cases, search_silos(dataset.silos, texts).batches
+
+
+def load_examples(data_directory: Path) -> None:
+    """Fill EXAMPLES."""
+    names, datasets = zip(*generate_datasets(data_directory), strict=True)
+    with get_context("fork").Pool(PROCESS_COUNT) as pool:
+        for name, result in zip(names, pool.map(search_dataset, datasets), strict=True):
+            add_examples(name, *result)
+
+
+def measure_rule(rule: Rule) -> tuple[float, list[str]]:
+    """Return the loss and the figures of a `rule` that decides each passage of an example."""
+    losses, weights, lines = [], [], []
+    for (name, kind), examples in sorted(EXAMPLES.items()):
+        rows = []
+        for example in examples:
+            is_match = rule(example).reshape(-1, TOP_K).any(axis=1)
+            masks = is_match & example.is_expected, example.is_expected, is_match
+            rows.append(list(map(np.count_nonzero, masks)))
+        correct, expected, reported = np.array(rows).T
+        weights.append(DATASET_WEIGHTS[name] * KIND_WEIGHTS.get(kind, 1))
+        if not expected.any():
+            losses.append(np.mean(reported > 0))
+            lines.append(f"{name} {kind}: any_match={losses[-1]:.3f}")
+            continue
+        recall, precision = correct.sum() / expected.sum(), correct.sum() / max(reported.sum(), 1)
+        lines.append(f"{name} {kind}: recall={recall:.3f} precision={precision:.3f}")
+        # In the loss, large rings count for less, and a shortfall from a target counts for more.
+        correct, expected, reported = (expected + 3) ** -0.5 @ np.array(rows)
+        recall, precision = correct / expected, correct / (reported + 1e-9)
+        miss_cost = WORKLOAD_MISS_COST if name == "workload" else 0.6
+        shortfall = max(0.92 - recall, 0) + max(0.82 - precision, 0)
+        losses.append(miss_cost * (1 - recall) + 0.4 * (1 - precision) + shortfall)
+    return np.average(losses, weights=weights), lines
+
+
+def create_rule(match_rule: MatchRule, part_rule: PartRule) -> Rule:
+    """Return the product's decision with other parameters."""
+
+    def decide_example(example: Example) -> np.ndarray:
+        evidence = compute_evidence(example.features, match_rule)
+        decision = decide_matches(example.features, evidence, TOP_K, match_rule)
+        return reject_incomplete_matches(
+            example.features, evidence, decision, example.is_single_scheme, TOP_K, part_rule
         )
 
-
-def load_examples(data_directory: Path) -> dict[tuple[str, str], Examples]:
-    """Return the tuning examples by data set name and case kind."""
-    names, datasets = zip(*generate_datasets(data_directory), strict=True)
-    groups = defaultdict(list)
-    with ProcessPoolExecutor(6) as executor:
-        for name, examples in zip(names, executor.map(extract_examples, datasets), strict=True):
-            for kind, example in examples:
-                groups[name, kind].append((*example.features, example.is_expected))
-    columns = {
-        key: list(map(np.concatenate, zip(*rows, strict=True)))
-        for key, rows in sorted(groups.items())
-    }
-    return {
-        key: Examples(PassageFeatures(*arrays[:-1]), arrays[-1]) for key, arrays in columns.items()
-    }
+    return decide_example
 
 
-def measure_rule(
-    examples: dict[tuple[str, str], Examples], rule: Callable[[PassageFeatures], np.ndarray]
-) -> tuple[float, list[str]]:
-    """Return the loss and the figures of a `rule` that decides each [question, passage]."""
-    losses, lines = [], []
-    for (name, kind), (features, is_expected) in examples.items():
-        is_match = rule(features).reshape(-1, SILO_COUNT, TOP_K).any(axis=2)
-        if is_expected.any():
-            correct_count = np.count_nonzero(is_match & is_expected)
-            recall, precision = (
-                correct_count / is_expected.sum(),
-                correct_count / max(is_match.sum(), 1),
-            )
-            losses.append(2 - recall - precision)
-            lines.append(f"{name} {kind}: recall={recall:.3f} precision={precision:.3f}")
-        else:
-            losses.append(is_match.any(axis=1).mean())
-            lines.append(f"{name} {kind}: any_match={losses[-1]:.3f}")
-    return np.average(losses, weights=[KIND_WEIGHTS.get(kind, 1) for _, kind in examples]), lines
+def split_parameters(parameters: np.ndarray) -> tuple[MatchRule, PartRule]:
+    """Return the two rules whose fields are concatenated in `parameters`."""
+    values, count = parameters.tolist(), len(MatchRule())
+    return MatchRule(*values[:count]), PartRule(*values[count:])
 
 
-def create_rule(parameters: np.ndarray) -> Callable[[PassageFeatures], np.ndarray]:
-    """Return the product's rule for four evidence weights and the corroborated threshold."""
-    *weights, corroborated_evidence = parameters.tolist()
-    return lambda features: decide_matches(
-        compute_evidence(features, EvidenceWeights(*weights)), TOP_K, corroborated_evidence
-    )
+def compute_loss(parameters: np.ndarray) -> float:
+    """Return the loss of the product's decision with `parameters`."""
+    return measure_rule(create_rule(*split_parameters(parameters)))[0]
 
 
-def minimize_loss(compute_loss: Callable[[np.ndarray], float], mean: np.ndarray) -> np.ndarray:
+def minimize_loss(mean: np.ndarray, iteration_count: int = 20) -> np.ndarray:
     """Return the result of the cross-entropy method, which needs no gradient."""
-    generator, deviation = np.random.default_rng(0), np.full(len(mean), 0.15)
-    for _ in range(25):
-        samples = generator.normal(mean, deviation, (48, len(mean)))
-        best_samples = np.array(sorted(samples, key=compute_loss)[:10])
-        deviation = 0.6 * deviation + 0.4 * np.sqrt(np.mean((best_samples - mean) ** 2, axis=0))
-        mean = best_samples.mean(axis=0)
+    generator, deviation = np.random.default_rng(0), 0.01 + 0.06 * np.abs(mean)
+    with get_context("fork").Pool(PROCESS_COUNT) as pool:
+        for _ in range(iteration_count):
+            samples = generator.normal(mean, deviation, (48, len(mean)))
+            best = samples[np.argsort(pool.map(compute_loss, samples))[:8]]
+            deviation = 0.7 * deviation + 0.3 * np.sqrt(np.mean((best - mean) ** 2, axis=0))
+            mean = best.mean(axis=0)
     return mean.round(2)
 
 
 def main() -> None:
     parser = argparse.ArgumentParser(description=__doc__)
     parser.add_argument("data_directory", type=Path)
-    examples = load_examples(parser.parse_args().data_directory)
-    parameters = minimize_loss(
-        lambda sample: measure_rule(examples, create_rule(sample))[0],
-        np.array([1, 0.5, 0.5, -0.3, 0.8]),
-    )
-    loss, lines = measure_rule(examples, create_rule(parameters))
-    print(*lines, f"loss={loss:.4f}", sep="\n")
-    print(f"EVIDENCE_WEIGHTS={parameters[:-1]} CORROBORATED_EVIDENCE={parameters[-1]}")
+    load_examples(parser.parse_args().data_directory)
+    rules = split_parameters(minimize_loss(np.array([*MatchRule(), *PartRule()])))
+    loss, lines = measure_rule(create_rule(*rules))
+    print(*lines, f"loss={loss:.4f}", *rules, sep="\n")
 
 
 if __name__ == "__main__":

@@ -17,6 +17,7 @@ def list_datasets(
         "identifiers": lambda: planted.build_identifier_dataset(CorpusBuilder(*size)),
         "schemes": lambda: planted.build_scheme_dataset(CorpusBuilder(*size)),
         "composites": lambda: planted.build_composite_dataset(CorpusBuilder(*size)),
+        "reworded": lambda: planted.build_reworded_dataset(CorpusBuilder(*size)),
         "variants": lambda: planted.build_variant_dataset(CorpusBuilder(*size)),
         "workload": lambda: generated.build_workload_dataset(*size),
         "keywords": lambda: generated.build_keyword_dataset(*size),

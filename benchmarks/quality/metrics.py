@@ -7,10 +7,9 @@ from collections.abc import Sequence
 from statistics import fmean
 
 import numpy as np
-import Stemmer
-from sklearn.feature_extraction.text import CountVectorizer
 
 from benchmarks.quality.cases import Case, CaseKind, Dataset, Observation
+from benchmarks.quality.reference import rank_centrally
 
 _MASKED_RUN = re.compile(r"(?:\\\*|•)+")
 
@@ -88,7 +87,9 @@ def _measure_ranking(dataset: Dataset, results: Results) -> dict[str, float]:
         for case, result in results
     )
     cases = [case for case, _ in results]
-    central_ndcg = fmean(map(compute_ndcg, rank_centrally(dataset, cases), cases))
+    documents = [document for silo in dataset.silos for document in silo]
+    rankings = rank_centrally(documents, [case.question for case in cases])
+    central_ndcg = fmean(map(compute_ndcg, rankings, cases))
     return {"ndcg": ndcg, "central_ndcg": central_ndcg, "ratio": ndcg / central_ndcg}
 
 
@@ -98,22 +99,6 @@ def compute_ndcg(document_ids: Sequence[str], case: Case) -> float:
     ranking = zip(discounts, dict.fromkeys(document_ids), strict=False)
     gain = sum(discount for discount, document_id in ranking if document_id in case.relevant_ids)
     return gain / sum(discounts[: len(case.relevant_ids)])
-
-
-def rank_centrally(dataset: Dataset, cases: Sequence[Case]) -> list[list[str]]:
-    """Return the top 10 of one BM25 index (k1=1.2, b=0.75) that shares no code with the product."""
-    documents = [document for silo in dataset.silos for document in silo]
-    stemmer = Stemmer.Stemmer("english")
-    split_words = CountVectorizer(stop_words="english", token_pattern=r"\w+").build_analyzer()
-    vectorizer = CountVectorizer(analyzer=lambda text: stemmer.stemWords(split_words(text)))
-    texts = [f"{document.title or ''} {document.text}" for document in documents]
-    matrix = vectorizer.fit_transform(texts).tocoo()
-    lengths, frequencies = np.bincount(matrix.row, matrix.data), np.bincount(matrix.col)
-    weights = np.log1p((len(documents) - frequencies + 0.5) / (frequencies + 0.5))
-    saturation = 1.2 * (0.25 + 0.75 * lengths / lengths.mean())
-    matrix.data = weights[matrix.col] * matrix.data / (matrix.data + saturation[matrix.row])
-    scores = (vectorizer.transform([case.question for case in cases]) @ matrix.T).toarray()
-    return [[documents[index].id for index in np.argsort(-row)[:10]] for row in scores]
 
 
 def _measure_excerpts(dataset: Dataset, observations: Sequence[Observation]) -> dict[str, float]:

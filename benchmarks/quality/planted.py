@@ -169,6 +169,33 @@ def build_composite_dataset(builder: CorpusBuilder, planted_count: int = 12) -> 
     return Dataset(builder.silos, cases)
 
 
+def build_reworded_dataset(builder: CorpusBuilder, planted_count: int = 16) -> Dataset:
+    """Return three-part schemes whose parts are shared, and whose records omit words of a part.
+
+    Background documents use the records' templates too, so only the parts are distinctive.
+    """
+    random, cases = builder.random, []
+    part_lists = [load_phrases(name, builder.split) for name in ("lures", "inflows", "outflows")]
+
+    def write_statement(parts: Sequence[Sequence[str]]) -> str:
+        word_lists = [random.choice(wordings).split() for wordings in parts]
+        for words in word_lists:
+            if random.random() < 0.5:
+                del words[random.randrange(len(words))]
+        return random.choice(_COMPOSITE_RECORDS).format(*map(" ".join, word_lists))
+
+    for _ in range(3 * planted_count):
+        builder.plant_ring([text.format("a visit", "wages", "rent") for text in _COMPOSITE_RECORDS])
+    for parts in random.sample(list(itertools.product(*part_lists)), planted_count):
+        members = builder.plant_ring([write_statement(parts) for _ in range(40)], 20)
+        for template in _COMPOSITE_DESCRIPTIONS:
+            question = builder.write_question(template.format(*map(random.choice, parts)))
+            cases.append(Case("pattern", question, members))
+        narratives = builder.write_narratives(write_statement(parts))
+        cases += [Case("narrative", text, members) for text in narratives]
+    return Dataset(builder.silos, cases)
+
+
 def build_variant_dataset(builder: CorpusBuilder, planted_count: int = 40) -> Dataset:
     """Return variants of one scheme, which differ only in the role, the victims and the goods."""
     random, cases = builder.random, []

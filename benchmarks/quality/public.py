@@ -8,12 +8,6 @@ from pathlib import Path
 from random import Random
 from typing import Any
 
-from sklearn.cluster import KMeans
-from sklearn.decomposition import TruncatedSVD
-from sklearn.feature_extraction.text import TfidfVectorizer
-from sklearn.pipeline import make_pipeline
-from sklearn.preprocessing import Normalizer
-
 from benchmarks.quality.cases import (
     Case,
     Dataset,
@@ -23,6 +17,7 @@ from benchmarks.quality.cases import (
     select_split,
 )
 from benchmarks.quality.planted import CorpusBuilder
+from benchmarks.quality.reference import cluster_by_topic
 from fedanswer.protocol.document import Document
 
 
@@ -93,12 +88,7 @@ def build_scifact_dataset(
     Random(split).shuffle(documents)
     silo_indexes = [index % silo_count for index in range(len(documents))]
     if is_topical:
-        silo_indexes = make_pipeline(
-            TfidfVectorizer(stop_words="english", sublinear_tf=True, min_df=3),
-            TruncatedSVD(100, random_state=0),
-            Normalizer(),
-            KMeans(silo_count, random_state=0),
-        ).fit_predict([document.text for document in documents])
+        silo_indexes = cluster_by_topic([document.text for document in documents], silo_count)
     relevant_ids = defaultdict(set)
     for row in read_csv_rows(directory / "qrels-train.tsv", "\t"):
         relevant_ids[row["query-id"]].add(row["corpus-id"])

@@ -23,6 +23,29 @@ def test_repeated_sentence_is_quoted_once(question):
     assert ask_question([[ROUTINE_NOTE], [text]], question).excerpts == [sentence]
 
 
+@pytest.mark.parametrize(
+    ("next_sentence", "is_quoted"),
+    [
+        ("We found no evidence that this is a mule account.", True),
+        ("It wasn't fraud.", True),
+        ("The holder has no children.", False),
+    ],
+)
+def test_denial_after_an_identifier_is_quoted(next_sentence, is_quoted):
+    sentence = "Account 6630019921 was reviewed."
+    silos = [[ROUTINE_NOTE], [f"{sentence} {next_sentence} {ROUTINE_NOTE}"]]
+    expected = f"{sentence} {next_sentence}" if is_quoted else sentence
+    assert ask_question(silos, "is 6630019921 a mule account").excerpts == [expected]
+
+
+def test_word_that_differs_between_near_duplicates_is_in_an_excerpt():
+    texts = [
+        f"Transfer 0 to account 770000000002 was flagged by the analyst as {word}."
+        for word in ("walrus", "heron", "lynx", "otter", "gecko", "bison")
+    ]
+    assert set(ask_question([[text] for text in texts], "770000000002").excerpts) == set(texts)
+
+
 def test_pattern_over_two_sentences_quotes_both_and_nothing_else():
     span = "The check was stolen from a mailbox. Its payee had been altered."
     silos = [[ROUTINE_NOTE], [f"{ROUTINE_NOTE} {span} {ROUTINE_NOTE}"]]

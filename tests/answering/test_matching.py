@@ -3,7 +3,6 @@ import pytest
 
 from benchmarks.quality.in_process import evaluate_in_process
 from benchmarks.quality.planted import CorpusBuilder, build_scheme_dataset
-from fedanswer.enclave.answering.matching import CORROBORATED_EVIDENCE, decide_matches
 from fedanswer.enclave.answering.questions import QuestionKind, classify_question
 from fedanswer.text.planning import plan_question
 from tests.answering.support import ROUTINE_NOTE, ask_question, compose_answers, search_texts
@@ -44,9 +43,9 @@ def test_unanswerable_question_has_no_citation():
 
 @pytest.mark.parametrize(("confident_count", "is_expected"), [(0, False), (1, False), (2, True)])
 def test_weak_passage_needs_two_confident_silos(confident_count, is_expected):
-    evidence = np.zeros((4, 3), np.float32)
-    evidence[0, 0], evidence[1 : 1 + confident_count] = CORROBORATED_EVIDENCE, 100
-    assert decide_matches(evidence.reshape(1, -1), top_k=3)[0, 0] == is_expected
+    records = ["The holder found us on social media.", *[CLOSE_RECORD] * confident_count]
+    silos = [[ROUTINE_NOTE] * 20 + [record] for record in [*records, ROUTINE_NOTE]]
+    assert ("bank-0" in ask_question(silos, QUESTION).silos) == is_expected
 
 
 def test_local_idf_buries_neither_a_specialist_nor_a_tiny_silo():
@@ -126,3 +125,22 @@ def test_described_patterns_keep_their_recall_and_precision():
     assert correct_count >= 0.85 * sum(len(expected) for expected, _ in pairs)
     assert correct_count >= 0.85 * sum(len(actual) for _, actual in pairs)
     assert not any(actual for expected, actual in pairs if not expected)
+
+
+@pytest.mark.parametrize(
+    ("complete_count", "frequency", "is_expected"), [(2, 100, False), (1, 100, True), (2, 1, True)]
+)
+def test_far_weaker_match_needs_a_term_specific_to_the_matches(
+    complete_count, frequency, is_expected
+):
+    silos = [["A student was recruited for crypto."], *[[CLOSE_RECORD]] * complete_count]
+    batch = search_texts(silos, QUESTION)
+    batch.replies["passage_count"], batch.replies["total_length"] = 5_000_000, 50_000_000
+    batch.replies["passage_frequencies"] = frequency
+    assert ("bank-0" in compose_answers(batch)[0].silos) == is_expected
+
+
+def test_search_ranks_a_silo_that_specializes_in_the_topic_first():
+    claim = "Aspirin lowers the risk of stroke."
+    silos = [[claim, *[text] * 20] for text in (ROUTINE_NOTE, "The patient had a stroke.")]
+    assert ask_question(silos, claim).citations[0].silo == "bank-1"

@@ -1,5 +1,6 @@
 """Selection of whole-sentence excerpts, and grouping of near-duplicates."""
 
+import re
 import string
 from collections.abc import Hashable
 
@@ -29,6 +30,10 @@ _LOWER_CASE = bytes(range(256)).lower()
 # With the bytes of U+2019, so that both apostrophes spell a negation alike.
 _PUNCTUATION = f"{string.punctuation}\u2019".encode()
 _NON_DIGITS = bytes(range(256)).translate(None, string.digits.encode())
+_DENIAL = re.compile(
+    rb"n(?:o|ot|ever|othing|'t|\xe2\x80\x99t) (?:\w+ ){0,4}"
+    rb"(?:evidence|indication|fraud|mule|scam|suspicio|wrongdoing|involve|linked|connect)"
+)
 
 
 def select_excerpts(
@@ -44,8 +49,13 @@ def select_excerpts(
     texts, spans = replies["texts"][:, query], _list_spans(replies, query, result, passages)
     selector = _QuotationSelector()
     compared_count = 0
-    for number, silo, slot, start, stop in spans[:MAX_COMPARED_EXCERPTS].tolist():
-        selector.add_excerpt(number, texts[silo, slot, start:stop].tobytes().strip())
+    for number, silo, slot, next_stop, start, stop in spans[:MAX_COMPARED_EXCERPTS].tolist():
+        # "We found no evidence of fraud" changes what the sentence before says about an identifier.
+        is_denied = next_stop > stop and _DENIAL.search(
+            texts[silo, slot, stop:next_stop].tobytes().lower()
+        )
+        text = texts[silo, slot, start : next_stop if is_denied else stop].tobytes()
+        selector.add_excerpt(number, text.strip())
         compared_count += 1
         if compared_count == len(selector.quotations) == MAX_EXCERPTS:
             break  # The best excerpts all differ, so the rest are checked for exact copies only.
@@ -54,7 +64,7 @@ def select_excerpts(
         for text in selector.quotations_by_text:
             is_quoted_length[len(text) : len(text) + _MAX_TRAILING_WHITESPACE + 1] = True
         spans = spans[is_quoted_length[spans[:, -1] - spans[:, -2]]]
-        for number, silo, slot, start, stop in spans.tolist():
+        for number, silo, slot, _, start, stop in spans.tolist():
             text = texts[silo, slot, start:stop].tobytes().strip()
             if quotation := selector.quotations_by_text.get(text):
                 quotation.citation_numbers.append(number)
@@ -105,9 +115,9 @@ class _QuotationSelector:
 def _list_spans(
     replies: Records, query: int, result: ScoredQuery, passages: NDArray[np.intp]
 ) -> NDArray[np.intp]:
-    """Return rows of (citation number, silo, slot, start, stop), with each member's best first."""
+    """Return rows of (citation number, silo, slot, next stop, start, stop), members' best first."""
     silos, slots = np.divmod(passages, replies["kinds"].shape[2])
-    starts, stops = _locate_excerpts(
+    starts, stops, next_stops = _locate_excerpts(
         replies["sentence_ends"][:, query][silos, slots], result, passages
     )
     is_excerpt = replies["kinds"][:, query].take(passages) == PassageKind.EXCERPT.value
@@ -115,15 +125,18 @@ def _list_spans(
     best_indexes = np.full(len(replies), len(silos))
     np.minimum.at(best_indexes, silos[indexes], indexes)
     indexes = indexes[(best_indexes[silos[indexes]] != indexes).argsort(kind="stable")]
-    fields = np.array([np.arange(1, len(silos) + 1), silos, slots, starts, stops])
+    fields = np.array([np.arange(1, len(silos) + 1), silos, slots, next_stops, starts, stops])
     spans: NDArray[np.intp] = fields.take(indexes, axis=1).T
     return spans
 
 
 def _locate_excerpts(
     sentence_ends: NDArray[np.uint16], result: ScoredQuery, passages: NDArray[np.intp]
-) -> tuple[Records, Records]:
-    """Return the byte offsets at which each cited passage's excerpt starts and stops."""
+) -> tuple[Records, Records, Records]:
+    """Return the byte offsets at which each cited passage's excerpt starts and stops.
+
+    The third offset is the end of the next sentence for an IDENTIFIER question, and else the stop.
+    """
     if result.kind is QuestionKind.FACT:
         last = sentence_ends.argmax(axis=1)
         first = np.zeros_like(last)
@@ -136,4 +149,7 @@ def _locate_excerpts(
         first, last = _LOWEST_BITS.take(bitmaps), _HIGHEST_BITS.take(bitmaps)
     rows = np.arange(len(sentence_ends))
     starts = sentence_ends[rows, first - 1] * (first > 0)
-    return starts, np.minimum(sentence_ends[rows, last], PASSAGE_TEXT_BYTES)
+    stops = np.minimum(sentence_ends[rows, last], PASSAGE_TEXT_BYTES)
+    if result.kind is not QuestionKind.IDENTIFIER:
+        return starts, stops, stops
+    return starts, stops, np.maximum(sentence_ends[rows, (last + 1) % len(SENTENCE_BITS)], stops)

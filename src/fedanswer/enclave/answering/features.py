@@ -17,6 +17,7 @@ BM25_B = 0.75
 # A narrative is matched by its best run of this many consecutive terms, about one sentence.
 WINDOW_TERMS = 14
 SENTENCE_BITS = 1 << np.arange(PASSAGE_SENTENCES, dtype=np.uint8)[:, None]
+_BITS_BY_BITMAP = (np.arange(256)[:, None] & SENTENCE_BITS.T > 0).astype(np.float32)
 
 
 class PassageFeatures(NamedTuple):
@@ -34,6 +35,12 @@ class PassageFeatures(NamedTuple):
     weights_by_sentence: Floats  # [query, sentence, passage]
     term_weights: Floats  # [query, term]
     term_sentences: NDArray[np.uint8]  # [query, term, passage]: bitmaps of sentences.
+    term_count: Floats  # [query]: sum of the terms' importances.
+    passage_frequencies: Floats  # [query, term]
+    # Indicators, as floats for matrix products.
+    is_held: Floats  # [query, term, passage]
+    presence: Floats  # The same, but 0.5 for a term outside the released sentences.
+    is_in_sentence: Floats  # [query, term, passage * sentence]
 
 
 def compute_features(
@@ -47,37 +54,46 @@ def compute_features(
 
     `importances` scales each term's weight, and is zero for padding.
     """
-    weights, is_unknown, mean_lengths = combine_statistics(replies, columns, is_contributed)
+    weights, passage_frequencies, mean_lengths = combine_statistics(
+        replies, columns, is_contributed
+    )
     weights *= importances
-    term_shares = importances / (importances.sum(axis=1, keepdims=True) + 1e-9)
+    term_count = importances.sum(axis=1)
+    term_shares = importances / (term_count[:, None] + 1e-9)
     total_weights = weights.sum(axis=1, keepdims=True) + 1e-9
     frequencies = _gather_terms(replies["term_frequencies"], columns)
     sentence_masks = _gather_terms(replies["term_sentences"], columns)
-    # A term counts half if it is in the title, or elsewhere outside the released sentences.
-    presence = ((frequencies > 0).view(np.uint8) + (sentence_masks > 0)) * np.float32(0.5)
+    is_held = (frequencies > 0).astype(np.float32)
+    presence = (is_held + (sentence_masks > 0).astype(np.float32)) * np.float32(0.5)
+    is_in_sentence = _BITS_BY_BITMAP.take(sentence_masks, axis=0).reshape(*weights.shape, -1)
 
     relative_length = gather_passages(replies["lengths"], queries).astype(np.float32) / mean_lengths
     saturation = BM25_K1 * (1 - BM25_B) + BM25_K1 * BM25_B * relative_length[:, None]
     impacts = frequencies.astype(np.float32)
     impacts /= impacts + saturation
 
-    windows = _get_windows(columns.shape[1]) * weights[:, None] ** 2
+    windows = get_windows(columns.shape[1]) * weights[:, None] ** 2
     window_weight = (windows @ presence).max(axis=1)
-    weights_by_sentence = _weigh_sentences(weights, sentence_masks)
+    weights_by_sentence = weigh_sentences(weights, is_in_sentence)
     sentence_weight = weights_by_sentence.max(axis=1)
     return PassageFeatures(
-        bm25=_sum_terms(weights / total_weights, impacts),
-        has_all_terms=_sum_terms(term_shares, frequencies > 0) > 0.999,
-        term_coverage=_sum_terms(term_shares, presence),
+        bm25=sum_terms(weights / total_weights, impacts),
+        has_all_terms=sum_terms(term_shares, is_held) > 0.999,
+        term_coverage=sum_terms(term_shares, presence),
         window_weight=window_weight,
         window_coverage=window_weight / (windows.sum(axis=2).max(axis=1, keepdims=True) + 1e-9),
         sentence_weight=sentence_weight,
         sentence_coverage=sentence_weight / total_weights,
         relative_length=relative_length,
-        unknown_share=(is_unknown * term_shares).sum(axis=1),
+        unknown_share=((passage_frequencies == 0) * term_shares).sum(axis=1),
         weights_by_sentence=weights_by_sentence,
         term_weights=weights,
         term_sentences=sentence_masks,
+        term_count=term_count,
+        passage_frequencies=passage_frequencies,
+        is_held=is_held,
+        presence=presence,
+        is_in_sentence=is_in_sentence,
     )
 
 
@@ -93,19 +109,20 @@ def _gather_terms(field: Records, columns: NDArray[np.intp]) -> NDArray[np.uint8
     return np.concatenate(ranges, axis=2).transpose(2, 0, 1).copy().reshape(*columns.shape, -1)
 
 
-def _sum_terms(weights: Floats, values: Records) -> Floats:
-    total: Floats = (weights[:, None] @ values.astype(np.float32, copy=False))[:, 0]
+def sum_terms(weights: Floats, values: Floats) -> Floats:
+    """Return the sum over terms of `weights[query, term] * values[query, term, :]`."""
+    total: Floats = (weights[:, None] @ values)[:, 0]
     return total
 
 
-def _weigh_sentences(weights: Floats, sentence_masks: NDArray[np.uint8]) -> Floats:
-    is_present = (sentence_masks[:, :, None] & SENTENCE_BITS) > 0
-    totals = _sum_terms(weights, is_present.reshape(*weights.shape, -1))
-    return totals.reshape(len(weights), PASSAGE_SENTENCES, -1)
+def weigh_sentences(weights: Floats, is_in_sentence: Floats) -> Floats:
+    """Return the sum of `weights[query, term]` in each [query, sentence, passage]."""
+    totals = sum_terms(weights, is_in_sentence).reshape(len(weights), -1, PASSAGE_SENTENCES)
+    return totals.transpose(0, 2, 1).copy()
 
 
 @lru_cache(maxsize=128)
-def _get_windows(term_count: int) -> Floats:
+def get_windows(term_count: int) -> Floats:
     """Return the [window, term] indicator matrix of every second run of WINDOW_TERMS terms."""
     starts = np.arange(0, max(term_count - WINDOW_TERMS, 0) + 1, 2)
     distances = np.arange(term_count) - starts[:, None]

@@ -1,51 +1,67 @@
 """The match decision. `journal/match-decision.md` records its calibration and the alternatives.
 
-A passage is compared with fixed thresholds and never with another silo's passage, so adding a
-passage cannot remove a match. Weaker passages are accepted only when two silos match confidently,
-so one silo cannot make others match a question that no honest passage answers.
+A passage is a confident match by its own evidence alone. Weaker passages are accepted only when
+two silos match confidently, so one silo cannot make others match a question that no honest passage
+answers. Passages are compared with the second-best silo, so one silo cannot raise that reference
+above the best honest passage.
 """
 
+from functools import reduce
 from typing import NamedTuple
 
 import numpy as np
 from numpy.typing import NDArray
 
-from fedanswer.enclave.answering.features import PassageFeatures
-from fedanswer.enclave.answering.statistics import Floats
+from fedanswer.enclave.answering.features import PassageFeatures, sum_terms, weigh_sentences
+from fedanswer.enclave.answering.statistics import Floats, get_second_largest
 
 
-class EvidenceWeights(NamedTuple):
-    """The coefficients of `compute_evidence`, fitted by `benchmarks.quality.calibrate`."""
+class MatchRule(NamedTuple):
+    """The coefficients of the decision. `benchmarks.quality.calibrate` refits them."""
 
-    window_weight: float
-    window_coverage: float
-    term_coverage: float
-    relative_length: float
+    intercept: float = -0.18
+    window_weight: float = 0.87
+    window_coverage: float = 0.78
+    term_coverage: float = 0.53
+    sentence_weight: float = 0.48
+    relative_length: float = -0.73
+    feedback_specificity: float = 0.65
+    feedback_coverage: float = 0.62
+    corroborated_evidence: float = 1.13
 
 
-EVIDENCE_WEIGHTS = EvidenceWeights(1.24, 0.6, 0.64, -0.58)
+MATCH_RULE = MatchRule()
 CONFIDENT_EVIDENCE = 1.0
-CORROBORATED_EVIDENCE = 0.71
 # A passage with this share of the terms matches, however common they are and however long it is.
 SUFFICIENT_TERM_COVERAGE = 0.8
 # Moderate evidence needs no corroboration if one sentence holds far more than chance would give.
 DENSE_SENTENCE_EVIDENCE = 0.75
 DENSE_SENTENCE_WEIGHT = 2.4
 DENSE_SENTENCE_COVERAGE = 0.14
+MIN_REFERENCE_SHARE = 0.72
+MAX_REFERENCE_EVIDENCE = 2.1
+PRECISION_BONUS = 3
 
 
-def compute_evidence(
-    features: PassageFeatures, weights: EvidenceWeights = EVIDENCE_WEIGHTS
-) -> Floats:
+class Decision(NamedTuple):
+    """The matches of a group of queries."""
+
+    is_match: NDArray[np.bool_]  # [query, passage]
+    # [query, term]: the square root of the share of a term's passages that match confidently.
+    specificities: Floats
+
+
+def compute_evidence(features: PassageFeatures, rule: MatchRule = MATCH_RULE) -> Floats:
     """Return the evidence of each [query, passage], on a scale where 1 is a confident match."""
     evidence: Floats = (
-        weights.window_weight * np.log1p(features.window_weight)
-        + weights.window_coverage * features.window_coverage
-        + weights.term_coverage * features.term_coverage
-        + weights.relative_length
-        * np.log1p(np.minimum(np.maximum(features.relative_length, 0.5), 3))
+        rule.intercept
+        + rule.window_weight * np.log1p(features.window_weight)
+        + rule.window_coverage * features.window_coverage
+        + rule.term_coverage * features.term_coverage
+        + rule.sentence_weight * np.log1p(features.sentence_weight)
+        + rule.relative_length * np.log1p(np.minimum(np.maximum(features.relative_length, 0.5), 3))
     )
-    is_sufficient = features.has_all_terms | (features.term_coverage >= SUFFICIENT_TERM_COVERAGE)
+    is_sufficient = _has_sufficient_terms(features)
     is_sufficient |= (
         (evidence >= DENSE_SENTENCE_EVIDENCE)
         & (features.sentence_weight >= DENSE_SENTENCE_WEIGHT)
@@ -55,15 +71,52 @@ def compute_evidence(
 
 
 def decide_matches(
-    evidence: Floats, top_k: int, corroborated_evidence: float = CORROBORATED_EVIDENCE
-) -> NDArray[np.bool_]:
-    """Return whether each [query, passage] matches. Padding must have no `evidence`."""
-    is_confident = evidence >= CONFIDENT_EVIDENCE
-    is_silo_confident = np.logical_or.reduce(
-        [is_confident[:, slot::top_k] for slot in range(top_k)]
+    features: PassageFeatures, evidence: Floats, top_k: int, rule: MatchRule = MATCH_RULE
+) -> Decision:
+    """Return the confident and supported matches, except those far below the second-best silo.
+
+    Padding must have no `evidence`.
+    """
+    is_match = evidence >= CONFIDENT_EVIDENCE
+    is_confident = is_match[..., None].astype(np.float32)
+    counts = (features.is_held @ is_confident)[..., 0]
+    precisions = np.minimum(counts / (features.passage_frequencies + 1), 1)
+    specificities = np.sqrt(precisions)
+    silo_evidence = reduce(np.maximum, [evidence[:, slot::top_k] for slot in range(top_k)])
+    reference = get_second_largest(silo_evidence.T)[:, None]
+    is_corroborated = reference >= CONFIDENT_EVIDENCE
+    if not np.count_nonzero(is_corroborated):
+        return Decision(is_match, specificities)
+    supports = counts / (is_confident.sum(axis=1) + 1e-9)
+    feedback = _compute_feedback(features, supports, specificities, rule)
+    is_match |= (
+        is_corroborated & (evidence + feedback >= rule.corroborated_evidence) & (evidence > 0)
     )
-    is_corroborated = is_silo_confident.sum(axis=1, keepdims=True) >= 2
-    is_match: NDArray[np.bool_] = is_confident | is_corroborated & (
-        evidence >= corroborated_evidence
+    # A passage far below the reference needs a term that occurs mostly in the confident matches.
+    best_precisions = (precisions[..., None] * features.is_held).max(axis=1)
+    threshold = MIN_REFERENCE_SHARE * np.minimum(reference, MAX_REFERENCE_EVIDENCE)
+    is_match &= (
+        (evidence + PRECISION_BONUS * best_precisions >= threshold)
+        | _has_sufficient_terms(features)
+        | (features.sentence_weight >= DENSE_SENTENCE_WEIGHT)
     )
-    return is_match
+    return Decision(is_match, specificities)
+
+
+def _has_sufficient_terms(features: PassageFeatures) -> NDArray[np.bool_]:
+    return features.has_all_terms | (features.term_coverage >= SUFFICIENT_TERM_COVERAGE)
+
+
+def _compute_feedback(
+    features: PassageFeatures, supports: Floats, specificities: Floats, rule: MatchRule
+) -> Floats:
+    """Return each [query, passage]'s pseudo-relevance feedback, over the question's own terms.
+
+    `supports[query, term]` is the share of the confident matches that hold a term.
+    """
+    weights = supports * features.term_weights**2
+    weights *= rule.feedback_coverage / (weights.sum(axis=1, keepdims=True) + 1e-9)
+    feedback: Floats = sum_terms(weights, features.presence) + weigh_sentences(
+        rule.feedback_specificity * supports * specificities, features.is_in_sentence
+    ).max(axis=1)
+    return feedback

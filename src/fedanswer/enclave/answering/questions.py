@@ -15,7 +15,10 @@ from fedanswer.text.vocabulary import CONVERSATIONAL_WORDS, WordClass, classify_
 
 MIN_SENTENCE_WORDS = 9
 GENERIC_IMPORTANCE = 0.25
+REPORTING_IMPORTANCE = 0.37
 ROUTINE_IMPORTANCE = 0.65
+# With at most this many terms, words joined by "and" may be a list of schemes.
+MAX_LIST_TERMS = 6
 
 # An investigator uses these words about a record, which seldom uses them about itself.
 _GENERIC_WORDS = parse_words(
@@ -28,7 +31,15 @@ _ROUTINE_WORDS = parse_words(
     "alert balance bank call deposit fund money new payment receive review send transaction "
     "transfer use wire"
 )
+# Every writer reports the same events with a different choice of these words.
+_REPORTING_WORDS = parse_words(
+    """allege apparently approach ask bogus bought buy caller claim contact convince fake fraudulent
+    gave get give got impersonate impersonator involve keep kept later made make mention never offer
+    people person phony pose posing pretend promise purport robocall said say several someone start
+    supposed supposedly take tell threaten told took trick victim went"""
+)
 _IMPORTANCES_BY_STEM = {
+    **dict.fromkeys(map(stem_word, _REPORTING_WORDS), REPORTING_IMPORTANCE),
     **dict.fromkeys(map(stem_word, _GENERIC_WORDS), GENERIC_IMPORTANCE),
     **dict.fromkeys(map(stem_word, _ROUTINE_WORDS), ROUTINE_IMPORTANCE),
 }
@@ -38,6 +49,7 @@ _EXISTENCE_QUESTION = re.compile(
 _OPEN_QUESTION = re.compile(r"(?:what|when|where|why|how)\b(?! about)", re.IGNORECASE)
 _PERSONAL_PRONOUN = re.compile(r"\b(?:[Ww]e|[Oo]ur|[Mm]y|She|He)\b|^I\b")
 _WORD = re.compile(r"\w+")
+_ALTERNATIVE = re.compile(r"[ /](?:or|also|as well as) (?!not|similar|anything|something|heard)")
 
 
 class QuestionKind(Enum):
@@ -83,6 +95,19 @@ def classify_question(question: PlannedQuestion) -> QuestionKind:
     if is_claim and request_count == 1 and fraud_count == 0 and len(words) >= MIN_SENTENCE_WORDS:
         return QuestionKind.SEARCH
     return QuestionKind.PATTERN
+
+
+def describes_single_scheme(question: PlannedQuestion, kind: QuestionKind) -> bool:
+    """Return whether a record must match all of `question`, unlike "SIM swaps or check washing"."""
+    if kind is not QuestionKind.PATTERN:
+        return False
+    if question.is_narrative:
+        return True
+    if _ALTERNATIVE.search(question.text):
+        return False
+    return (
+        " and " not in question.text or sum(map(_get_importance, question.words)) > MAX_LIST_TERMS
+    )
 
 
 def get_term_importances(

@@ -14,9 +14,11 @@ from fedanswer.enclave.answering.features import (
     gather_passages,
 )
 from fedanswer.enclave.answering.matching import compute_evidence, decide_matches
+from fedanswer.enclave.answering.parts import reject_incomplete_matches
 from fedanswer.enclave.answering.questions import (
     QuestionKind,
     classify_question,
+    describes_single_scheme,
     get_term_importances,
 )
 from fedanswer.enclave.answering.statistics import Floats, get_second_largest
@@ -25,12 +27,14 @@ from fedanswer.text.planning import PlannedQuestion
 
 SENTENCE_BONUS = 0.2
 SIMILARITY_BONUS = 0.4
+TOPICALITY_BONUS = 0.25
 IDENTIFIER_BONUS = np.float32(10)  # Per identifier held. It exceeds the range of all other scores.
 # Beyond this many terms BM25 mostly rewards routine words, and the evidence ranks better.
 MAX_BM25_TERMS = 32
 # A FACT or SEARCH question also cites its best partial matches, if silos hold most of its words.
 PARTIAL_MATCH_COUNT = 10
-MIN_FACT_EVIDENCE = 0.65
+MIN_FACT_EVIDENCE = 0.63  # Of the best passage.
+MIN_PARTIAL_EVIDENCE = 0.35
 MIN_SEARCH_BM25 = 0.06
 MAX_UNKNOWN_SHARE = 0.45
 # The term columns that are scored at once, which keeps the arrays within the CPU cache.
@@ -80,13 +84,15 @@ def _score_group(
     """Yield the results of `questions`, which have at most `width` terms each."""
     kinds = list(map(classify_question, questions))
     offsets, top_k = plans["term_offsets"], replies["kinds"].shape[2]
-    importances = get_term_importances(questions, kinds, width)
-    columns = offsets[queries, None] + np.arange(width)
+    term_count = max(2, *(len(question.words) for question in questions))
+    term_count += term_count % 2  # Windows start at every second term.
+    importances = get_term_importances(questions, kinds, term_count)
+    columns = offsets[queries, None] + np.arange(term_count)
     features = compute_features(replies, queries, columns, importances, is_contributed)
     is_real = _IS_REAL_KIND.take(gather_passages(replies["kinds"], queries))
     is_real &= is_contributed.T.repeat(top_k, axis=1)
     evidence = compute_evidence(features) * is_real
-    is_match = decide_matches(evidence, top_k)
+    is_match = _match_patterns(questions, kinds, features, evidence, top_k)
     scores = (
         evidence
         if width > MAX_BM25_TERMS
@@ -110,11 +116,32 @@ def _score_group(
         elif kind is QuestionKind.PATTERN or features.unknown_share[row] > MAX_UNKNOWN_SHARE:
             yield result
         elif kind is QuestionKind.FACT:
-            yield _add_partial_matches(result, evidence[row] >= MIN_FACT_EVIDENCE)
+            is_answerable = evidence[row].max() >= MIN_FACT_EVIDENCE
+            yield _add_partial_matches(
+                result, is_answerable & (evidence[row] >= MIN_PARTIAL_EVIDENCE)
+            )
         else:
+            topicality = _compute_topicality(replies, columns[row], result.term_weights)
+            result = result._replace(
+                scores=result.scores + TOPICALITY_BONUS * topicality.repeat(top_k)
+            )
             yield _add_partial_matches(
                 result, is_real[row] & (features.bm25[row] >= MIN_SEARCH_BM25)
             )
+
+
+def _match_patterns(
+    questions: Sequence[PlannedQuestion],
+    kinds: list[QuestionKind],
+    features: PassageFeatures,
+    evidence: Floats,
+    top_k: int,
+) -> NDArray[np.bool_]:
+    if kinds.count(QuestionKind.IDENTIFIER) == len(kinds):
+        return np.zeros(evidence.shape, np.bool_)
+    decision = decide_matches(features, evidence, top_k)
+    is_single_scheme = np.array(list(map(describes_single_scheme, questions, kinds)))
+    return reject_incomplete_matches(features, evidence, decision, is_single_scheme, top_k)
 
 
 def get_padded_term_count(question: PlannedQuestion) -> int:
@@ -149,6 +176,14 @@ def _compute_relevance(
             SIMILARITY_BONUS / 255 * np.where(similarities, similarities, typical_similarities)
         )
     return scores
+
+
+def _compute_topicality(replies: Records, columns: NDArray[np.intp], weights: Floats) -> Floats:
+    """Return how much of each silo's collection holds the terms in `columns`, from 0 to 1."""
+    counts = replies["passage_count"].astype(np.float32)[:, None]
+    frequencies = np.minimum(replies["passage_frequencies"][:, columns].astype(np.float32), counts)
+    topicality: Floats = np.sqrt(frequencies / (counts + 10)) @ weights / (weights.sum() + 1e-9)
+    return topicality
 
 
 def rank_passages(scores: Floats, is_included: NDArray[np.bool_]) -> NDArray[np.intp]:

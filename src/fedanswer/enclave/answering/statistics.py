@@ -25,7 +25,7 @@ class TermStatistics(NamedTuple):
     """
 
     weights: Floats
-    is_unknown: NDArray[np.bool_]
+    passage_frequencies: Floats
     mean_lengths: Floats
 
 
@@ -56,4 +56,4 @@ def combine_statistics(
     frequencies, counts, lengths = totals[:, :-2], totals[:, -2:-1], totals[:, -1:]
     prior_counts = counts + PRIOR_PASSAGE_COUNT
     weights = np.log1p(prior_counts / (frequencies + 0.5)) / np.log1p(prior_counts / 0.5)
-    return TermStatistics(weights, frequencies == 0, (lengths + 50) / (counts + 1))
+    return TermStatistics(weights, frequencies, (lengths + 50) / (counts + 1))
