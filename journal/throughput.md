@@ -35,14 +35,15 @@ batch's size, up to 2.2 times, which also slows a lightly loaded aggregator. Que
 Spilling starts at 87% and reacts four times as fast. On 32 CPUs at 400 queries/s, all changes together cut 24.7 CPU ms a
 query to 14.0, and raised the median from 45 to 86 ms. `MAX_INTERVAL_FACTOR = 1` restores the other side of that trade.
 
-The final comparison reached only 693 to 809 queries/s in a closed loop. OpenSearch and Sphinx then loaded the machine's other 20 CPUs,
-and the rule had changed. Which of the two explains the difference from 985 was not separated.
+The final comparison reached only 693 to 809 queries/s in a closed loop. OpenSearch and Sphinx then loaded the machine's other 20 CPUs.
+Alone, with another load generator, nearly the same code reached 1,068 to 1,240.
 
 ## One session for all silos was a mistake
 
 Linux gives each session one CPU share, so other busy sessions starved all 120 silos together. On 2 CPUs of a busy
 machine at 20 queries/s, none of 160 answers was complete. With a session for each silo, on two other CPUs, all 160 were.
-Each silo has its own session again, and keeps `SCHED_BATCH`.
+Each silo has its own session again, and keeps `SCHED_BATCH`. On an idle machine that costs 15%: 891, 1,039 and 1,035
+queries/s in a closed loop, against 1,068, 1,240 and 1,215 in alternating runs.
 
 ## What is left
 
