@@ -9,7 +9,7 @@ from fedanswer.protocol.credentials import Credential, Revocation, RevocationSet
 from fedanswer.protocol.encoding import encode_message
 from fedanswer.protocol.requests import Ask, Envelope, Fetch, Request
 from tests.consortium import MemoryConsortium
-from tests.errors import expect_error
+from tests.support import expect_error
 
 
 class Scenario(MemoryConsortium):

@@ -2,13 +2,11 @@ import asyncio
 import contextlib
 import json
 import signal
-import subprocess
-import sys
 
 import pytest
 
 from fedanswer import AsyncClient, Client, RefusalError
-from tests.errors import expect_error
+from tests.support import expect_error, run_command
 
 QUESTION = "Who has seen account 4471902238?"
 CORPUS = {
@@ -29,10 +27,8 @@ async def client(cluster):
         yield client
 
 
-def run_command(cluster, command, *arguments):
-    profile = cluster.get_profile_path("bank-a")
-    argv = [sys.executable, "-m", "fedanswer", command, "--profile", profile, *arguments]
-    return subprocess.run(argv, capture_output=True, text=True, check=False)
+def run_with_profile(cluster, command, *arguments):
+    return run_command(command, "--profile", cluster.get_profile_path("bank-a"), *arguments)
 
 
 def list_matches(answer):
@@ -85,9 +81,9 @@ async def test_paused_node_fails_no_query(cluster, client, node):
 def test_default_output_names_references_and_drops_terminal_escapes(cluster):
     options = ("--investigator", "alice")
     answer = json.loads(
-        run_command(cluster, "ask", *options, "--json", "--wait-for-all", QUESTION).stdout
+        run_with_profile(cluster, "ask", *options, "--json", "--wait-for-all", QUESTION).stdout
     )
-    output = run_command(cluster, "fetch", *options, answer["id"]).stdout
+    output = run_with_profile(cluster, "fetch", *options, answer["id"]).stdout
     assert [citation["reference"] in output for citation in answer["citations"]] == [True, True]
     assert "three wires" in output
     assert "\x1b" not in output
@@ -95,18 +91,21 @@ def test_default_output_names_references_and_drops_terminal_escapes(cluster):
 
 def test_receipt_verifies_and_any_alteration_fails(cluster, tmp_path):
     path = tmp_path / "receipt.json"
-    asked = run_command(
+    asked = run_with_profile(
         cluster, "ask", "--investigator", "al", "--json", "--receipt", path, QUESTION
     )
-    assert run_command(cluster, "verify", "--json", path).stdout == asked.stdout
-    assert "invalid_policy" in run_command(cluster, "verify", "--service-id", "0" * 64, path).stderr
+    assert run_with_profile(cluster, "verify", "--json", path).stdout == asked.stdout
+    assert (
+        "invalid_policy"
+        in run_with_profile(cluster, "verify", "--service-id", "0" * 64, path).stderr
+    )
     receipt, answer_id = path.read_text(), json.loads(asked.stdout)["id"]
     for old, new, code in [
         ("Who has seen", "Who has hidden", "answer_altered"),
         (answer_id, answer_id[::-1], "invalid_signature"),
     ]:
         path.write_text(receipt.replace(old, new))
-        assert code in run_command(cluster, "verify", path).stderr
+        assert code in run_with_profile(cluster, "verify", path).stderr
 
 
 async def test_overlong_name_crashes_nothing(client):

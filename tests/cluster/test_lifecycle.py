@@ -3,8 +3,6 @@
 import json
 import shutil
 import socket
-import subprocess
-import sys
 from pathlib import Path
 
 import pytest
@@ -13,7 +11,8 @@ from fedanswer import Client, SiloAdmin
 from fedanswer.cluster.local import LocalCluster
 from fedanswer.config import parse_address
 from fedanswer.protocol.policy import PolicyChain
-from tests.platform.helpers import write_altered_image
+from tests.platform.images import write_altered_image
+from tests.support import run_command
 
 QUESTION = "Who has seen account 7730019284?"
 SILOS = ["Bank of São Paulo", "bank-a", "bank-b"]
@@ -21,11 +20,7 @@ ROW = '{"id": "1", "text": "Account 7730019284 received mule deposits."}\n'
 
 
 def run_cluster_command(cluster, command, *arguments, expected_exit_code=0):
-    result = subprocess.run(
-        [sys.executable, "-m", "fedanswer", "cluster", command, cluster.directory, *arguments],
-        capture_output=True,
-        text=True,
-    )
+    result = run_command("cluster", command, cluster.directory, *arguments)
     assert result.returncode == expected_exit_code, result.stderr
     return result
 

@@ -1,7 +1,6 @@
 import os
 import socket
 import subprocess
-import sys
 
 import pytest
 
@@ -11,12 +10,12 @@ from fedanswer.cluster.ports import reserve_addresses
 from fedanswer.cluster.settings import ClusterSettings
 from fedanswer.config import parse_address
 from fedanswer.workload.demo import DEMO_MATCHING_SILOS
-from tests.errors import expect_error
+from tests.support import COMMAND, expect_error
 
 
 def test_demo_prints_a_cited_answer_and_leaves_no_files(tmp_path):
     output = subprocess.check_output(
-        [sys.executable, "-m", "fedanswer", "demo"],
+        [*COMMAND, "demo"],
         env=os.environ | {"TMPDIR": str(tmp_path)},
         text=True,
     )

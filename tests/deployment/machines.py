@@ -6,35 +6,20 @@ No namespace has a route to the host's network.
 import os
 import re
 import shlex
-import signal
 import subprocess
 import sys
-from contextlib import ExitStack, contextmanager, suppress
+from contextlib import ExitStack
 from pathlib import Path
 
 import pytest
 
 from fedanswer.platform.replica import is_platform_listening
-from tests.platform.helpers import wait_until
+from tests.support import open_process, wait_until
 
 REPOSITORY = Path(__file__).parents[2]
 UNIT_DIRECTORY = REPOSITORY / "deploy/systemd"
 COMMAND_TIMEOUT_S = 240
 IS_ROOT = os.geteuid() == 0
-
-
-@contextmanager
-def open_process(command, **options):
-    """Yield a process, and on exit stop it together with its process group."""
-    with subprocess.Popen(command, start_new_session=True, text=True, **options) as process:
-        try:
-            yield process
-        finally:
-            for signal_number in (signal.SIGTERM, signal.SIGKILL):
-                if process.poll() is None:
-                    os.killpg(process.pid, signal_number)
-                    with suppress(subprocess.TimeoutExpired):
-                        process.wait(30)
 
 
 def run_shell(command, prefix=(), timeout_s=COMMAND_TIMEOUT_S, **options):

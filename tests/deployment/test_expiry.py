@@ -12,9 +12,8 @@ from fedanswer.governance.changes import PolicyChanges, create_successor
 from fedanswer.governance.proposals import Proposal
 from fedanswer.protocol.encoding import encode_message
 from fedanswer.protocol.policy import PolicyChain
-from tests.errors import expect_error
-from tests.governance.commands import run_command
-from tests.platform.helpers import wait_until
+from tests.governance.commands import invoke_command
+from tests.support import expect_error, wait_until
 
 EVIDENCE_LIFETIME_S = 15
 SILOS = ["bank-a", "bank-b"]
@@ -38,8 +37,8 @@ def apply_proposal(cluster, proposal_file):
     signature_files = [proposal_file.with_name(silo) for silo in SILOS]
     config_files = [cluster.get_silo_config_path(silo) for silo in SILOS]
     for config_file, signature_file in zip(config_files, signature_files, strict=True):
-        run_command("policy", "sign", proposal_file, config=config_file, output=signature_file)
-    run_command(
+        invoke_command("policy", "sign", proposal_file, config=config_file, output=signature_file)
+    invoke_command(
         "policy", "apply", proposal_file, *signature_files, chain=chain_file, coordinator=url
     )
     version = PolicyChain.read(chain_file).version
@@ -83,8 +82,10 @@ def test_lapsed_member_neither_asks_nor_answers_until_it_renews(cluster, tmp_pat
         ask_question(cluster, "bank-b")
     assert SiloAdmin.from_config(config_file).get_usage() == old_usage
 
-    run_command("silo", "renew", config=config_file, output=renewal_file, contact="new@b.example")
-    run_command("policy", "propose", proposal_file, chain=chain_file, update_member=renewal_file)
+    invoke_command(
+        "silo", "renew", config=config_file, output=renewal_file, contact="new@b.example"
+    )
+    invoke_command("policy", "propose", proposal_file, chain=chain_file, update_member=renewal_file)
     apply_proposal(cluster, proposal_file)
     contacts = {match.silo: match.contact for match in ask_question(cluster, "bank-b").matches}
     assert contacts["bank-b"] == "new@b.example"
@@ -99,9 +100,9 @@ def test_expired_policy_stops_the_service_until_the_next_is_applied(cluster, tmp
     with expect_error("policy_expired"):
         ask_question(cluster, "bank-a")
     with expect_error("unavailable"):
-        run_command("policy", "status", **options)
+        invoke_command("policy", "status", **options)
 
-    run_command("policy", "propose", proposal_file, **options)
+    invoke_command("policy", "propose", proposal_file, **options)
     apply_proposal(cluster, proposal_file)
-    run_command("policy", "status", **options, timeout_s=120)
+    invoke_command("policy", "status", **options, timeout_s=120)
     assert ask_question(cluster, "bank-a").matches

@@ -11,7 +11,7 @@ from fedanswer.platform.builder import PACKAGE_DIRECTORY
 from fedanswer.protocol.policy import PolicyChain
 from tests.deployment import investigator
 from tests.deployment.guide import GUIDE, STEPS_BY_SECTION, Deployment
-from tests.platform.helpers import wait_until
+from tests.support import wait_until
 
 FOUNDERS = {"first-bank", "second-bank", "third-bank"}
 ASKERS = ("first-bank", "third-bank")
@@ -63,7 +63,7 @@ def expect_refusal(machine, expected_code):
     assert json.loads(machine.run_command(command))["error"]["code"] == expected_code
 
 
-def found_consortium(deployment):
+def create_consortium(deployment):
     for section in ("create-keys", "found-the-consortium", "start-the-service"):
         deployment.run_section(section)
     for machine in deployment.members.values():
@@ -134,7 +134,7 @@ def test_every_block_but_the_installation_names_its_machines():
 
 @pytest.mark.timeout(1200)
 def test_guide_deploys_and_changes_a_consortium_with_no_failed_query(deployment):
-    found_consortium(deployment)
+    create_consortium(deployment)
     askers = [deployment.members[name] for name in ASKERS]
     command = [sys.executable, investigator.__file__, "ask"]
     processes = [machine.start_process("investigator", command) for machine in askers]

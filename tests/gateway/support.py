@@ -1,8 +1,7 @@
 """A gateway process and the corpus behind it."""
 
 import subprocess
-import sys
-from contextlib import contextmanager, suppress
+from contextlib import contextmanager
 from dataclasses import dataclass
 from pathlib import Path
 
@@ -10,7 +9,7 @@ from fedanswer.cluster.ports import reserve_addresses
 from fedanswer.config import write_config
 from fedanswer.gateway.config import GatewayConfig, OidcConfig
 from tests.gateway.provider import API_AUDIENCE, CLIENT_ID, CLIENT_SECRET
-from tests.platform.helpers import wait_until
+from tests.support import COMMAND, open_process, wait_until
 
 ACCOUNT = "7731-0045-9921"
 MARKUP = "<img src=x onerror=alert(1)><b>bold</b>"
@@ -58,13 +57,7 @@ def run_gateway(directory, profile, issuer, **fields):
             **fields,
         )
         write_config(directory / "gateway.toml", config)
-        arguments = ["-m", "fedanswer", "gateway", "--config", directory / "gateway.toml"]
-        process = subprocess.Popen([sys.executable, *arguments], stdout=log_file, stderr=log_file)
-        try:
+        command = [*COMMAND, "gateway", "--config", directory / "gateway.toml"]
+        with open_process(command, stdout=log_file, stderr=log_file) as process:
             wait_until(is_ready)
             yield Gateway(config.origin, directory, process)
-        finally:
-            process.terminate()
-            with suppress(subprocess.TimeoutExpired):
-                process.wait(60)
-            process.kill()

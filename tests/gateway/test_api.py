@@ -21,7 +21,7 @@ from tests.gateway.provider import (
     run_provider,
 )
 from tests.gateway.support import ACCOUNT, run_gateway
-from tests.platform.helpers import wait_until
+from tests.support import wait_until
 
 ANSWERS = "/api/v1/answers"
 PERSON = "/api/v1/person"

@@ -3,16 +3,15 @@
 import shutil
 import signal
 import subprocess
-import sys
 
 import pytest
 from axe_playwright_python.sync_playwright import Axe
 from playwright.sync_api import Error, expect, sync_playwright
 
 from fedanswer import Client
-from tests.errors import expect_error
 from tests.gateway.provider import register_user
 from tests.gateway.support import ACCOUNT, MARKUP
+from tests.support import COMMAND, expect_error
 
 CHROMIUM = next(filter(None, map(shutil.which, ("chromium", "google-chrome"))), None)
 
@@ -82,7 +81,7 @@ def test_sign_in_ask_export_and_sign_out(page, sign_in, cluster):
         page.get_by_role("button", name="Export with receipt").click()
     assert download.value.suggested_filename.startswith("receipt-FR-7-")
     arguments = ["verify", download.value.path(), "--profile", cluster.get_profile_path("bank-a")]
-    output = subprocess.check_output([sys.executable, "-m", "fedanswer", *arguments])
+    output = subprocess.check_output([*COMMAND, *arguments])
     assert b"Valid receipt" in output
 
     page.get_by_role("button", name="Sign out").click()

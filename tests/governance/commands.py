@@ -1,7 +1,7 @@
 from importlib import import_module
 
 
-def run_command(group, *arguments, **options):
+def invoke_command(group, *arguments, **options):
     """Run `fedanswer GROUP` in this process, so that its FedanswerError propagates."""
     flags = [f"--{name.replace('_', '-')}={value}" for name, value in options.items()]
     app = import_module(f"fedanswer.cli.{group}").app

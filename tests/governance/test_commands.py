@@ -4,19 +4,19 @@ import pytest
 
 from fedanswer.protocol.policy import PolicyChain
 from tests.consortium import MEASUREMENT
-from tests.errors import expect_error
-from tests.governance.commands import run_command
+from tests.governance.commands import invoke_command
+from tests.support import expect_error
 
 CHAIN_FILE = Path("policy.json")
 
 
 def create_member(directory, name):
-    run_command("silo", "init", directory, name=name, contact="desk", sar="exclude")
+    invoke_command("silo", "init", directory, name=name, contact="desk", sar="exclude")
 
 
 def sign_proposal(proposal, member, *flags):
     output = f"{proposal}-{member}"
-    run_command("policy", "sign", proposal, *flags, config=f"{member}/silo.toml", output=output)
+    invoke_command("policy", "sign", proposal, *flags, config=f"{member}/silo.toml", output=output)
     return output
 
 
@@ -26,16 +26,18 @@ def consortium(tmp_path, monkeypatch):
     monkeypatch.chdir(tmp_path)
     for name in "abc":
         create_member(name, name)
-    run_command("platform", "init", "platform")
+    invoke_command("platform", "init", "platform")
     members = [f"--member={name}/join-request.json" for name in "abc"]
     options = {"measurement": MEASUREMENT, "platform_root": "platform/root.pem"}
-    run_command("policy", "init", "first", *members, **options)
+    invoke_command("policy", "init", "first", *members, **options)
     signatures = [sign_proposal("first", name) for name in "ab"]
-    run_command("policy", "apply", "first", *signatures, chain=CHAIN_FILE)
+    invoke_command("policy", "apply", "first", *signatures, chain=CHAIN_FILE)
     options = {"service_id": PolicyChain.read(CHAIN_FILE).service_id, "policy": CHAIN_FILE}
     for name in "ab":
         config = f"{name}/silo.toml"
-        run_command("silo", "join", config=config, coordinator="http://unused.invalid", **options)
+        invoke_command(
+            "silo", "join", config=config, coordinator="http://unused.invalid", **options
+        )
 
 
 @pytest.mark.parametrize(
@@ -55,14 +57,14 @@ def consortium(tmp_path, monkeypatch):
 )
 def test_invalid_change_writes_no_proposal(flags, expected_code):
     with expect_error(expected_code):
-        run_command("policy", "propose", "next", *flags, chain=CHAIN_FILE)
+        invoke_command("policy", "propose", "next", *flags, chain=CHAIN_FILE)
     assert not Path("next").exists()
 
 
 def test_difference_shows_only_what_changes(capsys):
-    run_command("policy", "propose", "next", chain=CHAIN_FILE, suspend_member="c", quorum=1)
+    invoke_command("policy", "propose", "next", chain=CHAIN_FILE, suspend_member="c", quorum=1)
     capsys.readouterr()
-    run_command("policy", "diff", "next", chain=CHAIN_FILE)
+    invoke_command("policy", "diff", "next", chain=CHAIN_FILE)
     output = capsys.readouterr().out
     assert "- member 'c' state: active\n+ member 'c' state: suspended\n" in output
     assert "- quorum: 2\n+ quorum: 1\n" in output
@@ -71,18 +73,18 @@ def test_difference_shows_only_what_changes(capsys):
 
 def test_chain_grows_only_with_a_majority_for_the_same_proposal():
     for quorum, proposal in enumerate(("left", "right"), 1):
-        run_command("policy", "propose", proposal, chain=CHAIN_FILE, quorum=quorum)
+        invoke_command("policy", "propose", proposal, chain=CHAIN_FILE, quorum=quorum)
     first, other = sign_proposal("left", "a"), sign_proposal("right", "b")
     with expect_error("invalid_policy"):
-        run_command("policy", "apply", "left", first, first, chain=CHAIN_FILE)
+        invoke_command("policy", "apply", "left", first, first, chain=CHAIN_FILE)
     with expect_error("invalid_signature"):
-        run_command("policy", "apply", "left", first, other, chain=CHAIN_FILE)
+        invoke_command("policy", "apply", "left", first, other, chain=CHAIN_FILE)
     with expect_error("already_signed"):
         sign_proposal("left", "b")
     assert PolicyChain.read(CHAIN_FILE).version == 1
     second = sign_proposal("left", "b", "--supersede")
     for _ in range(2):
-        run_command("policy", "apply", "left", first, second, chain=CHAIN_FILE)
+        invoke_command("policy", "apply", "left", first, second, chain=CHAIN_FILE)
     assert PolicyChain.read(CHAIN_FILE).version == 2
 
 
@@ -90,7 +92,7 @@ def test_member_signs_only_a_policy_that_lists_its_keys_and_that_it_has_joined()
     create_member("unlisted", "a")
     with expect_error("unknown_member"):
         sign_proposal("first", "unlisted")
-    run_command("policy", "propose", "next", chain=CHAIN_FILE)
+    invoke_command("policy", "propose", "next", chain=CHAIN_FILE)
     with expect_error("not_joined"):
         sign_proposal("next", "c")
 
@@ -99,10 +101,10 @@ def test_output_never_replaces_a_chain_or_a_key():
     paths = [CHAIN_FILE, Path("a/member.key")]
     old_contents = [path.read_bytes() for path in paths]
     with expect_error("already_exists"):
-        run_command("policy", "propose", CHAIN_FILE, chain=CHAIN_FILE)
-    run_command("policy", "propose", "next", chain=CHAIN_FILE)
+        invoke_command("policy", "propose", CHAIN_FILE, chain=CHAIN_FILE)
+    invoke_command("policy", "propose", "next", chain=CHAIN_FILE)
     with expect_error("already_exists"):
-        run_command("policy", "sign", "next", config="a/silo.toml", output=paths[1])
+        invoke_command("policy", "sign", "next", config="a/silo.toml", output=paths[1])
     with expect_error("already_exists"):
-        run_command("silo", "renew", config="a/silo.toml", output=paths[1])
+        invoke_command("silo", "renew", config="a/silo.toml", output=paths[1])
     assert [path.read_bytes() for path in paths] == old_contents

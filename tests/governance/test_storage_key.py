@@ -7,7 +7,7 @@ from fedanswer.enclave.aggregator import keyring
 from fedanswer.governance.proposals import Proposal, review_proposal
 from fedanswer.protocol.policy import AttestedManifest
 from tests.consortium import MEASUREMENT, OTHER_MEASUREMENT, MemoryConsortium
-from tests.errors import expect_error
+from tests.support import expect_error
 
 
 @pytest.fixture

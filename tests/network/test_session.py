@@ -10,7 +10,7 @@ from fedanswer.crypto.keys import PrivateKeys
 from fedanswer.errors import FedanswerError
 from fedanswer.network.session import SESSION_LIFETIME_S, Session, SessionKind
 from tests.consortium import MEASUREMENT, OTHER_MEASUREMENT, MemoryConsortium
-from tests.errors import expect_error
+from tests.support import expect_error
 
 CONSORTIUM = MemoryConsortium()
 

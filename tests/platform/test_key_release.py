@@ -11,7 +11,7 @@ from pathlib import Path
 import pytest
 from msgspec.structs import replace
 
-from fedanswer import Client, SiloAdmin
+from fedanswer import Client
 from fedanswer.attestation.enclave import EnclaveClaims
 from fedanswer.cluster.processes import Supervisor
 from fedanswer.cluster.settings import Node
@@ -24,7 +24,8 @@ from fedanswer.platform.config import PlatformConfig, ReplicaConfig
 from fedanswer.protocol.encoding import encode_message
 from fedanswer.protocol.host_client import fetch_enclave_status
 from fedanswer.protocol.policy import PolicyChain
-from tests.platform.helpers import wait_until, write_altered_image
+from tests.platform.images import write_altered_image
+from tests.support import wait_for_link_errors
 
 SILOS = ["bank-a", "bank-b"]
 REPLICA = Node("replica-2", "replica")
@@ -56,15 +57,6 @@ def cluster(start_module_cluster):
 
 def get_key_file(cluster):
     return read_config(cluster.layout.get_config_file(REPLICA.platform), PlatformConfig).key_file
-
-
-def wait_for_link_errors(cluster, address, is_expected):
-    def list_errors():
-        for silo in SILOS:
-            links = SiloAdmin.from_config(cluster.get_silo_config_path(silo)).get_status().links
-            yield next(link.error for link in links if link.address == address)
-
-    wait_until(lambda: all(map(is_expected, list_errors())))
 
 
 class MockEnclave:

@@ -5,7 +5,6 @@ import os
 import signal
 import ssl
 import subprocess
-import sys
 import time
 from contextlib import contextmanager
 from pathlib import Path
@@ -19,12 +18,11 @@ from fedanswer.config import read_config, write_config
 from fedanswer.errors import FedanswerError
 from fedanswer.platform.config import PlatformConfig, ReplicaConfig
 from fedanswer.platform.replica import connect_to_platform, is_platform_listening, launch_replica
-from tests.platform.helpers import wait_until, write_altered_image
+from tests.platform.images import write_altered_image
+from tests.support import COMMAND, wait_until
 
-COMMAND = [sys.executable, "-m", "fedanswer"]
 
-
-def run_command(directory, arguments):
+def read_command_output(directory, arguments):
     return subprocess.check_output([*COMMAND, *arguments.split()], cwd=directory, text=True)
 
 
@@ -63,8 +61,8 @@ def directory(tmp_path_factory, image_file):
         image_file, directory / "probe.zip", "enclave/*/__main__.py", lambda _: probe.encode()
     )
     (directory / "policy.json").write_text("[]")
-    run_command(directory, "platform init .")
-    run_command(
+    read_command_output(directory, "platform init .")
+    read_command_output(
         directory,
         "replica init . --slot 0 --platform-socket platform.sock --image probe.zip "
         "--policy policy.json --store localhost:0 --aggregator localhost:0",
@@ -93,7 +91,7 @@ def test_quotes_carry_the_image_measurement_and_are_serial(directory, reports):
     first, second = (
         verify_document(bytes.fromhex(report["quote"]), roots, time.time()) for report in reports
     )
-    assert first.measurement == run_command(directory, "image measure probe.zip").strip()
+    assert first.measurement == read_command_output(directory, "image measure probe.zip").strip()
     assert (first.public_key, first.user_data) == (b"public key", b"user data")
     assert first.expires_at_s - first.issued_at_s == pytest.approx(900, abs=1)
     assert abs(first.issued_at_s - second.issued_at_s) >= 0.2
@@ -168,6 +166,6 @@ def test_invalid_launch_requests_are_refused(directory):
 def test_init_keeps_an_existing_key(directory):
     expected_key = (directory / "attestation-key.pem").read_bytes()
     with pytest.raises(subprocess.CalledProcessError) as raised:
-        run_command(directory, "platform init .")
+        read_command_output(directory, "platform init .")
     assert raised.value.returncode == 2
     assert (directory / "attestation-key.pem").read_bytes() == expected_key

@@ -1,4 +1,4 @@
-"""Bad input through the SDK and the command line gets a stable code, and harms nothing."""
+"""Bad input through the SDK and the command line gets a stable code, and changes no state."""
 
 import json
 import socket
@@ -18,8 +18,8 @@ from fedanswer.protocol.host_client import call_enclave
 from fedanswer.workload.canaries import encode_needles, scan_files
 from fedanswer.workload.grading import find_defect
 from fedanswer.workload.questions import create_question
-from tests.errors import expect_error
-from tests.promises.support import ASKER, CONSORTIUM, OWNER, run_command
+from tests.promises.support import ASKER, CONSORTIUM, OWNER
+from tests.support import expect_error, run_command
 
 QUESTION = create_question(CONSORTIUM, "canary", 0)
 BAD_QUESTIONS = [
@@ -31,7 +31,7 @@ BAD_QUESTIONS = [
 
 
 @pytest.fixture(autouse=True)
-def check_service_is_unharmed(cluster):
+def check_service_is_healthy(cluster):
     """Around each test: no process restarts, a saved answer stays, and all silos still answer."""
     with Client.from_profile(cluster.get_profile_path(ASKER)) as client:
         process_ids = [node.pids for node in cluster.get_status().nodes]

@@ -16,8 +16,8 @@ from fedanswer.config import parse_address
 from fedanswer.enclave.answering.scoring import score_batch
 from fedanswer.workload.canaries import encode_needles, scan_files, scan_process_memory
 from fedanswer.workload.questions import generate_questions
-from tests.platform.helpers import wait_until
 from tests.promises.support import ASKER, BYSTANDER, CONSORTIUM, DOCUMENT_COUNT, OWNER
+from tests.support import wait_until
 
 CANARY = CONSORTIUM.get_canary(0)
 CANARY_QUESTION = f"Who has seen account {CONSORTIUM.get_canary_account(0)}?"

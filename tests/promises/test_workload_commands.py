@@ -7,7 +7,8 @@ from msgspec.structs import replace
 
 from fedanswer.workload.grading import find_defect
 from fedanswer.workload.questions import create_question
-from tests.promises.support import ASKER, CONSORTIUM, DOCUMENT_COUNT, OWNER, run_command
+from tests.promises.support import ASKER, CONSORTIUM, DOCUMENT_COUNT, OWNER
+from tests.support import run_command
 
 CONSORTIUM_OPTIONS = ("--seed", CONSORTIUM.seed, "--silo-count", CONSORTIUM.silo_count)
 CHECK_OPTIONS = ("--silo-count", CONSORTIUM.silo_count, "--quorum", 2, "--daily-limit")

@@ -5,7 +5,7 @@ from hypothesis import strategies as st
 
 from fedanswer.protocol.encoding import LENGTH_BYTES, add_padding, remove_padding
 from fedanswer.protocol.framing import FRAME_HEADER, MAX_FRAME_BYTES, FrameParser
-from tests.errors import expect_error
+from tests.support import expect_error
 
 
 @given(st.lists(st.tuples(st.integers(0, 255), st.binary())), st.lists(st.integers(0, 200)))

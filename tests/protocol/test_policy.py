@@ -3,7 +3,7 @@ import pytest
 from fedanswer.crypto.keys import PrivateKeys
 from fedanswer.protocol.policy import PolicyChain
 from tests.consortium import MemoryConsortium
-from tests.errors import expect_error
+from tests.support import expect_error
 
 CONSORTIUM = MemoryConsortium()
 
@@ -38,10 +38,10 @@ def test_invalid_successor_is_rejected(options):
 
 
 def test_successor_is_authorized_by_the_old_roster():
-    impostors = MemoryConsortium()
-    overrides = {"members": impostors.chain.current.members}
+    outsiders = MemoryConsortium()
+    overrides = {"members": outsiders.chain.current.members}
     with expect_error("invalid_signature"):
-        CONSORTIUM.copy_chain().extend([CONSORTIUM.sign_successor(impostors.keys, overrides)])
+        CONSORTIUM.copy_chain().extend([CONSORTIUM.sign_successor(outsiders.keys, overrides)])
 
 
 def test_genesis_must_match_the_pinned_service_id():

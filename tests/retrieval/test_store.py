@@ -8,7 +8,6 @@ import time
 import msgspec
 import pytest
 
-from fedanswer.errors import FedanswerError
 from fedanswer.protocol.document import Document
 from fedanswer.retrieval import building, importing, merging, workers
 from fedanswer.retrieval.building import SegmentBuilder
@@ -17,6 +16,7 @@ from fedanswer.retrieval.types import ImportBatch, ImportCounts
 from fedanswer.text.planning import plan_question
 from tests.retrieval import support
 from tests.retrieval.support import find_ids, get_text, open_collection, search_plans
+from tests.support import expect_error, wait_until
 
 
 @pytest.fixture
@@ -40,10 +40,6 @@ def run_once_after(monkeypatch, method_name, action):
         return name
 
     monkeypatch.setattr(SegmentBuilder, method_name, run_method_and_action)
-
-
-def expect_error(code):
-    return pytest.raises(FedanswerError, check=lambda error: error.code == code)
 
 
 def test_upsert_replaces_by_id_and_survives_reopening(tmp_path):
@@ -92,10 +88,7 @@ def test_background_compaction_removes_an_old_deletion(collection, monkeypatch):
     monkeypatch.setattr(merging, "MAX_DELETION_AGE_S", 0)
     collection.add_documents([Document(str(index), "Wire.") for index in range(100)])
     collection.retract_documents(["0"])
-    deadline = time.monotonic() + 60
-    while collection.passage_count != 99:
-        assert time.monotonic() < deadline
-        time.sleep(0.01)
+    wait_until(lambda: collection.passage_count == 99, timeout_s=60)
 
 
 def test_retraction_during_import_wins(tmp_path, monkeypatch):

@@ -16,8 +16,7 @@ from msgspec.structs import replace
 from fedanswer import AsyncSiloAdmin, Client, FedanswerError, SiloAdmin
 from fedanswer.cli.main import run_command
 from fedanswer.config import write_config
-from tests.errors import expect_error
-from tests.platform.helpers import wait_until
+from tests.support import expect_error, wait_until
 
 PHONE = "4155550134"
 MEMBER = "the-first-" + "very-" * 20 + "long-bank"  # Its socket's path exceeds 108 bytes.

@@ -21,7 +21,7 @@ from fedanswer.silo.ledger import (
     encode_entry,
     split_entry,
 )
-from tests.errors import expect_error
+from tests.support import expect_error
 
 KEY = bytes(32)
 

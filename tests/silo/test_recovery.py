@@ -6,15 +6,13 @@ import os
 import shutil
 import signal
 import subprocess
-import sys
 from concurrent.futures import ThreadPoolExecutor
 
 import pytest
 
 from fedanswer import AsyncClient, AsyncSiloAdmin, Client, RefusalError, SiloAdmin
 from fedanswer.silo.admin.messages import MAX_BATCH_DOCUMENTS
-from tests.errors import expect_error
-from tests.platform.helpers import wait_until
+from tests.support import COMMAND, expect_error, wait_until
 
 DAILY_LIMIT = 180  # High enough that one query causes no top-up.
 BLOCK = DAILY_LIMIT // 20
@@ -147,7 +145,7 @@ def test_standby_fences_a_paused_predecessor(cluster, client, tmp_path):
     admin.retract_documents(DOCUMENT_IDS[:1])
     predecessor_pid = admin.get_status().pid
     os.kill(predecessor_pid, signal.SIGSTOP)
-    command = [sys.executable, "-m", "fedanswer", "silo", "run"]
+    command = [*COMMAND, "silo", "run"]
     command += ["--config", cluster.get_silo_config_path("standby")]
     assert "silo_running" in subprocess.run(command, capture_output=True, text=True).stderr
 

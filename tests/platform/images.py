@@ -1,14 +1,5 @@
-import time
 import zipfile
 from pathlib import PurePath
-
-
-def wait_until(predicate, timeout_s=120):
-    deadline_s = time.monotonic() + timeout_s
-    while not (result := predicate()):
-        assert time.monotonic() < deadline_s, f"no result within timeout_s={timeout_s}"
-        time.sleep(0.05)
-    return result
 
 
 def write_altered_image(image_file, output_file, pattern, transform):
