@@ -1,7 +1,7 @@
 """Ask real clusters about two public corpora, and compare the answers with a plain text search.
 
 ROBOCALLS_CSV is the transcripts of the NCSU Robocall Audio Dataset, with one silo per FTC letter.
-COMPLAINTS_CSV holds CFPB consumer complaints in a `narrative` column, dealt out to 120 silos.
+COMPLAINTS_CSV holds CFPB consumer complaints in a `narrative` column, split across 120 silos.
 """
 
 import argparse

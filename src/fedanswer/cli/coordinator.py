@@ -11,7 +11,7 @@ from fedanswer.coordinator.config import CoordinatorConfig
 from fedanswer.coordinator.server import Coordinator
 from fedanswer.logs import run_service
 
-app = create_app("Set up and run the untrusted front door.")
+app = create_app("Set up and run the untrusted request relay.")
 
 ConfigOption = Annotated[Path, typer.Option(help="The coordinator's TOML file.")]
 

@@ -20,7 +20,7 @@ COMMANDS = {
     "image": "Build and measure the enclave image.",
     "platform": "Set up and run the simulated enclave hardware.",
     "replica": "Set up and run one replica's enclaves.",
-    "coordinator": "Set up and run the untrusted front door.",
+    "coordinator": "Set up and run the untrusted request relay.",
     "workload": "Generate corpora and load, and check recorded histories.",
 }
 

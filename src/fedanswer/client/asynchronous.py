@@ -112,11 +112,11 @@ class AsyncClient:
             "wait_for_all": wait_for_all,
             "exclude_silos": exclude_silos if isinstance(exclude_silos, str) else [*exclude_silos],
         }
-        return await self._request_answer(_validate("ask", fields, Ask), investigator)
+        return await self._request_answer(_validate_argument("ask", fields, Ask), investigator)
 
     async def fetch(self, answer_id: str, *, investigator: str | None = None) -> Answer:
         """Return a saved answer to its asker, or to an auditor of the asker's member."""
-        answer_id = _validate("answer_id", answer_id, str).strip()[:MAX_ANSWER_ID_LENGTH]
+        answer_id = _validate_argument("answer_id", answer_id, str).strip()[:MAX_ANSWER_ID_LENGTH]
         return await self._request_answer(Fetch(answer_id), investigator)
 
     async def fetch_receipt(self, answer_id: str, *, investigator: str | None = None) -> bytes:
@@ -133,7 +133,7 @@ class AsyncClient:
     async def _request_answer(self, operation: Ask | Fetch, investigator: str | None) -> Answer:
         if investigator is None:
             investigator = self.credential.investigator
-        name: str = _validate("investigator", investigator, InvestigatorName)
+        name: str = _validate_argument("investigator", investigator, InvestigatorName)
         router = self._router = self._router or Router(self._profile, self._chain)
         async with self._window:
             result = await router.run_request(partial(self._send_request, operation, name))
@@ -178,7 +178,7 @@ class AsyncClient:
         return result, enclave.evidence
 
 
-def _validate(parameter: str, value: object, expected_type: type[T] | Any) -> T:
+def _validate_argument(parameter: str, value: object, expected_type: type[T] | Any) -> T:
     try:
         converted: T = msgspec.convert(value, expected_type)
         encode_message(converted)  # Rejects lone surrogates.

@@ -31,15 +31,17 @@ class CoordinatorApi:
 
     def fetch_directory(self, policy_version: int = 0, timeout_s: float = 2) -> Directory:
         """Return all enclaves, reachable or not, and the policies after `policy_version`."""
-        return self._call(f"directory?policy_version={policy_version}", None, Directory, timeout_s)
+        return self._send_request(
+            f"directory?policy_version={policy_version}", None, Directory, timeout_s
+        )
 
     def apply_policies(self, signed_policies: Sequence[SignedPolicy]) -> int:
         """Deliver policies to the reachable enclaves and return the newest version."""
-        return self._call("policies", msgspec.json.encode(signed_policies), int, 30)
+        return self._send_request("policies", msgspec.json.encode(signed_policies), int, 30)
 
     def create_storage_key(self) -> AttestedManifest:
         """Have an aggregator create the next storage key. It is unused until a policy holds it."""
-        return self._call("storage-key", b"", AttestedManifest, 300)
+        return self._send_request("storage-key", b"", AttestedManifest, 300)
 
     def _create_connection(self, url: SplitResult, timeout_s: float) -> HTTPConnection:
         """Unlike urllib, this tunnels plain HTTP too, and follows no coordinator's redirect."""
@@ -53,7 +55,9 @@ class CoordinatorApi:
         connection.set_tunnel(url.netloc, headers=headers)
         return connection
 
-    def _call(self, path: str, body: bytes | None, result_type: type[T], timeout_s: float) -> T:
+    def _send_request(
+        self, path: str, body: bytes | None, result_type: type[T], timeout_s: float
+    ) -> T:
         failures = []
         for url in self._urls:
             try:

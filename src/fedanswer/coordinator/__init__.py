@@ -1,1 +1,1 @@
-"""The untrusted front door. It holds no key and relays only ciphertext."""
+"""The untrusted entry point of clients. It holds no key and relays only ciphertext."""

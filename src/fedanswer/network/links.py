@@ -16,7 +16,7 @@ from fedanswer.protocol.framing import FrameConnection
 from fedanswer.protocol.launch import EnclaveRole
 
 TICK_INTERVAL_S = 1.0
-# Timeouts count ticks and not seconds, so a process that was paused does not blame its peers.
+# Timeouts count ticks and not seconds, so a pause of this process times out no peer.
 HEARTBEAT_TICKS = 3
 IDLE_TIMEOUT_TICKS = 10
 CONNECT_TIMEOUT_S = 3.0

@@ -194,7 +194,7 @@ class Session:
         elif kind == SessionKind.RELEASE:
             self._handle_release(decode_message(payload, Signed), now_s)
         elif self._unconfirmed:
-            self._establish(self._unconfirmed[0], now_s)
+            self._complete_handshake(self._unconfirmed[0], now_s)
             self._unconfirmed = self._expected_kind = None
 
     def _handle_hello(self, hello: Hello) -> None:
@@ -252,13 +252,13 @@ class Session:
         # The host can drop the unencrypted POLICIES frame, but not one that precedes application
         # messages in the session.
         self._send_newer_policies(self._chain.digests.index(release.policy_digest) + 1)
-        self._establish(peer, now_s)
+        self._complete_handshake(peer, now_s)
 
     def _check_same_peer(self, peer: Peer) -> None:
         if self.peer and peer.signing_key != self.peer.signing_key:
             raise VerificationError("peer_changed", "A renewal presented another signing_key")
 
-    def _establish(self, peer: Peer, now_s: float) -> None:
+    def _complete_handshake(self, peer: Peer, now_s: float) -> None:
         self._check_approval(peer, now_s)  # The policy or a veto may have changed since the offer.
         self.peer = peer
         self._keyed_at_s = now_s

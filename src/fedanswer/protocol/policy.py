@@ -110,7 +110,7 @@ class SignedPolicy(msgspec.Struct, frozen=True):
     signatures: dict[str, bytes]
 
 
-def _require(condition: bool, message: str) -> None:
+def _check_rule(condition: bool, message: str) -> None:
     if not condition:
         raise VerificationError("invalid_policy", message)
 
@@ -122,28 +122,28 @@ def validate_policy(body: bytes, previous: Policy | None) -> Policy:
     except (msgspec.DecodeError, ValueError) as error:
         raise VerificationError("invalid_policy", f"The policy is malformed: {error}") from None
     count = len(policy.members)
-    _require(len(policy.members_by_name) == count, "Two members have the same name")
+    _check_rule(len(policy.members_by_name) == count, "Two members have the same name")
     keys = {member.signing_key for member in policy.members}
-    _require(len(keys) == count, "Two members have the same signing_key")
-    _require(1 <= policy.quorum <= count, f"quorum={policy.quorum} is not in 1..{count}")
+    _check_rule(len(keys) == count, "Two members have the same signing_key")
+    _check_rule(1 <= policy.quorum <= count, f"quorum={policy.quorum} is not in 1..{count}")
     # Two majorities intersect, so the chain cannot fork unless a member signs both branches.
-    _require(
+    _check_rule(
         count // 2 < policy.signature_threshold <= count,
         f"signature_threshold={policy.signature_threshold} is not a majority of {count} members",
     )
     expected_version = previous.version + 1 if previous else 1
-    _require(
+    _check_rule(
         policy.version == expected_version,
         f"version={policy.version} differs from expected_version={expected_version}",
     )
     if previous:
-        _require(
+        _check_rule(
             policy.store_slot_count == previous.store_slot_count, "store_slot_count cannot change"
         )
     old_manifest, manifest = previous.key_manifest if previous else None, policy.key_manifest
     if manifest != old_manifest:
         # A manifest that was made under another policy could omit a key that answers depend on.
-        _require(
+        _check_rule(
             bool(previous and manifest and manifest.policy_digest == policy.previous_digest),
             "storage_key was not created under the preceding policy",
         )
@@ -164,7 +164,7 @@ class PolicyChain:
     @classmethod
     def from_genesis(cls, signed_policies: list[SignedPolicy]) -> Self:
         """Return the chain of whichever service the first policy founds."""
-        _require(bool(signed_policies), "The policy chain is empty")
+        _check_rule(bool(signed_policies), "The policy chain is empty")
         return cls(compute_digest(signed_policies[0].body).hex(), signed_policies)
 
     @classmethod
@@ -216,7 +216,7 @@ class PolicyChain:
         """Decode `body` and check everything about it as the next policy but its signatures."""
         previous = self.policies[-1] if self.policies else None
         policy = validate_policy(body, previous)
-        _require(
+        _check_rule(
             policy.previous_digest == self.digests[-1]
             if previous
             else compute_digest(body).hex() == self.service_id,
@@ -228,7 +228,7 @@ class PolicyChain:
             count = sum(
                 (member.name, member.encryption_key) in holders for member in policy.members
             )
-            _require(
+            _check_rule(
                 count >= manifest.threshold,
                 f"Only {count} members would hold a share of a storage key that needs "
                 f"{manifest.threshold}; remove fewer members and then rotate the key",
@@ -239,7 +239,7 @@ class PolicyChain:
         policy = self.validate_successor(signed.body)
         authority = self.policies[-1] if self.policies else policy
         signers = [member for member in authority.members if member.name in signed.signatures]
-        _require(
+        _check_rule(
             len(signers) >= authority.signature_threshold,
             f"signature_count={len(signers)} is below "
             f"signature_threshold={authority.signature_threshold}",

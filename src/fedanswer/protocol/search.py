@@ -4,7 +4,7 @@ Each is one numpy record whose dtype, and therefore size, depends only on the pu
 Both sides process whole columns, so the interpreter does no work per passage.
 """
 
-from collections.abc import Sequence
+from collections.abc import Iterator, Sequence
 from enum import IntEnum, IntFlag
 from functools import lru_cache
 from typing import Any, NamedTuple
@@ -14,13 +14,14 @@ import numpy as np
 from numpy.typing import NDArray
 
 from fedanswer.errors import RefusalError
+from fedanswer.protocol import findings
 
 TERM_CAPACITIES = (16, 64, 512)
 MAX_IDENTIFIERS = 64
 MAX_PHRASE_TERMS = 255
-PASSAGE_TEXT_BYTES = 704
+PASSAGE_TEXT_BYTES = findings.MAX_EXCERPT_BYTES
 PASSAGE_SENTENCES = 8
-REFERENCE_BYTES = 12
+REFERENCE_BYTES = findings.REFERENCE_BYTES
 NO_IDENTIFIER = 255
 MIN_DAY = -(2**31)
 MAX_DAY = 2**31 - 1
@@ -131,6 +132,17 @@ def get_reply_dtype(shape: BatchShape) -> np.dtype[Any]:
         ],
         align=True,
     )
+
+
+def locate_query_fields(
+    plans: Records, reply: Records, query_index: int
+) -> Iterator[tuple[str, Any]]:
+    """Yield each per-query field of `reply`, and the numpy index of `query_index` in that field."""
+    term_fields = ("passage_frequencies", "term_frequencies", "term_sentences")
+    columns = np.s_[..., slice(*plans["term_offsets"][query_index : query_index + 2])]
+    for name in reply.dtype.names or ():
+        if reply[name].ndim:
+            yield name, columns if name in term_fields else query_index
 
 
 def pack_plans(plans: Sequence[Plan], top_k: int) -> tuple[BatchShape, Records]:

@@ -11,7 +11,7 @@ from numpy.typing import NDArray
 
 from fedanswer.errors import UsageError
 from fedanswer.protocol.document import Disclosure, Document, DocumentType
-from fedanswer.protocol.search import BatchShape, PassageKind, Records
+from fedanswer.protocol.search import BatchShape, PassageKind, Records, locate_query_fields
 from fedanswer.retrieval.building import DOCUMENT_TYPES, SegmentBuilder
 from fedanswer.retrieval.engine import load_engine
 from fedanswer.retrieval.importing import Importer
@@ -30,7 +30,6 @@ from fedanswer.retrieval.warm_up import load_indexing_kernels, prepare_kernels
 from fedanswer.retrieval.workers import WorkerPool
 
 _REPEATED_SEARCH_TIMEOUT_S = 1.0
-_TERM_FIELDS = ("passage_frequencies", "term_frequencies", "term_sentences")
 
 
 class Collection:
@@ -127,12 +126,9 @@ class Collection:
                 return
             deadline = time.monotonic() + _REPEATED_SEARCH_TIMEOUT_S
             fresh = self.search(shape, plans, is_active, deadline, keywords)
-            for query_index in np.flatnonzero(is_active):
-                columns = np.s_[..., slice(*plans["term_offsets"][query_index : query_index + 2])]
-                for name in fresh.dtype.fields or ():
-                    if fresh[name].ndim:
-                        index = columns if name in _TERM_FIELDS else query_index
-                        reply[name][index] = fresh[name][index]
+            for query_index in np.flatnonzero(is_active).tolist():
+                for name, index in locate_query_fields(plans, reply, query_index):
+                    reply[name][index] = fresh[name][index]
             for name in ("passage_count", "total_length"):
                 reply[name] = max(reply[name], fresh[name])
 

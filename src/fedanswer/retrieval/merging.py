@@ -43,10 +43,10 @@ def choose_merge(sizes: Sequence[float], is_idle: bool) -> list[int]:
                 total += sizes[index]
         is_full = len(group) < len(order) - position
         if is_idle:
-            is_worthwhile = total >= 1.5 * sizes[largest] or total <= _SMALL_SIZE
+            should_merge = total >= 1.5 * sizes[largest] or total <= _SMALL_SIZE
         else:
-            is_worthwhile = total >= (2 if is_full else _MERGE_FACTOR) * sizes[largest]
-        if is_worthwhile and len(group) > 1:
+            should_merge = total >= (2 if is_full else _MERGE_FACTOR) * sizes[largest]
+        if should_merge and len(group) > 1:
             return group
     return []
 
@@ -83,7 +83,7 @@ class Merger:
         self._thread.start()
 
     def compact_segments(self) -> None:
-        """Finish all worthwhile merges, and rewrite every segment that has a deleted document."""
+        """Finish all eligible merges, and rewrite every segment that has a deleted document."""
         with self._hold_all_slots():
             while self._merge_views(self._claim_sources(is_idle=True)):
                 pass
@@ -210,7 +210,7 @@ class Merger:
         builder, documents = self._store.builder, np.flatnonzero(view.is_live)
         references = view.segment.columns.references.reshape(-1, 3)[documents]
         encoded = map(get_encoded_document, view.segment.read_records(documents.tolist()))
-        is_compressed = self._should_compress()  # Only such a large collection repays workers.
+        is_compressed = self._should_compress()  # Only this size amortizes worker start-up.
         with (
             self._workers.acquire_executor(self._process_count)
             if is_compressed

@@ -9,7 +9,6 @@ from fedanswer.workload.corpus import write_documents
 
 DEMO_MEMBER = "alder-bank"
 DEMO_QUESTION = "Which other members have seen account 7731-0045-9921 or phone (415) 555-0134?"
-DEMO_PATTERN_QUESTION = "Who has seen students recruited as mules through fake job adverts?"
 DEMO_MATCHING_SILOS = frozenset(["alder-bank", "birch-credit-union", "cedar-trust", "elm-savings"])
 
 _CASES = {

@@ -95,7 +95,7 @@ def summarize_history(history: Sequence[Event], unhealthy_silos: Collection[str]
 
     def compute_completeness(silos: set[str]) -> float:
         count = sum(contributions[silo] for silo in silos)
-        return _divide(count, count + sum(misses[silo] for silo in silos), 6)
+        return _compute_ratio(count, count + sum(misses[silo] for silo in silos), 6)
 
     cpu_ms: defaultdict[str, float] = defaultdict(float)
     for event in select_events(history, CpuTime):
@@ -109,7 +109,7 @@ def summarize_history(history: Sequence[Event], unhealthy_silos: Collection[str]
     )
     return Report(
         query_count=len(asks),
-        right_answers_per_s=_divide(sum(map(math.isfinite, latencies_s)), elapsed_s, 1),
+        right_answers_per_s=_compute_ratio(sum(map(math.isfinite, latencies_s)), elapsed_s, 1),
         p50_ms=compute_percentile_ms(latencies_s, 50),
         p99_ms=compute_percentile_ms(latencies_s, 99),
         max_ms=compute_percentile_ms(latencies_s, 100),
@@ -123,8 +123,8 @@ def summarize_history(history: Sequence[Event], unhealthy_silos: Collection[str]
         completeness=compute_completeness(all_silos),
         healthy_completeness=compute_completeness(all_silos - {*stopped_silos, *unhealthy_silos}),
         most_missed_silos=dict(misses.most_common(5)),
-        member_recall=_divide(found_count, expected_count, 6),
-        member_precision=_divide(found_count, found_count + extra_count, 6),
+        member_recall=_compute_ratio(found_count, expected_count, 6),
+        member_precision=_compute_ratio(found_count, found_count + extra_count, 6),
         wrong_answers=dict(Counter(defects)),
         refusals=_count_errors(asks),
         refusal_max_ms=_compute_duration_ms([ask for ask in asks if ask.error], 100),
@@ -134,12 +134,14 @@ def summarize_history(history: Sequence[Event], unhealthy_silos: Collection[str]
         retraction_p99_ms=_compute_duration_ms(
             [each for each in retractions if not each.error], 99
         ),
-        cpu_ms_per_query=_divide(service_cpu_ms or math.nan, len(asks), 2),
-        cpu_ms_per_query_by_role={role: _divide(cpu_ms[role], len(asks), 2) for role in cpu_ms},
+        cpu_ms_per_query=_compute_ratio(service_cpu_ms or math.nan, len(asks), 2),
+        cpu_ms_per_query_by_role={
+            role: _compute_ratio(cpu_ms[role], len(asks), 2) for role in cpu_ms
+        },
     )
 
 
-def _divide(numerator: float, denominator: float, digit_count: int) -> float:
+def _compute_ratio(numerator: float, denominator: float, digit_count: int) -> float:
     return round(numerator / denominator, digit_count) if denominator else math.nan
 
 
