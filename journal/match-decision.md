@@ -4,11 +4,13 @@ Every silo returns its best three passages whether or not they are relevant, so 
 rule, 40% of the IDF weight of the known terms, matched 59-72% of the unanswerable questions of the scheme sets, and
 kept 0.66 of central nDCG on SciFact. Figures are recall/precision in percent on the tuning split, in one process.
 
-## The chosen rule
+## The first rule
+
+[Deciding from the agreement among passages](shared-parts.md) replaced its thresholds.
 
 Evidence is linear in four features of the passage alone: the squared term weight that it holds in the question's
 best run of 14 terms, that weight's share, the share of all terms, and its length. Evidence 1 matches, and 0.71
-matches if two silos reach 1. `experiments/match_rules.py` reruns this comparison (measured with 12-term runs):
+matches if two silos reach 1. This comparison used 12-term runs:
 
 | Rule | Reworded schemes | Their narratives | Robocalls | Composites | Unplanted schemes matched |
 |---|---|---|---|---|---|
