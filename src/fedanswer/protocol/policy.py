@@ -12,6 +12,7 @@ from fedanswer.errors import VerificationError
 from fedanswer.protocol.encoding import Bytes32, compute_digest, decode_message
 from fedanswer.protocol.signatures import Signed, verify_signature
 
+MAX_TOP_K = 10
 MAX_MEMBERS = 2000
 
 # A name is used as a directory name, a metric label and the first half of MEMBER/INVESTIGATOR.
@@ -74,7 +75,7 @@ class Policy(msgspec.Struct, frozen=True, kw_only=True, dict=True, forbid_unknow
     platform_roots: Annotated[tuple[bytes, ...], msgspec.Meta(min_length=1)]
     store_slot_count: Annotated[int, msgspec.Meta(ge=1, le=15)]
     quorum: int
-    top_k: Annotated[int, msgspec.Meta(ge=1, le=10)] = 3
+    top_k: Annotated[int, msgspec.Meta(ge=1, le=MAX_TOP_K)] = 3
     grace_period_ms: Annotated[int, msgspec.Meta(ge=1, le=2500)] = 250
     max_deadline_ms: Annotated[int, msgspec.Meta(ge=100, le=2500)] = 2500
     minimum_daily_limit: Annotated[int, msgspec.Meta(ge=0)]

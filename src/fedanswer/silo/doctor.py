@@ -15,8 +15,7 @@ from fedanswer.errors import FedanswerError
 from fedanswer.silo.config import SiloConfig
 from fedanswer.silo.gate import MAX_CLOCK_DIFFERENCE_S
 from fedanswer.silo.inspection import inspect_enclaves
-from fedanswer.silo.membership import find_own_member
-from fedanswer.silo.trust import TrustDirectory
+from fedanswer.silo.membership import read_membership
 
 MIN_FREE_BYTES = 256 * 2**20
 STATUS_TIMEOUT_S = 5.0
@@ -39,8 +38,7 @@ def _check_keys(config: SiloConfig) -> Problems:
 
 
 def _check_membership(config: SiloConfig) -> Problems:
-    policy = TrustDirectory(config.trust_directory).read_chain(config.get_service_id()).current
-    member = find_own_member(policy, config.member, PrivateKeys.read(config.key_file))
+    policy, member = read_membership(config)
     if time.time() >= policy.expires_at_s:
         yield f"policy_version={policy.version} has expired", "Have the members sign a new policy"
     if not member.is_active(time.time()):

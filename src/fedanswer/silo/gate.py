@@ -4,11 +4,10 @@ from fedanswer.errors import ProtocolError
 from fedanswer.protocol.answer import Outcome
 from fedanswer.protocol.encoding import decode_message
 from fedanswer.protocol.fanout import MAX_BATCH_QUERIES, SearchBatch
-from fedanswer.protocol.policy import PolicyChain
+from fedanswer.protocol.policy import MAX_TOP_K, PolicyChain
 from fedanswer.protocol.search import TERM_CAPACITIES, get_plans_dtype
 
 MAX_CLOCK_DIFFERENCE_S = 60
-MAX_TOP_K = 10
 POLICY_PROPAGATION_S = 3.0
 TICK_INTERVAL_S = 1.0
 MIN_STALL_S = 1.25 * TICK_INTERVAL_S

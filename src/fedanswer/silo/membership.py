@@ -74,10 +74,15 @@ def find_own_member(policy: Policy, name: str, keys: PrivateKeys) -> Member:
     return member
 
 
+def read_membership(config: SiloConfig) -> tuple[Policy, Member]:
+    """Return the newest policy in `config.trust_directory`, and this member's entry in it."""
+    policy = TrustDirectory(config.trust_directory).read_chain(config.get_service_id()).current
+    return policy, find_own_member(policy, config.member, PrivateKeys.read(config.key_file))
+
+
 def create_renewal(config: SiloConfig, registered_until_s: int, contact: str | None) -> Member:
     """Return this member's roster entry with `registered_until_s`, and `contact` if given."""
-    policy = TrustDirectory(config.trust_directory).read_chain(config.get_service_id()).current
-    member = find_own_member(policy, config.member, PrivateKeys.read(config.key_file))
+    _, member = read_membership(config)
     changes = {"registered_until_s": registered_until_s, "contact": contact or member.contact}
     return _validate_fields(msgspec.structs.asdict(member) | changes, Member)
 

@@ -22,7 +22,7 @@ from fedanswer.network.links import Link
 from fedanswer.protocol.answer import Outcome
 from fedanswer.protocol.encoding import encode_message
 from fedanswer.protocol.fanout import REPLY_HEADER, FanoutKind, SearchBatch
-from fedanswer.protocol.search import Records, get_plans_dtype, get_reply_dtype
+from fedanswer.protocol.search import Records, get_plans_dtype, get_reply_dtype, locate_query_fields
 from fedanswer.retrieval.collection import Collection
 from fedanswer.silo.gate import Gate
 from fedanswer.silo.inline_budget import InlineBudget
@@ -35,8 +35,6 @@ WORKER_THREAD_COUNT = 8
 MAX_UNSENT_BYTES = 8 * 2**20
 POLL_INTERVAL_S = 0.001
 ERROR_LOG_INTERVAL_S = 10.0
-
-_TERM_FIELDS = ("passage_frequencies", "term_frequencies", "term_sentences")
 
 
 @dataclass(slots=True, eq=False)
@@ -51,10 +49,8 @@ class _Job:
 
 def clear_query(plans: Records, reply: Records, query_index: int, outcome: Outcome) -> None:
     """Erase everything that `reply` says about one query."""
-    columns = np.s_[..., slice(*plans["term_offsets"][query_index : query_index + 2])]
-    for name in reply.dtype.names or ():
-        if reply[name].ndim:
-            reply[name][columns if name in _TERM_FIELDS else query_index] = 0
+    for name, index in locate_query_fields(plans, reply, query_index):
+        reply[name][index] = 0
     reply["outcomes"][query_index] = outcome
 
 

@@ -47,7 +47,9 @@ def serve_admin(silo: Silo) -> AbstractAsyncContextManager[None]:
     temporary_path.chmod(PRIVATE_MODE)
     listener.listen(socket.SOMAXCONN)
     temporary_path.replace(path)
-    return serve_connections(listener, lambda peer: _RequestHandler(silo, loop, peer).respond())
+    return serve_connections(
+        listener, lambda peer: _RequestHandler(silo, loop, peer).handle_request()
+    )
 
 
 def _decode_reference(reference: str) -> bytes:
@@ -68,7 +70,7 @@ class _RequestHandler:
         self._tokens: set[bytes] = set()
         self._input_error: Exception | None = None
 
-    def respond(self) -> None:
+    def handle_request(self) -> None:
         try:
             request = decode_message(receive_frame(self._connection), messages.Request)
             self._send_result(self._execute_command(request.command))
