@@ -2,7 +2,7 @@
 
 ## Problem
 
-A third author wrote `experiments/code_words/set1.toml` before reading the analyzer. It lost 9% of
+`experiments/code_words/set1.toml` was written without reading the analyzer, which lost 9% of
 the holders of an invented word: in `tuojltmz wire transfer` the two common words outweighed the
 only one that mattered, and `documents containing rijqgydz` matched five members on `documents`.
 

@@ -62,4 +62,5 @@ differences, so this does not show that a quiet deployment leaks nothing.
   unverified. That commit gives all local silos one shared CPU share, which could starve them on a busy
   machine; this cause was not confirmed.
 - Whether the latency misses are due only to contention needs a run on a quiet machine.
-- Not covered here: real power loss, midnight and clock faults, forged policies, and malformed silo replies.
+- Not covered here: real power loss, midnight and clock faults. Forged policies and malformed silo replies are
+  tested in `tests/promises/`, but not under load.

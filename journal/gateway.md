@@ -2,7 +2,7 @@
 
 ## Server
 
-The design named FastAPI. Requests and answers are already msgspec structs and the SDK already loads
+The first candidate was FastAPI. Requests and answers are already msgspec structs and the SDK already loads
 aiohttp, so FastAPI would have needed a second, pydantic definition of each. Importing it and uvicorn
 also adds 0.3-0.4 CPU seconds. It was not built. One table of operations drives aiohttp's routing,
 validation and the OpenAPI description, and a test validates a real response of each operation

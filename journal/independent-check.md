@@ -1,6 +1,6 @@
 # Independent check of the promises
 
-The project's own checker shares its authors' assumptions. A reviewer who wrote none of the product
+The project's own checker shares the product's assumptions. A model that wrote none of the product
 listed the promises, wrote a second recorder and checker, and read the trusted code.
 
     .venv/bin/python -m benchmarks.independent OUTPUT_DIRECTORY [SCENARIO]...
@@ -90,7 +90,7 @@ Node outages include each cluster's final stop.
 | 14 | 81 right answers, asked within 1.1 s while two wiped replicas of five restarted, took 3 to 6.9 s | `deadline` | Open |
 
 Finding 12 is a conflict between two rules: quote near-duplicates once, and spread ten excerpts over
-the members. Grouping only in the text would satisfy both. The reviewer first called it a regression.
+the members. Grouping only in the text would satisfy both. It was first misjudged as a regression.
 The corpus now has distinct documents under the same assertion, and a second reader accepted that.
 
 During finding 14 the machine stalled: the two other clusters went from 0.1 s to 1.3 s and 1.4 s. That
@@ -104,8 +104,8 @@ The review is of 11fe0b7 and of the fixes of findings 1 to 4.
 | Specification | Result |
 |---|---|
 | RFC 9180 | Library HPKE in base mode, with a distinct `info` per purpose. A session key is bound to its sender and the enclave's nonce, and signed. No fault found. |
-| RFC 9052, Nitro | The `Sig_structure`, pinned algorithm, chain, expiry and debug check are right. Two small deviations: a tagged COSE_Sign1 is rejected, and the leaf's `digitalSignature` key usage is not required. |
-| OpenID Connect Core | State, nonce, PKCE, issuer, audience and expiry are checked. Unsigned tokens are rejected even if the provider advertises `none`, against the reviewer's guess. |
+| RFC 9052, Nitro | The `Sig_structure`, pinned algorithm, chain, expiry and debug check are right. Two small deviations, both since fixed: a tagged COSE_Sign1 was rejected, and the leaf's `digitalSignature` key usage was not required. |
+| OpenID Connect Core | State, nonce, PKCE, issuer, audience and expiry are checked. Unsigned tokens are rejected even if the provider advertises `none`, contrary to the first guess. |
 | `fsync`, SQLite | Data is synced before its acknowledgment, and a new file's directory too. The store rewrites pages after a failed sync. The catalog uses WAL with `synchronous = FULL`. No fault found. |
 
 The three faults that could stop the whole service (1, 2 and 4) were all unbounded fields from an

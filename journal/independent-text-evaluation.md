@@ -2,7 +2,7 @@
 
 ## Problem
 
-The analyzer scored 99.9% on identifiers with its author's ten phrasings. Members write other ones.
+The analyzer scored 99.9% on identifiers with the ten phrasings written alongside it. Members write other ones.
 
 ## Method
 

@@ -8,7 +8,7 @@ start collects its replies, what a superseded store does, and how a lagging stor
 
 ## A cold start needs more than discarding superseded replies
 
-The design lets a store recover from all other slots, recovering ones included. If only the replies
+That protocol lets a store recover from all other slots, recovering ones included. If only the replies
 of superseded incarnations are discarded, this order leaves one copy of a saved record among five
 voting stores, although no more than two are ever damaged at once:
 

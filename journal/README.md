@@ -1,0 +1,39 @@
+# Journal
+
+One entry per design decision: the problem, the options with their figures, and what failed. Figures are of
+the commit at which they were measured; [performance](../docs/performance.md) and [quality](../docs/quality.md)
+have the current ones. Rejected designs are runnable under [experiments/](experiments/).
+
+| Area | Entry | Subject |
+|---|---|---|
+| Trust | [measured-launch](measured-launch.md) | Measuring and confining a Python enclave |
+| | [link-handshake](link-handshake.md) | One attested handshake for every link, with one quote per boot |
+| | [storage-key-and-revocation](storage-key-and-revocation.md) | Where the key manifest and revoked investigators are stored |
+| Store | [store-recovery](store-recovery.md) | Recovery from empty, old and cloned disks, and silo fencing |
+| | [store-disk-format](store-disk-format.md) | A log whose start-up time does not depend on its record count |
+| Silo | [release-quota](release-quota.md) | Daily limits that survive a lost disk |
+| | [silo-ledger](silo-ledger.md) | Commutative ledger entries, and recognizing a repeated import |
+| | [release-log](release-log.md) | The cost of syncing each release before its reply |
+| | [release-path](release-path.md) | Searching on a thread or on the event loop |
+| | [import-identity](import-identity.md) | IDs for records that have none |
+| | [import-parsing](import-parsing.md) | Parsing speed, and ambiguous input |
+| Retrieval | [retrieval-engine](retrieval-engine.md) | 400 searches a second on 20 million documents |
+| | [document-store](document-store.md) | Storing documents in the index's segments |
+| | [hybrid-retrieval](hybrid-retrieval.md) | What embeddings gain, and why they are off by default |
+| Text | [analyzer-speed](analyzer-speed.md) | Analyzing 10,000 documents a second on one core |
+| | [identifier-matching](identifier-matching.md) | Matching identifiers and names across formats |
+| | [code-words](code-words.md) | When a rare word or a short code restricts a search |
+| | [independent-text-evaluation](independent-text-evaluation.md) | The analyzer on phrasings that it was not built from |
+| Answers | [rescoring](rescoring.md) | One score scale for all silos, and the size of a record |
+| | [match-decision](match-decision.md) | Deciding which members match a pattern |
+| | [shared-parts](shared-parts.md) | Comparing a passage with the other silos' passages |
+| Service | [failover-and-overload](failover-and-overload.md) | Client failover and load shedding |
+| | [gateway](gateway.md) | The web server, sign-in, history and highlights |
+| | [local-cluster](local-cluster.md) | Starting and reopening 130 processes with one command |
+| | [deployment](deployment.md) | Running the operator guide as a test |
+| Speed | [baseline](baseline.md) | The commit that later speed is compared with |
+| | [throughput](throughput.md) | What each change gained on ten CPUs |
+| | [start-up](start-up.md) | Start-up time and idle memory |
+| Verification | [workload](workload.md) | A generated workload whose right answers are known |
+| | [fault-campaign](fault-campaign.md) | Eleven fault scenarios under load, and the requirements missed |
+| | [independent-check](independent-check.md) | A second recorder and checker of the promises, and its findings |
