@@ -27,3 +27,13 @@ def test_share_falls_on_a_slow_link_with_idle_cpu_and_recovers():
     for now_s in range(11, 31):
         controller.update_share(now_s, 0, is_slow=False)
     assert controller.share == 1
+
+
+def test_stall_outlasts_its_batch_until_another_succeeds():
+    stage = Stage()
+    stage.start_batch("expired", 10.0)
+    stage.finish_batch("expired", 12.5, has_succeeded=False)
+    assert stage.is_stalled(15.0)
+    stage.start_batch("answered", 15.0)
+    stage.finish_batch("answered", 15.1, has_succeeded=True)
+    assert not stage.is_stalled(15.1)

@@ -77,7 +77,7 @@ class Route:
         async with self._attestation_lock:
             is_current = self._verified_version >= max(minimum_version, self._chain.version)
             if not (self._enclave and is_current and time.time() < self._verified_until_s):
-                self._enclave = await self._attest()
+                self._enclave = await self._verify_evidence()
             return self._enclave
 
     async def send_request(self, kind: HostKind, payload: bytes = b"") -> bytes:
@@ -110,7 +110,7 @@ class Route:
                 return True
         return False
 
-    async def _attest(self) -> VerifiedEnclave:
+    async def _verify_evidence(self) -> VerifiedEnclave:
         chain, profile = self._chain, self._profile
         status = decode_message(await self.send_request(HostKind.STATUS), EnclaveStatus)
         if status.policy_version != chain.version:

@@ -151,7 +151,7 @@ class _Failover:
 
     async def run(self) -> Result:
         try:
-            while self._advance(time.monotonic()):
+            while self._update_attempts(time.monotonic()):
                 await self._wait_for_change()
                 for task in [task for task in self._running if task.done()]:
                     route, result = self._running.pop(task), task.result()
@@ -186,7 +186,7 @@ class _Failover:
         if self._refusal is None or refusal.code == "quorum_not_met":  # The most specific cause.
             self._refusal = refusal
 
-    def _advance(self, now_s: float) -> bool:
+    def _update_attempts(self, now_s: float) -> bool:
         """Start another attempt if one is needed, and return whether to keep waiting."""
         remaining_s = self._started_at_s + DEADLINE_S - now_s
         routes = self._running.values()
@@ -198,7 +198,8 @@ class _Failover:
             remaining_s >= (0 if may_run_late else MIN_ATTEMPT_S)
         )
         if not may_start:
-            return bool(routes) and remaining_s > 0 and not self._refusal
+            is_cause_known = self._refusal is not None and self._refusal.code == "quorum_not_met"
+            return bool(routes) and remaining_s > 0 and not is_cause_known
         route = self._router.choose_route(self._tried, now_s)
         # Hedging to another unhealthy aggregator would only multiply the load and the charges.
         if route and (not routes or (route.is_healthy and len(routes) < MAX_CONCURRENT_ATTEMPTS)):

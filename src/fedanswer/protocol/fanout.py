@@ -10,7 +10,6 @@ from fedanswer.protocol.search import BatchShape
 from fedanswer.protocol.signatures import Signed
 
 MAX_BATCH_QUERIES = 64
-KEYWORD_BYTES_PER_TERM = 12
 
 REPLY_HEADER = struct.Struct("<Q")  # batch_id
 

@@ -17,6 +17,7 @@ from fedanswer.errors import RefusalError
 from fedanswer.protocol import findings
 
 TERM_CAPACITIES = (16, 64, 512)
+KEYWORD_BYTES_PER_TERM = 12
 MAX_IDENTIFIERS = 64
 MAX_PHRASE_TERMS = 255
 PASSAGE_TEXT_BYTES = findings.MAX_EXCERPT_BYTES

@@ -7,7 +7,14 @@ from datetime import date
 from functools import lru_cache
 
 from fedanswer.errors import RefusalError
-from fedanswer.protocol.search import MAX_DAY, MAX_IDENTIFIERS, MIN_DAY, TERM_CAPACITIES, Plan
+from fedanswer.protocol.search import (
+    KEYWORD_BYTES_PER_TERM,
+    MAX_DAY,
+    MAX_IDENTIFIERS,
+    MIN_DAY,
+    TERM_CAPACITIES,
+    Plan,
+)
 from fedanswer.text import vocabulary
 from fedanswer.text.dates import extract_date_filters, has_period
 from fedanswer.text.filing import remove_filing_statements
@@ -29,7 +36,6 @@ from fedanswer.text.vocabulary import WordClass, classify_word
 
 MAX_QUESTION_LENGTH = 30_000
 MAX_QUESTION_WORDS = 3_000
-KEYWORD_BYTES_PER_TERM = 12
 
 _EPOCH_ORDINAL = date(1970, 1, 1).toordinal()
 _WORD = re.compile(r"[^\W_]+")

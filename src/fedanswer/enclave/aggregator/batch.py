@@ -14,11 +14,10 @@ from fedanswer.protocol.answer import Outcome
 from fedanswer.protocol.boot import Boot
 from fedanswer.protocol.encoding import encode_message
 from fedanswer.protocol.fanout import (
-    KEYWORD_BYTES_PER_TERM,
     SearchBatch,
 )
 from fedanswer.protocol.policy import Policy
-from fedanswer.protocol.search import get_reply_dtype, pack_plans
+from fedanswer.protocol.search import KEYWORD_BYTES_PER_TERM, get_reply_dtype, pack_plans
 
 METADATA_BLOCK_BYTES = 256
 

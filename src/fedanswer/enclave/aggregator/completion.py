@@ -76,7 +76,7 @@ class BatchCompleter:
         self._rule = rule
         self._measurement = measurement
 
-    async def complete(self, store: StoreClient, keys: list[bytes]) -> bool:
+    async def complete_queries(self, store: StoreClient, keys: list[bytes]) -> bool:
         """Fill `completions`, and return whether every save succeeded."""
         try:
             while indexes := self._list_answerable():

@@ -201,9 +201,11 @@ class FanOut:
             # arrived in time before it declares their silos late.
             loop = asyncio.get_running_loop()
             delay_s = batch.deadline.expires_at_s - now_s
-            batch.timer = loop.call_later(delay_s, loop.call_later, 0.001, self._expire, batch)
+            batch.timer = loop.call_later(
+                delay_s, loop.call_later, 0.001, self._handle_timeout, batch
+            )
 
-    def _expire(self, batch: Batch) -> None:
+    def _handle_timeout(self, batch: Batch) -> None:
         if batch.deadline.batch_id in self.batches:
             self._await_deadline(batch)
 

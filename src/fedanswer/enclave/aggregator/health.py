@@ -10,6 +10,8 @@ MAX_SHARE_INCREASE = 0.01
 SLOW_STAGE_S = 0.15
 STALL_TIMEOUT_S = 0.7
 MAX_STAGE_S = 1.2
+# A cut-off aggregator that clients have left has no batches, and its links take 10 s to time out.
+FAILURE_HOLD_S = 9.0
 
 
 class Stage:
@@ -18,6 +20,7 @@ class Stage:
     def __init__(self) -> None:
         self.started_at_s: dict[Hashable, float] = {}
         self._succeeded_at_s = 0.0
+        self._stalled_until_s = 0.0
         self.last_duration_s = 0.0
         self._max_duration_s = 0.0
 
@@ -29,9 +32,14 @@ class Stage:
             self._max_duration_s = max(self._max_duration_s, now_s - started_at_s)
             if has_succeeded:
                 self._succeeded_at_s, self.last_duration_s = now_s, now_s - started_at_s
+                self._stalled_until_s = 0.0
+            elif now_s - max(started_at_s, self._succeeded_at_s) > STALL_TIMEOUT_S:
+                self._stalled_until_s = now_s + FAILURE_HOLD_S
 
     def is_stalled(self, now_s: float) -> bool:
         """Return whether batches wait and none succeeds, or only too late to be of use."""
+        if now_s < self._stalled_until_s:
+            return True
         age_s = self._get_oldest_age_s(now_s)
         return min(age_s, now_s - self._succeeded_at_s) > STALL_TIMEOUT_S or age_s > MAX_STAGE_S
 

@@ -259,7 +259,7 @@ class Aggregator:
         self._save_stage.start_batch(batch, time.monotonic())
         self._unsaved_count += len(batch.queries)
         completer = BatchCompleter(batch, rule, self._enclave.measurement)
-        has_succeeded = await completer.complete(self._store, self._key_manager.keys)
+        has_succeeded = await completer.complete_queries(self._store, self._key_manager.keys)
         self._unsaved_count -= len(batch.queries)
         now_s = time.monotonic()
         self._save_stage.finish_batch(batch, now_s, has_succeeded)
