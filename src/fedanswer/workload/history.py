@@ -73,6 +73,7 @@ class Retraction(Operation):
 
     silo: str
     references: list[str] = msgspec.field(default_factory=list)
+    is_cleanup: bool = False  # Sent to all silos at once, after the load's last scheduled request.
 
 
 class Usage(Operation):

@@ -196,8 +196,8 @@ class _Worker:
         return admin, deque(document.id for document in documents)
 
     async def _send_retractions(self, admin: AsyncSiloAdmin, document_ids: deque[str]) -> None:
-        async def send_retraction(*selected_ids: str) -> None:
-            self.record(await operations.retract_documents(admin, selected_ids))
+        async def send_retraction(document_id: str) -> None:
+            self.record(await operations.retract_documents(admin, [document_id]))
 
         async with asyncio.TaskGroup() as tasks:
             random = Random(f"{self.load.stream_seed}/{admin.member}")
@@ -205,5 +205,5 @@ class _Worker:
                 if document_ids:
                     tasks.create_task(send_retraction(document_ids.popleft()))
         if document_ids:  # They would outrank the next run's documents.
-            await send_retraction(*document_ids)
+            self.record(await operations.retract_documents(admin, document_ids, is_cleanup=True))
         self.record(await operations.read_usage(admin))

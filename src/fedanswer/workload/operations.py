@@ -59,9 +59,11 @@ async def fetch_answer(
     return fetch
 
 
-async def retract_documents(admin: AsyncSiloAdmin, document_ids: Sequence[str]) -> Retraction:
+async def retract_documents(
+    admin: AsyncSiloAdmin, document_ids: Sequence[str], *, is_cleanup: bool = False
+) -> Retraction:
     """Retract `document_ids`."""
-    async with _observe_operation(retraction := Retraction(admin.member)):
+    async with _observe_operation(retraction := Retraction(admin.member, is_cleanup=is_cleanup)):
         retraction.references = (await admin.retract_documents(document_ids)).references
     return retraction
 

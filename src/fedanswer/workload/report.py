@@ -49,6 +49,7 @@ class Report(msgspec.Struct):
     fetch_p99_ms: float
     retraction_errors: dict[str, int]
     retraction_p99_ms: float
+    cleanup_retraction_max_ms: float
     cpu_ms_per_query: float
     cpu_ms_per_query_by_role: dict[str, float]
 
@@ -132,7 +133,10 @@ def summarize_history(history: Sequence[Event], unhealthy_silos: Collection[str]
         fetch_p99_ms=_compute_duration_ms([each for each in fetches if not each.error], 99),
         retraction_errors=_count_errors(retractions),
         retraction_p99_ms=_compute_duration_ms(
-            [each for each in retractions if not each.error], 99
+            [each for each in retractions if not each.error and not each.is_cleanup], 99
+        ),
+        cleanup_retraction_max_ms=_compute_duration_ms(
+            [each for each in retractions if not each.error and each.is_cleanup], 100
         ),
         cpu_ms_per_query=_compute_ratio(service_cpu_ms or math.nan, len(asks), 2),
         cpu_ms_per_query_by_role={
