@@ -107,6 +107,8 @@ class Router:
         # After a restart or a partial partition, one aggregator can miss silos that others reach.
         fewest = min(route.health.disconnected_silo_count for route in candidates)
         candidates = [r for r in candidates if r.health.disconnected_silo_count == fewest]
+        if excluded:  # All of a failed aggregator's requests retry at once, too many for one other.
+            return random.choice(candidates)
         previous = None
         for route in candidates:
             if route.aggregator != previous and random.random() < route.health.traffic_share:
