@@ -45,9 +45,39 @@ machine at 20 queries/s, none of 160 answers was complete. With a session for ea
 Each silo has its own session again, and keeps `SCHED_BATCH`. On an idle machine that costs 15%: 891, 1,039 and 1,035
 queries/s in a closed loop, against 1,068, 1,240 and 1,215 in alternating runs.
 
+## The second comparison
+
+Between the two, each silo got its own session, answering became cheaper, and the scheduler began to keep at most two
+batches in flight when silos are slow. These changes were not measured separately.
+
+| Commit | Closed loop, queries/s | Sustained | OpenSearch | Ratio | CPU ms a query | p99, ms |
+|---|---|---|---|---|---|---|
+| `cae3c2a` | 693 to 809 | 645, 728, 624 | 362, 353, 347 | 1.8x, 2.1x, 1.8x | 9.7, 8.3, 9.5 | 468, 790, 849 |
+| `507e35f` | 914, 993, 982 | 823, 795, 884 | 400, 401, 370 | 2.1x, 2.0x, 2.4x | 9.1, 9.6, 8.4 | 942, 508, 781 |
+
+Sphinx used another 10 CPUs during the first row, and test suites used the other 12 during the second, so the ratios
+compare better than the rates. In the second row's first run, a test also shared OpenSearch's CPUs for the last 10 s,
+which probably explains its p99 of 481 ms, and a planning benchmark used one of the 20 CPUs for about 3 s.
+
+## The retraction p99 measured the load generator
+
+`cluster_load` reported a retraction p99 of 199 to 255 ms, against 5 to 15 ms when idle. The suspects were fsyncs, merges
+and `SCHED_BATCH`. Grouping one 10 s run's retractions by send time showed another cause:
+
+| Sent | Retractions | Median, ms | Maximum, ms |
+|---|---|---|---|
+| During the load | 588 | 14 to 29, by second | 68 |
+| At its end | 54 | 256 | 288 |
+
+At the end, one generator process retracts its unused documents at all silos at once, and reads all 120 usage reports.
+Those retractions exceed 1% of the total, so they alone set the p99: 274 ms with them, 52 ms without. The report now lists
+them as `cleanup_retraction_max_ms`, and P4 is still checked for them. The silo did not change. How the burst's
+time divides between the generator, the shared disk and the stores was not measured.
+
 ## What is left
 
 - Three aggregators send three streams of batches, and each batch costs every silo about 0.6 ms. One batching process
   with several answering processes would keep batches at 64. That is the largest estimated gain: about 2.5 ms a query.
+- Planning a question of 3,000 words blocks the aggregator's event loop for 36 to 183 ms on a busy machine.
 - Each request costs the aggregator 0.4 ms of HPKE and Ed25519. A session key for each client would remove most of it.
 - Finding near-duplicate excerpts costs about 0.15 ms a query, even when no two have the same digits.
