@@ -127,8 +127,14 @@ def test_only_the_owner_and_enclaves_hold_secrets_in_memory(cluster, needles):
     # the enclave reuses their small buffer at once.
     controls = {needle: label for needle, label in needles.items() if "scores" not in label}
     holders = (OWNER, "replica-0", "replica-1", "replica-2")
-    found = set().union(*(scan_node_memory(cluster, name, controls) for name in holders))
-    assert found == set(controls.values())
+    found = set()
+
+    def find_all_controls():  # A reply's buffer is freed, and may be overwritten before a scan.
+        ask_questions(cluster)
+        found.update(*(scan_node_memory(cluster, name, controls) for name in holders))
+        return found == set(controls.values())
+
+    wait_until(find_all_controls)
 
 
 def test_recomputed_scores_give_the_ranking_of_the_running_service(cluster, recomputed_search):

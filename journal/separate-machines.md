@@ -1,0 +1,93 @@
+# Scaling on separate machines
+
+The machines were virtual, on hosts shared with other tenants, and joined by user-space tunnels that carried
+about 100 MB/s per machine. Steal time ranged from 0 to 48%, and a Python loop's speed differed by 2x. Each figure
+is one run. [Performance](../docs/performance.md#separate-machines) has the final ones.
+
+## Raising the rate
+
+120 silos of 2M documents on 3 to 8 cores each, 9 replicas, 40 ms round trips, 25 s per step. Two machines sent
+half of the load each; the table gives their sum and the worse p99 of answered queries.
+
+| Code | Offered/s | Right answers/s | p99, ms | Silos contributing | Refused |
+|---|---|---|---|---|---|
+| `cae3c2a` | 400 | 334 | 3,302 | 99.99% | 752 |
+| | 1,000 | 719 | 2,822 | 98.9% | 4,945 |
+| | 2,000 | 1,650 | 2,978 | 90.7% | 5,667 |
+| 1. Leave a saturated replica | 400 | About 390 | About 770 | 99.99% | 0 |
+| | 1,000 | About 980 | 1,155 | 98.3% | 0 |
+| | 2,000 | 1,371 | 3,115 | 84.6% | 12,627 |
+| 2. Release the GIL less often | 1,000 | 995 | 1,467 | 99.99% | 0 |
+| | 2,000 | 1,958 | 3,313 | 97.3% | 238 |
+
+The rows marked "about" are one sender's figures, with the rate doubled; the other's output was lost.
+
+**1. A slow replica failed for good.** The first replica had 27% steal time, and its outbound link filled. Saves
+passed their one-second retransmission interval, the copies joined the same queue, and from then on the queue took
+longer to drain than a save may last. It sent 12.4 GB to save 6,460 answers. A failed save also counted as
+progress, so clients kept coming. Now nothing is retransmitted into a non-empty queue, only successes count, and an
+aggregator whose saves exceed 150 ms asks for less traffic. CPU time alone had shown nothing wrong.
+
+The first version of that change also shed traffic when the *silos* were slow. That spread the load over more
+aggregators, which sent the same silos more and smaller batches. On one machine with 6 CPUs, 100 queries/s then had
+a p99 of 1,229 ms, and only 85% of silos contributed. The opposite is right: when a quorum takes over 150 ms, keep one
+batch in flight, or two if they are full. The same scenario then gave 472 ms and 100%.
+
+**2. Eight-core silos were missed more than three-core ones.** The guess was evicted index pages, but there were no
+major faults. The process used one core of eight, and its threads spent as long in `read_records` as in the search.
+Each decompression released the GIL, and on a virtual machine getting it back means waking another idle CPU. One call
+now decompresses a batch's blocks, and a thread takes several queries at a time. The two parts were not measured apart.
+
+At 2,000 queries/s the silos on the busiest hosts fall behind first. Next is the replicas' inbound traffic, 600 MB/s in all.
+
+## Raising the member count
+
+1,000 silos of 500 documents on 20 machines of 6 cores, 3 replicas, commit `a69a5b3`, 20 s per step.
+
+| Offered/s | p50, ms | p99 of answered, ms | Silos contributing | Refused |
+|---|---|---|---|---|
+| 20 | 271 | 447 | 99.98% | 0 |
+| 50 | 440 | 991 | 100% | 0 |
+| 100 | 1,330 | 3,146 | 98.2% | 12 |
+| 200 | | 4,713 | 90.7% | 2,416 of 3,871 |
+
+Genesis failed first: sharing the storage key takes 28 s at this size, and the enclave closed the waiting connection as
+idle after 10. That is fixed. The limit is then padding: 1,000 replies are 2.6 MB per query, so one replica's link
+carries about 50 queries/s. Up to 0.6% of these answers missed a member for a narrative; the later match rule was not
+run at this size.
+
+## Designs that would remove the rest
+
+None was built, and the gains are estimates.
+
+| Design | Gain | Cost |
+|---|---|---|
+| A tree of attested aggregators. A leaf takes about 30 silos and forwards every passage's features and reference, but only its best 10 texts. | About 3.5x less traffic at the root, and 30x fewer frames | Another hop. A leaf ranks without consortium-wide statistics, so it may drop a text that the root would quote. Its failure misses 30 silos, so each silo needs two. |
+| Only a silo's best passage carries text | Replies 55% smaller | Fewer excerpts when few members match |
+| Share the key among 15 trustees and not all members | Genesis in under a second | 8 colluding members could read answers |
+
+Fetching only the winners' text would be smaller still, but it tells a silo and the host who won.
+
+## Faults
+
+A two-way partition of two replicas, which clients could still reach, caused 97 wrongful refusals in 15 s. Once clients
+left and its batches expired, a cut-off aggregator had nothing stalled, so it looked healthy and they returned. A failure now
+marks it unhealthy for 9 s, or until a batch succeeds. That left 65, all in the partition's first seconds, when every waiting
+request tried the second cut-off aggregator and then the same cold third one. Retries now pick at random among the healthy ones.
+The one run after that change is inconclusive. It had no `quorum_not_met`, and p99 of answered queries fell from 1,910 to 1,174 ms,
+but 5,310 queries were `unavailable`. By then the stores held about 7.7 GiB on 8 GiB disks, so full disks are the likely cause.
+The machines were released before that was checked.
+
+## Clocks and the retraction check
+
+The check compares a silo's clock with the client's, and was given an error of 50 ms, which was assumed and not measured. In the
+two final runs it flagged 9 of 41,570 cases, none by more than 67 ms. For each silo, the last question that still cited a document
+marks a sharp edge relative to the acknowledgment. With equal clocks it should lie near -65 ms. It ranged from -177 to +67 ms over the
+silos, with a median of -37. At -177 a silo would have stopped citing before it was asked to, so the clocks differed by over 100 ms
+after an hour. That explains the 9 cases but does not exclude a violation that short. Record each machine's clock offset next time.
+
+## Unplanned faults
+
+One silo's machine was lost; its replacement stayed `recovering`, named the missing import, and
+contributed once that was repeated. Another had 48% steal time, missed 21% of the answers, and held many others until the grace
+period. A standby on another machine fenced it before the final runs.
