@@ -58,6 +58,7 @@ batches in flight when silos are slow. These changes were not measured separatel
 Sphinx used another 10 CPUs during the first row, and test suites used the other 12 during the second, so the ratios
 compare better than the rates. In the second row's first run, a test also shared OpenSearch's CPUs for the last 10 s,
 which probably explains its p99 of 481 ms, and a planning benchmark used one of the 20 CPUs for about 3 s.
+In the second run, fedanswer refused 424 queries at 894 queries/s. OpenSearch failed at 451 and 417 in the second and third.
 
 ## The retraction p99 measured the load generator
 
@@ -73,6 +74,7 @@ At the end, one generator process retracts its unused documents at all silos at 
 Those retractions exceed 1% of the total, so they alone set the p99: 274 ms with them, 52 ms without. The report now lists
 them as `cleanup_retraction_max_ms`, and P4 is still checked for them. The silo did not change. How the burst's
 time divides between the generator, the shared disk and the stores was not measured.
+A 20 s run after the change gave a p99 of 25 ms, and 194 ms for the slowest cleanup retraction.
 
 ## What is left
 
