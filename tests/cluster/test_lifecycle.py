@@ -144,6 +144,6 @@ def test_up_reopens_with_new_code_quorum_and_ports(cluster, image_file, saved_an
         (["up", "--quorum", "4"], "invalid_argument"),
     ],
 )
-def test_usage_error_leaves_the_cluster_running(cluster, arguments, expected_code):
+def test_usage_error_stops_no_node(cluster, arguments, expected_code):
     assert expected_code in run_cluster_command(cluster, *arguments, expected_exit_code=2).stderr
     assert cluster.get_status().ready
