@@ -35,7 +35,7 @@ and *read* is code review alone.
 | Corrupt or truncated store files and silo ledgers are repaired | Probe under load |
 | Bad input crashes no node; no member can block the rest | Question fuzzer, read |
 | The gateway accepts only signed tokens of its issuer and audience | Probe (signatures), read |
-| Kernel isolation, reproducible images, governance commands, import formats, ranking quality, hostile replies, full disks, partitions, overload, latency at 120 silos | Not checked here |
+| Kernel isolation, reproducible images, governance commands, import formats, ranking quality, hostile replies, full disks, partitions, overload, the README's latency, throughput and recall figures | Not checked here |
 
 ## Method
 
@@ -67,8 +67,11 @@ Three clusters ran at once on 32 shared cores, at load averages of 11 to 59. No 
 | 5456891 | 220 s | 18,985 | 19,288 | 1,216 | 392 | 22 of 107,962 | 100 of 100 | 8,356 excerpt counts (12) |
 | 1f5d314 | 311 s | 26,588 | 28,334 | 1,918 | 392 | 22 of 162,644 | 100 of 100 | 81 deadlines (14) |
 | c41bcad | 278 s | 21,868 | 22,189 | 1,429 | 392 | 18 of 126,513 | 100 of 100 | None |
+| 13f6490, on 10 cores | 240 s | 19,631 | 20,846 | 1,382 | 392 | 11 of 119,891 | 100 of 100 | None |
+| 958ed8f | 220 s | 18,878 | 19,349 | 1,253 | 392 | 23 of 109,927 | 100 of 100 | 4 refusals (15) |
 
-Node outages include each cluster's final stop.
+Node outages include each cluster's final stop. The last two runs have the same code, and the last one
+failed. For its first minute, the run of 13f6490 shared its cores with a 120-silo cluster.
 
 ## Findings
 
@@ -88,6 +91,7 @@ Node outages include each cluster's final stop.
 | 12 | When six members hold near-duplicates, only 3 of 18 citations have an excerpt, all of one member | `interface` | Open |
 | 13 | A commit imported an untracked module | Running from an export | Fixed |
 | 14 | 81 right answers, asked within 1.1 s while two wiped replicas of five restarted, took 3 to 6.9 s | `deadline` | Open |
+| 15 | With one coordinator and one replica of three paused, 4 asks sent within 0.2 s were `unavailable` after 2.85 s | `refusals` | Open; cause not diagnosed |
 
 Finding 12 is a conflict between two rules: quote near-duplicates once, and spread ten excerpts over
 the members. Grouping only in the text would satisfy both. It was first misjudged as a regression.
@@ -110,3 +114,17 @@ The review is of 11fe0b7 and of the fixes of findings 1 to 4.
 
 The three faults that could stop the whole service (1, 2 and 4) were all unbounded fields from an
 authenticated party. No fault schedule would have found them.
+
+## Final review
+
+- Reading the changes from 11fe0b7 to 958ed8f in the aggregator, enclave runtime, silo, replication, client,
+  attestation and network code found nothing that breaks P1 to P6. The list above covers the README's guarantees.
+- 8e200f4 retries only the memory scan's positive control. The leak assertions are unchanged. They scan
+  once, so they can miss a secret in a freed buffer, as the control did.
+- 242d5c7 still checks P4 and counts errors for every retraction. `retraction_p99_ms` is less strict,
+  52 ms instead of 274, and the excluded burst is reported beside it.
+- The [9 flagged retractions](separate-machines.md#clocks-and-the-retraction-check) are probably clock offset.
+  A silo publishes the new snapshot, appends to the ledger and waits for replies in progress before it
+  acknowledges, so the code has no such window. But -177 ms does not prove an offset: a question sent before
+  a retraction can be searched after it, and one silo's offset says nothing about another's. Those runs
+  leave P4 unverified below 67 ms. The last two runs here, on one clock, had no violation in 2,635 retractions.
