@@ -22,7 +22,8 @@ DEADLINE_S = 2.85
 LATE_DEADLINE_S = 10.0
 MIN_ATTEMPT_S = 0.35
 MIN_TIMEOUT_S = 0.25
-MAX_CONCURRENT_ATTEMPTS = 3
+# With a coordinator and a replica both paused, the first three routes can all be silent.
+MAX_CONCURRENT_ATTEMPTS = 4
 # Each attempt whose response is lost may have been charged to the investigator.
 MAX_LOST_RESPONSES = 4
 OVERLOAD_BACKOFF_S = 0.05
