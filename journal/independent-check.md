@@ -91,7 +91,7 @@ failed. For its first minute, the run of 13f6490 shared its cores with a 120-sil
 | 12 | When six members hold near-duplicates, only 3 of 18 citations have an excerpt, all of one member | `interface` | Open |
 | 13 | A commit imported an untracked module | Running from an export | Fixed |
 | 14 | 81 right answers, asked within 1.1 s while two wiped replicas of five restarted, took 3 to 6.9 s | `deadline` | Open |
-| 15 | With one coordinator and one replica of three paused, 4 asks sent within 0.2 s were `unavailable` after 2.85 s | `refusals` | Open; cause not diagnosed |
+| 15 | With one coordinator and one replica of three paused, 4 asks sent within 0.2 s were `unavailable` after 2.85 s | `refusals` | Fixed |
 
 Finding 12 is a conflict between two rules: quote near-duplicates once, and spread ten excerpts over
 the members. Grouping only in the text would satisfy both. It was first misjudged as a regression.
@@ -128,3 +128,9 @@ authenticated party. No fault schedule would have found them.
   acknowledges, so the code has no such window. But -177 ms does not prove an offset: a question sent before
   a retraction can be searched after it, and one silo's offset says nothing about another's. Those runs
   leave P4 unverified below 67 ms. The last two runs here, on one clock, had no violation in 2,635 retractions.
+
+## Finding 15 is fixed
+
+A client kept at most three attempts open. With a coordinator and a replica both paused, all three could be silent once retries
+were chosen at random. `41ce8c2` allows four, and `tests/client/test_router.py` fails without that. The whole check then passed on that
+commit: 16,384 answers, 20,918 fetches, 1,341 retractions, and 100 of 100 falsified histories detected.

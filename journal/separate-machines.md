@@ -83,8 +83,9 @@ The machines were released before that was checked.
 The check compares a silo's clock with the client's, and was given an error of 50 ms, which was assumed and not measured. In the
 two final runs it flagged 9 of 41,570 cases, none by more than 67 ms. For each silo, the last question that still cited a document
 marks a sharp edge relative to the acknowledgment. With equal clocks it should lie near -65 ms. It ranged from -177 to +67 ms over the
-silos, with a median of -37. At -177 a silo would have stopped citing before it was asked to, so the clocks differed by over 100 ms
-after an hour. That explains the 9 cases but does not exclude a violation that short. Record each machine's clock offset next time.
+silos, with a median of -37. Each silo's edge is consistent to about 30 ms and they spread in both directions, which suggests clock
+offsets of about 100 ms after an hour. It does not prove them: a slow silo also has an early edge, and one silo's offset says nothing about another's.
+These runs leave P4 unverified below 67 ms. Record each machine's clock offset next time.
 
 ## Unplanned faults
 
