@@ -7,7 +7,7 @@ import subprocess
 import sys
 import tempfile
 from collections.abc import Iterator
-from contextlib import contextmanager
+from contextlib import AbstractContextManager, contextmanager
 from pathlib import Path
 
 import psutil
@@ -77,29 +77,48 @@ def clone_replica(cluster: LocalCluster, name: str) -> Iterator[None]:
                 clone.terminate()
 
 
+def _format_user_ids(cluster: LocalCluster, *names: str) -> str:
+    nodes = [node for node in cluster.get_status().nodes if node.name in names]
+    return ",".join({str(psutil.Process(pid).uids().real) for node in nodes for pid in node.pids})
+
+
 @contextmanager
-def partition_replica(cluster: LocalCluster, name: str) -> Iterator[None]:
-    """Drop the packets that `name` sends, and those for its ports. Needs a private namespace."""
-    node = cluster.get_node(name)
-    user_ids = ",".join(str(psutil.Process(pid).uids().real) for pid in node.pids)
-    ports = ",".join(str(parse_address(address)[1]) for address in node.addresses)
-    # Packets are dropped on input, because a sender notices a drop on output.
+def _filter_packets(output_rules: str, input_rules: str) -> Iterator[None]:
+    """Drop packets in `input_rules`, because a sender notices a drop on output."""
     rules = f"""table inet partition {{
-        chain output {{
-            type filter hook output priority 0
-            meta skuid {{ {user_ids} }} meta mark set 1
-        }}
-        chain input {{
-            type filter hook input priority 0
-            meta mark 1 drop
-            tcp dport {{ {ports} }} drop
-        }}
+        chain output {{ type filter hook output priority 0; {output_rules}; }}
+        chain input {{ type filter hook input priority 0; {input_rules}; }}
     }}"""
     subprocess.run(["nft", "-f", "-"], input=rules, text=True, check=True)
     try:
         yield
     finally:
         subprocess.run(["nft", "delete", "table", "inet", "partition"], check=True)
+
+
+def partition_replica(cluster: LocalCluster, name: str) -> AbstractContextManager[None]:
+    """Drop the packets that `name` sends, and those for its ports. Needs a private namespace."""
+    ports = ",".join(str(parse_address(address)[1]) for address in cluster.get_node(name).addresses)
+    return _filter_packets(
+        f"meta skuid {{ {_format_user_ids(cluster, name)} }} meta mark set 1",
+        f"meta mark 1 drop; tcp dport {{ {ports} }} drop",
+    )
+
+
+def partition_behind_coordinators(
+    cluster: LocalCluster, *names: str
+) -> AbstractContextManager[None]:
+    """Let the replicas `names` reach only each other and the coordinators."""
+    coordinators = [
+        each.name for each in cluster.topology.list_nodes() if each.role == "coordinator"
+    ]
+    inside = _format_user_ids(cluster, *names)
+    reachable = _format_user_ids(cluster, *names, *coordinators)
+    return _filter_packets(
+        f"meta skuid {{ {inside} }} ct mark set ct mark or 1; "
+        f"meta skuid != {{ {reachable} }} ct mark set ct mark or 2",
+        "ct mark 3 drop",
+    )
 
 
 @contextmanager

@@ -17,7 +17,7 @@ import psutil
 from benchmarks.faults import injection
 from benchmarks.faults.faulty_coordinator import FAULTS, FaultyCoordinator
 from benchmarks.faults.injection import copy_disk, pause_nodes, replace_disk
-from benchmarks.faults.trial import DEADLINE_MS, Trial
+from benchmarks.faults.trial import DEADLINE_MS, MIN_HEALTHY_COMPLETENESS, Trial
 from fedanswer import AsyncSiloAdmin, FedanswerError, SiloAdmin
 from fedanswer.cluster.processes import Supervisor
 from fedanswer.cluster.settings import Node
@@ -68,6 +68,20 @@ def pause_silo(trial: Trial) -> None:
 
 
 @register_scenario
+def wait_for_paused_silo(trial: Trial) -> None:
+    """One client sends the whole load with `wait_for_all`, while a silo pauses for 2 s."""
+    trial.start_cluster()
+    profile_paths = [trial.cluster.get_profile_path(trial.silos[0])]
+    with trial.run_phase("paused", profile_paths=profile_paths, process_count=1, wait_for_all=True):
+        for _ in range(5):
+            _pause_silos(trial, "paused", 2, trial.silos[-1])
+            time.sleep(4)
+    report = trial.summarize_phase("paused")
+    trial.require_at_most("refusal_count", sum(report.refusals.values()), 0)
+    trial.require_at_least("completeness", report.completeness, MIN_HEALTHY_COMPLETENESS)
+
+
+@register_scenario
 def lose_quorum(trial: Trial) -> None:
     """Exactly a quorum of silos runs, then one fewer. The rest keep their connections open."""
     trial.start_cluster()
@@ -107,6 +121,18 @@ def fail_replicas(trial: Trial) -> None:
                     time.sleep(4)
                 time.sleep(4)  # After a partition, TCP's retransmission backoff is as long again.
         trial.require_answers(phase)
+
+
+@register_scenario
+def partition_two_replicas(trial: Trial) -> None:
+    """Two of five replicas lose the silos and the other stores, but clients still reach them."""
+    trial.start_cluster(replica_count=5)
+    with trial.run_phase("partitioned"):
+        for other in ("replica-1", "replica-4", "replica-2"):  # Clients prefer replica-0.
+            with injection.partition_behind_coordinators(trial.cluster, "replica-0", other):
+                time.sleep(15)
+            time.sleep(12)
+    trial.require_answers("partitioned")
 
 
 def _measure_restart_s(trial: Trial, slot: int) -> float:

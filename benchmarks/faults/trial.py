@@ -112,7 +112,7 @@ class Trial(ExitStack):
         self.require_at_most("P1.violation_count", self._count_leaks(), 0)
         contract = get_contract(self.cluster)._replace(restored_silos=self.restored_silos)
         verdicts = check_history(history + fetches, contract)
-        for promise, (case_count, violations) in verdicts.items():
+        for promise, (case_count, violations, _) in verdicts.items():
             text = f"{promise}.violation_count={len(violations)} in {case_count} cases"
             self._record_requirement(not violations, "; ".join([text, *violations[:3]]))
 

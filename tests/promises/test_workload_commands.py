@@ -37,6 +37,8 @@ def test_load_is_recorded_and_checked(cluster, tmp_path):
     output = run_workload("check", tmp_path, *CHECK_OPTIONS, 100_000)
     assert int(re.search(r"P2: 0 violations in (\d+) cases", output)[1]) > 20
     assert "member_recall=1.0 " in output
+    assert re.search(r'member_precision_by_kind=\S*"pattern":', output)
+    assert float(re.search(r"clock_error_max_ms=(\S+)", output)[1]) > 0
     output = run_workload("check", tmp_path, *CHECK_OPTIONS, 0, expected_exit_code=1)
     assert "above daily_limit=0" in output
 

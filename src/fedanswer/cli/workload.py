@@ -7,7 +7,10 @@ from typing import Annotated
 import typer
 
 from fedanswer.cli.application import create_app
+from fedanswer.client.profile import Profile
+from fedanswer.config import read_config
 from fedanswer.errors import UsageError
+from fedanswer.silo.config import SiloConfig
 from fedanswer.workload.canaries import encode_needles, scan_files, scan_process_memory
 from fedanswer.workload.corpus import Consortium
 from fedanswer.workload.history import open_recorder, read_history
@@ -70,11 +73,20 @@ def generate_load(
     ],
     role: Annotated[str, typer.Option(help="Label of the CPU time of each --pid.")] = "service",
     stream_seed: Annotated[int, typer.Option(help="Distinct for each generator.")] = 0,
+    clock_url: Annotated[
+        str | None,
+        typer.Option(help="The coordinator whose clock all generators use; by default the first."),
+    ] = None,
     seed: Seed = 0,
 ) -> None:
     """Ask as each --profile and retract at each --config, and add the events to a history."""
     if not (profile_paths or config_paths or process_ids):
         raise UsageError("invalid_argument", "expected at least one --profile, --config or --pid")
+    configs: list[Profile | SiloConfig] = [
+        *(read_config(path, Profile) for path in profile_paths[:1]),
+        *(read_config(path, SiloConfig) for path in config_paths[:1]),
+    ]
+    clock_url = clock_url or next((url for each in configs for url in each.coordinators), None)
     load = Load(
         Consortium(seed, silo_count),
         duration_s,
@@ -85,6 +97,8 @@ def generate_load(
         investigator_count=investigator_count,
         is_skewed=is_skewed,
         stream_seed=stream_seed,
+        clock_url=clock_url and clock_url.rstrip("/"),
+        https_proxy=configs[0].https_proxy if configs else None,
     )
     with run_load(load, history_directory, dict.fromkeys(process_ids, role)):
         typer.echo(f"Sending for {duration_s:g} s.", err=True)
@@ -106,7 +120,6 @@ def check_histories(
     silo_count: SiloCount,
     quorum: Annotated[int, typer.Option(min=1, help="The policy's quorum.")],
     daily_limit: Annotated[int, typer.Option(min=0, help="The silos' limit per investigator.")],
-    clock_error_ms: Annotated[float, typer.Option(min=0, help="Between the recorders.")] = 0,
     unhealthy_silos: Annotated[
         list[str],
         typer.Option("--unhealthy-silo", default_factory=list, help="A silo that had a fault."),
@@ -119,10 +132,11 @@ def check_histories(
     """Merge histories, print their figures, and fail on a wrong answer or a violation of P2-P5."""
     history = read_history(*history_directories)
     roster = Consortium(0, silo_count).silo_names
-    contract = Contract(roster, quorum, daily_limit, clock_error_ms / 1000, restored_silos)
+    contract = Contract(roster, quorum, daily_limit, restored_silos)
     verdicts = check_history(history, contract)
-    for promise, (case_count, violations) in verdicts.items():
-        print(f"{promise}: {len(violations)} violations in {case_count} cases")
+    for promise, (case_count, violations, undecided_count) in verdicts.items():
+        suffix = f", {undecided_count} undecided within the clock error" if undecided_count else ""
+        print(f"{promise}: {len(violations)} violations in {case_count} cases{suffix}")
         for violation in violations[:MAX_PRINTED_VIOLATIONS]:
             print(f"  {violation}")
     report = summarize_history(history, unhealthy_silos + restored_silos)

@@ -2,6 +2,7 @@
 
 import asyncio
 import contextlib
+import time
 
 import msgspec
 from aiohttp import web
@@ -63,6 +64,7 @@ class Coordinator:
                 web.get("/readyz", self._get_readiness),
                 web.get("/metrics", make_aiohttp_handler(registry)),
                 web.get("/v1/aggregators", self._list_aggregators),
+                web.get("/v1/clock", self._get_clock),
                 web.get("/v1/directory", self._get_directory),
                 web.get("/v1/relay", self._open_relay),
                 web.post("/v1/policies", self._apply_policies),
@@ -81,6 +83,10 @@ class Coordinator:
 
     async def _list_aggregators(self, request: web.Request) -> web.Response:
         return _respond_with_json(self._monitor.list_aggregators())
+
+    async def _get_clock(self, request: web.Request) -> web.Response:
+        """The common reference of load generators on different machines."""
+        return _respond_with_json(time.monotonic())
 
     async def _get_directory(self, request: web.Request) -> web.Response:
         try:

@@ -2,6 +2,7 @@
 
 import hashlib
 import re
+from operator import attrgetter
 
 from fedanswer.protocol.answer import Answer
 from fedanswer.workload.history import AnswerSummary
@@ -45,6 +46,7 @@ def summarize_answer(question: Question, answer: Answer) -> AnswerSummary:
     expected_silos = question.expected_silos.intersection(answer.contributed)
     has_truth = question.is_exact or bool(question.expected_silos)
     has_identifier = question.kind not in _DESCRIPTIVE_KINDS
+    citations = sorted(answer.citations, key=attrgetter("silo"))  # Compresses better.
     return AnswerSummary(
         id=answer.id,
         digest=compute_digest(answer),
@@ -52,8 +54,8 @@ def summarize_answer(question: Question, answer: Answer) -> AnswerSummary:
         contributed=answer.contributed,
         missed=answer.missed_deadline,
         excluded=answer.excluded,
-        cited_silos=[citation.silo for citation in answer.citations],
-        references=[citation.reference for citation in answer.citations if has_identifier],
+        cited_silos=[citation.silo for citation in citations],
+        references=[citation.reference for citation in citations] if has_identifier else [],
         expected_match_count=len(expected_silos),
         found_match_count=len(expected_silos & matched_silos),
         extra_match_count=len(matched_silos - expected_silos) if has_truth else 0,

@@ -1,24 +1,31 @@
-"""The record of what clients sent and received: a directory of gzipped JSON Lines files.
+"""The record of what clients sent and received: a directory of compressed MessagePack files.
 
 Every writer has its own file, so histories from several machines merge by copying. Times are Unix
-seconds. A history holds no question or excerpt.
+seconds from `read_clock`. A history holds no question or excerpt.
 """
 
-import gzip
+import statistics
 import sys
 import uuid
-import zlib
 from collections.abc import Callable, Iterable, Iterator
 from contextlib import contextmanager
 from pathlib import Path
 from typing import TypeVar
 
 import msgspec
+import zstandard
 
-from fedanswer.errors import UsageError
+from fedanswer.errors import ProtocolError, UsageError
+from fedanswer.protocol.framing import FRAME_HEADER, FrameParser
+from fedanswer.workload.clocks import ClockOffset, ClockSample
 
-HEADER = b'{"format":"fedanswer-history","version":1}\n'
-FILE_SUFFIX = ".history.gz"
+HEADER = b'{"format":"fedanswer-history","version":2}\n'
+FILE_SUFFIX = ".history"
+
+# The long window finds the references of a repeated question (journal/workload.md).
+_COMPRESSION = zstandard.ZstdCompressionParameters(
+    compression_level=6, window_log=26, enable_ldm=True, write_checksum=True
+)
 
 
 class AnswerSummary(msgspec.Struct, omit_defaults=True, gc=False):
@@ -43,11 +50,15 @@ class AnswerSummary(msgspec.Struct, omit_defaults=True, gc=False):
 
 
 class Operation(msgspec.Struct, tag=True, kw_only=True, omit_defaults=True, gc=False):
-    """One request. `error` is the code of its refusal or failure."""
+    """One request. `error` is the code of its refusal or failure.
+
+    `read_history` sets `clock_error_s`, which bounds the error of both times.
+    """
 
     sent_at: float = 0
     finished_at: float = 0
     error: str | None = None
+    clock_error_s: float = 0
 
 
 class Ask(Operation):
@@ -77,9 +88,10 @@ class Retraction(Operation):
 
 
 class Usage(Operation):
-    """A silo's own count of the passages charged today, by `MEMBER/INVESTIGATOR`."""
+    """A silo's own count of the passages charged on `day`, by `MEMBER/INVESTIGATOR`."""
 
     silo: str
+    day: str = ""
     counts: dict[str, int] = msgspec.field(default_factory=dict)
 
 
@@ -98,7 +110,7 @@ class CpuTime(msgspec.Struct, tag=True):
     cpu_s: float
 
 
-Event = Ask | Fetch | Retraction | Usage | Outage | CpuTime
+Event = Ask | Fetch | Retraction | Usage | Outage | CpuTime | ClockSample
 Recorder = Callable[[Event], object]
 EventT = TypeVar("EventT", bound=Event)
 
@@ -117,13 +129,24 @@ def select_answers(history: Iterable[Event]) -> list[tuple[Ask, AnswerSummary]]:
 def open_recorder(history_directory: Path) -> Iterator[Recorder]:
     """Yield a function that appends an event to a new file in `history_directory`."""
     history_directory.mkdir(parents=True, exist_ok=True)
-    with gzip.open(history_directory / f"{uuid.uuid4()}{FILE_SUFFIX}", "wb", 1) as file:
+    with (history_directory / f"{uuid.uuid4()}{FILE_SUFFIX}").open("wb") as file:
         file.write(HEADER)
-        yield lambda event: file.write(msgspec.json.encode(event) + b"\n")
+        with zstandard.ZstdCompressor(compression_params=_COMPRESSION).stream_writer(
+            file
+        ) as writer:
+
+            def record_event(event: Event) -> None:
+                body = msgspec.msgpack.encode(event)
+                writer.write(FRAME_HEADER.pack(len(body), 0) + body)
+
+            yield record_event
 
 
 def read_history(*history_directories: Path) -> list[Event]:
-    """Return the events of all files under `history_directories`, in no particular order."""
+    """Return the events of all files under `history_directories`, in no particular order.
+
+    The operations of a file that has clock samples are moved to their reference clock.
+    """
     paths = {
         path.name: path
         for directory in history_directories
@@ -132,20 +155,50 @@ def read_history(*history_directories: Path) -> list[Event]:
     if not paths:
         names = ", ".join(map(str, history_directories))
         raise UsageError("invalid_history", f"found no *{FILE_SUFFIX} file under {names}")
-    return [event for path in paths.values() for event in _read_events(path)]
+    files = [list(_read_events(path)) for path in paths.values()]
+    history = [event for events in files for event in events]
+    if samples := select_events(history, ClockSample):
+        if len(urls := sorted({sample.url for sample in samples})) > 1:
+            message = f"the histories have different reference clocks {urls}; use one --clock-url"
+            raise UsageError("invalid_history", message)
+        epoch_s = statistics.median(sample.sent_at - sample.reference_s for sample in samples)
+        for events in files:
+            _align_operations(events, epoch_s)
+    return history
+
+
+def _align_operations(events: list[Event], epoch_s: float) -> None:
+    """Shift each operation as a whole, keeping its latency. `epoch_s` is the reference's zero."""
+    if not (samples := select_events(events, ClockSample)):
+        return
+    offset = ClockOffset(samples)
+    for event in events:
+        if isinstance(event, Operation):
+            lower_s, upper_s = offset.get_bounds(event.sent_at, event.finished_at)
+            shift_s = epoch_s + (lower_s + upper_s) / 2
+            event.clock_error_s = (upper_s - lower_s) / 2
+            event.sent_at += shift_s
+            event.finished_at += shift_s
+            if isinstance(event, Ask):
+                event.scheduled_at += shift_s
 
 
 def _read_events(path: Path) -> Iterator[Event]:
-    decoder = msgspec.json.Decoder(Event)
+    decoder, parser = msgspec.msgpack.Decoder(Event), FrameParser()
+    decompressor = zstandard.ZstdDecompressor().decompressobj()
     try:
-        with gzip.open(path) as file:
-            if file.readline() != HEADER:
+        with path.open("rb") as file:
+            if file.read(len(HEADER)) != HEADER:
                 raise UsageError("invalid_history", f"{path} does not start with {HEADER!r}")
-            for event in map(decoder.decode, file):
-                if isinstance(event, Ask) and (answer := event.answer):
-                    # Sharing silo names makes a history seven times smaller in memory.
-                    answer.contributed = list(map(sys.intern, answer.contributed))
-                    answer.cited_silos = list(map(sys.intern, answer.cited_silos))
-                yield event
-    except (EOFError, gzip.BadGzipFile, zlib.error, msgspec.DecodeError) as error:
-        raise UsageError("invalid_history", f"{path} is truncated or malformed: {error}") from error
+            while chunk := file.read(2**16):
+                for _, body in parser.parse_frames(decompressor.decompress(chunk)):
+                    event = decoder.decode(body)
+                    if isinstance(event, Ask) and (answer := event.answer):
+                        # Sharing silo names makes a history seven times smaller in memory.
+                        answer.contributed = list(map(sys.intern, answer.contributed))
+                        answer.cited_silos = list(map(sys.intern, answer.cited_silos))
+                    yield event
+    except (zstandard.ZstdError, ProtocolError, msgspec.DecodeError) as error:
+        raise UsageError("invalid_history", f"{path} is malformed: {error}") from error
+    if not decompressor.eof:
+        raise UsageError("invalid_history", f"{path} is truncated")

@@ -20,6 +20,7 @@ import uvloop
 
 from fedanswer import AsyncClient, AsyncSiloAdmin
 from fedanswer.workload import operations
+from fedanswer.workload.clocks import read_clock, record_clock_samples
 from fedanswer.workload.corpus import Consortium
 from fedanswer.workload.history import CpuTime, Recorder, open_recorder
 from fedanswer.workload.questions import (
@@ -42,7 +43,8 @@ class Load:
     """Questions from the members of `profile_paths`, and retractions at `silo_config_paths`.
 
     `retractions_per_s` applies to each silo. Generators that run together need distinct values of
-    `stream_seed`. `fetch_share` of the answers are fetched as soon as they arrive.
+    `stream_seed`. `fetch_share` of the answers are fetched as soon as they arrive. Generators on
+    different machines need the same coordinator as `clock_url`.
     """
 
     consortium: Consortium
@@ -56,12 +58,16 @@ class Load:
     mix: Mapping[QuestionKind, float] = field(default_factory=lambda: DEFAULT_MIX)
     fetch_share: float = 0.02
     stream_seed: int = 0
+    wait_for_all: bool = False
+    clock_url: str | None = None
+    https_proxy: str | None = None  # For `clock_url`.
+    process_count: int | None = None  # By default, it follows from `queries_per_s`.
 
     @property
     def query_process_count(self) -> int:
         """The number of processes that send questions."""
         count = math.ceil(self.queries_per_s / MAX_QUERIES_PER_S_PER_PROCESS)
-        return count if self.profile_paths else 0
+        return (self.process_count or count) if self.profile_paths else 0
 
 
 @contextmanager
@@ -126,6 +132,10 @@ class _Worker:
 
     async def run(self, barrier: Barrier, stop: Event) -> None:
         async with AsyncExitStack() as stack:
+            if url := self.load.clock_url:
+                await stack.enter_async_context(
+                    record_clock_samples(url, self.load.https_proxy, self.record)
+                )
             if self.index < self.load.query_process_count:
                 connections = (self._connect_client(stack, p) for p in self.load.profile_paths)
                 jobs = [self._send_questions(await asyncio.gather(*connections))]
@@ -142,11 +152,13 @@ class _Worker:
 
     async def _schedule_arrivals(self, random: Random, rate: float) -> AsyncIterator[float]:
         """Yield the Unix time of each arrival of a Poisson process, no earlier than that time."""
-        scheduled_at = time.time()
+        scheduled_at = read_clock()
         ends_at = scheduled_at + self.load.duration_s
         while True:
             scheduled_at += random.expovariate(rate) if rate else math.inf
-            while (delay_s := min(scheduled_at, ends_at) - time.time()) > 0 and not self.is_stopped:
+            while (
+                delay_s := min(scheduled_at, ends_at) - read_clock()
+            ) > 0 and not self.is_stopped:
                 await asyncio.sleep(min(max(delay_s, 0.001), STOP_POLL_INTERVAL_S))
             if scheduled_at >= ends_at or self.is_stopped:
                 return
@@ -172,7 +184,9 @@ class _Worker:
 
         async def send_question(rank: int, question: Question, scheduled_at: float) -> None:
             client, investigator = clients[rank % len(clients)], f"investigator-{rank}"
-            ask = await operations.ask_question(client, investigator, question, scheduled_at)
+            ask = await operations.ask_question(
+                client, investigator, question, scheduled_at, load.wait_for_all
+            )
             self.record(ask)
             if ask.answer and int(ask.answer.digest[:4], 16) < load.fetch_share * 2**16:
                 self.record(await operations.fetch_answer(client, investigator, ask.answer.id))

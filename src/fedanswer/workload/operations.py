@@ -1,13 +1,14 @@
 """Calls of the public SDK that return a history event instead of raising a refusal."""
 
 import asyncio
-import time
 from collections import defaultdict
 from collections.abc import AsyncIterator, Iterable, Iterator, Sequence
 from contextlib import asynccontextmanager
+from datetime import UTC, datetime
 from pathlib import Path
 
 from fedanswer import AsyncClient, AsyncSiloAdmin, FedanswerError
+from fedanswer.workload.clocks import read_clock
 from fedanswer.workload.grading import compute_digest, summarize_answer
 from fedanswer.workload.history import (
     Ask,
@@ -27,7 +28,7 @@ FETCH_CONCURRENCY = 32
 
 @asynccontextmanager
 async def _observe_operation(operation: Operation) -> AsyncIterator[None]:
-    operation.sent_at = time.time()
+    operation.sent_at = read_clock()
     try:
         async with asyncio.timeout(OPERATION_TIMEOUT_S):
             yield
@@ -35,16 +36,22 @@ async def _observe_operation(operation: Operation) -> AsyncIterator[None]:
         operation.error = error.code
     except TimeoutError:
         operation.error = "timeout"
-    operation.finished_at = time.time()
+    operation.finished_at = read_clock()
 
 
 async def ask_question(
-    client: AsyncClient, investigator: str, question: Question, scheduled_at: float | None = None
+    client: AsyncClient,
+    investigator: str,
+    question: Question,
+    scheduled_at: float | None = None,
+    wait_for_all: bool = False,
 ) -> Ask:
     """Ask `question`, and grade the answer."""
-    ask = Ask(client.member, investigator, question.kind, scheduled_at or time.time())
+    ask = Ask(client.member, investigator, question.kind, scheduled_at or read_clock())
     async with _observe_operation(ask):
-        answer = await client.ask(question.text, investigator=investigator)
+        answer = await client.ask(
+            question.text, investigator=investigator, wait_for_all=wait_for_all
+        )
     if not ask.error:
         ask.answer = summarize_answer(question, answer)
     return ask
@@ -72,6 +79,7 @@ async def read_usage(admin: AsyncSiloAdmin) -> Usage:
     """Read the silo's count of passages charged today."""
     async with _observe_operation(usage := Usage(admin.member)):
         usage.counts = await admin.get_usage()
+    usage.day = str(datetime.now(UTC).date())
     return usage
 
 

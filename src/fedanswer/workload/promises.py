@@ -4,10 +4,8 @@ The checks trust only what clients saw. Each also counts the cases that could ha
 promise, so that a history which never exercised one is not mistaken for evidence.
 """
 
-import math
 from collections import Counter, defaultdict
 from collections.abc import Sequence
-from datetime import UTC, datetime
 from typing import NamedTuple
 
 from fedanswer.workload.history import (
@@ -24,7 +22,7 @@ TRANSIENT_ERRORS = ("unavailable", "overloaded", "timeout")
 
 
 class Contract(NamedTuple):
-    """The settings that the promises refer to, and how far the recorders' clocks may differ.
+    """The settings that the promises refer to.
 
     `restored_silos` returned with an old or empty disk. Their usage may omit an investigator whom
     only the ledger's opening reservation covers, but their limits must hold like any other's.
@@ -33,15 +31,15 @@ class Contract(NamedTuple):
     roster: Sequence[str]
     quorum: int
     daily_limit: int
-    clock_error_s: float = 0
     restored_silos: Sequence[str] = ()
 
 
 class Verdict(NamedTuple):
-    """The result of checking one promise."""
+    """The result of checking one promise. An undecided case is one within the clocks' error."""
 
     case_count: int
     violations: list[str]
+    undecided_count: int = 0
 
 
 def check_saved_answers(history: Sequence[Event]) -> Verdict:
@@ -71,8 +69,8 @@ def check_contributors(history: Sequence[Event], contract: Contract) -> Verdict:
         stopped_silos = {
             outage.silo
             for outage in outages
-            if outage.started_at + contract.clock_error_s < ask.sent_at
-            and ask.finished_at + contract.clock_error_s < outage.finished_at
+            if outage.started_at + ask.clock_error_s < ask.sent_at
+            and ask.finished_at + ask.clock_error_s < outage.finished_at
         }
         listed_silos = sorted(answer.contributed + answer.missed + answer.excluded)
         problems = {
@@ -85,26 +83,32 @@ def check_contributors(history: Sequence[Event], contract: Contract) -> Verdict:
     return Verdict(len(answers), violations)
 
 
-def check_retractions(history: Sequence[Event], contract: Contract) -> Verdict:
+def check_retractions(history: Sequence[Event]) -> Verdict:
     """P4: no ask sent after an acknowledgment cites the document.
 
     A case is a retracted document that some answer cites.
     """
-    acknowledged_at: dict[tuple[str, str], float] = {}
-    for retraction in select_events(history, Retraction):
-        for reference in () if retraction.error else retraction.references:
-            key = retraction.silo, reference
-            acknowledged_at[key] = min(acknowledged_at.get(key, math.inf), retraction.finished_at)
-    cited_documents, violations = set(), []
+    retractions = sorted(select_events(history, Retraction), key=lambda each: -each.finished_at)
+    first_retractions = {
+        (retraction.silo, reference): retraction
+        for retraction in retractions
+        if not retraction.error
+        for reference in retraction.references
+    }
+    cited_documents, undecided_documents, violations = set(), set(), []
     for ask, answer in select_answers(history):
         for key in zip(answer.cited_silos, answer.references, strict=False):
-            if key in acknowledged_at:
+            if retraction := first_retractions.get(key):
                 cited_documents.add(key)
-                if (delay_s := ask.sent_at - acknowledged_at[key]) > contract.clock_error_s:
+                delay_s = ask.sent_at - retraction.finished_at
+                error_s = ask.clock_error_s + retraction.clock_error_s
+                if delay_s > error_s:
                     violations.append(
                         f"answer {answer.id} cites {key}, retracted {delay_s:.3f} s before the ask"
                     )
-    return Verdict(len(cited_documents), violations)
+                elif delay_s > -error_s:
+                    undecided_documents.add(key)
+    return Verdict(len(cited_documents), violations, len(undecided_documents))
 
 
 def check_release_limits(history: Sequence[Event], contract: Contract) -> Verdict:
@@ -122,7 +126,7 @@ def check_release_limits(history: Sequence[Event], contract: Contract) -> Verdic
     for ask, answer in select_answers(history):
         key = f"{ask.member}/{ask.investigator}", answer.day
         received[key].update(answer.cited_silos)
-        last_received_at[key] = max(last_received_at[key], ask.finished_at)
+        last_received_at[key] = max(last_received_at[key], ask.finished_at + ask.clock_error_s)
     violations = []
     for (asker, day), counts in received.items():
         for silo, count in counts.items():
@@ -133,8 +137,8 @@ def check_release_limits(history: Sequence[Event], contract: Contract) -> Verdic
                 (usage := usages.get(silo))
                 and (asker in usage.counts or silo not in contract.restored_silos)
                 and count > (charged_count := usage.counts.get(asker, 0))
-                and usage.sent_at > last_received_at[asker, day] + contract.clock_error_s
-                and str(datetime.fromtimestamp(usage.finished_at, UTC).date()) == day
+                and usage.sent_at > last_received_at[asker, day] + usage.clock_error_s
+                and usage.day == day
             ):
                 violations.append(f"{subject}, but was charged {charged_count}")
     return Verdict(sum(map(len, received.values())), violations)
@@ -145,6 +149,6 @@ def check_history(history: Sequence[Event], contract: Contract) -> dict[str, Ver
     return {
         "P2": check_saved_answers(history),
         "P3": check_contributors(history, contract),
-        "P4": check_retractions(history, contract),
+        "P4": check_retractions(history),
         "P5": check_release_limits(history, contract),
     }

@@ -7,6 +7,7 @@ from collections.abc import Collection, Iterable, Mapping, Sequence
 import msgspec
 
 from fedanswer.workload.history import (
+    AnswerSummary,
     Ask,
     CpuTime,
     Event,
@@ -42,6 +43,7 @@ class Report(msgspec.Struct):
     most_missed_silos: dict[str, int]
     member_recall: float
     member_precision: float
+    member_precision_by_kind: dict[str, float]  # The share of named members that were planted.
     wrong_answers: dict[str, int]
     refusals: dict[str, int]
     refusal_max_ms: float
@@ -50,6 +52,7 @@ class Report(msgspec.Struct):
     retraction_errors: dict[str, int]
     retraction_p99_ms: float
     cleanup_retraction_max_ms: float
+    clock_error_max_ms: float
     cpu_ms_per_query: float
     cpu_ms_per_query_by_role: dict[str, float]
 
@@ -104,7 +107,6 @@ def summarize_history(history: Sequence[Event], unhealthy_silos: Collection[str]
     service_cpu_ms = sum(value for role, value in cpu_ms.items() if role != CLIENT_ROLE)
     found_count = sum(answer.found_match_count for answer in answers)
     expected_count = sum(answer.expected_match_count for answer in answers)
-    extra_count = sum(answer.extra_match_count for answer in answers)
     defects = (
         f"{ask.kind}/{ask.answer.defect}" for ask in asks if ask.answer and ask.answer.defect
     )
@@ -125,7 +127,8 @@ def summarize_history(history: Sequence[Event], unhealthy_silos: Collection[str]
         healthy_completeness=compute_completeness(all_silos - {*stopped_silos, *unhealthy_silos}),
         most_missed_silos=dict(misses.most_common(5)),
         member_recall=_compute_ratio(found_count, expected_count, 6),
-        member_precision=_compute_ratio(found_count, found_count + extra_count, 6),
+        member_precision=_compute_precision(answers),
+        member_precision_by_kind=_compute_precision_by_kind(asks),
         wrong_answers=dict(Counter(defects)),
         refusals=_count_errors(asks),
         refusal_max_ms=_compute_duration_ms([ask for ask in asks if ask.error], 100),
@@ -138,6 +141,9 @@ def summarize_history(history: Sequence[Event], unhealthy_silos: Collection[str]
         cleanup_retraction_max_ms=_compute_duration_ms(
             [each for each in retractions if not each.error and each.is_cleanup], 100
         ),
+        clock_error_max_ms=compute_percentile_ms(
+            (each.clock_error_s for each in (*asks, *retractions)), 100
+        ),
         cpu_ms_per_query=_compute_ratio(service_cpu_ms or math.nan, len(asks), 2),
         cpu_ms_per_query_by_role={
             role: _compute_ratio(cpu_ms[role], len(asks), 2) for role in cpu_ms
@@ -147,6 +153,20 @@ def summarize_history(history: Sequence[Event], unhealthy_silos: Collection[str]
 
 def _compute_ratio(numerator: float, denominator: float, digit_count: int) -> float:
     return round(numerator / denominator, digit_count) if denominator else math.nan
+
+
+def _compute_precision(answers: Sequence[AnswerSummary]) -> float:
+    found_count = sum(answer.found_match_count for answer in answers)
+    extra_count = sum(answer.extra_match_count for answer in answers)
+    return _compute_ratio(found_count, found_count + extra_count, 6)
+
+
+def _compute_precision_by_kind(asks: Sequence[Ask]) -> dict[str, float]:
+    answers_by_kind = defaultdict(list)
+    for ask, answer in select_answers(asks):
+        if answer.expected_match_count:
+            answers_by_kind[ask.kind].append(answer)
+    return {kind: _compute_precision(answers_by_kind[kind]) for kind in sorted(answers_by_kind)}
 
 
 def _count_errors(operations: Iterable[Operation]) -> dict[str, int]:
