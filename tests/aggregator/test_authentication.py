@@ -3,11 +3,18 @@ import os
 import pytest
 from msgspec.structs import replace
 
-from fedanswer.crypto.keys import PrivateKeys
+from fedanswer.client.session import RequestSession
+from fedanswer.crypto.keys import PrivateKeys, encrypt_to_key
 from fedanswer.enclave.aggregator.authentication import Authenticator
 from fedanswer.protocol.credentials import Credential, Revocation, RevocationSet
 from fedanswer.protocol.encoding import encode_message
-from fedanswer.protocol.requests import Ask, Envelope, Fetch, Request
+from fedanswer.protocol.requests import (
+    SESSION_HEADER_BYTES,
+    SESSION_LIFETIME_S,
+    Ask,
+    Fetch,
+    Request,
+)
 from tests.consortium import MemoryConsortium
 from tests.support import expect_error
 
@@ -17,20 +24,26 @@ class Scenario(MemoryConsortium):
         super().__init__()
         self.client_keys = PrivateKeys.generate()
         self.revocations = RevocationSet()
-        self.authenticator = Authenticator(self.chain, b"enclave", self.revocations)
+        self.enclave_keys = PrivateKeys.generate()
+        self.authenticator = Authenticator(self.chain, self.enclave_keys, self.revocations)
 
-    def create_request(self, credential_changes=None, issuer="bank-0", **request_changes):
+    def create_session(self, credential_changes=None, issuer="bank-0", recipient_keys=None):
         key, now_s = self.client_keys.signing_key, self.now_s
         credential = Credential(
             self.chain.service_id, "bank-0", key, "investigator", None, now_s, now_s + 1000
         )
         credential = replace(credential, **(credential_changes or {}))
-        request = Request(Ask("question"), "alice", b"enclave", os.urandom(32), 1, now_s, 2.5)
-        request = replace(request, **request_changes)
-        signed_credential = self.keys[issuer].sign_message("credential", credential)
-        return Envelope(
-            signed_credential, self.client_keys.sign_message("request", request)
-        ), request
+        signed = self.keys[issuer].sign_message("credential", credential)
+        recipient_key = (recipient_keys or self.enclave_keys).encryption_key
+        return RequestSession(self.client_keys, signed, recipient_key, now_s)
+
+    def encrypt_request(self, session, **request_changes):
+        request = Request(Ask("question"), "alice", os.urandom(32), 1, self.now_s, 2.5)
+        return session.encrypt_request(replace(request, **request_changes))
+
+    def create_request(self, credential_changes=None, issuer="bank-0", session=None, **changes):
+        session = session or self.create_session(credential_changes, issuer)
+        return self.authenticator.decrypt_request(self.encrypt_request(session, **changes))
 
     def authenticate(self, **options):
         return self.authenticator.authenticate(*self.create_request(**options), self.now_s)
@@ -51,7 +64,6 @@ class Scenario(MemoryConsortium):
         ({"credential_changes": {"expires_at_s": 1}}, "credential_expired"),
         ({"credential_changes": {"investigator": "bob"}}, "forbidden"),
         ({"credential_changes": {"role": "auditor"}}, "forbidden"),
-        ({"recipient_key": b"other enclave"}, "request_replayed"),
         ({"issued_at_s": 1}, "request_expired"),
         ({"issued_at_s": float("nan")}, "request_expired"),
     ],
@@ -104,3 +116,62 @@ def test_revocation_inflated_by_a_duplicate_key_is_not_stored():
     inflated = bytes([body[0] + 1]) + body[1:] + encode_message("member") + encode_message("bank-0")
     signed = [scenario.keys["bank-0"].sign_bytes("revocation", each) for each in (inflated, body)]
     assert scenario.revocations.add(signed, scenario.chain.current) == signed[1:]
+
+
+def test_session_forwarded_by_another_enclave_is_refused():
+    scenario, other_keys = Scenario(), PrivateKeys.generate()
+    payload = scenario.encrypt_request(scenario.create_session(recipient_keys=other_keys))
+    envelope = other_keys.decrypt("session header", payload[:SESSION_HEADER_BYTES])
+    header = encrypt_to_key(scenario.enclave_keys.encryption_key, "session header", envelope)
+    request = scenario.authenticator.decrypt_request(header + payload[SESSION_HEADER_BYTES:])
+    with expect_error("request_replayed"):
+        scenario.authenticator.authenticate(*request, scenario.now_s)
+
+
+def test_copied_header_is_useless_without_its_session_key():
+    scenario = Scenario()
+    first, second = (scenario.encrypt_request(scenario.create_session()) for _ in range(2))
+    with expect_error("invalid_ciphertext"):
+        scenario.authenticator.decrypt_request(
+            first[:SESSION_HEADER_BYTES] + second[SESSION_HEADER_BYTES:]
+        )
+
+
+def test_unverified_session_is_refused_every_time():
+    scenario = Scenario()
+    session = scenario.create_session(issuer="bank-1")
+    for _ in range(2):
+        with expect_error("invalid_credential"):
+            scenario.authenticate(session=session)
+
+
+def test_cached_session_is_subject_to_revocation_and_key_rotation():
+    scenario = Scenario()
+    session = scenario.create_session()
+    assert scenario.authenticate(session=session)
+    scenario.add_revocation(investigator="alice")
+    with expect_error("credential_revoked"):
+        scenario.authenticate(session=session)
+    assert scenario.authenticate(session=session, investigator="bob")
+    first, *others = scenario.chain.current.members
+    members = (replace(first, signing_key=PrivateKeys.generate().signing_key), *others)
+    scenario.chain.extend([scenario.sign_successor(overrides={"members": members})])
+    with expect_error("invalid_credential"):
+        scenario.authenticate(session=session, investigator="bob")
+
+
+def test_session_expires():
+    scenario = Scenario()
+    session = scenario.create_session()
+    scenario.now_s += SESSION_LIFETIME_S - 1
+    assert scenario.authenticate(session=session)
+    scenario.now_s += 2
+    with expect_error("request_expired"):
+        scenario.authenticate(session=session)
+
+
+def test_request_size_does_not_depend_on_the_credential():
+    scenario = Scenario()
+    longest_names = {"member": "\U00020000" * 128, "investigator": "\U0001f642" * 128}
+    sessions = scenario.create_session(), scenario.create_session(longest_names)
+    assert len({len(scenario.encrypt_request(session)) for session in sessions}) == 1

@@ -11,25 +11,24 @@ from typing import Any, Self, TypeVar
 
 import msgspec
 
+from fedanswer.client.failover import ResponseLostError, Result
 from fedanswer.client.profile import Profile
 from fedanswer.client.receipt import Receipt
 from fedanswer.client.route import Route
-from fedanswer.client.router import ResponseLostError, Result, Router
-from fedanswer.client.window import RequestWindow
+from fedanswer.client.router import Router
+from fedanswer.client.session import RequestSession
 from fedanswer.config import read_config
-from fedanswer.crypto.keys import PrivateKeys, encrypt_to_key
+from fedanswer.crypto.keys import PrivateKeys
 from fedanswer.crypto.symmetric import KEY_BYTES, decrypt_record
 from fedanswer.errors import FedanswerError, RefusalError
 from fedanswer.protocol.answer import Answer
 from fedanswer.protocol.credentials import Credential, InvestigatorName
-from fedanswer.protocol.encoding import add_padding, decode_message, encode_message, remove_padding
+from fedanswer.protocol.encoding import decode_message, encode_message, remove_padding
 from fedanswer.protocol.host import HostKind
 from fedanswer.protocol.policy import PolicyChain
 from fedanswer.protocol.requests import (
     DEFAULT_PURPOSE,
-    REQUEST_CAPACITIES,
     Ask,
-    Envelope,
     Fetch,
     Refusal,
     Request,
@@ -55,7 +54,7 @@ class AsyncClient:
         self._keys = PrivateKeys(profile.private_seed)
         self._chain = chain or PolicyChain(profile.service_id)
         self._router: Router | None = None
-        self._window = RequestWindow()
+        self._sessions: dict[str, RequestSession] = {}
 
     @classmethod
     def from_profile(cls, profile_path: str | os.PathLike[str]) -> Self:
@@ -135,8 +134,7 @@ class AsyncClient:
             investigator = self.credential.investigator
         name: str = _validate_argument("investigator", investigator, InvestigatorName)
         router = self._router = self._router or Router(self._profile, self._chain)
-        async with self._window:
-            result = await router.run_request(partial(self._send_request, operation, name))
+        result = await router.run_request(partial(self._send_request, operation, name))
         answer = expand_answer(result[0], self._chain)
         vars(answer)["_result"] = result
         return answer
@@ -145,24 +143,23 @@ class AsyncClient:
         self, operation: Ask | Fetch, investigator: str, route: Route, timeout_s: float
     ) -> Result | Refusal:
         enclave = await route.verify_aggregator()
+        key, now_s = enclave.encryption_key, time.time()
+        session = self._sessions.get(route.aggregator)
+        if not (session and session.is_valid(key, now_s)):
+            session = RequestSession(self._keys, self._profile.credential, key, now_s)
+            self._sessions[route.aggregator] = session
         request = Request(
             operation=operation,
             investigator=investigator,
-            recipient_key=enclave.encryption_key,
             response_key=os.urandom(KEY_BYTES),
             policy_version=self._chain.version,
-            issued_at_s=time.time(),
+            issued_at_s=now_s,
             timeout_s=timeout_s,
         )
-        signed = self._keys.sign_message("request", request)
-        envelope = encode_message(Envelope(self._profile.credential, signed))
-        capacity = next((size for size in REQUEST_CAPACITIES if len(envelope) <= size), None)
-        if capacity is None:
-            message = (
-                f"The request has {len(envelope)} bytes; the limit is {REQUEST_CAPACITIES[-1]}"
-            )
-            return Refusal("question_too_long", message)
-        payload = encrypt_to_key(enclave.encryption_key, "request", add_padding(envelope, capacity))
+        try:
+            payload = session.encrypt_request(request)
+        except RefusalError as error:
+            return Refusal(error.code, error.message)
         try:
             ciphertext = await route.send_request(HostKind.ENCRYPTED_REQUEST, payload)
             plaintext = decrypt_record(request.response_key, "response", ciphertext)

@@ -27,6 +27,7 @@ class ClusterSettings(msgspec.Struct, frozen=True, kw_only=True):
     engine: EngineName | None = None
     embedding_model: str | None = None
     gateway: bool = True
+    concentrates_load: bool = True  # See ReplicaConfig.
 
 
 class Topology(msgspec.Struct, frozen=True, kw_only=True):

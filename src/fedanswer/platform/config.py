@@ -45,6 +45,9 @@ class ReplicaConfig(msgspec.Struct, frozen=True, kw_only=True, forbid_unknown_fi
     aggregator_listen_addresses: _Addresses
     store_addresses: _Addresses  # Of all replicas, by slot.
     aggregator_addresses: _Addresses  # Of all replicas.
+    # Fills one aggregator before the next and makes batches larger, which saves the silos CPU time
+    # but adds latency. Turn it on only where silos share CPUs (journal/load-distribution.md).
+    concentrates_load: bool = False
 
 
 def create_platform_key(directory: Path) -> bytes:

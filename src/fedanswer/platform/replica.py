@@ -63,6 +63,7 @@ def launch_replica(connection: socket.socket, config: ReplicaConfig) -> LaunchRe
                 aggregator_addresses=config.aggregator_addresses,
                 policies=policies,
                 data_directory="." if role == "store" else "",
+                concentrates_load=config.concentrates_load,
             )
             descriptors.append(os.memfd_create("config"))
             files.callback(os.close, descriptors[-1])

@@ -23,9 +23,15 @@ class HostKind(IntEnum):
     EXCHANGE_POLICIES = 225  # list[SignedPolicy]; the enclave's whole chain.
     CREATE_STORAGE_KEY = 226  # Empty; AttestedManifest.
     PING = 227  # Empty; Health.
-    ENCRYPTED_REQUEST = 228  # HPKE ciphertext; ciphertext under the request's response key.
+    ENCRYPTED_REQUEST = 228  # A session header and a Request; a Response. All are encrypted.
     RESPONSE = 229
     ERROR = 230  # In place of RESPONSE: HostError.
+    FIND_ABSENT = 231  # Tags of requests; those that the enclave is not processing.
+
+
+def get_request_tag(payload: bytes) -> bytes:
+    """Return what identifies an encrypted request on any connection: its authentication tag."""
+    return payload[-16:]
 
 
 class HostError(msgspec.Struct, frozen=True):
@@ -41,6 +47,8 @@ class Health(msgspec.Struct, frozen=True, array_like=True):
     is_progressing: bool
     traffic_share: float
     disconnected_silo_count: int
+    queue_wait_s: float = 0  # Every request older than this has been sent to the silos.
+    concentrates_load: bool = True  # Otherwise clients spread their queries over all aggregators.
 
 
 class EnclaveStatus(msgspec.Struct, frozen=True, kw_only=True):

@@ -19,3 +19,4 @@ class EnclaveConfig(msgspec.Struct, frozen=True, kw_only=True):
     aggregator_addresses: list[str]  # May include this enclave's own.
     policies: list[SignedPolicy]  # From genesis; peers supply newer ones.
     data_directory: str = ""  # Stores only.
+    concentrates_load: bool = False  # See ReplicaConfig.

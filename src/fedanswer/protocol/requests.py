@@ -12,7 +12,10 @@ from fedanswer.protocol.findings import Findings, expand_findings
 from fedanswer.protocol.policy import MAX_MEMBERS, PolicyChain
 from fedanswer.protocol.signatures import Signed
 
-REQUEST_CAPACITIES = (2048, 8192, 32_768, 131_072)
+REQUEST_CAPACITIES = (1536, 8192, 32_768, 131_072)
+ENVELOPE_CAPACITY = 1548  # Holds a credential with the longest names.
+SESSION_HEADER_BYTES = 1600  # The padded Envelope, with HPKE's encapsulated key and tag.
+SESSION_LIFETIME_S = 600.0
 MAX_CLOCK_SKEW_S = 60.0
 DEFAULT_PURPOSE = "fraud investigation"
 
@@ -36,20 +39,32 @@ class Fetch(msgspec.Struct, frozen=True, tag=True):
 
 
 class Request(msgspec.Struct, frozen=True):
-    """Signed by the credential's key. The random `response_key` also makes it single-use."""
+    """Encrypted under a session's key. The random `response_key` also makes it single-use."""
 
     operation: Ask | Fetch
     investigator: InvestigatorName
-    recipient_key: bytes
     response_key: Bytes32
     policy_version: int
     issued_at_s: float
     timeout_s: Annotated[float, msgspec.Meta(ge=0, le=60)]
 
 
+class SessionGrant(msgspec.Struct, frozen=True, array_like=True):
+    """Signed by a credential's key, for which `session_key` then speaks to one aggregator boot."""
+
+    recipient_key: bytes
+    session_key: Bytes32
+    issued_at_s: float
+
+    def covers_time(self, time_s: float) -> bool:
+        return 0 <= time_s - self.issued_at_s <= SESSION_LIFETIME_S
+
+
 class Envelope(msgspec.Struct, frozen=True, array_like=True):
+    """The content of the session header that precedes every request (journal/client-session.md)."""
+
     credential: Signed
-    request: Signed
+    grant: Signed
     format_version: Literal[1] = 1
 
 

@@ -1,40 +1,68 @@
-"""Sans-IO authentication of clients' signed, expiring, single-use requests."""
+"""Sans-IO decryption and authentication of clients' expiring, single-use requests."""
 
 import heapq
+from dataclasses import dataclass
+from functools import lru_cache
 
+from fedanswer.crypto.keys import PrivateKeys
+from fedanswer.crypto.symmetric import decrypt_record
 from fedanswer.errors import ProtocolError, RefusalError, VerificationError
 from fedanswer.protocol.credentials import Credential, RevocationSet, verify_member_signature
-from fedanswer.protocol.encoding import decode_message
+from fedanswer.protocol.encoding import compute_digest, decode_message, remove_padding
 from fedanswer.protocol.policy import PolicyChain
-from fedanswer.protocol.requests import MAX_CLOCK_SKEW_S, Ask, Envelope, Request
-from fedanswer.protocol.signatures import Signed, verify_signature
+from fedanswer.protocol.requests import (
+    MAX_CLOCK_SKEW_S,
+    SESSION_HEADER_BYTES,
+    Ask,
+    Envelope,
+    Request,
+    SessionGrant,
+)
+from fedanswer.protocol.signatures import verify_signature
 
-MAX_CACHED_CREDENTIALS = 20_000
+MAX_CACHED_SESSIONS = 8192
+
+
+@dataclass(slots=True, repr=False)
+class ClientSession:
+    """A decrypted session header. `credential` is set once both of its signatures are verified."""
+
+    envelope: Envelope
+    grant: SessionGrant
+    credential: Credential | None = None
 
 
 class Authenticator:
-    """Accepts each request that is addressed to `encryption_key` at most once."""
+    """Accepts each request that is addressed to `keys` at most once.
 
-    def __init__(
-        self, chain: PolicyChain, encryption_key: bytes, revocations: RevocationSet
-    ) -> None:
+    Only signatures are cached, until the policy changes. Expiry, revocation and membership are
+    checked for every request.
+    """
+
+    def __init__(self, chain: PolicyChain, keys: PrivateKeys, revocations: RevocationSet) -> None:
         self._chain = chain
-        self._encryption_key = encryption_key
+        self._keys = keys
         self._revocations = revocations
-        self._credentials: dict[Signed, Credential] = {}
-        self._used_signatures: set[bytes] = set()
+        self._get_session = lru_cache(MAX_CACHED_SESSIONS)(self._decrypt_header)
+        self._used_digests: set[bytes] = set()
         self._expiry_heap: list[tuple[float, bytes]] = []
         self._forgotten_until_s = 0.0
-        chain.listeners.append(self._credentials.clear)
+        chain.listeners.append(self._get_session.cache_clear)
 
-    def authenticate(self, envelope: Envelope, request: Request, now_s: float) -> Credential:
-        """Return the credential that signed `request`, the decoded `envelope.request`."""
+    def decrypt_request(self, payload: bytes) -> tuple[ClientSession, Request]:
+        """Return the arguments of `authenticate`, which anyone could have written."""
+        session = self._get_session(payload[:SESSION_HEADER_BYTES])
+        key, ciphertext = session.grant.session_key, payload[SESSION_HEADER_BYTES:]
+        encoded = remove_padding(decrypt_record(key, "request", ciphertext))
+        return session, decode_message(encoded, Request)
+
+    def authenticate(self, session: ClientSession, request: Request, now_s: float) -> Credential:
+        """Return the credential that granted `session`, or raise RefusalError."""
         try:
-            credential = self._verify_credential(envelope.credential)
-            verify_signature(credential.public_key, "request", envelope.request)
+            credential = session.credential = session.credential or self._verify_session(session)
         except (ProtocolError, VerificationError) as error:
             raise RefusalError("invalid_credential", error.message) from None
-        self._consume_request(request, envelope.request.signature, now_s)
+        self._consume_request(session.grant, request, now_s)
         if not now_s < credential.expires_at_s:
             raise RefusalError("credential_expired", "The credential has expired")
         if credential.investigator not in (None, request.investigator):
@@ -51,28 +79,34 @@ class Authenticator:
                 raise RefusalError("member_inactive", message)
         return credential
 
-    def _verify_credential(self, signed: Signed) -> Credential:
-        credential = self._credentials.get(signed)
-        if credential is None:
-            credential = decode_message(signed.body, Credential)
-            verify_member_signature(self._chain.current, credential.member, "credential", signed)
-            if credential.service_id != self._chain.service_id:
-                raise VerificationError("wrong_service", "The credential is for another service")
-            if len(self._credentials) >= MAX_CACHED_CREDENTIALS:
-                self._credentials.clear()
-            self._credentials[signed] = credential
+    def _decrypt_header(self, header: bytes) -> ClientSession:
+        encoded = remove_padding(self._keys.decrypt("session header", header))
+        envelope = decode_message(encoded, Envelope)
+        return ClientSession(envelope, decode_message(envelope.grant.body, SessionGrant))
+
+    def _verify_session(self, session: ClientSession) -> Credential:
+        signed = session.envelope.credential
+        credential = decode_message(signed.body, Credential)
+        verify_member_signature(self._chain.current, credential.member, "credential", signed)
+        if credential.service_id != self._chain.service_id:
+            raise VerificationError("wrong_service", "The credential is for another service")
+        verify_signature(credential.public_key, "session grant", session.envelope.grant)
         return credential
 
-    def _consume_request(self, request: Request, signature: bytes, now_s: float) -> None:
+    def _consume_request(self, grant: SessionGrant, request: Request, now_s: float) -> None:
         while self._expiry_heap and self._expiry_heap[0][0] < now_s - MAX_CLOCK_SKEW_S:
             self._forgotten_until_s, expired = heapq.heappop(self._expiry_heap)
-            self._used_signatures.remove(expired)
+            self._used_digests.remove(expired)
         # _forgotten_until_s keeps a clock that is set back from reviving a forgotten request.
         is_fresh = abs(now_s - request.issued_at_s) <= MAX_CLOCK_SKEW_S
         if not is_fresh or request.issued_at_s <= self._forgotten_until_s:
             message = f"The request is more than {MAX_CLOCK_SKEW_S:.0f} s from the enclave's clock"
             raise RefusalError("request_expired", message)
-        if signature in self._used_signatures or request.recipient_key != self._encryption_key:
+        if not grant.covers_time(request.issued_at_s):
+            raise RefusalError("request_expired", "The request is outside its session's lifetime")
+        # A digest, because the key would decrypt a recorded response for as long as it is kept.
+        digest = compute_digest(request.response_key)
+        if digest in self._used_digests or grant.recipient_key != self._keys.encryption_key:
             raise RefusalError("request_replayed", "The request is used, or for another enclave")
-        self._used_signatures.add(signature)
-        heapq.heappush(self._expiry_heap, (request.issued_at_s, signature))
+        self._used_digests.add(digest)
+        heapq.heappush(self._expiry_heap, (request.issued_at_s, digest))

@@ -12,11 +12,14 @@ from fedanswer.protocol.answer import DeadlineRule, Outcome
 from fedanswer.protocol.encoding import add_padding, encode_message
 from fedanswer.protocol.findings import Findings, get_findings_size_limit
 from fedanswer.protocol.policy import Policy
-from fedanswer.protocol.requests import INTERNAL_ERROR, AnswerRecord, Refusal
+from fedanswer.protocol.requests import INTERNAL_ERROR, SESSION_HEADER_BYTES, AnswerRecord, Refusal
+from fedanswer.protocol.search import TERM_CAPACITIES
 from fedanswer.replication.client import StoreClient
 
 Outcomes = NDArray[np.uint8]
 Completion = tuple[str, bytes] | Refusal  # An answer ID with its record, or a refusal.
+
+AUDIT_BYTES = 512  # An AnswerRecord's field names and fixed-size fields.
 
 # Outcomes that may be caused by this aggregator's own links.
 _LINK_OUTCOMES = [
@@ -29,11 +32,16 @@ _LINK_OUTCOMES = [
 ]
 
 
-def get_record_capacity(batch: Batch, index: int) -> int:
-    """Return a query's padded record size. The padded request covers the question and audit."""
-    query, policy = batch.queries[index], batch.policy
-    findings_size = get_findings_size_limit(policy.member_names, policy.top_k, query.term_capacity)
-    return findings_size + len(query.responder.host_request.payload) + len(policy.members)
+def compute_record_capacities(batch: Batch) -> list[int]:
+    """Return each query's padded record size. The padded request covers the question."""
+    names, top_k = batch.policy.member_names, batch.policy.top_k
+    sizes = {each: get_findings_size_limit(names, top_k, each) for each in TERM_CAPACITIES}
+    name_size = max(map(len, map(str.encode, names)))
+    fixed_size = AUDIT_BYTES + name_size + len(names) - SESSION_HEADER_BYTES
+    return [
+        sizes[query.term_capacity] + len(query.responder.host_request.payload) + fixed_size
+        for query in batch.queries
+    ]
 
 
 def create_quorum_refusal(policy: Policy, absent_silos: list[str], is_retryable: bool) -> Refusal:
@@ -72,6 +80,7 @@ class BatchCompleter:
     def __init__(self, batch: Batch, rule: DeadlineRule, measurement: str) -> None:
         self.outcomes = batch.collector.get_outcomes()
         self.completions: dict[int, Completion] = {}
+        self.capacities = compute_record_capacities(batch)
         self._batch = batch
         self._rule = rule
         self._measurement = measurement
@@ -114,7 +123,7 @@ class BatchCompleter:
             [policy.member_indexes.get(query.member, 0) for query in batch.queries],
         )
         records = {index: self._encode_record(index, findings[index]) for index in indexes}
-        padded = [add_padding(records[i], get_record_capacity(batch, i)) for i in indexes]
+        padded = [add_padding(records[i], self.capacities[i]) for i in indexes]
         answer_ids, boots = await save_records(store, keys, padded)
         is_withheld = np.zeros(len(batch.queries), np.bool_)
         for silo, boot in batch.boots.items():

@@ -16,7 +16,7 @@ from fedanswer.protocol.requests import INTERNAL_ERROR, OVERLOADED, Refusal
 
 # Every batch costs every silo a wake-up and a frame, so the interval grows with the roster.
 BATCH_INTERVAL_PER_SILO_S = 0.00025
-# It also grows with the square root of the last batch's size.
+# With `concentrates_load`, it also grows with the square root of the last batch's size.
 MAX_INTERVAL_FACTOR = 2.2
 MAX_BATCHES_BELOW_QUORUM = 4
 MAX_QUEUE_TIME_S = 1.5
@@ -26,10 +26,13 @@ REPLY_SILENCE_S = 0.25
 class BatchScheduler:
     """Sends at once when idle. Under load the silos' replies pace it, and batches grow."""
 
-    def __init__(self, fan_out: FanOut, refuse: Callable[[Responder, Refusal], None]) -> None:
+    def __init__(
+        self, fan_out: FanOut, refuse: Callable[[Responder, Refusal], None], concentrates_load: bool
+    ) -> None:
         self.queue = AdmissionQueue()
         self._fan_out = fan_out
         self._refuse = refuse
+        self._max_interval_factor = MAX_INTERVAL_FACTOR if concentrates_load else 1
         self._next_batch_at_s = 0.0
         self._wakeup = asyncio.Event()
 
@@ -84,13 +87,12 @@ class BatchScheduler:
                 self._refuse(query.responder, replace(OVERLOADED, is_retryable=True))
         if queries:
             interval_s = BATCH_INTERVAL_PER_SILO_S * len(self._fan_out.connected_members)
-            interval_s *= min(len(queries) ** 0.5, MAX_INTERVAL_FACTOR)
+            interval_s *= min(len(queries) ** 0.5, self._max_interval_factor)
             self._next_batch_at_s = now_s + interval_s
             try:
                 self._fan_out.send_batch(lane, queries)
-            except (
-                Exception
-            ) as error:  # A crash would follow the client's failover to all replicas.
+            except Exception as error:
+                # A crash would follow the client's failover to all replicas.
                 log_error("batch_failed", error)
                 for query in queries:
                     self._refuse(query.responder, INTERNAL_ERROR)

@@ -13,11 +13,7 @@ from fedanswer.enclave.aggregator.admission import MAX_WAIT_S
 from fedanswer.enclave.aggregator.archive import fetch_record
 from fedanswer.enclave.aggregator.authentication import Authenticator
 from fedanswer.enclave.aggregator.batch import Batch
-from fedanswer.enclave.aggregator.completion import (
-    BatchCompleter,
-    create_quorum_refusal,
-    get_record_capacity,
-)
+from fedanswer.enclave.aggregator.completion import BatchCompleter, create_quorum_refusal
 from fedanswer.enclave.aggregator.fanout import FanOut
 from fedanswer.enclave.aggregator.health import Stage, TrafficController
 from fedanswer.enclave.aggregator.intake import Intake
@@ -38,7 +34,6 @@ from fedanswer.protocol.requests import (
     OVERLOADED,
     AnswerRecord,
     Ask,
-    Envelope,
     Refusal,
     Request,
     SavedAnswer,
@@ -68,8 +63,10 @@ class Aggregator:
         self._fan_out = FanOut(
             self._chain, self._key_manager, revocations, self._handle_quorum, self._handle_batch
         )
-        self._scheduler = BatchScheduler(self._fan_out, self._send_refusal)
-        self._authenticator = Authenticator(self._chain, enclave.keys.encryption_key, revocations)
+        self._scheduler = BatchScheduler(
+            self._fan_out, self._send_refusal, enclave.config.concentrates_load
+        )
+        self._authenticator = Authenticator(self._chain, enclave.keys, revocations)
         self._store = StoreClient(self._chain.current.store_slot_count, enclave.keys.signing_key)
         self._tasks: set[asyncio.Task[None]] = set()
         self._unsaved_count = 0
@@ -150,9 +147,16 @@ class Aggregator:
             is_stalled or self._enclave.stop.is_set() or self._find_missing_dependency()
         )
         disconnected_count = len(self._chain.current.members) - len(self._fan_out.connected_members)
-        request.send_response(
-            encode_message(Health(is_progressing, self._traffic.share, disconnected_count))
+        queues = (self._intake, self._scheduler.queue)
+        oldest_arrival_s = min(now_s, *(queue.get_oldest_arrival_s() for queue in queues))
+        health = Health(
+            is_progressing=is_progressing,
+            traffic_share=self._traffic.share,
+            disconnected_silo_count=disconnected_count,
+            queue_wait_s=math.ceil(10 * (now_s - oldest_arrival_s)) / 10,
+            concentrates_load=self._enclave.config.concentrates_load,
         )
+        request.send_response(encode_message(health))
 
     def _receive_request(self, host_request: HostRequest) -> None:
         now_s = time.monotonic()
@@ -172,16 +176,14 @@ class Aggregator:
             or self._unsaved_count >= MAX_UNSAVED_QUERIES
             or len(self._tasks) >= MAX_STORE_OPERATIONS
         )
-        plaintext = self._enclave.keys.decrypt("request", host_request.payload)
-        envelope = decode_message(remove_padding(plaintext), Envelope)
-        request = decode_message(envelope.request.body, Request)
+        session, request = self._authenticator.decrypt_request(host_request.payload)
         responder = Responder(host_request, request.response_key)
         try:
             if self._enclave.stop.is_set() or request.policy_version > self._chain.version:
                 raise RefusalError("unavailable", "The aggregator is stopping or out of date")
             now_s = time.time()
             self._chain.get_unexpired(now_s)
-            credential = self._authenticator.authenticate(envelope, request, now_s)
+            credential = self._authenticator.authenticate(session, request, now_s)
             self._dispatch_request(responder, credential, request, received_at_s)
         except Exception as error:
             self._send_error(responder, error)
@@ -265,7 +267,7 @@ class Aggregator:
         self._save_stage.finish_batch(batch, now_s, has_succeeded)
         self._metrics.count_batch(batch.policy.member_names, completer.outcomes)
         for index, query in enumerate(batch.queries):
-            completion, capacity = completer.completions[index], get_record_capacity(batch, index)
+            completion, capacity = completer.completions[index], completer.capacities[index]
             if isinstance(completion, Refusal):
                 self._send_refusal(query.responder, completion, capacity)
             else:
