@@ -43,6 +43,21 @@ groups:
         annotations:
           summary: Answers cannot be saved. Start every replica.
 
+      - alert: FedanswerStoreDiskFilling
+        expr: >-
+          min by (address) (fedanswer_store_disk_free_bytes / fedanswer_store_disk_size_bytes) < 0.2
+          or min by (address) (predict_linear(fedanswer_store_disk_free_bytes[6h], 7 * 86400)) < 0
+        for: 10m
+        labels: {severity: warning}
+        annotations:
+          summary: The disk of {{ $labels.address }} is 80% used, or fills within a week. Enlarge it.
+
+      - alert: FedanswerStoreDiskFull
+        expr: min by (address) (fedanswer_store_disk_free_bytes) < 2^30
+        labels: {severity: critical}
+        annotations:
+          summary: The disk of {{ $labels.address }} has under 1 GiB free. Enlarge it now.
+
       - alert: FedanswerQueriesFailing
         expr: >
           sum(max by (address) (

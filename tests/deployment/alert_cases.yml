@@ -38,3 +38,17 @@ tests:
         exp_alerts:
           - exp_labels: {severity: critical}
             exp_annotations: {summary: Answers cannot be saved. Start every replica.}
+
+  - name: A half-empty disk that fills within a week alerts, and a steady one does not
+    interval: 1m
+    input_series:
+      - {series: 'fedanswer_store_disk_free_bytes{address="a"}', values: 5e11-1e8x30}
+      - {series: 'fedanswer_store_disk_free_bytes{address="b"}', values: 5e11-1e6x30}
+      - {series: 'fedanswer_store_disk_size_bytes{address="a"}', values: 1e12+0x30}
+      - {series: 'fedanswer_store_disk_size_bytes{address="b"}', values: 1e12+0x30}
+    alert_rule_test:
+      - alertname: FedanswerStoreDiskFilling
+        eval_time: 20m
+        exp_alerts:
+          - exp_labels: {severity: warning, address: a}
+            exp_annotations: {summary: "The disk of a is 80% used, or fills within a week. Enlarge it."}

@@ -117,6 +117,7 @@ def _probe_replica(node: Node) -> _Report:
         enclave = asyncio.run(fetch_enclave_status(address, PROBE_TIMEOUT_S))
         if enclave.state == "ready":
             report.enclave_addresses.add(address)
+            report.waiting_for = enclave.waiting_for or report.waiting_for  # Such as disk space.
             connected = enclave.silo_metrics.get("silo_connected", {})
             report.unconnected_silos |= {silo for silo, value in connected.items() if not value}
         elif enclave.state == "recovering":

@@ -17,6 +17,7 @@ from fedanswer.protocol.launch import EnclaveRole
 from fedanswer.protocol.policy import PolicyChain, SignedPolicy
 
 POLL_INTERVAL_S = 0.25
+READY_POLL_INTERVAL_S = 1.0
 POLL_TIMEOUT_S = 2.0
 
 
@@ -29,7 +30,10 @@ class Monitor(Collector):
             **dict.fromkeys(config.aggregator_addresses, "aggregator"),
             **dict.fromkeys(config.store_addresses, "store"),
         }
-        self._statuses = dict.fromkeys(self._roles, EnclaveStatus(state="unreachable"))
+        self._statuses: dict[str, EnclaveStatus] = {}
+        self._entries: dict[str, DirectoryEntry] = {}
+        for address in self._roles:
+            self._set_status(address, EnclaveStatus(state="unreachable"))
 
     async def poll_forever(self) -> None:
         await asyncio.gather(*map(self._poll_enclave, self._roles))
@@ -81,23 +85,20 @@ class Monitor(Collector):
         yield from families.values()
 
     def _list_entries(self, role: EnclaveRole) -> list[DirectoryEntry]:
-        return [
-            DirectoryEntry(
-                role=role,
-                address=address,
-                state=status.state,
-                waiting_for=status.waiting_for,
-                policy_version=status.policy_version,
-                evidence=status.evidence,
-                connected_silos=[
-                    silo
-                    for silo, is_connected in status.silo_metrics.get("silo_connected", {}).items()
-                    if is_connected
-                ],
-            )
-            for address, status in self._statuses.items()
-            if self._roles[address] == role
-        ]
+        return [entry for entry in self._entries.values() if entry.role == role]
+
+    def _set_status(self, address: str, status: EnclaveStatus) -> None:
+        connections = status.silo_metrics.get("silo_connected", {})
+        self._statuses[address] = status
+        self._entries[address] = DirectoryEntry(
+            role=self._roles[address],
+            address=address,
+            state=status.state,
+            waiting_for=status.waiting_for,
+            policy_version=status.policy_version,
+            evidence=status.evidence,
+            connected_silos=[silo for silo, is_connected in connections.items() if is_connected],
+        )
 
     async def _exchange_policies(self, address: str, additions: list[SignedPolicy]) -> int:
         known = self.chain.signed_policies if self.chain else []
@@ -116,5 +117,7 @@ class Monitor(Collector):
                     await self._exchange_policies(address, [])
             if status.state != self._statuses[address].state:
                 log_event("enclave_state_changed", address=address, state=status.state)
-            self._statuses[address] = status
-            await asyncio.sleep(POLL_INTERVAL_S)
+            previous_entry = self._entries[address]
+            self._set_status(address, status)
+            is_steady = status.state == "ready" and self._entries[address] == previous_entry
+            await asyncio.sleep(READY_POLL_INTERVAL_S if is_steady else POLL_INTERVAL_S)

@@ -8,9 +8,9 @@ from typing import NamedTuple
 from fedanswer.errors import ProtocolError, RefusalError
 from fedanswer.network.links import Link
 from fedanswer.protocol.boot import Boot
+from fedanswer.protocol.encoding import decode_message
 from fedanswer.replication import messages
 from fedanswer.replication.operations import (
-    REFUSAL_RETRY_DELAY_S,
     FencedError,
     LedgerEntry,
     OpenedLedger,
@@ -33,6 +33,8 @@ MAX_PENDING_BYTES = 128 * 2**20
 MAX_PENDING_OPERATIONS = 8192
 # On a congested link the first copy is still queued, and a second would only add to the queue.
 MAX_QUEUED_BYTES_TO_RETRANSMIT = 2**14
+# In heartbeat intervals, and not seconds, so that a pause of this process silences no store.
+MAX_SILENT_TICKS = 4
 
 
 class AppendResult(NamedTuple):
@@ -56,14 +58,30 @@ class StoreClient:
         self._pending: dict[int, tuple[Operation, asyncio.Event]] = {}
         self._pending_bytes = 0
         self._timer: asyncio.TimerHandle | None = None
+        self._expects_heartbeats = member is None
+        self._silent_ticks: dict[Link, int] = {}
+        self._has_free_space: dict[int, bool] = {}
 
     @property
     def connected_slots(self) -> set[int]:
-        return set(self._slots.values())
+        """An aggregator omits silent stores, so it notices a partition without any query."""
+        return {
+            self._slots[link]
+            for link, ticks in self._silent_ticks.items()
+            if ticks <= MAX_SILENT_TICKS
+        }
 
     @property
     def is_majority_connected(self) -> bool:
         return len(self.connected_slots) >= messages.get_majority(self._writer.slot_count)
+
+    def find_missing_dependency(self) -> str:
+        """Return what prevents saving answers, or an empty string."""
+        slots, majority = self.connected_slots, messages.get_majority(self._writer.slot_count)
+        if len(slots) < majority:
+            return "a majority of stores"
+        is_writable = sum(self._has_free_space.get(slot, True) for slot in slots) >= majority
+        return "" if is_writable else "free disk space on a majority of stores"
 
     async def append_records(
         self, payloads: Sequence[bytes], timeout_s: float = 2.0
@@ -125,12 +143,17 @@ class StoreClient:
         if link.peer.role != "store":
             raise ProtocolError("wrong_role", f"role={link.peer.role} may not vote as a store")
         slot = self._slots[link] = link.peer.slot
+        self._silent_ticks[link] = 0
+        self._schedule_tick()
         for operation, _ in self._pending.values():
             operation.handle_reconnection(slot)
             self._send_requests(operation)
 
     def handle_message(self, link: Link, kind: int, payload: bytes) -> None:
-        slot = self._slots[link]
+        slot, self._silent_ticks[link] = self._slots[link], 0
+        if kind == messages.HEARTBEAT_KIND:
+            self._has_free_space[slot] = decode_message(payload, bool)
+            return
         sender = messages.Sender("store", slot=slot)
         reply = messages.decode_store_message(payload, sender, self._writer.slot_count)
         if not isinstance(reply, messages.Reply):
@@ -145,6 +168,7 @@ class StoreClient:
 
     def handle_close(self, link: Link) -> None:
         self._slots.pop(link, None)
+        self._silent_ticks.pop(link, None)
 
     async def _fence_and_read(self, ledger_key: bytes, deadline_s: float) -> OpenedLedger:
         await self._run_operation(self._writer.create_fence_read(), deadline_s)
@@ -171,7 +195,7 @@ class StoreClient:
         self._pending[operation.request.request_id] = operation, completed
         try:
             self._send_requests(operation)
-            self._schedule_retransmission()
+            self._schedule_tick()
             async with asyncio.timeout(deadline_s - time.monotonic()):
                 await completed.wait()
         except TimeoutError:
@@ -193,13 +217,15 @@ class StoreClient:
                     payload = messages.encode_store_message(encoded_request)
                 link.send(messages.STORE_MESSAGE_KIND, payload)
 
-    def _schedule_retransmission(self) -> None:
-        if self._pending and self._timer is None:
+    def _schedule_tick(self) -> None:
+        if self._timer is None and (self._pending or (self._expects_heartbeats and self._slots)):
             loop = asyncio.get_running_loop()
-            self._timer = loop.call_later(REFUSAL_RETRY_DELAY_S, self._retransmit_requests)
+            self._timer = loop.call_later(messages.HEARTBEAT_INTERVAL_S, self._handle_tick)
 
-    def _retransmit_requests(self) -> None:
+    def _handle_tick(self) -> None:
         self._timer = None
-        self._schedule_retransmission()
+        self._schedule_tick()
+        for link in self._silent_ticks:
+            self._silent_ticks[link] += self._expects_heartbeats
         for operation, _ in self._pending.values():
             self._send_requests(operation, MAX_QUEUED_BYTES_TO_RETRANSMIT)

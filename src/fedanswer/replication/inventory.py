@@ -40,7 +40,13 @@ class Inventory:
         return bisect_right(self._boundaries.get(key.stream, ()), key.record_index) % 2 == 1
 
     def add_extent(self, extent: Extent) -> None:
-        self._assign_extent(extent, is_present=True)
+        stream, start, end = extent
+        boundaries = self._boundaries.get(stream)
+        if boundaries and boundaries[-1] == start < end:  # An append, which needs no search.
+            boundaries[-1] = end
+            self.history.record_change(stream)
+        else:
+            self._assign_extent(extent, is_present=True)
 
     def remove_extent(self, extent: Extent) -> None:
         self._assign_extent(extent, is_present=False)

@@ -20,6 +20,8 @@ from fedanswer.replication.streams import (
 )
 
 STORE_MESSAGE_KIND = 128
+HEARTBEAT_KIND = 129  # From a store to an aggregator: whether its disk has room for answers.
+HEARTBEAT_INTERVAL_S = 0.1
 MAX_BATCH_RECORDS = 4096
 MAX_REPLY_BYTES = 4 * 2**20
 # A message to a link with a longer send queue is dropped; every request is retransmitted.

@@ -147,10 +147,10 @@ class Replica:
                 return Refused(request.request_id, "overloaded")
             self.storage.merge_head(sender.member, LedgerHead(request.boot, request.checkpoint))
         for index, (previous_digest, payload) in enumerate(request.entries, request.first_index):
-            record = Record(stream, index, previous_digest, payload)
+            key, record = RecordKey(stream, index), Record(stream, index, previous_digest, payload)
             # The authenticated writer overrides a differing copy, which only a disk can have made.
-            if self._read_record(record.key) != record:
-                staged[record.key] = record
+            if self._read_record(key) != record:
+                staged[key] = record
         return None
 
     def _check_fence(

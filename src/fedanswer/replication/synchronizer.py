@@ -24,6 +24,7 @@ from fedanswer.replication.storage import Storage
 from fedanswer.replication.streams import Extent, is_ledger_stream
 
 LIST_INTERVAL_S = 0.2
+REPAIR_INTERVAL_S = 1.0
 COPY_TIMEOUT_S = 3.0
 MAX_COPIES_PER_PEER = 3
 # An answer counts as this many ledger entries, so that one request copies about 2 MB.
@@ -106,7 +107,8 @@ class Synchronizer:
                     peer.list_at_s = now_s
                 self._discard_listing(peer)
             if peer.listing is None and now_s >= peer.list_at_s:
-                peer.list_at_s = now_s + LIST_INTERVAL_S
+                is_repair = peer.is_covered and self.is_caught_up()
+                peer.list_at_s = now_s + (REPAIR_INTERVAL_S if is_repair else LIST_INTERVAL_S)
                 requests.append((slot, ListChanges(peer.request_id, self._vector, peer.cursor)))
         return requests
 

@@ -162,9 +162,7 @@ async def test_ledger_of_many_pages_is_replayed_until_a_checkpoint_replaces_it(g
 
 async def test_background_repair_restores_missed_and_corrupt_records(group):
     saved = await save_records(group.connect_client(indexes=[1, 2]), 10)
-    await group.wait_for_status(
-        0, lambda status: status.metrics["store_written_records_total"] == 10
-    )
+    await group.wait_for_status(0, lambda status: status.metrics["written_records_total"] == 10)
     locator, payload = next(iter(saved.items()))
     (segment,) = group.get_directory(0).glob("*.log.v1")
     with segment.open("r+b") as file:
@@ -173,9 +171,7 @@ async def test_background_repair_restores_missed_and_corrupt_records(group):
     assert await group.connect_client().read_record(locator, bool, TIMEOUT_S) == payload
     with suppress(RefusalError):  # The read that finds the corruption starts the repair.
         await assert_store_holds(group, 0, {locator: payload})
-    await group.wait_for_status(
-        0, lambda status: status.metrics["store_written_records_total"] == 11
-    )
+    await group.wait_for_status(0, lambda status: status.metrics["written_records_total"] == 11)
     await assert_store_holds(group, 0, saved)
 
 
@@ -221,7 +217,8 @@ class AnnouncingHandler:
         link.send(messages.STORE_MESSAGE_KIND, messages.encode_store_message(request))
 
     def handle_message(self, link, kind, payload):
-        self.events.put_nowait("reply")
+        if kind != messages.HEARTBEAT_KIND:
+            self.events.put_nowait("reply")
 
     def handle_close(self, link):
         self.events.put_nowait("close")
@@ -232,4 +229,4 @@ async def test_aggregator_and_member_cannot_act_as_a_store(group):
         handler = AnnouncingHandler()
         group.create_network(member).dial(group.addresses[1], "store", handler)
         assert await asyncio.wait_for(handler.events.get(), TIMEOUT_S) == "close"
-    assert (await group.wait_for_status(1)).metrics["store_incarnations_total"] == 1
+    assert (await group.wait_for_status(1)).metrics["incarnations_total"] == 1

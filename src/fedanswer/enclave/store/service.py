@@ -1,14 +1,14 @@
 """Connects a Replica to attested links.
 
-One worker thread runs the replica and its disk I/O. Messages that arrive meanwhile form the next
-batch, which is what makes commits group under load without any added delay.
+The replica and its disk I/O run on the event loop. Messages that arrive during a sync wait in the
+sockets and form the next batch, which is what makes commits group under load.
 """
 
 import asyncio
+import shutil
 import time
 from collections import Counter
 from collections.abc import Iterator
-from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 
 from fedanswer.enclave.runtime import Enclave
@@ -16,6 +16,7 @@ from fedanswer.enclave.store.file_log import FileLog
 from fedanswer.logs import log_event
 from fedanswer.network.links import Link
 from fedanswer.network.session import Peer, VerifiedMember
+from fedanswer.protocol.encoding import encode_message
 from fedanswer.protocol.host import EnclaveStatus
 from fedanswer.replication import messages
 from fedanswer.replication.messages import Message, Sender
@@ -23,6 +24,11 @@ from fedanswer.replication.replica import BatchOutput, Replica
 from fedanswer.replication.storage import Storage
 
 TICK_INTERVAL_S = 0.05
+# Members' requests wait this long to share a batch. Answers never wait.
+MEMBER_BATCH_DELAY_S = 0.008
+# Aggregators stop saving answers below this, which leaves room for retractions and reservations.
+RESERVED_DISK_BYTES = 64 * 2**20
+LOW_DISK_SHARE = 0.2
 # Each role has its own queue limit, so members cannot displace answers or recovery.
 MAX_QUEUED_BYTES_PER_ROLE = 128 * 2**20
 MAX_QUEUED_BYTES_PER_MEMBER = 8 * 2**20
@@ -51,8 +57,11 @@ _COUNTER_NAMES = (
 class StoreService:
     """The LinkHandler of a store's accepted and dialed links."""
 
-    def __init__(self, replica: Replica) -> None:
+    def __init__(self, replica: Replica, data_directory: Path) -> None:
         self._replica = replica
+        self._data_directory = data_directory
+        self._aggregator_links: set[Link] = set()
+        self._heartbeat_at_s = 0.0
         self._slot_count = len(replica.storage.vector)
         self._dialed_slots: dict[Link, int] = {}
         self._queue: list[tuple[Link, Sender, Message]] = []
@@ -60,6 +69,7 @@ class StoreService:
         self._bytes_by_member = Counter[str]()
         self._overloaded_count = 0
         self._wakeup = asyncio.Event()
+        self._timer: asyncio.TimerHandle | None = None
         self._scrubber: Iterator[object] = replica.scrub_records()
         self._scrub_at_s = 0.0
         self._waiting_for = self._describe_wait()
@@ -67,6 +77,8 @@ class StoreService:
     def handle_open(self, link: Link) -> None:
         if link.dialed_role:
             self._dialed_slots[link] = _get_sender(link.peer).slot
+        elif link.peer.role == "aggregator":
+            self._aggregator_links.add(link)
 
     def handle_message(self, link: Link, kind: int, payload: bytes) -> None:
         sender = _get_sender(link.peer)
@@ -78,44 +90,64 @@ class StoreService:
             self._bytes_by_role[sender.role] += byte_count
             self._bytes_by_member[sender.member] += byte_count
             self._queue.append((link, sender, message))
-            self._wakeup.set()
+            if not sender.member:
+                self._wakeup.set()
+            elif len(self._queue) == 1:
+                self._schedule_batch(MEMBER_BATCH_DELAY_S)
         elif isinstance(message, messages.Request):
             self._overloaded_count += 1
             _send_message(link, messages.Refused(message.request_id, "overloaded"))
 
     def handle_close(self, link: Link) -> None:
         self._dialed_slots.pop(link, None)
+        self._aggregator_links.discard(link)
 
     def get_status(self) -> EnclaveStatus:
-        metrics = {f"store_{name}": float(self._replica.counters[name]) for name in _COUNTER_NAMES}
+        disk = shutil.disk_usage(self._data_directory)
+        size_bytes = disk.used + disk.free  # Without the blocks that only root may use.
+        shortage = ""
+        if disk.free < max(LOW_DISK_SHARE * size_bytes, RESERVED_DISK_BYTES):
+            shortage = f"more disk space ({disk.free >> 20:,} of {size_bytes >> 20:,} MiB free)"
         return EnclaveStatus(
             state="ready" if self._replica.is_operational else "recovering",
-            waiting_for=self._waiting_for,
-            metrics=metrics | {"store_overloaded_total": self._overloaded_count},
+            waiting_for=" and ".join(filter(None, (self._waiting_for, shortage))),
+            metrics={
+                **{name: self._replica.counters[name] for name in _COUNTER_NAMES},
+                "overloaded_total": self._overloaded_count,
+                "disk_free_bytes": disk.free,
+                "disk_size_bytes": size_bytes,
+            },
         )
 
     async def process_batches(self, stop: asyncio.Event) -> None:
-        loop = asyncio.get_running_loop()
-        with ThreadPoolExecutor(1) as worker:
-            while not stop.is_set():
-                timer = loop.call_later(TICK_INTERVAL_S, self._wakeup.set)
-                await self._wakeup.wait()
-                timer.cancel()
-                self._wakeup.clear()
-                queue, self._queue = self._queue, []
-                self._bytes_by_role.clear()
-                self._bytes_by_member.clear()
-                batch = [(sender, message) for _, sender, message in queue]
-                output = await loop.run_in_executor(worker, self._process_batch, batch)
-                self._send_output([link for link, _, _ in queue], output)
-                if (waiting_for := self._describe_wait()) != self._waiting_for:
-                    self._waiting_for = waiting_for
-                    log_event("store_state", state=self.get_status().state, waiting_for=waiting_for)
+        while not stop.is_set():
+            self._schedule_batch(TICK_INTERVAL_S)
+            await self._wakeup.wait()
+            self._wakeup.clear()
+            queue, self._queue = self._queue, []
+            self._bytes_by_role.clear()
+            self._bytes_by_member.clear()
+            batch, now_s = [(sender, message) for _, sender, message in queue], time.monotonic()
+            output = self._replica.process_batch(batch, now_s)
+            self._send_output([link for link, _, _ in queue], output)
+            if now_s >= self._heartbeat_at_s:
+                self._heartbeat_at_s = now_s + messages.HEARTBEAT_INTERVAL_S
+                self._send_heartbeats()
+            if now_s >= self._scrub_at_s:
+                self._advance_scrubber()
+            if (waiting_for := self._describe_wait()) != self._waiting_for:
+                self._waiting_for = waiting_for
+                log_event("store_state", state=self.get_status().state, waiting_for=waiting_for)
 
-    def _process_batch(self, batch: list[tuple[Sender, Message]]) -> BatchOutput:
-        if time.monotonic() >= self._scrub_at_s:
-            self._advance_scrubber()
-        return self._replica.process_batch(batch, time.monotonic())
+    def _schedule_batch(self, delay_s: float) -> None:
+        if self._timer:
+            self._timer.cancel()
+        self._timer = asyncio.get_running_loop().call_later(delay_s, self._wakeup.set)
+
+    def _send_heartbeats(self) -> None:
+        has_free_space = shutil.disk_usage(self._data_directory).free >= RESERVED_DISK_BYTES
+        for link in self._aggregator_links:
+            link.send(messages.HEARTBEAT_KIND, encode_message(has_free_space))
 
     def _advance_scrubber(self) -> None:
         started_at_s = time.monotonic()
@@ -161,10 +193,13 @@ def _send_message(link: Link, message: Message) -> None:
 
 async def serve_store(enclave: Enclave) -> None:
     config = enclave.config
-    log = FileLog(Path(config.data_directory))
+    data_directory = Path(config.data_directory)
+    log = FileLog(data_directory)
     try:
         storage = await asyncio.to_thread(Storage, log, enclave.chain.current.store_slot_count)
-        service = StoreService(Replica(config.slot, enclave.keys.signing_key, storage))
+        service = StoreService(
+            Replica(config.slot, enclave.keys.signing_key, storage), data_directory
+        )
         await enclave.listen(service, service.get_status)
         for slot, address in enumerate(config.store_addresses):
             if slot != config.slot:
