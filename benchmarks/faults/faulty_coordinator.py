@@ -27,16 +27,17 @@ WebSocket = web.WebSocketResponse | aiohttp.ClientWebSocketResponse
 class FaultyCoordinator:
     """Applies a fault to `fault_share` of the encrypted requests and of their responses."""
 
-    def __init__(self, fault_share: float) -> None:
+    def __init__(self, fault_share: float, faults: tuple[str, ...] = FAULTS) -> None:
         self.intact_request_count = 0  # Without replays.
         self.fault_counts: Counter[str] = Counter()
         self.response_sizes: set[int] = set()
         self._fault_share = fault_share
+        self._faults = faults
         self._random = Random(0)
 
     @contextmanager
-    def serve_profile(self, profile_path: Path) -> Iterator[Path]:
-        """Yield a copy of `profile_path` that knows no other coordinator."""
+    def serve_profile(self, profile_path: Path, *other_urls: str) -> Iterator[Path]:
+        """Yield a copy of `profile_path` that knows only this coordinator and `other_urls`."""
         profile = read_config(profile_path, Profile)
         self._upstream_url = profile.coordinators[0]
         application = web.Application()
@@ -48,7 +49,7 @@ class FaultyCoordinator:
             loop_runner.run(web.TCPSite(runner, HOST, 0).start())
             url = f"http://{HOST}:{runner.addresses[0][1]}"
             new_path = profile_path.with_name("faulty-coordinator.toml")
-            write_config(new_path, replace(profile, coordinators=[url]))
+            write_config(new_path, replace(profile, coordinators=[url, *other_urls]))
             loop = loop_runner.get_loop()
             thread = threading.Thread(target=loop.run_forever)
             thread.start()
@@ -76,7 +77,7 @@ class FaultyCoordinator:
                     if data[0] == HostKind.RESPONSE:
                         self.response_sizes.add(len(data))
                     if self._random.random() < self._fault_share:
-                        self.fault_counts[fault := self._random.choice(FAULTS)] += 1
+                        self.fault_counts[fault := self._random.choice(self._faults)] += 1
                 if data[0] == HostKind.ENCRYPTED_REQUEST and fault not in ("drop", "alter"):
                     self.intact_request_count += 1
                 tasks.create_task(_deliver_message(destination, data, fault))

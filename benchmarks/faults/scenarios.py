@@ -18,6 +18,7 @@ from benchmarks.faults import injection
 from benchmarks.faults.faulty_coordinator import FAULTS, FaultyCoordinator
 from benchmarks.faults.injection import copy_disk, pause_nodes, replace_disk
 from benchmarks.faults.trial import DEADLINE_MS, MIN_HEALTHY_COMPLETENESS, Trial
+from benchmarks.generated_cluster import ASKING_MEMBER_COUNT
 from fedanswer import AsyncSiloAdmin, FedanswerError, SiloAdmin
 from fedanswer.cluster.processes import Supervisor
 from fedanswer.cluster.settings import Node
@@ -328,6 +329,9 @@ def fill_disks(trial: Trial) -> None:
     trial.require_answers("minority_full")
     with trial.run_phase("all_full"), injection.fill_disks(cluster, *trial.replicas):
         time.sleep(8)
+        nodes = cluster.get_status().nodes
+    reporting_count = sum("disk space" in node.waiting_for for node in nodes)
+    trial.require_at_least("reporting_replica_count", reporting_count, len(trial.replicas))
     trial.require_refusals("all_full", "unavailable", "overloaded")
 
 
@@ -355,6 +359,15 @@ def corrupt_messages(trial: Trial) -> None:
     usage = SiloAdmin.from_config(cluster.get_silo_config_path(trial.silos[1])).get_usage()
     charged_count = sum(usage[asker] for asker in usage if asker.startswith(f"{trial.silos[0]}/"))
     trial.require_at_most("charged_count", charged_count, TOP_K * coordinator.intact_request_count)
+
+    coordinator = FaultyCoordinator(0.2)
+    with (
+        coordinator.serve_profile(affected_profile, cluster.topology.coordinator_urls[1]) as path,
+        trial.run_phase("second_coordinator", profile_paths=[path] * ASKING_MEMBER_COUNT),
+    ):
+        time.sleep(10)
+    trial.require_answers("second_coordinator")
+    trial.require_at_least("dropped_count", coordinator.fault_counts["drop"], 1)
 
 
 @register_scenario

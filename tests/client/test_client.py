@@ -2,11 +2,16 @@ import asyncio
 import contextlib
 import json
 import signal
+from pathlib import Path
 
 import pytest
 
+from benchmarks.faults.faulty_coordinator import FaultyCoordinator
+from benchmarks.faults.injection import pause_nodes
 from fedanswer import AsyncClient, Client, RefusalError
-from tests.support import expect_error, run_command
+from fedanswer.client import failover, router, window
+from fedanswer.protocol.host_client import fetch_enclave_status
+from tests.support import expect_error, run_command, wait_until
 
 QUESTION = "Who has seen account 4471902238?"
 CORPUS = {
@@ -76,6 +81,53 @@ async def test_paused_node_fails_no_query(cluster, client, node):
             assert await new_client.fetch(saved.id, investigator="alice") == saved
     finally:
         cluster.signal_node(node, signal.SIGCONT)
+
+
+@pytest.mark.parametrize("fault", ["drop", "alter"])
+def test_faulty_coordinator_is_bypassed(cluster, monkeypatch, fault):
+    monkeypatch.setattr(router.random, "shuffle", lambda _: None)
+    monkeypatch.setattr(failover, "DEADLINE_S", 30)
+    coordinator = FaultyCoordinator(1, (fault,))
+    other_url = cluster.topology.coordinator_urls[1]
+    with (
+        coordinator.serve_profile(cluster.get_profile_path("bank-a"), other_url) as path,
+        Client.from_profile(path) as client,
+    ):
+        answer = client.ask(QUESTION, investigator="alice", wait_for_all=True)
+    assert list_matches(answer) == ["bank-b", "bank-c"]
+    assert coordinator.fault_counts[fault] >= 1
+
+
+async def test_requests_that_wait_for_a_silo_hold_no_slot_and_are_sent_once(
+    cluster, client, monkeypatch
+):
+    monkeypatch.setattr(window, "SLOT_COUNT", 1)
+    events, send_request = [], client._send_request
+
+    async def record_attempt(*arguments):
+        events.append("sent")
+        result = await send_request(*arguments)
+        events.append("answered")
+        return result
+
+    monkeypatch.setattr(client, "_send_request", record_attempt)
+    with pause_nodes(cluster, "bank-c"):
+        await asyncio.gather(
+            *(client.ask(QUESTION, investigator="alice", wait_for_all=True) for _ in range(2))
+        )
+    assert events == ["sent", "sent", "answered", "answered"]
+
+
+def test_idle_aggregator_notices_silent_stores(cluster):
+    def fetch_dependency():
+        address = cluster.topology.aggregator_addresses[0][0]
+        return asyncio.run(fetch_enclave_status(address)).waiting_for
+
+    log_path = Path(cluster.get_node("replica-0").log_file)
+    with pause_nodes(cluster, "replica-1", "replica-2"):
+        wait_until(lambda: fetch_dependency() == "a majority of stores")
+        assert "idle_timeout" not in log_path.read_text()
+    wait_until(lambda: not fetch_dependency())
 
 
 def test_default_output_names_references_and_drops_terminal_escapes(cluster):

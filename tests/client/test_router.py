@@ -17,7 +17,6 @@ async def test_request_survives_a_paused_coordinator_and_a_paused_replica(
     async def send_attempt(chosen, timeout_s):
         if chosen.coordinator == paused_coordinator or chosen.aggregator == "paused":
             chosen._silent_ticks = route.SUSPECT_TICKS
-            chosen.failure.set_result(None)
             await asyncio.Event().wait()
         return "answer", "evidence"
 

@@ -10,13 +10,17 @@ from fedanswer.client import window
 @pytest.fixture
 def send_request(monkeypatch):
     """Every reading of the clock advances it by a second, so any queue is a standing one."""
-    clock = itertools.chain([0] * (2 * window.MAX_REQUESTS_IN_FLIGHT), itertools.count())
+    clock = itertools.chain([0] * (2 * window.SLOT_COUNT), itertools.count())
     monkeypatch.setattr(window, "time", SimpleNamespace(monotonic=clock.__next__))
     request_window = window.RequestWindow()
 
     async def send_request():
-        async with request_window:
+        call = object()
+        try:
+            await request_window.start_call(call)
             await asyncio.sleep(0)
+        finally:
+            request_window.finish_call(call)
         return "answered"
 
     return send_request

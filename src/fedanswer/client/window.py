@@ -1,11 +1,11 @@
-"""Bound a client's requests in flight, and tell many concurrent callers from overload."""
+"""Bound a client's queued requests, and tell many concurrent callers from overload."""
 
 import asyncio
 import time
 
 from fedanswer.errors import RefusalError
 
-MAX_REQUESTS_IN_FLIGHT = 512
+SLOT_COUNT = 512
 STANDING_QUEUE_S = 0.5
 
 
@@ -17,28 +17,33 @@ class RequestWindow:
     """
 
     def __init__(self) -> None:
-        self._slots = asyncio.Semaphore(MAX_REQUESTS_IN_FLIGHT)
+        self._slots = asyncio.Semaphore(SLOT_COUNT)
+        self._slot_holders: set[object] = set()
         self._call_count = 0
         self._peak_call_count = 0
         self._queue_delay_s = 0.0
 
-    async def __aenter__(self) -> None:
+    async def start_call(self, call: object) -> None:
+        """Wait for a slot. `finish_call` must follow, also after an exception."""
+        self._call_count += 1
         if not self._slots.locked():
             self._peak_call_count = 0
         elif self._queue_delay_s <= STANDING_QUEUE_S:
-            self._peak_call_count = max(self._peak_call_count, self._call_count + 1)
-        elif self._call_count >= self._peak_call_count:
+            self._peak_call_count = max(self._peak_call_count, self._call_count)
+        elif self._call_count > self._peak_call_count:
             self._peak_call_count = 0
             raise RefusalError("overloaded", "Calls arrive faster than they are answered")
         queued_at_s = time.monotonic()
-        self._call_count += 1
-        try:
-            await self._slots.acquire()
-        except BaseException:
-            self._call_count -= 1
-            raise
+        await self._slots.acquire()
+        self._slot_holders.add(call)
         self._queue_delay_s = time.monotonic() - queued_at_s
 
-    async def __aexit__(self, *exception: object) -> None:
+    def release_slot(self, call: object) -> None:
+        """A call that waits only for silos, such as a paused one, needs no slot."""
+        if call in self._slot_holders:
+            self._slot_holders.remove(call)
+            self._slots.release()
+
+    def finish_call(self, call: object) -> None:
         self._call_count -= 1
-        self._slots.release()
+        self.release_slot(call)

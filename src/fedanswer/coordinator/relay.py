@@ -11,7 +11,13 @@ from fedanswer.protocol.host_client import HostConnection
 
 CONNECT_TIMEOUT_S = 2.0
 CLIENT_KINDS = frozenset(
-    {HostKind.STATUS, HostKind.EXCHANGE_POLICIES, HostKind.PING, HostKind.ENCRYPTED_REQUEST}
+    {
+        HostKind.STATUS,
+        HostKind.EXCHANGE_POLICIES,
+        HostKind.PING,
+        HostKind.ENCRYPTED_REQUEST,
+        HostKind.FIND_ABSENT,
+    }
 )
 
 

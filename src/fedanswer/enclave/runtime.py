@@ -17,7 +17,7 @@ from fedanswer.logs import log_error, log_event, run_service
 from fedanswer.network.links import Link, LinkHandler, Network
 from fedanswer.network.session import Identity
 from fedanswer.protocol.encoding import decode_message, encode_message
-from fedanswer.protocol.host import REQUEST_ID, EnclaveStatus, HostError, HostKind
+from fedanswer.protocol.host import REQUEST_ID, EnclaveStatus, HostError, HostKind, get_request_tag
 from fedanswer.protocol.launch import EnclaveConfig, EnclaveRole
 from fedanswer.protocol.policy import PolicyChain, SignedPolicy
 
@@ -32,13 +32,14 @@ class HostRequest:
     connection: "_InboundConnection"
     request_id: bytes
     payload: bytes
+    tag: bytes = b""
 
     def send_response(self, payload: bytes) -> None:
-        self.connection.complete_request(HostKind.RESPONSE, self.request_id + payload)
+        self.connection.complete_request(self, HostKind.RESPONSE, payload)
 
     def send_error(self, error: FedanswerError) -> None:
         payload = encode_message(HostError(error.code, error.message))
-        self.connection.complete_request(HostKind.ERROR, self.request_id + payload)
+        self.connection.complete_request(self, HostKind.ERROR, payload)
 
 
 HostHandlers = Mapping[int, Callable[[HostRequest], None]]
@@ -47,14 +48,22 @@ HostHandlers = Mapping[int, Callable[[HostRequest], None]]
 class _InboundConnection(Link):
     """An accepted connection, which carries an attested session or the host's requests."""
 
-    def __init__(self, network: Network, handler: LinkHandler, host_handlers: HostHandlers) -> None:
+    def __init__(
+        self,
+        network: Network,
+        handler: LinkHandler,
+        host_handlers: HostHandlers,
+        pending_tags: set[bytes],
+    ) -> None:
         super().__init__(network, handler)
         self._host_handlers = host_handlers
+        self._pending_tags = pending_tags  # Of the encrypted requests of all connections.
         self._pending_count = 0
 
-    def complete_request(self, kind: HostKind, body: bytes) -> None:
+    def complete_request(self, request: HostRequest, kind: HostKind, payload: bytes) -> None:
         self._pending_count -= 1
-        self.send_frame(kind, body)
+        self._pending_tags.discard(request.tag)
+        self.send_frame(kind, request.request_id + payload)
 
     def handle_tick(self) -> None:
         if self._pending_count:  # A host that waits for a slow response is not idle.
@@ -68,6 +77,11 @@ class _InboundConnection(Link):
         if len(body) < REQUEST_ID.size:
             raise ProtocolError("malformed_message", "The request has no ID")
         request = HostRequest(self, bytes(body[: REQUEST_ID.size]), bytes(body[REQUEST_ID.size :]))
+        if kind == HostKind.ENCRYPTED_REQUEST:
+            request.tag = get_request_tag(request.payload)
+            if request.tag in self._pending_tags:
+                return  # The refusal of a replay would overtake the answer.
+            self._pending_tags.add(request.tag)
         self._pending_count += 1
         try:
             self._host_handlers[kind](request)
@@ -129,13 +143,19 @@ class Enclave:
             self.chain.extend(decode_message(request.payload, list[SignedPolicy]))
             request.send_response(encode_message(self.chain.signed_policies))
 
+        def find_absent_requests(request: HostRequest) -> None:
+            tags = decode_message(request.payload, set[bytes])
+            request.send_response(encode_message(tags - pending_tags))
+
+        pending_tags: set[bytes] = set()
         handlers: HostHandlers = {
+            HostKind.FIND_ABSENT: find_absent_requests,
             HostKind.STATUS: send_status,
             HostKind.EXCHANGE_POLICIES: exchange_policies,
             **(host_handlers or {}),
         }
         self._server = await asyncio.get_running_loop().create_server(
-            lambda: _InboundConnection(self.network, handler, handlers),
+            lambda: _InboundConnection(self.network, handler, handlers, pending_tags),
             *parse_address(self.config.listen_address),
             backlog=LISTEN_BACKLOG,
         )

@@ -1,5 +1,6 @@
 """Sans-IO queueing of queries into batches, with fair load shedding."""
 
+import math
 from collections import Counter, deque
 from typing import NamedTuple
 
@@ -42,6 +43,9 @@ class AdmissionQueue:
         queries = self._lanes.get(DEFAULT_LANE)
         wait_s = now_s - queries[0].received_at_s if queries else 0
         return self.query_count >= MAX_QUERY_COUNT or wait_s > MAX_WAIT_S
+
+    def get_oldest_arrival_s(self) -> float:
+        return min((queries[0].received_at_s for queries in self._lanes.values()), default=math.inf)
 
     def admit_query(self, query: Query) -> bool:
         """Queue `query` and return True, unless its asker exceeds its share of a congested queue.

@@ -1,6 +1,7 @@
 """Queue encrypted requests, so that decrypting a burst delays no ping, reply or answer."""
 
 import asyncio
+import math
 import time
 from collections import deque
 from collections.abc import Callable
@@ -19,8 +20,11 @@ class Intake:
         self.requests: deque[tuple[HostRequest, float]] = deque()
         self._handle_request = handle_request
 
+    def get_oldest_arrival_s(self) -> float:
+        return self.requests[0][1] if self.requests else math.inf
+
     def is_full(self, now_s: float) -> bool:
-        wait_s = now_s - self.requests[0][1] if self.requests else 0
+        wait_s = now_s - self.get_oldest_arrival_s()
         return len(self.requests) >= MAX_QUERY_COUNT or wait_s > MAX_WAIT_S
 
     def submit_request(self, request: HostRequest, now_s: float) -> None:

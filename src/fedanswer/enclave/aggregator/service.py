@@ -122,7 +122,7 @@ class Aggregator:
             return "the remaining silos"
         if not self._key_manager.keys:
             return "the storage key"
-        return "" if self._store.is_majority_connected else "a majority of stores"
+        return self._store.find_missing_dependency()
 
     def _get_status(self) -> EnclaveStatus:
         dependency = self._find_missing_dependency()
