@@ -53,8 +53,7 @@ def generate_plan(generator):
 
 def test_pruned_replies_equal_exhaustive_replies(tmp_path, monkeypatch):
     monkeypatch.setattr(merging, "choose_merge", lambda sizes, is_idle: [])
-    monkeypatch.setattr(searching, "MIN_PARALLEL_PASSAGES", 0)
-    monkeypatch.setattr(searching, "PASSAGES_PER_TASK", 0)
+    monkeypatch.setattr(searching, "PASSAGES_PER_THREAD", 1)
     generator = np.random.default_rng(0)
     plans = [generate_plan(generator) for _ in range(80)]
     with open_collection(tmp_path, thread_count=3) as collection:

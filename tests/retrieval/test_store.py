@@ -152,6 +152,22 @@ def test_compressed_text_survives_merges_and_rebuilds(collection, monkeypatch):
         ]
 
 
+def test_text_is_read_from_a_block_larger_than_the_workspace(collection, monkeypatch):
+    monkeypatch.setattr(importing, "COMPRESSION_THRESHOLD_BYTES", -1)
+    documents = [
+        Document("1", "Heron."),
+        Document("2", "Falcon. " + "Routine work done. " * 40_000),
+    ]
+    collection.add_documents([*documents, Document("3", "Otter.")])
+    plans = [plan_question(word).plan for word in ("heron", "falcon", "otter")]
+    reply = search_plans(collection, plans)
+    assert [get_text(reply, row)[:15] for row in range(3)] == [
+        "Heron.",
+        "Falcon. Routine",
+        "Otter.",
+    ]
+
+
 def corrupt_column(directory, name):
     [path] = directory.glob("segments/*")
     columns, content = Segment(path).columns, bytearray(path.read_bytes())

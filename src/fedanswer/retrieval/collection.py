@@ -17,7 +17,7 @@ from fedanswer.retrieval.engine import load_engine
 from fedanswer.retrieval.importing import Importer
 from fedanswer.retrieval.kernels.layout import ABSENT
 from fedanswer.retrieval.merging import Merger
-from fedanswer.retrieval.searching import MIN_PARALLEL_PASSAGES, Searcher
+from fedanswer.retrieval.searching import Searcher
 from fedanswer.retrieval.store import DocumentStore, report_storage_errors
 from fedanswer.retrieval.types import (
     DEFAULT_ENGINE,
@@ -30,6 +30,7 @@ from fedanswer.retrieval.warm_up import load_indexing_kernels, prepare_kernels
 from fedanswer.retrieval.workers import WorkerPool
 
 _REPEATED_SEARCH_TIMEOUT_S = 1.0
+_MIN_PRELOADING_PASSAGES = 500_000  # A smaller silo saves the memory of the indexing kernels.
 
 
 class Collection:
@@ -69,7 +70,7 @@ class Collection:
             self._importer = Importer(self._store, workers, self._merger.wait_for_merges)
             searcher = Searcher(load_engine(engine), kinds, builder.model, thread_count)
             self._searcher = enter(closing(searcher))
-            if self.passage_count >= MIN_PARALLEL_PASSAGES:
+            if self.passage_count >= _MIN_PRELOADING_PASSAGES:
                 with suppress(OSError):  # A full disk must not prevent searches.
                     load_indexing_kernels()
             self._resources = stack.pop_all()
@@ -97,8 +98,8 @@ class Collection:
     def search(
         self,
         shape: BatchShape,
-        plans: Records,
-        is_active: NDArray[np.bool_],
+        plans: Records | bytes,
+        is_active: NDArray[np.bool_] | bytearray,
         deadline: float,
         keywords: Sequence[str] = (),
     ) -> Records:

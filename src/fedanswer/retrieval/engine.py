@@ -1,38 +1,59 @@
 """The interface of a search engine, and its numba implementations."""
 
+import copy
 from collections.abc import Callable
-from typing import NamedTuple
+from typing import Self
 
 import numpy as np
 
 from fedanswer.retrieval.arrays import get_workspace
-from fedanswer.retrieval.kernels.collector import Selection
-from fedanswer.retrieval.kernels.layout import ABSENT, Array
-from fedanswer.retrieval.kernels.query import PlanColumns
+from fedanswer.retrieval.kernels.batch import BatchLayout
+from fedanswer.retrieval.kernels.layout import ABSENT, INDEX_MASK, Array
 from fedanswer.retrieval.kernels.scoring import search_exhaustively, search_queries
 from fedanswer.retrieval.snapshot import Snapshot
 from fedanswer.retrieval.types import EngineName
 
-
-class Search(NamedTuple):
-    """One batch of validated plans. Threads write distinct rows of `selection`."""
-
-    snapshot: Snapshot
-    plans: PlanColumns
-    deadline: float
-    selection: Selection
+_BYTE = np.dtype(np.uint8)
 
 
-# An engine fills the selection of the given query indexes. It leaves a query incomplete, with no
-# passages, unless it has searched every segment.
-Engine = Callable[[Search, Array], None]
+class Search:
+    """One batch and the snapshot that it searches. `batch` is the buffer that kernels take."""
+
+    __slots__ = ("batch", "deadline", "layout", "snapshot")
+
+    def __init__(
+        self, snapshot: Snapshot, layout: BatchLayout, content: bytearray, deadline: float
+    ) -> None:
+        self.snapshot, self.layout, self.deadline = snapshot, layout, deadline
+        self.batch: Array = np.ndarray(len(content), _BYTE, content)
+
+    def get_parts(self) -> tuple[Array, Array, Array]:
+        """Return writable records of the plans, the working state and the reply."""
+        record: Array = np.ndarray((), self.layout.dtype, self.batch)
+        return record["plans"], record["state"], record["reply"]
+
+    def copy(self) -> Self:
+        """Return a search that an engine can fill without changing this one."""
+        result = copy.copy(self)
+        result.batch = self.batch.copy()
+        return result
+
+    def select_passages(self, query_index: int, ranking: list[int]) -> list[int]:
+        """Select and return the first `top_k` locations of distinct documents in `ranking`."""
+        locations: dict[tuple[int, int], int] = {}
+        for location in ranking:
+            if location != ABSENT:
+                documents = self.snapshot.views[location >> 32].segment.columns.passage_documents
+                locations.setdefault((location >> 32, documents[location & INDEX_MASK]), location)
+        slots = self.get_parts()[1]["passages"][query_index]
+        selected = list(locations.values())[: len(slots)]
+        slots[:] = selected + [ABSENT] * (len(slots) - len(selected))
+        return selected
 
 
-def create_selection(query_count: int, top_k: int) -> Selection:
-    """Return a selection in which every query is incomplete."""
-    passages = np.empty((query_count, top_k), np.int64)
-    passages.fill(ABSENT)
-    return Selection(passages, np.zeros(query_count, np.uint64), np.zeros(query_count, np.bool_))
+# An engine claims queries until none is left, so several threads may run it on one search. A query
+# stays TRUNCATED, with no passages, unless the engine has searched every segment.
+Engine = Callable[[Search], None]
 
 
 def load_engine(name: EngineName) -> Engine:
@@ -43,9 +64,7 @@ def load_engine(name: EngineName) -> Engine:
         return search_with_tantivy
     kernel = search_queries if name == "numba" else search_exhaustively
 
-    def search_with_kernel(search: Search, query_indexes: Array) -> None:
-        snapshot, plans, deadline, selection = search
-        table, saturations = snapshot.table, snapshot.saturations
-        kernel(table, saturations, plans, query_indexes, deadline, selection, get_workspace())
+    def search_with_kernel(search: Search) -> None:
+        kernel(search.batch, search.snapshot.table, search.snapshot.saturations, get_workspace())
 
     return search_with_kernel

@@ -1,15 +1,15 @@
 """Optional semantic retrieval: fuses an engine's passages with the nearest by embedding."""
 
-from collections.abc import Sequence
-
 import numpy as np
 
+from fedanswer.protocol.answer import Outcome
 from fedanswer.protocol.search import NO_IDENTIFIER
 from fedanswer.retrieval.arrays import get_workspace
-from fedanswer.retrieval.embeddings import VECTOR_SCALE, EmbeddingModel
-from fedanswer.retrieval.engine import Engine, Search, create_selection
+from fedanswer.retrieval.embeddings import VECTOR_SCALE
+from fedanswer.retrieval.engine import Engine, Search
 from fedanswer.retrieval.kernels.layout import ABSENT, INDEX_MASK, Array
 from fedanswer.retrieval.kernels.nearest import search_nearest
+from fedanswer.retrieval.kernels.query import claim_query
 
 # In 255ths of a cosine. `journal/hybrid-retrieval.md` compares other margins.
 SIMILARITY_MARGIN = 25
@@ -30,38 +30,34 @@ def fuse_rankings(
     return [*lexical[:kept_count], *contenders]
 
 
-def add_semantic_search(
-    engine: Engine, model: EmbeddingModel, keywords: Sequence[str], similarities: Array
-) -> Engine:
-    """Return an engine for one batch, which also fills the reply's `similarities`."""
-    vectors = model.embed_texts(keywords)
-    query_count, top_k = similarities.shape
-    nearest = create_selection(query_count, top_k)
+def create_semantic_stage(unsearched: Search, vectors: Array) -> Engine:
+    """Return the engine to run after the lexical one. It also fills the reply's `similarities`."""
+    nearest, table = unsearched.copy(), unsearched.snapshot.table
+    plans, nearest_state, nearest_reply = nearest.get_parts()
 
-    def search_hybrid(search: Search, query_indexes: Array) -> None:
-        snapshot, plans, deadline, selection = search
-        engine(search, query_indexes)
-        for query in query_indexes[selection.is_complete[query_indexes]].tolist():
-            start, stop = plans.term_offsets[query : query + 2]
-            vector, workspace = vectors[query], get_workspace()
-            if (plans.term_identifiers[start:stop] == NO_IDENTIFIER).all():
-                search_nearest(snapshot.table, plans, query, vector, deadline, nearest, workspace)
-                selection.is_complete[query] = nearest.is_complete[query]
-            rows = selection.passages[query], nearest.passages[query]
+    def add_nearest(search: Search) -> None:
+        _, state, reply = search.get_parts()
+        outcomes, top_k = reply["outcomes"], state["passages"].shape[1]
+        while (query := claim_query(nearest.batch)) != ABSENT:
+            start, stop = plans["term_offsets"][query : query + 2]
+            has_identifiers = (plans["term_identifiers"][start:stop] != NO_IDENTIFIER).any()
+            if outcomes[query] == Outcome.CONTRIBUTED and not has_identifiers:
+                search_nearest(nearest.batch, table, query, vectors[query], get_workspace())
+                outcomes[query] = nearest_reply["outcomes"][query]
+            if outcomes[query] != Outcome.CONTRIBUTED:
+                search.select_passages(query, [])
+                continue
+            rows = state["passages"][query], nearest_state["passages"][query]
             lexical, semantic = (row[row != ABSENT].tolist() for row in rows)
-            selection.passages[query] = ABSENT
-            if selection.is_complete[query]:
-                cosines = {
-                    item: _compute_similarity(search, item, vector) for item in lexical + semantic
-                }
-                ranking = fuse_rankings(lexical, semantic, cosines, top_k)
-                ranking = _remove_repeated_documents(search, ranking)[:top_k]
-                selection.passages[query, : len(ranking)] = ranking
-                similarities[query, : len(ranking)] = [cosines[item] for item in ranking]
-            else:
-                selection.held_identifiers[query] = 0
+            cosines = {
+                item: _compute_similarity(search, item, vectors[query])
+                for item in lexical + semantic
+            }
+            ranking = fuse_rankings(lexical, semantic, cosines, top_k)
+            selected = search.select_passages(query, ranking)
+            reply["similarities"][query, : len(selected)] = [cosines[item] for item in selected]
 
-    return search_hybrid
+    return add_nearest
 
 
 def _compute_similarity(search: Search, location: int, vector: Array) -> int:
@@ -69,11 +65,3 @@ def _compute_similarity(search: Search, location: int, vector: Array) -> int:
     embeddings = search.snapshot.views[location >> 32].segment.columns.embeddings
     product = embeddings.reshape(-1, len(vector))[location & INDEX_MASK] @ vector.astype(np.int32)
     return min(max(round(255 * int(product) / VECTOR_SCALE**2), 0), 255)
-
-
-def _remove_repeated_documents(search: Search, ranking: list[int]) -> list[int]:
-    locations: dict[tuple[int, int], int] = {}
-    for location in ranking:
-        documents = search.snapshot.views[location >> 32].segment.columns.passage_documents
-        locations.setdefault((location >> 32, documents[location & INDEX_MASK]), location)
-    return list(locations.values())

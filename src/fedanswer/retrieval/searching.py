@@ -1,40 +1,34 @@
 """Turns a batch of plans into a reply, with any engine."""
 
-from collections import deque
 from collections.abc import Sequence
-from concurrent.futures import Future, ThreadPoolExecutor
-from operator import itemgetter
+from concurrent.futures import ThreadPoolExecutor
+from functools import partial
+from typing import cast
 
 import numpy as np
 
 from fedanswer.errors import ProtocolError
-from fedanswer.protocol.answer import Outcome
-from fedanswer.protocol.search import BatchShape, Filter, Records, get_plans_dtype, get_reply_dtype
+from fedanswer.protocol.search import BatchShape, Records
 from fedanswer.retrieval.arrays import get_workspace
 from fedanswer.retrieval.embeddings import EmbeddingModel
-from fedanswer.retrieval.engine import Engine, Search, create_selection
-from fedanswer.retrieval.hybrid import add_semantic_search
-from fedanswer.retrieval.kernels.layout import ABSENT, MAX_TOP_K, Array
-from fedanswer.retrieval.kernels.query import PlanColumns, count_passages
-from fedanswer.retrieval.kernels.reply import SPAN_FIELD_COUNT, ReplyColumns, fill_passages
-from fedanswer.retrieval.optional_identifiers import add_pattern_search
-from fedanswer.retrieval.segment import read_scattered_records
+from fedanswer.retrieval.engine import Engine, Search
+from fedanswer.retrieval.hybrid import create_semantic_stage
+from fedanswer.retrieval.kernels.batch import LIMITS, get_layout
+from fedanswer.retrieval.kernels.layout import ABSENT, INDEX_MASK, MAX_TOP_K, Array
+from fedanswer.retrieval.kernels.query import prepare_batch
+from fedanswer.retrieval.kernels.reply import fill_passages
+from fedanswer.retrieval.optional_identifiers import search_with_patterns
 from fedanswer.retrieval.snapshot import Snapshot
 
-# Below this size a query costs less than handing it to another thread.
-MIN_PARALLEL_PASSAGES = 500_000
-# Queries times passages. Smaller tasks spend their time waiting for the GIL.
-PASSAGES_PER_TASK = 12_000_000
+# Queries times passages: about 5 ms. Waking a thread for less adds tail latency on a virtual
+# machine (journal/silo-latency.md).
+PASSAGES_PER_THREAD = 30_000_000
 # A query whose terms have more postings than this is ranked by its rarest terms. It allows any 128
 # terms at 20 million passages, and any plan below 5 million.
 MAX_RANKING_WORK = 20_000_000
 # A query whose phrase checks cost more than this, in units of about a nanosecond, is truncated.
 MAX_PHRASE_WORK = 100_000_000
-
-_UNKNOWN_FILTERS = ~np.uint32(sum(Filter))
-_OUTCOMES = np.array([Outcome.TRUNCATED, Outcome.CONTRIBUTED], np.uint8)
-_get_plan_fields = itemgetter(*PlanColumns._fields[:-3])
-_get_reply_fields = itemgetter(*ReplyColumns._fields)
+_MAX_DEADLINE = 1e12
 
 
 class Searcher:
@@ -51,95 +45,60 @@ class Searcher:
         self,
         snapshot: Snapshot,
         shape: BatchShape,
-        plans: Records,
-        is_active: Array,
+        plans: Records | bytes,
+        is_active: Array | bytearray,
         deadline: float,
         keywords: Sequence[str] = (),
     ) -> Records:
         """Return the reply to the active `plans`."""
         if not 1 <= shape.top_k <= MAX_TOP_K:
             raise ProtocolError("malformed_plan", f"top_k={shape.top_k} is not 1 to {MAX_TOP_K}.")
-        reply = np.zeros((), get_reply_dtype(shape))
-        # The copy is aligned and writable, so the kernels are compiled for one set of types.
-        plans = np.ndarray((), get_plans_dtype(shape), bytearray(plans.tobytes()))
-        additions = reply["passage_frequencies"], MAX_RANKING_WORK, MAX_PHRASE_WORK
-        columns = PlanColumns._make(_get_plan_fields(plans) + additions)
-        if np.count_nonzero(columns.filters):
-            is_unsupported = is_active & (columns.filters & _UNKNOWN_FILTERS != 0)
-            reply["outcomes"][is_unsupported] = Outcome.UNSUPPORTED_FILTER
-            is_active = is_active & ~is_unsupported
-        query_indexes = np.arange(shape.query_count)[is_active]
-        if (malformed := count_passages(snapshot.table, columns, query_indexes)) != ABSENT:
+        _, header, ranges, reply_dtype = layout = get_layout(shape)
+        deadline_us = int(min(deadline, _MAX_DEADLINE) * 1e6)
+        limits = LIMITS.pack(deadline_us, MAX_RANKING_WORK, MAX_PHRASE_WORK)
+        content = bytearray(ranges["reply"].stop)
+        request = b"".join((limits, header, cast(bytes, plans), cast(bytes, is_active)))
+        memoryview(content)[: ranges["is_active"].stop] = request  # Raises if the sizes differ.
+        search = Search(snapshot, layout, content, deadline)
+        if (malformed := prepare_batch(search.batch, snapshot.table)) != ABSENT:
             message = f"Plan {malformed} has invalid term_offsets or term_identifiers."
             raise ProtocolError("malformed_plan", message)
 
-        selection, engine = create_selection(shape.query_count, shape.top_k), self._engine
-        search = Search(snapshot, columns, float(deadline), selection)
-        if np.count_nonzero(plans["is_identifier_optional"]):
-            engine = add_pattern_search(engine, plans["is_identifier_optional"])
+        engine, semantic_stage = self._engine, None
+        if helper_count := shape.query_count * snapshot.passage_count // PASSAGES_PER_THREAD:
+            engine = partial(self._run_on_threads, engine, min(helper_count, shape.query_count - 1))
         if self._model and keywords:
-            engine = add_semantic_search(engine, self._model, keywords, reply["similarities"])
-        if snapshot.passage_count < MIN_PARALLEL_PASSAGES and not self._model:
-            engine(search, query_indexes)
+            semantic_stage = create_semantic_stage(search, self._model.embed_texts(keywords))
+        if any(content[ranges["is_identifier_optional"]]):
+            search_with_patterns(engine, search)
         else:
-            self._search_in_parallel(engine, search, query_indexes)
+            engine(search)
+        if semantic_stage:
+            self._run_on_threads(semantic_stage, shape.query_count - 1, search)
 
-        self._fill_passages(search, ReplyColumns._make(_get_reply_fields(reply)))
-        reply["passage_count"], reply["total_length"] = (
-            snapshot.passage_count,
-            snapshot.total_length,
-        )
-        reply["held_identifiers"] = selection.held_identifiers
-        reply["outcomes"][query_indexes] = _OUTCOMES.take(selection.is_complete[query_indexes])
-        return reply
+        if not fill_passages(search.batch, snapshot.table, self._kinds_by_type, get_workspace()):
+            _copy_long_records(search)
+        return np.ndarray((), reply_dtype, content, ranges["reply"].start)
 
     def close(self) -> None:
         """Stop the shared threads."""
         self._helpers.shutdown()
 
-    def _search_in_parallel(self, engine: Engine, search: Search, query_indexes: Array) -> None:
-        """Search the queries with the fewest terms first, so a deadline truncates the costliest.
+    def _run_on_threads(self, engine: Engine, helper_count: int, search: Search) -> None:
+        """A helper that has not started when the last query is claimed is not awaited."""
+        helper_count = min(helper_count, self._helper_count)
+        tasks = [self._helpers.submit(engine, search) for _ in range(helper_count)]
+        engine(search)
+        for task in [task for task in tasks if not task.cancel()]:
+            task.result()
 
-        A helper task runs a few queries and then queues its successor behind the tasks of other
-        batches, which shares the threads in round-robin order.
-        """
-        order = np.argsort(np.diff(search.plans.term_offsets)[query_indexes], kind="stable")
-        ordered, passage_count = query_indexes[order], search.snapshot.passage_count
-        size = (
-            1
-            if self._model
-            else max(1, PASSAGES_PER_TASK // max(passage_count, MIN_PARALLEL_PASSAGES, 1))
+
+def _copy_long_records(search: Search) -> None:
+    _, state, reply = search.get_parts()
+    for slot in zip(*state["text_sizes"].nonzero(), strict=True):
+        location, size = int(state["passages"][slot]), state["text_sizes"][slot]
+        segment = search.snapshot.views[location >> 32].segment
+        [record] = segment.read_records([segment.columns.passage_documents[location & INDEX_MASK]])
+        reply["texts"][slot][:size] = np.frombuffer(
+            record, np.uint8, size, state["text_offsets"][slot]
         )
-        pending = deque(ordered[start : start + size] for start in range(0, len(ordered), size))
-        tasks: deque[Future[None]] = deque()
-
-        def search_next() -> bool:
-            try:
-                indexes = pending.popleft()
-            except IndexError:
-                return False
-            engine(search, indexes)
-            return bool(pending)
-
-        def run_task() -> None:
-            if search_next():
-                tasks.append(self._helpers.submit(run_task))
-
-        for _ in range(min(self._helper_count, len(pending) - 1)):
-            tasks.append(self._helpers.submit(run_task))
-        while search_next():
-            pass
-        while tasks:
-            if not (task := tasks.popleft()).cancel():
-                task.result()
-
-    def _fill_passages(self, search: Search, reply: ReplyColumns) -> None:
-        snapshot, passages = search.snapshot, search.selection.passages
-        spans, kinds = np.empty((passages.size, SPAN_FIELD_COUNT), np.int64), self._kinds_by_type
-        span_count = fill_passages(
-            snapshot.table, kinds, search.plans, passages, reply, spans, get_workspace()
-        )
-        rows = spans[:span_count].tolist()
-        records = read_scattered_records([(snapshot.views[row[2]].segment, row[3]) for row in rows])
-        for (query_index, slot, _, _, offset, size), record in zip(rows, records, strict=True):
-            reply.texts[query_index, slot, :size] = np.frombuffer(record, np.uint8, size, offset)

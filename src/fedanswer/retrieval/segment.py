@@ -119,27 +119,3 @@ class Segment:
                 data = memoryview(_zstd.decompressor.decompress(self.get_blocks(block, block + 1)))
                 data_offset, block_end = offsets[boundaries[block]], boundaries[block + 1]
             yield data[offsets[document] - data_offset : offsets[document + 1] - data_offset]
-
-
-def read_scattered_records(locations: list[tuple[Segment, int]]) -> list[memoryview]:
-    """Return the bytes from the start of each document's record onwards.
-
-    One call decompresses all blocks, since regaining the GIL after each costs more than the block.
-    """
-    records: list[memoryview] = []
-    blocks: list[bytes | bytearray | memoryview] = []
-    positions = []
-    for segment, document in locations:
-        columns = segment.columns
-        offset = columns.record_offsets[document]
-        if segment.is_compressed:
-            boundaries = columns.block_document_offsets.data
-            block = bisect_right(boundaries, document) - 1
-            blocks.append(segment.get_blocks(block, block + 1))
-            positions.append((len(records), offset - columns.record_offsets[boundaries[block]]))
-        records.append(columns.records.data[offset:])
-    if blocks:
-        decompressed = _zstd.decompressor.multi_decompress_to_buffer(blocks)
-        for block, (index, offset) in enumerate(positions):
-            records[index] = memoryview(decompressed[block].tobytes())[offset:]
-    return records

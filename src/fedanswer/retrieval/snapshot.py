@@ -6,7 +6,7 @@ from typing import Self
 
 import numpy as np
 
-from fedanswer.retrieval.kernels.dictionary import find_documents
+from fedanswer.retrieval.kernels.dictionary import find_documents, mark_live_passages
 from fedanswer.retrieval.kernels.layout import (
     ABSENT,
     LENGTH_CLASS_COUNT,
@@ -32,20 +32,19 @@ class SegmentView:
         self.segment, self.deleted_at = segment, deleted_at
         self.is_live = np.ones(segment.document_count, np.bool_) if is_live is None else is_live
         self.document_count = int(np.count_nonzero(self.is_live))
-        is_passage_live = np.zeros(len(columns.passage_days), np.bool_)
-        if segment.fingerprint is not None:
-            is_passage_live[: segment.passage_count] = self.is_live.take(columns.passage_documents)
-        self.passage_count = int(np.count_nonzero(is_passage_live))
-        self._live_passages = np.packbits(is_passage_live, bitorder="little")
+        self._live_passages = np.zeros(len(columns.passage_days) // 64, np.int64)
+        documents = columns.passage_documents[: 0 if segment.fingerprint is None else None]
+        self.passage_count = mark_live_passages(self.is_live, documents, self._live_passages)
         self.table_row = (
             [column.ctypes.data for column in columns],
             0,
             segment.passage_count,
-            len(is_passage_live) // 64,
+            len(self._live_passages),
             len(columns.reference_slots),
             len(columns.term_slots),
             len(columns.bitmap_offsets) - 1,
             segment.is_compressed,
+            len(columns.block_offsets) - 1,
             self.is_live.ctypes.data,
             self._live_passages.ctypes.data,
         )

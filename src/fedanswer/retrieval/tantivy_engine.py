@@ -15,7 +15,8 @@ from fedanswer.retrieval.arrays import get_workspace
 from fedanswer.retrieval.engine import Search
 from fedanswer.retrieval.indexing import decode_passages
 from fedanswer.retrieval.kernels.collector import collect_candidates
-from fedanswer.retrieval.kernels.layout import MAX_SCORE, Array
+from fedanswer.retrieval.kernels.layout import ABSENT, MAX_SCORE
+from fedanswer.retrieval.kernels.query import claim_query
 from fedanswer.retrieval.segment import Segment
 from fedanswer.retrieval.snapshot import SegmentView, Snapshot
 
@@ -73,15 +74,14 @@ class TantivyIndex:
         writer.wait_merging_threads()
 
 
-def search_with_tantivy(search: Search, query_indexes: Array) -> None:
+def search_with_tantivy(search: Search) -> None:
     """Take each segment's best passages, for each identifier if any, as the candidates."""
-    snapshot, plans, deadline, selection = search
-    top_k = selection.passages.shape[1]
-    for query_index in query_indexes.tolist():
+    snapshot, top_k = search.snapshot, search.layout.reply_dtype["kinds"].shape[1]
+    while (query_index := claim_query(search.batch)) != ABSENT:
         hits = []
         for segment_index, view in enumerate(snapshot.views):
             for query in _build_queries(search, query_index, view.segment.tantivy_index.searcher):
-                if time.monotonic() >= deadline:
+                if time.monotonic() >= search.deadline:
                     return
                 hits += [(segment_index, *hit) for hit in _find_passages(view, query, top_k)]
         candidates = np.array(hits, np.float64).reshape(-1, 3)
@@ -89,7 +89,7 @@ def search_with_tantivy(search: Search, query_indexes: Array) -> None:
             MAX_SCORE - 1
         )
         rows = candidates.astype(np.int64)
-        collect_candidates(snapshot.table, plans, query_index, rows, selection, get_workspace())
+        collect_candidates(search.batch, snapshot.table, query_index, rows, get_workspace())
 
 
 def _compute_idf(passage_frequency: int, passage_count: int) -> float:
@@ -97,30 +97,30 @@ def _compute_idf(passage_frequency: int, passage_count: int) -> float:
 
 
 def _build_queries(search: Search, query_index: int, searcher: tantivy.Searcher) -> Iterator[Query]:
-    plans, clauses = search.plans, []
+    (plans, _, reply), clauses = search.get_parts(), []
     identifiers: dict[int, list[list[str]]] = {}
-    start, stop = plans.term_offsets[query_index : query_index + 2].tolist()
-    for column, term in enumerate(plans.terms[start:stop].tolist(), start):
+    start, stop = plans["term_offsets"][query_index : query_index + 2].tolist()
+    for column, term in enumerate(plans["terms"][start:stop].tolist(), start):
         if term == 0:
             break
-        word, identifier = f"{term:x}", plans.term_identifiers[column]
+        word, identifier = f"{term:x}", plans["term_identifiers"][column]
         if identifier != NO_IDENTIFIER:
             phrases = identifiers.setdefault(identifier, [])
-            if plans.term_positions[column] == 0 or not phrases:
+            if plans["term_positions"][column] == 0 or not phrases:
                 phrases.append([])
             phrases[-1].append(word)
         elif local_frequency := searcher.doc_freq("terms", word):
             # The boost replaces the segment's IDF by the square of the collection's.
-            idf = _compute_idf(plans.passage_frequencies[column], search.snapshot.passage_count)
+            idf = _compute_idf(reply["passage_frequencies"][column], search.snapshot.passage_count)
             boost = idf**2 / _compute_idf(local_frequency, searcher.num_docs)
             query = Query.term_query(_SCHEMA, "terms", word, "freq")
             clauses.append((Occur.Should, Query.boost_query(query, boost)))
     ranking = Query.boolean_query(clauses)
     filters = []
-    if plans.filters[query_index]:
+    if plans["filters"][query_index]:
         days = (
-            max(int(plans.first_days[query_index]), MIN_DAY + 1),
-            int(plans.last_days[query_index]),
+            max(int(plans["first_days"][query_index]), MIN_DAY + 1),
+            int(plans["last_days"][query_index]),
         )
         filters.append(Query.range_query(_SCHEMA, "day", tantivy.FieldType.Integer, *days))
     if not identifiers:

@@ -15,7 +15,6 @@ from fedanswer.retrieval.arrays import get_workspace
 from fedanswer.retrieval.building import SegmentBuilder
 from fedanswer.retrieval.engine import Engine, Search, load_engine
 from fedanswer.retrieval.kernels.compiler import fill_cache
-from fedanswer.retrieval.kernels.layout import Array
 from fedanswer.retrieval.kernels.nearest import search_nearest
 from fedanswer.retrieval.searching import Searcher
 from fedanswer.retrieval.snapshot import SegmentView, Snapshot
@@ -47,15 +46,13 @@ def _run_group(group: str) -> None:
         load_indexing_kernels()
     elif group == "reply":
         Snapshot([]).find_documents(_REFERENCES)
-        _run_engine(lambda _search, _query_indexes: None)
+        _run_engine(lambda _: None)
     else:
         _run_engine(_search_nearest if group == "nearest" else load_engine(cast(EngineName, group)))
 
 
-def _search_nearest(search: Search, _query_indexes: Array) -> None:
-    snapshot, plans, deadline, selection = search
-    vector = np.zeros(1, np.int8)
-    search_nearest(snapshot.table, plans, 0, vector, deadline, selection, get_workspace())
+def _search_nearest(search: Search) -> None:
+    search_nearest(search.batch, search.snapshot.table, 0, np.zeros(1, np.int8), get_workspace())
 
 
 def _run_engine(engine: Engine) -> None:

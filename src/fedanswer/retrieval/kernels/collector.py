@@ -5,34 +5,37 @@ A hit's key is `identifier count << SCORE_BITS | score`; zero marks an empty slo
 Of equal keys, the first offered wins.
 """
 
-from typing import NamedTuple
-
 import numpy as np
 
+from fedanswer.protocol.answer import Outcome
 from fedanswer.retrieval.kernels.compiler import kernel, subroutine
 from fedanswer.retrieval.kernels.forward import decode_passage, find_phrase
-from fedanswer.retrieval.kernels.intrinsics import cast_address, count_bits, get_columns
+from fedanswer.retrieval.kernels.intrinsics import cast_address, count_bits, get_columns, get_fields
 from fedanswer.retrieval.kernels.layout import ABSENT, SCORE_BITS, Array, Struct
-from fedanswer.retrieval.kernels.query import PlanColumns, bind_query, load_query
+from fedanswer.retrieval.kernels.query import bind_query, claim_query, load_query
 
 ALL_IDENTIFIERS = -1
-
-
-class Selection(NamedTuple):
-    """An engine's result for a batch."""
-
-    passages: Array  # For each query, `top_k` locations, best first, and then ABSENT.
-    held_identifiers: Array
-    is_complete: Array
+_CONTRIBUTED = Outcome.CONTRIBUTED.value
 
 
 @subroutine
-def reset_collector(workspace: Struct, top_k: int) -> None:
-    """Remove all hits."""
-    collector = workspace.collector
+def start_query(workspace: Struct, segments: Array, batch: Array, query_index: int) -> None:
+    """Load a plan, and remove all hits."""
+    load_query(workspace.query, segments, batch, query_index)
+    collector, top_k = workspace.collector, get_fields(batch).top_k
     collector.top_k, collector.held_identifiers = top_k, 0
+    collector.query_index, collector.remaining_work = query_index, get_fields(batch).max_phrase_work
     for slot in range(top_k + workspace.query.identifier_count):
         collector.hits[slot].key, collector.hits[slot].document = 0, ABSENT
+
+
+@subroutine
+def start_next_query(workspace: Struct, segments: Array, batch: Array) -> bool:
+    """Claim and start a query, and return whether one was left."""
+    query_index = claim_query(batch)
+    if query_index != ABSENT:
+        start_query(workspace, segments, batch, query_index)
+    return query_index != ABSENT
 
 
 @subroutine
@@ -90,9 +93,10 @@ def offer_passage(
 
 
 @subroutine
-def write_selection(workspace: Struct, selection: Selection, query_index: int) -> None:
+def write_selection(workspace: Struct, batch: Array) -> None:
     """Choose hits of distinct documents greedily: most uncovered identifiers, then highest key."""
-    collector, covered = workspace.collector, 0
+    collector, fields, covered = workspace.collector, get_fields(batch), 0
+    query_index = collector.query_index
     hits, hit_count = collector.hits, collector.top_k + workspace.query.identifier_count
     for rank in range(collector.top_k):
         best_slot, best_gain = ABSENT, 0
@@ -102,30 +106,24 @@ def write_selection(workspace: Struct, selection: Selection, query_index: int) -
                 best_slot, best_gain = slot, gain
         if best_slot == ABSENT:
             break
-        selection.passages[query_index, rank] = hits[best_slot].passage
+        fields.passages[query_index * collector.top_k + rank] = hits[best_slot].passage
         covered |= hits[best_slot].identifiers
         for slot in range(hit_count):
             if hits[slot].document == hits[best_slot].document:
                 hits[slot].key = 0
-    selection.held_identifiers[query_index] = collector.held_identifiers
-    selection.is_complete[query_index] = True
+    fields.held_identifiers[query_index] = collector.held_identifiers
+    fields.outcomes[query_index] = _CONTRIBUTED
 
 
 @kernel
 def collect_candidates(
-    segments: Array,
-    plans: PlanColumns,
-    query_index: int,
-    candidates: Array,
-    selection: Selection,
-    workspaces: Array,
+    batch: Array, segments: Array, query_index: int, candidates: Array, workspaces: Array
 ) -> None:
     """Select from eligible `candidates`, which are rows of (segment, passage, score)."""
     workspace = workspaces[0]
-    load_query(workspace.query, segments, plans, query_index)
-    reset_collector(workspace, selection.passages.shape[1])
+    start_query(workspace, segments, batch, query_index)
     for row in range(len(candidates)):
         segment = segments[candidates[row, 0]]
         bind_query(workspace.query, segment)
         offer_passage(workspace, segment, candidates[row, 1], candidates[row, 2], ALL_IDENTIFIERS)
-    write_selection(workspace, selection, query_index)
+    write_selection(workspace, batch)

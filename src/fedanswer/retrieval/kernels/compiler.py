@@ -20,6 +20,7 @@ from numba.core.caching import FunctionCache
 
 from fedanswer.errors import FedanswerError
 from fedanswer.protocol import search
+from fedanswer.retrieval.kernels.batch import FIELD_DTYPES
 
 Function = TypeVar("Function", bound=Callable[..., Any])
 
@@ -35,6 +36,7 @@ def _find_cache_directory() -> Path:
     identity = (
         sources,
         [item for item in vars(search).items() if item[0].isupper()],  # Compiled-in constants.
+        FIELD_DTYPES,
         (sys.version, numba.__version__, os.environ.get("NUMBA_CPU_NAME")),
         (binding.get_host_cpu_name(), binding.get_host_cpu_features().flatten()),
     )

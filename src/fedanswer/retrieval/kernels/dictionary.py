@@ -65,3 +65,14 @@ def find_documents(segments: Array, references: Array, locations: Array, digests
                     locations[row] = segment.location | document
                     digests[row] = columns.digests[document]
                 slot = slot + 1 if slot + 1 < slot_count else 0
+
+
+@kernel
+def mark_live_passages(is_live: Array, passage_documents: Array, bitmap: Array) -> int:
+    """Set the bit of each passage whose document `is_live`, and return their count."""
+    count = 0
+    for index in range(len(passage_documents)):
+        bit = np.int64(is_live[passage_documents[index]])
+        bitmap[index >> 6] |= bit << (index & 63)
+        count += int(bit)
+    return count

@@ -9,10 +9,12 @@ from collections.abc import Callable
 from typing import Any
 
 import numba
-from llvmlite import ir  # type: ignore[import-untyped]
+from llvmlite import binding, ir  # type: ignore[import-untyped]
 from numba import extending
 from numba.core import cgutils
+from zstandard import backend_cffi
 
+from fedanswer.retrieval.kernels.batch import FIELD_DTYPES, PARAMETER_NAMES, Fields
 from fedanswer.retrieval.kernels.layout import COLUMN_DTYPES, TILE_PASSAGES, Columns
 
 types: Any = numba.types
@@ -22,6 +24,10 @@ _LANE_COUNT = 32
 _I1, _I8, _I16, _I32, _I64 = (ir.IntType(bit_count) for bit_count in (1, 8, 16, 32, 64))
 _VECTOR = ir.VectorType(_I16, _LANE_COUNT)
 _TILE = ir.ArrayType(_VECTOR, TILE_PASSAGES // _LANE_COUNT)
+
+_zstd: Any = backend_cffi
+for _name in ("ZSTD_initStaticDCtx", "ZSTD_decompressDCtx"):
+    binding.add_symbol(_name, int(_zstd.ffi.cast("size_t", _zstd.ffi.addressof(_zstd.lib, _name))))
 
 
 class _TileType(types.Type):  # type: ignore[misc]
@@ -62,6 +68,60 @@ def get_columns(_: Any, segment: Any) -> Any:
         return context.make_tuple(builder, signature.return_type, pointers)
 
     return types.NamedTuple(pointer_types, Columns)(segment), generate
+
+
+@intrinsic
+def get_fields(_: Any, batch: Any) -> Any:
+    """Return the `Fields` of the buffer `batch`."""
+    pointer_types = [types.CPointer(numba.from_dtype(dtype)) for dtype in FIELD_DTYPES.values()]
+    field_types = [types.int64] * len(PARAMETER_NAMES) + pointer_types
+
+    def generate(context: Any, builder: Any, signature: Any, arguments: Any) -> Any:
+        base, values = context.make_array(batch)(context, builder, arguments[0]).data, []
+        for index, type_ in enumerate(field_types):
+            value = builder.load(_index_pointer(builder, base, _I64, index))
+            if type_ != types.int64:
+                value = builder.bitcast(builder.gep(base, [value]), context.get_value_type(type_))
+            values.append(value)
+        return context.make_tuple(builder, signature.return_type, values)
+
+    return types.NamedTuple(field_types, Fields)(batch), generate
+
+
+@intrinsic
+def increment_atomically(_: Any, counter: Any) -> Any:
+    """Add 1 to the int64 at the pointer `counter`, and return its previous value."""
+
+    def generate(_: Any, builder: Any, __: Any, arguments: Any) -> Any:
+        return builder.atomic_rmw("add", arguments[0], _I64(1), "monotonic")
+
+    return types.int64(counter), generate
+
+
+@intrinsic
+def copy_bytes(_: Any, target: Any, source: Any, size: Any) -> Any:
+    """Copy `size` bytes between two pointers whose ranges do not overlap."""
+
+    def generate(context: Any, builder: Any, _: Any, arguments: Any) -> Any:
+        cgutils.raw_memcpy(builder, arguments[0], arguments[1], arguments[2], 1)
+        return context.get_dummy_value()
+
+    return types.none(target, source, types.int64), generate
+
+
+@intrinsic
+def decompress_block(_: Any, zstd_context: Any, target: Any, source: Any, size: Any) -> Any:
+    """Decompress `size` bytes at `source` into the array `target`. An error returns less than 0."""
+
+    def generate(context: Any, builder: Any, signature: Any, arguments: Any) -> Any:
+        memory, output = (
+            context.make_array(signature.args[i])(context, builder, arguments[i]) for i in (0, 1)
+        )
+        state = _call_function(builder, "ZSTD_initStaticDCtx", _I64, memory.data, memory.nitems)
+        buffers = output.data, output.nitems, *arguments[2:]
+        return _call_function(builder, "ZSTD_decompressDCtx", _I64, state, *buffers)
+
+    return types.int64(zstd_context, target, source, types.int64), generate
 
 
 @intrinsic

@@ -3,6 +3,7 @@
 from typing import Any, NamedTuple
 
 import numpy as np
+import zstandard
 from numpy.typing import NDArray
 
 from fedanswer.protocol.search import MAX_IDENTIFIERS, TERM_CAPACITIES
@@ -94,6 +95,7 @@ SEGMENT_DTYPE = _define_struct(
     term_slot_count="i8",
     frequent_term_count="i8",
     is_compressed="i8",
+    block_count="i8",
     live_documents_address="i8",  # One byte for each document.
     live_passages_address="i8",  # A bitmap.
 )
@@ -128,6 +130,7 @@ WORKSPACE_DTYPE = _define_struct(
         tokens=("i4", MAX_PASSAGE_TOKENS),
     ),
     collector=_define_struct(
+        query_index="i8",
         top_k="i8",
         held_identifiers="i8",
         remaining_work="i8",
@@ -148,4 +151,6 @@ WORKSPACE_DTYPE = _define_struct(
         term_bitmap=("i8", _SEGMENT_WORDS),
         identifiers=("i8", MAX_SEGMENT_PASSAGES),  # Valid only for the passages in `bitmap`.
     ),
+    block=("u1", 1 << 20),  # Decompressed records.
+    zstd_context=("u1", zstandard.estimate_decompression_context_size()),  # Aligned to 8 bytes.
 )

@@ -3,42 +3,33 @@
 import numpy as np
 
 from fedanswer.retrieval.kernels.collector import (
-    Selection,
     is_eligible,
     offer_passage,
-    reset_collector,
+    start_query,
     write_selection,
 )
 from fedanswer.retrieval.kernels.compiler import kernel
 from fedanswer.retrieval.kernels.intrinsics import get_columns, get_pointer
 from fedanswer.retrieval.kernels.layout import Array
-from fedanswer.retrieval.kernels.query import PlanColumns, load_query
 from fedanswer.retrieval.kernels.scoring import is_expired
 
 
 @kernel
 def search_nearest(
-    segments: Array,
-    plans: PlanColumns,
-    query_index: int,
-    vector: Array,
-    deadline: float,
-    selection: Selection,
-    workspaces: Array,
+    batch: Array, segments: Array, query_index: int, vector: Array, workspaces: Array
 ) -> None:
     """Select by positive inner product with `vector`, for a query without identifiers."""
-    workspace, top_k = workspaces[0], selection.passages.shape[1]
-    load_query(workspace.query, segments, plans, query_index)
-    reset_collector(workspace, top_k)
+    workspace = workspaces[0]
+    start_query(workspace, segments, batch, query_index)
     for segment in segments:
-        if is_expired(deadline):
+        if is_expired(batch):
             return
         for index in range(segment.passage_count):
             embedding = get_pointer(get_columns(segment).embeddings, index * len(vector))
             product = np.int32(0)
             for dimension in range(len(vector)):
                 product = np.int32(product + embedding[dimension] * vector[dimension])
-            threshold = workspace.collector.hits[top_k - 1].key
+            threshold = workspace.collector.hits[workspace.collector.top_k - 1].key
             if product > threshold and is_eligible(workspace.query, segment, index):
                 offer_passage(workspace, segment, index, int(product), 0)
-    write_selection(workspace, selection, query_index)
+    write_selection(workspace, batch)

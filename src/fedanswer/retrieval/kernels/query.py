@@ -1,12 +1,18 @@
-"""Loads one plan into a workspace: its columns, BM25 weights and term indexes."""
+"""Validates a batch's plans, and loads each into a workspace with its BM25 weights."""
 
 import math
-from typing import NamedTuple
 
-from fedanswer.protocol.search import MAX_IDENTIFIERS, MIN_DAY, NO_IDENTIFIER
+from fedanswer.protocol.answer import Outcome
+from fedanswer.protocol.search import MAX_IDENTIFIERS, MIN_DAY, NO_IDENTIFIER, Filter
 from fedanswer.retrieval.kernels.compiler import kernel, subroutine
 from fedanswer.retrieval.kernels.dictionary import find_term_slot, get_first_slot
-from fedanswer.retrieval.kernels.intrinsics import get_columns, get_pointer, prefetch_line
+from fedanswer.retrieval.kernels.intrinsics import (
+    get_columns,
+    get_fields,
+    get_pointer,
+    increment_atomically,
+    prefetch_line,
+)
 from fedanswer.retrieval.kernels.layout import (
     ABSENT,
     BITMAP_SPARSITY,
@@ -17,56 +23,90 @@ from fedanswer.retrieval.kernels.layout import (
 )
 
 MIN_WEIGHT = 16
-
-
-class PlanColumns(NamedTuple):
-    """Views of the fields of a plans record, then what the silo adds to them."""
-
-    terms: Array
-    term_offsets: Array
-    filters: Array
-    first_days: Array
-    last_days: Array
-    term_identifiers: Array
-    term_positions: Array
-    passage_frequencies: Array
-    max_ranking_work: int
-    max_phrase_work: int
+_PREFETCHED_POSTINGS = 128
+_KNOWN_FILTERS = int(sum(Filter))
+_TRUNCATED, _UNSUPPORTED_FILTER = Outcome.TRUNCATED.value, Outcome.UNSUPPORTED_FILTER.value
 
 
 @kernel
-def count_passages(segments: Array, plans: PlanColumns, query_indexes: Array) -> int:
-    """Validate plans and fill their `passage_frequencies`. Return a malformed query or ABSENT.
+def prepare_batch(batch: Array, segments: Array) -> int:
+    """Validate and order the plans, and fill the statistics. Return a malformed query or ABSENT.
 
     Other kernels index memory with a plan's values, so they may run only after this one.
     """
-    for query_index in query_indexes:
-        start, stop = plans.term_offsets[query_index], plans.term_offsets[query_index + 1]
-        if not 0 <= start <= stop <= min(len(plans.terms), start + MAX_QUERY_TERMS):
-            return int(query_index)
+    fields = get_fields(batch)
+    for row in range(fields.query_count * fields.top_k):
+        fields.passages[row] = ABSENT
+    for query_index in range(fields.query_count):
+        if not fields.is_active[query_index]:
+            continue
+        if fields.filters[query_index] & ~_KNOWN_FILTERS:
+            fields.outcomes[query_index] = _UNSUPPORTED_FILTER
+            continue
+        start, stop = fields.term_offsets[query_index], fields.term_offsets[query_index + 1]
+        if not 0 <= start <= stop <= min(fields.term_count, start + MAX_QUERY_TERMS):
+            return query_index
         for column in range(start, stop):
-            if MAX_IDENTIFIERS <= plans.term_identifiers[column] < NO_IDENTIFIER:
-                return int(query_index)
-            if plans.terms[column] != 0:
-                for segment in segments:
-                    slot = get_first_slot(plans.terms[column], segment.term_slot_count)
-                    prefetch_line(get_pointer(get_columns(segment).term_slots, slot))
-    for query_index in query_indexes:
-        for column in range(plans.term_offsets[query_index], plans.term_offsets[query_index + 1]):
-            if plans.terms[column] != 0:
-                plans.passage_frequencies[column] = _sum_frequencies(segments, plans.terms[column])
+            if MAX_IDENTIFIERS <= fields.term_identifiers[column] < NO_IDENTIFIER:
+                return query_index
+        fields.outcomes[query_index] = _TRUNCATED
+        _insert_query(batch, query_index)
+    for segment in segments:
+        fields.passage_count[0] += segment.passage_count
+        fields.total_length[0] += get_columns(segment).totals[0]
+        for depth in range(3):
+            _look_up_terms(batch, segment, depth)
     return ABSENT
 
 
 @subroutine
-def _sum_frequencies(segments: Array, term: int) -> int:
-    total = 0
-    for segment in segments:
-        columns, term_index = get_columns(segment), _find_term(segment, term)
-        if term_index != ABSENT:
-            total += columns.passage_frequencies[term_index]
-            prefetch_line(get_pointer(columns.postings, columns.posting_offsets[term_index]))
-    return total
+def _insert_query(batch: Array, query_index: int) -> None:
+    """Keep the queries with the fewest terms first, so that a deadline truncates the costliest."""
+    fields = get_fields(batch)
+    offsets, order, position = fields.term_offsets, fields.order, fields.order_length[0]
+    size = offsets[query_index + 1] - offsets[query_index]
+    while position and offsets[order[position - 1] + 1] - offsets[order[position - 1]] > size:
+        order[position] = order[position - 1]
+        position -= 1
+    order[position] = query_index
+    fields.order_length[0] += 1
+
+
+@subroutine
+def _look_up_terms(batch: Array, segment: Struct, depth: int) -> None:
+    """Follow every term through `depth` dependent loads, and prefetch the next.
+
+    A pass for each depth overlaps the whole batch's cache misses. Depth 2 adds the frequencies.
+    """
+    fields, columns = get_fields(batch), get_columns(segment)
+    for position in range(fields.order_length[0]):
+        query_index = fields.order[position]
+        for column in range(fields.term_offsets[query_index], fields.term_offsets[query_index + 1]):
+            if fields.terms[column] == 0:
+                continue
+            slot = get_first_slot(fields.terms[column], segment.term_slot_count)
+            if depth == 0:
+                prefetch_line(get_pointer(columns.term_slots, slot))
+            elif depth == 1:
+                prefetch_line(get_pointer(columns.term_hashes, columns.term_slots[slot]))
+                prefetch_line(get_pointer(columns.passage_frequencies, columns.term_slots[slot]))
+                prefetch_line(get_pointer(columns.posting_offsets, columns.term_slots[slot]))
+            else:
+                term = _find_term(segment, fields.terms[column])
+                if term == ABSENT:
+                    continue
+                fields.passage_frequencies[column] += columns.passage_frequencies[term]
+                start, stop = columns.posting_offsets[term], columns.posting_offsets[term + 1]
+                for offset in range(0, min(stop - start + 15, _PREFETCHED_POSTINGS), 16):
+                    prefetch_line(get_pointer(columns.postings, start + offset))
+
+
+@kernel
+def claim_query(batch: Array) -> int:
+    """Return a query that no thread has claimed, or ABSENT."""
+    fields = get_fields(batch)
+    position = increment_atomically(fields.claimed_count)
+    return int(fields.order[position]) if position < fields.order_length[0] else ABSENT
 
 
 @subroutine
@@ -83,8 +123,9 @@ def _compute_weight(passage_frequency: int, passage_count: int) -> float:
 
 
 @subroutine
-def load_query(query: Struct, segments: Array, plans: PlanColumns, query_index: int) -> None:
+def load_query(query: Struct, segments: Array, batch: Array, query_index: int) -> None:
     """Copy a plan into `query`. The weights sum to at most MAX_SCORE, so no score overflows."""
+    plans = get_fields(batch)
     start, stop = plans.term_offsets[query_index], plans.term_offsets[query_index + 1]
     while stop > start and plans.terms[stop - 1] == 0:
         stop -= 1

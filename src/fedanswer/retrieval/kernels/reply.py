@@ -1,7 +1,5 @@
 """Fills a reply's passage slots from the selection of any engine."""
 
-from typing import NamedTuple
-
 from fedanswer.protocol.search import (
     PASSAGE_SENTENCES,
     PASSAGE_TEXT_BYTES,
@@ -15,29 +13,17 @@ from fedanswer.retrieval.kernels.intrinsics import (
     find_in_range,
     find_lowest_bit,
     get_columns,
+    get_fields,
     get_pointer,
     prefetch_line,
 )
 from fedanswer.retrieval.kernels.layout import ABSENT, INDEX_MASK, Array, Struct
-from fedanswer.retrieval.kernels.query import PlanColumns, bind_query, load_query
+from fedanswer.retrieval.kernels.query import bind_query, load_query
+from fedanswer.retrieval.kernels.texts import copy_texts, prefetch_text
 from fedanswer.text.analysis import SentenceFlag
 
-SPAN_FIELD_COUNT = 6
 _EXCERPT, _MATCH_ONLY = PassageKind.EXCERPT.value, PassageKind.MATCH_ONLY.value
 _UNQUOTABLE = SentenceFlag.UNQUOTABLE.value
-
-
-class ReplyColumns(NamedTuple):
-    """Views of the fields of a reply record that describe passages."""
-
-    passage_identifiers: Array
-    lengths: Array
-    sentence_ends: Array
-    kinds: Array
-    term_frequencies: Array
-    term_sentences: Array
-    references: Array
-    texts: Array
 
 
 @subroutine
@@ -108,95 +94,79 @@ def _choose_window(passage: Struct, query: Struct) -> tuple[int, int]:
 
 
 @subroutine
-def _prefetch_passages(segments: Array, passages: Array, query_index: int) -> None:
-    for slot in range(passages.shape[1]):
-        location = passages[query_index, slot]
-        if location != ABSENT:
+def _prefetch_passages(batch: Array, segments: Array) -> None:
+    """The second pass reads what the first has prefetched."""
+    fields = get_fields(batch)
+    for depth in range(2):
+        for row in range(fields.query_count * fields.top_k):
+            location = fields.passages[row]
+            if location == ABSENT:
+                continue
             columns, index = get_columns(segments[location >> 32]), location & INDEX_MASK
-            document = columns.passage_documents[index]
-            prefetch_line(get_pointer(columns.references, 3 * document))
-            prefetch_line(get_pointer(columns.document_types, document))
-            prefetch_line(get_pointer(columns.record_offsets, document))
-            for offset in range(0, 192, 64):
-                prefetch_line(get_pointer(columns.forward, columns.forward_offsets[index] + offset))
+            if depth == 0:
+                prefetch_line(get_pointer(columns.forward_offsets, index))
+                document = columns.passage_documents[index]
+                prefetch_line(get_pointer(columns.references, 3 * document))
+                prefetch_line(get_pointer(columns.document_types, document))
+                prefetch_line(get_pointer(columns.record_offsets, document))
+            else:
+                start = columns.forward_offsets[index]
+                for offset in range(start, start + 256, 64):
+                    prefetch_line(get_pointer(columns.forward, offset))
+
+
+@subroutine
+def _describe_passage(
+    batch: Array, workspace: Struct, query_index: int, slot: int
+) -> tuple[int, int]:
+    """Write the statistics of the decoded passage, and return the range of sentences to quote."""
+    fields, query, passage = get_fields(batch), workspace.query, workspace.passage
+    first_column = slot * fields.term_count + fields.term_offsets[query_index]
+    _locate_terms(passage, query, get_pointer(fields.term_frequencies, first_column))
+    start, stop = _choose_window(passage, query)
+    for column in range(query.term_count):
+        sentences = (passage.term_sentences[column] & (1 << stop) - 1) >> start
+        fields.term_sentences[first_column + column] = sentences
+    row = query_index * fields.top_k + slot
+    fields.passage_identifiers[row] = _measure_window(passage, query, 0, passage.sentence_count)[0]
+    fields.lengths[row] = count_tokens(passage)
+    return start, stop
 
 
 @kernel
-def fill_passages(
-    segments: Array,
-    kinds_by_type: Array,
-    plans: PlanColumns,
-    passages: Array,
-    reply: ReplyColumns,
-    spans: Array,
-    workspaces: Array,
-) -> int:
-    """Fill the slots of the selected `passages`, and return the number of `spans` written.
-
-    The caller copies the text of compressed segments. Each such text is one row of `spans`:
-    (query, slot, segment, document, offset in the document's record, byte count).
-    """
-    query, passage, span_count = workspaces[0].query, workspaces[0].passage, 0
-    for query_index in range(len(passages)):
-        _prefetch_passages(segments, passages, query_index)
-    for query_index in range(len(passages)):
-        first_column, segment_index = plans.term_offsets[query_index], ABSENT
-        for slot in range(passages.shape[1]):
-            location = passages[query_index, slot]
+def fill_passages(batch: Array, segments: Array, kinds_by_type: Array, workspaces: Array) -> bool:
+    """Fill the slots of the selected passages. Return whether all texts are copied."""
+    fields, workspace = get_fields(batch), workspaces[0]
+    query, passage = workspace.query, workspace.passage
+    _prefetch_passages(batch, segments)
+    for query_index in range(fields.query_count):
+        segment_index = ABSENT
+        for slot in range(fields.top_k):
+            row = query_index * fields.top_k + slot
+            location = fields.passages[row]
             if location == ABSENT:
                 break
             if slot == 0:
-                load_query(query, segments, plans, query_index)
+                load_query(query, segments, batch, query_index)
             if location >> 32 != segment_index:
                 segment_index = location >> 32
                 bind_query(query, segments[segment_index])
             segment, index = segments[segment_index], location & INDEX_MASK
             decode_passage(passage, segment, index)
-            row_offset = slot * len(plans.terms) + first_column
-            _locate_terms(passage, query, get_pointer(reply.term_frequencies, row_offset))
-            start, stop = _choose_window(passage, query)
-            for column in range(query.term_count):
-                sentences = (passage.term_sentences[column] & (1 << stop) - 1) >> start
-                reply.term_sentences[slot, first_column + column] = sentences
-            identifiers, _ = _measure_window(passage, query, 0, passage.sentence_count)
-            reply.passage_identifiers[query_index, slot] = identifiers
-            reply.lengths[query_index, slot] = count_tokens(passage)
+            start, stop = _describe_passage(batch, workspace, query_index, slot)
 
             columns = get_columns(segment)
             document = columns.passage_documents[index]
             for byte in range(REFERENCE_BYTES):
                 word = columns.references[3 * document + (byte >> 2)]
-                reply.references[query_index, slot, byte] = word >> 8 * (byte & 3)
+                fields.references[row * REFERENCE_BYTES + byte] = word >> 8 * (byte & 3)
             kind = kinds_by_type[columns.document_types[document]] if stop else _MATCH_ONLY
-            reply.kinds[query_index, slot] = kind
+            fields.kinds[row] = kind
             if kind == _EXCERPT:
-                window = query_index, slot, document, start, stop
-                _write_text(
-                    reply,
-                    segment,
-                    passage,
-                    window,
-                    get_pointer(spans, SPAN_FIELD_COUNT * span_count),
-                )
-                span_count += segment.is_compressed
-    return span_count
-
-
-@subroutine
-def _write_text(
-    reply: ReplyColumns, segment: Struct, passage: Struct, window: tuple[int, ...], span: Array
-) -> None:
-    query_index, slot, document, start, stop = window
-    size = 0
-    for sentence in range(start, stop):
-        size = passage.text_offsets[sentence + 1] - passage.text_offsets[start]
-        reply.sentence_ends[query_index, slot, sentence - start] = size
-    offset, columns = passage.text_offset + passage.text_offsets[start], get_columns(segment)
-    if segment.is_compressed:
-        span[0], span[1], span[2] = query_index, slot, segment.location >> 32
-        span[3], span[4], span[5] = document, offset, size
-    else:
-        source = get_pointer(columns.records, columns.record_offsets[document] + offset)
-        target = get_pointer(reply.texts[query_index, slot], 0)
-        for byte in range(size):
-            target[byte] = source[byte]
+                offset, size = passage.text_offset + passage.text_offsets[start], 0
+                for sentence in range(start, stop):
+                    size = passage.text_offsets[sentence + 1] - passage.text_offsets[start]
+                    fields.sentence_ends[row * PASSAGE_SENTENCES + sentence - start] = size
+                fields.text_offsets[row], fields.text_sizes[row] = offset, size
+                prefetch_text(segment, document, offset, size)
+    return copy_texts(batch, segments, workspace)

@@ -13,10 +13,9 @@ import numpy as np
 from fedanswer.retrieval.kernels.candidates import find_candidates, offer_candidate
 from fedanswer.retrieval.kernels.collector import (
     ALL_IDENTIFIERS,
-    Selection,
     is_eligible,
     offer_passage,
-    reset_collector,
+    start_next_query,
     write_selection,
 )
 from fedanswer.retrieval.kernels.compiler import kernel, subroutine
@@ -29,6 +28,7 @@ from fedanswer.retrieval.kernels.intrinsics import (
     find_lowest_bit,
     find_maximum,
     get_columns,
+    get_fields,
     get_pointer,
     load_tile,
     prefetch_line,
@@ -48,17 +48,17 @@ from fedanswer.retrieval.kernels.layout import (
     Array,
     Struct,
 )
-from fedanswer.retrieval.kernels.query import PlanColumns, bind_query, load_query
+from fedanswer.retrieval.kernels.query import bind_query
 
 _CHUNK_PASSAGES = CHUNK_TILES * TILE_PASSAGES
 _MAX_GROUP_BITMAPS = 8
 
 
 @subroutine
-def is_expired(deadline: float) -> bool:
-    """Return whether `time.monotonic()` has reached `deadline`."""
+def is_expired(batch: Array) -> bool:
+    """Return whether `time.monotonic()` has reached the deadline of `batch`."""
     seconds, nanoseconds = read_clock(time.CLOCK_MONOTONIC)
-    return bool(seconds + nanoseconds * 1e-9 >= deadline)
+    return bool(seconds * 1_000_000 + nanoseconds // 1000 >= get_fields(batch).deadline_us)
 
 
 @subroutine
@@ -245,49 +245,30 @@ def _search_segment(workspace: Struct, segment: Struct, saturations: Array) -> N
 
 
 @kernel
-def search_queries(
-    segments: Array,
-    saturations: Array,
-    plans: PlanColumns,
-    query_indexes: Array,
-    deadline: float,
-    selection: Selection,
-    workspaces: Array,
-) -> None:
-    """Select passages for each query that finishes before `deadline` and within its work limit."""
+def search_queries(batch: Array, segments: Array, saturations: Array, workspaces: Array) -> None:
+    """Select passages for each query that finishes within the deadline and its work limit."""
     workspace = workspaces[0]
-    for query_index in query_indexes:
-        load_query(workspace.query, segments, plans, query_index)
-        reset_collector(workspace, selection.passages.shape[1])
-        workspace.collector.remaining_work = plans.max_phrase_work
+    while start_next_query(workspace, segments, batch):
         for segment in segments:
-            if is_expired(deadline):
+            if is_expired(batch):
                 break
             _search_segment(workspace, segment, saturations)
             if workspace.collector.remaining_work < 0:
                 break
         else:
-            write_selection(workspace, selection, query_index)
+            write_selection(workspace, batch)
 
 
 @kernel
 def search_exhaustively(
-    segments: Array,
-    saturations: Array,
-    plans: PlanColumns,
-    query_indexes: Array,
-    deadline: float,
-    selection: Selection,
-    workspaces: Array,
+    batch: Array, segments: Array, saturations: Array, workspaces: Array
 ) -> None:
     """Select what `search_queries` selects, from the forward index alone and with no pruning."""
     workspace = workspaces[0]
     query, passage = workspace.query, workspace.passage
-    for query_index in query_indexes:
-        load_query(query, segments, plans, query_index)
-        reset_collector(workspace, selection.passages.shape[1])
+    while start_next_query(workspace, segments, batch):
         for segment in segments:
-            if is_expired(deadline):
+            if is_expired(batch):
                 return
             bind_query(query, segment)
             length_class = 0
@@ -303,4 +284,4 @@ def search_exhaustively(
                     saturation = saturations[length_class, min(frequency, MAX_FREQUENCY)]
                     score += _compute_impact(query.weights[column], saturation)
                 offer_passage(workspace, segment, index, score, ALL_IDENTIFIERS)
-        write_selection(workspace, selection, query_index)
+        write_selection(workspace, batch)
