@@ -37,10 +37,10 @@ class SimulatedBoot:
 
     def ask(self, asker=ALICE, hit_count=TOP_K, timestamp_s=NOON_S):
         admission = self.quota.admit_batch(timestamp_s, [asker], TOP_K)
+        refusals = self.quota.charge_batch(admission, [hit_count])
         self.wait_count += not self.quota.is_reserved(admission)
         self.commit_top_up()
-        refusals = self.quota.settle_batch(admission, [hit_count])
-        self.commit_top_up()
+        assert self.quota.is_reserved(admission)
         return refusals.get(0, Outcome.CONTRIBUTED)
 
     def spend_remainder(self, **options):
@@ -64,10 +64,10 @@ def test_concurrent_queries_are_refused_only_for_passages_that_were_released():
     boot = SimulatedBoot([], limit=6)
     admission = boot.quota.admit_batch(NOON_S, [ALICE] * 20, TOP_K)
     assert not admission.refusals
-    with pytest.raises(RuntimeError):
-        boot.quota.settle_batch(admission, [3] * 20)
+    assert boot.quota.charge_batch(admission, [0] * 17 + [3] * 3) == {19: Outcome.LIMIT_EXCEEDED}
+    assert not boot.quota.is_reserved(admission)
     boot.commit_top_up()
-    assert boot.quota.settle_batch(admission, [0] * 17 + [3] * 3) == {19: Outcome.LIMIT_EXCEEDED}
+    assert boot.quota.is_reserved(admission)
 
 
 @pytest.mark.parametrize("query_count", [0, 1, 8, 9, 100])
@@ -78,11 +78,23 @@ def test_crash_forfeits_at_most_five_percent(query_count):
     assert 1140 <= TOP_K * query_count + SimulatedBoot(ledger, 1200).spend_remainder() <= 1200
 
 
-def test_reservation_for_a_burst_without_hits_is_returned():
+@pytest.mark.parametrize("hit_query_count", [0, 1, 10])
+def test_crash_during_a_burst_forfeits_one_block_beyond_its_real_passages(hit_query_count):
+    boot = SimulatedBoot(ledger := [], limit=60)
+    admissions = [boot.quota.admit_batch(NOON_S, [ALICE] * 64, TOP_K) for _ in range(3)]
+    boot.quota.charge_batch(admissions[0], [3] * hit_query_count + [0] * (64 - hit_query_count))
+    boot.commit_top_up()
+    assert SimulatedBoot(ledger, limit=60).spend_remainder() == 57 - 3 * hit_query_count
+
+
+def test_charge_of_a_reply_that_expired_during_its_top_up_leaves_the_ledger():
     boot = SimulatedBoot(ledger := [], limit=60)
     admission = boot.quota.admit_batch(NOON_S, [ALICE] * 64, TOP_K)
-    boot.commit_top_up()
-    boot.quota.cancel_batch(admission)
+    boot.quota.charge_batch(admission, [3] * 64)
+    top_up = boot.quota.create_top_up()
+    ledger.extend(top_up.entries)
+    boot.quota.refund_batch(admission)
+    boot.quota.commit_top_up(top_up)
     boot.commit_top_up()
     assert SimulatedBoot(ledger, limit=60).spend_remainder() == 57
 
@@ -94,7 +106,7 @@ def test_clean_stops_forfeit_nothing_and_end_charging():
         boot.ask()
         admission = boot.quota.admit_batch(NOON_S, [ALICE], TOP_K)
         ledger.extend(boot.quota.close())
-        assert boot.quota.settle_batch(admission, [3]) == {0: Outcome.RECOVERING}
+        assert boot.quota.charge_batch(admission, [3]) == {0: Outcome.RECOVERING}
     boot = SimulatedBoot(ledger, limit=300)
     assert boot.quota.get_usage(NOON_S) == {ALICE: 90}
     assert (boot.spend_remainder(), boot.spend_remainder(asker=BOB)) == (210, 300)
@@ -155,6 +167,8 @@ def test_batch_admitted_while_its_day_is_opening_is_not_left_waiting():
     boot.quota.admit_batch(MIDNIGHT_S, [ALICE], TOP_K)
     opening = boot.quota.create_top_up()
     admission = boot.quota.admit_batch(MIDNIGHT_S, [BOB], TOP_K)
+    boot.quota.charge_batch(admission, [3])
+    assert not boot.quota.is_reserved(admission)
     boot.quota.commit_top_up(opening)
     boot.commit_top_up()
     assert boot.quota.is_reserved(admission)
@@ -173,7 +187,7 @@ def test_clock_set_back_finds_the_earlier_day_spent():
 def count_releases_under_faults(seed, limit, is_fenced=True):
     """Interleave boots, of which the superseded ones keep releasing, as a paused process does."""
     generator = random.Random(seed)
-    ledger, released, admissions, top_ups = [], Counter(), [], []
+    ledger, released, admissions, charges, top_ups = [], Counter(), [], [], []
     boots = [SimulatedBoot(ledger, limit).quota]
     for _ in range(600):
         quota = generator.choice([boots[-1], generator.choice(boots)])
@@ -185,13 +199,20 @@ def count_releases_under_faults(seed, limit, is_fenced=True):
             ):
                 admissions.append((quota, admission, askers))
         elif step < 0.75:
-            if reserved := [item for item in admissions if item[0].is_reserved(item[1])]:
-                admissions.remove(item := generator.choice(reserved))
-                quota, admission, askers = item
+            if admissions:
+                quota, admission, askers = admissions.pop(generator.randrange(len(admissions)))
                 counts = [generator.randint(0, TOP_K) for _ in askers]
-                refusals = quota.settle_batch(admission, counts)
-                for index, asker in enumerate(askers):
-                    released[admission.day, asker] += 0 if index in refusals else counts[index]
+                refusals = quota.charge_batch(admission, counts)
+                names = [
+                    a for i, a in enumerate(askers) if i not in refusals for _ in range(counts[i])
+                ]
+                charges.append((quota, admission, names))
+            if charges and generator.random() < 0.05:
+                quota, admission, _ = charges.pop(generator.randrange(len(charges)))
+                quota.refund_batch(admission)
+            if reserved := [i for i, item in enumerate(charges) if item[0].is_reserved(item[1])]:
+                _, admission, names = charges.pop(generator.choice(reserved))
+                released.update((admission.day_number, name) for name in names)
         elif step < 0.87:
             if (top_up := quota.create_top_up()) and (quota is boots[-1] or not is_fenced):
                 top_ups.append((quota, top_up))

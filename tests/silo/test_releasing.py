@@ -25,6 +25,7 @@ from fedanswer.silo.releasing import WORKER_THREAD_COUNT, Releaser
 from tests.consortium import MEASUREMENT, MemoryConsortium
 from tests.retrieval.support import get_document_ids, open_collection
 from tests.silo.batches import ALICE, create_batch
+from tests.support import wait_until
 
 HIT, MISS = "4155550134", "2125550199"
 MAX_QUEUED_BATCHES = 4
@@ -40,7 +41,8 @@ class Harness:
         self.closed = asyncio.Event()
         self.collection = collection
         self.log = log
-        self.gate = Gate(MemoryConsortium().chain, 10**6, time.monotonic())
+        self.consortium = MemoryConsortium()
+        self.gate = Gate(self.consortium.chain, 10**6, time.monotonic())
         self.gate.is_recovering = False
         self.releaser = Releaser(
             collection,
@@ -141,6 +143,7 @@ async def test_query_that_loses_the_race_for_the_limit_reveals_nothing(harness):
     for question in (HIT, MISS):
         harness.set_limit(5)
         pending = harness.ask(HIT, question, HIT, askers=[ALICE, ALICE, "bank-1/bob"])
+        await asyncio.to_thread(wait_until, lambda: harness.releaser.quota.is_top_up_due)
         await asyncio.sleep(0.05)
         assert not pending.done()
         harness.commit_top_up()
@@ -180,6 +183,49 @@ async def test_pause_stops_a_search_in_progress_from_releasing(harness):
     assert_is_blank(await pending, Outcome.PAUSED)
     assert_is_blank(await harness.ask(HIT), Outcome.PAUSED)
     assert harness.get_usage() == {}
+
+
+@pytest.mark.parametrize("method_name", ["search", "append_records"])
+@pytest.mark.parametrize("change", [{"is_suspended": True}, {"signing_key": bytes(32)}, {}])
+async def test_new_policy_stops_a_batch_in_progress_only_if_it_revokes_an_asker(
+    harness, method_name, change
+):
+    method = BlockedMethod(
+        harness.collection if method_name == "search" else harness.log, method_name
+    )
+    pending, chain = harness.ask(HIT), harness.consortium.chain
+    await method.wait_for_call()
+    members = [replace(m, **change) if m.name == "bank-1" else m for m in chain.current.members]
+    chain.extend([harness.consortium.sign_successor(overrides={"members": tuple(members)})])
+    harness.gate.handle_policy_change(time.monotonic())
+    method.released.set()
+    for reply in (await pending, await harness.ask(HIT)):
+        if change:
+            assert_is_blank(reply, Outcome.POLICY_MISMATCH)
+    assert harness.get_usage() == ({} if change else {ALICE: 6})
+
+
+async def test_burst_without_hits_reserves_one_block(harness):
+    harness.set_limit(60)
+    harness.ask(*[MISS] * 20, timeout_s=0.5)
+    top_up = await asyncio.to_thread(wait_until, harness.releaser.quota.create_top_up)
+    assert top_up.entries[0].accounts[ALICE].reserved_count == 3
+
+
+async def test_reply_whose_top_up_never_commits_expires_and_costs_nothing(harness):
+    harness.set_limit(60)
+    assert_is_blank(await harness.ask(HIT, HIT, timeout_s=0.2), Outcome.EXPIRED)
+    assert harness.get_usage() == {}
+    assert not harness.read_releases()
+
+
+async def test_acknowledgment_waits_for_a_reply_that_waits_for_its_top_up(harness):
+    harness.set_limit(60)
+    pending = harness.ask(HIT, HIT)
+    await asyncio.to_thread(wait_until, lambda: harness.releaser.quota.is_top_up_due)
+    asyncio.get_running_loop().call_later(0.05, harness.commit_top_up)
+    await harness.releaser.wait_for_releases()
+    assert pending.result()["kinds"].all()
 
 
 async def test_truncated_failed_and_expired_searches_differ_and_cost_nothing(harness):

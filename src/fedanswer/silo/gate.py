@@ -1,5 +1,7 @@
 """The checks that a batch must pass before it is admitted. Sans-IO."""
 
+import math
+
 from fedanswer.errors import ProtocolError
 from fedanswer.protocol.answer import Outcome
 from fedanswer.protocol.encoding import decode_message
@@ -40,7 +42,8 @@ class Gate:
         self._lowest_limit = lowest_limit
         self._last_tick_s = monotonic_s
         self._last_stall_s = 0.0
-        self._policy_changed_s = -POLICY_PROPAGATION_S
+        # When this process learned of each version's successor. Version 0 does not exist.
+        self._superseded_s = [-math.inf] * chain.version
 
     @property
     def is_limit_below_minimum(self) -> bool:
@@ -52,7 +55,7 @@ class Gate:
         self._last_tick_s = monotonic_s
 
     def handle_policy_change(self, monotonic_s: float) -> None:
-        self._policy_changed_s = monotonic_s
+        self._superseded_s += [monotonic_s] * (self._chain.version - len(self._superseded_s))
 
     def get_deadline(self, batch: SearchBatch, now_s: float, monotonic_s: float) -> float:
         """Return the monotonic time after which the aggregator cannot use a reply to `batch`.
@@ -75,22 +78,29 @@ class Gate:
             return Outcome.EXPIRED
         if self.is_limit_below_minimum:
             return Outcome.LIMIT_BELOW_MINIMUM
-        is_outdated = batch.policy_version < self._chain.version
-        if is_outdated and not self._is_concurrent_with_change(batch, now_s, monotonic_s):
-            return Outcome.POLICY_MISMATCH
-        return None
+        return None if self.is_authorized(batch, now_s, monotonic_s) else Outcome.POLICY_MISMATCH
+
+    def is_authorized(self, batch: SearchBatch, now_s: float, monotonic_s: float) -> bool:
+        """Return whether `batch` has the newest policy, or crossed one that revokes none of it.
+
+        Refusing every older batch would cost the queries in flight their quorum at each change.
+        A member's new signing key revokes its investigators. A revoked measurement has no link.
+        """
+        version = batch.policy_version
+        if version >= len(self._superseded_s):
+            return True
+        if version < 1 or monotonic_s - self._superseded_s[version] >= POLICY_PROPAGATION_S:
+            return False
+        old, new = self._chain.get_policy(version), self._chain.current
+        allowed = {
+            member.signing_key: member.name for member in new.members if member.is_active(now_s)
+        }
+        names = {
+            member.name for member in old.members if allowed.get(member.signing_key) == member.name
+        }
+        askers = {asker.partition("/")[0] for asker in batch.askers}
+        return batch.shape.top_k <= new.top_k and askers <= names
 
     def _measure_stall(self, monotonic_s: float) -> float:
         gap_s = monotonic_s - self._last_tick_s
         return gap_s if gap_s > MIN_STALL_S else 0.0
-
-    def _is_concurrent_with_change(
-        self, batch: SearchBatch, now_s: float, monotonic_s: float
-    ) -> bool:
-        """Return whether `batch` crossed the newest policy on the wire, and that policy allows it.
-
-        Refusing it would cost the queries in flight their quorum at every policy change.
-        """
-        active = {member.name for member in self._chain.current.members if member.is_active(now_s)}
-        is_recent = monotonic_s - self._policy_changed_s < POLICY_PROPAGATION_S
-        return is_recent and all(asker.partition("/")[0] in active for asker in batch.askers)

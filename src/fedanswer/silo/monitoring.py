@@ -6,13 +6,20 @@ from collections.abc import Iterator
 from contextlib import AbstractAsyncContextManager
 from http import HTTPStatus
 from http.server import BaseHTTPRequestHandler
+from itertools import accumulate
 from typing import Any, cast, get_args
 
 from prometheus_client import CONTENT_TYPE_LATEST, ProcessCollector, generate_latest
-from prometheus_client.core import CounterMetricFamily, GaugeMetricFamily, Metric
+from prometheus_client.core import (
+    CounterMetricFamily,
+    GaugeMetricFamily,
+    HistogramMetricFamily,
+    Metric,
+)
 
 from fedanswer.config import parse_address
 from fedanswer.silo.admin.messages import SiloState, SiloStatus
+from fedanswer.silo.releasing import DURATION_BUCKETS_S
 from fedanswer.silo.service import Silo
 from fedanswer.silo.status import get_state, get_status
 from fedanswer.silo.threaded_server import serve_connections
@@ -57,6 +64,12 @@ class _SiloCollector:
         for result in BATCH_RESULTS:
             queries.add_metric([result], silo.releaser.query_counts[result])
         yield queries
+        name, bounds = f"{PREFIX}_batch_stage_seconds", [*map(str, DURATION_BUCKETS_S), "+Inf"]
+        durations = HistogramMetricFamily(name, "Time of a batch in each stage", labels=["stage"])
+        for stage, counts in silo.releaser.duration_counts.items():
+            # An exact sum would give the search time of a single batch.
+            durations.add_metric([stage], list(zip(bounds, accumulate(counts), strict=True)), None)
+        yield durations
         yield from ProcessCollector(registry=None).collect()
 
 

@@ -1,14 +1,14 @@
 """Daily release limits, spent within reservations that are already in the ledger. Sans-IO.
 
-A batch is admitted before its search and settled after it. Each account counts twice:
+A batch is admitted before its search and charged after it. Each account counts twice:
 
-- `charged_count` is the real passages. It decides refusals.
-- `planned_count` and `settled_count` assume `top_k` passages for every plan. They alone decide when
-  a top-up is sent and when a batch waits for one, so neither reveals a hit.
+- `remaining_count` falls by the real passages. It decides refusals.
+- `planned_count` rises by `top_k` for every plan. It alone decides when a top-up is sent and when a
+  reply waits for one, so neither reveals a hit.
 
-A top-up reserves `charged_count` plus the larger of a block and the plans in flight. That bounds
-the charges of all plans up to `covered_count`, which never falls. So every later top-up, committed
-or not, also bounds what was admitted under an earlier one, so a successor uses the last it sees.
+A top-up reserves what is charged plus one block, which bounds the charges of all plans up to
+`covered_count`. That count never falls. So every later top-up, committed or not, also bounds what
+left under an earlier one, and a successor uses the last that it sees.
 """
 
 import threading
@@ -38,15 +38,15 @@ class _Account:
     __slots__ = (
         "allowance",
         "block",
-        "charged_count",
         "covered_count",
         "due_count",
         "inherited_count",
+        "is_overstated",
         "limit",
         "name",
         "parent",
         "planned_count",
-        "settled_count",
+        "remaining_count",
     )
 
     def __init__(self, name: str, limit: int, block: int, history: list[Reservation]) -> None:
@@ -57,9 +57,19 @@ class _Account:
         self.parent = self
         self.allowance = limit - sum(record.reserved_count for record in records)
         self.inherited_count = sum(record.charged_count for record in records)
-        self.charged_count = self.planned_count = self.settled_count = 0
-        self.covered_count = block
-        self.due_count = block // 2
+        self.remaining_count = self.allowance
+        self.is_overstated = False  # The ledger may hold a charge that was refunded.
+        self.planned_count = 0
+        self.extend_cover(0)
+
+    @property
+    def charged_count(self) -> int:
+        return self.allowance - self.remaining_count
+
+    def extend_cover(self, planned_count: int) -> None:
+        """Record that the ledger holds a block beyond the first `planned_count` passages."""
+        self.covered_count = planned_count + self.block
+        self.due_count = planned_count + (self.block + 1) // 2
 
     def get_refusal(self, top_k: int) -> Outcome:
         """Return why fewer than `top_k` passages remain in this account or its parent.
@@ -67,7 +77,7 @@ class _Account:
         A refusal blocks the query at all silos. An account that lost more than half of its limit
         to crashes is therefore reported as QUOTA_FORFEITED, which only marks this silo as missed.
         """
-        exhausted = [a for a in (self, self.parent) if a.charged_count + top_k > a.allowance]
+        exhausted = [a for a in (self, self.parent) if a.remaining_count < top_k]
         for account in exhausted:
             spent_count = account.inherited_count + account.charged_count
             if account.limit < top_k or (spent_count and 2 * (spent_count + top_k) > account.limit):
@@ -84,14 +94,18 @@ class _Day:
     is_open: bool = False  # It is in the ledger.
 
 
-class Admission(NamedTuple):
-    """An admitted batch. `refusals` maps the indexes of queries that must not be searched."""
+@dataclass(slots=True)
+class Admission:
+    """An admitted batch. `refusals` maps the indexes of queries that must release nothing."""
 
-    day: int
+    day_number: int
+    day: _Day
     top_k: int
     accounts: list[_Account]
     refusals: dict[int, Outcome]
-    required_sequence: int
+    required_counts: dict[_Account, int]  # The `covered_count` that the reply waits for.
+    charged_counts: Sequence[int] = ()
+    sequence: int = 0  # Of the last top-up before the charge.
 
 
 class TopUp(NamedTuple):
@@ -99,7 +113,7 @@ class TopUp(NamedTuple):
 
     sequence: int
     entries: list[Reservation]
-    covered_counts: list[tuple[_Account, int]]
+    planned_counts: list[tuple[_Account, int]]
 
 
 class Quota:
@@ -142,7 +156,7 @@ class Quota:
     def admit_batch(
         self, timestamp_s: float, askers: Sequence[str], top_k: int
     ) -> Admission | None:
-        """Count the plans of `askers`, each MEMBER/INVESTIGATOR. Settle every admission once.
+        """Find the accounts of `askers`, each MEMBER/INVESTIGATOR, and refuse the exhausted ones.
 
         Return None after `close`, and for a day whose counts are no longer in memory.
         """
@@ -154,61 +168,61 @@ class Quota:
             if (timestamp_s + NEXT_DAY_LEAD_S) // SECONDS_PER_DAY > day_number:
                 self._request_day(day_number + 1)
             known = day.accounts
-            accounts = [known.get(name) or self._add_account(day_number, name) for name in askers]
-            refusals = {}
-            if must_wait := not day.is_open:
-                self._due.setdefault(day_number, {})
-            for index, account in enumerate(accounts):
-                for level in (account, account.parent):
-                    level.planned_count += top_k
-                    if level.planned_count > level.covered_count:
-                        self._due.setdefault(day_number, {})[level.name] = level
-                        must_wait = True
-                    if level.charged_count + top_k > level.allowance:
-                        refusals[index] = account.get_refusal(top_k)
-            required_sequence = self._sequence + 1 if must_wait else 0
-        return Admission(day_number, top_k, accounts, refusals, required_sequence)
+            try:
+                accounts = list(map(known.__getitem__, askers))
+            except KeyError:
+                accounts = [
+                    known.get(name) or self._add_account(day_number, name) for name in askers
+                ]
+            refusals = {
+                index: account.get_refusal(top_k)
+                for index, account in enumerate(accounts)
+                if account.remaining_count < top_k or account.parent.remaining_count < top_k
+            }
+        return Admission(day_number, day, top_k, accounts, refusals, {})
 
-    def is_reserved(self, admission: Admission) -> bool:
-        """Return whether the ledger covers `admission`, so that it may be charged."""
-        return admission.required_sequence <= self._committed_sequence
-
-    def settle_batch(self, admission: Admission, counts: Sequence[int]) -> dict[int, Outcome]:
+    def charge_batch(self, admission: Admission, counts: list[int]) -> dict[int, Outcome]:
         """Charge `counts` passages per query, and return the queries that must release nothing.
 
         The limit is checked again, because concurrent queries may have spent it. The check never
         uses a query's own count, so a refusal reveals nothing about its matches.
         """
-        top_k = admission.top_k
-        if any(counts) and not (self.is_reserved(admission) and max(counts) <= top_k):
-            raise RuntimeError("counts exceed the reservation of this admission")
-        refusals = dict(admission.refusals)
+        top_k, refusals = admission.top_k, admission.refusals
         with self._lock:
             if self._is_closed:
                 return dict.fromkeys(range(len(counts)), Outcome.RECOVERING)
-            for index, (account, count) in enumerate(zip(admission.accounts, counts, strict=True)):
+            admission.charged_counts, admission.sequence = counts, self._sequence
+            for index, account in enumerate(admission.accounts):
                 parent = account.parent
+                if account.remaining_count < top_k or parent.remaining_count < top_k:
+                    refusals[index] = account.get_refusal(top_k)
+                elif index not in refusals:
+                    account.remaining_count -= counts[index]
+                    parent.remaining_count -= counts[index]
                 for level in (account, parent):
-                    level.settled_count += top_k
-                    if level.settled_count >= level.due_count:
-                        self._due.setdefault(admission.day, {})[level.name] = level
-                    if level.charged_count + top_k > level.allowance:
-                        refusals[index] = account.get_refusal(top_k)
-                if index not in refusals:
-                    account.charged_count += count
-                    parent.charged_count += count
+                    level.planned_count += top_k
+                    if level.planned_count >= level.due_count:
+                        self._due.setdefault(admission.day_number, {})[level.name] = level
+                        admission.required_counts[level] = level.planned_count
         return refusals
 
-    def cancel_batch(self, admission: Admission) -> None:
-        """Settle a batch that releases nothing."""
-        self.settle_batch(admission, [0] * len(admission.accounts))
+    def is_reserved(self, admission: Admission) -> bool:
+        """Return whether the ledger covers the charged `admission`, so that its reply may leave."""
+        for account, required_count in admission.required_counts.items():
+            if account.covered_count < required_count:
+                return False
+        return admission.day.is_open
 
-    def refund_batch(self, admission: Admission, counts: Sequence[int]) -> None:
-        """Return `counts` passages per query that were charged and will never be sent."""
+    def refund_batch(self, admission: Admission) -> None:
+        """Return the charge, if any, of a reply that will never be sent."""
         with self._lock:
-            for account, count in zip(admission.accounts, counts, strict=True):
-                account.charged_count -= count
-                account.parent.charged_count -= count
+            counts, admission.charged_counts = admission.charged_counts, ()
+            for index, count in enumerate(counts):
+                for level in (admission.accounts[index], admission.accounts[index].parent):
+                    level.remaining_count += 0 if index in admission.refusals else count
+                    if admission.sequence < self._sequence and not self._is_closed:
+                        level.is_overstated = True
+                        self._due.setdefault(admission.day_number, {})[level.name] = level
 
     def create_top_up(self) -> TopUp | None:
         """Return the reservations that are due. Commit one top-up before creating the next."""
@@ -227,11 +241,14 @@ class Quota:
         """Record that a majority of stores holds all of `top_up.entries`."""
         with self._lock:
             self._committed_sequence = top_up.sequence
+            for account, planned_count in top_up.planned_counts:
+                account.extend_cover(planned_count)
             for entry in top_up.entries:
                 if entry.day in self._days:
                     self._days[entry.day].is_open = True
-            for account, covered_count in top_up.covered_counts:
-                account.covered_count = covered_count
+                for name, account in self._due.pop(entry.day, {}).items():
+                    if account.is_overstated or account.planned_count >= account.due_count:
+                        self._due.setdefault(entry.day, {})[name] = account
 
     def add_askers(self, timestamp_s: float, askers: Iterable[str]) -> None:
         """Have `get_usage` list `askers`, whom an earlier boot served but may not have named."""
@@ -306,10 +323,9 @@ class Quota:
         return account
 
     def _reserve_block(self, account: _Account, top_up: TopUp) -> AccountRecord:
-        headroom = max(account.block, account.planned_count - account.settled_count)
-        top_up.covered_counts.append((account, account.settled_count + headroom))
-        account.due_count = account.settled_count + account.block // 2
-        reserved_count = min(account.charged_count + headroom, max(account.allowance, 0))
+        top_up.planned_counts.append((account, account.planned_count))
+        account.is_overstated = False
+        reserved_count = min(account.charged_count + account.block, max(account.allowance, 0))
         return AccountRecord(top_up.sequence, account.charged_count, reserved_count)
 
     def _create_entry(

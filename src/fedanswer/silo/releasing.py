@@ -1,8 +1,10 @@
 """The path of a batch through the silo.
 
-    event loop      check, admit, wait for a top-up if one is needed
-    worker thread   search, recheck retractions, charge, write the release log
-    event loop      send
+    event loop      check, admit
+    worker thread   search, recheck retractions, charge
+    event loop      wait for a top-up, only if the batch passes a reservation
+    worker thread   write the release log
+    event loop      recheck the policy, send
 
 A cheap batch runs entirely on the event loop (see `InlineBudget`). Every batch gets one reply of
 the same size, whatever happens to it.
@@ -10,10 +12,13 @@ the same size, whatever happens to it.
 
 import asyncio
 import time
+from bisect import bisect_left
 from collections import Counter, deque
 from collections.abc import Callable
 from concurrent.futures import ThreadPoolExecutor
 from dataclasses import dataclass
+from functools import lru_cache
+from typing import cast
 
 import numpy as np
 
@@ -22,8 +27,15 @@ from fedanswer.network.links import Link
 from fedanswer.protocol.answer import Outcome
 from fedanswer.protocol.encoding import encode_message
 from fedanswer.protocol.fanout import REPLY_HEADER, FanoutKind, SearchBatch
-from fedanswer.protocol.search import Records, get_plans_dtype, get_reply_dtype, locate_query_fields
+from fedanswer.protocol.search import (
+    BatchShape,
+    Records,
+    get_plans_dtype,
+    get_reply_dtype,
+    locate_query_fields,
+)
 from fedanswer.retrieval.collection import Collection
+from fedanswer.retrieval.kernels.batch import get_byte_ranges
 from fedanswer.silo.gate import Gate
 from fedanswer.silo.inline_budget import InlineBudget
 from fedanswer.silo.quota import Admission, Quota
@@ -35,6 +47,9 @@ WORKER_THREAD_COUNT = 8
 MAX_UNSENT_BYTES = 8 * 2**20
 POLL_INTERVAL_S = 0.001
 ERROR_LOG_INTERVAL_S = 10.0
+STAGES = ("queue", "search", "reservation", "release")
+# The first bucket hides the microseconds that a match adds (docs/threat-model.md).
+DURATION_BUCKETS_S = (0.002, 0.005, 0.01, 0.02, 0.035, 0.05, 0.075, 0.1, 0.15, 0.25, 0.5, 1.0)
 
 
 @dataclass(slots=True, eq=False)
@@ -44,7 +59,10 @@ class _Job:
     batch: SearchBatch
     deadline_s: float
     admission: Admission
+    stage_start_s: float
     is_releasing: bool = False  # Set before the last check of retractions and of the pause flag.
+    payload: bytes = b""  # The charged reply.
+    record: bytes = b""  # Its ReleaseRecord.
 
 
 def clear_query(plans: Records, reply: Records, query_index: int, outcome: Outcome) -> None:
@@ -55,7 +73,17 @@ def clear_query(plans: Records, reply: Records, query_index: int, outcome: Outco
 
 
 def _encode_reply(batch: SearchBatch, reply: Records) -> bytes:
-    return b"".join((REPLY_HEADER.pack(batch.batch_id), np.frombuffer(reply, np.uint8).data))
+    return b"".join((REPLY_HEADER.pack(batch.batch_id), cast(bytes, reply)))
+
+
+def _get_plans(batch: SearchBatch) -> Records:
+    return np.ndarray((), get_plans_dtype(batch.shape), batch.plans)
+
+
+@lru_cache(maxsize=1024)
+def _locate_logged_fields(shape: BatchShape) -> tuple[slice, slice, slice]:
+    ranges = get_byte_ranges(get_reply_dtype(shape), REPLY_HEADER.size)
+    return ranges["outcomes"], ranges["kinds"], ranges["references"]
 
 
 class Releaser:
@@ -73,6 +101,7 @@ class Releaser:
         handle_quota_change: Callable[[], None],
     ) -> None:
         self.query_counts: Counter[str] = Counter()  # By what happened to the whole batch.
+        self.duration_counts = {stage: [0] * (len(DURATION_BUCKETS_S) + 1) for stage in STAGES}
         self.last_error: Exception | None = None  # Cleared by the next release.
         self._collection = collection
         self._release_log = release_log
@@ -103,20 +132,16 @@ class Releaser:
         admission = self.quota.admit_batch(batch.timestamp_s, batch.askers, batch.shape.top_k)
         if admission is None:
             return self._send_reply(link, batch, Outcome.EXPIRED)
-        job = _Job(link, measurement, batch, deadline_s, admission)
+        job = _Job(link, measurement, batch, deadline_s, admission, monotonic_s)
         self._jobs.add(job)
-        if self.quota.is_reserved(admission):
-            self._enqueue_job(job)
-        else:
-            self._unreserved_jobs.append(job)
-            self._shed_oldest(self._unreserved_jobs)
-        return self._handle_quota_change()
+        return self._enqueue_job(job)
 
     def resume_reserved_jobs(self) -> None:
         """Call this after each committed top-up."""
-        jobs = self._unreserved_jobs
-        while jobs and self.quota.is_reserved(jobs[0].admission):
-            self._enqueue_job(jobs.popleft())
+        for job in list(self._unreserved_jobs):
+            if self.quota.is_reserved(job.admission):
+                self._unreserved_jobs.remove(job)
+                self._enqueue_job(job)
 
     async def wait_for_releases(self) -> None:
         """Return once every reply that passed its last check before this call has been sent.
@@ -131,7 +156,8 @@ class Releaser:
         """Finish the admitted batches that can still meet their deadlines. Close `gate` first."""
         while any(job.deadline_s > time.monotonic() for job in self._jobs):
             await asyncio.sleep(POLL_INTERVAL_S)
-        self._unreserved_jobs.clear()
+        for job in list(self._unreserved_jobs):
+            self._expire_unreserved_job(job)
         await asyncio.to_thread(self._workers.shutdown)
 
     def _enqueue_job(self, job: _Job) -> None:
@@ -148,19 +174,34 @@ class Releaser:
         """Each queued job but the newest has a task, so the workers cannot empty `jobs` now."""
         is_full = len(jobs) > self._max_queued_batches
         if is_full:
-            job = jobs.popleft()
-            self.quota.cancel_batch(job.admission)
-            self._finish_job(job, Outcome.OVERLOADED)
+            self._finish_job(jobs.popleft(), Outcome.OVERLOADED)
         return is_full
 
-    def _finish_job(self, job: _Job, result: bytes | Outcome) -> None:
-        self._jobs.discard(job)
-        self._send_reply(job.link, job.batch, result)
+    def _expire_unreserved_job(self, job: _Job) -> None:
+        if job in self._unreserved_jobs:
+            self._unreserved_jobs.remove(job)
+            self._finish_job(job, Outcome.EXPIRED)
+
+    def _finish_job(self, job: _Job, result: bytes | Outcome | None) -> None:
+        """Send `result`. If it is None, hold the job until its top-up or its deadline."""
+        if result is None:
+            self._unreserved_jobs.append(job)
+            self._shed_oldest(self._unreserved_jobs)
+            timeout_s = job.deadline_s - time.monotonic()
+            self._loop.call_later(timeout_s, self._expire_unreserved_job, job)
+            self.resume_reserved_jobs()
+        else:
+            if not self._gate.is_authorized(job.batch, time.time(), time.monotonic()):
+                result = Outcome.POLICY_MISMATCH
+            if result is not job.payload:
+                self.quota.refund_batch(job.admission)
+            self._jobs.discard(job)
+            self._send_reply(job.link, job.batch, result)
         self._handle_quota_change()
 
     def _send_reply(self, link: Link, batch: SearchBatch, result: bytes | Outcome) -> None:
         label = "searched"
-        if isinstance(result, Outcome):
+        if not isinstance(result, bytes):
             reply = np.zeros((), get_reply_dtype(batch.shape))
             reply["outcomes"] = result
             label, result = result.name.lower(), _encode_reply(batch, reply)
@@ -174,10 +215,20 @@ class Releaser:
         job = self._queued_jobs.pop()
         self._loop.call_soon_threadsafe(self._finish_job, job, self._run_job(job))
 
-    def _run_job(self, job: _Job) -> bytes | Outcome:
+    def _run_job(self, job: _Job) -> bytes | Outcome | None:
         start_s = time.monotonic()
         try:
-            return self._search_and_release(job)
+            if not job.payload:
+                self._end_stage(job, "queue")
+                if start_s >= job.deadline_s:
+                    return Outcome.EXPIRED
+                self._charge_reply(job, self._search_plans(job))
+                self._end_stage(job, "search")
+                if not self.quota.is_reserved(job.admission):
+                    return None
+            else:
+                self._end_stage(job, "reservation")
+            return self._release_reply(job)
         except Exception as error:
             self.last_error = error
             if start_s - self._error_logged_s > ERROR_LOG_INTERVAL_S:
@@ -187,37 +238,36 @@ class Releaser:
         finally:
             self._inline_budget.last_duration_s = time.monotonic() - start_s
 
-    def _search_and_release(self, job: _Job) -> bytes | Outcome:
-        plans = np.ndarray((), get_plans_dtype(job.batch.shape), job.batch.plans)
-        reply: Records | Outcome = Outcome.FAILED
-        try:
-            reply = self._search_plans(job, plans)
-        finally:
-            if isinstance(reply, Outcome):
-                self.quota.cancel_batch(job.admission)
-        return reply if isinstance(reply, Outcome) else self._release_reply(job, plans, reply)
+    def _end_stage(self, job: _Job, stage: str) -> None:
+        now_s = time.monotonic()
+        self.duration_counts[stage][bisect_left(DURATION_BUCKETS_S, now_s - job.stage_start_s)] += 1
+        job.stage_start_s = now_s
 
-    def _search_plans(self, job: _Job, plans: Records) -> Records | Outcome:
-        if time.monotonic() >= job.deadline_s:
-            return Outcome.EXPIRED
+    def _search_plans(self, job: _Job) -> Records:
         batch, collection = job.batch, self._collection
-        is_active = np.ones(batch.shape.query_count, np.bool_)
+        is_active = bytearray(b"\1") * batch.shape.query_count
         for query_index in job.admission.refusals:
             is_active[query_index] = False
         retraction_version = collection.retraction_version
-        reply = collection.search(batch.shape, plans, is_active, job.deadline_s, batch.keywords)
+        reply = collection.search(
+            batch.shape, batch.plans, is_active, job.deadline_s, batch.keywords
+        )
         job.is_releasing = True
         if collection.retraction_version != retraction_version:
-            collection.remove_retracted(batch.shape, plans, reply, batch.keywords)
-        if job.link.closed.is_set():
-            return Outcome.EXPIRED
-        return Outcome.PAUSED if self._gate.is_paused else reply
+            collection.remove_retracted(batch.shape, _get_plans(batch), reply, batch.keywords)
+        return reply
 
-    def _release_reply(self, job: _Job, plans: Records, reply: Records) -> bytes:
-        batch, kinds = job.batch, reply["kinds"]
-        refusals = self.quota.settle_batch(job.admission, _count_passages(kinds))
-        for query_index, outcome in refusals.items():
-            clear_query(plans, reply, query_index, outcome)
+    def _charge_reply(self, job: _Job, reply: Records) -> None:
+        """Set `job.payload` and `job.record`. With cold caches, bytes are cheaper than numpy."""
+        batch, content = job.batch, _encode_reply(job.batch, reply)
+        outcomes, kinds, references = _locate_logged_fields(batch.shape)
+        top_k = batch.shape.top_k
+        starts = range(kinds.start, kinds.stop, top_k)
+        counts = [top_k - content.count(0, start, start + top_k) for start in starts]
+        if refusals := self.quota.charge_batch(job.admission, counts):
+            for query_index, outcome in refusals.items():
+                clear_query(_get_plans(batch), reply, query_index, outcome)
+            content = _encode_reply(batch, reply)
         record = ReleaseRecord(
             format_version=1,
             timestamp_s=batch.timestamp_s,
@@ -225,19 +275,18 @@ class Releaser:
             measurement=job.measurement,
             askers=batch.askers,
             purposes=batch.purposes,
-            outcomes=reply["outcomes"].tobytes(),
-            kinds=kinds.tobytes(),
-            references=reply["references"].tobytes(),
+            outcomes=content[outcomes],
+            kinds=content[kinds],
+            references=content[references],
         )
-        try:
-            self._release_log.append_records([encode_message(record)])
-        except OSError:
-            self.quota.refund_batch(job.admission, _count_passages(kinds))
-            raise
+        job.payload, job.record = content, encode_message(record)
+
+    def _release_reply(self, job: _Job) -> bytes | Outcome:
+        if job.link.closed.is_set():
+            return Outcome.EXPIRED
+        if self._gate.is_paused:
+            return Outcome.PAUSED
+        self._release_log.append_records([job.record])
+        self._end_stage(job, "release")
         self.last_error = None
-        return _encode_reply(batch, reply)
-
-
-def _count_passages(kinds: Records) -> list[int]:
-    top_k = kinds.shape[1]
-    return [top_k - row.count(0) for row in kinds.tolist()]
+        return job.payload
