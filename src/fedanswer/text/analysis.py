@@ -14,14 +14,15 @@ from fedanswer.text import records
 from fedanswer.text.chunk_cache import Indices, Values, decode_records
 from fedanswer.text.chunks import Chunks, Mask, split_chunks
 from fedanswer.text.filing_subjects import encode_subjects
-from fedanswer.text.masking import LABEL_DISTANCE, mask_text
-from fedanswer.text.normalization import join_spelled_addresses, normalize_text
+from fedanswer.text.masking import LABEL_DISTANCE, mask_dictation, mask_text
+from fedanswer.text.normalization import normalize_text
 from fedanswer.text.sentences import split_sentences
-from fedanswer.text.terms import AUXILIARY_BIT, NAME_BOUNDARY, combine_name_terms, hash_word
+from fedanswer.text.spanning_terms import find_dictations, list_spanning_terms
+from fedanswer.text.terms import AUXILIARY_BIT, NAME_BOUNDARY
 from fedanswer.text.tokens import scan_tokens
 
 # An index that was built with another version must be rebuilt from its documents.
-ANALYZER_VERSION = 5
+ANALYZER_VERSION = 6
 PASSAGE_WORDS = 400
 MIN_RUN_DIGITS = 3
 MASKING_CONTEXT_WORDS = 4
@@ -61,8 +62,9 @@ def analyze_documents(documents: Sequence[Document]) -> AnalyzedBatch:
     chunks = split_chunks([field for item in documents for field in (item.title or "", item.text)])
     continues_run, run_digit_counts = _find_runs(chunks)
     offsets, is_filing = split_sentences(chunks, continues_run)
-    masked_source = _mask_source(chunks, run_digit_counts)
     continues_run[offsets[:-1]] = False
+    dictations = find_dictations(chunks, continues_run, offsets)
+    masked_source = _mask_source(chunks, run_digit_counts, dictations)
 
     fields = chunks.fields[offsets[:-1]]
     subjects = _analyze_filing_statements(chunks, run_digit_counts, offsets, is_filing)
@@ -71,7 +73,10 @@ def analyze_documents(documents: Sequence[Document]) -> AnalyzedBatch:
     has_text = np.zeros(len(documents), np.bool_)
     has_text[fields[is_kept & (fields % 2 == 1)] // 2] = True
     is_kept &= has_text[fields // 2]
-    terms, term_chunks = _collect_terms(chunks, continues_run, offsets)
+    terms, term_chunks = _concatenate_terms(
+        *_list_chunk_terms(chunks, continues_run, offsets),
+        *list_spanning_terms(chunks, offsets, dictations),
+    )
     is_searchable = np.repeat(~is_filing, np.diff(offsets))[term_chunks]
     terms, term_chunks = _concatenate_terms(
         (terms[is_searchable], term_chunks[is_searchable]), subjects
@@ -142,20 +147,6 @@ def _analyze_runs(chunks: Chunks, continues_run: Mask) -> tuple[Values, Indices]
     return terms, np.repeat(edges[0::2], term_counts)
 
 
-def _analyze_spelled_addresses(chunks: Chunks, sentence_offsets: Indices) -> tuple[Values, Indices]:
-    """Return the terms of addresses such as "jo at example dot com", and a chunk for each."""
-    separators = np.flatnonzero(chunks.has_flag(records.ADDRESS_SEPARATOR))
-    sentences = np.unique(np.searchsorted(sentence_offsets, separators, "right"))
-    lasts = sentence_offsets[sentences] - 1
-    encoded = []
-    for start, end in chunks.get_spans(sentence_offsets[sentences - 1], lasts):
-        text = join_spelled_addresses(normalize_text(chunks.searchable[start:end].decode()))
-        addresses = [token for token in scan_tokens(text) if token.kind in ("email", "url")]
-        encoded.append(records.encode_record(0, text, addresses))
-    _, term_counts, terms = decode_records(encoded)
-    return terms, np.repeat(lasts, term_counts)
-
-
 def _analyze_filing_statements(
     chunks: Chunks, run_digit_counts: Indices, offsets: Indices, is_filing: Mask
 ) -> tuple[Values, Indices]:
@@ -175,36 +166,9 @@ def _analyze_filing_statements(
     return terms, np.repeat(np.array(record_chunks, np.int64), term_counts)
 
 
-def _analyze_middle_names(chunks: Chunks, sentence_offsets: Indices) -> tuple[Values, Indices]:
-    """Return the term by which "Jose Munoz" finds "Jose Luis Munoz", and a chunk, for each name."""
-    is_given = chunks.has_flag(records.GIVEN_NAME)
-    is_given[sentence_offsets[1:] - 1] = False
-    firsts = np.flatnonzero(is_given[:-1] & is_given[1:])
-    is_needed = np.zeros_like(is_given)
-    is_needed[firsts] = is_needed[firsts + 2] = True
-    indices = np.flatnonzero(is_needed[chunks.term_chunks] & (chunks.terms & AUXILIARY_BIT == 0))
-    pairs = list(
-        zip(chunks.term_chunks[indices].tolist(), chunks.terms[indices].tolist(), strict=True)
-    )
-    last_terms, first_terms = dict(pairs), dict(reversed(pairs))
-    combined = [
-        combine_name_terms(last_terms.get(i, 0), first_terms.get(i + 2, 0)) for i in firsts.tolist()
-    ]
-    return np.array(combined, np.uint64) | np.uint64(AUXILIARY_BIT), firsts
-
-
-def _analyze_spaced_initials(chunks: Chunks) -> tuple[Values, Indices]:
-    """Return the term of "J&K" for each "J & K", and the chunk of its ampersand."""
-    singles = np.flatnonzero(chunks.ends - chunks.starts == 1)
-    middles = singles[1:-1][singles[2:] - singles[:-2] == 2]
-    data = np.frombuffer(chunks.searchable, np.uint8)
-    is_same_field = chunks.fields[middles - 1] == chunks.fields[middles + 1]
-    middles = middles[is_same_field & (data[chunks.starts[middles]] == ord("&"))]
-    letters = data[chunks.starts[middles[:, None] + [-1, 1]]]
-    return np.array([hash_word(pair.tobytes().decode()) for pair in letters], np.uint64), middles
-
-
-def _mask_source(chunks: Chunks, run_digit_counts: Indices) -> bytearray:
+def _mask_source(
+    chunks: Chunks, run_digit_counts: Indices, dictations: tuple[Indices, Indices]
+) -> bytearray:
     """Return `chunks.source` with card numbers and tax IDs masked."""
     digit_counts = chunks.headers & records.DIGIT_COUNT
     # One chunk of 10 to 12 digits is neither a card number nor an unlabelled tax ID.
@@ -224,6 +188,15 @@ def _mask_source(chunks: Chunks, run_digit_counts: Indices) -> bytearray:
         # `end` can be inside a non-ASCII separator, whose bytes "surrogateescape" preserves.
         text = chunks.source[start:end].decode(errors="surrogateescape")
         masked[start:end] = mask_text(text).encode(errors="surrogateescape")
+    contexts = np.maximum(
+        dictations[0] - MASKING_CONTEXT_WORDS, chunks.field_offsets[chunks.fields[dictations[0]]]
+    )
+    for context, (start, end) in zip(
+        chunks.starts[contexts], chunks.get_spans(*dictations), strict=True
+    ):
+        prefix = masked[context:start].decode(errors="surrogateescape")
+        text = masked[start:end].decode(errors="surrogateescape")
+        masked[start:end] = mask_dictation(prefix, text).encode(errors="surrogateescape")
     return masked
 
 
@@ -257,18 +230,17 @@ def _concatenate_terms(*sources: tuple[Values, Indices]) -> tuple[Values, Indice
     return np.concatenate(terms), np.concatenate(term_chunks)
 
 
-def _collect_terms(chunks: Chunks, continues_run: Mask, offsets: Indices) -> tuple[Values, Indices]:
-    """Return the terms of all sentences, and the chunk of each term."""
+def _list_chunk_terms(
+    chunks: Chunks, continues_run: Mask, offsets: Indices
+) -> list[tuple[Values, Indices]]:
+    """Return the terms of single chunks, runs and name boundaries, and the chunk of each term."""
     boundaries = np.setdiff1d(_find_name_boundaries(chunks), offsets, assume_unique=True)
     is_outside_run = ~(continues_run | np.roll(continues_run, -1))[chunks.term_chunks]
-    return _concatenate_terms(
+    return [
         (chunks.terms[is_outside_run], chunks.term_chunks[is_outside_run]),
         _analyze_runs(chunks, continues_run),
-        _analyze_spelled_addresses(chunks, offsets),
         (np.full(len(boundaries), NAME_BOUNDARY, np.uint64), boundaries - 1),
-        _analyze_middle_names(chunks, offsets),
-        _analyze_spaced_initials(chunks),
-    )
+    ]
 
 
 def _sort_terms(

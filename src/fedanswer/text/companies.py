@@ -4,7 +4,7 @@ from collections.abc import Iterator
 
 from fedanswer.text import gazetteer, vocabulary
 from fedanswer.text.dictionary import parse_words
-from fedanswer.text.name_finder import MAX_NAME_TOKENS, NameFinder
+from fedanswer.text.name_finder import MAX_NAME_TOKENS, REQUEST_PREFIXES, NameFinder
 from fedanswer.text.name_variants import get_company_phrases, get_name_parts
 from fedanswer.text.question import Mention, Question
 from fedanswer.text.vocabulary import WordClass, classify_word
@@ -13,17 +13,25 @@ _LEGAL_FORMS = gazetteer.LEGAL_FORMS | {*gazetteer.LEGAL_FORM_SYNONYMS, "co"}
 COMPANY_ENDINGS = _LEGAL_FORMS | gazetteer.COMPANY_WORDS
 _COMPANY_NOUNS = parse_words("associates enterprises holdings industries partners ventures")
 _NAME_WORDS = gazetteer.BRAND_WORDS | gazetteer.COMPANY_WORDS
-_VERBS = parse_words("pay pays paid send sends sent wire use uses owns run runs got met")
+_VERBS = REQUEST_PREFIXES | parse_words(
+    "confirm got met owns paid pay pays run runs screen send sends sent use uses verify wire"
+)
 
 
 def find_companies(question: Question, used: set[int]) -> list[Mention]:
     """Return the companies among the tokens of `question` whose indices are not in `used`."""
-    if COMPANY_ENDINGS.isdisjoint(question.keys):
-        return []
     return list(_CompanyFinder(question, used).find_companies())
 
 
 class _CompanyFinder(NameFinder):
+    def __init__(self, question: Question, used: set[int]) -> None:
+        super().__init__(question, used)
+        self.available.update(  # "A1 Towing", "Cash 4 U"
+            index
+            for index, token in enumerate(question.tokens)
+            if token.kind == "code" and len(token.key) <= 4 and index not in used
+        )
+
     def find_companies(self) -> Iterator[Mention]:
         for index in reversed(range(1, len(self.keys))):
             is_ending = self.keys[index] in COMPANY_ENDINGS and index in self.available
@@ -48,8 +56,8 @@ class _CompanyFinder(NameFinder):
         )
         end -= keys[end - 1] == "and" and end > 1
         first = self._find_company_start(end, has_legal_form)
-        if end - first == 1 and first and question.tokens[first - 1].kind == "code":
-            first -= len(keys[first - 1]) < 4  # "A1 Towing Inc"
+        if first < end and keys[first].isdigit() and not has_legal_form:  # "3 trading companies"
+            first += 1
         parts = get_name_parts(question.tokens[first:end])
         if len(parts) < (1 if end < last else 2):
             return None
@@ -78,7 +86,7 @@ class _CompanyFinder(NameFinder):
         # Members often omit the legal form, so it is required only after one ordinary word.
         needs_form = len(parts) == 1 and self.classes[first] != WordClass.UNLISTED
         phrases = get_company_phrases(question, first, end, keys[end] if needs_form else "")
-        if end - first > 2 and self._may_be_verb(first, end):
+        if end - first > 2 and (keys[first].isdigit() or self._may_be_verb(first, end)):
             phrases += get_company_phrases(question, first + 1, end, "")
         return Mention(first, last, phrases, max_topic_words)
 
@@ -89,6 +97,7 @@ class _CompanyFinder(NameFinder):
         )
         precedes_whole_name = end - first > 3 or self.classes[first + 1] >= WordClass.UNLISTED
         is_name_word = self.keys[first] in _NAME_WORDS or self._is_cued(first) or first == 0
+        is_name_word |= len(self.question.tokens[first].parts) > 1
         return is_ordinary and precedes_whole_name and not is_name_word
 
     def _find_company_start(self, end: int, has_legal_form: bool) -> int:
@@ -101,7 +110,7 @@ class _CompanyFinder(NameFinder):
                 return end
         while first > max(0, end - MAX_NAME_TOKENS):
             previous = first - 1
-            if keys[previous] == "and" or question.get_separator(first).strip() == "&":
+            if keys[previous] == "and" or question.get_separator(first).strip() in ("&", "+"):
                 # A conjunction joins one word to a name, but separates two whole names.
                 previous -= keys[previous] == "and"
                 if not self._is_company_word(previous, is_cased, has_legal_form=False) or (
@@ -135,6 +144,8 @@ class _CompanyFinder(NameFinder):
         key, word_class = self.keys[index], self.classes[index]
         if key in vocabulary.SUBJECT_ROLES or key in vocabulary.OTHER_ROLES or key == "the":
             return False
+        if self.question.tokens[index].kind == "code":
+            return self.question.get_separator(index)[-1:] in ("", " ", '"', "(")
         if index in self.capitalized and not self.question.starts_sentence(index):
             return True
         if word_class <= WordClass.LABEL or key in _VERBS:

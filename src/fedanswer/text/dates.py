@@ -16,7 +16,7 @@ _DAY = r"\d\d?(?:st|nd|rd|th)?"
 _YEARLESS = rf"(?:{_DAY}[ -](?:of )?{MONTH_PATTERN}|{MONTH_PATTERN}(?: {_DAY})?|q[1-4]|h[12])"
 _PERIOD = (
     rf"(?:{_YEAR}[-/.]\d\d?(?:[-/.]\d\d?)?|\d\d?[-/.]\d\d?[-/.]{_YEAR}"
-    rf"|(?:{_YEARLESS},?[ -](?:of )?)?{_YEAR})(?![-/.,]?\w| \d| ?(?:dollars|euros|usd|eur))"
+    rf"|(?:{_YEARLESS},?[ -](?:of )?)?{_YEAR})(?![-/.,:]?\w| \d| ?(?:dollars|euros|usd|eur))"
 )
 _FILTER = re.compile(
     rf"\b(?:(?:between|from|in|during) (?P<first>{_PERIOD}|{_YEARLESS}) "

@@ -120,13 +120,15 @@ BRAND_WORDS = parse_words(
 )
 # Words that end a company's name, and are otherwise ordinary.
 COMPANY_WORDS = parse_words(
-    """advisors advisory associates autos bros brothers builders capital commodities construction
-    consultancy consultants consulting contracting distribution distributors electronics energy
-    enterprise enterprises export exports finance financial foods foundation freight global group
-    haulage holding holdings import imports industries international investments labs leasing
-    logistics management manufacturing marketing media motors partners properties realty rentals
-    resources roofing services shipping solutions sons staffing studios supplies supply systems
-    technologies textiles traders trading transport trucking ventures wholesale"""
+    """advisors advisory associates autos bakery boutique bros brothers builders capital catering
+    cleaners commodities construction consultancy consultants consulting contracting contractors
+    detailing distribution distributors electronics energy enterprise enterprises export exports
+    finance financial flooring foods foundation freight global group haulage holding holdings import
+    imports industries international investments jewelers labs landscaping leasing logistics
+    management manufacturing marketing masonry media motors movers outfitters partners paving
+    plumbing properties realty remodeling rentals repair resources roofing salon services shipping
+    solutions sons staffing studios supplies supply systems technologies textiles towing traders
+    trading transport trucking trust ventures wholesale"""
 )
 # Words that end the name of a public body, a location or an event.
 PUBLIC_NAME_WORDS = parse_words(
@@ -135,28 +137,30 @@ PUBLIC_NAME_WORDS = parse_words(
     police program protection reserve road security service state states street team treasury union
     university valley"""
 )
+PLACE_WORDS = parse_words(
+    """africa african alabama alaska america american angeles arabia arizona arkansas asia asian
+    atlanta australia australian bay boston brazil britain british california cambodia canada
+    canadian carolina cayman chicago china chinese colombia colorado connecticut cyprus dakota
+    dallas delaware denver detroit dominican dubai emirates england english europe european florida
+    france french georgia german germany ghana hawaii hong houston idaho illinois india indian
+    indiana iowa iran ireland israel italian italy jamaica jamaican japan japanese jersey kansas
+    kentucky kenya kingdom kong korea korean lagos london louisiana maine malaysia maryland
+    massachusetts mexican mexico miami michigan minnesota mississippi missouri montana myanmar
+    nebraska nevada nigeria nigerian ohio oklahoma oregon orleans pacific pakistan panama paris
+    pennsylvania philadelphia philippines puerto rico riyadh romania romanian russia russian san
+    saudi seattle singapore spain spanish tennessee texas thailand toronto turkey uae uk ukraine usa
+    utah vegas vermont vietnam washington wisconsin wyoming york zealand"""
+)
 # Brands, products, places and calendar words, which describe a pattern more often than a party.
-WELL_KNOWN_WORDS = parse_words(
-    """africa african airbnb airpods alabama alaska amazon america american amex android angeles
-    anydesk arabia arizona arkansas asia asian atlanta att august australia australian barclays bay
-    binance bofa boston brazil britain british california cambodia canada canadian carolina cashapp
-    cayman cbp cfpb chase chicago chime china chinese christmas citi citibank coinbase colombia
-    colorado comcast connecticut costco craigslist cvs cyprus dakota dallas dea delaware denver
-    depot detroit dhl directv disney dmv docusign dominican dubai ebay emirates england english
-    equifax ethereum europe european experian facebook fargo fbi fdic fedex fednow fedwire florida
-    france french ftc geek georgia german germany ghana gmail google hawaii hilton hinge hong
-    hotmail houston hsbc icloud idaho illinois india indian indiana instagram ios iowa ipad iphone
-    iran ireland israel italian italy itunes jamaica jamaican japan japanese jersey jpmorgan kansas
-    kentucky kenya kingdom kong korea korean kraken lagos linkedin london louisiana lyft macbook
-    maine malaysia march marriott maryland massachusetts mastercard mcafee mexican mexico miami
-    michigan microsoft minnesota mississippi missouri monero moneygram moneypak montana myanmar
-    nebraska netflix nevada nigeria nigerian norton ofac ohio oklahoma oregon orleans outlook
-    pacific pakistan panama paris paypal pennsylvania philadelphia philippines pro publishers puerto
-    quickbooks revolut rico riyadh robinhood romania romanian russia russian samsung san saudi
-    seattle sepa singapore skype snapchat spain spanish squad ssa steam teamviewer tennessee tether
-    texas thailand tiktok tinder toronto toyota tron turkey twitter uae uber uk ukraine ups usa usdc
-    usdt usps utah vegas venmo verizon vermont vietnam walgreens walmart washington wechat whatsapp
-    wisconsin wyoming xfinity yahoo york youtube zealand zoom"""
+WELL_KNOWN_WORDS = PLACE_WORDS | parse_words(
+    """airbnb airpods amazon amex android anydesk att august barclays binance bofa cashapp cbp cfpb
+    chase chime christmas citi citibank coinbase comcast costco craigslist cvs dea depot dhl directv
+    disney dmv docusign ebay equifax ethereum experian facebook fargo fbi fdic fedex fednow fedwire
+    ftc geek gmail google hilton hinge hotmail hsbc icloud instagram ios ipad iphone itunes jpmorgan
+    kraken linkedin lyft macbook march marriott mastercard mcafee microsoft monero moneygram
+    moneypak netflix norton ofac outlook paypal pro publishers quickbooks revolut robinhood samsung
+    sepa skype snapchat squad ssa steam teamviewer tether tiktok tinder toyota tron twitter uber ups
+    usdc usdt usps venmo verizon walgreens walmart wechat whatsapp xfinity yahoo youtube zoom"""
 )
 WELL_KNOWN_NAMES = frozenset(
     ["best buy", "capital one", "clearing house", "green dot", "navy federal", "super bowl"]

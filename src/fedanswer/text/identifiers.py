@@ -5,26 +5,23 @@ searched by its characters without separators, which is also how documents are i
 """
 
 import re
-from collections.abc import Iterator, Sequence
+from collections.abc import Sequence
 
 from fedanswer.text import lexicon, vocabulary
-from fedanswer.text.dates import find_numeric_dates
+from fedanswer.text.number_boundaries import is_year, split_numbers
 from fedanswer.text.phones import get_searched_phone_keys, has_plus_prefix
 from fedanswer.text.question import ALWAYS, NEVER, PROBABLE, Mention, Phrase, Question, get_indices
 from fedanswer.text.street_addresses import find_street_addresses
-from fedanswer.text.terms import MIN_IDENTIFIER_LENGTH, is_positional
-from fedanswer.text.tokens import get_group_key, is_iban_prefix, split_runs
+from fedanswer.text.terms import MIN_IDENTIFIER_LENGTH, is_positional, join_host
+from fedanswer.text.tokens import get_group_key
 from fedanswer.text.vocabulary import IDENTIFIER_LABELS, WordClass, classify_word
 
 MAX_PHRASE_TERMS = 6
-MAX_ALPHABETIC_GROUPS = 3
 
 _CURRENCY_SYMBOLS = tuple("$€£¥₹₦₩₽")
 _QUANTITY = re.compile(r"\d{1,4}(?:st|nd|rd|th|s|am|pm|x|gb|mg|kg|km|ml|hrs?)|[1-9]\d?0{4,}")
 # A code whose groups are separated by periods can have the form of an IP address or a host name.
 _DOTTED_CODE = re.compile(r"\d{3}(?:\.\d{3}){3}|(?=\D*\d)(?:\w{2,5}\.){2,8}[A-Za-z]{2,3}")
-_ORDINAL_OR_TIME = re.compile(r"\d?(?:1st|2nd|3rd|\dth|\d[ap]m)|[2-9]x")
-_PUNCTUATED_CODE = re.compile(r"^(?=.*[A-Za-z])\W*\w+(?:[-./:]\w+){2}")
 _PREFIXED_WORD = re.compile(r"[A-Z]{5,}-[a-z]{5,}(?<!ed)(?<!ing)")
 _LAST_FOUR = re.compile(r"x+\d{4}")
 _EXTENSION = re.compile(r"(\d{10,13})(?:ext|x)\d{1,5}")
@@ -56,7 +53,7 @@ def find_identifiers(question: Question) -> list[Mention]:
     if not numeric:
         return list(words.values())
     numbers = list(find_street_addresses(question))
-    for first, last in _split_numbers(question, numeric, get_indices(numbers)):
+    for first, last in split_numbers(question, numeric, get_indices(numbers)):
         if mention := _read_amount(question, first, last) or _read_code(question, first, last):
             numbers.append(mention)
             for index in range(mention.first, mention.last):
@@ -69,6 +66,12 @@ def _read_address(question: Question, index: int) -> Mention:
     phrases: list[Phrase] = [(token.key,)]
     if _DOTTED_CODE.fullmatch(token.text):
         phrases.append((token.text.lower().replace(".", ""),))
+    elif (
+        token.kind == "url"
+        and "/" not in token.key
+        and token.parts[-1] not in lexicon.TOP_LEVEL_DOMAINS
+    ):
+        phrases.append((join_host(token.key),))
     is_brand = token.kind == "url" and _is_well_known_site(token.key)
     return Mention(index, index + 1, phrases, 0 if is_brand else ALWAYS)
 
@@ -102,103 +105,12 @@ def _read_alphabetic_identifier(question: Question, index: int) -> Mention | Non
 def _is_handle(question: Question, index: int) -> bool:
     token = question.tokens[index]
     has_sigil = token.key[0].isalpha() and question.text.endswith(("@", "$"), 0, token.start)
+    if "." in token.text and token.text.islower():  # "lavozak.trade", "jo.lavozak7"
+        has_sigil |= any(
+            len(part) > 5 and classify_word(part).word_class == WordClass.UNLISTED
+            for part in token.parts
+        )
     return has_sigil or "_" in token.text
-
-
-def _split_numbers(
-    question: Question, numeric: list[int], excluded: set[int]
-) -> Iterator[tuple[int, int]]:
-    """Yield token ranges with at most one identifier or amount, no date and nothing `excluded`."""
-    tokens = question.tokens
-    for span in find_numeric_dates(
-        question.text, tokens[max(0, numeric[0] - 2)].start, tokens[numeric[-1]].end + 10
-    ):
-        excluded.update(question.get_token_range(*span))
-    # A run holds few words beyond its digits, so the rest of the question is not examined.
-    start = max(0, numeric[0] - MAX_ALPHABETIC_GROUPS)
-    for run in split_runs(question.text, tokens[start : numeric[-1] + 1 + MAX_ALPHABETIC_GROUPS]):
-        first, last = start + run[0], start + run[1]
-        if last - first == 1 and tokens[first].kind == "word" and len(tokens[first].parts) == 1:
-            continue
-        length = 0
-        for index in range(first, last):
-            if index in excluded or (
-                index > first and _starts_number(question, first, index, length)
-            ):
-                if first < index:
-                    yield first, index
-                is_conjunction = question.words[index].word_class == WordClass.FUNCTION
-                first, length = index + (index in excluded or is_conjunction), 0
-            if index not in excluded and tokens[index].kind != "word":
-                length += len(tokens[index].key)
-        if first < last:
-            yield first, last
-
-
-def _starts_number(question: Question, first: int, index: int, length: int) -> bool:
-    """Return whether token `index` is separate from the `length` code characters before it."""
-    token, previous = question.tokens[index], question.tokens[index - 1]
-    separator = question.get_separator(index)
-    if previous.kind == "amount" or "+" in separator:
-        return True
-    if token.kind == "amount":
-        return not previous.key.isdigit() or len(previous.key) > 3
-    shorter, longer = sorted([previous.key, token.key], key=len)
-    if separator == " " and len(longer) >= 10 and _is_year(shorter):
-        return True
-    if length < MIN_IDENTIFIER_LENGTH:
-        return "|" in separator or "\t" in separator or ("\n" in separator and len(token.key) >= 7)
-    if "\n" in separator or (separator == " " and _are_whole_codes(question, index)):
-        return True
-    if token.kind == "word":
-        is_word = question.words[index].word_class <= WordClass.LABEL
-        return is_word and " " in separator and len(token.key) != len(previous.key)
-    if separator == " " and _ORDINAL_OR_TIME.fullmatch(token.text):
-        return True
-    if len(token.key) <= 2 and separator[:1] == " " and _is_count(question, index):
-        return True
-    if separator[:3] in (" / ", " | ", " (", "\t"):
-        return True
-    if any(map(is_iban_prefix, question.keys[first : first + 2])) and length < 15:
-        return False
-    is_same_format = (
-        len(token.parts) == 1
-        and not "".join(question.keys[max(first, index - 3) : index]).isdigit()
-    )
-    return len(token.key) >= 7 and (len(previous.key) >= 7 or (length >= 9 and not is_same_format))
-
-
-def _are_whole_codes(question: Question, index: int) -> bool:
-    """Return whether the space before token `index` separates two codes, and not two groups."""
-    start = question.tokens[index].start
-    left = question.text[max(0, start - 40) : start].split()[-1]
-    right = question.text[start : start + 40].split()[0]
-    if len(question.keys[index - 1]) > 24:
-        return True
-    is_long = min(len(left), len(right)) >= MIN_IDENTIFIER_LENGTH
-    return is_long and any(map(_PUNCTUATED_CODE.search, (left, right)))
-
-
-def _is_year(key: str) -> bool:
-    return len(key) == 4 and key.isdigit() and "1900" < key < "2050"
-
-
-def _is_count(question: Question, index: int) -> bool:
-    """Return whether the short number at `index` belongs to the next word, as in "3 wires"."""
-    following = question.get_key(index + 1)
-    if not following or question.get_separator(index + 1) != " ":
-        return False
-    is_content_word = question.words[index + 1].word_class != WordClass.FUNCTION
-    # A spaced identifier can end with a short group, but not after a group of this length.
-    follows_whole_number = len(question.keys[index - 1]) >= 7 and following.isalpha()
-    follows_whole_number |= (
-        question.get_separator(index) == " - " != question.get_separator(index - 1)
-    )
-    is_plural = question.words[index + 1].is_fraud_word and following.endswith("s")
-    follows_whole_number |= is_plural and len(question.keys[index]) == 1 < len(
-        question.keys[index - 1]
-    )
-    return following in vocabulary.UNITS or (is_content_word and follows_whole_number)
 
 
 def _read_amount(question: Question, first: int, last: int) -> Mention | None:
@@ -230,7 +142,7 @@ def _read_amount(question: Question, first: int, last: int) -> Mention | None:
     elif "exactly" in preceding:
         max_topic_words = ALWAYS
     elif not question.is_investigative and len(key.strip("0")) < 7:
-        max_topic_words = 0
+        max_topic_words = 2 if len(key.strip("0")) > 4 - has_currency else 0
     else:
         # The more significant digits an amount has, the likelier it identifies one transaction.
         significant_count = len(key.removesuffix(".99").replace(".", "").strip("0"))
@@ -303,6 +215,12 @@ def _read_code(question: Question, first: int, last: int) -> Mention | None:
     core = "".join(keys[numeric[0] : numeric[-1] + 1])
     if len(key) > len(core) >= 8 and question.get_separator(first + numeric[0]) != "/":
         phrases += _get_code_phrases(question, first + numeric[0], core, [])
+    if len(keys) > 1 and len(longest := max(keys, key=len)) > 24:  # "TRC20:" and a wallet
+        phrases.append((longest,))
+    if numeric[0] > 1 and len(key) - len(keys[0]) > MIN_IDENTIFIER_LENGTH:  # "NIE Y 0106064 Q"
+        phrases.append((key[len(keys[0]) :],))
+    if numeric[-1] < len(keys) - 2 and len(key) - len(keys[-1]) > MIN_IDENTIFIER_LENGTH:
+        phrases.append((key[: -len(keys[-1])],))
     if parts[0] in IDENTIFIER_LABELS and len(key) - len(parts[0]) > MIN_IDENTIFIER_LENGTH:
         phrases.append((key.removeprefix(parts[0]),))
     # Conversely, a short word beside a spaced code may be part of it.
@@ -310,8 +228,12 @@ def _read_code(question: Question, first: int, last: int) -> Mention | None:
     before, after = question.get_key(first - 1), question.get_key(last)
     if first > run_first or (is_spaced_code and 0 < len(before) <= 4):
         phrases.append((before + key,))
-    if last < run_last or (is_spaced_code and 0 < len(after) <= 2):
+    if last < run_last or (
+        len(keys) > 1 and 0 < len(after) <= 2 and (is_spaced_code or after.isdigit())
+    ):
         phrases.append((key + after,))
+    elif after.isdigit() and len(key + after) <= 20 and question.get_separator(last) == " ":
+        phrases.append((key + after,))  # Two numbers may be the halves of one.
     return Mention(first, last, phrases, max_topic_words)
 
 
@@ -341,15 +263,16 @@ def _rate_code(question: Question, first: int, key: str, parts: list[str]) -> in
             is_labelled or (is_one_token and digit_count + alternations >= 6)
         )
         return ALWAYS if is_certain else NEVER
-    is_year = _is_year(key)
-    if digit_count >= MIN_IDENTIFIER_LENGTH or (is_labelled and not is_year):
+    if digit_count >= MIN_IDENTIFIER_LENGTH or (is_labelled and not is_year(key)):
         return ALWAYS
     if len(key) > MIN_IDENTIFIER_LENGTH and (digit_count >= 3 or alternations > 2):
-        return ALWAYS if question.is_investigative or (len(key) >= 10 and digit_count >= 3) else 2
+        # The name of a gene or a product is shorter and simpler.
+        is_complex = digit_count > 4 or (len(key) + (alternations > 5) >= 10 and digit_count >= 3)
+        return ALWAYS if question.is_investigative or is_complex else 2
     if is_distinctive:
-        return PROBABLE if question.is_investigative else 2
-    if is_year or not question.is_investigative:
-        return NEVER if is_year else int(len(key) > MIN_IDENTIFIER_LENGTH)
+        return PROBABLE if question.is_investigative or (len(parts) > 2 and digit_count > 2) else 2
+    if is_year(key) or not question.is_investigative:
+        return NEVER if is_year(key) else int(len(key) > MIN_IDENTIFIER_LENGTH)
     if len(key) == digit_count == 5 and not key.endswith("00"):
         return 3
     return 2 if digit_count >= 3 and not key.isdigit() else 1

@@ -6,7 +6,13 @@ All entries are folded, without apostrophes.
 import Stemmer  # type: ignore[import-not-found]
 
 from fedanswer.text.dictionary import FRAUD_WORDS, GENERAL_WORDS, parse_words
-from fedanswer.text.gazetteer import AMBIGUOUS_GIVEN_NAMES, GIVEN_NAMES, NAME_PARTICLES, SURNAMES
+from fedanswer.text.gazetteer import (
+    AMBIGUOUS_GIVEN_NAMES,
+    AMBIGUOUS_NAMES,
+    GIVEN_NAMES,
+    NAME_PARTICLES,
+    SURNAMES,
+)
 
 # Never indexed. Function words that are also names (Will, May, An, Do, He, So) are indexed.
 STOP_WORDS = parse_words(
@@ -47,6 +53,14 @@ DIGIT_WORDS = {"oh": "0"} | {
         ("zero", "one", "two", "three", "four", "five", "six", "seven", "eight", "nine")
     )
 }
+# Words that are also written as two.
+COMPOUNDS = {
+    compound.replace("-", ""): compound.split("-")
+    for compound in parse_words(
+        """any-desk bit-coin cash-app charge-back coin-base face-book fed-ex gift-card gift-cards
+        green-dot money-gram money-pak pay-pal team-viewer wal-mart whats-app"""
+    )
+}
 CURRENCY_CODES = parse_words(
     "usd eur gbp cad aud nzd chf jpy cny rmb hkd sgd inr mxn brl aed sar ngn zar sek nok dkk pln "
     "btc eth"
@@ -55,7 +69,8 @@ CURRENCY_CODES = parse_words(
 TOP_LEVEL_DOMAINS = parse_words(
     """com net org edu gov mil int info biz xyz top site online shop store app dev club live vip pro
     link click icu cloud tech support help finance bank money cash loan win work world website space
-    page mobi email services digital network exchange onion example test invalid"""
+    page mobi email services digital network exchange onion example test invalid buzz cfd cyou
+    sbs"""
 )
 
 # PyStemmer holds the GIL during a call, and without its cache a call keeps no state.
@@ -83,6 +98,11 @@ _COMMON_STEMS = FRAUD_STEMS | frozenset(map(stem_word, GENERAL_WORDS | FUNCTION_
 def is_common_word(word: str) -> bool:
     """Return whether the folded `word` is a form of an ordinary English word."""
     return stem_word(word) in _COMMON_STEMS
+
+
+def is_ordinary_name(given: str, family: str) -> bool:
+    """Return whether both parts of a name are also English words, like Will Banks."""
+    return given in AMBIGUOUS_GIVEN_NAMES and family in AMBIGUOUS_NAMES
 
 
 def may_be_given_name(word: str) -> bool:

@@ -3,6 +3,7 @@
 import re
 from collections.abc import Iterator
 
+from fedanswer.text.dictation import transcribe_groups
 from fedanswer.text.dictionary import parse_words
 from fedanswer.text.lexicon import DIGIT_WORDS
 from fedanswer.text.normalization import DASHES, INVISIBLE_CHARACTERS
@@ -54,6 +55,7 @@ _DICTATED_CARD = re.compile(r"\d(?<!\d\d)\d{3}(?:, ?\d{4}){3}(?!\d)")
 _IBAN_START = re.compile(r"\b[A-Za-z]{2}(?:\d\d[ -]?(?:[A-Za-z]{4}[ -]?|[A-Za-z]))?$")
 _HEXADECIMAL_START = re.compile(r"(?:0x|\d-?[a-f]{1,12}-?)$", re.IGNORECASE)
 _HEXADECIMAL_END = re.compile(r"-?[a-f]{1,12}-?\d", re.IGNORECASE)
+_WORD = re.compile(r"\w+")
 _DIGIT_WORD = re.compile("|".join(DIGIT_WORDS), re.IGNORECASE | re.ASCII)
 _SPOKEN_NUMBER = re.compile(
     rf"\b(?:(?:{_DIGIT_WORD.pattern})\b[-\s,]{{0,3}}){{9,}}", re.IGNORECASE | re.ASCII
@@ -96,6 +98,25 @@ def mask_text(text: str) -> str:
     text = _SPOKEN_NUMBER.sub(_mask_spoken_number, text)
     spans = list(_find_sensitive_spans(text))
     return mask_spans(text, spans) if spans else text
+
+
+def mask_dictation(prefix: str, text: str) -> str:
+    """Mask `text`, such as "four, uh, double one", if its digits are masked after `prefix`."""
+    groups = transcribe_groups(text)
+    digits = "".join(groups)
+    # "609, 611, 623" is a list, although its nine digits could be an SSN.
+    is_list = not any(map(str.isalpha, text)) and list(map(len, groups)) != [3, 2, 4]
+    if is_list or not 9 <= len(digits) <= 32 or not digits.isdigit() or "*" in text:
+        return text
+    if "*" not in mask_text(prefix + digits)[-len(digits) :]:
+        return text
+    starts = [word.start() for word in _WORD.finditer(text)][-2 * VISIBLE_CHARACTER_COUNT :]
+    end = next(
+        start
+        for start in (*starts, len(text))
+        if sum(map(len, transcribe_groups(text[start:]))) <= VISIBLE_CHARACTER_COUNT
+    )
+    return _WORD.sub(lambda word: "*" * len(word[0].encode()), text[:end]) + text[end:]
 
 
 def mask_spans(text: str, spans: list[tuple[int, int]]) -> str:

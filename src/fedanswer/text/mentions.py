@@ -4,8 +4,9 @@ import re
 from collections.abc import Sequence
 from itertools import pairwise
 
-from fedanswer.text import gazetteer
+from fedanswer.text import gazetteer, lexicon
 from fedanswer.text.companies import COMPANY_ENDINGS, find_companies
+from fedanswer.text.dictionary import parse_words
 from fedanswer.text.identifiers import find_identifiers
 from fedanswer.text.masking import (
     LABEL_WORDS,
@@ -14,18 +15,24 @@ from fedanswer.text.masking import (
     mask_text,
     may_hold_tax_id,
 )
-from fedanswer.text.name_finder import NAMING_WORDS
+from fedanswer.text.name_finder import INTERROGATIVES, NAMING_WORDS
 from fedanswer.text.names import find_names
 from fedanswer.text.ordinary_names import find_ordinary_names
-from fedanswer.text.question import ALWAYS, PROBABLE, Mention, Question, get_indices
+from fedanswer.text.question import (
+    ALWAYS,
+    PROBABLE,
+    Mention,
+    Question,
+    get_indices,
+    split_sentences,
+)
 from fedanswer.text.rare_words import find_only_subject, find_random_words, list_rare_words
+from fedanswer.text.requested_names import find_requested_names
 from fedanswer.text.vocabulary import WordClass
 
 MAX_LABEL_LENGTH = 100
 
-_NAME_FINDERS = (find_companies, find_ordinary_names, find_names)
 _NAME_CUES = NAMING_WORDS.union(
-    COMPANY_ENDINGS,
     gazetteer.AMBIGUOUS_GIVEN_NAMES - {"an"},
     gazetteer.BRAND_WORDS,
     gazetteer.GIVEN_NAMES,
@@ -33,12 +40,41 @@ _NAME_CUES = NAMING_WORDS.union(
     gazetteer.SURNAMES,
     ["called"],
 )
+_CORRESPONDENCE_WORDS = parse_words("any gmbh inc llc llp ltd me my you")
 _FILE_NOUNS = frozenset(["alert", "case", "file", "ref", "reference", "ticket"])
 _LIST_SEPARATOR = re.compile(r"[,;/|&\n]|\b(?:or|and|plus)\b", re.IGNORECASE)
 
 
 def select_mentions(question: Question) -> list[Mention]:
     """Return the mentions that are searched as identifiers, in question order."""
+    if question.is_investigative or _may_be_general_knowledge(question):
+        return _select_mentions(question)
+    question.is_investigative = True
+    mentions = _select_mentions(question)
+    question.is_investigative = bool(mentions)
+    return mentions
+
+
+def _may_be_general_knowledge(question: Question) -> bool:
+    """Return whether `question` is keywords, or one impersonal claim or open question.
+
+    Names in those are part of the topic. No list holds every way to ask for a lookup, so any other
+    question is read as one if it has a mention.
+    """
+    keys = question.keys
+    if lexicon.FUNCTION_WORDS.isdisjoint(keys):
+        return True
+    is_personal = "i" in keys[:3] or not _CORRESPONDENCE_WORDS.isdisjoint(keys)  # Not "type I".
+    if is_personal or len(split_sentences(question.text)) > 1:
+        return False
+    return (
+        question.text.endswith(".")
+        or not INTERROGATIVES.isdisjoint(keys)
+        or (len(keys) > 10 and not question.text.endswith("?"))
+    )
+
+
+def _select_mentions(question: Question) -> list[Mention]:
     mentions = find_identifiers(question)
     # A question with an account number or an address is not about general knowledge.
     if not question.is_investigative and any(m.max_topic_words == ALWAYS for m in mentions):
@@ -49,11 +85,8 @@ def select_mentions(question: Question) -> list[Mention]:
     rare = [index for index in list_rare_words(question) if index not in used]
     if rare and (random_words := find_random_words(question, rare)):
         mentions += random_words
-        used |= get_indices(random_words)
-    for find_mentions in _NAME_FINDERS if _has_name_evidence(question, used) else ():
-        if names := find_mentions(question, used):
-            mentions += names
-            used |= get_indices(names)
+    mentions = _add_names(question, mentions)
+    used = get_indices(mentions)
     may_have_subject = 0 < len(rare) <= 2  # The second may be a signature.
     if not may_have_subject and all(mention.max_topic_words == ALWAYS for mention in mentions):
         return sorted(mentions, key=lambda mention: mention.first)
@@ -79,6 +112,39 @@ def select_mentions(question: Question) -> list[Mention]:
     if any(mention.max_topic_words >= max(PROBABLE, topic_count) for mention in subjects):
         return [m for m in mentions if m.max_topic_words >= PROBABLE or m.first in listed]
     return mentions
+
+
+def _add_names(question: Question, mentions: list[Mention]) -> list[Mention]:
+    """Return `mentions` and the names of `question`. A name replaces the mentions inside it."""
+    if not COMPANY_ENDINGS.isdisjoint(question.keys):
+        used = get_indices([m for m in mentions if not _may_be_in_name(question, m)])
+        companies = find_companies(question, used)
+        indices = get_indices(companies)
+        mentions = [m for m in mentions if indices.isdisjoint(range(m.first, m.last))] + companies
+    used = get_indices(mentions)
+    if not _has_name_evidence(question, used):
+        return mentions
+    names = find_ordinary_names(question, used)
+    names += find_names(question, used | get_indices(names))
+    topic_count = count_topic_words(question, mentions + names)
+    used |= get_indices([name for name in names if name.max_topic_words >= topic_count])
+    if _has_name_evidence(question, used) and (requested := find_requested_names(question, used)):
+        indices = get_indices(requested)
+        names = [m for m in names if indices.isdisjoint(range(m.first, m.last))] + requested
+    starts = {mention.first for mention in mentions}
+    return mentions + [m for m in names if not (m.last in starts and _may_be_label(question, m))]
+
+
+def _may_be_label(question: Question, mention: Mention) -> bool:
+    """Return whether `mention` is like "codice fiscale": lower-case, and without a listed name."""
+    keys = question.keys[mention.first : mention.last]
+    return question.get_text(mention.first, mention.last).islower() and _NAME_CUES.isdisjoint(keys)
+
+
+def _may_be_in_name(question: Question, mention: Mention) -> bool:
+    """Return whether `mention` is a code like "A1 HAUL" or "360", unlike an account number."""
+    tokens = question.tokens[mention.first : mention.last]
+    return sum([len(token.key) for token in tokens if token.kind != "word"]) in range(1, 5)
 
 
 def _is_own_reference(question: Question, mention: Mention) -> bool:

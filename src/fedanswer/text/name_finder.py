@@ -10,6 +10,12 @@ MAX_NAME_TOKENS = 7
 # No list holds every way to ask, so this many unexplained words do not make a lookup a pattern.
 MAX_LOOKUP_TOPIC_WORDS = 4
 NAMING_WORDS = HONORIFICS | parse_words("named surname aka alias dba")
+PROBABLE_GIVEN_NAMES = gazetteer.AMBIGUOUS_GIVEN_NAMES - parse_words(
+    "an charity chase dev diamond gene india israel justice major"
+)
+PROBABLE_SURNAMES = gazetteer.AMBIGUOUS_SURNAMES - parse_words(
+    "bank block branch call case cash do hand he post power read sales so still swift"
+)
 
 INTERROGATIVES = parse_words("what when where which who whom whose why how")
 # After these words a proper name is a location, a product or an impersonated organization.
@@ -17,9 +23,10 @@ _DESCRIPTIVE_PREFIXES = parse_words("a an in near fake bogus impersonating spoof
 _SELF_INTRODUCTIONS = ("this is", "i am", "thank you")
 SIGN_OFFS = parse_words("best cheers regards respectfully sincerely thanks thx wishes yours")
 _PREPOSITIONS = parse_words("about across for into of on to up with")
-_REQUEST_PREFIXES = parse_words("anything have if re whatever whether")
+REQUEST_PREFIXES = parse_words("anything have if locate re research trace vet whatever whether")
 _AUXILIARY_VERBS = parse_words("did does has is was")
 _NAMED_NOUNS = parse_words("anyone business company firm guy outfit person somebody someone")
+_PARTY_NOUNS = vocabulary.SUBJECT_ROLES | parse_words("applicant client customer signer")
 _TRANSFER_WORDS = parse_words(
     """ach check checks funds money paid payable payment payments proceeds sent transfer transferred
     transfers wire wired wires zelle"""
@@ -35,6 +42,10 @@ class NameFinder:
         self.classes = [word.word_class for word in question.words]
         self.available = {i for i, t in enumerate(question.tokens) if t.kind == "word"} - used
         texts = [token.text for token in question.tokens]
+        if texts and "-" in texts[0] and texts[0][1:].islower() and texts[0][0].isupper():
+            self.available -= (
+                {0} if self.classes[0] == WordClass.COMMON else set()
+            )  # "Double-check"
         self.capitalized = {
             i for i in self.available if texts[i][0].isupper() and not texts[i].isupper()
         }
@@ -53,12 +64,26 @@ class NameFinder:
             return False
         separator = self.question.get_separator(index)
         if separator == ". ":
-            return len(self.keys[index - 1]) == 1 or self.keys[index - 1] in ("st", "bros", "co")
+            previous = self.question.tokens[index - 1]
+            is_initial = len(previous.key) == 1 or (
+                previous.text[1] == "." and previous.key not in gazetteer.LEGAL_FORMS
+            )
+            return is_initial or previous.key in ("st", "bros", "co")
         return separator.isspace() and "\n" not in separator
 
     def _is_well_known(self, first: int, last: int) -> bool:
         classes = self.classes[first:last]
         if WordClass.WELL_KNOWN in classes:
+            others = [
+                self.question.words[index]
+                for index in range(first, last)
+                if self.keys[index] not in gazetteer.PLACE_WORDS
+            ]
+            if all(word.word_class != WordClass.WELL_KNOWN for word in others) and (
+                self.keys[last - 1] in gazetteer.COMPANY_WORDS
+                or (len(others) > 1 and not others[-1].is_fraud_word)
+            ):
+                return False  # "Texas Home Buyers"
             return self.keys[first] in ("san", "los", "las") or max(classes) == WordClass.WELL_KNOWN
         return " ".join(self.keys[first:last]) in gazetteer.WELL_KNOWN_NAMES
 
@@ -71,14 +96,17 @@ class NameFinder:
 
     def _is_requested(self, first: int) -> bool:
         """Return whether token `first` is asked about, as in "seen X", "hits on X" or "did X"."""
-        if first == 1 and self.keys[0] in _AUXILIARY_VERBS:
+        question = self.question
+        previous = question.get_key(first - 1)
+        if previous in _AUXILIARY_VERBS:  # "Has X...", "the payee is X"
+            return question.starts_sentence(first - 1) or self.keys[first - 2] in _PARTY_NOUNS
+        if previous in _PARTY_NOUNS or (first and ":" in question.get_separator(first)):
             return True
-        first -= self.question.get_key(first - 1) in _PREPOSITIONS
-        previous = self.question.get_key(first - 1)
+        previous = question.get_key(first - 1 - (previous in _PREPOSITIONS))
         return (
             previous in vocabulary.BOILERPLATE
             or previous in vocabulary.CONVERSATIONAL_WORDS
-            or previous in _REQUEST_PREFIXES
+            or previous in REQUEST_PREFIXES
         )
 
     def _is_cued(self, first: int) -> bool:
@@ -105,7 +133,11 @@ class NameFinder:
             is_party = self._is_counterparty(first) or (is_person and not has_other_role)
             is_name = is_certain or min(self.classes[first : first + 2]) >= WordClass.UNLISTED
             return ALWAYS if is_name and is_party else NEVER
-        if not is_certain and question.get_key(first - 1) in _DESCRIPTIVE_PREFIXES:
+        if (
+            not is_certain
+            and question.get_key(first - 1) in _DESCRIPTIVE_PREFIXES
+            and preceding != ["interested", "in"]
+        ):
             return 0
         if not question.is_investigative and not INTERROGATIVES.isdisjoint(self.keys):
             return int(is_certain or min(self.classes[first : first + 2]) >= WordClass.UNLISTED)

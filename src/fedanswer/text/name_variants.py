@@ -4,7 +4,7 @@ import re
 from collections.abc import Sequence
 
 from fedanswer.text import gazetteer
-from fedanswer.text.lexicon import may_be_given_name
+from fedanswer.text.lexicon import is_ordinary_name, may_be_given_name
 from fedanswer.text.normalization import fold_text
 from fedanswer.text.question import Phrase, Question
 from fedanswer.text.terms import MIDDLE_NAME_KEY, NAME_BOUNDARY_KEY, is_positional
@@ -12,6 +12,17 @@ from fedanswer.text.tokens import Token
 
 _DIGRAPHS = str.maketrans({"ä": "ae", "ö": "oe", "ü": "ue", "ø": "oe", "å": "aa"})
 _DIGRAPH = re.compile(r"(?<=[aou])(?<![gq]u)e(?=[^aeiou])")
+_ABBREVIATIONS = {
+    "assoc": "associates",
+    "bros": "brothers",
+    "grp": "group",
+    "intl": "international",
+    "mfg": "manufacturing",
+    "mgmt": "management",
+    "natl": "national",
+    "svcs": "services",
+}
+_ABBREVIATIONS |= {word: abbreviation for abbreviation, word in _ABBREVIATIONS.items()}
 _COMPONENT = re.compile(r"[^\W_][^\W_A-Z]+|[A-Z]+(?![^\W_A-Z])")
 
 
@@ -49,6 +60,12 @@ def get_person_phrases(tokens: Sequence[Token]) -> list[Phrase]:
     """Return the spellings of a person's name, given name first and family name first."""
     spellings = _get_spellings(tokens)
     joined = typed = spellings[0]
+    if len(typed) == 2 and (orders := [o for o in (typed, typed[::-1]) if is_ordinary_name(*o)]):
+        return [
+            phrase
+            for given, family in orders
+            for phrase in ((f"{given} {family}",), (given, MIDDLE_NAME_KEY, family))
+        ]
     for index in reversed(range(len(typed) - 1)):
         if typed[index] in gazetteer.NAME_PARTICLES and len(joined) > 2:
             joined = _join_pair(joined, index)
@@ -68,7 +85,8 @@ def _get_middle_name_phrases(tokens: Sequence[Token]) -> list[Phrase]:
     keys = [token.key for token in tokens if is_positional(token.key)]
     if len(keys) < 2:
         return []
-    if len(tokens[0].key) > 1 and tokens[1].start - tokens[0].end > 1:  # "Family, Given Middle"
+    is_abbreviated = len(tokens[0].key) == 1 or tokens[0].key == "st"
+    if not is_abbreviated and tokens[1].start - tokens[0].end > 1:  # "Family, Given Middle"
         keys = [*keys[1:], keys[0]]
     if len(keys) == 2:
         return [(keys[0], MIDDLE_NAME_KEY, keys[1])]
@@ -80,7 +98,10 @@ def _get_middle_name_phrases(tokens: Sequence[Token]) -> list[Phrase]:
 def get_company_phrases(question: Question, first: int, last: int, legal_form: str) -> list[Phrase]:
     """Return the spellings of the company in tokens `first:last`, followed by `legal_form`."""
     spellings = _get_spellings(question.tokens[first:last])
-    phrases, typed = list(spellings), spellings[0]
+    typed = spellings[0]
+    if not _ABBREVIATIONS.keys().isdisjoint(typed):
+        spellings.append(tuple([_ABBREVIATIONS.get(part, part) for part in typed]))
+    phrases = list(spellings)
     for index in range(first + 1, last):
         if question.keys[index] in ("and", "of") or "&" in question.get_separator(index):
             length = len(get_name_parts(question.tokens[first:index]))

@@ -7,11 +7,12 @@ from collections.abc import Iterator
 from itertools import pairwise
 
 from fedanswer.text import gazetteer
-from fedanswer.text.dictionary import parse_words
 from fedanswer.text.name_finder import (
     MAX_LOOKUP_TOPIC_WORDS,
     MAX_NAME_TOKENS,
     NAMING_WORDS,
+    PROBABLE_GIVEN_NAMES,
+    PROBABLE_SURNAMES,
     SIGN_OFFS,
     NameFinder,
 )
@@ -20,12 +21,6 @@ from fedanswer.text.question import NEVER, Mention, Question
 from fedanswer.text.vocabulary import WordClass
 
 _MAX_LOOKUP_TOKENS = 64
-_PROBABLE_GIVEN_NAMES = gazetteer.AMBIGUOUS_GIVEN_NAMES - parse_words(
-    "an charity chase dev diamond gene india israel justice major"
-)
-_PROBABLE_SURNAMES = gazetteer.AMBIGUOUS_SURNAMES - parse_words(
-    "bank block branch call case cash do hand he post power read sales so still swift"
-)
 
 
 def find_names(question: Question, used: set[int]) -> list[Mention]:
@@ -119,7 +114,7 @@ class _PersonFinder(NameFinder):
             given, family = (
                 (right, left) if self.question.get_separator(index + 1) == ", " else (left, right)
             )
-            if given in _PROBABLE_GIVEN_NAMES and family in _PROBABLE_SURNAMES:
+            if given in PROBABLE_GIVEN_NAMES and family in PROBABLE_SURNAMES:
                 yield from self.available & {index, index + 1}
 
     def _is_inverted(self, first: int, last: int, next_first: int, next_last: int) -> bool:
@@ -134,15 +129,16 @@ class _PersonFinder(NameFinder):
                 or WordClass.GIVEN_NAME not in right
             )
         is_given = len(right) == 1 or set(right) == {WordClass.GIVEN_NAME}
-        return left[0] != WordClass.GIVEN_NAME and is_given and right[0] >= WordClass.UNLISTED
+        is_name = right[0] >= WordClass.UNLISTED or self.keys[next_first] in PROBABLE_GIVEN_NAMES
+        return left[0] != WordClass.GIVEN_NAME and is_given and is_name
 
     def _complete_name(self, first: int, last: int) -> tuple[int, int]:
         """Extend a run of one word by a neighbor that can be a name: "john banks", "Will Roe"."""
         question = self.question
         is_given = self.classes[first] == WordClass.GIVEN_NAME
-        is_given |= self.keys[first] in _PROBABLE_GIVEN_NAMES and first in self.capitalized
+        is_given |= self.keys[first] in PROBABLE_GIVEN_NAMES and first in self.capitalized
         is_modifier = not is_given and question.tokens[first].text.islower()  # "the lavozak case"
-        surnames = _PROBABLE_SURNAMES if is_modifier else gazetteer.AMBIGUOUS_SURNAMES
+        surnames = PROBABLE_SURNAMES if is_modifier else gazetteer.AMBIGUOUS_SURNAMES
         following = last + (self._is_adjacent(last + 1) and self._is_connector(last))
         if self._is_adjacent(last) and (
             self.keys[following] in surnames
@@ -193,7 +189,7 @@ class _PersonFinder(NameFinder):
             and not (self._is_adjacent(last) and question.words[last].is_topic and text.islower())
             and all(
                 (word.is_topic and (text.isupper() or not word.is_fraud_word))
-                or key in _PROBABLE_SURNAMES
+                or key in PROBABLE_SURNAMES
                 for key, word in zip(self.keys[first:last], words, strict=True)
             )
             and max(self.classes[first:last]) >= WordClass.UNLISTED
@@ -201,7 +197,7 @@ class _PersonFinder(NameFinder):
             and (
                 WordClass.GIVEN_NAME in self.classes[first:last]
                 or (text.isupper() and not question.text.isupper())
-                or (not _PROBABLE_SURNAMES.isdisjoint(self.keys[first:last]) and has_comma)
+                or (not PROBABLE_SURNAMES.isdisjoint(self.keys[first:last]) and has_comma)
             )
         )
 
@@ -241,7 +237,7 @@ class _PersonFinder(NameFinder):
             while question.words[last - 1].is_fraud_word or self.keys[last - 1].endswith("day"):
                 has_surname = set(self.classes[first : last - 1]) != {WordClass.GIVEN_NAME}
                 if last - first == 2 or (
-                    self.keys[last - 1] in _PROBABLE_SURNAMES and not has_surname
+                    self.keys[last - 1] in PROBABLE_SURNAMES and not has_surname
                 ):
                     break
                 last -= 1
@@ -266,8 +262,8 @@ class _PersonFinder(NameFinder):
         question, classes = self.question, self.classes[first:last]
         keys = self.keys[first:last]
         has_given_name = WordClass.GIVEN_NAME in classes or (
-            not _PROBABLE_GIVEN_NAMES.isdisjoint(keys)
-            and (max(classes) >= WordClass.DERIVED or not _PROBABLE_SURNAMES.isdisjoint(keys))
+            not PROBABLE_GIVEN_NAMES.isdisjoint(keys)
+            and (max(classes) >= WordClass.DERIVED or not PROBABLE_SURNAMES.isdisjoint(keys))
         )
         has_fraud_word = any(word.is_fraud_word for word in question.words[first:last])
         if is_introduced:

@@ -17,10 +17,16 @@ from fedanswer.protocol.search import (
 )
 from fedanswer.text import vocabulary
 from fedanswer.text.dates import extract_date_filters, has_period
+from fedanswer.text.dictation import abbreviate_scales
 from fedanswer.text.filing import remove_filing_statements
 from fedanswer.text.mentions import count_topic_words, get_label, select_mentions
 from fedanswer.text.narratives import Narrative, parse_narrative
-from fedanswer.text.normalization import join_initials, join_spelled_addresses, normalize_text
+from fedanswer.text.normalization import (
+    join_initials,
+    join_name_fields,
+    join_spelled_addresses,
+    normalize_text,
+)
 from fedanswer.text.question import (
     PROBABLE,
     Mention,
@@ -46,6 +52,7 @@ _MEMBER_PHRASE = re.compile(
     r"|(?:which|what|any|other|member)\sbank(?!\saccount))\b",
     re.IGNORECASE,
 )
+_ADDRESS_CUE = re.compile(r" (?:dot |@ |at \w{1,10}\.\w)")
 _get_term = lru_cache(maxsize=1 << 15)(hash_key)
 
 Identifier = tuple[tuple[int, ...], ...]
@@ -144,8 +151,13 @@ def _normalize_question(question: str) -> str:
 
 def _parse_text(text: str, is_narrative: bool = False) -> Question:
     lower_case = text.lower()
-    if " dot " in lower_case or " @ " in lower_case:
+    if _ADDRESS_CUE.search(lower_case):
         text = join_spelled_addresses(text)
+    if "first name" in lower_case or "given name" in lower_case:
+        text = join_name_fields(text)
+    if " million" in lower_case or " thousand" in lower_case:
+        text = abbreviate_scales(text)
+    text = text.replace(" w/ ", " with ")
     if " & " in text:
         text = join_initials(text)
     if not is_narrative and (

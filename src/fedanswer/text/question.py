@@ -140,7 +140,8 @@ def classify_token(token: Token) -> Word:
     if token.kind != "word":
         if token.key in vocabulary.BOILERPLATE:
             return classify_word(token.key)
-        return _NUMBER if token.key.isdigit() else _NOT_A_WORD
+        is_number = token.key.isdigit() or (len(token.key) <= 4 and token.key[0].isdigit())  # "2nd"
+        return _NUMBER if is_number else _NOT_A_WORD
     word = classify_word(token.key)
     if not token.text.isascii() and WordClass.COMMON <= word.word_class <= WordClass.DERIVED:
         return _FOREIGN_NAME  # "Şide" is not "side".

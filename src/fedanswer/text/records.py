@@ -7,10 +7,12 @@ import re
 import struct
 from collections.abc import Sequence
 from functools import lru_cache
+from itertools import chain
 
 from fedanswer.text import filing, lexicon, masking
-from fedanswer.text.gazetteer import GIVEN_NAMES
-from fedanswer.text.normalization import normalize_text
+from fedanswer.text.dictation import DICTATION_WORDS, SCALE_WORDS
+from fedanswer.text.gazetteer import AMBIGUOUS_GIVEN_NAMES, AMBIGUOUS_NAMES, GIVEN_NAMES
+from fedanswer.text.normalization import MAIL_PROVIDERS, normalize_text
 from fedanswer.text.terms import AUXILIARY_BIT, get_code_keys, get_indexed_keys, hash_key
 from fedanswer.text.tokens import (
     Token,
@@ -21,9 +23,11 @@ from fedanswer.text.tokens import (
     scan_tokens,
 )
 
-# The header's low byte is the chunk's digit count. Flags are integers because IntFlag operations
+# The header's low bits are the chunk's digit count. Flags are integers because IntFlag operations
 # cost more than the rest of a cache miss.
-DIGIT_COUNT = 0xFF
+DIGIT_COUNT = 0x3F
+COMPOUND_PART = 1 << 6
+NAME_SUFFIX = 1 << 7
 TERMINATOR = 1 << 8  # Ends a sentence.
 ABBREVIATION = 1 << 9  # Ends a sentence only before an OPENER.
 OPENER = 1 << 10  # A capitalized word that is unlikely to continue a name.
@@ -40,19 +44,33 @@ LONG_CODE = 1 << 20
 IBAN_PREFIX = 1 << 21
 FILING_TRIGGER = 1 << 22
 MASKING_LABEL = 1 << 23
-ADDRESS_SEPARATOR = 1 << 24  # The "dot" or "[at]" of a spelled address.
+ADDRESS_SEPARATOR = 1 << 24  # The "dot", "[at]" or mail provider of a spelled address.
 TAX_ID = 1 << 25
 GIVEN_NAME = 1 << 26  # Can be a first or middle name, and has no punctuation after it.
+DICTATION_WORD = 1 << 27
+SCALE_WORD = 1 << 28  # "Hundred", "thousand" or "million".
+ORDINARY_NAME = 1 << 29  # Starts or ends with an English word that is also a name.
+ORDINARY_GIVEN_NAME = 1 << 30
+NAME_FIELD = 1 << 31
 
 _CLOSERS = "\"')]}*"
 _WORD_FLAGS = (
     (lexicon.STOP_WORDS, STOP_WORD),
     (lexicon.FUNCTION_WORDS, FUNCTION_WORD),
     (lexicon.NEGATIONS, NEGATION),
+    (DICTATION_WORDS, DICTATION_WORD),
+    (SCALE_WORDS, SCALE_WORD),
+    (frozenset(["name", "surname"]), NAME_FIELD),
+    (frozenset(["jr", "sr", "ii", "iii"]), NAME_SUFFIX),
+    (frozenset(chain(*lexicon.COMPOUNDS.values())), COMPOUND_PART),
+)
+_EDGE_FLAGS = dict.fromkeys(AMBIGUOUS_NAMES, ORDINARY_NAME) | dict.fromkeys(
+    AMBIGUOUS_GIVEN_NAMES, ORDINARY_NAME | ORDINARY_GIVEN_NAME
 )
 _PLAIN_CHUNK = re.compile(rb"(?:([a-z]{5,}+)|(\d{9,}+|\d{2,5}+(?:-\d{2,5}+)++))([.,]?)")
-_FLAGGED_WORDS = lexicon.FUNCTION_WORDS.union(
-    lexicon.NEGATIONS,
+_FLAGGED_WORDS = frozenset(_EDGE_FLAGS).union(
+    *[words for words, _ in _WORD_FLAGS],
+    lexicon.COMPOUNDS,
     lexicon.HONORIFICS,
     lexicon.ABBREVIATIONS,
     lexicon.DIGIT_WORDS,
@@ -92,12 +110,15 @@ def _get_punctuation_flags(text: str, last: Token | None) -> int:
 def _get_flags(text: str, tokens: Sequence[Token]) -> int:
     if not tokens:
         flags = _get_punctuation_flags(text, None)
-        if text in ("-", "/", "+", "|", ":", "\u2022"):
+        if text in ("-", "/", "+", "|", ":", "(", ")", "\u2022"):
             return flags | JOINS_LEFT | JOINS_RIGHT
         return flags | STOP_WORD if text == "&" else flags
     first, last = tokens[0], tokens[-1]
     suffix = text[last.end :]
     flags = _get_punctuation_flags(text, last) if suffix else 0
+    flags |= _EDGE_FLAGS.get(first.key, 0) | _EDGE_FLAGS.get(last.key, 0)
+    if first.kind == "url" and first.parts[0] in MAIL_PROVIDERS:
+        flags |= ADDRESS_SEPARATOR
     digit_count = 0
     for token in tokens:
         key = get_group_key(token)
@@ -114,12 +135,15 @@ def _get_flags(text: str, tokens: Sequence[Token]) -> int:
     if digit_count >= 4 and masking.may_hold_tax_id(text):
         flags |= TAX_ID
     is_name = last.kind == "word" and (last.text[0].isupper() or last.key in GIVEN_NAMES)
-    if is_name and not suffix and lexicon.may_be_given_name(last.key):
+    is_nickname = text[0] + suffix in ('""', "''", "()")
+    if is_name and (is_nickname or (not suffix and lexicon.may_be_given_name(last.key))):
         flags |= GIVEN_NAME
     if first.kind == "word":
         for vocabulary, flag in _WORD_FLAGS:
             if first.key in vocabulary:
                 flags |= flag
+        if first.parts[0] in DICTATION_WORDS and first.parts[-1] in lexicon.DIGIT_WORDS:
+            flags |= DICTATION_WORD  # "forty-eight"
         if len(first.key) == 1 and first.text.isupper():  # "A" and "I" may be initials.
             flags &= ~STOP_WORD
         if first.text[0].isupper():

@@ -18,6 +18,11 @@ _STREET_TYPES = [
     ("parkway", "pkwy"),
 ]
 _SPELLINGS = {spelling: pair for pair in _STREET_TYPES for spelling in pair}
+_DIRECTIONS = {
+    spelling: (word, word[0])
+    for word in ("north", "south", "east", "west")
+    for spelling in (word, word[0])
+}
 _ADDRESS = re.compile(
     rf"(?<![-\w$.,/])(?<!\d )(\d{{1,5}} (?:\w{{1,20}}\.? ){{1,3}}?(?:{'|'.join(_SPELLINGS)}))\b\.?"
     r"(?:,? (?:apt|suite|ste|unit)\.? #?\w{1,6})?(?:,?(?: [a-z]{1,20},?){2,4} \d{5}(?:-\d{4})?\b)?",
@@ -38,9 +43,12 @@ def find_street_addresses(question: Question) -> Iterator[Mention]:
             question.words[i].word_class == WordClass.FUNCTION for i in street
         ):
             continue
-        keys = list(filter(is_positional, question.keys[street.start : street.stop - 1]))
-        street_type = question.keys[street.stop - 1]
-        phrases = [(*keys, spelling) for spelling in _SPELLINGS.get(street_type, [street_type])]
+        number, word, *keys, street_type = question.keys[street.start : street.stop]
+        phrases = [
+            tuple(filter(is_positional, (number, first_word, *keys, spelling)))
+            for first_word in _DIRECTIONS.get(word if keys else "", [word])
+            for spelling in _SPELLINGS.get(street_type, [street_type])
+        ]
         yield Mention(
             whole.start, whole.stop, phrases, NEVER if question.is_narrative else PROBABLE - 1
         )

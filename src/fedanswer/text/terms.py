@@ -7,8 +7,8 @@ cannot interrupt a phrase.
 
 import re
 import string
-from collections.abc import Sequence
-from itertools import accumulate
+from collections.abc import Iterator, Sequence
+from itertools import accumulate, pairwise
 
 from xxhash import xxh3_64_intdigest
 
@@ -64,7 +64,7 @@ def hash_phrase(keys: Sequence[str]) -> tuple[int, ...]:
 
 
 def is_positional(part: str) -> bool:
-    """Return whether `part` occupies a position in a phrase. Stop words and initials do not."""
+    """Return whether `part` has a position in a phrase. Stop words and initials do not."""
     return part not in lexicon.STOP_WORDS and (len(part) > 1 or not "a" <= part <= "z")
 
 
@@ -83,7 +83,27 @@ def get_indexed_keys(text: str, tokens: Sequence[Token]) -> tuple[list[str], lis
             run = _add_run_keys(text, run, auxiliary)
         for token in run:
             _add_token_keys(text, token, positional, auxiliary)
+    if len(tokens) > 1:
+        auxiliary += get_ordinary_name_keys(text, tokens)
     return positional, [key for key in dict.fromkeys(auxiliary) if key not in positional]
+
+
+def get_ordinary_name_keys(text: str, tokens: Sequence[Token]) -> Iterator[str]:
+    """Yield the key "will banks" for "Will J. Banks" or "BANKS, WILL", but not for "banks will".
+
+    A phrase of stems ignores case, inflection and stop words, so it would also match prose.
+    """
+    for left, right in pairwise([token for token in tokens if len(token.key) > 1]):
+        is_capitalized = left.text[0].isupper()
+        if is_capitalized != right.text[0].isupper():
+            continue
+        has_comma = "," in text[left.end : right.start]
+        if lexicon.is_ordinary_name(left.key, right.key) and (is_capitalized or not has_comma):
+            yield f"{left.key} {right.key}"
+        if lexicon.is_ordinary_name(right.key, left.key) and (
+            is_capitalized or (has_comma and right.key not in lexicon.FUNCTION_WORDS)
+        ):
+            yield f"{right.key} {left.key}"
 
 
 def _add_token_keys(text: str, token: Token, positional: list[str], auxiliary: list[str]) -> None:
@@ -109,6 +129,8 @@ def _add_token_keys(text: str, token: Token, positional: list[str], auxiliary: l
                 auxiliary += [number] if len(number) >= 9 and number.isdigit() else []
         elif len(token.parts) > 1:
             auxiliary.append(get_group_key(token))
+        else:
+            auxiliary += lexicon.COMPOUNDS.get(key, ())
     elif kind == "unspaced":
         positional += key
         auxiliary += get_bigrams(key)
@@ -120,10 +142,14 @@ def _add_token_keys(text: str, token: Token, positional: list[str], auxiliary: l
             prefixes = [key[: match.start()] for match in _URL_BOUNDARY.finditer(key)][:8]
             auxiliary += prefixes + _get_domain_keys(prefixes[0] if prefixes else key)
             auxiliary += [part for part in token.parts if len(part) > 3 and part[:4] != "http"]
-            if not prefixes:
-                auxiliary.append("".join(token.parts))
+            auxiliary.append(join_host(prefixes[0] if prefixes else key))
         elif kind == "ip" and len(token.text) == 15:  # It may be 12 digits in groups of three.
             auxiliary.append(token.text.replace(".", ""))
+
+
+def join_host(host: str) -> str:
+    """Return the key that `host` has where its top-level domain is not recognized."""
+    return host.replace(".", "").replace("-", "")
 
 
 def _get_domain_keys(host: str) -> list[str]:

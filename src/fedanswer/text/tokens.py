@@ -39,7 +39,8 @@ _TOKEN = re.compile(
     | (?P<amount>{_CURRENCY}?
         (?: \d{{1,3}}(?:[,']\d{{2,3}}){{0,5}}[,']\d{{3}}(?:\.\d{{1,8}})?(?!\d)
           | \d{{1,3}}(?:\.\d{{3}}){{1,5}},\d\d?(?!\d)
-          | (?:0\.\d{{1,18}}|\d{{1,15}}[.,]\d\d?|(?<!\d\ )(?<!\d\w\ )\d{{1,3}}(?=[kK](?!-\w)))
+          | (?:0\.\d{{1,18}}|\d{{1,15}}[.,]\d\d?
+              |(?<!\d\ )(?<!\d\w[\ :/])\d{{1,3}}(?=[kK](?![-:/]\w)))
             (?![-./]?\d|-\w|\.\w\w?[.\d])
         )(?:[kKmM]|{_CURRENCY})?(?!\w)
         | {_CURRENCY}\d{{2,7}}(?![-./]?\w) | \d{{1,7}}{_CURRENCY}(?![-./]?\w))
@@ -53,7 +54,7 @@ _CLITIC = re.compile(r"'(?:s|ll|ve|re|d|m)$|'")
 _DIGIT = re.compile(r"\d")
 _AMOUNT = re.compile(r"\D*(0(?=\.)|[\d,.']+?)(?:[.,](\d\d?|(?<=\.)\d+))?(k|m|[a-z]{3})?")
 _URL = re.compile(r"(?:\w+://)?(?:www\.(?=.+\.))?([^/:?]+)(?::\d+)?([^?#]*)\??([^#]*)")
-_GROUP_SEPARATOR = re.compile(r"\)?\s{0,3}[-/:#|*~+\\\u2022]{0,2}\s{0,3}\(?|\s\.\s")
+_GROUP_SEPARATOR = re.compile(r"(?: ?\))?\s{0,3}[-/:#|*~+\\\u2022]{0,2}\s{0,3}(?:\( ?)?|\s\.\s")
 _TWO_LETTER_WORDS = lexicon.FUNCTION_WORDS - {"me", "us", "in", "to"}
 _TRACKING_FIELDS = ("utm_", "utm=", "fbclid=", "gclid=", "msclkid=")
 _IBAN_PREFIX = re.compile(r"[a-z]{2}\d\d")
@@ -201,6 +202,8 @@ def _continues_run(text: str, tokens: Sequence[Token], first: int, index: int) -
             return left.key in lexicon.DIGIT_WORDS and right.key in lexicon.DIGIT_WORDS
         if not _GROUP_SEPARATOR.fullmatch(separator):
             return False
+        if " )" in separator or "( " in separator:  # "( 415 ) 555-0134", unlike "1692 ( b )"
+            return min(len(left.key), len(right.key)) > 1 and (left.key + right.key).isdigit()
         if len(separator) == 1 and not separator.isspace():
             return left.kind in ("word", "code") and right.kind in ("word", "code")
     if index - 1 == first and not is_group(left):

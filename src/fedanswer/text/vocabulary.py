@@ -17,16 +17,16 @@ REQUEST_WORDS = parse_words(
 )
 BOILERPLATE = REQUEST_WORDS | parse_words(
     """314 314b activity advise alike anywhere appear appeared appearing appears asap associated
-    aware came colleagues come comparable concerning connected connection dealing dealings dealt
-    dear describe described describes describing details elsewhere encounter everything experienced
-    experiencing exposure familiar fi file files fis flagged following fyi heard hello hey hi
-    history hit hold holding holds identify info information institution intel investigating involve
-    involved involves involving kind kindly know known knows lately like linked list look looking
-    looks match matched matching member mention mentioned mentioning mentions mo modus narrative
-    need notes noticed observed operandi pasted pattern patterns peers please pls plz recently
-    recognise recognize record recorded referencing regarding regards related relating reported
-    reporting reports resemble resembles resembling saw see seeing show showed shown shows similar
-    sort spotted tell thank thanks thx tied ty typology"""
+    aware came colleagues come comparable complaint complaints concerning connected connection
+    dealing dealings dealt dear describe described describes describing details elsewhere encounter
+    everything experienced experiencing exposure familiar fi file files fis flagged following fyi
+    heard hello hey hi history hit hold holding holds identify info information institution intel
+    investigating involve involved involves involving kind kindly know known knows lately like
+    linked list look looking looks match matched matching member mention mentioned mentioning
+    mentions mo modus narrative need notes noticed observed operandi pasted pattern patterns peers
+    please pls plz recently recognise recognize record recorded referencing regarding regards
+    related relating reported reporting reports resemble resembles resembling saw see seeing show
+    showed shown shows similar sort spotted tell thank thanks thx tied ty typology"""
 )
 # Words of greetings, apologies and instructions. They rank, because "an urgent request" can be a
 # pattern, but they do not show that a question is about more than the name or amount in it.
@@ -36,7 +36,7 @@ CONVERSATIONAL_WORDS = parse_words(
     crops crossed curious data database databases day deadline diligence dob due eod evening
     everybody everyone favor favour folks friday fw fwd get give good got grateful greetings guy
     guys help helpful hope hoping idea inquiry interested keep keeps kept lady let monday morning
-    negative news old past ping popped popping pops possible previous previously prior priority pull
+    negative news old past popped popping pops possible previous previously prior priority pull
     query question quick quickly radar refer reply request requesting respond response review
     reviewing ring rings run screen share sorry surfaced system systems team think throwing thursday
     today tomorrow transcripts trying tuesday turn turned turns urgent urgently verify want wanted
@@ -49,12 +49,12 @@ CONVERSATIONAL_WORDS = parse_words(
 )
 # Words that say what kind of identifier follows.
 IDENTIFIER_LABELS = parse_words(
-    """aba acc account accounts acct accts addr address badge bic btc callback card cards case cell
-    check cheque claim code confirmation dev device devices domain ein email eth fax fingerprint
-    handle hash iban id identifier ids imei invoice ip itin licence license loan mac mobile no nr
-    num number numbers order pan passport ph phone plate policy ref reference routing rtn serial
-    session site ssn swift tag tel telephone ticket tin token tracking txid url user username wallet
-    website"""
+    """aba acc account accounts acct accts addr address badge bic box btc callback card cards case
+    cell check cheque claim code confirmation dev device devices domain ein email eth fax
+    fingerprint handle hash iban id identifier ids imei invoice ip itin licence license loan mac
+    mobile no nr num number numbers order pan passport ph phone plate policy ref reference routing
+    rtn serial session site ssn swift tag tel telephone ticket tin token tracking txid url user
+    username wallet website"""
 )
 # Words that introduce the party under investigation.
 SUBJECT_ROLES = parse_words(

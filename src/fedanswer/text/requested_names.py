@@ -1,0 +1,129 @@
+"""Mentions of names that only their position shows: the whole object of a request.
+
+In "any record of krystal call?" neither letter case nor a list marks a name. But the words are all
+that is asked about, and each of them can be part of one.
+"""
+
+from collections.abc import Iterator
+
+from fedanswer.text import gazetteer
+from fedanswer.text.dictionary import parse_words
+from fedanswer.text.lexicon import is_ordinary_name
+from fedanswer.text.name_finder import (
+    INTERROGATIVES,
+    PROBABLE_GIVEN_NAMES,
+    PROBABLE_SURNAMES,
+    NameFinder,
+)
+from fedanswer.text.name_variants import get_company_phrases, get_name_parts, get_person_phrases
+from fedanswer.text.question import Mention, Question
+from fedanswer.text.vocabulary import WordClass
+
+MAX_OBJECT_TOKENS = 5
+
+_NOUN_PREFIXES = parse_words("a an and her his in my of or our the their through via")
+
+
+def find_requested_names(question: Question, used: set[int]) -> list[Mention]:
+    """Return such names among the tokens of `question` whose indices are not in `used`."""
+    members = [
+        index
+        for index, (key, word) in enumerate(zip(question.keys, question.words, strict=True))
+        if (word.is_topic or key in gazetteer.AMBIGUOUS_NAMES)
+        and not (index in used or key in gazetteer.GENERATIONAL_SUFFIXES)
+    ]
+    if len(members) < 2 or question.is_narrative:
+        return []
+    return list(_RequestedNameFinder(question, used).find_mentions(members))
+
+
+class _RequestedNameFinder(NameFinder):
+    def find_mentions(self, members: list[int]) -> Iterator[Mention]:
+        runs: list[tuple[int, int]] = []
+        for index in filter(self.available.__contains__, members):
+            first, last = runs[-1] if runs else (-1, -1)
+            is_inverted = first == index - 1 and self.question.get_separator(index) == ", "
+            if last == index and (self._is_adjacent(index) or is_inverted):
+                runs[-1] = (first, index + 1)
+            else:
+                runs.append((index, index + 1))
+        for first, last in runs:
+            tokens = self.question.tokens[first:last]
+            if not 2 <= last - first <= MAX_OBJECT_TOKENS:
+                continue
+            if len({token.text.islower() for token in tokens}) > 1:  # "call Nelnet"
+                continue
+            if (
+                len(get_name_parts(tokens)) < 2
+                or " ".join(self.keys[first:last]) in gazetteer.WELL_KNOWN_NAMES
+            ):
+                continue
+            if self._is_person(first, last):
+                phrases = get_person_phrases(tokens)
+            elif self._is_business(first, last):
+                phrases = get_company_phrases(self.question, first, last, "")
+                phrases += get_person_phrases(tokens) if len(tokens) == 2 else []
+            else:
+                continue
+            if max_topic_words := self._rate_object(first, last):
+                yield Mention(first, last, phrases, max_topic_words)
+
+    def _rate_object(self, first: int, last: int) -> int:
+        """Return the `max_topic_words` of tokens `first:last`, which may also be rare English."""
+        question, keys = self.question, self.keys[first:last]
+        max_topic_words = self._rate_party(first, is_certain=False)
+        is_cued = first == 0 or self._is_cued(first)
+        is_marked = not question.tokens[last - 1].text.islower()
+        if not is_cued and (
+            question.get_key(first - 1) in _NOUN_PREFIXES
+            or not (is_marked or max(self.classes[first:last]) >= WordClass.UNLISTED)
+        ):
+            return 0
+        is_plural = keys[-1].endswith("s") and keys[-1] not in gazetteer.AMBIGUOUS_NAMES
+        if is_plural and not is_marked and not self._is_cued(first):
+            return 0
+        if question.is_investigative:
+            return max_topic_words
+        has_name = (
+            is_marked
+            or len(keys) == len(self.keys) < 4
+            or not gazetteer.AMBIGUOUS_NAMES.isdisjoint(keys)
+        )
+        return min(max_topic_words, 2) if has_name and INTERROGATIVES.isdisjoint(self.keys) else 0
+
+    def _is_person(self, first: int, last: int) -> bool:
+        tokens = self.question.tokens[first:last]
+        if not self.question.is_english and tokens[-1].text.islower():
+            return False
+        has_given_name = tokens[0].key in PROBABLE_GIVEN_NAMES  # "destiny browning"
+        ordinary = [
+            token.key
+            for token, word_class in zip(tokens, self.classes[first:last], strict=True)
+            if word_class < WordClass.UNLISTED - (len(token.parts) > 1 or has_given_name)
+        ]
+        if not ordinary or len(tokens) > 3 or not gazetteer.AMBIGUOUS_NAMES.issuperset(ordinary):
+            return not ordinary
+        if len(ordinary) < len(tokens):  # "The lavozak case" is about one word.
+            return not PROBABLE_GIVEN_NAMES.isdisjoint(self.keys[first:last]) or ordinary[
+                -1
+            ] not in ("an", "bank", "branch", "case", "he", "so", "still")
+        has_function_word = WordClass.FUNCTION in self.classes[first:last]
+        return len(ordinary) == 2 and any(
+            is_ordinary_name(given, family)
+            and (given in PROBABLE_GIVEN_NAMES) + (family in PROBABLE_SURNAMES) > has_function_word
+            for given, family in (ordinary, ordinary[::-1])
+        )
+
+    def _is_business(self, first: int, last: int) -> bool:
+        """Return whether tokens `first:last` are like "o'malley's bar", quoted or capitalized."""
+        question, token = self.question, self.question.tokens[first]
+        is_quoted = all('"' in question.get_separator(index) for index in (first, last))
+        is_possessive = token.text.lower().endswith("'s") and (first == 0 or self._is_cued(first))
+        is_marked = self.capitalized.issuperset(range(first, last)) or (
+            token.text.isupper() and last - first > 2 and not question.text.isupper()
+        )
+        return (
+            max(self.classes[first : last if is_marked else first + 1]) >= WordClass.UNLISTED
+            and (is_quoted or is_marked or is_possessive)
+            and not any(word.is_fraud_word for word in question.words[first:last])
+        )
