@@ -110,18 +110,25 @@ def copy_bytes(_: Any, target: Any, source: Any, size: Any) -> Any:
 
 
 @intrinsic
-def decompress_block(_: Any, zstd_context: Any, target: Any, source: Any, size: Any) -> Any:
-    """Decompress `size` bytes at `source` into the array `target`. An error returns less than 0."""
+def create_zstd_context(_: Any, memory: Any, size: Any) -> Any:
+    """Return the address of a decompression context, created in `size` bytes at `memory`."""
 
-    def generate(context: Any, builder: Any, signature: Any, arguments: Any) -> Any:
-        memory, output = (
-            context.make_array(signature.args[i])(context, builder, arguments[i]) for i in (0, 1)
-        )
-        state = _call_function(builder, "ZSTD_initStaticDCtx", _I64, memory.data, memory.nitems)
-        buffers = output.data, output.nitems, *arguments[2:]
-        return _call_function(builder, "ZSTD_decompressDCtx", _I64, state, *buffers)
+    def generate(_: Any, builder: Any, __: Any, arguments: Any) -> Any:
+        return _call_function(builder, "ZSTD_initStaticDCtx", _I64, *arguments)
 
-    return types.int64(zstd_context, target, source, types.int64), generate
+    return types.int64(memory, types.int64), generate
+
+
+@intrinsic
+def decompress_block(
+    _: Any, zstd_context: Any, target: Any, capacity: Any, source: Any, size: Any
+) -> Any:
+    """Decompress `size` bytes at `source` to `target`. An error returns less than 0."""
+
+    def generate(_: Any, builder: Any, __: Any, arguments: Any) -> Any:
+        return _call_function(builder, "ZSTD_decompressDCtx", _I64, *arguments)
+
+    return types.int64(types.int64, target, types.int64, source, types.int64), generate
 
 
 @intrinsic

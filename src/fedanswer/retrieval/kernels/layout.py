@@ -152,5 +152,6 @@ WORKSPACE_DTYPE = _define_struct(
         identifiers=("i8", MAX_SEGMENT_PASSAGES),  # Valid only for the passages in `bitmap`.
     ),
     block=("u1", 1 << 20),  # Decompressed records.
-    zstd_context=("u1", zstandard.estimate_decompression_context_size()),  # Aligned to 8 bytes.
+    zstd_context="i8",  # Created once, because that runs CPUID, which a hypervisor traps.
+    zstd_memory=("u1", zstandard.estimate_decompression_context_size()),  # Aligned to 8 bytes.
 )

@@ -51,6 +51,7 @@ from fedanswer.retrieval.kernels.layout import (
 from fedanswer.retrieval.kernels.query import bind_query
 
 _CHUNK_PASSAGES = CHUNK_TILES * TILE_PASSAGES
+_TILE_BITS = TILE_PASSAGES.bit_length() - 1
 _MAX_GROUP_BITMAPS = 8
 
 
@@ -120,9 +121,14 @@ def _find_tiles(workspace: Struct, first_word: int, tile_count: int) -> int:
 
 @subroutine
 def _add_lists(
-    scorer: Struct, postings: Array, saturations: Array, scores: Array, start: int, stop: int
-) -> None:
-    """Add the part of each impact that the term's bitmaps do not add."""
+    scorer: Struct, postings: Array, saturations: Array, scores: Array, bounds: tuple[int, int, int]
+) -> int:
+    """Add the part of each impact that the term's bitmaps do not add.
+
+    `bounds` is (start, stop, cutoff). Return the tiles in which a score has risen above the cutoff.
+    """
+    start, stop, cutoff = bounds
+    tiles, first = 0, start & -TILE_PASSAGES
     for slot in range(scorer.list_count):
         entry = scorer.lists[slot]
         cursor, end, weight = entry.cursor, entry.end, entry.weight
@@ -133,11 +139,14 @@ def _add_lists(
         bitmap_impact = _compute_impact(weight, saturations[entry.level])
         while cursor < end and postings[cursor] < stop << FREQUENCY_BITS:
             impact = _compute_impact(weight, saturations[postings[cursor] & MAX_FREQUENCY])
-            scores[postings[cursor] >> FREQUENCY_BITS] += impact - bitmap_impact
+            index = postings[cursor] >> FREQUENCY_BITS
+            scores[index] = score = scores[index] + impact - bitmap_impact
+            tiles |= (score > cutoff) << (index - first >> _TILE_BITS)
             cursor += 1
         for position in range(cursor, 2 * cursor - entry.cursor + 16, 16):
             prefetch_line(get_pointer(postings, position + 16))
         entry.cursor = cursor
+    return tiles
 
 
 @subroutine
@@ -215,8 +224,11 @@ def _search_chunk(
     scores = get_pointer(workspace.scores, -first)  # Indexed by passage.
     for index in range(first, last):
         scores[index] = 0
-    _add_lists(scorer, columns.postings, saturations, scores, start, stop)
     bitmaps, threshold = get_pointer(columns.bitmaps, first >> 6), _get_threshold(workspace)
+    cutoff = threshold - scorer.bitmaps[0].bound
+    raised_tiles = _add_lists(scorer, columns.postings, saturations, scores, (start, stop, cutoff))
+    if cutoff >= 0:  # The bitmaps alone cannot make a hit.
+        tiles &= raised_tiles
     tiles = _add_bitmaps(scorer, bitmaps, get_pointer(scores, first), tiles, threshold)
     while tiles:
         tile_start, tiles = first + find_lowest_bit(tiles) * TILE_PASSAGES, tiles & tiles - 1

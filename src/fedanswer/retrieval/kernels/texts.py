@@ -4,6 +4,7 @@ from fedanswer.protocol.search import PASSAGE_TEXT_BYTES
 from fedanswer.retrieval.kernels.compiler import subroutine
 from fedanswer.retrieval.kernels.intrinsics import (
     copy_bytes,
+    create_zstd_context,
     decompress_block,
     get_columns,
     get_fields,
@@ -33,6 +34,18 @@ def _find_block(segment: Struct, document: int) -> int:
 
 
 @subroutine
+def _load_block(workspace: Struct, segment: Struct, block: int) -> bool:
+    if not workspace.zstd_context:
+        memory = workspace.zstd_memory
+        workspace.zstd_context = create_zstd_context(get_pointer(memory, 0), len(memory))
+    columns, target = get_columns(segment), get_pointer(workspace.block, 0)
+    source = get_pointer(columns.records, columns.block_offsets[block])
+    size = columns.block_offsets[block + 1] - columns.block_offsets[block]
+    result = decompress_block(workspace.zstd_context, target, len(workspace.block), source, size)
+    return bool(result >= 0)
+
+
+@subroutine
 def copy_texts(batch: Array, segments: Array, workspace: Struct) -> bool:
     """Copy each text whose block decompresses into the workspace, and return whether all did."""
     fields, is_complete = get_fields(batch), True
@@ -45,9 +58,7 @@ def copy_texts(batch: Array, segments: Array, workspace: Struct) -> bool:
         records, offset = columns.records, columns.record_offsets[document]
         if segment.is_compressed:
             block = _find_block(segment, document)
-            start, stop = columns.block_offsets[block], columns.block_offsets[block + 1]
-            source, context = get_pointer(records, start), workspace.zstd_context
-            if decompress_block(context, workspace.block, source, stop - start) < 0:
+            if not _load_block(workspace, segment, block):
                 is_complete = False
                 continue
             records = get_pointer(workspace.block, 0)
