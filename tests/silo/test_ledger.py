@@ -1,5 +1,7 @@
 import asyncio
+import os
 from contextlib import closing, suppress
+from unittest import mock
 
 import pytest
 from hypothesis import given, settings
@@ -126,6 +128,23 @@ async def test_checkpoint_drops_superseded_top_ups_and_keeps_concurrent_appends(
     for directory, copy in ((tmp_path / "empty", store), (tmp_path / "first", MemoryStore())):
         reservation, retraction = await boot_ledger(directory, copy)
         assert (reservation, len(retraction.document_ids)) == (top_ups[-1], 50)
+
+
+@pytest.mark.parametrize("fault", [None, "failed write", "damaged file"])
+async def test_checkpoint_keeps_entries_that_have_left_memory(tmp_path, fault):
+    store = MemoryStore()
+    with closing(DurableLedger(tmp_path / "first", KEY, store)) as ledger:
+        await ledger.recover_state()
+        with mock.patch("os.pwrite", side_effect=OSError if fault == "failed write" else os.pwrite):
+            await ledger.append_entries([Retraction(("early",))])
+        await ledger.checkpoint_if_due()
+        await ledger.append_entries([Retraction(("late",))] * 2000)
+        for path in (tmp_path / "first").iterdir() if fault == "damaged file" else ():
+            path.write_bytes(b"")
+        await ledger.checkpoint_if_due()
+    assert len(store.payloads) == (2001 if fault == "damaged file" else 1)
+    [retraction] = await boot_ledger(tmp_path / "empty", store)
+    assert sorted(retraction.document_ids) == ["early", "late"]
 
 
 async def test_unreadable_ledger_is_never_taken_for_an_empty_one(tmp_path):

@@ -4,9 +4,9 @@ import asyncio
 from collections.abc import Iterable
 from pathlib import Path
 
-from fedanswer.crypto.symmetric import decrypt_record, encrypt_record
+from fedanswer.crypto.symmetric import SALT_BYTES, decrypt_record, encrypt_record
 from fedanswer.errors import RefusalError, VerificationError
-from fedanswer.logs import log_error
+from fedanswer.logs import log_error, log_event
 from fedanswer.protocol.boot import Boot
 from fedanswer.replication.client import StoreClient
 from fedanswer.silo.ledger import Entry, LedgerState, decode_entry, encode_entry, split_entry
@@ -21,7 +21,7 @@ MIN_CHECKPOINT_BYTES = 256 * 1024
 class DurableLedger:
     """Every method that reaches the stores raises FencedError once a later boot has taken over.
 
-    `_payloads` restates the whole ledger. It is kept encrypted, which is its most compact form.
+    The whole ledger is `_payloads` and the local log's payloads that start with `_evicted_salts`.
     """
 
     def __init__(self, directory: Path, key: bytes, store: StoreClient) -> None:
@@ -31,7 +31,9 @@ class DurableLedger:
         self._log = RecordLog(directory)
         self._recovered = asyncio.Event()
         self._payloads: list[bytes] = []
-        self._merged_size = 0  # Of `_payloads` after the last merge.
+        self._logged_salts: set[bytes] = set()  # Of the `_payloads` that the local log holds.
+        self._evicted_salts: set[bytes] = set()
+        self._merged_size = 0  # Of the ledger after the last merge.
         self._stored_size = 0  # Of what the next boot would replay.
 
     async def recover_state(self) -> tuple[Boot, LedgerState]:
@@ -62,10 +64,17 @@ class DurableLedger:
     async def checkpoint_if_due(self) -> None:
         """Replace both copies by their merge once they have doubled, which bounds the replay."""
         if self._stored_size <= max(2 * self._merged_size, MIN_CHECKPOINT_BYTES):
+            self._evict_logged_payloads()
             return
         replaced_files = await asyncio.to_thread(self._log.start_new_file)
+        evicted = await asyncio.to_thread(self._read_evicted_payloads, replaced_files)
+        if len(evicted) < len(self._evicted_salts):  # Only the stores' copy is complete now.
+            log_event("local_ledger_damaged")
+            self._merged_size = self._stored_size
+            return
         payloads = list(self._payloads)
-        merged = await asyncio.to_thread(self._merge_payloads, payloads)
+        merged = await asyncio.to_thread(self._merge_payloads, [*evicted, *payloads])
+        self._logged_salts, self._evicted_salts = set(), set()
         self._payloads[: len(payloads)] = merged  # Entries appended meanwhile follow them.
         payloads = list(self._payloads)
         await self._store.checkpoint_ledger(payloads)
@@ -99,6 +108,22 @@ class DurableLedger:
         )
         return state, self._encrypt_entries(local_only)
 
+    def _evict_logged_payloads(self) -> None:
+        payloads, self._payloads = self._payloads, []
+        for payload in payloads:
+            if (salt := payload[:SALT_BYTES]) in self._logged_salts:
+                self._logged_salts.remove(salt)
+                self._evicted_salts.add(salt)
+            else:
+                self._payloads.append(payload)
+
+    def _read_evicted_payloads(self, paths: list[Path]) -> set[bytes]:
+        payloads = (payload for path in paths for payload in parse_records(path.read_bytes()))
+        try:
+            return {p for p in payloads if p and p[:SALT_BYTES] in self._evicted_salts}
+        except OSError:
+            return set()
+
     def _merge_payloads(self, payloads: list[bytes]) -> list[bytes]:
         return self._encrypt_entries(LedgerState(self._decrypt_entries(payloads)))
 
@@ -120,6 +145,7 @@ class DurableLedger:
         except OSError as error:
             log_error("local_ledger_write_failed", error)
             return False
+        self._logged_salts.update([payload[:SALT_BYTES] for payload in payloads])
         return True
 
     def _encrypt_entries(self, entries: Iterable[Entry]) -> list[bytes]:
