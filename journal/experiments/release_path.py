@@ -60,7 +60,7 @@ def create_releaser(directory, design):
     limits = {"investigator_limit": 10**9, "member_limit": 10**9}
     quota = releaser.quota = Quota(b"", [], top_k=3, now_s=time.time(), **limits)
     quota.commit_top_up(quota.create_top_up())
-    quota.cancel_batch(quota.admit_batch(time.time(), ASKERS, 3))
+    quota.admit_batch(time.time(), ASKERS, 3)
     return releaser
 
 

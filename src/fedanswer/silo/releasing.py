@@ -47,6 +47,9 @@ WORKER_THREAD_COUNT = 8
 MAX_UNSENT_BYTES = 8 * 2**20
 POLL_INTERVAL_S = 0.001
 ERROR_LOG_INTERVAL_S = 10.0
+# The search of so few queries is padded in time, which hides a match (journal/silo-latency.md).
+MAX_PADDED_QUERIES = 4
+PADDED_SEARCH_S = 0.001
 STAGES = ("queue", "search", "reservation", "release")
 # The first bucket hides the microseconds that a match adds (docs/threat-model.md).
 DURATION_BUCKETS_S = (0.002, 0.005, 0.01, 0.02, 0.035, 0.05, 0.075, 0.1, 0.15, 0.25, 0.5, 1.0)
@@ -74,6 +77,11 @@ def clear_query(plans: Records, reply: Records, query_index: int, outcome: Outco
 
 def _encode_reply(batch: SearchBatch, reply: Records) -> bytes:
     return b"".join((REPLY_HEADER.pack(batch.batch_id), cast(bytes, reply)))
+
+
+def _sleep_until(monotonic_s: float) -> None:
+    if (delay_s := monotonic_s - time.monotonic()) > 0:
+        time.sleep(delay_s)
 
 
 def _get_plans(batch: SearchBatch) -> Records:
@@ -223,6 +231,8 @@ class Releaser:
                 if start_s >= job.deadline_s:
                     return Outcome.EXPIRED
                 self._charge_reply(job, self._search_plans(job))
+                if job.batch.shape.query_count <= MAX_PADDED_QUERIES:
+                    _sleep_until(start_s + PADDED_SEARCH_S)
                 self._end_stage(job, "search")
                 if not self.quota.is_reserved(job.admission):
                     return None
