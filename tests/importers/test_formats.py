@@ -63,6 +63,7 @@ def test_sar_has_subject_identifiers_and_no_filing_details(read_file):
         ("a.json", '{"text": CANARY', "malformed_json"),
         ("a.json", '{"Transcript": ["CANARY"]}', "invalid_document"),
         ("a.txt", "CANARY".encode("utf-16-le"), "invalid_encoding"),
+        ("a.jsonl", '[\n{"text": "CANARY"}\n]', "malformed_file"),
         ("a.pdf", "CANARY", "unsupported_format"),
     ],
 )

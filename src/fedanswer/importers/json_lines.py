@@ -23,6 +23,8 @@ def read_rows(source: Source) -> Rows:
     for line_number, line in enumerate(source.read_lines(), 1):
         if has_default_fields and (document := _decode_canonical_row(line)):
             yield document
+        elif line_number == 1 and line.strip() == "[":
+            raise InputError("malformed_file", "the file is one JSON array; set --format json")
         elif not line.isspace():
             try:
                 yield parse_document(decode_json(check_line_length(line)), options)
