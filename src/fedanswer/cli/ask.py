@@ -1,59 +1,49 @@
 """`fedanswer ask`."""
 
+import argparse
 import sys
-from datetime import datetime
-from typing import Annotated
+from datetime import date
 
-import typer
-
-from fedanswer.cli.application import create_app
-from fedanswer.cli.output import (
-    InvestigatorOption,
-    JsonOption,
-    ProfileOption,
-    ReceiptOption,
-    run_request,
-)
+from fedanswer.cli.request import create_parser, run_request
 from fedanswer.protocol.requests import DEFAULT_PURPOSE
 
-app = create_app()
 
-DateOption = Annotated[
-    datetime | None, typer.Option(formats=["%Y-%m-%d"], help="Inclusive bound on document dates.")
-]
+def _parse_date(text: str) -> date:
+    try:
+        return date.fromisoformat(text)
+    except ValueError:
+        raise argparse.ArgumentTypeError(f"{text!r} is not a valid YYYY-MM-DD date") from None
 
 
-@app.command()
-def ask_question(
-    question: Annotated[str, typer.Argument(help="The question, or - for standard input.")],
-    profile: ProfileOption,
-    investigator: InvestigatorOption = None,
-    purpose: Annotated[str, typer.Option(help="Every silo records it.")] = DEFAULT_PURPOSE,
-    case_reference: Annotated[str, typer.Option(help="Saved with the answer only.")] = "",
-    since: DateOption = None,
-    until: DateOption = None,
-    wait_for_all: Annotated[
-        bool, typer.Option("--wait-for-all", help="Wait up to 2.5 s for slow silos.")
-    ] = False,
-    exclude_silo: Annotated[list[str] | None, typer.Option(help="Do not ask this silo.")] = None,
-    as_json: JsonOption = False,
-    receipt: ReceiptOption = None,
-) -> None:
+def ask_question(arguments: list[str], prog_name: str) -> None:
     """Ask all members a question and print the saved, cited answer."""
-    text = sys.stdin.read() if question == "-" else question
-    run_request(
-        profile,
-        investigator,
-        lambda client: client.ask(
-            text,
-            investigator=investigator,
-            purpose=purpose,
-            case_reference=case_reference,
-            since=since.date() if since else None,
-            until=until.date() if until else None,
-            wait_for_all=wait_for_all,
-            exclude_silos=exclude_silo or (),
-        ),
-        as_json,
-        receipt,
+    parser = create_parser(prog_name, ask_question.__doc__)
+    parser.add_argument("question", help="The question, or - for standard input.")
+    parser.add_argument("--purpose", default=DEFAULT_PURPOSE, help="Every silo records it.")
+    parser.add_argument("--case-reference", default="", help="Saved with the answer only.")
+    for name in ("--since", "--until"):
+        parser.add_argument(
+            name, type=_parse_date, metavar="YYYY-MM-DD", help="Inclusive bound on document dates."
+        )
+    parser.add_argument(
+        "--wait-for-all", action="store_true", help="Wait up to 2.5 s for slow silos."
     )
+    parser.add_argument("--exclude-silo", action="append", default=[], help="Do not ask this silo.")
+    options = parser.parse_args(arguments)
+    question = sys.stdin.read() if options.question == "-" else options.question
+    run_request(
+        options,
+        lambda client: client.ask(
+            question,
+            investigator=options.investigator,
+            purpose=options.purpose,
+            case_reference=options.case_reference,
+            since=options.since,
+            until=options.until,
+            wait_for_all=options.wait_for_all,
+            exclude_silos=options.exclude_silo,
+        ),
+    )
+
+
+app = ask_question

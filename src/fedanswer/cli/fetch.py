@@ -1,30 +1,16 @@
 """`fedanswer fetch`."""
 
-from fedanswer.cli.application import create_app
-from fedanswer.cli.output import (
-    InvestigatorOption,
-    JsonOption,
-    ProfileOption,
-    ReceiptOption,
-    run_request,
-)
-
-app = create_app()
+from fedanswer.cli.request import create_parser, run_request
 
 
-@app.command()
-def fetch_answer(
-    answer_id: str,
-    profile: ProfileOption,
-    investigator: InvestigatorOption = None,
-    as_json: JsonOption = False,
-    receipt: ReceiptOption = None,
-) -> None:
+def fetch_answer(arguments: list[str], prog_name: str) -> None:
     """Print a saved answer. It never changes, and no silo is contacted or charged."""
+    parser = create_parser(prog_name, fetch_answer.__doc__)
+    parser.add_argument("answer_id")
+    options = parser.parse_args(arguments)
     run_request(
-        profile,
-        investigator,
-        lambda client: client.fetch(answer_id, investigator=investigator),
-        as_json,
-        receipt,
+        options, lambda client: client.fetch(options.answer_id, investigator=options.investigator)
     )
+
+
+app = fetch_answer

@@ -1,5 +1,6 @@
 """Dispatch to a command's module, importing only that one, and map errors to exit codes."""
 
+import gc
 import json
 import os
 import sys
@@ -7,7 +8,7 @@ from importlib import import_module
 
 from fedanswer.errors import FedanswerError
 
-# Command name -> summary. `fedanswer.cli.NAME` defines the Typer application `app`.
+# Command name -> summary. `fedanswer.cli.NAME` defines `app(arguments, prog_name)`.
 COMMANDS = {
     "demo": "Start a small cluster on generated data, ask a question and stop.",
     "cluster": "Run a whole consortium on this machine.",
@@ -33,8 +34,14 @@ def format_help() -> str:
 def run_command(name: str, arguments: list[str]) -> None:
     # No command multiplies large matrices, and a BLAS pool costs a thread per core per process.
     os.environ.setdefault("OPENBLAS_NUM_THREADS", "1")
+    gc.disable()  # Imports create many objects and no garbage.
+    command = import_module(f"fedanswer.cli.{name}")
+    gc.freeze()
+    gc.enable()
     try:
-        import_module(f"fedanswer.cli.{name}").app(arguments, prog_name=f"fedanswer {name}")
+        command.app(arguments, prog_name=f"fedanswer {name}")
+    except KeyboardInterrupt:
+        sys.exit(130)
     except (FedanswerError, OSError) as cause:
         error = FedanswerError("io_error", str(cause)) if isinstance(cause, OSError) else cause
         if "--json" in arguments:

@@ -1,30 +1,11 @@
-"""Options and terminal output that `ask`, `fetch` and `verify` share."""
+"""Terminal output of an answer."""
 
-import asyncio
 import re
 import shutil
 import sys
 import textwrap
-from collections.abc import Awaitable, Callable
-from pathlib import Path
-from typing import Annotated
 
-import typer
-
-from fedanswer.client.asynchronous import AsyncClient
-from fedanswer.config import PRIVATE_MODE, write_file
-from fedanswer.errors import UsageError
 from fedanswer.protocol.answer import Answer
-
-ProfileOption = Annotated[
-    Path, typer.Option(envvar="FEDANSWER_PROFILE", help="The profile that your member issued.")
-]
-InvestigatorOption = Annotated[
-    str | None,
-    typer.Option(envvar="FEDANSWER_INVESTIGATOR", help="Defaults to a personal profile's holder."),
-]
-JsonOption = Annotated[bool, typer.Option("--json", help="Print JSON.")]
-ReceiptOption = Annotated[Path | None, typer.Option(help="Write the signed receipt to this file.")]
 
 MAX_LINE_WIDTH = 110
 
@@ -36,6 +17,7 @@ def _wrap_text(text: str, indent: str = "") -> str:
     width = (
         min(shutil.get_terminal_size().columns, MAX_LINE_WIDTH) if sys.stdout.isatty() else 2**31
     )
+    text = text.encode(sys.stdout.encoding, "replace").decode(sys.stdout.encoding)
     wrapper = textwrap.TextWrapper(
         width, indent, indent + "    ", break_long_words=False, break_on_hyphens=False
     )
@@ -62,33 +44,8 @@ def print_answer(answer: Answer) -> None:
             f"Enclave code {audit.measurement[:16]} under policy {audit.policy_version}",
         ],
     }
-    typer.echo(_wrap_text(answer.text))
+    print(_wrap_text(answer.text))
     for title, lines in sections.items():
         if lines:
-            typer.secho(f"\n{title}", bold=True)
-            typer.echo(_wrap_text("\n".join(lines), "  "))
-
-
-def run_request(
-    profile: Path,
-    investigator: str | None,
-    request: Callable[[AsyncClient], Awaitable[Answer]],
-    as_json: bool,
-    receipt_path: Path | None,
-) -> None:
-    """Print the answer that `request` returns, and then write its receipt."""
-
-    async def request_answer() -> Answer:
-        async with client:
-            return await request(client)
-
-    client = AsyncClient.from_profile(profile)
-    if investigator is None and client.credential.investigator is None:
-        raise UsageError("missing_option", "This profile is not personal; pass --investigator")
-    answer = asyncio.run(request_answer())
-    if as_json:
-        typer.echo(answer.to_json())
-    else:
-        print_answer(answer)
-    if receipt_path:
-        write_file(receipt_path, client.encode_receipt(answer), PRIVATE_MODE)
+            print(f"\n\x1b[1m{title}\x1b[0m" if sys.stdout.isatty() else f"\n{title}")
+            print(_wrap_text("\n".join(lines), "  "))

@@ -6,7 +6,7 @@ from typing import Annotated
 import typer
 
 from fedanswer.cli.application import create_app
-from fedanswer.cli.output import JsonOption, print_answer
+from fedanswer.cli.output import print_answer
 from fedanswer.client.profile import Profile
 from fedanswer.client.receipt import Receipt, verify_receipt
 from fedanswer.config import read_config, read_json
@@ -23,7 +23,7 @@ def verify_receipt_file(
     profile: Annotated[
         Path | None, typer.Option(envvar="FEDANSWER_PROFILE", help="Take the service ID from here.")
     ] = None,
-    as_json: JsonOption = False,
+    as_json: Annotated[bool, typer.Option("--json", help="Print JSON.")] = False,
 ) -> None:
     """Check offline that an enclave approved by the members signed this answer as saved."""
     if not service_id:

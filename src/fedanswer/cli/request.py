@@ -1,0 +1,60 @@
+"""The options and the request that `ask` and `fetch` share.
+
+Investigators wait for these two commands, so they use argparse: Typer and its pydantic dependency
+would take a third of their time to import (journal/start-up.md).
+"""
+
+import argparse
+import asyncio
+import os
+import sys
+from collections.abc import Awaitable, Callable
+from pathlib import Path
+
+from fedanswer.cli.output import print_answer
+from fedanswer.client.asynchronous import AsyncClient
+from fedanswer.config import PRIVATE_MODE, write_file
+from fedanswer.errors import UsageError
+from fedanswer.protocol.answer import Answer
+
+
+def create_parser(prog_name: str, description: str | None) -> argparse.ArgumentParser:
+    """Return a parser of the options that `run_request` reads."""
+    parser = argparse.ArgumentParser(prog_name, description=description, allow_abbrev=False)
+    profile = os.environ.get("FEDANSWER_PROFILE")
+    parser.add_argument(
+        "--profile",
+        type=Path,
+        default=profile,
+        required=not profile,
+        help="The profile that your member issued. Default: $FEDANSWER_PROFILE.",
+    )
+    parser.add_argument(
+        "--investigator",
+        default=os.environ.get("FEDANSWER_INVESTIGATOR") or None,
+        help="Default: $FEDANSWER_INVESTIGATOR, or a personal profile's holder.",
+    )
+    parser.add_argument("--json", action="store_true", help="Print JSON.")
+    parser.add_argument("--receipt", type=Path, help="Write the signed receipt to this file.")
+    return parser
+
+
+def run_request(
+    options: argparse.Namespace, request: Callable[[AsyncClient], Awaitable[Answer]]
+) -> None:
+    """Print the answer that `request` returns, and then write its receipt."""
+
+    async def request_answer() -> Answer:
+        async with client:
+            return await request(client)
+
+    client = AsyncClient.from_profile(options.profile)
+    if options.investigator is None and client.credential.investigator is None:
+        raise UsageError("missing_option", "This profile is not personal; pass --investigator")
+    answer = asyncio.run(request_answer())
+    if options.json:
+        sys.stdout.buffer.write(answer.to_json() + b"\n")
+    else:
+        print_answer(answer)
+    if options.receipt:
+        write_file(options.receipt, client.encode_receipt(answer), PRIVATE_MODE)
