@@ -58,7 +58,7 @@ class SiloConfig(msgspec.Struct, frozen=True, kw_only=True, forbid_unknown_field
     engine: EngineName | None = None  # Default: the installed version's DEFAULT_ENGINE.
     embedding_model: str | None = None
     search_thread_count: WorkerCount | None = None  # Default: the available CPUs.
-    import_process_count: WorkerCount | None = None  # Default: all CPUs but one, at most 12.
+    import_process_count: WorkerCount | None = None  # Default: one per CPU, at most 12.
     max_queued_batches: Annotated[int, msgspec.Meta(ge=1)] = 256
 
     disclosure: Disclosures

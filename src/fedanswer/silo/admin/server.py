@@ -173,8 +173,7 @@ class _RequestHandler:
                 decode_message(cast(bytes, encoded), list[Document]), token
             )
         elif first_batches:
-            cpu_count = len(os.sched_getaffinity(0))
-            default_count = min(max(cpu_count - 1, 1), MAX_DEFAULT_PROCESS_COUNT)
+            default_count = min(len(os.sched_getaffinity(0)), MAX_DEFAULT_PROCESS_COUNT)
             process_count = command.process_count or config.import_process_count or default_count
             yield from collection.import_batches(chain(first_batches, batches), process_count)
 
