@@ -1,3 +1,4 @@
+import random
 from itertools import pairwise
 
 import numpy as np
@@ -8,8 +9,11 @@ from hypothesis import strategies as st
 from fedanswer.errors import RefusalError
 from fedanswer.protocol.document import Document
 from fedanswer.protocol.search import PASSAGE_TEXT_BYTES, pack_plans
+from fedanswer.text import dictionary, gazetteer, lexicon, vocabulary
 from fedanswer.text.analysis import PASSAGE_WORDS, SentenceFlag, analyze_documents
-from fedanswer.text.planning import KEYWORD_BYTES_PER_TERM, plan_question
+from fedanswer.text.chunk_cache import ChunkCache
+from fedanswer.text.plain_questions import read_plain_question
+from fedanswer.text.planning import KEYWORD_BYTES_PER_TERM, plan_any_question, plan_question
 from fedanswer.text.records import analyze_chunk, tokenize_chunk
 from fedanswer.text.terms import hash_word
 from tests.text.matching import analyze_text, get_sentence_terms, get_sentences, holds_identifier
@@ -22,6 +26,16 @@ FRAGMENTS = [
     *("SAR", "filed ", "SSN ", "card ", "no ", "Jose ", "Munoz", " LLC", " Trading", "de ", "Mr. "),
     *("since ", "May ", "seen ", "the ", "will ", "banks ", " co", "named "),
 ]
+LISTED_WORDS = sorted(
+    dictionary.GENERAL_WORDS.union(
+        dictionary.FRAUD_WORDS,
+        gazetteer.SURNAMES,
+        gazetteer.WELL_KNOWN_WORDS,
+        lexicon.SENTENCE_OPENERS,
+        vocabulary.IDENTIFIER_LABELS,
+        vocabulary.OTHER_ROLES,
+    )
+)
 texts = st.lists(st.sampled_from(FRAGMENTS) | st.text(max_size=3), max_size=30).map("".join)
 
 
@@ -111,12 +125,36 @@ def test_any_question_is_planned_or_refused(question):
 
 @settings(max_examples=500, deadline=None)
 @given(
-    st.from_regex(r"[a-z]{4,12}|[0-9]{1,20}|[0-9]{1,6}(-[0-9]{1,6}){1,4}", fullmatch=True)
+    st.from_regex(r"[A-Z]?[a-z]{4,17}|[0-9]{1,20}|[0-9]{1,6}(-[0-9]{1,6}){1,4}", fullmatch=True)
+    | st.from_regex(r"\$[0-9]{1,3}(,[0-9]{3})?\.[0-9]{2}", fullmatch=True)
+    | st.sampled_from(LISTED_WORDS)
+    | st.sampled_from(LISTED_WORDS).map(str.title)
     | st.sampled_from(["never", "three", "approx", "filed", "social", "because", "facade"]),
     st.sampled_from(["", ".", ","]),
 )
 def test_direct_chunk_analysis_equals_tokenization(text, ending):
-    assert analyze_chunk((text + ending).encode()) == tokenize_chunk((text + ending).encode())
+    chunk = (text + ending).encode()
+    assert analyze_chunk(chunk) == tokenize_chunk(chunk)
+    headers, terms, _ = ChunkCache().analyze_chunks(chunk, np.array([0]), np.array([len(chunk)]))
+    assert np.append(headers, terms).tobytes() == tokenize_chunk(chunk)
+
+
+def test_direct_planning_equals_general_planning():
+    generator = random.Random(0)
+    frequent_words = sorted(lexicon.FUNCTION_WORDS | vocabulary.BOILERPLATE)
+    codes = [f"{generator.choice('abewx')}{generator.randrange(10**5):05}" for _ in range(200)]
+    plain_count = 0
+    for _ in range(20_000):
+        pools = generator.choice([[codes], [frequent_words], *[[frequent_words, LISTED_WORDS]] * 6])
+        question = " ".join(
+            generator.choice(generator.choice(pools)) + generator.choice([*[""] * 9, ",", ".", "?"])
+            for _ in range(generator.randint(1, 7))
+        )
+        question = generator.choice([question, question.capitalize()])
+        if read_plain_question(question):
+            plain_count += 1
+            assert plan_question(question) == plan_any_question(question), question
+    assert plain_count > 5000
 
 
 def test_terms_are_unchanged_by_cache_growth_and_eviction():

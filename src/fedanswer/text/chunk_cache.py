@@ -10,8 +10,9 @@ from collections.abc import Iterable
 import numpy as np
 from numpy.typing import NDArray
 
-from fedanswer.text.records import DIGIT_COUNT, analyze_chunk
-from fedanswer.text.terms import TERM_BIT
+from fedanswer.text.records import CLAUSE_END, DIGIT_COUNT, FLAGGED_WORDS, TERMINATOR, analyze_chunk
+from fedanswer.text.terms import TERM_BIT, hash_plain_words
+from fedanswer.text.tokens import MAX_GROUP_LENGTH
 
 Indices = NDArray[np.int64]
 Values = NDArray[np.uint64]
@@ -38,6 +39,24 @@ def decode_records(records: Iterable[bytes]) -> tuple[Values, Indices, Values]:
     is_header = values < TERM_BIT
     positions = np.flatnonzero(is_header)
     return values[positions], np.diff(positions, append=len(values)) - 1, values[~is_header]
+
+
+def _analyze_words(keys: Values, lengths: Indices) -> tuple[NDArray[np.bool_], Values]:
+    """Return which `keys` are plain lower-case words, and the header and term of each of those.
+
+    The result equals `analyze_chunk`'s. Most new chunks are such words until the table is warm.
+    """
+    data = keys.view(np.uint8)
+    endings = data[np.arange(len(data)), np.minimum(lengths, KEY_BYTES) - 1]
+    headers = (endings == ord(".")) * TERMINATOR + (endings == ord(",")) * CLAUSE_END
+    is_letter = data - np.uint8(ord("a")) < 26
+    letter_counts = is_letter.argmin(axis=1)
+    is_word = (letter_counts == lengths - (headers != 0)) & (letter_counts >= MAX_GROUP_LENGTH)
+    words = np.where(is_letter[is_word], data[is_word], ord(" ")).tobytes().decode().split()
+    terms = np.fromiter(hash_plain_words(words), np.uint64, len(words))
+    values = np.column_stack([headers[is_word].astype(np.uint64), terms])
+    is_word[is_word] = is_plain = ~np.fromiter(map(FLAGGED_WORDS.__contains__, words), np.bool_)
+    return is_word, values[is_plain]
 
 
 class _RecordDictionary(dict[bytes, bytes]):
@@ -74,6 +93,10 @@ class ChunkCache:
             rows, misses = self._probe_rows(keys, 0)
             rows[misses], second_misses = self._probe_rows(keys.take(misses, axis=0), 1)
             misses = misses[second_misses]
+            is_word, values = _analyze_words(keys.take(misses, axis=0), (ends - starts)[misses])
+            words, misses = misses[is_word], misses[~is_word]
+            rows[words] = np.column_stack([keys.take(words, axis=0), values])
+            self._insert_rows(rows.take(words, axis=0))
             slices = map(slice, starts[misses].tolist(), ends[misses].tolist())
             records = map(self._dictionary.__getitem__, map(text.__getitem__, slices))
             headers, term_counts, terms = decode_records(records)

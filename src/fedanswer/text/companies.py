@@ -6,7 +6,7 @@ from fedanswer.text import gazetteer, vocabulary
 from fedanswer.text.dictionary import parse_words
 from fedanswer.text.name_finder import MAX_NAME_TOKENS, REQUEST_PREFIXES, NameFinder
 from fedanswer.text.name_variants import get_company_phrases, get_name_parts
-from fedanswer.text.question import Mention, Question
+from fedanswer.text.question import Mention, Question, collect_mentions
 from fedanswer.text.vocabulary import WordClass, classify_word
 
 _LEGAL_FORMS = gazetteer.LEGAL_FORMS | {*gazetteer.LEGAL_FORM_SYNONYMS, "co"}
@@ -20,7 +20,7 @@ _VERBS = REQUEST_PREFIXES | parse_words(
 
 def find_companies(question: Question, used: set[int]) -> list[Mention]:
     """Return the companies among the tokens of `question` whose indices are not in `used`."""
-    return list(_CompanyFinder(question, used).find_companies())
+    return collect_mentions(_CompanyFinder(question, used).find_companies())
 
 
 class _CompanyFinder(NameFinder):
@@ -86,7 +86,13 @@ class _CompanyFinder(NameFinder):
         # Members often omit the legal form, so it is required only after one ordinary word.
         needs_form = len(parts) == 1 and self.classes[first] != WordClass.UNLISTED
         phrases = get_company_phrases(question, first, end, keys[end] if needs_form else "")
-        if end - first > 2 and (keys[first].isdigit() or self._may_be_verb(first, end)):
+        is_divisible = end - first > 2 or (
+            end - first == 2
+            and has_legal_form
+            and self.classes[first + 1] == WordClass.UNLISTED
+            and keys[first + 1] not in COMPANY_ENDINGS
+        )
+        if is_divisible and (keys[first].isdigit() or self._may_be_verb(first, end)):
             phrases += get_company_phrases(question, first + 1, end, "")
         return Mention(first, last, phrases, max_topic_words)
 
@@ -146,7 +152,11 @@ class _CompanyFinder(NameFinder):
             return False
         if self.question.tokens[index].kind == "code":
             return self.question.get_separator(index)[-1:] in ("", " ", '"', "(")
-        if index in self.capitalized and not self.question.starts_sentence(index):
+        is_upper_case = (
+            self.question.tokens[index].text.isupper() and word_class > WordClass.BOILERPLATE
+        )
+        is_marked = index in self.capitalized or (is_upper_case and self.has_lower_case)
+        if is_marked and not self.question.starts_sentence(index):
             return True
         if word_class <= WordClass.LABEL or key in _VERBS:
             return False

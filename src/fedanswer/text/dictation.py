@@ -15,18 +15,27 @@ _NUMBERS = (
 )
 _ZERO_COUNTS = {"hundred": 2, "thousand": 3, "million": 6}
 _REPEAT_COUNTS = {"double": 2, "triple": 3, "treble": 3}
-_FILLERS = parse_words("ah dash er erm hyphen mm slash space uh uhh um umm")
+_FILLERS = parse_words("ah dash er erm hyphen mm slash sorry space uh uhh um umm")
 SCALE_WORDS = frozenset(_ZERO_COUNTS)
 DICTATION_WORDS = _FILLERS.union(_NUMBERS, _ZERO_COUNTS, _REPEAT_COUNTS).difference(DIGIT_WORDS)
 
 _SPELLED_LETTER = re.compile(r"\b([a-z]),? (?:as in|for) [a-z]+")
 _WORD = re.compile(r"\d+\.\d+|[^\W_]+")
+_COMMA_GROUPS = re.compile(
+    r"\d(?<![\w$.,]\d)(?<!\d, \d)(?<!ending \d)(?<! in \d)"
+    r"(?:\d\d, \d{2,3}|\d{3}, \d{4}, \d{4}), \d{4}(?!\w|, \d{3})"
+)
 _SCALED_NUMBER = re.compile(r"(?<=\d) (?:(m)illion|thousand)\b", re.IGNORECASE)
 
 
 def abbreviate_scales(text: str) -> str:
     """Return `text` with "1.25 million" as "1.25m", which is one token."""
     return _SCALED_NUMBER.sub(lambda match: "m" if match[1] else "k", text)
+
+
+def join_dictated_groups(text: str) -> str:
+    """Return `text` without the commas in a card, telephone or SSN such as "415, 555, 0134"."""
+    return _COMMA_GROUPS.sub(lambda match: match[0].replace(",", ""), text)
 
 
 def _list_words(text: str) -> list[str]:

@@ -7,53 +7,68 @@ from fedanswer.text.dictionary import parse_words
 
 # A change to the lists of personal names requires a new ANALYZER_VERSION. These are never stemmed.
 GIVEN_NAMES = parse_words(
-    """aaliyah aaron abdul abdullah abigail abraham adam ade adebayo adrian adriana agnes agnieszka
-    ahmad ahmed aiden aisha akira alan albert alberto alejandra alejandro aleksander aleksandr alex
-    alexander alexandra alexei alexis alfonso alfred ali alice alicia alison allison alvaro alyssa
-    amanda amara amelia amina amir amit amy ana ananya anders andre andrea andreas andrei andres
-    andrew andy angela anh anil anita anjali ann anna anne anthony antoine anton antonio anya arjun
-    arthur arturo asha ashley astrid ayse barbara beatriz ben benjamin bernard beth betty beverly
-    bianca bilal bjorn bob bogdan bonnie boris bradley brandon brenda brian brittany brittney bruce
-    bruno bryan caleb camila camille carl carla carlos carmen carol caroline carolyn catherine
-    cecilia cesar chad charles charlie cheryl chiara chidi chinedu chioma chloe chris christian
-    christina christine christopher cindy claire clara claudia cody colin connor craig cristina
-    curtis cynthia dan dana daniel daniela danielle darius darnell dave david deborah debra deepak
-    denise dennis derek deshawn diana diane diego dimitri dmitri dmitry dolores dominic donald donna
-    doris dorothy douglas dustin dylan eduardo edward ekaterina elaine eleanor elena eleni elias
-    elijah elise elizabeth ellen elodie emeka emil emilia emilio emily emma emmanuel emre enrique
-    eric erica erik erika erin ernesto esteban esther ethan eugene eva evan evelyn farah farid
-    fatima fatma felipe felix fernanda fernando fiona frances francesca francesco francis francisco
-    francois francoise fred frederick gabriel gabriela gabrielle gary george gerald gina giovanni
-    giulia giuseppe gloria gordon greg gregory greta guadalupe guillermo gustavo hailey hamid hana
-    hannah hans harold harry hassan heather hector helen helena helene henri henrik henry hiroshi
-    holly howard hugo hussein ian ibrahim igor imani imran ines ingrid irene irina isaac isabel
-    isabella isabelle ivan jack jacob jacqueline jacques jaime jakub jamal james jamie jane janet
-    janice jared jasmine jason javier jean jeff jeffrey jenna jennifer jenny jeremy jerome jerry
-    jesse jessica jesus jill jim jimmy jin jing jiri joan joanna joao joaquin joe joel johan johann
-    john johnny jon jonas jonathan jorge jose josef joseph josh joshua joyce juan juana judith judy
-    julia julian julie julio jurgen justin karen karim karl katarzyna kate katherine kathleen
-    kathryn kathy katie kayla kayleigh keisha keith kelly ken kenji kenneth kevin khalid kim
-    kimberly klaus kofi kristen kristin krzysztof kwame kyle lakshmi larry lars latoya laura lauren
-    lawrence layla leah leila lena leo leon leonard leslie leticia liam lin linda lindsay linh lisa
-    lorenzo lori louis louise luca lucas lucia lucy luis luisa lukas lukasz luke lydia madison
-    magdalena mahmoud malik manuel marc marcel marco marcos marcus marek margaret maria mariam
-    mariana marie marilyn marina mario marta martha martin marvin mary maryam mateo matt matteo
-    matthew maya megan mehmet mei melanie melissa mia michael michel michelle miguel mike mikhail
-    ming minh miriam mohamed mohammad mohammed monica muhammad mustafa nadia nancy naomi natalia
-    natalie natasha nathan neha neil ngozi niamh nicholas nick nicolas nicole nikolai nina noah noor
-    nora norma oksana oleg olga oliver olivia olu oluwaseun omar oscar owen pablo pamela paolo
-    patricia patrick paul paula paulo pavel pedro peter petra philip philippe phillip pierre piotr
-    pooja priya rachel rafael rahul raj rajesh ralph ramon randy raquel rashid raul ravi raymond
-    rebecca regina rene renee reza ricardo richard rick ricky rita robert roberto rodney rodrigo
-    roger rohan ronald rosa roy ruben russell ruth ryan sabine salma sam samantha samir samira
-    samuel sandra sanjay sara sarah scott sean sebastian sergei sergio seth shane shannon sharon
-    shawn sheila shirley silvia simon simone siobhan sofia sonia sophia sophie soren stacy stanley
-    stefan stephanie stephen steve steven sunil sunita suresh susan sven svetlana tamara tammy tanya
-    tara tariq tatiana teresa terry theodore theresa thi thiago thomas tiffany tim timothy tina todd
-    tom tomas tomasz tony tracy travis trevor troy tunde tyler tyrone ursula valentina valerie
-    vanessa vera veronica victor victoria vijay vikram viktor vincent vivian vladimir walter wanda
-    wayne wei wendy william willie wojciech xavier xiao ximena yan yasmin ying yolanda yosef youssef
-    yuki yuri yusuf yvonne zachary zainab zara zoe zoltan"""
+    """aaliyah aaron abdul abdullah abigail abraham adam ade adebayo adrian adriana adrienne agnes
+    agnieszka ahmad ahmed aiden aisha akira alan albert alberto alejandra alejandro aleksander
+    aleksandr alex alexander alexandra alexei alexis alfonso alfred alfredo ali alice alicia alison
+    allison alma alvaro alvin alyssa amanda amara amelia amina amir amit amy ana ananya anders andre
+    andrea andreas andreea andrei andres andrew andy angela angelica angie anh anil anita anjali ann
+    anna anne annette annie anthony antoine anton antonia antonio anya ariana arjun arlene armando
+    arnold arthur arturo asha ashley astrid audrey ava ayse barbara barry beatrice beatriz becky
+    belinda ben benjamin bernard bernice bertha beth bethany betty beverly bianca bilal billy bjorn
+    blake bob bobby bogdan bonnie boris brad bradley brandi brandon brenda brent brett brian brianna
+    bridget brittany brittney brooke bruce bruno bryan bryce byron caitlin caleb calvin cameron
+    camila camille candace carl carla carlos carmen carol carole caroline carolyn casey cassandra
+    catherine cathy cecil cecilia cedric cesar chad charlene charles charlie charlotte chelsea
+    cheryl chester chiara chidi chinedu chioma chloe chris christian christina christine christopher
+    christy cindy claire clara clarence claudia clayton clifford clinton clyde cody colin colleen
+    connie connor corey courtney craig cristina curtis cynthia damian damon dan dana daniel daniela
+    danielle danny darius darlene darnell darrell darren darryl dave david debbie deborah debra
+    deepak denise dennis derek derrick deshawn desmond devin diana diane diego dimitri dmitri dmitry
+    dolores dominic dominique donald donna doris dorothy douglas duane dustin dwayne dwight dylan
+    eddie edgar edith edna eduardo edward edwin eileen ekaterina elaine eleanor elena eleni elias
+    elijah elise elizabeth ella ellen elmer elodie emeka emil emilia emilio emily emma emmanuel emre
+    enrique eric erica erik erika erin ernest ernesto esteban esther ethan ethel eugene eva evan
+    evelyn farah farid fatima fatma felicia felipe felix fernanda fernando fiona floyd frances
+    francesca francesco francis francisco francois francoise franklin fred frederick gabriel
+    gabriela gabrielle gail garrett gary gavin george gerald geraldine gilbert gina giovanni giulia
+    giuseppe gladys glen glenda glenn gloria gordon greg gregory greta guadalupe guillermo gustavo
+    gwendolyn hailey hamid hana hannah hans harold harry harvey hassan heather hector helen helena
+    helene henri henrik henry herbert herman hiroshi holly howard hugo hussein ian ibrahim igor
+    imani imran ines ingrid irene irina isaac isabel isabella isabelle isaiah ivan jack jackie jacob
+    jacqueline jacques jaime jakub jamal james jamie jane janet janice jared jasmine jason javier
+    jean jeanette jeff jeffrey jenna jennifer jenny jeremy jermaine jerome jerry jesse jessica jesus
+    jill jim jimmy jin jing jiri joan joann joanna joanne joao joaquin jody joe joel johan johann
+    john johnny jon jonas jonathan jorge jose josef joseph josephine josh joshua joyce juan juana
+    juanita judith judy julia julian julie julio jurgen justin kaitlyn kara karen karim karl
+    katarzyna kate katelyn katherine kathleen kathryn kathy katie katrina kayla kayleigh keisha
+    keith kelly kelsey ken kendra kenji kenneth kenny kevin khalid kim kimberly klaus kofi kristen
+    kristin kristina krystal krzysztof kurt kwame kyle lakshmi lamar larry lars latoya laura lauren
+    laurie lawrence layla leah leila lena leo leon leonard leroy leslie leticia liam lillian lin
+    linda lindsay lindsey linh lisa lloyd logan lois lorenzo loretta lori lorraine louis louise luca
+    lucas lucia lucille lucy luis luisa luiz lukas lukasz luke lydia lynn mackenzie madeline madison
+    magdalena mahmoud malcolm malik manuel marc marcel marcia marco marcos marcus marek margaret
+    maria mariam mariana marie marilyn marina mario marion marisol marjorie marlene marsha marta
+    martha martin marvin mary maryam mateo matt matteo matthew maureen maurice maya megan mehmet mei
+    melanie melinda melissa melvin meredith mia michael michel michelle miguel mike mikhail mildred
+    milton ming minh miranda miriam mohamed mohammad mohammed molly monica monique muhammad mustafa
+    myrtle nadia nancy naomi natalia natalie natasha nathan nathaniel neha neil ngozi niamh nicholas
+    nick nicolas nicole nikolai nina noah noor nora norma norman oksana oleg olga oliver olivia olu
+    oluwaseun omar oscar owen pablo paige pamela paolo patricia patrick paul paula pauline paulo
+    pavel pedro peggy peter petra philip philippe phillip phyllis pierre piotr pooja priscilla priya
+    rachel rafael rahul raj rajesh ralph ramon ramona randall randy raquel rashid raul ravi raymond
+    rebecca regina reginald rene renee reza rhonda ricardo richard rick ricky rita robert roberta
+    roberto roderick rodney rodrigo roger rohan roland ronald ronnie rosa rosemary roxanne roy ruben
+    russell ruth ryan sabine sabrina sally salma sam samantha samir samira samuel sandra sanjay sara
+    sarah savannah scott sean sebastian sergei sergio seth shane shannon sharon shawn sheila shelby
+    shelly sherry shirley silvia simon simone siobhan sofia sonia sonya sophia sophie soren stacey
+    stacy stanley stefan stella stephanie stephen steve steven sunil sunita suresh susan suzanne
+    sven svetlana sylvia tabitha tamara tamika tammy tanya tara tariq tatiana ted teresa terrence
+    terri terry thelma theodore theresa thi thiago thomas tiffany tim timothy tina todd tom tomas
+    tomasz tommy toni tony tonya tracy travis trevor trey tristan troy tunde tyler tyrone ursula
+    valentina valerie vanessa vera vernon veronica vicki vickie victor victoria vijay vikram viktor
+    vincent vivian vladimir walter wanda wayne wei wendy wesley whitney william willie wilma
+    wojciech wyatt xavier xiao ximena yan yasmin ying yolanda yosef youssef yuki yuri yusuf yvette
+    yvonne zachary zainab zara zoe zoltan"""
 )
 SURNAMES = parse_words(
     """adeyemi aguilar allen alvarez anderson armstrong bailey baker barnes becker bell bennett boyd
@@ -85,14 +100,14 @@ AMBIGUOUS_GIVEN_NAMES = parse_words(
     will"""
 )
 AMBIGUOUS_SURNAMES = parse_words(
-    """ball bank banks banning bass berry best bird bishop black block blue bond booth branch
-    bridges bush call cannon case cash chase church cook cross day do downs drake east english
-    farmer field fields fine flowers french frost gates glass gold golden good grant green hall hand
-    hardy he head hood hope house hunt jordan key lake lamb land lane law little long love low marks
-    may miles moon moss noble north pace page park parks pastor pope post power powers price read
-    rice rich rush sales sharp short small snow so south springs still stone street strong summers
-    swift wade wall walls ward washington waters watts weeks wells west white winter winters wise
-    wolf wood york young"""
+    """ball bank banks banning bass battle berry best bird bishop black block blue bond booth branch
+    bridges browning bush call cannon case cash chase church cook cross day do downs drake east
+    english farmer field fields fine flowers frank french frost gates glass gold golden good grant
+    green hall hand hardy he head holiday hood hope house hunt jordan justice key lake lamb land
+    lane law little long love low marks masters may miles moon moss noble north pace page park parks
+    pastor pope post power powers price read rice rich rivers rush sales sellers sharp shields short
+    small snow so south spears springs still stone story street strong summers swift wade wall walls
+    ward washington waters watts weeks wells west white winter winters wise wolf wood york young"""
 )
 AMBIGUOUS_NAMES = AMBIGUOUS_GIVEN_NAMES | AMBIGUOUS_SURNAMES
 NAME_PARTICLES = parse_words(
@@ -120,15 +135,16 @@ BRAND_WORDS = parse_words(
 )
 # Words that end a company's name, and are otherwise ordinary.
 COMPANY_WORDS = parse_words(
-    """advisors advisory associates autos bakery boutique bros brothers builders capital catering
-    cleaners commodities construction consultancy consultants consulting contracting contractors
-    detailing distribution distributors electronics energy enterprise enterprises export exports
-    finance financial flooring foods foundation freight global group haulage holding holdings import
-    imports industries international investments jewelers labs landscaping leasing logistics
-    management manufacturing marketing masonry media motors movers outfitters partners paving
-    plumbing properties realty remodeling rentals repair resources roofing salon services shipping
-    solutions sons staffing studios supplies supply systems technologies textiles towing traders
-    trading transport trucking trust ventures wholesale"""
+    """advisors advisory associates autos bakery boutique brokerage brokers bros brothers builders
+    capital catering cleaners commodities construction consultancy consultants consulting
+    contracting contractors detailing distribution distributors electronics energy enterprise
+    enterprises export exports finance financial flooring foods foundation freight global group
+    haulage holding holdings import imports industries international investments jewelers jewelry
+    labs landscaping leasing logistics management manufacturing marketing masonry media ministries
+    motors movers outfitters partners paving plumbing properties realty remodeling rentals repair
+    resources roofing salon services shipping solutions sons staffing studios supplies supply
+    systems technologies textiles towing traders trading transport trucking trust ventures
+    wholesale"""
 )
 # Words that end the name of a public body, a location or an event.
 PUBLIC_NAME_WORDS = parse_words(
@@ -163,5 +179,9 @@ WELL_KNOWN_WORDS = PLACE_WORDS | parse_words(
     usdc usdt usps venmo verizon walgreens walmart wechat whatsapp xfinity yahoo youtube zoom"""
 )
 WELL_KNOWN_NAMES = frozenset(
-    ["best buy", "capital one", "clearing house", "green dot", "navy federal", "super bowl"]
+    name.replace("-", " ")
+    for name in parse_words(
+        """apple-cash best-buy capital-one cash-app clearing-house fannie-mae freddie-mac green-dot
+        money-gram navy-federal super-bowl western-union"""
+    )
 )

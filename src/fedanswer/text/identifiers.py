@@ -10,7 +10,16 @@ from collections.abc import Sequence
 from fedanswer.text import lexicon, vocabulary
 from fedanswer.text.number_boundaries import is_year, split_numbers
 from fedanswer.text.phones import get_searched_phone_keys, has_plus_prefix
-from fedanswer.text.question import ALWAYS, NEVER, PROBABLE, Mention, Phrase, Question, get_indices
+from fedanswer.text.question import (
+    ALWAYS,
+    NEVER,
+    PROBABLE,
+    Mention,
+    Phrase,
+    Question,
+    collect_mentions,
+    get_indices,
+)
 from fedanswer.text.street_addresses import find_street_addresses
 from fedanswer.text.terms import MIN_IDENTIFIER_LENGTH, is_positional, join_host
 from fedanswer.text.tokens import get_group_key
@@ -49,16 +58,16 @@ def find_identifiers(question: Question) -> list[Mention]:
             numeric.append(index)
         elif token.kind != "unspaced":
             mentions.append(_read_address(question, index))
-    words = {mention.first: mention for mention in mentions if mention}
+    words = collect_mentions(mentions)
     if not numeric:
-        return list(words.values())
-    numbers = list(find_street_addresses(question))
-    for first, last in split_numbers(question, numeric, get_indices(numbers)):
-        if mention := _read_amount(question, first, last) or _read_code(question, first, last):
-            numbers.append(mention)
-            for index in range(mention.first, mention.last):
-                words.pop(index, None)
-    return [*words.values(), *numbers]
+        return words
+    numbers = collect_mentions(find_street_addresses(question))
+    numbers += collect_mentions(
+        _read_amount(question, first, last) or _read_code(question, first, last)
+        for first, last in split_numbers(question, numeric, get_indices(numbers))
+    )
+    used = get_indices(numbers) if words else ()
+    return [word for word in words if word.first not in used] + numbers
 
 
 def _read_address(question: Question, index: int) -> Mention:
@@ -72,6 +81,8 @@ def _read_address(question: Question, index: int) -> Mention:
         and token.parts[-1] not in lexicon.TOP_LEVEL_DOMAINS
     ):
         phrases.append((join_host(token.key),))
+    elif token.kind == "url" and len(token.parts[-1]) >= 32:  # A wallet in a block explorer.
+        phrases.append((token.parts[-1],))
     is_brand = token.kind == "url" and _is_well_known_site(token.key)
     return Mention(index, index + 1, phrases, 0 if is_brand else ALWAYS)
 
@@ -120,15 +131,15 @@ def _read_amount(question: Question, first: int, last: int) -> Mention | None:
     while first < last and tokens[last - 1].kind == "word":
         last -= 1
     key = "".join(question.keys[first:last])
+    if not key.replace(".", "").isdigit():
+        return None
     has_currency = (
         question.get_separator(first).rstrip().endswith(_CURRENCY_SYMBOLS)
         or (len(key) < 8 and question.get_key(first - 1) in vocabulary.CURRENCY_WORDS)
         or (len(key) < 8 and question.get_key(last) in vocabulary.CURRENCY_WORDS)
         or (len(key) < 8 and question.get_separator(last).lstrip().startswith("€"))
     )
-    if not key.replace(".", "").isdigit() or not (
-        has_currency or tokens[last - 1].kind == "amount"
-    ):
+    if not has_currency and tokens[last - 1].kind != "amount":
         return None
     if tokens[first].text.lower() == "401k" and not has_currency:  # A retirement plan.
         return Mention(first, last, [(key,)], NEVER)
@@ -210,19 +221,8 @@ def _read_code(question: Question, first: int, last: int) -> Mention | None:
     if max_topic_words == NEVER:
         return None
     phrases = _get_code_phrases(question, first, key, parts)
-    # Letters beside a long code may be a label ("ACCT-", "HSBC ") that other members omit.
-    numeric = [index for index in range(len(keys)) if not keys[index].isalpha()]
-    core = "".join(keys[numeric[0] : numeric[-1] + 1])
-    if len(key) > len(core) >= 8 and question.get_separator(first + numeric[0]) != "/":
-        phrases += _get_code_phrases(question, first + numeric[0], core, [])
-    if len(keys) > 1 and len(longest := max(keys, key=len)) > 24:  # "TRC20:" and a wallet
-        phrases.append((longest,))
-    if numeric[0] > 1 and len(key) - len(keys[0]) > MIN_IDENTIFIER_LENGTH:  # "NIE Y 0106064 Q"
-        phrases.append((key[len(keys[0]) :],))
-    if numeric[-1] < len(keys) - 2 and len(key) - len(keys[-1]) > MIN_IDENTIFIER_LENGTH:
-        phrases.append((key[: -len(keys[-1])],))
-    if parts[0] in IDENTIFIER_LABELS and len(key) - len(parts[0]) > MIN_IDENTIFIER_LENGTH:
-        phrases.append((key.removeprefix(parts[0]),))
+    if len(parts) > 1:
+        phrases += _get_shorter_phrases(question, first, keys, parts[0])
     # Conversely, a short word beside a spaced code may be part of it.
     is_spaced_code = len(keys) > 1 and not key.isdigit()
     before, after = question.get_key(first - 1), question.get_key(last)
@@ -235,6 +235,27 @@ def _read_code(question: Question, first: int, last: int) -> Mention | None:
     elif after.isdigit() and len(key + after) <= 20 and question.get_separator(last) == " ":
         phrases.append((key + after,))  # Two numbers may be the halves of one.
     return Mention(first, last, phrases, max_topic_words)
+
+
+def _get_shorter_phrases(
+    question: Question, first: int, keys: list[str], prefix: str
+) -> list[Phrase]:
+    """Return the groups `keys` without a label at either end, which other members may omit."""
+    key, phrases = "".join(keys), []
+    numeric = [index for index in range(len(keys)) if not keys[index].isalpha()]
+    core = "".join(keys[numeric[0] : numeric[-1] + 1])  # Without "ACCT-" or "HSBC ".
+    separator = question.get_separator(first + numeric[0])
+    if len(key) > len(core) >= 8 - (separator == "#") and separator != "/":
+        phrases += _get_code_phrases(question, first + numeric[0], core, [])
+    shorter_keys = [group for group in keys if len(group) > 24]  # A wallet after "TRC20:".
+    is_ordinal = len(keys) == 2 and len(keys[0]) == 1 and len(keys[1]) >= 8  # "tier 1 48392017"
+    if numeric[0] > 1 or (is_ordinal and first and question.words[first - 1].is_topic):
+        shorter_keys.append("".join(keys[1:]))  # "NIE Y 0106064 Q"
+    if numeric[-1] < len(keys) - 2:
+        shorter_keys.append("".join(keys[:-1]))
+    if prefix in IDENTIFIER_LABELS:
+        shorter_keys.append(key.removeprefix(prefix))
+    return phrases + [(other,) for other in shorter_keys if len(other) > MIN_IDENTIFIER_LENGTH]
 
 
 def _rate_code(question: Question, first: int, key: str, parts: list[str]) -> int:

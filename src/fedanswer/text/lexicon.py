@@ -42,10 +42,10 @@ SENTENCE_OPENERS = (FUNCTION_WORDS - {"may", "will", "do", "so"}) | parse_words(
 )
 HONORIFICS = parse_words("mr mrs ms mx dr prof messrs mme mlle sra srta")
 ABBREVIATIONS = parse_words(
-    """acc acct addr al amt approx apr apt assn attn aug ave bal blvd bros ca capt cf co col corp
-    cust dec dept det esq est etc ext feb fig figs ft gen gov inc intl jan jr jul jun lt ltd mar mfg
-    mt no nos nov nr num oct ph pp pty rd ref rep rev rm sen sep sept sgt sr st ste susp tel txn viz
-    vol vs"""
+    """acc acct addr al amt approx apr apt assn attn aug ave bal bene benef blvd bros ca capt cf co
+    col corp cust dec dept det esq est etc ext feb fig figs ft gen gov inc intl jan jr jul jun lt
+    ltd mar mbr mfg mt no nos nov nr num oct orig ph pmt pp pty pymt rd ref rep rev rm sen sep sept
+    sgt sr st ste susp tel txn viz vol vs xfer"""
 )
 DIGIT_WORDS = {"oh": "0"} | {
     word: str(digit)
@@ -92,12 +92,12 @@ def stem_word(word: str) -> str:
 
 
 FRAUD_STEMS = frozenset(map(stem_word, FRAUD_WORDS))
-_COMMON_STEMS = FRAUD_STEMS | frozenset(map(stem_word, GENERAL_WORDS | FUNCTION_WORDS))
+COMMON_STEMS = FRAUD_STEMS | frozenset(map(stem_word, GENERAL_WORDS | FUNCTION_WORDS))
 
 
 def is_common_word(word: str) -> bool:
     """Return whether the folded `word` is a form of an ordinary English word."""
-    return stem_word(word) in _COMMON_STEMS
+    return stem_word(word) in COMMON_STEMS
 
 
 def is_ordinary_name(given: str, family: str) -> bool:

@@ -32,7 +32,7 @@ from fedanswer.text.vocabulary import WordClass
 
 MAX_LABEL_LENGTH = 100
 
-_NAME_CUES = NAMING_WORDS.union(
+NAME_CUES = NAMING_WORDS.union(
     gazetteer.AMBIGUOUS_GIVEN_NAMES - {"an"},
     gazetteer.BRAND_WORDS,
     gazetteer.GIVEN_NAMES,
@@ -41,6 +41,7 @@ _NAME_CUES = NAMING_WORDS.union(
     ["called"],
 )
 _CORRESPONDENCE_WORDS = parse_words("any gmbh inc llc llp ltd me my you")
+_HOLDER_VERBS = parse_words("blocked flagged has holds knows mentions reported saw")
 _FILE_NOUNS = frozenset(["alert", "case", "file", "ref", "reference", "ticket"])
 _LIST_SEPARATOR = re.compile(r"[,;/|&\n]|\b(?:or|and|plus)\b", re.IGNORECASE)
 
@@ -65,7 +66,9 @@ def _may_be_general_knowledge(question: Question) -> bool:
     if lexicon.FUNCTION_WORDS.isdisjoint(keys):
         return True
     is_personal = "i" in keys[:3] or not _CORRESPONDENCE_WORDS.isdisjoint(keys)  # Not "type I".
-    if is_personal or len(split_sentences(question.text)) > 1:
+    is_request = keys[0] == "who" and question.get_key(1) in _HOLDER_VERBS
+    is_request |= keys[-1] in _HOLDER_VERBS and question.text.endswith("ed?")
+    if is_personal or is_request or len(split_sentences(question.text)) > 1:
         return False
     return (
         question.text.endswith(".")
@@ -136,9 +139,13 @@ def _add_names(question: Question, mentions: list[Mention]) -> list[Mention]:
 
 
 def _may_be_label(question: Question, mention: Mention) -> bool:
-    """Return whether `mention` is like "codice fiscale": lower-case, and without a listed name."""
+    """Return whether `mention` has no listed name and is like "codice fiscale"."""
     keys = question.keys[mention.first : mention.last]
-    return question.get_text(mention.first, mention.last).islower() and _NAME_CUES.isdisjoint(keys)
+    words = question.words[mention.first : mention.last]
+    is_ordinary = all(word.word_class < WordClass.UNLISTED for word in words)
+    return (
+        is_ordinary or question.get_text(mention.first, mention.last).islower()
+    ) and NAME_CUES.isdisjoint(keys)
 
 
 def _may_be_in_name(question: Question, mention: Mention) -> bool:
@@ -155,7 +162,7 @@ def _is_own_reference(question: Question, mention: Mention) -> bool:
 
 def _has_name_evidence(question: Question, used: set[int]) -> bool:
     """Return False if the words outside `used` are lower-case ASCII, and unlisted ones isolated."""
-    if not question.text.isascii() or not _NAME_CUES.isdisjoint(question.keys):
+    if not question.text.isascii() or not NAME_CUES.isdisjoint(question.keys):
         return True
     unlisted, follows_unlisted = WordClass.UNLISTED, False
     for index, token in enumerate(question.tokens):

@@ -39,10 +39,11 @@ class NameFinder:
     def __init__(self, question: Question, used: set[int]) -> None:
         self.question = question
         self.keys = question.keys
+        self.is_general = not (question.is_investigative or INTERROGATIVES.isdisjoint(self.keys))
         self.classes = [word.word_class for word in question.words]
         self.available = {i for i, t in enumerate(question.tokens) if t.kind == "word"} - used
         texts = [token.text for token in question.tokens]
-        if texts and "-" in texts[0] and texts[0][1:].islower() and texts[0][0].isupper():
+        if texts and "-" in texts[0] and texts[0][1:].islower():
             self.available -= (
                 {0} if self.classes[0] == WordClass.COMMON else set()
             )  # "Double-check"
@@ -50,7 +51,8 @@ class NameFinder:
             i for i in self.available if texts[i][0].isupper() and not texts[i].isupper()
         }
         # In A Question Typed Like This, capitals are no evidence.
-        if any(map(str.islower, texts)):  # Adjacent upper-case words are marked, unlike acronyms.
+        self.has_lower_case = any(map(str.islower, texts))
+        if self.has_lower_case:  # Adjacent upper-case words are marked, unlike acronyms.
             upper_case = {i for i in self.available if len(texts[i]) > 3 and texts[i].isupper()}
             upper_case = {i for i in upper_case if question.words[i].is_topic}
             self.capitalized |= {i for i in upper_case if {i - 1, i + 1} & upper_case}
@@ -139,7 +141,7 @@ class NameFinder:
             and preceding != ["interested", "in"]
         ):
             return 0
-        if not question.is_investigative and not INTERROGATIVES.isdisjoint(self.keys):
+        if self.is_general:
             return int(is_certain or min(self.classes[first : first + 2]) >= WordClass.UNLISTED)
         if is_certain or (self._is_cued(first) and question.is_investigative):
             return ALWAYS

@@ -4,7 +4,7 @@ A name is a run of capitalized or unlisted words, so a company without a known e
 """
 
 from collections.abc import Iterator
-from itertools import pairwise
+from itertools import chain, pairwise
 
 from fedanswer.text import gazetteer
 from fedanswer.text.name_finder import (
@@ -17,7 +17,7 @@ from fedanswer.text.name_finder import (
     NameFinder,
 )
 from fedanswer.text.name_variants import get_name_parts, get_person_phrases
-from fedanswer.text.question import NEVER, Mention, Question
+from fedanswer.text.question import NEVER, Mention, Question, collect_mentions
 from fedanswer.text.vocabulary import WordClass
 
 _MAX_LOOKUP_TOKENS = 64
@@ -26,7 +26,7 @@ _MAX_LOOKUP_TOKENS = 64
 def find_names(question: Question, used: set[int]) -> list[Mention]:
     """Return the names among the tokens of `question` whose indices are not in `used`."""
     finder = _PersonFinder(question, used)
-    return [*finder.find_spaced_names(), *finder.find_unspaced_names()]
+    return collect_mentions(chain(finder.find_spaced_names(), finder.find_unspaced_names()))
 
 
 class _PersonFinder(NameFinder):
@@ -122,6 +122,8 @@ class _PersonFinder(NameFinder):
         if last != next_first or self.question.get_separator(last).strip(" ") != ",":
             return False
         left, right = self.classes[first:last], self.classes[next_first:next_last]
+        if len(left) == 2 and len(right) == 1 and self.keys[next_first] in PROBABLE_GIVEN_NAMES:
+            return True  # "Kim Anh, Dean": one given name alone is not an item of a list.
         if sum(key not in gazetteer.NAME_PARTICLES for key in self.keys[first:last]) <= 1:
             return (
                 len(right) == 1
@@ -153,6 +155,9 @@ class _PersonFinder(NameFinder):
         if has_comma or self._is_adjacent(first):
             previous = first - 1 - (self._is_adjacent(first - 1) and len(self.keys[first - 1]) == 1)
             key, word_class = self.keys[previous], self.classes[previous]
+            is_marked = has_comma or (
+                question.tokens[previous].text.isupper() and first in self.capitalized
+            )
             if (
                 (key in gazetteer.AMBIGUOUS_GIVEN_NAMES and question.tokens[previous].text != "an")
                 or (
@@ -163,7 +168,7 @@ class _PersonFinder(NameFinder):
                     )
                 )
                 or (previous in self.capitalized and question.get_key(previous - 1) in NAMING_WORDS)
-                or (is_given and has_comma and self._is_noun(previous))
+                or (is_given and is_marked and self._is_noun(previous))
                 or ({previous, first} <= self.capitalized and question.words[previous].is_topic)
             ):
                 return previous, last

@@ -25,6 +25,7 @@ _OTHER, _FUNCTION_WORD, _TOPIC_WORD, _REQUEST_WORD = "abcd"
 _MENTION_PART, _FILING_TRIGGER, _MENTION = "efg"
 _ONE_MENTION = f"(?:{_MENTION}|{_MENTION_PART}.?{_MENTION_PART})"
 _MENTION_SPAN = re.compile(f"{_ONE_MENTION}(?:.*{_ONE_MENTION})?")
+_PROSE_WORDS = lexicon.FUNCTION_WORDS | vocabulary.FOREIGN_FUNCTION_WORDS | {"xxxx"}
 _MENTION_WORDS = gazetteer.LEGAL_FORMS | {"dot", "named"}
 
 # Each match of _REQUEST contains one of these words.
@@ -76,6 +77,9 @@ class Narrative(NamedTuple):
 def parse_narrative(text: str) -> Narrative | None:
     """Return the parts of the normalized `text`, or None if it is short, a list or boilerplate."""
     if len(text.split(maxsplit=MIN_NARRATIVE_WORDS)) < MIN_NARRATIVE_WORDS:
+        return None
+    chunks = text.lower().split()
+    if sum(map(_PROSE_WORDS.__contains__, chunks)) * 32 < len(chunks):  # Far from `is_prose`.
         return None
     requests, details, all_classes = [], [], ""
     ranking_keys: list[str] = []

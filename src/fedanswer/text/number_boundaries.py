@@ -5,9 +5,10 @@ from collections.abc import Iterator
 
 from fedanswer.text import gazetteer, lexicon, vocabulary
 from fedanswer.text.dates import find_numeric_dates
+from fedanswer.text.phones import has_plus_prefix
 from fedanswer.text.question import Question
 from fedanswer.text.terms import MIN_IDENTIFIER_LENGTH
-from fedanswer.text.tokens import is_iban_prefix, split_runs
+from fedanswer.text.tokens import is_group, is_iban_prefix, split_runs
 from fedanswer.text.vocabulary import WordClass
 
 MAX_ALPHABETIC_GROUPS = 3
@@ -45,6 +46,9 @@ def split_numbers(
 ) -> Iterator[tuple[int, int]]:
     """Yield token ranges with at most one identifier or amount, no date and nothing `excluded`."""
     tokens = question.tokens
+    if len(numeric) == 1 and _is_isolated_number(question, numeric[0]):
+        yield numeric[0], numeric[0] + 1
+        return
     for span in find_numeric_dates(
         question.text, tokens[max(0, numeric[0] - 2)].start, tokens[numeric[-1]].end + 10
     ):
@@ -68,6 +72,18 @@ def split_numbers(
                 length += len(tokens[index].key)
         if first < last:
             yield first, last
+
+
+def _is_isolated_number(question: Question, index: int) -> bool:
+    """Return whether token `index` is unbroken digits that no neighbor can continue."""
+    tokens = question.tokens
+    if len(tokens[index].key) < MIN_IDENTIFIER_LENGTH or not tokens[index].text.isdigit():
+        return False
+    return all(
+        question.get_separator(max(index, neighbor)) == " " and not is_group(tokens[neighbor])
+        for neighbor in (index - 1, index + 1)
+        if 0 <= neighbor < len(tokens)
+    )
 
 
 def _starts_number(question: Question, first: int, index: int, length: int) -> bool:
@@ -103,8 +119,17 @@ def _is_prose_boundary(question: Question, index: int) -> bool:
     previous, token = question.tokens[index - 1 : index + 1]
     if separator[0] == ":" or _ORDINAL_OR_TIME.fullmatch(token.text):
         return True
+    if token.kind == previous.kind == "word":  # "Is JING XU one of yours?"
+        neighbors = previous.key, question.get_key(index + 1)
+        return token.key == "one" and lexicon.DIGIT_WORDS.keys().isdisjoint(neighbors)
     if token.kind == previous.kind:
-        return False
+        # Spaced punctuation is inside a number only between similar groups: "441 - 12 - 6789".
+        is_first = index < 2 or question.tokens[index - 2].kind != "code"
+        is_repeated = question.get_separator(index + 1) == separator and len(token.key) <= 6
+        is_short = len(previous.key) <= 2 and not has_plus_prefix(question.text, previous.start)
+        return (
+            separator in (" - ", " / ", " #", " * ") and is_first and is_short and not is_repeated
+        )
     position, step = (index, 1) if token.kind == "word" else (index - 1, -1)
     word = question.tokens[position]
     if word.key in lexicon.DIGIT_WORDS:  # "This one 48392017"

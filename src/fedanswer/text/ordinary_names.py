@@ -7,7 +7,7 @@ from fedanswer.text import gazetteer
 from fedanswer.text.dictionary import parse_words
 from fedanswer.text.name_finder import MAX_NAME_TOKENS, NameFinder
 from fedanswer.text.name_variants import get_company_phrases, get_name_parts, get_person_phrases
-from fedanswer.text.question import PROBABLE, Mention, Question
+from fedanswer.text.question import PROBABLE, Mention, Question, collect_mentions
 from fedanswer.text.vocabulary import WordClass
 
 # A capitalized phrase with one of these words names a kind of fraud, a product or a department.
@@ -51,7 +51,7 @@ class _OrdinaryNameFinder(NameFinder):
         for index in sorted(marked):
             first = runs.pop()[0] if runs and self._continues_run(*runs[-1], index) else index
             runs.append((first, index + 1))
-        return [mention for run in runs if (mention := self._read_name(*run))]
+        return collect_mentions(self._read_name(*run) for run in runs)
 
     def _find_brand(self, first: int) -> range:
         """Return the indices of an uncapitalized name like "sunrise pet care" at token `first`."""

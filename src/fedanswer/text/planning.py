@@ -1,10 +1,12 @@
 """Analysis of a question into the plan that silos search."""
 
 import re
+from bisect import bisect_left
 from collections.abc import Sequence
-from dataclasses import dataclass
 from datetime import date
 from functools import lru_cache
+
+import msgspec
 
 from fedanswer.errors import RefusalError
 from fedanswer.protocol.search import (
@@ -17,7 +19,7 @@ from fedanswer.protocol.search import (
 )
 from fedanswer.text import vocabulary
 from fedanswer.text.dates import extract_date_filters, has_period
-from fedanswer.text.dictation import abbreviate_scales
+from fedanswer.text.dictation import abbreviate_scales, join_dictated_groups
 from fedanswer.text.filing import remove_filing_statements
 from fedanswer.text.mentions import count_topic_words, get_label, select_mentions
 from fedanswer.text.narratives import Narrative, parse_narrative
@@ -27,6 +29,7 @@ from fedanswer.text.normalization import (
     join_spelled_addresses,
     normalize_text,
 )
+from fedanswer.text.plain_questions import read_plain_question
 from fedanswer.text.question import (
     PROBABLE,
     Mention,
@@ -56,11 +59,10 @@ _ADDRESS_CUE = re.compile(r" (?:dot |@ |at \w{1,10}\.\w)")
 _get_term = lru_cache(maxsize=1 << 15)(hash_key)
 
 Identifier = tuple[tuple[int, ...], ...]
-LabelledPhrases = tuple[str, list[Phrase]]
+Subject = tuple[Question, Mention]
 
 
-@dataclass(frozen=True, slots=True, repr=False)
-class PlannedQuestion:
+class PlannedQuestion(msgspec.Struct, frozen=True):
     """A question's `plan`, which silos receive, and what only the enclave knows about it.
 
     `identifier_labels` (as typed, masked) are parallel to `plan.identifiers`. `words` and
@@ -78,6 +80,9 @@ class PlannedQuestion:
     since: date | None
     until: date | None
 
+    def __repr__(self) -> str:
+        return "PlannedQuestion(...)"
+
 
 def plan_question(
     question: str, since: date | None = None, until: date | None = None, today: date | None = None
@@ -86,6 +91,15 @@ def plan_question(
 
     Raises RefusalError with code `invalid_question`, `question_too_long` or `too_many_identifiers`.
     """
+    if not (since and until and since > until) and (plain := read_plain_question(question)):
+        return _create_plan(question, plain[0], plain[1], since, until)
+    return plan_any_question(question, since, until, today)
+
+
+def plan_any_question(
+    question: str, since: date | None = None, until: date | None = None, today: date | None = None
+) -> PlannedQuestion:
+    """Plan `question` by the general path, whose result `plan_question` must equal."""
     text = _normalize_question(question)
     narrative = parse_narrative(text)
     request = _parse_text(narrative.request if narrative else remove_filing_statements(text))
@@ -94,10 +108,27 @@ def plan_question(
     if narrative:
         subjects, keys, is_optional = _read_narrative(narrative, request, mentions)
     else:
-        subjects = [(get_label(request, mention), mention.phrases) for mention in mentions]
+        subjects = [(request, mention) for mention in mentions]
         is_optional = bool(mentions) and all(mention.is_optional for mention in mentions)
         keys = _list_ranking_keys(request, [] if is_optional else mentions)
-    identifiers = _hash_identifiers(subjects)
+    is_narrative = narrative is not None
+    is_investigative = is_narrative or request.is_investigative
+    return _create_plan(
+        question, keys, is_investigative, since, until, subjects, is_optional, is_narrative
+    )
+
+
+def _create_plan(
+    question: str,
+    keys: list[str],
+    is_investigative: bool,
+    since: date | None,
+    until: date | None,
+    subjects: Sequence[Subject] = (),
+    is_optional: bool = False,
+    is_narrative: bool = False,
+) -> PlannedQuestion:
+    identifiers = _hash_identifiers(subjects) if subjects else {}
     capacity = TERM_CAPACITIES[-1] - sum([len(p) for phrases in identifiers for p in phrases])
     words, counts = _count_terms(keys, capacity)
     if not counts and not identifiers:
@@ -117,8 +148,8 @@ def plan_question(
         identifier_labels=tuple(identifiers.values()),
         words=words,
         term_counts=tuple(counts.values()),
-        is_narrative=narrative is not None,
-        is_investigative=narrative is not None or request.is_investigative,
+        is_narrative=is_narrative,
+        is_investigative=is_investigative,
         since=since,
         until=until,
     )
@@ -158,6 +189,8 @@ def _parse_text(text: str, is_narrative: bool = False) -> Question:
     if " million" in lower_case or " thousand" in lower_case:
         text = abbreviate_scales(text)
     text = text.replace(" w/ ", " with ")
+    if ", " in text:
+        text = join_dictated_groups(text)
     if " & " in text:
         text = join_initials(text)
     if not is_narrative and (
@@ -169,7 +202,7 @@ def _parse_text(text: str, is_narrative: bool = False) -> Question:
 
 def _read_narrative(
     narrative: Narrative, request: Question, requested: list[Mention]
-) -> tuple[list[LabelledPhrases], list[str], bool]:
+) -> tuple[list[Subject], list[str], bool]:
     """Return the identifiers and ranking keys of `narrative`, and whether the former are optional.
 
     They are required only if the request asks about one of them and not about the pattern.
@@ -184,7 +217,7 @@ def _read_narrative(
     used_keys: set[str] = set()
     for question, mentions in (details, described), (request, requested):
         for mention in mentions:
-            subjects.append((get_label(question, mention), mention.phrases))
+            subjects.append((question, mention))
             for token in question.tokens[mention.first : mention.last]:
                 used_keys.update(get_ranking_keys(token))
     is_lookup = narrative.asks_about_party or (bool(requested) and not narrative.asks_about_pattern)
@@ -223,23 +256,23 @@ def _requests_records(sentence: str, is_whole_question: bool) -> bool:
     return is_lookup and count_topic_words(question, mentions) <= (1 if mentions else 6)
 
 
-def _hash_identifiers(subjects: Sequence[LabelledPhrases]) -> dict[Identifier, str]:
+def _hash_identifiers(subjects: Sequence[Subject]) -> dict[Identifier, str]:
     """Return each distinct identifier's label. It keeps the alternatives that fit its share."""
-    distinct: dict[Phrase, LabelledPhrases] = {}
-    for label, phrases in subjects:
-        distinct.setdefault(phrases[0], (label, phrases))
+    distinct: dict[Phrase, Subject] = {}
+    for question, mention in subjects:
+        distinct.setdefault(mention.phrases[0], (question, mention))
     if len(distinct) > MAX_IDENTIFIERS:
         message = f"question has {len(distinct)} identifiers; the limit is {MAX_IDENTIFIERS}."
         raise RefusalError("too_many_identifiers", message)
     identifiers = {}
-    for label, phrases in distinct.values():
+    for question, mention in distinct.values():
         remaining = (TERM_CAPACITIES[-1] - MAX_IDENTIFIERS) // len(distinct)
         alternatives = []
-        for phrase in dict.fromkeys([phrases[0][:remaining], *phrases]):
+        for phrase in dict.fromkeys([mention.phrases[0][:remaining], *mention.phrases]):
             if 0 < len(phrase) <= remaining:
                 alternatives.append(hash_phrase(phrase))
                 remaining -= len(phrase)
-        identifiers[tuple(dict.fromkeys(alternatives))] = label
+        identifiers[tuple(dict.fromkeys(alternatives))] = get_label(question, mention)
     return identifiers
 
 
@@ -280,7 +313,7 @@ def _count_terms(keys: list[str], capacity: int) -> tuple[tuple[str, ...], dict[
 
 def _join_keywords(words: Sequence[str], term_count: int) -> str:
     """Return the sorted `words` that fit the plan's capacity. Sorting hides their syntax."""
-    capacity = next(capacity for capacity in TERM_CAPACITIES if term_count <= capacity)
+    capacity = TERM_CAPACITIES[bisect_left(TERM_CAPACITIES, term_count)]
     encoded = " ".join(words).encode()
     if len(encoded) > (limit := capacity * KEYWORD_BYTES_PER_TERM):
         words = encoded[: limit + 1].rpartition(b" ")[0].decode().split()

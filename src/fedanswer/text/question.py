@@ -3,10 +3,12 @@
 import re
 import sys
 from bisect import bisect_left
-from collections.abc import Sequence
+from collections.abc import Iterable, Sequence
 from dataclasses import dataclass
 from itertools import pairwise
 
+from fedanswer.errors import RefusalError
+from fedanswer.protocol.search import MAX_IDENTIFIERS
 from fedanswer.text import lexicon, vocabulary
 from fedanswer.text.gazetteer import NAME_PARTICLES
 from fedanswer.text.terms import get_bigrams
@@ -27,7 +29,7 @@ _FOREIGN_NAME = Word(WordClass.UNLISTED, is_fraud_word=False, is_topic=True)
 _REQUEST_PHRASE = re.compile(
     r"\b(?:any(?:thing)? similar|(?:any|which)(?: other)? member|(?:come|came|run|ran) across"
     r"|(?:am|are|'m|'re) (?:investigating|reviewing|seeing)|looking for|wh(?:o|ere) else"
-    r"|any (?:reports|history|intel|info|of you))",
+    r"|(?:come|shown|turned) up\?|any (?:reports|history|intel|info|of you))",
     re.IGNORECASE,
 )
 _SENTENCE_END = re.compile(r"[.!?]\S{0,2}\s|\n")
@@ -98,6 +100,21 @@ def get_indices(mentions: Sequence[Mention]) -> set[int]:
     return {index for mention in mentions for index in range(mention.first, mention.last)}
 
 
+def collect_mentions(mentions: Iterable[Mention | None]) -> list[Mention]:
+    """Return `mentions` without None. Refuse early once they are far over MAX_IDENTIFIERS."""
+    collected, certain = [], set()
+    for mention in filter(None, mentions):
+        collected.append(mention)
+        if mention.max_topic_words == ALWAYS:
+            certain.add(mention.phrases[0])
+            if len(certain) > 2 * MAX_IDENTIFIERS:
+                message = f"question has over {2 * MAX_IDENTIFIERS} identifiers"
+                raise RefusalError(
+                    "too_many_identifiers", f"{message}; the limit is {MAX_IDENTIFIERS}."
+                )
+    return collected
+
+
 def get_ranking_keys(token: Token) -> Sequence[str]:
     """Return the keys by which `token` ranks passages."""
     if token.kind == "unspaced":
@@ -130,9 +147,14 @@ def parse_question(text: str, is_narrative: bool = False) -> Question:
     is_investigative = (
         is_narrative
         or sum([word.investigative_weight for word in words]) >= 2
-        or bool(_REQUEST_PHRASE.search(text))
+        or has_request_phrase(text)
     )
     return Question(text, tokens, keys, words, is_narrative, is_english, is_investigative)
+
+
+def has_request_phrase(text: str) -> bool:
+    """Return whether `text` addresses the consortium with a phrase such as "who else"."""
+    return _REQUEST_PHRASE.search(text) is not None
 
 
 def classify_token(token: Token) -> Word:

@@ -8,7 +8,7 @@ from fedanswer.text.gazetteer import AMBIGUOUS_NAMES, BRAND_WORDS, COMPANY_WORDS
 from fedanswer.text.identifiers import get_letter_code_phrases
 from fedanswer.text.lexicon import FUNCTION_WORDS
 from fedanswer.text.name_finder import INTERROGATIVES, MAX_LOOKUP_TOPIC_WORDS, SIGN_OFFS
-from fedanswer.text.question import PROBABLE, Mention, Question
+from fedanswer.text.question import PROBABLE, Mention, Question, collect_mentions
 from fedanswer.text.vocabulary import WordClass
 
 MIN_WORD_LENGTH = 5
@@ -63,11 +63,11 @@ def find_random_words(question: Question, rare: list[int]) -> list[Mention]:
     names.difference_update(random)
     # In a longer description, such a word may be a typing error.
     is_optional = sum([word.is_topic for word in question.words]) > len(random) + 3
-    return [
+    return collect_mentions(
         _create_mention(question, index, max_topic_words, is_optional=is_optional)
         for index in random
         if not tokens[index].text.istitle() and names.isdisjoint((index - 1, index + 1))
-    ]
+    )
 
 
 def find_only_subject(question: Question, rare: list[int]) -> list[Mention]:

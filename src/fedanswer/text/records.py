@@ -11,7 +11,13 @@ from itertools import chain
 
 from fedanswer.text import filing, lexicon, masking
 from fedanswer.text.dictation import DICTATION_WORDS, SCALE_WORDS
-from fedanswer.text.gazetteer import AMBIGUOUS_GIVEN_NAMES, AMBIGUOUS_NAMES, GIVEN_NAMES
+from fedanswer.text.gazetteer import (
+    AMBIGUOUS_GIVEN_NAMES,
+    AMBIGUOUS_NAMES,
+    GIVEN_NAMES,
+    NAME_PARTICLES,
+    SURNAMES,
+)
 from fedanswer.text.normalization import MAIL_PROVIDERS, normalize_text
 from fedanswer.text.terms import AUXILIARY_BIT, get_code_keys, get_indexed_keys, hash_key
 from fedanswer.text.tokens import (
@@ -67,8 +73,11 @@ _WORD_FLAGS = (
 _EDGE_FLAGS = dict.fromkeys(AMBIGUOUS_NAMES, ORDINARY_NAME) | dict.fromkeys(
     AMBIGUOUS_GIVEN_NAMES, ORDINARY_NAME | ORDINARY_GIVEN_NAME
 )
-_PLAIN_CHUNK = re.compile(rb"(?:([a-z]{5,}+)|(\d{9,}+|\d{2,5}+(?:-\d{2,5}+)++))([.,]?)")
-_FLAGGED_WORDS = frozenset(_EDGE_FLAGS).union(
+_PLAIN_CHUNK = re.compile(
+    rb"(?:([A-Za-z][a-z]{4,}+)|(\d{9,}+|\d{2,5}+(?:-\d{2,5}+)++)"
+    rb"|\$([1-9]\d{0,2}(?:,\d{3})?\.\d\d))([.,]?)"
+)
+FLAGGED_WORDS = frozenset(_EDGE_FLAGS).union(
     *[words for words, _ in _WORD_FLAGS],
     lexicon.COMPOUNDS,
     lexicon.HONORIFICS,
@@ -78,6 +87,7 @@ _FLAGGED_WORDS = frozenset(_EDGE_FLAGS).union(
     masking.LABEL_WORDS,
     GIVEN_NAMES,
 )
+_NAME_WORDS = GIVEN_NAMES | SURNAMES | AMBIGUOUS_NAMES | NAME_PARTICLES
 _ENDING_FLAGS = {b"": 0, b".": TERMINATOR, b",": CLAUSE_END}
 _DIGITS_TO_NINES = bytes.maketrans(b"012345678", b"999999999")
 _pack_term = struct.Struct("<QQ").pack
@@ -149,6 +159,10 @@ def _get_flags(text: str, tokens: Sequence[Token]) -> int:
         if first.text[0].isupper():
             is_compound = len(first.parts) > 1 and first.text[1:].islower()  # "Co-owner"
             is_common = lexicon.is_common_word(first.parts[-1] if is_compound else first.key)
+            is_abbreviation = first.key in lexicon.ABBREVIATIONS or (
+                len(first.key) == 3 and first.text.isupper()  # "ORIG", "DOB"
+            )
+            is_common |= is_abbreviation and first.key not in _NAME_WORDS
             flags |= CAPITALIZED if is_common else CAPITALIZED | PROPER
             if first.key in lexicon.SENTENCE_OPENERS and suffix != ".":
                 flags |= OPENER
@@ -165,18 +179,27 @@ def _get_flags(text: str, tokens: Sequence[Token]) -> int:
 
 
 def analyze_chunk(chunk: bytes) -> bytes:
-    """Return the record of `chunk`, directly for the two kinds that most new chunks are."""
+    """Return the record of `chunk`, directly for the three kinds that most new chunks are."""
     match = _PLAIN_CHUNK.fullmatch(chunk)
     if match is None:
         return tokenize_chunk(chunk)
-    word, number, ending = match.groups()
+    word, number, amount, ending = match.groups()
     if word:
-        key = word.decode()
-        if key in _FLAGGED_WORDS:
+        key, header = word.decode().lower(), _ENDING_FLAGS[ending]
+        if key in FLAGGED_WORDS:
             return tokenize_chunk(chunk)
-        return _pack_term(_ENDING_FLAGS[ending], hash_key(key))
+        if not word.islower():
+            header |= CAPITALIZED if lexicon.is_common_word(key) else CAPITALIZED | PROPER
+            header |= OPENER * (key in lexicon.SENTENCE_OPENERS and ending != b".")
+            header |= GIVEN_NAME * (not ending and lexicon.may_be_given_name(key))
+        return _pack_term(header, hash_key(key))
+    if amount:
+        key = amount.replace(b",", b"").rstrip(b"0").removesuffix(b".").decode()
+        header = _ENDING_FLAGS[ending] or JOINS_RIGHT
+        return _pack_term(header | len(key.replace(".", "")), hash_key(key))
     key = number.replace(b"-", b"").decode()
-    if len(key) < 9 or len(get_code_keys(key, has_plus=False)) > 1:
+    # Nine or ten digits have no other key.
+    if len(key) < 9 or (len(key) > 10 and len(get_code_keys(key, has_plus=False)) > 1):
         return tokenize_chunk(chunk)
     return _pack_term(_get_number_header(chunk.translate(_DIGITS_TO_NINES)), hash_key(key))
 

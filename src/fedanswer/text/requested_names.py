@@ -10,13 +10,12 @@ from fedanswer.text import gazetteer
 from fedanswer.text.dictionary import parse_words
 from fedanswer.text.lexicon import is_ordinary_name
 from fedanswer.text.name_finder import (
-    INTERROGATIVES,
     PROBABLE_GIVEN_NAMES,
     PROBABLE_SURNAMES,
     NameFinder,
 )
 from fedanswer.text.name_variants import get_company_phrases, get_name_parts, get_person_phrases
-from fedanswer.text.question import Mention, Question
+from fedanswer.text.question import Mention, Question, collect_mentions
 from fedanswer.text.vocabulary import WordClass
 
 MAX_OBJECT_TOKENS = 5
@@ -34,24 +33,24 @@ def find_requested_names(question: Question, used: set[int]) -> list[Mention]:
     ]
     if len(members) < 2 or question.is_narrative:
         return []
-    return list(_RequestedNameFinder(question, used).find_mentions(members))
+    return collect_mentions(_RequestedNameFinder(question, used).find_mentions(members))
 
 
 class _RequestedNameFinder(NameFinder):
     def find_mentions(self, members: list[int]) -> Iterator[Mention]:
+        tokens = self.question.tokens
         runs: list[tuple[int, int]] = []
         for index in filter(self.available.__contains__, members):
             first, last = runs[-1] if runs else (-1, -1)
             is_inverted = first == index - 1 and self.question.get_separator(index) == ", "
-            if last == index and (self._is_adjacent(index) or is_inverted):
+            is_same_case = tokens[index].text.islower() == tokens[index - 1].text.islower()
+            if last == index and is_same_case and (self._is_adjacent(index) or is_inverted):
                 runs[-1] = (first, index + 1)
             else:
                 runs.append((index, index + 1))
         for first, last in runs:
             tokens = self.question.tokens[first:last]
             if not 2 <= last - first <= MAX_OBJECT_TOKENS:
-                continue
-            if len({token.text.islower() for token in tokens}) > 1:  # "call Nelnet"
                 continue
             if (
                 len(get_name_parts(tokens)) < 2
@@ -89,12 +88,18 @@ class _RequestedNameFinder(NameFinder):
             or len(keys) == len(self.keys) < 4
             or not gazetteer.AMBIGUOUS_NAMES.isdisjoint(keys)
         )
-        return min(max_topic_words, 2) if has_name and INTERROGATIVES.isdisjoint(self.keys) else 0
+        return min(max_topic_words, 2) if has_name and not self.is_general else 0
 
     def _is_person(self, first: int, last: int) -> bool:
         tokens = self.question.tokens[first:last]
         if not self.question.is_english and tokens[-1].text.islower():
             return False
+        if len(tokens) == 2 and self.classes[first + 1] >= WordClass.UNLISTED:  # "GAMBLE Forrest"
+            is_family_name = (
+                tokens[0].text.isupper() and not self.question.words[first].is_fraud_word
+            )
+            if is_family_name and len(tokens[0].key) > 3 and tokens[1].text.istitle():
+                return True
         has_given_name = tokens[0].key in PROBABLE_GIVEN_NAMES  # "destiny browning"
         ordinary = [
             token.key

@@ -32,7 +32,7 @@ from fedanswer.text.tokens import Token, scan_tokens
 
 MIN_DICTATED_DIGITS = 7
 
-_DICTATION_LINK = re.compile(rb" (?:(as in|(?<=\b[A-Z] )for) \w+|and then(?= ))")
+_DICTATION_LINK = re.compile(rb" (?:((?<!\d )as in|(?<=\b[A-Z] )for) \w+|and then(?= ))")
 
 
 def list_spanning_terms(
@@ -95,16 +95,24 @@ def _hash_dictation(text: str) -> Iterator[int]:
     return _hash_tokens(text, scan_tokens(text))
 
 
+def _mark_dictation_words(chunks: Chunks, is_last: Mask) -> Mask:
+    """Return for each chunk whether it is like "double", or in "K as in kilo" or "12 and then"."""
+    is_word = chunks.has_flag(records.DICTATION_WORD)
+    may_start = (chunks.ends - chunks.starts <= 2) & ~chunks.has_flag(records.STOP_WORD)
+    may_start |= chunks.has_flag(records.DIGIT_COUNT)
+    starts = np.flatnonzero((may_start & ~is_last)[:-1] & chunks.has_flag(records.STOP_WORD)[1:])
+    for index, offset in zip(starts.tolist(), chunks.ends[starts].tolist(), strict=True):
+        if match := _DICTATION_LINK.match(chunks.searchable, offset):
+            is_word[index + (not match[1]) : index + 1 + match[0].count(b" ")] = True
+    return is_word
+
+
 def find_dictations(
     chunks: Chunks, continues_run: Mask, sentence_offsets: Indices
 ) -> tuple[Indices, Indices]:
     """Return the chunk ranges of numbers that commas or words such as "double" interrupt."""
     is_last = _mark_sentence_ends(sentence_offsets)
-    is_word = chunks.has_flag(records.DICTATION_WORD)
-    for match in _DICTATION_LINK.finditer(chunks.searchable):
-        first, end = np.searchsorted(chunks.starts, match.span())
-        is_letter = bool(match[1]) and first > 0 and not is_last[first - 1]
-        is_word[first - is_letter : end] = True
+    is_word = _mark_dictation_words(chunks, is_last)
     members = np.flatnonzero(is_word | chunks.has_flag(records.DIGIT_COUNT))
     headers, is_word = chunks.headers[members], is_word[members]
     digit_counts = headers & records.DIGIT_COUNT

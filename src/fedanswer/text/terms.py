@@ -40,6 +40,12 @@ def hash_key(key: str) -> int:
     return xxh3_64_intdigest(key.encode()) & ~AUXILIARY_BIT | TERM_BIT
 
 
+def hash_plain_words(words: list[str]) -> list[int]:
+    """Return `hash_key` of each of the alphabetic `words`."""
+    hashes = map(xxh3_64_intdigest, map(str.encode, map(lexicon.stem_word, words)))
+    return [value & ~AUXILIARY_BIT | TERM_BIT for value in hashes]
+
+
 def hash_word(word: str) -> int:
     """Return the term of one word, in any case and with any accents."""
     return hash_key(fold_text(word))

@@ -99,7 +99,7 @@ def scan_tokens(text: str) -> list[Token]:
         elif kind == "amount":
             key = _get_amount_key(key)
         elif kind == "url":
-            parts = re.findall(r"[^\W_]+", key)
+            parts = re.findall(r"(?:0x(?=\w{32}))?([^\W_]+)", key)
             key = _get_url_key(key)
         elif kind == "ip":
             key = _get_ip_key(key)

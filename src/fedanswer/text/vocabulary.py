@@ -134,7 +134,7 @@ def classify_word(key: str) -> Word:
     stem = lexicon.stem_word(key)
     is_fraud_word = stem in lexicon.FRAUD_STEMS
     weight = 1 if stem in _POLYSEMOUS_STEMS else 2 * (is_fraud_word or key in _ADDRESSING_WORDS)
-    word_class = _get_word_class(key)
+    word_class = _get_word_class(key, stem)
     is_topic = word_class >= WordClass.COMMON and key not in CONVERSATIONAL_WORDS
     return Word(word_class, is_fraud_word, is_topic, weight)
 
@@ -145,7 +145,7 @@ def _is_false_inflection(key: str) -> bool:
     return key not in _LISTED_WORDS and (has_silent_e or key.endswith(("i", "ie", "is")))
 
 
-def _get_word_class(key: str) -> WordClass:
+def _get_word_class(key: str, stem: str) -> WordClass:
     if key in lexicon.FUNCTION_WORDS or _REDACTION.fullmatch(key):
         return WordClass.FUNCTION
     if key in BOILERPLATE:
@@ -158,7 +158,7 @@ def _get_word_class(key: str) -> WordClass:
         return WordClass.UNLISTED
     if key in gazetteer.WELL_KNOWN_WORDS:
         return WordClass.WELL_KNOWN
-    is_common = lexicon.is_common_word(key) or lexicon.stem_word(key) in _QUESTION_STEMS
+    is_common = stem in lexicon.COMMON_STEMS or stem in _QUESTION_STEMS
     if is_common and not _is_false_inflection(key):
         return WordClass.COMMON
     return WordClass.DERIVED if _DERIVATIONAL_SUFFIX.search(key[-12:]) else WordClass.UNLISTED
