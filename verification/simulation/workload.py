@@ -90,11 +90,14 @@ class Silo(ClientProcess):
             admission = self._quota.admit_batch(timestamp_s, [asker], TOP_K)
             if admission is None:
                 return
-            while not self._quota.is_reserved(admission):
-                yield 0.05
             yield random.uniform(0, 0.2)
             passage_count = random.choice([0, 1, TOP_K, TOP_K])
-            if self._quota.settle_batch(admission, [passage_count]):
+            refusals = self._quota.charge_batch(admission, [passage_count])
+            while not self._quota.is_reserved(admission):
+                yield 0.05
+            if random.random() < 0.1:  # The reply expired while it waited.
+                self._quota.refund_batch(admission)
+            elif refusals:
                 self.world.counters["limit_refusals"] += 1
             else:
                 account = self.sender.member, asker, get_day(timestamp_s)

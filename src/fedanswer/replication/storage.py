@@ -26,6 +26,9 @@ MIN_FRAME_WEIGHT_BYTES = 2048
 SNAPSHOT_AMORTIZATION = 16
 DIGIT_BITS = 8
 CACHED_NODE_COUNT = 256
+# A snapshot updates the trees of this share of the streams, and of those with a full leaf. It holds
+# the other positions itself, because updating every member's tree stalls commits for about 90 ms.
+TREE_UPDATE_SHARE = 1 / 16
 
 
 class Log(Protocol):
@@ -62,6 +65,7 @@ class _TreeNode(msgspec.Struct, array_like=True, tag=2):
 class _Snapshot(_Metadata, tag=3):
     roots: dict[bytes, int]
     extents: list[Extent]
+    recent_positions: dict[bytes, dict[int, int]]
 
 
 _Frame = Record | _Metadata | _TreeNode | _Snapshot
@@ -143,22 +147,27 @@ class Storage:
         return None
 
     def write_snapshot_if_due(self) -> None:
-        """Move the recent positions into the trees. Raises OSError, and can then be repeated."""
+        """Move recent positions into the trees. Raises OSError, and can then be repeated."""
         if self._bytes_until_snapshot > 0:
             return
+        oldest_count = TREE_UPDATE_SHARE * len(self._recent_positions)
         try:
             roots = {
                 stream: self._stage_tree(self._roots.get(stream), sorted(positions.items()))
-                for stream, positions in self._recent_positions.items()
+                for rank, (stream, positions) in enumerate(self._recent_positions.items())
+                if rank < oldest_count or len(positions) >= 2**DIGIT_BITS
             }
         except OSError:
             self._log.discard_frames()
             raise
         self._log.sync_frames()
         self._roots |= roots
-        self._recent_positions.clear()
+        for stream in roots:
+            del self._recent_positions[stream]
         extents = list(self.committed.iterate_extents(b"", FIRST_KEY))
-        body = encode_message(_Snapshot(self.vector, self._heads, self._roots, extents))
+        body = encode_message(
+            _Snapshot(self.vector, self._heads, self._roots, extents, self._recent_positions)
+        )
         self._log.write_snapshot(body)
         self._bytes_until_snapshot = max(
             self._snapshot_interval_bytes, SNAPSHOT_AMORTIZATION * len(body)
@@ -218,7 +227,7 @@ class Storage:
             for member, head in frame.heads.items():
                 self.merge_head(member, head)
         if isinstance(frame, _Snapshot):
-            self._roots = frame.roots
+            self._roots, self._recent_positions = frame.roots, frame.recent_positions
             for extent in frame.extents:
                 self._add_extent(extent)
 

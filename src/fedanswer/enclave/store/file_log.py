@@ -24,7 +24,7 @@ from fedanswer.protocol.encoding import Buffer, decode_message, encode_message
 
 SEGMENT_BYTES = 2**30
 MAX_OPEN_SEGMENTS = 64
-SNAPSHOT_NAME = "snapshot.v1"
+SNAPSHOT_NAME = "snapshot.v2"
 
 _MARKER_BYTES = 8
 _HEADER = struct.Struct(f">{_MARKER_BYTES}sII")
