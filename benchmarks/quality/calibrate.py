@@ -1,4 +1,4 @@
-"""Refit `MatchRule` and `PartRule` of `enclave/answering` to the tuning split.
+"""Refit `MatchRule` of `enclave/answering` to the tuning split.
 
 Run as `python -m benchmarks.quality.calibrate DATA_DIRECTORY`.
 """
@@ -17,11 +17,9 @@ from benchmarks.quality.cases import Case, Dataset
 from benchmarks.quality.in_process import TOP_K, SearchedBatch, search_silos
 from fedanswer.enclave.answering.features import PassageFeatures, compute_features
 from fedanswer.enclave.answering.matching import MatchRule, compute_evidence, decide_matches
-from fedanswer.enclave.answering.parts import PartRule, reject_incomplete_matches
 from fedanswer.enclave.answering.questions import (
     QuestionKind,
     classify_question,
-    describes_single_scheme,
     get_term_importances,
 )
 from fedanswer.enclave.answering.scoring import get_padded_term_count
@@ -54,7 +52,6 @@ class Example(NamedTuple):
     """One question's features, as a group of one query, and its expected matches by silo."""
 
     features: PassageFeatures
-    is_single_scheme: np.ndarray
     is_expected: np.ndarray
 
 
@@ -77,9 +74,8 @@ def add_examples(name: str, cases: list[Case], batches: list[SearchedBatch]) -> 
             get_term_importances([question], [kind], width),
             np.ones((silo_count, 1), bool),
         )
-        is_single_scheme = np.array([describes_single_scheme(question, kind)])
         is_expected = np.isin(np.arange(silo_count), list(case.expected_silos))
-        EXAMPLES[name, case.kind].append(Example(features, is_single_scheme, is_expected))
+        EXAMPLES[name, case.kind].append(Example(features, is_expected))
 
 
 def generate_datasets(data_directory: Path) -> Iterator[tuple[str, Dataset]]:
@@ -142,28 +138,19 @@ def measure_rule(rule: Rule) -> tuple[float, list[str]]:
     return np.average(losses, weights=weights), lines
 
 
-def create_rule(match_rule: MatchRule, part_rule: PartRule) -> Rule:
+def create_rule(match_rule: MatchRule) -> Rule:
     """Return the product's decision with other parameters."""
 
     def decide_example(example: Example) -> np.ndarray:
         evidence = compute_evidence(example.features, match_rule)
-        decision = decide_matches(example.features, evidence, TOP_K, match_rule)
-        return reject_incomplete_matches(
-            example.features, evidence, decision, example.is_single_scheme, TOP_K, part_rule
-        )
+        return decide_matches(example.features, evidence, TOP_K, match_rule)
 
     return decide_example
 
 
-def split_parameters(parameters: np.ndarray) -> tuple[MatchRule, PartRule]:
-    """Return the two rules whose fields are concatenated in `parameters`."""
-    values, count = parameters.tolist(), len(MatchRule())
-    return MatchRule(*values[:count]), PartRule(*values[count:])
-
-
 def compute_loss(parameters: np.ndarray) -> float:
     """Return the loss of the product's decision with `parameters`."""
-    return measure_rule(create_rule(*split_parameters(parameters)))[0]
+    return measure_rule(create_rule(MatchRule(*parameters.tolist())))[0]
 
 
 def minimize_loss(mean: np.ndarray, iteration_count: int = 20) -> np.ndarray:
@@ -182,7 +169,7 @@ def main() -> None:
     parser = argparse.ArgumentParser(description=__doc__)
     parser.add_argument("data_directory", type=Path)
     load_examples(parser.parse_args().data_directory)
-    rules = split_parameters(minimize_loss(np.array([*MatchRule(), *PartRule()])))
+    rules = [MatchRule(*minimize_loss(np.array(MatchRule())).tolist())]
     loss, lines = measure_rule(create_rule(*rules))
     print(*lines, f"loss={loss:.4f}", *rules, sep="\n")
 

@@ -21,8 +21,9 @@ LOOSE_RECORD = "The student bought crypto."
         ("What do we have on puppy breeders?", QuestionKind.PATTERN),
         ("Background on oakline medical", QuestionKind.PATTERN),
         ("When did the empire run out of money?", QuestionKind.FACT),
-        ("Aspirin lowers the risk of stroke.", QuestionKind.SEARCH),
-        ("w00123 w04000 w00777 w09000", QuestionKind.SEARCH),
+        ("Aspirin lowers the risk of stroke.", QuestionKind.CLAIM),
+        ("used car exports", QuestionKind.PATTERN),
+        ("w00123 w04000 w00777 w09000", QuestionKind.KEYWORDS),
     ],
 )
 def test_question_kind(question, expected_kind):
@@ -89,14 +90,14 @@ def test_moderate_evidence_in_one_sentence_needs_no_corroboration(separator, exp
     assert compose_answers(batch)[0].silos == expected_silos
 
 
-def test_keyword_search_cites_ten_partial_matches_and_says_so():
+def test_keyword_search_quotes_ten_partial_matches_and_says_so():
     words = ["w00101", "w00202", "w00303", "w00404"]
     silos = [
         [f"{word} w1{silo}{index}00 w20000" for index, word in enumerate(words)]
         for silo in range(5)
     ]
     answer = ask_question(silos, " ".join(words))
-    assert len(answer.excerpts) == len(answer.citations) == 10
+    assert (len(answer.excerpts), len(answer.citations)) == (10, 15)
     assert "only part of the query" in answer.text
 
 
@@ -125,22 +126,3 @@ def test_described_patterns_keep_their_recall_and_precision():
     assert correct_count >= 0.85 * sum(len(expected) for expected, _ in pairs)
     assert correct_count >= 0.85 * sum(len(actual) for _, actual in pairs)
     assert not any(actual for expected, actual in pairs if not expected)
-
-
-@pytest.mark.parametrize(
-    ("complete_count", "frequency", "is_expected"), [(2, 100, False), (1, 100, True), (2, 1, True)]
-)
-def test_far_weaker_match_needs_a_term_specific_to_the_matches(
-    complete_count, frequency, is_expected
-):
-    silos = [["A student was recruited for crypto."], *[[CLOSE_RECORD]] * complete_count]
-    batch = search_texts(silos, QUESTION)
-    batch.replies["passage_count"], batch.replies["total_length"] = 5_000_000, 50_000_000
-    batch.replies["passage_frequencies"] = frequency
-    assert ("bank-0" in compose_answers(batch)[0].silos) == is_expected
-
-
-def test_search_ranks_a_silo_that_specializes_in_the_topic_first():
-    claim = "Aspirin lowers the risk of stroke."
-    silos = [[claim, *[text] * 20] for text in (ROUTINE_NOTE, "The patient had a stroke.")]
-    assert ask_question(silos, claim).citations[0].silo == "bank-1"

@@ -37,6 +37,7 @@ class PassageFeatures(NamedTuple):
     term_sentences: NDArray[np.uint8]  # [query, term, passage]: bitmaps of sentences.
     term_count: Floats  # [query]: sum of the terms' importances.
     passage_frequencies: Floats  # [query, term]
+    passage_counts: Floats  # [query, 1]
     # Indicators, as floats for matrix products.
     is_held: Floats  # [query, term, passage]
     presence: Floats  # The same, but 0.5 for a term outside the released sentences.
@@ -54,7 +55,7 @@ def compute_features(
 
     `importances` scales each term's weight, and is zero for padding.
     """
-    weights, passage_frequencies, mean_lengths = combine_statistics(
+    weights, passage_frequencies, passage_counts, mean_lengths = combine_statistics(
         replies, columns, is_contributed
     )
     weights *= importances
@@ -91,6 +92,7 @@ def compute_features(
         term_sentences=sentence_masks,
         term_count=term_count,
         passage_frequencies=passage_frequencies,
+        passage_counts=passage_counts,
         is_held=is_held,
         presence=presence,
         is_in_sentence=is_in_sentence,

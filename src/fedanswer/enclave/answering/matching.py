@@ -2,8 +2,7 @@
 
 A passage is a confident match by its own evidence alone. Weaker passages are accepted only when
 two silos match confidently, so one silo cannot make others match a question that no honest passage
-answers. Passages are compared with the second-best silo, so one silo cannot raise that reference
-above the best honest passage.
+answers. No rule compares passages, so no reply can remove another silo's match.
 """
 
 from functools import reduce
@@ -38,17 +37,6 @@ SUFFICIENT_TERM_COVERAGE = 0.8
 DENSE_SENTENCE_EVIDENCE = 0.75
 DENSE_SENTENCE_WEIGHT = 2.4
 DENSE_SENTENCE_COVERAGE = 0.14
-MIN_REFERENCE_SHARE = 0.72
-MAX_REFERENCE_EVIDENCE = 2.1
-PRECISION_BONUS = 3
-
-
-class Decision(NamedTuple):
-    """The matches of a group of queries."""
-
-    is_match: NDArray[np.bool_]  # [query, passage]
-    # [query, term]: the square root of the share of a term's passages that match confidently.
-    specificities: Floats
 
 
 def compute_evidence(features: PassageFeatures, rule: MatchRule = MATCH_RULE) -> Floats:
@@ -72,8 +60,8 @@ def compute_evidence(features: PassageFeatures, rule: MatchRule = MATCH_RULE) ->
 
 def decide_matches(
     features: PassageFeatures, evidence: Floats, top_k: int, rule: MatchRule = MATCH_RULE
-) -> Decision:
-    """Return the confident and supported matches, except those far below the second-best silo.
+) -> NDArray[np.bool_]:
+    """Return the confident and supported matches.
 
     Padding must have no `evidence`.
     """
@@ -86,21 +74,13 @@ def decide_matches(
     reference = get_second_largest(silo_evidence.T)[:, None]
     is_corroborated = reference >= CONFIDENT_EVIDENCE
     if not np.count_nonzero(is_corroborated):
-        return Decision(is_match, specificities)
-    supports = counts / (is_confident.sum(axis=1) + 1e-9)
+        return is_match
+    supports = counts / (counts + 2)
     feedback = _compute_feedback(features, supports, specificities, rule)
     is_match |= (
         is_corroborated & (evidence + feedback >= rule.corroborated_evidence) & (evidence > 0)
     )
-    # A passage far below the reference needs a term that occurs mostly in the confident matches.
-    best_precisions = (precisions[..., None] * features.is_held).max(axis=1)
-    threshold = MIN_REFERENCE_SHARE * np.minimum(reference, MAX_REFERENCE_EVIDENCE)
-    is_match &= (
-        (evidence + PRECISION_BONUS * best_precisions >= threshold)
-        | _has_sufficient_terms(features)
-        | (features.sentence_weight >= DENSE_SENTENCE_WEIGHT)
-    )
-    return Decision(is_match, specificities)
+    return is_match
 
 
 def _has_sufficient_terms(features: PassageFeatures) -> NDArray[np.bool_]:
@@ -112,10 +92,10 @@ def _compute_feedback(
 ) -> Floats:
     """Return each [query, passage]'s pseudo-relevance feedback, over the question's own terms.
 
-    `supports[query, term]` is the share of the confident matches that hold a term.
+    `supports[query, term]` grows with the number of confident matches that hold a term.
     """
-    weights = supports * features.term_weights**2
-    weights *= rule.feedback_coverage / (weights.sum(axis=1, keepdims=True) + 1e-9)
+    weights = features.term_weights**2
+    weights *= supports * rule.feedback_coverage / (weights.sum(axis=1, keepdims=True) + 1e-9)
     feedback: Floats = sum_terms(weights, features.presence) + weigh_sentences(
         rule.feedback_specificity * supports * specificities, features.is_in_sentence
     ).max(axis=1)

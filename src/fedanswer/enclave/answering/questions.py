@@ -17,8 +17,6 @@ MIN_SENTENCE_WORDS = 9
 GENERIC_IMPORTANCE = 0.25
 REPORTING_IMPORTANCE = 0.37
 ROUTINE_IMPORTANCE = 0.65
-# With at most this many terms, words joined by "and" may be a list of schemes.
-MAX_LIST_TERMS = 6
 
 # An investigator uses these words about a record, which seldom uses them about itself.
 _GENERIC_WORDS = parse_words(
@@ -49,7 +47,6 @@ _EXISTENCE_QUESTION = re.compile(
 _OPEN_QUESTION = re.compile(r"(?:what|when|where|why|how)\b(?! about)", re.IGNORECASE)
 _PERSONAL_PRONOUN = re.compile(r"\b(?:[Ww]e|[Oo]ur|[Mm]y|She|He)\b|^I\b")
 _WORD = re.compile(r"\w+")
-_ALTERNATIVE = re.compile(r"[ /](?:or|also|as well as) (?!not|similar|anything|something|heard)")
 
 
 class QuestionKind(Enum):
@@ -58,7 +55,8 @@ class QuestionKind(Enum):
     IDENTIFIER = auto()  # Who holds this identifier or name?
     PATTERN = auto()  # Who has seen this? A description, or a pasted narrative.
     FACT = auto()  # A question that is not about fraud. Its answer is not among its words.
-    SEARCH = auto()  # Keywords or a claim that are not about fraud. Partial matches are useful.
+    CLAIM = auto()  # A statement that is not about fraud. Partial matches are useful.
+    KEYWORDS = auto()  # A list of mostly unfamiliar words, any of which may be of interest.
 
 
 def classify_question(question: PlannedQuestion) -> QuestionKind:
@@ -80,34 +78,19 @@ def classify_question(question: PlannedQuestion) -> QuestionKind:
     if not question.is_investigative:
         if is_open_question or "?" in text:
             return QuestionKind.FACT
-        is_keyword_list = all(word.word_class != WordClass.FUNCTION for word in words)
+        classes = sorted(word.word_class for word in words) or [WordClass.FUNCTION]
+        if classes[0] > WordClass.FUNCTION and classes[len(classes) // 3] >= WordClass.UNLISTED:
+            return QuestionKind.KEYWORDS
         is_sentence = len(words) >= MIN_SENTENCE_WORDS and not text[0].islower()
-        return (
-            QuestionKind.SEARCH
-            if is_claim or is_sentence or is_keyword_list
-            else QuestionKind.PATTERN
-        )
+        return QuestionKind.CLAIM if is_claim or is_sentence else QuestionKind.PATTERN
     # One word such as "money" or "cases" does not make a sentence a request for fraud records.
     request_count = sum(word.word_class == WordClass.BOILERPLATE for word in words)
     fraud_count = sum(word.is_fraud_word for word in words)
     if is_open_question and request_count == 0 and fraud_count <= 1:
         return QuestionKind.FACT
     if is_claim and request_count == 1 and fraud_count == 0 and len(words) >= MIN_SENTENCE_WORDS:
-        return QuestionKind.SEARCH
+        return QuestionKind.CLAIM
     return QuestionKind.PATTERN
-
-
-def describes_single_scheme(question: PlannedQuestion, kind: QuestionKind) -> bool:
-    """Return whether a record must match all of `question`, unlike "SIM swaps or check washing"."""
-    if kind is not QuestionKind.PATTERN:
-        return False
-    if question.is_narrative:
-        return True
-    if _ALTERNATIVE.search(question.text):
-        return False
-    return (
-        " and " not in question.text or sum(map(_get_importance, question.words)) > MAX_LIST_TERMS
-    )
 
 
 def get_term_importances(

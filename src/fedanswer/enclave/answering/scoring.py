@@ -7,6 +7,7 @@ from typing import NamedTuple
 import numpy as np
 from numpy.typing import NDArray
 
+from fedanswer.enclave.answering.chance import compute_chance_scores
 from fedanswer.enclave.answering.features import (
     SENTENCE_BITS,
     PassageFeatures,
@@ -14,11 +15,9 @@ from fedanswer.enclave.answering.features import (
     gather_passages,
 )
 from fedanswer.enclave.answering.matching import compute_evidence, decide_matches
-from fedanswer.enclave.answering.parts import reject_incomplete_matches
 from fedanswer.enclave.answering.questions import (
     QuestionKind,
     classify_question,
-    describes_single_scheme,
     get_term_importances,
 )
 from fedanswer.enclave.answering.statistics import Floats, get_second_largest
@@ -27,15 +26,13 @@ from fedanswer.text.planning import PlannedQuestion
 
 SENTENCE_BONUS = 0.2
 SIMILARITY_BONUS = 0.4
-TOPICALITY_BONUS = 0.25
 IDENTIFIER_BONUS = np.float32(10)  # Per identifier held. It exceeds the range of all other scores.
 # Beyond this many terms BM25 mostly rewards routine words, and the evidence ranks better.
 MAX_BM25_TERMS = 32
-# A FACT or SEARCH question also cites its best partial matches, if silos hold most of its words.
-PARTIAL_MATCH_COUNT = 10
+# These kinds also cite partial matches: those with a score that this many passages reach by chance.
+# With 30 expected, fewer than ten occur once in 100,000 queries.
+CHANCE_COUNTS = {QuestionKind.FACT: 1, QuestionKind.CLAIM: 1, QuestionKind.KEYWORDS: 30}
 MIN_FACT_EVIDENCE = 0.63  # Of the best passage.
-MIN_PARTIAL_EVIDENCE = 0.35
-MIN_SEARCH_BM25 = 0.06
 MAX_UNKNOWN_SHARE = 0.45
 # The term columns that are scored at once, which keeps the arrays within the CPU cache.
 GROUP_COLUMN_COUNT = 128
@@ -92,12 +89,20 @@ def _score_group(
     is_real = _IS_REAL_KIND.take(gather_passages(replies["kinds"], queries))
     is_real &= is_contributed.T.repeat(top_k, axis=1)
     evidence = compute_evidence(features) * is_real
-    is_match = _match_patterns(questions, kinds, features, evidence, top_k)
+    is_match = _match_patterns(kinds, features, evidence, top_k)
     scores = (
         evidence
         if width > MAX_BM25_TERMS
         else _compute_relevance(features, replies, queries, is_real)
     )
+    chance_scores = np.array([CHANCE_COUNTS.get(kind, 0) for kind in kinds], np.float32)
+    if chance_scores.any():
+        chance_scores = compute_chance_scores(
+            features.term_weights,
+            features.passage_frequencies,
+            features.passage_counts,
+            chance_scores,
+        )
     for row, (query, kind) in enumerate(zip(queries.tolist(), kinds, strict=True)):
         plan = questions[row].plan
         result = ScoredQuery(
@@ -113,25 +118,17 @@ def _score_group(
             yield _cite_holders(
                 result, replies, query, phrase_columns, len(plan.identifiers), is_real[row]
             )
-        elif kind is QuestionKind.PATTERN or features.unknown_share[row] > MAX_UNKNOWN_SHARE:
+        elif kind is QuestionKind.PATTERN or features.unknown_share[row] > MAX_UNKNOWN_SHARE or (kind is QuestionKind.FACT and evidence[row].max() < MIN_FACT_EVIDENCE):
             yield result
-        elif kind is QuestionKind.FACT:
-            is_answerable = evidence[row].max() >= MIN_FACT_EVIDENCE
-            yield _add_partial_matches(
-                result, is_answerable & (evidence[row] >= MIN_PARTIAL_EVIDENCE)
-            )
         else:
-            topicality = _compute_topicality(replies, columns[row], result.term_weights)
-            result = result._replace(
-                scores=result.scores + TOPICALITY_BONUS * topicality.repeat(top_k)
-            )
-            yield _add_partial_matches(
-                result, is_real[row] & (features.bm25[row] >= MIN_SEARCH_BM25)
+            is_partial = is_real[row] & (features.bm25[row] >= chance_scores[row])
+            yield result._replace(
+                is_cited=result.is_cited | is_partial,
+                has_partial_matches=bool((is_partial > result.is_cited).any()),
             )
 
 
 def _match_patterns(
-    questions: Sequence[PlannedQuestion],
     kinds: list[QuestionKind],
     features: PassageFeatures,
     evidence: Floats,
@@ -139,9 +136,7 @@ def _match_patterns(
 ) -> NDArray[np.bool_]:
     if kinds.count(QuestionKind.IDENTIFIER) == len(kinds):
         return np.zeros(evidence.shape, np.bool_)
-    decision = decide_matches(features, evidence, top_k)
-    is_single_scheme = np.array(list(map(describes_single_scheme, questions, kinds)))
-    return reject_incomplete_matches(features, evidence, decision, is_single_scheme, top_k)
+    return decide_matches(features, evidence, top_k)
 
 
 def get_padded_term_count(question: PlannedQuestion) -> int:
@@ -178,28 +173,10 @@ def _compute_relevance(
     return scores
 
 
-def _compute_topicality(replies: Records, columns: NDArray[np.intp], weights: Floats) -> Floats:
-    """Return how much of each silo's collection holds the terms in `columns`, from 0 to 1."""
-    counts = replies["passage_count"].astype(np.float32)[:, None]
-    frequencies = np.minimum(replies["passage_frequencies"][:, columns].astype(np.float32), counts)
-    topicality: Floats = np.sqrt(frequencies / (counts + 10)) @ weights / (weights.sum() + 1e-9)
-    return topicality
-
-
 def rank_passages(scores: Floats, is_included: NDArray[np.bool_]) -> NDArray[np.intp]:
     """Return the included passages, best first. Ties are in roster order."""
     (passages,) = is_included.nonzero()
     return passages[(-scores[passages]).argsort(kind="stable")]
-
-
-def _add_partial_matches(result: ScoredQuery, is_candidate: NDArray[np.bool_]) -> ScoredQuery:
-    """Return `result` with the PARTIAL_MATCH_COUNT best candidates cited as well."""
-    best_passages = rank_passages(result.scores, is_candidate)[:PARTIAL_MATCH_COUNT]
-    is_cited = result.is_cited.copy()
-    is_cited[best_passages] = True
-    return result._replace(
-        is_cited=is_cited, has_partial_matches=not result.is_cited[best_passages].all()
-    )
 
 
 def _cite_holders(

@@ -26,6 +26,7 @@ class TermStatistics(NamedTuple):
 
     weights: Floats
     passage_frequencies: Floats
+    passage_counts: Floats
     mean_lengths: Floats
 
 
@@ -56,4 +57,4 @@ def combine_statistics(
     frequencies, counts, lengths = totals[:, :-2], totals[:, -2:-1], totals[:, -1:]
     prior_counts = counts + PRIOR_PASSAGE_COUNT
     weights = np.log1p(prior_counts / (frequencies + 0.5)) / np.log1p(prior_counts / 0.5)
-    return TermStatistics(weights, frequencies, (lengths + 50) / (counts + 1))
+    return TermStatistics(weights, frequencies, prior_counts, (lengths + 50) / (counts + 1))
