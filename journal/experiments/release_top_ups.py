@@ -17,7 +17,7 @@ def simulate_limit(limit):
     generator = random.Random(0)
     quota = Quota(b"", [], investigator_limit=limit, member_limit=200 * limit, top_k=3, now_s=0)
     quota.commit_top_up(quota.create_top_up())
-    top_up, commit_s, waiting = None, 0, []
+    top_up, commit_s = None, 0
     append_count = delayed_count = 0
     batch_count = QUERIES_PER_S * DURATION_S // BATCH_SIZE
     for index in range(batch_count):
@@ -26,11 +26,9 @@ def simulate_limit(limit):
             quota.commit_top_up(top_up)
             top_up = None
         askers = generator.choices(ASKERS, cum_weights=CUMULATIVE_WEIGHTS, k=BATCH_SIZE)
-        waiting.append(quota.admit_batch(now_s, askers, 3))
-        delayed_count += not quota.is_reserved(waiting[-1])
-        for admission in filter(quota.is_reserved, waiting):
-            quota.cancel_batch(admission)  # The schedule is the same with and without hits.
-        waiting = [admission for admission in waiting if not quota.is_reserved(admission)]
+        admission = quota.admit_batch(now_s, askers, 3)
+        quota.charge_batch(admission, [0] * BATCH_SIZE)  # Hits do not change the schedule.
+        delayed_count += not quota.is_reserved(admission)
         if not top_up and (top_up := quota.create_top_up()):
             append_count, commit_s = append_count + 1, now_s + ROUND_TRIP_S
     append_rate, delayed_fraction = append_count / DURATION_S, delayed_count / batch_count

@@ -59,6 +59,8 @@ class MockSilo:
         link.send(FanoutKind.SILO_HELLO, encode_message(SiloHello(self.boot, ANALYZER_VERSION, [])))
 
     def handle_message(self, link, kind, payload):
+        if kind == FanoutKind.ASKERS:
+            return
         batch = decode_batch(payload)
         plans = np.frombuffer(batch.plans, get_plans_dtype(batch.shape)).reshape(())
         is_active = np.ones(batch.shape.query_count, bool)

@@ -165,11 +165,21 @@ def test_standby_fences_a_paused_predecessor(cluster, client, tmp_path):
 
 
 @pytest.mark.usefixtures("same_utc_day")
-def test_usage_lists_investigators_first_seen_just_before_a_crash(cluster, client):
-    names = [f"newcomer-{index}" for index in range(40)]
+@pytest.mark.parametrize("is_disk_lost", [False, True])
+def test_usage_lists_investigators_first_seen_just_before_a_crash(cluster, client, is_disk_lost):
+    """The names are in the release log and in the aggregators' memory, and either may be lost."""
+    names = [f"newcomer-{is_disk_lost}-{index}" for index in range(40)]
     for name in names:
         assert client.ask(PHONES["racing"], investigator=name, wait_for_all=True).citations
     cluster.kill_node("racing")
+    if is_disk_lost:
+        config = open_admin(cluster, "racing").config
+        shutil.rmtree(config.release_log_directory)
+        shutil.rmtree(config.ledger_directory)
+    else:
+        for slot in range(cluster.topology.settings.replica_count):
+            cluster.kill_node(f"replica-{slot}")
+            cluster.start_node(f"replica-{slot}")
     cluster.start_node("racing")
     usage = open_admin(cluster, "racing").get_usage()
     assert all(usage[f"limit/{name}"] >= 3 for name in names)

@@ -10,6 +10,7 @@ from fedanswer.protocol.search import BatchShape
 from fedanswer.protocol.signatures import Signed
 
 MAX_BATCH_QUERIES = 64
+SECONDS_PER_DAY = 86_400
 
 REPLY_HEADER = struct.Struct("<Q")  # batch_id
 
@@ -23,6 +24,7 @@ class FanoutKind(IntEnum):
     SHARE_REQUEST = 4  # Aggregator: empty.
     SHARE = 5  # Silo: its decrypted share of the current policy's manifest, if it has one.
     REVOCATIONS = 6  # Either side: list[Signed] that are new to the sender.
+    ASKERS = 7  # Aggregator: KnownAskers, after the link's first SiloHello with a `boot`.
 
 
 class SiloHello(msgspec.Struct, frozen=True):
@@ -31,6 +33,13 @@ class SiloHello(msgspec.Struct, frozen=True):
     boot: Boot | None
     analyzer_version: int
     revocations: list[Signed]
+
+
+class KnownAskers(msgspec.Struct, frozen=True):
+    """Who has asked on the day of `timestamp_s`, for the usage report of a silo that crashed."""
+
+    timestamp_s: float
+    askers: list[str]
 
 
 class SearchBatch(msgspec.Struct, frozen=True, array_like=True, gc=False):

@@ -1,5 +1,7 @@
 """The silo's side of its links to aggregators."""
 
+import math
+import time
 from collections.abc import Callable, Iterable
 
 from fedanswer.attestation.enclave import VerifiedEnclave
@@ -11,11 +13,13 @@ from fedanswer.network.session import Identity
 from fedanswer.protocol.boot import Boot
 from fedanswer.protocol.credentials import RevocationSet
 from fedanswer.protocol.encoding import decode_message, encode_message
-from fedanswer.protocol.fanout import FanoutKind, SiloHello
+from fedanswer.protocol.fanout import FanoutKind, KnownAskers, SearchBatch, SiloHello
 from fedanswer.protocol.signatures import Signed
 from fedanswer.silo.gate import decode_batch
 from fedanswer.silo.releasing import Releaser
 from fedanswer.text.analysis import ANALYZER_VERSION
+
+MAX_CLOCK_DRIFT_PER_BATCH_S = 50e-6
 
 
 class AggregatorLinks:
@@ -31,6 +35,7 @@ class AggregatorLinks:
         self._releaser = releaser
         self._handle_revocations = handle_revocations
         self._share_requesters: set[Link] = set()
+        self._min_batch_ages_s: dict[Link, float] = {}
         identity.chain.listeners.append(self._repeat_share_releases)
 
     def announce_boot(self, boot: Boot) -> None:
@@ -54,7 +59,12 @@ class AggregatorLinks:
 
     def handle_message(self, link: Link, kind: int, payload: bytes) -> None:
         if kind == FanoutKind.BATCH:
-            self._releaser.handle_batch(link, self.measurements[link], decode_batch(payload))
+            batch = decode_batch(payload)
+            self._record_arrival(link, batch)
+            self._releaser.handle_batch(link, self.measurements[link], batch)
+        elif kind == FanoutKind.ASKERS:
+            known = decode_message(payload, KnownAskers)
+            self._releaser.quota.add_askers(known.timestamp_s, known.askers)
         elif kind == FanoutKind.SHARE_REQUEST:
             self._share_requesters.add(link)
             self._release_share(link)
@@ -66,6 +76,14 @@ class AggregatorLinks:
     def handle_close(self, link: Link) -> None:
         self.measurements.pop(link, None)
         self._share_requesters.discard(link)
+        self._min_batch_ages_s.pop(link, None)
+
+    def _record_arrival(self, link: Link, batch: SearchBatch) -> None:
+        """The clocks differ, so only the delay above the link's recent minimum is known."""
+        age_s = time.time() - batch.timestamp_s
+        previous_s = self._min_batch_ages_s.get(link, math.inf)
+        self._min_batch_ages_s[link] = min(previous_s + MAX_CLOCK_DRIFT_PER_BATCH_S, age_s)
+        self._releaser.record_duration("arrival", age_s - previous_s)
 
     def _send_hello(self, link: Link) -> None:
         hello = SiloHello(self.boot, ANALYZER_VERSION, list(self.revocations.signed_revocations))

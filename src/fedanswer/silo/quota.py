@@ -18,9 +18,9 @@ from dataclasses import dataclass, field
 from typing import NamedTuple
 
 from fedanswer.protocol.answer import Outcome
+from fedanswer.protocol.fanout import SECONDS_PER_DAY
 from fedanswer.silo.ledger import AccountRecord, Reservation
 
-SECONDS_PER_DAY = 86_400
 BLOCKS_PER_LIMIT = 20  # A crash forfeits at most one block: 5% of the limit.
 NEXT_DAY_LEAD_S = 30
 RETAINED_DAY_COUNT = 8
@@ -254,8 +254,9 @@ class Quota:
         """Have `get_usage` list `askers`, whom an earlier boot served but may not have named."""
         day_number = get_day(timestamp_s)
         with self._lock:
-            if (day := self._days.get(day_number)) and day.is_requested:
-                for name in set(askers).difference(day.accounts):
+            if (day := self._days.get(day_number)) and day.is_requested and day.history:
+                named = (entry.accounts for entry in day.history)
+                for name in set(askers).difference(day.accounts, *named):
                     self._add_account(day_number, name)
 
     def pop_new_accounts(self) -> list[Reservation]:

@@ -50,7 +50,7 @@ ERROR_LOG_INTERVAL_S = 10.0
 # The search of so few queries is padded in time, which hides a match (journal/silo-latency.md).
 MAX_PADDED_QUERIES = 4
 PADDED_SEARCH_S = 0.001
-STAGES = ("queue", "search", "reservation", "release")
+STAGES = ("arrival", "queue", "search", "reservation", "release")
 # The first bucket hides the microseconds that a match adds (docs/threat-model.md).
 DURATION_BUCKETS_S = (0.002, 0.005, 0.01, 0.02, 0.035, 0.05, 0.075, 0.1, 0.15, 0.25, 0.5, 1.0)
 
@@ -248,9 +248,12 @@ class Releaser:
         finally:
             self._inline_budget.last_duration_s = time.monotonic() - start_s
 
+    def record_duration(self, stage: str, duration_s: float) -> None:
+        self.duration_counts[stage][bisect_left(DURATION_BUCKETS_S, duration_s)] += 1
+
     def _end_stage(self, job: _Job, stage: str) -> None:
         now_s = time.monotonic()
-        self.duration_counts[stage][bisect_left(DURATION_BUCKETS_S, now_s - job.stage_start_s)] += 1
+        self.record_duration(stage, now_s - job.stage_start_s)
         job.stage_start_s = now_s
 
     def _search_plans(self, job: _Job) -> Records:

@@ -28,6 +28,7 @@ class Batch:
     def __init__(self, batch_id: int, lane: Lane, queries: list[Query], policy: Policy) -> None:
         self.lane = lane
         self.queries = queries
+        self.askers = [f"{query.member}/{query.investigator}" for query in queries]
         self.policy = policy
         self.timestamp_s = time.time()
         self.shape, self.plans = pack_plans([query.planned.plan for query in queries], policy.top_k)
@@ -52,7 +53,6 @@ class Batch:
         self._outcomes = slice(outcomes_offset, outcomes_offset + len(queries))
 
     def encode_plans(self, now_s: float) -> bytes:
-        askers = [f"{query.member}/{query.investigator}" for query in self.queries]
         purposes = [query.ask.purpose for query in self.queries]
         keywords = [query.planned.plan.keywords for query in self.queries]
         # At least 256 bytes of padding keep the size of its own length prefix constant.
@@ -61,7 +61,7 @@ class Batch:
             METADATA_BLOCK_BYTES
             + (KEYWORD_BYTES_PER_TERM + 1) * self.shape.term_count
             - len(encode_message(keywords))
-            + -len(encode_message((askers, purposes))) % block_bytes
+            + -len(encode_message((self.askers, purposes))) % block_bytes
         )
         batch = SearchBatch(
             batch_id=self.deadline.batch_id,
@@ -70,7 +70,7 @@ class Batch:
             timeout_s=self.deadline.expires_at_s - now_s,
             shape=self.shape,
             plans=self.plans.tobytes(),
-            askers=askers,
+            askers=self.askers,
             purposes=purposes,
             keywords=keywords,
             padding=bytes(padding_size),

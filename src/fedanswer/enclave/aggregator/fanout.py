@@ -9,6 +9,7 @@ from collections.abc import Callable
 from dataclasses import dataclass, field
 
 from fedanswer.enclave.aggregator.admission import Lane
+from fedanswer.enclave.aggregator.askers import AskerHistory
 from fedanswer.enclave.aggregator.batch import Batch
 from fedanswer.enclave.aggregator.deadline import StallDetector
 from fedanswer.enclave.aggregator.health import Stage
@@ -67,6 +68,7 @@ class FanOut:
         self._handle_batch = handle_batch
         self._sessions: dict[Link, SiloSession] = {}
         self._sessions_by_member: dict[str, list[SiloSession]] = {}
+        self._askers = AskerHistory()
         self._batch_ids = itertools.count(1)
         chain.listeners.append(self._request_shares)
 
@@ -93,6 +95,7 @@ class FanOut:
                 batch.silo_indexes[session.link] = silo
                 batch.boots[silo] = session.boot
                 session.link.send(FanoutKind.BATCH, payload)
+        self._askers.add_askers(batch.timestamp_s, batch.askers, lane.exclude_silos)
         self.batches[batch.deadline.batch_id] = batch
         self.quorum_stage.start_batch(batch, now_s)
         self._await_deadline(batch)
@@ -141,6 +144,8 @@ class FanOut:
                 self._close_if_complete(batch)
 
     def _handle_hello(self, session: SiloSession, hello: SiloHello) -> None:
+        if hello.boot and not session.boot:
+            self._send_askers(session)
         session.boot = hello.boot
         if hello.analyzer_version != ANALYZER_VERSION:  # Its terms would silently not match.
             session.absence = Outcome.ANALYZER_MISMATCH
@@ -150,6 +155,11 @@ class FanOut:
         if missing := self._revocations.signed_revocations.difference(hello.revocations):
             session.link.send(FanoutKind.REVOCATIONS, encode_message(missing))
         self._add_revocations(hello.revocations)
+
+    def _send_askers(self, session: SiloSession) -> None:
+        member = self._chain.current.members_by_name[session.member]
+        if member.is_active(time.time()) and (known := self._askers.get_askers(member.name)).askers:
+            session.link.send(FanoutKind.ASKERS, encode_message(known))
 
     def _select_session(self, member: str) -> None:
         """Use the latest boot, so that a standby replaces a predecessor that is only paused."""
