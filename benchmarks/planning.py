@@ -23,7 +23,14 @@ COSTLY_QUESTION_COUNT = 3
 COSTLY_UNITS = [
     *("W", "R", "C", "N", "D", "DDDD", "RDD", "é R", "W the W.", "the R of W", "N C and W W."),
     *("C llc", "N, N", "$DD.DD W", "R dot R", "one two", "sar W W the.", "will mark", "R-R-R"),
-    *("DD W st", "DD/DD/20DD", "in 202D W?", "the W W DDDD DD", "who else has N R in W W?"),
+    *(
+        "DD W st",
+        "DD/DD/20DD",
+        "in 202D W?",
+        "the W W DDDD DD",
+        "who else has N R in W W?",
+        "R D one dot",
+    ),
 ]
 _WORDS, _NAMES = sorted(dictionary.GENERAL_WORDS), sorted(gazetteer.GIVEN_NAMES)
 

@@ -85,3 +85,11 @@ def test_dictated_cards_and_tax_ids_are_masked(text, expected):
 @pytest.mark.parametrize("label", ["Cash App tag", "Master Policy", "codice fiscale"])
 def test_label_before_an_identifier_is_not_a_name(label):
     assert plan_question(f"Who has seen {label} ZX4471KQ9?").identifier_labels == ("ZX4471KQ9",)
+
+
+def test_company_whose_last_word_is_an_initial_is_planned():
+    assert plan_question("999, double w Co. then").plan.identifiers
+
+
+def test_field_labels_do_not_divide_an_inverted_name():
+    assert holds_identifier("Dustin Rhodes", "ORIG RHODES, DUSTIN DOB NONE")

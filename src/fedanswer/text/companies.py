@@ -23,6 +23,10 @@ def find_companies(question: Question, used: set[int]) -> list[Mention]:
     return collect_mentions(_CompanyFinder(question, used).find_companies())
 
 
+def _is_distinctive(key: str) -> bool:
+    return classify_word(key).word_class >= WordClass.UNLISTED and key not in COMPANY_ENDINGS
+
+
 class _CompanyFinder(NameFinder):
     def __init__(self, question: Question, used: set[int]) -> None:
         super().__init__(question, used)
@@ -62,8 +66,7 @@ class _CompanyFinder(NameFinder):
         if len(parts) < (1 if end < last else 2):
             return None
         is_distinctive = any(
-            (classify_word(part).word_class >= WordClass.UNLISTED and part not in COMPANY_ENDINGS)
-            or (part in gazetteer.BRAND_WORDS and len(parts) > 2)
+            _is_distinctive(part) or (part in gazetteer.BRAND_WORDS and len(parts) > 2)
             for part in parts
         )
         is_capitalized = first in self.capitalized and last - 1 in self.capitalized
@@ -83,16 +86,18 @@ class _CompanyFinder(NameFinder):
             max_topic_words = 1
         else:
             return None  # "used car exports"
-        # Members often omit the legal form, so it is required only after one ordinary word.
-        needs_form = len(parts) == 1 and self.classes[first] != WordClass.UNLISTED
-        phrases = get_company_phrases(question, first, end, keys[end] if needs_form else "")
-        is_divisible = end - first > 2 or (
-            end - first == 2
-            and has_legal_form
-            and self.classes[first + 1] == WordClass.UNLISTED
-            and keys[first + 1] not in COMPANY_ENDINGS
+        # Members often omit the legal form, so it is required only after one listed word.
+        needs_form = len(parts) == 1 and (
+            self.classes[first] != WordClass.UNLISTED
+            or parts[0] in gazetteer.SURNAMES
+            or parts[0] in _NAME_WORDS
         )
-        if is_divisible and (keys[first].isdigit() or self._may_be_verb(first, end)):
+        phrases = get_company_phrases(question, first, end, keys[end] if needs_form else "")
+        rest = get_name_parts(question.tokens[first + 1 : end])
+        is_rest_whole = len(rest) > 1 or (
+            has_legal_form and any(_is_distinctive(part) for part in rest)
+        )
+        if is_rest_whole and (keys[first].isdigit() or self._may_be_verb(first, end)):
             phrases += get_company_phrases(question, first + 1, end, "")
         return Mention(first, last, phrases, max_topic_words)
 

@@ -104,6 +104,8 @@ class NameFinder:
             return question.starts_sentence(first - 1) or self.keys[first - 2] in _PARTY_NOUNS
         if previous in _PARTY_NOUNS or (first and ":" in question.get_separator(first)):
             return True
+        if previous == "on" and question.get_key(first - 2) == "case":
+            return True
         previous = question.get_key(first - 1 - (previous in _PREPOSITIONS))
         return (
             previous in vocabulary.BOILERPLATE

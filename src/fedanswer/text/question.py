@@ -20,6 +20,9 @@ ALWAYS = sys.maxsize
 PROBABLE = 8
 NEVER = -1
 
+# A question with more topic words is neither a lookup nor an allowed list of names.
+MAX_LOOKUP_WORDS = 8 * MAX_IDENTIFIERS
+
 Phrase = tuple[str, ...]
 
 _NOT_A_WORD = Word(WordClass.COMMON, is_fraud_word=False, is_topic=True)

@@ -8,7 +8,7 @@ from fedanswer.text.gazetteer import AMBIGUOUS_NAMES, BRAND_WORDS, COMPANY_WORDS
 from fedanswer.text.identifiers import get_letter_code_phrases
 from fedanswer.text.lexicon import FUNCTION_WORDS
 from fedanswer.text.name_finder import INTERROGATIVES, MAX_LOOKUP_TOPIC_WORDS, SIGN_OFFS
-from fedanswer.text.question import PROBABLE, Mention, Question, collect_mentions
+from fedanswer.text.question import MAX_LOOKUP_WORDS, PROBABLE, Mention, Question, collect_mentions
 from fedanswer.text.vocabulary import WordClass
 
 MIN_WORD_LENGTH = 5
@@ -49,7 +49,7 @@ def list_rare_words(question: Question) -> list[int]:
             and len(token.parts) > 2
             and FUNCTION_WORDS.isdisjoint(token.parts)
         ]
-    return rare
+    return rare if len(rare) <= MAX_LOOKUP_WORDS else []
 
 
 def find_random_words(question: Question, rare: list[int]) -> list[Mention]:

@@ -15,7 +15,7 @@ from fedanswer.text.name_finder import (
     NameFinder,
 )
 from fedanswer.text.name_variants import get_company_phrases, get_name_parts, get_person_phrases
-from fedanswer.text.question import Mention, Question, collect_mentions
+from fedanswer.text.question import MAX_LOOKUP_WORDS, Mention, Question, collect_mentions
 from fedanswer.text.vocabulary import WordClass
 
 MAX_OBJECT_TOKENS = 5
@@ -31,7 +31,7 @@ def find_requested_names(question: Question, used: set[int]) -> list[Mention]:
         if (word.is_topic or key in gazetteer.AMBIGUOUS_NAMES)
         and not (index in used or key in gazetteer.GENERATIONAL_SUFFIXES)
     ]
-    if len(members) < 2 or question.is_narrative:
+    if not 2 <= len(members) <= MAX_LOOKUP_WORDS or question.is_narrative:
         return []
     return collect_mentions(_RequestedNameFinder(question, used).find_mentions(members))
 
@@ -120,15 +120,17 @@ class _RequestedNameFinder(NameFinder):
         )
 
     def _is_business(self, first: int, last: int) -> bool:
-        """Return whether tokens `first:last` are like "o'malley's bar", quoted or capitalized."""
-        question, token = self.question, self.question.tokens[first]
+        """Return whether tokens `first:last` have an unlisted word and the form of a name."""
+        question, text = self.question, self.question.tokens[first].text
+        if any(word.is_fraud_word for word in question.words[first:last]):
+            return False
+        is_unlisted = [word_class >= WordClass.UNLISTED for word_class in self.classes[first:last]]
+        is_upper_case = text.isupper() and last - first > 2 and self.has_lower_case
+        if is_upper_case or self.capitalized.issuperset(range(first, last)):
+            return any(is_unlisted)
+        if last - first > 2 and self.keys[last - 1] in gazetteer.COMPANY_WORDS:
+            return any(is_unlisted[:-1])
         is_quoted = all('"' in question.get_separator(index) for index in (first, last))
-        is_possessive = token.text.lower().endswith("'s") and (first == 0 or self._is_cued(first))
-        is_marked = self.capitalized.issuperset(range(first, last)) or (
-            token.text.isupper() and last - first > 2 and not question.text.isupper()
-        )
-        return (
-            max(self.classes[first : last if is_marked else first + 1]) >= WordClass.UNLISTED
-            and (is_quoted or is_marked or is_possessive)
-            and not any(word.is_fraud_word for word in question.words[first:last])
-        )
+        is_possessive = text.lower().endswith("'s") and (first == 0 or self._is_cued(first))
+        has_role = question.get_key(first - 1) in ("beneficiary", "merchant", "payee")
+        return is_unlisted[0] and (is_quoted or is_possessive or has_role)
