@@ -3,13 +3,11 @@
 The server reads no key or document, so its children share none. Each child then runs
 `fedanswer silo run`, and outlives the server.
 
-An aggregator wakes all silos at once, and would then wait behind them for a CPU. So the children
-run as SCHED_BATCH, and together have the scheduling weight of at most SESSION_COUNT processes
-(journal/throughput.md).
+The children run as SCHED_BATCH, because the silos that an aggregator wakes would otherwise preempt
+it (journal/throughput.md).
 """
 
 import gc
-import math
 import os
 import subprocess
 import sys
@@ -22,16 +20,13 @@ from fedanswer.cluster.settings import Layout, Node
 from fedanswer.errors import FedanswerError
 from fedanswer.retrieval.types import DEFAULT_ENGINE
 
-SESSION_COUNT = 10
-WEIGHT_RATIO_PER_NICE_LEVEL = 1.25
-
 
 class ForkServer:
     """The client's side. The server loads its code in the background, and exits on `close`."""
 
-    def __init__(self, layout: Layout, silo_count: int) -> None:
+    def __init__(self, layout: Layout) -> None:
         self._process = subprocess.Popen(
-            [sys.executable, "-P", "-m", __name__, layout.directory, str(silo_count)],
+            [sys.executable, "-P", "-m", __name__, layout.directory],
             cwd=layout.directory,
             env=os.environ | {"OPENBLAS_NUM_THREADS": "1"},  # Threads do not survive a fork.
             bufsize=0,
@@ -52,7 +47,7 @@ class ForkServer:
         self._process.communicate()
 
 
-def _fork_silos(silo_count: int) -> Node | None:
+def _fork_silos() -> Node | None:
     """Fork for each name on standard input. Returns its node in a child, and None at the end."""
     import_module("fedanswer.cli.silo")
     import_module("fedanswer.silo.process")
@@ -60,16 +55,9 @@ def _fork_silos(silo_count: int) -> Node | None:
     gc.freeze()  # A collection in a child would copy every shared page that it visits.
     with suppress(OSError):  # Some sandboxes forbid the call.
         os.sched_setscheduler(0, os.SCHED_BATCH, os.sched_param(0))
-    # Linux weighs sessions where autogroups are enabled, and nice values elsewhere.
-    session_size = math.ceil(silo_count / SESSION_COUNT)
-    os.nice(round(math.log(session_size, WEIGHT_RATIO_PER_NICE_LEVEL)))
-    for index, line in enumerate(sys.stdin):
-        if index % session_size == 0:
-            if os.fork():  # A session's leader cannot start another, so a child takes over.
-                os._exit(0)
-            os.setsid()
+    for line in sys.stdin:
         if (pid := os.fork()) == 0:
-            os.setpgid(0, 0)
+            os.setsid()
             return Node(line.strip(), "silo")
         print(pid, flush=True)
     return None
@@ -82,5 +70,5 @@ def _run_silo(layout: Layout, node: Node) -> None:
     run_command("silo", ["run", "--config", str(layout.get_config_file(node))])
 
 
-if __name__ == "__main__" and (forked_node := _fork_silos(int(sys.argv[2]))):
+if __name__ == "__main__" and (forked_node := _fork_silos()):
     _run_silo(Layout(Path(sys.argv[1])), forked_node)

@@ -110,8 +110,7 @@ class LocalCluster:
                 silo_names = list(corpora.list_sources(corpus))
             check_settings(settings, silo_names, previous)
             was_running = previous is not None and self._is_running()
-            silo_count = len(previous.silo_names if previous else silo_names)
-            fork_server = stack.enter_context(closing(ForkServer(self.layout, silo_count)))
+            fork_server = stack.enter_context(closing(ForkServer(self.layout)))
             try:
                 measurement = self._install_image(image_file, settings)
                 if previous and self._is_running():
