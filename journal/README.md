@@ -8,8 +8,10 @@ have the current ones. Rejected designs are runnable under [experiments/](experi
 |---|---|---|
 | Trust | [measured-launch](measured-launch.md) | Measuring and confining a Python enclave |
 | | [link-handshake](link-handshake.md) | One attested handshake for every link, with one quote per boot |
+| | [client-session](client-session.md) | Public-key operations once per session, with no handshake |
 | | [storage-key-and-revocation](storage-key-and-revocation.md) | Where the key manifest and revoked investigators are stored |
 | Scale | [separate-machines](separate-machines.md) | Bottlenecks at 2,000 queries a second and 1,000 members, and faults on real machines |
+| | [load-distribution](load-distribution.md) | Filling one aggregator, or spreading queries over all |
 | Store | [store-recovery](store-recovery.md) | Recovery from empty, old and cloned disks, and silo fencing |
 | | [store-disk-format](store-disk-format.md) | A log whose start-up time does not depend on its record count |
 | Silo | [release-quota](release-quota.md) | Daily limits that survive a lost disk |
