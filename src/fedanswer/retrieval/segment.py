@@ -11,7 +11,7 @@ import threading
 from bisect import bisect_right
 from collections.abc import Iterator, Mapping
 from pathlib import Path
-from typing import Any
+from typing import Any, BinaryIO
 
 import msgspec
 import numpy as np
@@ -28,6 +28,8 @@ STORE_COLUMNS = Columns._fields[: Columns._fields.index("reference_slots")]
 _MAGIC = b"FASEG001"
 _TRAILER = struct.Struct("<QQ8s")
 _ALIGNMENT = 64
+# The release log's writes wait behind all data that one sync flushes (journal/silo-latency.md).
+_SYNC_BYTES = 4 << 20
 
 
 class _Footer(msgspec.Struct):
@@ -43,6 +45,13 @@ class _ThreadContext(threading.local):
 _zstd = _ThreadContext()
 
 
+def _write_paced(file: BinaryIO, content: memoryview) -> None:
+    for start in range(0, len(content), _SYNC_BYTES):
+        if start:
+            os.fdatasync(file.fileno())
+        file.write(content[start : start + _SYNC_BYTES])
+
+
 def write_segment(path: Path, columns: Mapping[str, Array], fingerprint: str) -> None:
     """Write a durable segment. It belongs to a collection only once the catalog names it."""
     footer = _Footer(fingerprint, {})
@@ -51,7 +60,7 @@ def write_segment(path: Path, columns: Mapping[str, Array], fingerprint: str) ->
         for name, dtype in COLUMN_DTYPES.items():
             column = np.ascontiguousarray(columns[name], dtype).reshape(-1)
             footer.columns[name] = file.tell(), len(column), compute_checksum(column.data)
-            file.write(column.data)
+            _write_paced(file, column.view(np.uint8).data)
             file.write(bytes(-file.tell() % _ALIGNMENT))
         encoded = msgspec.msgpack.encode(footer)
         file.write(encoded + _TRAILER.pack(len(encoded), compute_checksum(encoded), _MAGIC))
