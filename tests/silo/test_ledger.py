@@ -21,6 +21,7 @@ from fedanswer.silo.ledger import (
     Retraction,
     decode_entry,
     encode_entry,
+    merge_entries,
     split_entry,
 )
 from tests.support import expect_error
@@ -44,7 +45,10 @@ def test_merge_ignores_order_and_duplicates(items, generator):
     shuffled = generator.sample(items * 2, 2 * len(items))
     expected = LedgerState(items)
     merged = LedgerState(decode_entry(encode_entry(entry)) for entry in shuffled)
-    assert merged.retracted_ids == expected.retracted_ids
+    partitioned = LedgerState(merge_entries(shuffled, partition_count=3))
+    assert partitioned.get_entries(Reservation) == merged.get_entries(Reservation)
+    assert len(list(partitioned)) == len(list(merged))
+    assert merged.retracted_ids == partitioned.retracted_ids == expected.retracted_ids
     assert len(list(merged)) == len(list(expected))
     assert all(entry in expected for entry in merged if not isinstance(entry, Retraction))
 

@@ -1,7 +1,8 @@
 """The ledger's two copies: a local log and a stream in the store, under the member's key."""
 
 import asyncio
-from collections.abc import Iterable
+import struct
+from collections.abc import Iterable, Iterator
 from pathlib import Path
 
 from fedanswer.crypto.symmetric import SALT_BYTES, decrypt_record, encrypt_record
@@ -9,13 +10,21 @@ from fedanswer.errors import RefusalError, VerificationError
 from fedanswer.logs import log_error, log_event
 from fedanswer.protocol.boot import Boot
 from fedanswer.replication.client import StoreClient
-from fedanswer.silo.ledger import Entry, LedgerState, decode_entry, encode_entry, split_entry
+from fedanswer.silo.ledger import (
+    Entry,
+    LedgerState,
+    decode_entry,
+    encode_entry,
+    merge_entries,
+    split_entry,
+)
 from fedanswer.silo.record_log import RecordLog, list_log_files, parse_records
 
 APPEND_TIMEOUT_S = 15.0
 UPLOAD_TIMEOUT_S = 120.0
 RETRY_DELAY_S = 0.2
 MIN_CHECKPOINT_BYTES = 256 * 1024
+PARTITION_BYTES = 2**20
 
 
 class DurableLedger:
@@ -32,7 +41,7 @@ class DurableLedger:
         self._recovered = asyncio.Event()
         self._payloads: list[bytes] = []
         self._logged_salts: set[bytes] = set()  # Of the `_payloads` that the local log holds.
-        self._evicted_salts: set[bytes] = set()
+        self._evicted_salts = bytearray()  # Small objects would each keep a freed arena resident.
         self._merged_size = 0  # Of the ledger after the last merge.
         self._stored_size = 0  # Of what the next boot would replay.
 
@@ -68,13 +77,13 @@ class DurableLedger:
             return
         replaced_files = await asyncio.to_thread(self._log.start_new_file)
         evicted = await asyncio.to_thread(self._read_evicted_payloads, replaced_files)
-        if len(evicted) < len(self._evicted_salts):  # Only the stores' copy is complete now.
+        if len(evicted) * SALT_BYTES < len(self._evicted_salts):  # Keep the stores' complete copy.
             log_event("local_ledger_damaged")
             self._merged_size = self._stored_size
             return
         payloads = list(self._payloads)
         merged = await asyncio.to_thread(self._merge_payloads, [*evicted, *payloads])
-        self._logged_salts, self._evicted_salts = set(), set()
+        self._logged_salts, self._evicted_salts = set(), bytearray()
         self._payloads[: len(payloads)] = merged  # Entries appended meanwhile follow them.
         payloads = list(self._payloads)
         await self._store.checkpoint_ledger(payloads)
@@ -113,19 +122,25 @@ class DurableLedger:
         for payload in payloads:
             if (salt := payload[:SALT_BYTES]) in self._logged_salts:
                 self._logged_salts.remove(salt)
-                self._evicted_salts.add(salt)
+                self._evicted_salts += salt
             else:
                 self._payloads.append(payload)
 
     def _read_evicted_payloads(self, paths: list[Path]) -> set[bytes]:
+        salts = {
+            salt for (salt,) in struct.iter_unpack(f"{SALT_BYTES}s", bytes(self._evicted_salts))
+        }
         payloads = (payload for path in paths for payload in parse_records(path.read_bytes()))
         try:
-            return {p for p in payloads if p and p[:SALT_BYTES] in self._evicted_salts}
+            return {p for p in payloads if p and p[:SALT_BYTES] in salts}
         except OSError:
             return set()
 
     def _merge_payloads(self, payloads: list[bytes]) -> list[bytes]:
-        return self._encrypt_entries(LedgerState(self._decrypt_entries(payloads)))
+        partition_count = 1 + sum(map(len, payloads)) // PARTITION_BYTES
+        return self._encrypt_entries(
+            merge_entries(self._decrypt_entries(payloads), partition_count)
+        )
 
     def _add_payloads(self, entries: Iterable[Entry]) -> list[bytes]:
         payloads = self._encrypt_entries(entries)
@@ -152,10 +167,11 @@ class DurableLedger:
         parts = (part for entry in entries for part in split_entry(entry))
         return [encrypt_record(self._key, "ledger", encode_entry(part)) for part in parts]
 
-    def _decrypt_entries(self, payloads: Iterable[bytes | None]) -> list[Entry]:
+    def _decrypt_entries(self, payloads: Iterable[bytes | None]) -> Iterator[Entry]:
         """Raise if an intact payload is unreadable, because it could hold a retraction."""
         try:
-            return [decode_entry(decrypt_record(self._key, "ledger", p)) for p in payloads if p]
+            for payload in filter(None, payloads):
+                yield decode_entry(decrypt_record(self._key, "ledger", payload))
         except VerificationError:
             message = "The ledger was written with another key_file; restore the original one"
             raise VerificationError("wrong_ledger_key", message) from None

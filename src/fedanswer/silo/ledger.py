@@ -165,3 +165,20 @@ class LedgerState:
             merged.final_account_count = entry.final_account_count
             return True
         return bool(newer)
+
+
+def merge_entries(entries: Iterable[Entry], partition_count: int) -> Iterator[Entry]:
+    """Yield the merge of `entries`, with only one partition of the retracted IDs decoded at a time.
+
+    Millions of strings would hold the GIL while their set grows, and leave the heap fragmented.
+    """
+    state, partitions = LedgerState(), [bytearray() for _ in range(partition_count)]
+    for entry in entries:
+        if isinstance(entry, Retraction):
+            for item in entry.document_ids:
+                partitions[hash(item) % partition_count] += msgspec.json.encode(item) + b"\n"
+        else:
+            state.apply_entry(entry)
+    yield from state
+    for lines in filter(None, partitions):
+        yield Retraction(tuple(set(msgspec.json.Decoder(str).decode_lines(lines))))
