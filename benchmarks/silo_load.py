@@ -82,11 +82,11 @@ class Probe:
         for index, (batch, message) in enumerate(zip(batches, messages, strict=True)):
             wrong = [{True: 0, False: 1, None: 2}[query.has_match] for query in batch.queries]
             scheduled_s = start_s + index * interval_s
+            await asyncio.sleep(scheduled_s - time.monotonic())
             payload = encode_message(
                 SearchBatch(len(self._sent), timestamp_s=time.time(), **message)
             )
             self._sent.append((scheduled_s, get_reply_dtype(batch.shape), np.array(wrong)))
-            await asyncio.sleep(scheduled_s - time.monotonic())
             for link in self.links:
                 link.send(FanoutKind.BATCH, payload)
             self.pending_count += len(self.links)
