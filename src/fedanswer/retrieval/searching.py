@@ -20,8 +20,8 @@ from fedanswer.retrieval.kernels.reply import fill_passages
 from fedanswer.retrieval.optional_identifiers import search_with_patterns
 from fedanswer.retrieval.snapshot import Snapshot
 
-# Queries times passages: about 5 ms. Waking a thread for less adds tail latency on a virtual
-# machine (journal/silo-latency.md).
+# Queries times passages: about 5 ms. A batch waits for every thread that it uses, and a hypervisor
+# may stop any of them (journal/silo-latency.md).
 PASSAGES_PER_THREAD = 30_000_000
 # A query whose terms have more postings than this is ranked by its rarest terms. It allows any 128
 # terms at 20 million passages, and any plan below 5 million.

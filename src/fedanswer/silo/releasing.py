@@ -235,7 +235,7 @@ class Releaser:
                     _sleep_until(start_s + PADDED_SEARCH_S)
                 self._end_stage(job, "search")
                 if not self.quota.is_reserved(job.admission):
-                    return None
+                    return None if job.stage_start_s < job.deadline_s else Outcome.EXPIRED
             else:
                 self._end_stage(job, "reservation")
             return self._release_reply(job)
