@@ -12,6 +12,7 @@ from fedanswer.text.planning import plan_question
         ("account 773100459921", "Paid 773100459922.", []),
         ("4155550134", "Call +1 415 555 0134.", ["+1 415 555 0134"]),
         ("Who has seen Jose Munoz?", "\ufb01le… 🙂 José Muñoz left.", ["José Muñoz"]),
+        ("Who has seen Will Banks?", "It was Will Banks again.", ["Will Banks"]),
         ("Who has seen mule recruiting?", "The mules were recruited.", ["mules", "recruited"]),
         ("jo@x.example", "From jo.b@x.example to JO@x.example.", ["JO@x.example"]),
     ],

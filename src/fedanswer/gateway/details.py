@@ -15,7 +15,8 @@ from fedanswer.protocol.policy import PolicyChain
 from fedanswer.protocol.search import Plan
 from fedanswer.text.normalization import normalize_text
 from fedanswer.text.planning import plan_question
-from fedanswer.text.terms import get_indexed_keys, hash_key
+from fedanswer.text.synonyms import hash_ranking_key
+from fedanswer.text.terms import get_indexed_keys, get_ordinary_name_keys, hash_key
 from fedanswer.text.tokens import Token, scan_tokens, split_runs
 
 Span = tuple[int, int]
@@ -73,6 +74,9 @@ def find_highlights(excerpt: str, plan: Plan) -> list[Span]:
     pairs = zip(excerpt, map(normalize_text, excerpt), strict=True)
     text = "".join(normalized if len(normalized) == 1 else source for source, normalized in pairs)
     tokens = scan_tokens(text)
+    for name in get_ordinary_name_keys(text, tokens):  # "Will Banks" is searched as one term.
+        if hash_key(name) in terms:
+            terms.update(map(hash_key, name.split()))
     spans: list[Span] = []
     for first, last in split_runs(text, tokens):
         if span := _find_span(text, tokens[first:last], terms):
@@ -86,7 +90,8 @@ def _find_span(text: str, run: Sequence[Token], terms: set[int]) -> Span | None:
 
     def match_terms(tokens: Sequence[Token]) -> set[int]:
         positional, auxiliary = get_indexed_keys(text, tokens)
-        return terms.intersection(map(hash_key, positional + auxiliary))
+        keys = positional + auxiliary
+        return terms & {*map(hash_key, keys), *map(hash_ranking_key, keys)}
 
     if not (matched := match_terms(run)):
         return None

@@ -18,11 +18,12 @@ from fedanswer.text.masking import LABEL_DISTANCE, mask_dictation, mask_text
 from fedanswer.text.normalization import normalize_text
 from fedanswer.text.sentences import split_sentences
 from fedanswer.text.spanning_terms import find_dictations, list_spanning_terms
+from fedanswer.text.synonyms import list_group_terms
 from fedanswer.text.terms import AUXILIARY_BIT, NAME_BOUNDARY
 from fedanswer.text.tokens import scan_tokens
 
 # An index that was built with another version must be rebuilt from its documents.
-ANALYZER_VERSION = 6
+ANALYZER_VERSION = 7
 PASSAGE_WORDS = 400
 MIN_RUN_DIGITS = 3
 MASKING_CONTEXT_WORDS = 4
@@ -76,6 +77,9 @@ def analyze_documents(documents: Sequence[Document]) -> AnalyzedBatch:
     terms, term_chunks = _concatenate_terms(
         *_list_chunk_terms(chunks, continues_run, offsets),
         *list_spanning_terms(chunks, offsets, dictations),
+    )
+    terms, term_chunks = _concatenate_terms(
+        (terms, term_chunks), list_group_terms(terms, term_chunks)
     )
     is_searchable = np.repeat(~is_filing, np.diff(offsets))[term_chunks]
     terms, term_chunks = _concatenate_terms(

@@ -7,7 +7,7 @@ searched by its characters without separators, which is also how documents are i
 import re
 from collections.abc import Sequence
 
-from fedanswer.text import lexicon, vocabulary
+from fedanswer.text import gazetteer, lexicon, vocabulary
 from fedanswer.text.number_boundaries import is_year, split_numbers
 from fedanswer.text.phones import get_searched_phone_keys, has_plus_prefix
 from fedanswer.text.question import (
@@ -312,9 +312,10 @@ def _is_distinctive_code(question: Question, first: int, key: str) -> bool:
         return False
     if len(runs) > 2:
         return token.text.isupper() or not token.parts[-1].isalpha()  # Not "covid-19-related".
-    word_class = classify_word(runs[0]).word_class
-    is_serial = len(runs[1]) > 2 or runs[1][0] == "0" or word_class >= WordClass.DERIVED
-    return runs[0].isalpha() and is_serial and word_class != WordClass.WELL_KNOWN
+    if not runs[0].isalpha() or runs[0] in gazetteer.WELL_KNOWN_WORDS:
+        return False
+    is_serial = len(runs[1]) > 2 or runs[1][0] == "0"
+    return is_serial or classify_word(runs[0]).word_class >= WordClass.DERIVED
 
 
 def _get_code_phrases(question: Question, first: int, key: str, parts: list[str]) -> list[Phrase]:

@@ -40,7 +40,8 @@ from fedanswer.text.question import (
     parse_question,
     split_sentences,
 )
-from fedanswer.text.terms import hash_key, hash_phrase
+from fedanswer.text.synonyms import hash_ranking_key
+from fedanswer.text.terms import hash_phrase
 from fedanswer.text.vocabulary import WordClass, classify_word
 
 MAX_QUESTION_LENGTH = 30_000
@@ -56,7 +57,7 @@ _MEMBER_PHRASE = re.compile(
     re.IGNORECASE,
 )
 _ADDRESS_CUE = re.compile(r" (?:dot |@ |at \w{1,10}\.\w)")
-_get_term = lru_cache(maxsize=1 << 15)(hash_key)
+_get_term = lru_cache(maxsize=1 << 15)(hash_ranking_key)
 
 Identifier = tuple[tuple[int, ...], ...]
 Subject = tuple[Question, Mention]

@@ -5,6 +5,7 @@ import re
 from operator import attrgetter
 
 from fedanswer.protocol.answer import Answer
+from fedanswer.text.synonyms import hash_ranking_key
 from fedanswer.workload.history import AnswerSummary
 from fedanswer.workload.questions import Question
 from fedanswer.workload.vocabulary import FUNCTION_WORDS
@@ -16,6 +17,14 @@ _WORD = re.compile(r"\w+")
 def compute_digest(answer: Answer) -> str:
     """Return a hash of the text, citations and audit record of `answer`."""
     return hashlib.sha256(answer.to_json()).hexdigest()[:24]
+
+
+def _has_any_word(text: str, words: set[str]) -> bool:
+    """Return whether `text` contains one of `words`, or a synonym of one."""
+    if any(map(text.__contains__, words)):
+        return True
+    terms = set(map(hash_ranking_key, words))
+    return not terms.isdisjoint(map(hash_ranking_key, _WORD.findall(text)))
 
 
 def find_defect(question: Question, answer: Answer) -> str | None:
@@ -35,7 +44,7 @@ def find_defect(question: Question, answer: Answer) -> str | None:
     if question.kind in _DESCRIPTIVE_KINDS:
         words = set(_WORD.findall(question.text.lower())).difference(FUNCTION_WORDS)
         for citation in answer.citations:
-            if citation.excerpt and not any(map(citation.excerpt.lower().__contains__, words)):
+            if citation.excerpt and not _has_any_word(citation.excerpt.lower(), words):
                 return "irrelevant_excerpt"
     return None
 
