@@ -57,7 +57,7 @@ listed private recipient, because `sent SAR to his manager` must be dropped.
 
 ## Left
 
-- `Will Banks` matches `banks will` in prose (12 of set 1's questions): the index has no letter case.
+- `Will Banks` matched `banks will` in 12 of set 1's questions, until [staff-phrasings.md](staff-phrasings.md).
 - A code of four characters or an amount only ranks in a wordy question.
 - A spaced code that ends in a word is not always joined (`aq71 dot`).
 - A lower-case company of ordinary words only ranks, unless it has a word such as `summit`.

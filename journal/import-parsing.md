@@ -38,3 +38,7 @@ rest changed the content, white space included, or were rejected with their caus
 One rejection of an ordinary file was kept. A workbook's cover sheet is reported as having no text
 column while its other sheets import. Skipping it silently would also skip a data sheet with
 unrecognized column names.
+
+A second run, on 11 new samples and 415 variants, found no misread value. It changed one message: a
+JSON array saved as `.jsonl` now names `--format json`. An ID that a data frame saved as `1000.0`
+stays as typed, because IDs are opaque.

@@ -23,6 +23,18 @@ and `cluster start` still runs the command, so tests cover both.
 `malloc_trim` was already called when idle. It does not shrink the top of a thread's arena, and glibc raises its
 thresholds after the first large free.
 
+## `ask` and `fetch`
+
+Nearly all of their time was module imports. Medians (maxima) of nine alternating runs on a shared machine, in ms:
+
+| Version | `ask` | `fetch` |
+|---|---|---|
+| Before | 522 (627) | 530 (648) |
+| No garbage collection during imports, and `gc.freeze` after them, for every command | 375 (509) | 359 (487) |
+| Also argparse in place of Typer, which loads pydantic, and the proxy library on demand | 297 (381) | 260 (345) |
+
+The largest remaining part is aiohttp, which creates its TLS contexts when it is imported.
+
 ## Left open
 
 - Reopening spends about 5 s rebuilding the enclave image.
