@@ -7,7 +7,9 @@ rules and file systems affect only its own processes.
 import os
 import subprocess
 import sys
+import time
 import traceback
+from pathlib import Path
 
 from benchmarks.faults.scenarios import SCENARIOS
 from benchmarks.faults.trial import Trial
@@ -26,6 +28,7 @@ def enter_private_namespaces() -> None:
 def main() -> None:
     parser = create_parser(__doc__)
     parser.add_argument("scenarios", nargs="*", default=list(SCENARIOS), help="names")
+    parser.add_argument("--history-directory", type=Path, help="keep the histories here")
     options = parser.parse_args()
     if unknown_names := set(options.scenarios) - SCENARIOS.keys():
         parser.error(f"unknown scenarios {sorted(unknown_names)}; expected {list(SCENARIOS)}")
@@ -33,9 +36,9 @@ def main() -> None:
     handle_termination()
     failures = []
     for name in options.scenarios:
-        print(f"== {name}", flush=True)
+        print(f"== {name} at {time.strftime('%X')}", flush=True)
         try:
-            with Trial(options) as trial:
+            with Trial(name, options) as trial:
                 SCENARIOS[name](trial)
                 trial.check_promises()
             failures += [f"{name}: {failure}" for failure in trial.failures]

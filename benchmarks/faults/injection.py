@@ -1,6 +1,7 @@
 """Faults of processes, disks and links in a local cluster."""
 
 import errno
+import itertools
 import shutil
 import signal
 import subprocess
@@ -20,6 +21,9 @@ from fedanswer.config import parse_address, read_config, write_config
 from fedanswer.platform.config import ReplicaConfig
 
 SMALL_DISK_SIZE = "512m"
+
+# Two new bits for each partition, because connections keep the marks of an earlier one.
+_CONNECTION_MARKS = itertools.cycle(4**index for index in range(16))
 
 
 def get_data_directory(cluster: LocalCluster, name: str) -> Path:
@@ -114,10 +118,11 @@ def partition_behind_coordinators(
     ]
     inside = _format_user_ids(cluster, *names)
     reachable = _format_user_ids(cluster, *names, *coordinators)
+    mark = next(_CONNECTION_MARKS)
     return _filter_packets(
-        f"meta skuid {{ {inside} }} ct mark set ct mark or 1; "
-        f"meta skuid != {{ {reachable} }} ct mark set ct mark or 2",
-        "ct mark 3 drop",
+        f"meta skuid {{ {inside} }} ct mark set ct mark or {mark}; "
+        f"meta skuid != {{ {reachable} }} ct mark set ct mark or {2 * mark}",
+        f"ct mark and {3 * mark} == {3 * mark} drop",
     )
 
 

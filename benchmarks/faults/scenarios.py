@@ -283,9 +283,12 @@ def exceed_limits(trial: Trial) -> None:
     trial.require_at_least("received_count", received_count, 0.8 * daily_limit)
 
 
+def _list_processes(trial: Trial) -> list[psutil.Process]:
+    return [psutil.Process(pid) for node in trial.cluster.get_status().nodes for pid in node.pids]
+
+
 def _read_private_memory_mb(trial: Trial) -> float:
-    process_ids = [pid for node in trial.cluster.get_status().nodes for pid in node.pids]
-    memories = [psutil.Process(process_id).memory_info() for process_id in process_ids]
+    memories = [process.memory_info() for process in _list_processes(trial)]
     return sum(memory.rss - memory.shared for memory in memories) / 1e6
 
 
@@ -313,6 +316,13 @@ def overload_service(trial: Trial) -> None:
     report = trial.require_refusals("overloaded", "overloaded")
     trial.require_at_least("right_answers_per_s", report.right_answers_per_s, 0.8 * peak_rate)
     trial.require_at_most("private_memory_mb", memory_mb, 1.25 * initial_memory_mb)
+    with trial.run_phase("relieved", queries_per_s=0.8 * peak_rate, silo_config_paths=()):
+        time.sleep(4)
+    trial.require_answers("relieved")
+    for process in _list_processes(trial):  # The standard load, which follows, needs all the CPUs.
+        for thread in process.threads():
+            with suppress(ProcessLookupError):
+                os.sched_setaffinity(thread.id, cpus)
 
 
 @register_scenario

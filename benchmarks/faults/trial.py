@@ -27,8 +27,9 @@ MIN_HEALTHY_COMPLETENESS = 0.999
 class Trial(ExitStack):
     """`failures` lists the requirements that did not hold. Exiting deletes the cluster."""
 
-    def __init__(self, options: argparse.Namespace) -> None:
+    def __init__(self, name: str, options: argparse.Namespace) -> None:
         super().__init__()
+        self.name = name
         self.options = options
         self.consortium = Consortium(options.seed, options.silo_count)
         self.silos = self.consortium.silo_names
@@ -38,7 +39,10 @@ class Trial(ExitStack):
 
     def start_cluster(self, **settings: object) -> None:
         self.cluster = self.enter_context(start_generated_cluster(self.options, **settings))
-        self.history_directory = self.cluster.directory / "history"
+        self.history_directory = (
+            self.options.history_directory or self.cluster.directory
+        ) / self.name
+        self.history_directory.mkdir(parents=True)
 
     @contextmanager
     def run_phase(self, phase: str, **load_fields: object) -> Iterator[None]:

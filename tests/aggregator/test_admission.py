@@ -32,6 +32,16 @@ def test_member_that_invents_investigators_cannot_fill_the_queue():
     assert queue.is_full(MAX_WAIT_S + 0.1)
 
 
+def test_queue_that_drains_slowly_is_full_before_its_wait_is_long():
+    queue = AdmissionQueue()
+    for index in range(500):
+        queue.admit_query(create_query(investigator=str(index)))
+    assert (queue.is_full(0.1), queue.is_full(0.5)) == (False, True)
+    for _ in range(2):
+        queue.pop_batch()
+    assert not queue.is_full(0.5)
+
+
 def test_special_lanes_cannot_starve_the_default_lane():
     queue = AdmissionQueue()
     for index in range(20):

@@ -21,6 +21,8 @@ MAX_CONCURRENT_ATTEMPTS = 4
 # Each attempt whose response is lost may have been charged to the investigator.
 MAX_LOST_RESPONSES = 4
 OVERLOAD_BACKOFF_S = 0.05
+# While other requests fail, a later `overloaded` is final: a second queue would only delay it.
+OVERLOAD_RETRY_S = 0.3
 
 Result = tuple[SavedAnswer, bytes]  # With the evidence of the aggregator that signed it.
 Attempt = Callable[[Route, float], Awaitable[Result | Refusal]]
@@ -57,7 +59,7 @@ class Failover:
 
     @property
     def is_dispatched(self) -> bool:
-        """Whether the request has left the queue of a healthy aggregator."""
+        """Whether the request has left the queue of a healthy aggregator that has room for more."""
         return any(
             route.is_healthy and self._attempted_at_s < route.dispatched_until_s
             for route in self._running.values()
@@ -105,6 +107,7 @@ class Failover:
             if remaining_s <= 0 and (
                 self._refusal
                 or now_s < self._table.failing_until_s
+                or self._table.is_overloaded(self._started_at_s)
                 or now_s >= self._started_at_s + LATE_DEADLINE_S
             ):
                 self._fail_request(now_s)
@@ -174,21 +177,31 @@ class Failover:
         self.update_attempts(time.monotonic())
 
     def _record_error(self, route: Route, error: FedanswerError) -> None:
-        if error.code == OVERLOADED.code:  # A coordinator can forge it, so other routes stay open.
-            route.overloaded_until_s = time.monotonic() + OVERLOAD_BACKOFF_S
         self._lost_count += isinstance(error, ResponseLostError)
         if not isinstance(self._error, VerificationError):
             self._error = error
+        if error.code == OVERLOADED.code:
+            self._record_overload(route, OVERLOAD_BACKOFF_S)
 
     def _record_refusal(self, route: Route, refusal: Refusal) -> None:
-        now_s = time.monotonic()
         if refusal.code == "request_replayed":  # The coordinator withheld the first response.
             self._lost_count += 1
             return
-        if refusal.code == OVERLOADED.code:  # No backoff, because it may concern only this asker.
-            route.overloaded_until_s = max(route.overloaded_until_s, now_s)
         self._tried.update(self._table.routes_by_aggregator[route.aggregator])
         if self._refusal is None or refusal.code == "quorum_not_met" or not refusal.is_retryable:
             self._refusal = refusal
-        if not refusal.is_retryable:
+        if refusal.code == OVERLOADED.code and not refusal.silos:
+            self._record_overload(route, 0)  # It may concern only this asker.
+        elif not refusal.is_retryable:
+            self._fail_request(time.monotonic())
+
+    def _record_overload(self, route: Route, backoff_s: float) -> None:
+        """A coordinator can forge the report, so other routes to the aggregator stay open."""
+        now_s = time.monotonic()
+        route.overloaded_until_s = max(route.overloaded_until_s, now_s + backoff_s)
+        is_only_attempt = len(self._running) == 1
+        if (
+            is_only_attempt
+            and self._started_at_s + OVERLOAD_RETRY_S < now_s < self._table.failing_until_s
+        ):
             self._fail_request(now_s)

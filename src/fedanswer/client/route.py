@@ -34,6 +34,7 @@ RECONNECT_TICKS = 200
 RECONNECT_DELAY_S = 0.25
 EVIDENCE_CHECK_INTERVAL_S = 600.0
 SLOW_RESPONSE_S = 0.5
+SHORT_QUEUE_S = 0.3
 LOSS_CHECK_INTERVAL_S = 0.25
 LOSS_CHECK_STEP_TIMEOUT_S = 0.75
 LOSS_PENALTY_S = 30.0
@@ -60,7 +61,7 @@ class Route:
         self.coordinator = coordinator
         self.aggregator = aggregator
         self.health = Health(is_progressing=True, traffic_share=1.0, disconnected_silo_count=0)
-        self.dispatched_until_s = 0.0  # Requests sent before it have left the aggregator's queue.
+        self.dispatched_until_s = 0.0  # Requests sent before it have passed a short queue.
         self.overloaded_until_s = 0.0
         self.lossy_until_s = 0.0
         self.lost_tasks: set[asyncio.Task[Any] | None] = set()  # Their message was dropped.
@@ -272,6 +273,7 @@ class Route:
             self._is_ping_pending = False
             if message[0] == HostKind.RESPONSE:
                 self.health = decode_message(message[1 + REQUEST_ID.size :], Health)
-                self.dispatched_until_s = self._pinged_at_s - self.health.queue_wait_s
+                if self.health.queue_wait_s <= SHORT_QUEUE_S:
+                    self.dispatched_until_s = self._pinged_at_s - self.health.queue_wait_s
         elif (request := self._pending.get(request_id)) and not request.response.done():
             request.response.set_result(message)

@@ -46,6 +46,7 @@ class Report(msgspec.Struct):
     member_precision_by_kind: dict[str, float]  # The share of named members that were planted.
     wrong_answers: dict[str, int]
     refusals: dict[str, int]
+    refusal_p50_ms: float
     refusal_max_ms: float
     fetch_errors: dict[str, int]
     fetch_p99_ms: float
@@ -131,6 +132,7 @@ def summarize_history(history: Sequence[Event], unhealthy_silos: Collection[str]
         member_precision_by_kind=_compute_precision_by_kind(asks),
         wrong_answers=dict(Counter(defects)),
         refusals=_count_errors(asks),
+        refusal_p50_ms=_compute_duration_ms([ask for ask in asks if ask.error], 50),
         refusal_max_ms=_compute_duration_ms([ask for ask in asks if ask.error], 100),
         fetch_errors=_count_errors(fetches),
         fetch_p99_ms=_compute_duration_ms([each for each in fetches if not each.error], 99),

@@ -13,6 +13,9 @@ CONGESTED_QUERY_COUNT = 512
 CONGESTED_WAIT_S = 0.6
 MAX_QUERY_COUNT = 768
 MAX_WAIT_S = 1.0
+# A queue that grows fast is full long before its oldest query has waited MAX_WAIT_S.
+MAX_PREDICTED_WAIT_S = 1.2
+MIN_WAIT_TO_PREDICT_S = 0.25
 MAX_BATCH_TERMS = 4096
 TIMEOUT_STEP_S = 0.1
 
@@ -37,12 +40,20 @@ class AdmissionQueue:
         self._lanes: dict[Lane, deque[Query]] = {}
         self._counts_by_member: dict[str, Counter[str]] = {}
         self._last_lane = DEFAULT_LANE
+        self._popped_count = 0
+        self._popped_counts_at_arrival: deque[int] = deque()  # Parallel to the default lane.
 
     def is_full(self, now_s: float) -> bool:
         """Return whether every request must be refused. Only the default lane's wait counts."""
         queries = self._lanes.get(DEFAULT_LANE)
         wait_s = now_s - queries[0].received_at_s if queries else 0
-        return self.query_count >= MAX_QUERY_COUNT or wait_s > MAX_WAIT_S
+        if self.query_count >= MAX_QUERY_COUNT or wait_s > MAX_WAIT_S:
+            return True
+        if wait_s < MIN_WAIT_TO_PREDICT_S:
+            return False
+        # The rate since the oldest query arrived, if the next batch left now.
+        served_count = self._popped_count - self._popped_counts_at_arrival[0] + MAX_BATCH_QUERIES
+        return self.query_count * wait_s / served_count > MAX_PREDICTED_WAIT_S
 
     def get_oldest_arrival_s(self) -> float:
         return min((queries[0].received_at_s for queries in self._lanes.values()), default=math.inf)
@@ -72,6 +83,8 @@ class AdmissionQueue:
         counts[query.investigator] += 1
         self.query_count += 1
         self._lanes.setdefault(lane, deque()).append(query)
+        if lane == DEFAULT_LANE:
+            self._popped_counts_at_arrival.append(self._popped_count)
         return True
 
     def pop_batch(self) -> tuple[Lane, list[Query]]:
@@ -87,7 +100,10 @@ class AdmissionQueue:
         if queries:
             self._lanes[lane] = queries
         self.query_count -= len(batch)
+        self._popped_count += len(batch)
         for query in batch:
+            if lane == DEFAULT_LANE:
+                self._popped_counts_at_arrival.popleft()
             counts = self._counts_by_member[query.member]
             counts[query.investigator] -= 1
             if not counts[query.investigator]:
