@@ -1,5 +1,7 @@
 """P1: a silo's passages, statistics and scores reach only the enclave and the asker."""
 
+import asyncio
+import itertools
 import os
 import signal
 import socket
@@ -11,7 +13,7 @@ import numpy as np
 import pytest
 
 from benchmarks.quality.in_process import observe_answers, search_silos
-from fedanswer import Client
+from fedanswer import AsyncClient, Client
 from fedanswer.config import parse_address
 from fedanswer.enclave.answering.scoring import score_batch
 from fedanswer.workload.canaries import encode_needles, scan_files, scan_process_memory
@@ -55,7 +57,12 @@ def secrets(recomputed_search):
 def needles(cluster, secrets):
     answer = ask_questions(cluster)
     reference = bytes.fromhex(answer.citations[0].reference)
-    return encode_needles(secrets | {"reference": reference})
+    needles = dict(encode_needles(secrets | {"reference": reference}))
+    # The enclave's float32 sums can differ from this process's in the last bits.
+    for label in filter(lambda label: label.startswith("scores"), secrets):
+        for errors in itertools.product(range(-2, 3), repeat=2):
+            needles[(np.frombuffer(secrets[label], np.int32) + np.int32(errors)).tobytes()] = label
+    return needles
 
 
 def ask_questions(cluster):
@@ -123,16 +130,20 @@ def test_only_the_owner_and_enclaves_hold_secrets_in_memory(cluster, needles):
     ask_questions(cluster)
     for name in ("coordinator-0", "coordinator-1", "platform-0", ASKER, BYSTANDER):
         assert scan_node_memory(cluster, name, needles) == set(), name
-    # These needles are bytes that the running service really handles. Scores are exempt, because
-    # the enclave reuses their small buffer at once.
-    controls = {needle: label for needle, label in needles.items() if "scores" not in label}
+    # The positive control: these needles are bytes that the running service really handles.
     holders = (OWNER, "replica-0", "replica-1", "replica-2")
     found = set()
 
-    def find_all_controls():  # A reply's buffer is freed, and may be overwritten before a scan.
+    async def ask_in_large_batches():  # The small score array of a single query is reused at once.
+        async with AsyncClient.from_profile(cluster.get_profile_path(ASKER)) as client:
+            asks = (client.ask(SCORED_QUESTION, investigator=str(index)) for index in range(100))
+            await asyncio.gather(*asks)
+
+    def find_all_controls():  # A buffer is freed, and may be overwritten before a scan.
         ask_questions(cluster)
-        found.update(*(scan_node_memory(cluster, name, controls) for name in holders))
-        return found == set(controls.values())
+        asyncio.run(ask_in_large_batches())
+        found.update(*(scan_node_memory(cluster, name, needles) for name in holders))
+        return found == set(needles.values())
 
     wait_until(find_all_controls)
 

@@ -7,8 +7,12 @@ from collections import defaultdict
 from collections.abc import Iterable, Iterator, Mapping
 from pathlib import Path
 
+import numpy as np
+from numpy.typing import NDArray
+
 CHUNK_BYTES = 2**20
-PREFIX_BYTES = 6
+WORD_BYTES = 4
+FILTER_BITS = 20
 
 Needles = Mapping[bytes, str]  # A byte string to find -> the label that reports it.
 
@@ -32,20 +36,34 @@ def encode_needles(secrets: Mapping[str, str | bytes]) -> Needles:
 
 
 def scan_chunks(chunks: Iterable[bytes], needles: Needles) -> set[str]:
-    """Return the labels of the needles that occur in the concatenation of `chunks`."""
-    needles_by_prefix = defaultdict(list)
-    for needle in needles:
-        needles_by_prefix[needle[:PREFIX_BYTES]].append(needle)
+    """Return the labels of the needles that occur in the concatenation of `chunks`.
+
+    Wherever a needle lies, a word at one of its first offsets is aligned. So one pass over the
+    aligned words finds the few needles that are worth a search.
+    """
+    short_needles = {needle for needle in needles if len(needle) < 2 * WORD_BYTES - 1}
+    needles_by_word = defaultdict(list)
+    for needle in needles.keys() - short_needles:
+        for offset in range(WORD_BYTES):
+            needles_by_word[int(np.frombuffer(needle, np.uint32, 1, offset)[0])].append(needle)
+    word_filter = np.zeros(2**FILTER_BITS, np.bool_)
+    word_filter[_hash_words(np.array(list(needles_by_word), np.uint32))] = True
     overlap_bytes = max(map(len, needles), default=1)
     labels: set[str] = set()
     window = b""
     for chunk in chunks:
         is_blank = chunk == bytes(len(chunk))  # Most of an address space is never written.
         window = window[-overlap_bytes:] + (chunk[:overlap_bytes] if is_blank else chunk)
-        for prefix, group in needles_by_prefix.items():
-            if prefix in window:
-                labels.update(needles[needle] for needle in group if needle in window)
+        words = np.frombuffer(window, np.uint32, len(window) // WORD_BYTES)
+        hits = np.unique(words[word_filter.take(_hash_words(words))]).tolist()
+        candidates = short_needles.union(*(needles_by_word.get(word, ()) for word in hits))
+        labels.update(needles[needle] for needle in candidates if needle in window)
     return labels
+
+
+def _hash_words(words: NDArray[np.uint32]) -> NDArray[np.uint32]:
+    """Fibonacci hashing, to FILTER_BITS bits."""
+    return words * np.uint32(2654435769) >> np.uint32(32 - FILTER_BITS)
 
 
 def scan_files(root: Path, needles: Needles) -> dict[Path, set[str]]:
