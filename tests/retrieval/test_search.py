@@ -8,7 +8,7 @@ from fedanswer.errors import ProtocolError
 from fedanswer.protocol.answer import Outcome
 from fedanswer.protocol.document import Document
 from fedanswer.protocol.search import PassageKind, pack_plans
-from fedanswer.retrieval import searching
+from fedanswer.retrieval import merging, searching
 from tests.retrieval.support import (
     create_plan,
     find_ids,
@@ -145,7 +145,8 @@ def test_malformed_plan_is_refused(collection, field, value):
         collection.search(shape, plans, np.ones(1, bool), math.inf)
 
 
-def test_document_retracted_after_search_is_replaced_by_the_next_best(collection):
+def test_document_retracted_after_search_is_replaced_by_the_next_best(collection, monkeypatch):
+    monkeypatch.setattr(merging, "MAX_DELETED_FRACTION", 1)  # A compaction changes the statistics.
     add_texts(collection, best="Mule mule.", second="Mule cash.", other="Wire.")
     shape, plans = pack_plans([create_plan("mule"), create_plan("wire")], 1)
     reply = collection.search(shape, plans, np.ones(2, bool), math.inf)
@@ -173,3 +174,16 @@ def test_costly_ranking_keeps_the_rarest_terms_and_costly_phrases_truncate(tmp_p
         reply = search_plans(collection, plans)
         assert get_document_ids(collection, reply, 0) == ["rare"]
         assert (reply["outcomes"] == Outcome.TRUNCATED).tolist() == [False, True, False]
+
+
+def test_long_plan_prefers_one_rare_word_to_several_routine_ones(collection):
+    routine_words = ["cash", "wire", "check", "branch", "teller", "loan"]
+    texts = {f"{word}{index}": f"{word}." for word in routine_words for index in range(40)}
+    texts |= {f"other{index}": "Paperwork." for index in range(760)}
+    add_texts(
+        collection, rare="Falcon" + " paperwork" * 5, routine=" ".join(routine_words), **texts
+    )
+    words = " ".join(["falcon", *routine_words])
+    absent_words = " ".join(f"absent{index}" for index in range(26))
+    assert find_ids(collection, words, top_k=1) == ["routine"]
+    assert find_ids(collection, f"{words} {absent_words}", top_k=1) == ["rare"]

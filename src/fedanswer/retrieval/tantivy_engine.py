@@ -16,7 +16,7 @@ from fedanswer.retrieval.engine import Search
 from fedanswer.retrieval.indexing import decode_passages
 from fedanswer.retrieval.kernels.collector import collect_candidates
 from fedanswer.retrieval.kernels.layout import ABSENT, MAX_SCORE
-from fedanswer.retrieval.kernels.query import claim_query
+from fedanswer.retrieval.kernels.query import MAX_SHORT_PLAN_TERMS, claim_query
 from fedanswer.retrieval.segment import Segment
 from fedanswer.retrieval.snapshot import SegmentView, Snapshot
 
@@ -100,6 +100,10 @@ def _build_queries(search: Search, query_index: int, searcher: tantivy.Searcher)
     (plans, _, reply), clauses = search.get_parts(), []
     identifiers: dict[int, list[list[str]]] = {}
     start, stop = plans["term_offsets"][query_index : query_index + 2].tolist()
+    ranking_terms = plans["terms"][start:stop][
+        plans["term_identifiers"][start:stop] == NO_IDENTIFIER
+    ]
+    exponent = 3 if np.count_nonzero(ranking_terms) > MAX_SHORT_PLAN_TERMS else 2
     for column, term in enumerate(plans["terms"][start:stop].tolist(), start):
         if term == 0:
             break
@@ -110,9 +114,9 @@ def _build_queries(search: Search, query_index: int, searcher: tantivy.Searcher)
                 phrases.append([])
             phrases[-1].append(word)
         elif local_frequency := searcher.doc_freq("terms", word):
-            # The boost replaces the segment's IDF by the square of the collection's.
+            # The boost replaces the segment's IDF by a power of the collection's.
             idf = _compute_idf(reply["passage_frequencies"][column], search.snapshot.passage_count)
-            boost = idf**2 / _compute_idf(local_frequency, searcher.num_docs)
+            boost = idf**exponent / _compute_idf(local_frequency, searcher.num_docs)
             query = Query.term_query(_SCHEMA, "terms", word, "freq")
             clauses.append((Occur.Should, Query.boost_query(query, boost)))
     ranking = Query.boolean_query(clauses)

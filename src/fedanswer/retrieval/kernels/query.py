@@ -23,6 +23,7 @@ from fedanswer.retrieval.kernels.layout import (
 )
 
 MIN_WEIGHT = 16
+MAX_SHORT_PLAN_TERMS = 32
 _PREFETCHED_POSTINGS = 128
 _KNOWN_FILTERS = int(sum(Filter))
 _TRUNCATED, _UNSUPPORTED_FILTER = Outcome.TRUNCATED.value, Outcome.UNSUPPORTED_FILTER.value
@@ -117,9 +118,10 @@ def _find_term(segment: Struct, term: int) -> int:
 
 
 @subroutine
-def _compute_weight(passage_frequency: int, passage_count: int) -> float:
-    """Return the squared IDF, with which a narrative's routine words cannot fill the top k."""
-    return math.log((passage_count + 1) / (passage_frequency + 0.5)) ** 2
+def _compute_weight(passage_frequency: int, passage_count: int, ranking_term_count: int) -> float:
+    """Return a power of the IDF, with which a narrative's routine words cannot fill the top k."""
+    idf = math.log((passage_count + 1) / (passage_frequency + 0.5))
+    return idf**3 if ranking_term_count > MAX_SHORT_PLAN_TERMS else idf**2
 
 
 @subroutine
@@ -133,19 +135,25 @@ def load_query(query: Struct, segments: Array, batch: Array, query_index: int) -
     query.is_dated = plans.filters[query_index] != 0
     query.first_day = max(plans.first_days[query_index], MIN_DAY + 1)  # MIN_DAY means undated.
     query.last_day = plans.last_days[query_index]
-    passage_count, weight_sum = 0, 0.0
+    passage_count, ranking_count, weight_sum = 0, 0, 0.0
     for segment in segments:
         passage_count += segment.passage_count
     for source in range(start, stop):
+        ranking_count += plans.term_identifiers[source] == NO_IDENTIFIER
+    for source in range(start, stop):
         if plans.term_identifiers[source] == NO_IDENTIFIER:
-            weight_sum += _compute_weight(plans.passage_frequencies[source], passage_count)
+            weight_sum += _compute_weight(
+                plans.passage_frequencies[source], passage_count, ranking_count
+            )
     phrase_start = ABSENT
     for column in range(query.term_count):
         identifier = plans.term_identifiers[start + column]
         query.terms[column], query.identifiers[column] = plans.terms[start + column], identifier
         query.weights[column] = query.phrase_ends[column] = 0
         if identifier == NO_IDENTIFIER:
-            weight = _compute_weight(plans.passage_frequencies[start + column], passage_count)
+            weight = _compute_weight(
+                plans.passage_frequencies[start + column], passage_count, ranking_count
+            )
             scale = (MAX_SCORE - MIN_WEIGHT * query.term_count) / weight_sum
             query.weights[column] = max(MIN_WEIGHT, int(weight * scale))
         else:
