@@ -3,7 +3,6 @@
 import asyncio
 import ctypes
 import os
-import sys
 from contextlib import AsyncExitStack
 from functools import partial
 
@@ -22,8 +21,6 @@ from fedanswer.silo.service import Silo
 from fedanswer.silo.trust import TrustDirectory
 
 MAX_RETAINED_HEAP_BYTES = 2 * 2**20  # Per thread.
-# While a merge or an import runs, a batch waits this long for the GIL after each blocking call.
-SWITCH_INTERVAL_S = 0.0005
 _M_TRIM_THRESHOLD, _M_MMAP_THRESHOLD = -1, -3
 
 
@@ -37,7 +34,6 @@ def _limit_retained_heap() -> None:
 def run_silo(config: SiloConfig) -> None:
     """Serve until SIGTERM or SIGINT. Raises RefusalError if a standby takes over."""
     _limit_retained_heap()
-    sys.setswitchinterval(SWITCH_INTERVAL_S)
     chain = TrustDirectory(config.trust_directory).read_chain(config.get_service_id())
     identity = Identity(PrivateKeys.read(config.key_file), chain, config.member)
     with (
