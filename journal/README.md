@@ -17,7 +17,8 @@ have the current ones. Rejected designs are runnable under [experiments/](experi
 | Silo | [release-quota](release-quota.md) | Daily limits that survive a lost disk |
 | | [silo-ledger](silo-ledger.md) | Commutative ledger entries, and recognizing a repeated import |
 | | [release-log](release-log.md) | The cost of syncing each release before its reply |
-| | [release-path](release-path.md) | Searching on a thread or on the event loop |
+| | [release-path](release-path.md) | A small silo's CPU time for each batch |
+| | [silo-latency](silo-latency.md) | A large silo's tail latency, and what its reply time reveals |
 | | [import-identity](import-identity.md) | IDs for records that have none |
 | | [import-parsing](import-parsing.md) | Parsing speed, and ambiguous input |
 | Retrieval | [retrieval-engine](retrieval-engine.md) | 400 searches a second on 20 million documents |

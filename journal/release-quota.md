@@ -14,12 +14,12 @@ on hits.
 | Append each batch's charges before replying | Adds 40 ms to every answer, and about 6,400 appends/s at 850 queries/s in batches of 16 (calculated, not built) |
 | Top up when the real count nears the reservation | The top-up reveals that this investigator's queries hit |
 | Hold `top_k` for each query in flight, and refuse past the limit | Refuses wrongly: 64 concurrent queries that match nothing would exhaust a limit of 60 |
-| Charge after the search, then wait for the ledger | A silo that is cut off from the stores keeps charging for replies that it never sends |
+| Reserve a burst's worst case, then search (the first build) | A crash forfeits that worst case: 20 queries that matched nothing lost a whole limit of 60 |
 | **Count twice** (chosen) | Real passages decide refusals. `top_k` per plan, refused plans included, decides top-ups and waits. |
 
-The rejected options were ruled out on paper. In the chosen one a batch waits before its search, so
-nothing is charged unless it is about to leave. The limit is checked again at the charge, which gives
-concurrent queries the result of a serial order.
+The first three were ruled out on paper. In the chosen one a batch is searched and charged, and its reply waits
+only if its plans pass the reservation. Every top-up reserves the real charges plus one block. The limit is checked
+again at the charge, which gives concurrent queries the result of a serial order.
 
 ## Figures
 
@@ -28,7 +28,7 @@ concurrent queries the result of a serial order.
 
 | Daily limit | Top-ups/s per silo | Batches delayed |
 |---|---|---|
-| 1,000 | 17.7 | 8.0% |
+| 1,000 | 17.7 | 8.3% |
 | 3,000 | 15.3 | 0 |
 | 10,000 | 6.4 | 0 |
 | 100,000 (default) | 0.45 | 0 |
@@ -50,8 +50,17 @@ disclose. Low limits cost appends because a crash may forfeit only 5%.
 - **The opening block needs no names.** True for the limit, but after a crash `usage` omitted everyone who
   had not reached a top-up. New names are now appended too, at most once in 3 s after a burst of 10.
   The fault harness then caught names lost inside those 3 s, so a boot also reads the release log's tail.
+  That log is lost with the disk, so aggregators now send a connecting silo the day's askers too.
+- **Charging before the wait drains a silo that is cut off from the stores.** Not if a reply that expires while it
+  waits is refunded, and the next top-up corrects the ledger.
 
 ## Left open
 
-A crash during a burst forfeits the burst's worst case, which can exceed 5%. One batch is one frame, so
-its passages must all be reserved at once.
+A crash loses the replies in progress, and their real passages stay charged. In one investigator's burst of hits that
+can exceed 5%. No design avoids it: one batch is one frame, the ledger must cover all of it before it leaves, and a
+successor cannot know whether it left. Sending one block per round trip would bound the loss to one batch, but at low
+limits it would hold everyone who shares those batches past the deadline. At the default limit a full batch is 0.2%.
+
+`usage` still omits a newcomer of the last 3 s if the silo's disk and the aggregator's memory are both lost. Removing that
+means holding each investigator's first reply of the day for a round trip to the stores, at all 120 silos. With 3,000
+skewed investigators at 400 queries/s, most batches of the first minute would wait (calculated).

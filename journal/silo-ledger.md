@@ -46,3 +46,18 @@ With three stores on loopback and 10,000 documents, 500 single retractions took 
 and 65 ms at worst. 50,000 at once, of 600,000 documents, took 0.6 s. No queries ran meanwhile.
 
 A superseded silo gets no batches, so it never appends and never learned that it was fenced. It now asks every 3 s.
+
+## Memory after two million retractions
+
+The whole encrypted ledger stayed in memory for the next checkpoint. A payload now leaves memory once the local log holds it,
+and only its salt stays. If the log later lacks one, the silo writes no checkpoint until it restarts, so the stores' copy stays complete.
+
+| Design | Idle MB before and after, one run each |
+|---|---|
+| All payloads in memory | 73, 142 |
+| Salts only, in a set | 73, 120 |
+| Salts in one `bytearray` | 80, 127; 80, 121 |
+| A checkpoint decodes 1 MiB of IDs at a time | 78, 104 |
+
+The third row came from a wrong guess, that the salts kept freed arenas resident. The cause was the checkpoint's set of two
+million strings: afterwards 77 arenas of 1 MiB held 38 MB of objects. The retraction took 28 s before and 35 s after, on a busy machine.

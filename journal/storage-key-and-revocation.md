@@ -37,3 +37,11 @@ The set travels in one frame, which the first version forgot. It bounded the cou
 MessagePack map with a repeated key is valid at any size: two 17 MiB revocations from one member would have
 made every silo's first message exceed the frame limit for good. A revocation must now be canonical, and each
 member has 1,000. That bound is the price of this design; chunked transfer would lift it.
+
+## Batches that cross a new policy
+
+A silo can learn a policy before an aggregator's batches of the older one arrive. Refusing them would cost those queries their
+quorum at every change, so it accepts them for 3 s. The first check of that window had three gaps: it ran only on arrival, so a search
+in progress could still release to a suspended member; it ignored a replaced signing key, which revokes that member's
+investigators; and each change reopened the window for every older version. Each version now has its own window, and the check
+is repeated on the event loop directly before the reply is sent.
