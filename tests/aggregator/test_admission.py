@@ -51,6 +51,15 @@ def test_special_lanes_cannot_starve_the_default_lane():
     assert [len(queue.pop_batch()[1]) for _ in range(5)] == [1, 64, 1, 64, 1]
 
 
+def test_large_roster_gets_small_batches():
+    queue = AdmissionQueue()
+    for _ in range(200):
+        queue.admit_query(create_query())
+    for silo_count, expected_size in ((1000, 10), (120, 64), (0, 64)):
+        queue.set_silo_count(silo_count)
+        assert len(queue.pop_batch()[1]) == expected_size
+
+
 def test_plan_frame_size_hides_the_question_and_the_asker():
     policy = MemoryConsortium().chain.current
     queries = [

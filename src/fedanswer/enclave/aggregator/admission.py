@@ -17,6 +17,8 @@ MAX_WAIT_S = 1.0
 MAX_PREDICTED_WAIT_S = 1.2
 MIN_WAIT_TO_PREDICT_S = 0.25
 MAX_BATCH_TERMS = 4096
+# About 26 MB. More would occupy a slow link for so long that the aggregator seems stalled.
+MAX_BATCH_REPLIES = 10_000
 TIMEOUT_STEP_S = 0.1
 
 
@@ -37,11 +39,15 @@ class AdmissionQueue:
 
     def __init__(self) -> None:
         self.query_count = 0
+        self.max_batch_size = MAX_BATCH_QUERIES
         self._lanes: dict[Lane, deque[Query]] = {}
         self._counts_by_member: dict[str, Counter[str]] = {}
         self._last_lane = DEFAULT_LANE
         self._popped_count = 0
         self._popped_counts_at_arrival: deque[int] = deque()  # Parallel to the default lane.
+
+    def set_silo_count(self, silo_count: int) -> None:
+        self.max_batch_size = min(MAX_BATCH_QUERIES, MAX_BATCH_REPLIES // max(silo_count, 1))
 
     def is_full(self, now_s: float) -> bool:
         """Return whether every request must be refused. Only the default lane's wait counts."""
@@ -52,7 +58,7 @@ class AdmissionQueue:
         if wait_s < MIN_WAIT_TO_PREDICT_S:
             return False
         # The rate since the oldest query arrived, if the next batch left now.
-        served_count = self._popped_count - self._popped_counts_at_arrival[0] + MAX_BATCH_QUERIES
+        served_count = self._popped_count - self._popped_counts_at_arrival[0] + self.max_batch_size
         return self.query_count * wait_s / served_count > MAX_PREDICTED_WAIT_S
 
     def get_oldest_arrival_s(self) -> float:
@@ -96,7 +102,7 @@ class AdmissionQueue:
         self._last_lane = lane
         queries = self._lanes.pop(lane)
         limit = MAX_BATCH_TERMS // TERM_CAPACITIES[-1] if lane.is_costly else MAX_BATCH_QUERIES
-        batch = [queries.popleft() for _ in range(min(limit, len(queries)))]
+        batch = [queries.popleft() for _ in range(min(limit, self.max_batch_size, len(queries)))]
         if queries:
             self._lanes[lane] = queries
         self.query_count -= len(batch)

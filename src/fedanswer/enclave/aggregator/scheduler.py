@@ -11,7 +11,6 @@ from fedanswer.enclave.aggregator.fanout import FanOut
 from fedanswer.enclave.aggregator.health import SLOW_STAGE_S
 from fedanswer.enclave.aggregator.query import Query, Responder
 from fedanswer.logs import log_error
-from fedanswer.protocol.fanout import MAX_BATCH_QUERIES
 from fedanswer.protocol.requests import INTERNAL_ERROR, OVERLOADED, Refusal
 
 # Every batch costs every silo a wake-up and a frame, so the interval grows with the roster.
@@ -54,6 +53,7 @@ class BatchScheduler:
             self._wakeup.clear()
             if timer:
                 timer.cancel()
+            self.queue.set_silo_count(len(self._fan_out.connected_members))
             while self.queue.query_count and self._can_send(time.monotonic()):
                 self._send_batch(time.monotonic())
             if self.queue.query_count:
@@ -63,7 +63,7 @@ class BatchScheduler:
     def _can_send(self, now_s: float) -> bool:
         stage = self._fan_out.quorum_stage
         send_times_s = list(stage.started_at_s.values())
-        is_batch_full = self.queue.query_count >= MAX_BATCH_QUERIES
+        is_batch_full = self.queue.query_count >= self.queue.max_batch_size
         if now_s < self._next_batch_at_s and not is_batch_full:
             return False
         if not send_times_s:
