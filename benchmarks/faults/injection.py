@@ -22,8 +22,8 @@ from fedanswer.platform.config import ReplicaConfig
 
 SMALL_DISK_SIZE = "512m"
 
-# Two new bits for each partition, because connections keep the marks of an earlier one.
-_CONNECTION_MARKS = itertools.cycle(4**index for index in range(16))
+# A new zone for each partition, because entries of an earlier one make packets invalid.
+_CONNECTION_ZONES = itertools.count(1)
 
 
 def get_data_directory(cluster: LocalCluster, name: str) -> Path:
@@ -90,6 +90,9 @@ def _format_user_ids(cluster: LocalCluster, *names: str) -> str:
 def _filter_packets(output_rules: str, input_rules: str) -> Iterator[None]:
     """Drop packets in `input_rules`, because a sender notices a drop on output."""
     rules = f"""table inet partition {{
+        chain zones {{
+            type filter hook output priority raw; ct zone set {next(_CONNECTION_ZONES)};
+        }}
         chain output {{ type filter hook output priority 0; {output_rules}; }}
         chain input {{ type filter hook input priority 0; {input_rules}; }}
     }}"""
@@ -118,11 +121,10 @@ def partition_behind_coordinators(
     ]
     inside = _format_user_ids(cluster, *names)
     reachable = _format_user_ids(cluster, *names, *coordinators)
-    mark = next(_CONNECTION_MARKS)
     return _filter_packets(
-        f"meta skuid {{ {inside} }} ct mark set ct mark or {mark}; "
-        f"meta skuid != {{ {reachable} }} ct mark set ct mark or {2 * mark}",
-        f"ct mark and {3 * mark} == {3 * mark} drop",
+        f"meta skuid {{ {inside} }} ct mark set ct mark or 1; "
+        f"meta skuid != {{ {reachable} }} ct mark set ct mark or 2",
+        "ct mark 3 drop",
     )
 
 

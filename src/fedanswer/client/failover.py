@@ -6,7 +6,7 @@ import time
 from collections.abc import Awaitable, Callable
 from typing import Any, cast
 
-from fedanswer.client.route import TICK_INTERVAL_S, Route
+from fedanswer.client.route import SHORT_QUEUE_S, TICK_INTERVAL_S, Route
 from fedanswer.client.routing_table import RoutingTable
 from fedanswer.errors import FedanswerError, RefusalError, VerificationError
 from fedanswer.protocol.requests import OVERLOADED, Refusal, SavedAnswer
@@ -148,7 +148,11 @@ class Failover:
         """Report the most specific cause."""
         refusal = self._refusal
         if refusal is None or refusal.code == "unavailable":
-            if self._table.is_overloaded(now_s - DEADLINE_S):
+            is_queued = any(
+                route.is_alive and route.health.queue_wait_s > SHORT_QUEUE_S
+                for route in self._tried
+            )
+            if is_queued or self._table.is_overloaded(now_s - DEADLINE_S):
                 refusal = OVERLOADED
             elif refusal is None:
                 error = self._error or FedanswerError(

@@ -32,6 +32,7 @@ IDLE_PING_TICKS = 40
 SUSPECT_TICKS = 10
 RECONNECT_TICKS = 200
 RECONNECT_DELAY_S = 0.25
+STANDBY_RETRY_DELAY_S = 5.0
 EVIDENCE_CHECK_INTERVAL_S = 600.0
 SLOW_RESPONSE_S = 0.5
 SHORT_QUEUE_S = 0.3
@@ -108,6 +109,12 @@ class Route:
             )
             return self._enclave
 
+    def prepare_standby(self) -> bool:
+        """Start to connect and verify, so that a failover need not. Return whether that was due."""
+        if is_due := "verify" not in self._tasks and not self._get_current_enclave(0):
+            self._start_task("verify", self._verify_standby())
+        return is_due
+
     async def send_request(self, kind: HostKind, payload: bytes = b"") -> bytes:
         """Return the unauthenticated response, or raise FedanswerError."""
         request_id, future = next(self._request_ids), asyncio.get_running_loop().create_future()
@@ -155,6 +162,12 @@ class Route:
         task.add_done_callback(lambda _: self._tasks.pop(name, None))
         return task
 
+    async def _verify_standby(self) -> None:
+        try:
+            await self.verify_aggregator()
+        except FedanswerError:  # A request that needs this route reports the cause.
+            await asyncio.sleep(STANDBY_RETRY_DELAY_S)
+
     async def _find_lost_requests(self, witness: "Route") -> None:
         """Mark the slow requests that the aggregator is not processing, so none is sent twice.
 
@@ -185,7 +198,7 @@ class Route:
         return b""
 
     async def _await_first_connection(self) -> None:
-        if not (self._tasks or self._first_attempt_done.is_set()):
+        if not ("reconnect" in self._tasks or self._first_attempt_done.is_set()):
             self._start_task("reconnect", self._reconnect_forever())
         await self._first_attempt_done.wait()
 

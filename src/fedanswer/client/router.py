@@ -47,6 +47,7 @@ class Router:
         self._requests: dict[Failover, None] = {}  # An ordered set, so the oldest retry first.
         self._lists_by_coordinator: dict[str, list[str]] = {}
         self._has_directory = asyncio.Event()
+        self._has_finished_request = False
         self._tasks = [asyncio.create_task(self._poll_directory(url)) for url in self._coordinators]
         self._timer = asyncio.get_running_loop().call_later(TICK_INTERVAL_S, self._handle_tick)
 
@@ -76,6 +77,7 @@ class Router:
             self._requests[request] = None
             return await request.run()
         finally:
+            self._has_finished_request = True
             self._requests.pop(request, None)
             self._window.finish_call(request)
 
@@ -90,6 +92,14 @@ class Router:
             request.update_attempts(now_s)
             if request.is_dispatched:
                 self._window.release_slot(request)
+        if self._has_finished_request:  # A command that asks once needs no standby.
+            self._prepare_next_standby()
+
+    def _prepare_next_standby(self) -> None:
+        for routes in self._table.routes_by_aggregator.values():
+            route = next((route for route in routes if route.is_alive), None)
+            if route and route.prepare_standby():
+                return
 
     async def _poll_directory(self, url: str) -> None:
         while True:

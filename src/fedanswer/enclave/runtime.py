@@ -1,6 +1,8 @@
 """What every enclave process does: attest its boot keys, listen, and answer the host."""
 
 import asyncio
+import contextlib
+import socket
 import time
 from collections.abc import Awaitable, Callable, Mapping
 from dataclasses import dataclass
@@ -154,11 +156,28 @@ class Enclave:
             HostKind.EXCHANGE_POLICIES: exchange_policies,
             **(host_handlers or {}),
         }
-        self._server = await asyncio.get_running_loop().create_server(
+        _accept_connections(
+            self.config.listen_address,
             lambda: _InboundConnection(self.network, handler, handlers, pending_tags),
-            *parse_address(self.config.listen_address),
-            backlog=LISTEN_BACKLOG,
         )
+
+
+def _accept_connections(address: str, create_protocol: Callable[[], asyncio.Protocol]) -> None:
+    """uvloop's server accepts one connection per iteration, which takes seconds on a busy loop."""
+    loop, tasks = asyncio.get_running_loop(), set[object]()
+    family, *_, endpoint = socket.getaddrinfo(*parse_address(address))[0]
+    listener = socket.create_server(endpoint, family=family, backlog=LISTEN_BACKLOG)
+    listener.setblocking(False)
+
+    def accept_backlog() -> None:
+        with contextlib.suppress(OSError):
+            for _ in range(LISTEN_BACKLOG):
+                connection, _ = listener.accept()
+                task = loop.create_task(loop.connect_accepted_socket(create_protocol, connection))
+                tasks.add(task)
+                task.add_done_callback(tasks.discard)
+
+    loop.add_reader(listener, accept_backlog)
 
 
 def run_enclave(role: EnclaveRole, serve: Callable[[Enclave], Awaitable[None]]) -> None:

@@ -43,6 +43,7 @@ from fedanswer.replication.client import StoreClient
 from fedanswer.text.planning import plan_question
 
 TICK_INTERVAL_S = 0.25
+SILENT_LINK_S = 2.0
 JOIN_WINDOW_S = 1.0
 DRAIN_TIMEOUT_S = 5.0
 MAX_STORE_OPERATIONS = 2048
@@ -94,7 +95,10 @@ class Aggregator:
                 await asyncio.sleep(TICK_INTERVAL_S)
                 now_s = time.monotonic()
                 # Slow silos are no reason to spill: more aggregators would send them more batches.
-                is_slow = self._save_stage.pop_is_slow(now_s)
+                # On shared CPUs, slow saves have the same cause.
+                is_slow = (
+                    self._save_stage.pop_is_slow(now_s) and not enclave.config.concentrates_load
+                )
                 self._traffic.update_share(now_s, time.process_time(), is_slow)
                 self._find_missing_dependency()
             deadline_s = time.monotonic() + DRAIN_TIMEOUT_S
@@ -147,12 +151,17 @@ class Aggregator:
             is_stalled or self._enclave.stop.is_set() or self._find_missing_dependency()
         )
         disconnected_count = len(self._chain.current.members) - len(self._fan_out.connected_members)
+        sessions = map(self._fan_out.active_sessions.__getitem__, self._fan_out.connected_members)
+        # A link that drops every packet stays open for 10 s, and other aggregators' links may work.
+        silent_count = sum(
+            each.stall_detector.is_stalled(now_s - SILENT_LINK_S) for each in sessions
+        )
         queues = (self._intake, self._scheduler.queue)
         oldest_arrival_s = min(now_s, *(queue.get_oldest_arrival_s() for queue in queues))
         health = Health(
             is_progressing=is_progressing,
             traffic_share=self._traffic.share,
-            disconnected_silo_count=disconnected_count,
+            disconnected_silo_count=disconnected_count + silent_count,
             queue_wait_s=math.ceil(10 * (now_s - oldest_arrival_s)) / 10,
             concentrates_load=self._enclave.config.concentrates_load,
         )
