@@ -13,7 +13,7 @@ def check_model(definitions):
     with tempfile.TemporaryDirectory() as directory:
         for command in (
             ["spin", *(f"-D{definition}" for definition in definitions), "-a", MODEL_PATH],
-            ["gcc", "-O1", "-w", "-DSAFETY", "-DNOREDUCE", "-o", "pan", "pan.c"],
+            ["gcc", "-O1", "-w", "-DSAFETY", "-DNOREDUCE", "-DMEMLIM=16000", "-o", "pan", "pan.c"],
             ["./pan", "-m100000", "-n"],
         ):
             report = subprocess.check_output(command, cwd=directory, text=True)

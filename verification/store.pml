@@ -28,6 +28,12 @@
 #ifndef COPY_FENCES
 #define COPY_FENCES 1 /* 0: recovery copies only records. */
 #endif
+#ifndef DISCARD_ALL
+#define DISCARD_ALL 1 /* 0: a new incarnation discards only its own slot's coverage. */
+#endif
+#ifndef USE_READER
+#define USE_READER 1 /* 0: check only the entry's durability, in far fewer states. */
+#endif
 
 #define MAJORITY (SLOTS / 2 + 1)
 #define CLONE SLOTS /* The index of the second process of slot 0. */
@@ -57,7 +63,8 @@ Voter voters[SLOTS];
 bool is_damaged[SLOTS];
 bool has_read_entry;
 byte fault_count;
-hidden byte slot, total, other_total, is_changed, is_durable, is_replayed;
+hidden byte slot, total, other_total, is_changed, is_durable, is_replayed, lower, sort_pass, spare;
+hidden int keys[SLOTS], spare_key;
 
 inline discard_coverage(p) {
     for (slot : 0 .. SLOTS - 1) {
@@ -74,12 +81,14 @@ inline merge_vector(p, q) {
         :: stores[q].vector[slot] > stores[p].vector[slot] ->
             stores[p].vector[slot] = stores[q].vector[slot];
             is_changed = true;
+            stores[p].is_covered[slot] = false;
+            stores[p].was_operational[slot] = false;
             stores[p].is_running = stores[p].is_running && slot != SLOT_OF(p)
         :: else
         fi
     }
     if
-    :: is_changed -> discard_coverage(p)
+    :: is_changed && DISCARD_ALL -> discard_coverage(p)
     :: else
     fi
 }
@@ -199,6 +208,63 @@ inline check_properties(p) {
     assert(is_replayed)
 }
 
+#define SWAP(a, b) spare = a; a = b; b = spare
+#define SWAP_ITEMS(array) SWAP(array[lower], array[lower + 1])
+#define SWAP_FIELDS(array, field) SWAP(array[lower].field, array[lower + 1].field)
+
+/* Exchange the slots `lower` and `lower + 1` throughout the state. */
+inline swap_slots() {
+    for (slot : 0 .. SLOTS) {
+        SWAP_ITEMS(stores[slot].vector);
+        SWAP_ITEMS(stores[slot].is_covered);
+        SWAP_ITEMS(stores[slot].was_operational)
+    }
+    for (slot : WRITER .. READER) {
+        SWAP_ITEMS(clients[slot].vector);
+        SWAP_ITEMS(clients[slot].has_vote)
+    }
+    for (slot : 0 .. SLOTS - 1) {
+        SWAP_FIELDS(stores, vector[slot]);
+        SWAP_FIELDS(stores, is_covered[slot]);
+        SWAP_FIELDS(stores, was_operational[slot])
+    }
+    SWAP_FIELDS(stores, is_running);
+    SWAP_FIELDS(stores, is_operational);
+    SWAP_FIELDS(stores, has_entry);
+    SWAP_FIELDS(stores, has_fence);
+    SWAP_FIELDS(voters, incarnation);
+    SWAP_FIELDS(voters, has_entry);
+    SWAP_FIELDS(voters, has_fence);
+    SWAP_ITEMS(is_damaged)
+}
+
+/* Symmetry reduction. Slots other than 0 are interchangeable, so any sort key is sound. */
+inline sort_slots() {
+    for (lower : 1 .. SLOTS - 1) {
+        keys[lower] = stores[lower].has_entry + 2 * stores[lower].has_fence +
+            4 * clients[WRITER].has_vote[lower] + 8 * clients[READER].has_vote[lower] +
+            16 * stores[lower].is_operational + 32 * stores[lower].vector[0];
+        for (slot : 0 .. SLOTS) {
+            keys[lower] = keys[lower] + 128 * stores[lower].vector[SLOT_OF(slot)] +
+                1024 * (1 + 2 * (slot == 0) + 8 * (slot == CLONE)) *
+                (stores[slot].is_covered[lower] + stores[slot].was_operational[lower]) +
+                65536 * stores[slot].vector[lower]
+        }
+    }
+    for (sort_pass : 2 .. SLOTS - 1) {
+        for (lower : 1 .. SLOTS - sort_pass) {
+            if
+            :: keys[lower] < keys[lower + 1] ->
+                spare_key = keys[lower];
+                keys[lower] = keys[lower + 1];
+                keys[lower + 1] = spare_key;
+                swap_slots()
+            :: else
+            fi
+        }
+    }
+}
+
 init {
     byte first, second;
     d_step {
@@ -215,7 +281,7 @@ init {
         :: CAN_VOTE(first) && !clients[WRITER].is_complete &&
             !(CHECK_FENCES && stores[first].has_fence) ->
             d_step { stores[first].has_entry = true; count_vote(WRITER, first); skip }
-        :: CAN_VOTE(first) && !clients[READER].is_complete ->
+        :: USE_READER && CAN_VOTE(first) && !clients[READER].is_complete ->
             d_step {
                 stores[first].has_fence = true;
                 has_read_entry = has_read_entry || stores[first].has_entry;
@@ -234,7 +300,7 @@ init {
             fi
         fi;
         skip;
-        d_step { check_properties(first); first = 0; second = 0 }
+        d_step { check_properties(first); sort_slots(); first = 0; second = 0 }
     }
     od
 }
