@@ -1,11 +1,12 @@
-"""Refit `MatchRule` of `enclave/answering` to the tuning split.
+"""Refit the COEFFICIENTS of `enclave/answering/matching.py` to the tuning split.
 
 Run as `python -m benchmarks.quality.calibrate DATA_DIRECTORY`.
 """
 
 import argparse
+import os
 from collections import defaultdict
-from collections.abc import Callable, Iterator
+from collections.abc import Iterator
 from multiprocessing import get_context
 from pathlib import Path
 from typing import NamedTuple
@@ -14,164 +15,239 @@ import numpy as np
 
 from benchmarks.quality import catalog, planted, public
 from benchmarks.quality.cases import Case, Dataset
+from benchmarks.quality.generated import build_workload_dataset
 from benchmarks.quality.in_process import TOP_K, SearchedBatch, search_silos
-from fedanswer.enclave.answering.features import PassageFeatures, compute_features
-from fedanswer.enclave.answering.matching import MatchRule, compute_evidence, decide_matches
-from fedanswer.enclave.answering.questions import (
-    QuestionKind,
-    classify_question,
-    get_term_importances,
-)
-from fedanswer.enclave.answering.scoring import get_padded_term_count
+from benchmarks.quality.scale import add_background
+from fedanswer.enclave.answering import matching
+from fedanswer.enclave.answering.features import Passages, read_passages
+from fedanswer.enclave.answering.importance import get_term_importances
+from fedanswer.enclave.answering.questions import QuestionKind, classify_question
 
-SILO_COUNT = 120
-PROCESS_COUNT = 12
 DATASET_WEIGHTS = {
     "schemes": 1.5,
-    "complaints": 1.2,
+    "complaints": 1.5,
+    "decoys": 1.5,
     "retellings": 1,
     "robocalls": 1,
+    "topics": 0.7,
     "workload": 1,
-    "composites": 1.6,
-    "reworded": 1,
+    "composites": 1.2,
+    "reworded": 0.8,
     "variants": 0.5,
+    "small": 0.8,
+    "scale": 1,
 }
-KIND_WEIGHTS = {
-    "loose_pattern": 0.2,
+CASE_WEIGHTS = {
+    "pattern": 1,
+    "narrative": 1,
     "short_pattern": 0.5,
-    "near_miss": 0.15,
-    "trivia": 0,
+    "loose_pattern": 0.15,
+    "near_miss": 0.3,
     "unanswerable": 3,
     "unplanted_scheme": 3,
 }
-# A load test fails on one missing member.
-WORKLOAD_MISS_COST = 40
+MISS_COSTS = defaultdict(lambda: 0.6, workload=60, scale=20)  # One miss fails a load test.
+FALSE_MATCH_COST = 0.4
+# A shortfall from these costs 1 more. They leave a margin above the targets.
+RECALL_GOAL, PRECISION_GOAL = 0.92, 0.83
+WEIGHT_DECAY = 0.002
 
 
 class Example(NamedTuple):
-    """One question's features, as a group of one query, and its expected matches by silo."""
+    """One question, as a group of one query, and its expected matches by silo."""
 
-    features: PassageFeatures
+    kind: QuestionKind
+    passages: Passages
+    features: np.ndarray
     is_expected: np.ndarray
 
 
-Rule = Callable[[Example], np.ndarray]
-# By data set name and case kind. It is global so that forked workers share its gigabytes.
-EXAMPLES: dict[tuple[str, str], list[Example]] = defaultdict(list)
+class Rows(NamedTuple):
+    """The best passage of each (example, silo) of one data set and kind of case."""
+
+    features: np.ndarray  # [row, feature of each model]; zero for the other model.
+    evidence: np.ndarray
+    is_expected: np.ndarray
+    example_indexes: np.ndarray
+    weights: np.ndarray  # The members of a large ring count for less.
 
 
-def add_examples(name: str, cases: list[Case], batches: list[SearchedBatch]) -> None:
-    """Add the pattern questions of the data set `name` to EXAMPLES."""
-    queries = [(batch, *item) for batch in batches for item in enumerate(batch.questions)]
-    for case, (batch, query, question) in zip(cases, queries, strict=True):
-        if (kind := classify_question(question)) is not QuestionKind.PATTERN:
-            continue
-        width, silo_count = get_padded_term_count(question), len(batch.replies)
-        features = compute_features(
-            batch.replies,
-            np.array([query]),
-            batch.plans["term_offsets"][query] + np.arange(width)[None],
-            get_term_importances([question], [kind], width),
-            np.ones((silo_count, 1), bool),
-        )
-        is_expected = np.isin(np.arange(silo_count), list(case.expected_silos))
-        EXAMPLES[name, case.kind].append(Example(features, is_expected))
+Key = tuple[str, str]  # A data set and a kind of case.
+Examples = dict[Key, list[Example]]
+Models = dict[QuestionKind, matching.Features]
 
 
 def generate_datasets(data_directory: Path) -> Iterator[tuple[str, Dataset]]:
     """Yield the tuning data sets, and some again with other sizes, seeds and backgrounds."""
-    builders = catalog.list_datasets(data_directory, "tuning", SILO_COUNT, 200)
-    yield from ((name, builders[name]()) for name in DATASET_WEIGHTS)
-    for seed, (silo_count, document_count) in enumerate(((12, 300), (120, 30), (120, 1000)), 1):
-        builder = planted.CorpusBuilder("tuning", silo_count, document_count)
-        yield "schemes", planted.build_scheme_dataset(builder)
-        yield (
-            "complaints",
-            catalog.build_complaint_dataset(data_directory, "tuning", silo_count, seed),
-        )
-    texts = public.load_complaints(data_directory)
+
+    def create_builder(*arguments: object, seed: int = 0) -> planted.CorpusBuilder:
+        return planted.CorpusBuilder("tuning", *arguments, seed=seed)
+
+    builders = catalog.list_datasets(data_directory, "tuning", 120, 300)
+    yield from ((name, builders[name]()) for name in DATASET_WEIGHTS if name in builders)
+    yield "scale", builders["workload"]()
+    for size in (120, 2000), (120, 200), (3, 50), (6, 300):
+        yield "workload", build_workload_dataset("tuning", *size, question_count=400)
+    for seed, size in enumerate([(12, 300), (120, 30), (120, 1000)], 1):
+        yield "schemes", planted.build_scheme_dataset(create_builder(*size))
+        yield "complaints", catalog.build_complaint_dataset(data_directory, "tuning", size[0], seed)
+    for seed in range(6):
+        builder = create_builder(3 + seed, 20 if seed % 2 else 3, seed=seed)
+        yield "small", planted.build_scheme_dataset(builder, 6)
+        builder = create_builder(5 + 3 * seed, 30, seed=seed)
+        yield "decoys", planted.build_scheme_dataset(builder, 6, has_decoys=True)
+    among_complaints = 120, 50, public.load_complaints(data_directory)
+    yield "variants", planted.build_variant_dataset(create_builder(*among_complaints))
     for name, build_dataset in (
         ("composites", planted.build_composite_dataset),
         ("reworded", planted.build_reworded_dataset),
-        ("variants", planted.build_variant_dataset),
     ):
-        yield name, build_dataset(planted.CorpusBuilder("tuning", SILO_COUNT, 50, texts))
+        yield name, build_dataset(create_builder(*among_complaints))
+        yield name, build_dataset(create_builder(120, 100, seed=2), 30)
 
 
-def search_dataset(dataset: Dataset) -> tuple[list[Case], list[SearchedBatch]]:
-    """Return the cases of `dataset`, and the silos' replies to them."""
-    texts = [case.question for case in dataset.cases]
-    return dataset.cases, search_silos(dataset.silos, texts).batches
+def search_dataset(dataset: Dataset) -> list[SearchedBatch]:
+    """Return the silos' replies to the cases of `dataset`."""
+    return search_silos(dataset.silos, [case.question for case in dataset.cases]).batches
 
 
-def load_examples(data_directory: Path) -> None:
-    """Fill EXAMPLES."""
+def add_examples(
+    examples: Examples, name: str, cases: list[Case], batches: list[SearchedBatch]
+) -> None:
+    """Add the descriptions and narratives of the data set `name` to `examples`."""
+    queries = [(batch, *item) for batch in batches for item in enumerate(batch.questions)]
+    for case, ((_, _, plans, replies), query, question) in zip(cases, queries, strict=True):
+        kind = classify_question(question)
+        if kind in matching.COEFFICIENTS and case.kind in CASE_WEIGHTS:
+            passages = read_passages(
+                replies,
+                [query],
+                plans["term_offsets"][[query]],
+                get_term_importances([question], kind),
+                np.ones((len(replies), 1), bool),
+            )
+            is_expected = np.isin(np.arange(len(replies)), list(case.expected_silos))
+            example = Example(
+                kind, passages, matching.compute_features(passages, kind), is_expected
+            )
+            examples.setdefault((name, case.kind), []).append(example)
+
+
+def load_examples(data_directory: Path) -> Examples:
+    """Return the examples of all tuning data sets."""
     names, datasets = zip(*generate_datasets(data_directory), strict=True)
-    with get_context("fork").Pool(PROCESS_COUNT) as pool:
-        for name, result in zip(names, pool.map(search_dataset, datasets), strict=True):
-            add_examples(name, *result)
+    with get_context("fork").Pool(len(os.sched_getaffinity(0))) as pool:
+        results = pool.map(search_dataset, datasets, chunksize=1)
+    add_background(results[names.index("scale")], 3_000_000)
+    examples: Examples = {}
+    for name, dataset, batches in zip(names, datasets, results, strict=True):
+        add_examples(examples, name, dataset.cases, batches)
+    return examples
 
 
-def measure_rule(rule: Rule) -> tuple[float, list[str]]:
-    """Return the loss and the figures of a `rule` that decides each passage of an example."""
-    losses, weights, lines = [], [], []
-    for (name, kind), examples in sorted(EXAMPLES.items()):
-        rows = []
-        for example in examples:
-            is_match = rule(example).reshape(-1, TOP_K).any(axis=1)
-            masks = is_match & example.is_expected, example.is_expected, is_match
-            rows.append(list(map(np.count_nonzero, masks)))
-        correct, expected, reported = np.array(rows).T
-        weights.append(DATASET_WEIGHTS[name] * KIND_WEIGHTS.get(kind, 1))
-        if not expected.any():
-            losses.append(np.mean(reported > 0))
-            lines.append(f"{name} {kind}: any_match={losses[-1]:.3f}")
-            continue
-        recall, precision = correct.sum() / expected.sum(), correct.sum() / max(reported.sum(), 1)
-        lines.append(f"{name} {kind}: recall={recall:.3f} precision={precision:.3f}")
-        # In the loss, large rings count for less, and a shortfall from a target counts for more.
-        correct, expected, reported = (expected + 3) ** -0.5 @ np.array(rows)
-        recall, precision = correct / expected, correct / (reported + 1e-9)
-        miss_cost = WORKLOAD_MISS_COST if name == "workload" else 0.6
-        shortfall = max(0.92 - recall, 0) + max(0.82 - precision, 0)
-        losses.append(miss_cost * (1 - recall) + 0.4 * (1 - precision) + shortfall)
-    return np.average(losses, weights=weights), lines
+def select_rows(examples: list[Example], models: Models) -> Rows:
+    """Return the passage of each silo that `models` rate highest."""
+    parts = []
+    for index, (kind, passages, features, is_expected) in enumerate(examples):
+        features = matching.add_specificity(passages, features, models[kind])
+        evidence = matching.combine_features(passages, features, models[kind])[0]
+        best = evidence.reshape(-1, TOP_K).argmax(axis=1) + np.arange(0, len(evidence), TOP_K)
+        columns = np.hstack([features[0].T[best] * (other is kind) for other in models])
+        indexes = np.full(len(best), index)
+        weights = np.full(len(best), (is_expected.sum() + 3) ** -0.5)
+        is_kept = is_expected | (evidence[best] > -12)
+        parts.append(
+            [part[is_kept] for part in (columns, evidence[best], is_expected, indexes, weights)]
+        )
+    return Rows(*map(np.concatenate, zip(*parts, strict=True)))
 
 
-def create_rule(match_rule: MatchRule) -> Rule:
-    """Return the product's decision with other parameters."""
+def compute_loss(
+    key: Key, example_count: int, rows: Rows, probabilities: np.ndarray
+) -> tuple[float, np.ndarray]:
+    """Return the loss if `rows` match with `probabilities`, and its gradient in those."""
+    weight = DATASET_WEIGHTS[key[0]] * CASE_WEIGHTS[key[1]]
+    if not rows.is_expected.any():
+        abstentions = np.exp(-np.bincount(rows.example_indexes, probabilities))
+        weight /= example_count
+        return weight * (1 - abstentions).sum(), weight * abstentions[rows.example_indexes]
+    expected_weights = rows.weights * rows.is_expected
+    correct, reported = expected_weights @ probabilities, rows.weights @ probabilities + 1e-9
+    values = np.array([correct / expected_weights.sum(), correct / reported])
+    costs = np.array([MISS_COSTS[key[0]], FALSE_MATCH_COST])
+    shortfalls = ([RECALL_GOAL, PRECISION_GOAL] - values) / 0.02
+    loss = costs @ (1 - values) + 0.02 * np.logaddexp(0, shortfalls).sum()
+    recall_slope, precision_slope = -weight * (costs + _compute_sigmoid(shortfalls))
+    gradient = recall_slope * expected_weights / expected_weights.sum()
+    gradient += precision_slope * (expected_weights - values[1] * rows.weights) / reported
+    return weight * loss, gradient
 
-    def decide_example(example: Example) -> np.ndarray:
-        evidence = compute_evidence(example.features, match_rule)
-        return decide_matches(example.features, evidence, TOP_K, match_rule)
 
-    return decide_example
+def _compute_sigmoid(values: np.ndarray) -> np.ndarray:
+    return (1 + np.tanh(values / 2)) / 2
 
 
-def compute_loss(parameters: np.ndarray) -> float:
-    """Return the loss of the product's decision with `parameters`."""
-    return measure_rule(create_rule(MatchRule(*parameters.tolist())))[0]
+def fit_models(examples: Examples, omitted_features: tuple[str, ...] = ()) -> Models:
+    """Return the result of projected RMSprop. Each round recomputes the feedback features."""
+    models = matching.COEFFICIENTS
+    signs = np.tile(matching.COEFFICIENT_SIGNS, len(models))
+    is_used = np.tile(~np.isin(matching.Features._fields, omitted_features), len(models))
+    for step_size in (0.05, 0.03, 0.01):
+        tables = {key: select_rows(examples[key], models) for key in examples}
+        # The steps are taken in features that are standardized over the expected matches.
+        matches = np.concatenate([rows.features[rows.is_expected] for rows in tables.values()])
+        blocks = [block[block[:, 0] > 0] for block in np.hsplit(matches, len(models))]
+        means = np.array([block.mean(axis=0) for block in blocks]) * np.abs(
+            matching.COEFFICIENT_SIGNS
+        )
+        scales = np.where(signs, np.concatenate([block.std(axis=0) for block in blocks]) + 0.05, 1)
+        transform = np.eye(len(signs))
+        transform[signs == 0] -= (np.eye(len(models))[..., None] * means).reshape(len(models), -1)
+        transform *= is_used / scales
+        parameters = np.linalg.pinv(transform) @ np.ravel(list(models.values()))
+        momentum, variance = 0, 1e-3
+        for _ in range(200):
+            gradient = 2 * WEIGHT_DECAY * parameters * np.abs(signs)
+            coefficients = (transform @ parameters).astype(np.float32)
+            for key, rows in tables.items():
+                probabilities = _compute_sigmoid(rows.features @ coefficients)
+                slopes = compute_loss(key, len(examples[key]), rows, probabilities)[1]
+                gradient += (
+                    (slopes * probabilities * (1 - probabilities)) @ rows.features @ transform
+                )
+            momentum, variance = (
+                0.8 * momentum + 0.2 * gradient,
+                0.95 * variance + 0.05 * gradient**2,
+            )
+            parameters -= step_size * momentum / np.sqrt(variance)
+            parameters[parameters * signs < 0] = 0
+        rounded = (transform @ parameters).round(1).reshape(len(models), -1).tolist()
+        models = dict(zip(models, map(matching.Features._make, rounded), strict=True))
+    return models
 
 
-def minimize_loss(mean: np.ndarray, iteration_count: int = 20) -> np.ndarray:
-    """Return the result of the cross-entropy method, which needs no gradient."""
-    generator, deviation = np.random.default_rng(0), 0.01 + 0.06 * np.abs(mean)
-    with get_context("fork").Pool(PROCESS_COUNT) as pool:
-        for _ in range(iteration_count):
-            samples = generator.normal(mean, deviation, (48, len(mean)))
-            best = samples[np.argsort(pool.map(compute_loss, samples))[:8]]
-            deviation = 0.7 * deviation + 0.3 * np.sqrt(np.mean((best - mean) ** 2, axis=0))
-            mean = best.mean(axis=0)
-    return mean.round(2)
+def report_models(examples: Examples, models: Models) -> None:
+    """Print the figures of `models`, as recall/precision or the share of questions with a match."""
+    loss, figures = 0.0, defaultdict(list)
+    for key, key_examples in sorted(examples.items()):
+        rows = select_rows(key_examples, models)
+        loss += compute_loss(key, len(key_examples), rows, _compute_sigmoid(rows.evidence))[0]
+        is_match = rows.evidence >= 0
+        figure = f"{len(set(rows.example_indexes[is_match])) / len(key_examples):.1%}"
+        if rows.is_expected.any():
+            recall, precision = is_match[rows.is_expected].mean(), rows.is_expected[is_match].mean()
+            figure = f"{100 * recall:.4g}/{100 * precision:.0f}"
+        figures[key[0]].append(f"{key[1]}={figure}")
+    for name, values in figures.items():
+        print(f"{name:11}", *values)
+    print(f"{loss=:.3f}", *[f"{kind}: {tuple(model)}" for kind, model in models.items()], sep="\n")
 
 
 def main() -> None:
     parser = argparse.ArgumentParser(description=__doc__)
     parser.add_argument("data_directory", type=Path)
-    load_examples(parser.parse_args().data_directory)
-    rules = [MatchRule(*minimize_loss(np.array(MatchRule())).tolist())]
-    loss, lines = measure_rule(create_rule(*rules))
-    print(*lines, f"loss={loss:.4f}", *rules, sep="\n")
+    examples = load_examples(parser.parse_args().data_directory)
+    report_models(examples, fit_models(examples))
 
 
 if __name__ == "__main__":

@@ -16,6 +16,7 @@ def list_datasets(
     builders: dict[str, Callable[[], Dataset]] = {
         "identifiers": lambda: planted.build_identifier_dataset(CorpusBuilder(*size)),
         "schemes": lambda: planted.build_scheme_dataset(CorpusBuilder(*size)),
+        "decoys": lambda: planted.build_scheme_dataset(CorpusBuilder(*size), has_decoys=True),
         "composites": lambda: planted.build_composite_dataset(CorpusBuilder(*size)),
         "reworded": lambda: planted.build_reworded_dataset(CorpusBuilder(*size)),
         "variants": lambda: planted.build_variant_dataset(CorpusBuilder(*size)),
@@ -29,6 +30,7 @@ def list_datasets(
         "complaints": lambda: build_complaint_dataset(*source),
         "retellings": lambda: public.build_retelling_dataset(*source),
         "robocalls": lambda: public.build_robocall_dataset(*source),
+        "topics": lambda: public.build_topic_dataset(*source),
         "scifact-random": lambda: public.build_scifact_dataset(*source, is_topical=False),
         "scifact-topical": lambda: public.build_scifact_dataset(*source, is_topical=True),
         "xquad": lambda: public.build_xquad_dataset(*source),

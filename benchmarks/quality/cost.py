@@ -7,15 +7,19 @@ from statistics import fmean
 
 import msgspec
 
+from benchmarks.quality.generated import build_keyword_dataset
 from benchmarks.quality.in_process import TOP_K, SearchedBatch, search_silos
 from fedanswer.enclave.answering.compose import compose_findings
+from fedanswer.protocol.document import Document
 from fedanswer.protocol.findings import Findings, expand_findings, get_findings_size_limit
 from fedanswer.workload.corpus import Consortium
 from fedanswer.workload.questions import create_question
 
 KINDS = ("absent_pattern", "identifier", "pattern", "topic", "narrative")
-BATCH_SIZES = (1, 16)
+BATCH_SIZES = (1, 32)
 QUESTION_COUNT = 32
+SILO_COUNT = 120
+DOCUMENTS_PER_SILO = 1000
 
 
 def measure_cpu_us(function: Callable[[], object]) -> str:
@@ -43,20 +47,12 @@ def expand_records(records: list[Findings], names: list[str]) -> None:
         expand_findings(findings, names, names)
 
 
-def main() -> None:
-    consortium = Consortium(seed=3, silo_count=120)
-    names = consortium.silo_names
-    silos = [list(consortium.generate_documents(index, 1000)) for index in range(len(names))]
-    texts = [
-        create_question(consortium, kind, serial).text
-        for kind in KINDS
-        for serial in range(QUESTION_COUNT)
-    ]
-    texts += ["Who has seen a transfer with a payment or a deposit?"] * QUESTION_COUNT
-    print(f"size_limit_bytes={[get_findings_size_limit(names, TOP_K, size) for size in (16, 64)]}")
+def report_costs(silos: list[list[Document]], texts_by_kind: dict[str, list[str]]) -> None:
+    names = [f"bank-{index:03d}" for index in range(len(silos))]
+    texts = [text for kind_texts in texts_by_kind.values() for text in kind_texts]
     for batch_size in BATCH_SIZES:
         batches = iter(search_silos(silos, texts, batch_size=batch_size).batches)
-        for kind in (*KINDS, "all_match"):
+        for kind in texts_by_kind:
             kind_batches = [next(batches) for _ in range(QUESTION_COUNT // batch_size)]
             records = compose_batches(kind_batches, names)
             print(
@@ -66,6 +62,24 @@ def main() -> None:
                 f"compose_us={measure_cpu_us(partial(compose_batches, kind_batches, names))}",
                 f"expand_us={measure_cpu_us(partial(expand_records, records, names))}",
             )
+
+
+def main() -> None:
+    keywords = build_keyword_dataset("tuning", SILO_COUNT, DOCUMENTS_PER_SILO)
+    texts = [case.question for case in keywords.cases[:QUESTION_COUNT]]
+    report_costs(keywords.silos, {"keywords": texts})
+    consortium = Consortium(seed=3, silo_count=SILO_COUNT)
+    silos = [
+        list(consortium.generate_documents(index, DOCUMENTS_PER_SILO))
+        for index in range(SILO_COUNT)
+    ]
+    texts_by_kind = {
+        kind: [create_question(consortium, kind, serial).text for serial in range(QUESTION_COUNT)]
+        for kind in KINDS
+    }
+    texts = ["Who has seen a transfer with a payment or a deposit?"] * QUESTION_COUNT
+    report_costs(silos, texts_by_kind | {"all_match": texts})
+    print(f"size_limit_bytes={get_findings_size_limit(consortium.silo_names, TOP_K, 16)}")
 
 
 if __name__ == "__main__":

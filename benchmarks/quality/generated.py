@@ -16,12 +16,14 @@ _CASE_KINDS: dict[QuestionKind, CaseKind] = {
 }
 
 
-def build_workload_dataset(split: Split, silo_count: int, documents_per_silo: int) -> Dataset:
-    """Return a consortium of `fedanswer.workload`, and 100 questions of each kind."""
+def build_workload_dataset(
+    split: Split, silo_count: int, documents_per_silo: int, question_count: int = 100
+) -> Dataset:
+    """Return a consortium of `fedanswer.workload`, and `question_count` questions of each kind."""
     consortium = Consortium(1 if split == "tuning" else 2, silo_count)
     cases = []
     for question_kind, case_kind in _CASE_KINDS.items():
-        for serial in range(100):
+        for serial in range(question_count):
             question = create_question(consortium, question_kind, serial)
             members = frozenset(map(consortium.silo_names.index, question.expected_silos))
             cases.append(Case(case_kind, question.text, members))

@@ -80,6 +80,13 @@ class CorpusBuilder:
             self._add_document(silo_index, text)
         return frozenset(members)
 
+    def plant_decoys(self, description: str) -> None:
+        """Give some silos a harmless note with one or two adjacent words of `description`."""
+        words = [word for word in description.split() if len(word) > 3]
+        mentions = [*words, *words, *map(" ".join, itertools.pairwise(words))]
+        templates = load_phrases("passing_mentions", self.split)
+        self.plant_ring([text.format(mention) for text in templates for mention in mentions])
+
     def write_question(self, description: str) -> str:
         """Return `description` inside one of the phrasings that investigators use."""
         template: str = self.random.choice(load_phrases("pattern_questions", self.split))
@@ -122,7 +129,10 @@ def build_identifier_dataset(builder: CorpusBuilder) -> Dataset:
 
 
 def build_scheme_dataset(
-    builder: CorpusBuilder, planted_count: int = 16, trivia_questions: Sequence[str] = ()
+    builder: CorpusBuilder,
+    planted_count: int = 16,
+    trivia_questions: Sequence[str] = (),
+    has_decoys: bool = False,
 ) -> Dataset:
     """Return schemes that each member words differently. Those not planted are unanswerable."""
     random, schemes = builder.random, load_phrases("schemes", builder.split)
@@ -132,6 +142,8 @@ def build_scheme_dataset(
     cases += [Case("trivia", text) for text in trivia_questions]
     for index, scheme in enumerate(random.sample(schemes, len(schemes))[: 2 * planted_count]):
         members = builder.plant_ring(scheme["records"]) if index < planted_count else frozenset()
+        if has_decoys:
+            builder.plant_decoys(scheme["descriptions"][0])
         questions = [
             (kind, builder.write_question(description))
             for kind, description in zip(_DESCRIPTION_KINDS, scheme["descriptions"], strict=True)

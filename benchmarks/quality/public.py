@@ -59,13 +59,30 @@ def build_retelling_dataset(data_directory: Path, split: Split, silo_count: int)
 
 def build_robocall_dataset(data_directory: Path, split: Split, silo_count: int) -> Dataset:
     """Return real call transcripts in random silos, with questions about their campaigns."""
-    random = Random(split)
     rows = read_csv_rows(data_directory / "robocalls/transcripts.csv")
     texts = [row["transcript"] for row in rows if row["transcript"].strip()]
+    dataset = _build_labelled_dataset(texts, "robocall_campaigns", split, silo_count)
+    dataset.cases.extend(
+        Case("unanswerable", text) for text in load_phrases("unrelated_questions", split)
+    )
+    return dataset
+
+
+def build_topic_dataset(data_directory: Path, split: Split, silo_count: int) -> Dataset:
+    """Return real complaints in random silos, with questions about their topics."""
+    return _build_labelled_dataset(
+        load_complaints(data_directory), "complaint_topics", split, silo_count
+    )
+
+
+def _build_labelled_dataset(
+    texts: list[str], topic_list: str, split: Split, silo_count: int
+) -> Dataset:
+    random = Random(split)
     documents = [Document(str(index), text) for index, text in enumerate(texts)]
     silo_indexes = [index % silo_count for index in random.sample(range(len(texts)), len(texts))]
-    cases = [Case("unanswerable", text) for text in load_phrases("unrelated_questions", split)]
-    for description, *expressions in load_phrases("robocall_campaigns", split):
+    cases = []
+    for description, *expressions in load_phrases(topic_list, split):
         members = frozenset(
             silo_index
             for text, silo_index in zip(texts, silo_indexes, strict=True)

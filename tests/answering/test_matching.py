@@ -16,13 +16,13 @@ LOOSE_RECORD = "The student bought crypto."
     ("question", "expected_kind"),
     [
         ("Who has seen account 4417238890?", QuestionKind.IDENTIFIER),
-        (QUESTION, QuestionKind.PATTERN),
-        ("check washing", QuestionKind.PATTERN),
-        ("What do we have on puppy breeders?", QuestionKind.PATTERN),
-        ("Background on oakline medical", QuestionKind.PATTERN),
+        (QUESTION, QuestionKind.DESCRIPTION),
+        ("check washing", QuestionKind.DESCRIPTION),
+        ("What do we have on puppy breeders?", QuestionKind.DESCRIPTION),
+        ("Background on oakline medical", QuestionKind.DESCRIPTION),
         ("When did the empire run out of money?", QuestionKind.FACT),
         ("Aspirin lowers the risk of stroke.", QuestionKind.CLAIM),
-        ("used car exports", QuestionKind.PATTERN),
+        ("used car exports", QuestionKind.DESCRIPTION),
         ("w00123 w04000 w00777 w09000", QuestionKind.KEYWORDS),
     ],
 )

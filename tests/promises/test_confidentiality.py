@@ -43,7 +43,7 @@ def recomputed_search():
 @pytest.fixture(scope="module")
 def secrets(recomputed_search):
     ((questions, _, plans, replies),) = recomputed_search.batches
-    scores = score_batch(questions, plans, replies, np.ones((3, 1), bool))[0].scores
+    (scores,) = score_batch(questions, plans, replies, np.ones((3, 1), bool))[0].scores
     return {
         "passage": CANARY,
         "index_size": replies[0]["passage_count"].tobytes() + replies[0]["total_length"].tobytes(),

@@ -23,6 +23,7 @@ MAX_PROSE_BYTES = 768
 _EXCERPT_LINE_BYTES = 40
 _IDENTIFIER_LINE_BYTES = 40
 _CONTROL_CHARACTERS = re.compile("[\x00-\x1f\x7f-\x9f\u2028-\u202e\u2066-\u2069]+")
+_PRINTABLE_ASCII = bytes(range(32, 127))
 _CITATION_MARKER = re.compile(r"\[(\d+)\]")
 
 Segment = str | int | list[int]
@@ -90,12 +91,12 @@ def expand_findings(
     citations = list(
         map(Citation, numbers, cited_names, references, map(findings.excerpts.get, numbers))
     )
-    matches = {
-        silo: Match(silo_names[silo], [], contacts[silo], [])
-        for silo in dict.fromkeys(findings.citation_silos)
-    }
+    matches: dict[int, Match] = {}
     for number, silo in enumerate(findings.citation_silos, 1):
-        matches[silo].citations.append(number)
+        if silo in matches:
+            matches[silo].citations.append(number)
+        else:
+            matches[silo] = Match(silo_names[silo], [number], contacts[silo], [])
     substitutions = [
         *silo_names,
         *map(_escape_excerpt, findings.excerpts.values()),
@@ -118,6 +119,8 @@ def expand_findings(
 
 
 def _format_sources(citation_numbers: list[int], cited_names: list[str]) -> str:
+    if len(citation_numbers) == 1:
+        return f"{cited_names[citation_numbers[0] - 1]} {citation_numbers}"
     sources: dict[str, str] = {}
     for number in citation_numbers:
         name = cited_names[number - 1]
@@ -127,6 +130,6 @@ def _format_sources(citation_numbers: list[int], cited_names: list[str]) -> str:
 
 def _escape_excerpt(excerpt: str) -> str:
     """Return `excerpt` in a form that cannot forge a line or a citation marker of the text."""
-    if not excerpt.isprintable():
+    if excerpt.encode().translate(None, _PRINTABLE_ASCII):  # Faster than `isprintable`.
         excerpt = _CONTROL_CHARACTERS.sub(" ", excerpt)
     return _CITATION_MARKER.sub(r"(\1)", excerpt) if "[" in excerpt else excerpt

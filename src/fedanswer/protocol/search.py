@@ -24,6 +24,9 @@ PASSAGE_TEXT_BYTES = findings.MAX_EXCERPT_BYTES
 PASSAGE_SENTENCES = 8
 REFERENCE_BYTES = findings.REFERENCE_BYTES
 NO_IDENTIFIER = 255
+# Silos rank by a power of the IDF: 1, plus 1 for each of these that the ranking terms outnumber.
+# The routine words of a long question would otherwise fill the top k.
+IDF_EXPONENT_STEPS = (4, 32)
 MIN_DAY = -(2**31)
 MAX_DAY = 2**31 - 1
 

@@ -3,6 +3,7 @@
 import math
 import shutil
 import time
+from bisect import bisect_left
 from collections.abc import Iterator
 from itertools import pairwise
 
@@ -10,13 +11,13 @@ import numpy as np
 import tantivy
 from tantivy import Occur, Query
 
-from fedanswer.protocol.search import MIN_DAY, NO_IDENTIFIER
+from fedanswer.protocol.search import IDF_EXPONENT_STEPS, MIN_DAY, NO_IDENTIFIER
 from fedanswer.retrieval.arrays import get_workspace
 from fedanswer.retrieval.engine import Search
 from fedanswer.retrieval.indexing import decode_passages
 from fedanswer.retrieval.kernels.collector import collect_candidates
 from fedanswer.retrieval.kernels.layout import ABSENT, MAX_SCORE
-from fedanswer.retrieval.kernels.query import MAX_SHORT_PLAN_TERMS, claim_query
+from fedanswer.retrieval.kernels.query import claim_query
 from fedanswer.retrieval.segment import Segment
 from fedanswer.retrieval.snapshot import SegmentView, Snapshot
 
@@ -103,7 +104,7 @@ def _build_queries(search: Search, query_index: int, searcher: tantivy.Searcher)
     ranking_terms = plans["terms"][start:stop][
         plans["term_identifiers"][start:stop] == NO_IDENTIFIER
     ]
-    exponent = 3 if np.count_nonzero(ranking_terms) > MAX_SHORT_PLAN_TERMS else 2
+    exponent = 1 + bisect_left(IDF_EXPONENT_STEPS, np.count_nonzero(ranking_terms))
     for column, term in enumerate(plans["terms"][start:stop].tolist(), start):
         if term == 0:
             break

@@ -1,11 +1,11 @@
 """The answerer interface, and the deterministic extractive answerer."""
 
 from collections.abc import Sequence
+from functools import reduce
+from operator import or_
 from typing import Protocol
 
 import msgspec
-import numpy as np
-from numpy.typing import NDArray
 
 from fedanswer.protocol.findings import Segment
 
@@ -30,16 +30,16 @@ class Evidence(msgspec.Struct, frozen=True, gc=False):
     question: str
     missed_silos: list[int]
     excluded_silos: list[int]
-    citation_silos: NDArray[np.intp]
+    citation_silos: list[int]
     has_partial_matches: bool
     quotations: list[Quotation]
     identifier_labels: list[str]
-    is_held: NDArray[np.bool_]  # [identifier, silo]
+    identifier_holders: list[bytes]  # Little-endian bitmaps of silos.
 
     @property
     def match_count(self) -> int:
         """The number of matching members, the asker included."""
-        return int(np.count_nonzero(np.bincount(self.citation_silos)))
+        return len(set(self.citation_silos))
 
     def get_quotation_segment(self, index: int) -> int:
         """Return the segment that expands to the text of `quotations[index]`."""
@@ -71,9 +71,10 @@ class ExtractiveAnswerer:
     """States who matches, who is missing and who holds each identifier, then quotes excerpts."""
 
     def write_text(self, evidence: Evidence) -> Segments:
-        is_own = np.equal(evidence.citation_silos, evidence.asker_silo)
-        numbers = np.arange(1, len(is_own) + 1)
-        own_numbers, other_numbers = numbers[is_own].tolist(), numbers[~is_own].tolist()
+        own_numbers: list[int] = []
+        other_numbers: list[int] = []
+        for number, silo in enumerate(evidence.citation_silos, 1):
+            (own_numbers if silo == evidence.asker_silo else other_numbers).append(number)
         other_count = evidence.match_count - bool(own_numbers)
         segments = [
             _write_headline(evidence, other_count),
@@ -124,13 +125,14 @@ def _write_silo_list(heading: str, silos: list[int]) -> Segments:
 
 def _write_identifiers(evidence: Evidence) -> Segments:
     segments: Segments = ["\n\nIdentifiers:"] if evidence.identifier_labels else []
-    for index, is_held in enumerate(evidence.is_held):
+    for index, holders in enumerate(evidence.identifier_holders):
         segments += ["\n- ", evidence.get_label_segment(index)]
-        if is_held.any():
+        if any(holders):
             segments += [": held by ", evidence.get_holders_segment(index)]
         else:
             segments.append(": at no searched member")
-    if segments and evidence.match_count > np.count_nonzero(evidence.is_held.any(axis=0)):
+    all_holders = reduce(or_, map(int.from_bytes, evidence.identifier_holders), 0)
+    if segments and evidence.match_count > all_holders.bit_count():
         segments.append("\nMembers that hold none of these match the described pattern only.")
     return segments
 

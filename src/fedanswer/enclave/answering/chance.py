@@ -6,8 +6,8 @@ cut depends only on the term statistics.
 
 import numpy as np
 
-from fedanswer.enclave.answering.features import BM25_K1
-from fedanswer.enclave.answering.statistics import Floats
+from fedanswer.enclave.answering.features import BM25_K1, compute_shares
+from fedanswer.enclave.answering.statistics import Floats, TermStatistics
 
 _BIN_COUNT = 128
 _TERM_FREQUENCIES = np.arange(1, 5)
@@ -18,19 +18,19 @@ _SHIFTS = np.fft.rfft(np.eye(_BIN_COUNT)) - 1
 
 
 def compute_chance_scores(
-    weights: Floats, passage_frequencies: Floats, passage_counts: Floats, expected_counts: Floats
+    weights: Floats, statistics: TermStatistics, expected_count: int
 ) -> Floats:
-    """Return the BM25 score that `expected_counts[query]` passages reach if terms are independent.
+    """Return the [query, 1] BM25 score that `expected_count` passages reach by chance.
 
-    `weights` and `passage_frequencies` are [query, term]. Each term's frequency in a passage is
-    Poisson, so the distribution of scores is the convolution of the terms' distributions.
+    The terms' frequencies in a passage are taken to be independent and Poisson, so the distribution
+    of scores is the convolution of the terms' distributions.
     """
-    rates = -np.log1p(-passage_frequencies.astype(np.float64) / passage_counts * 0.999)[..., None]
+    counts = statistics.passage_counts.astype(np.float64)
+    rates = -np.log1p(-np.minimum(statistics.passage_frequencies / counts, 0.99))[..., None]
     probabilities = np.exp(-rates) * rates**_TERM_FREQUENCIES / _FACTORIALS
-    shares = weights / (weights.sum(axis=1, keepdims=True) + 1e-9)
-    bins = (_BIN_COUNT * shares[..., None] * _IMPACTS).astype(np.intp)
+    bins = (_BIN_COUNT * compute_shares(weights)[..., None] * _IMPACTS).astype(np.intp)
     transforms = 1 + (probabilities[..., None, :] @ _SHIFTS[bins])[..., 0, :]
     tails = np.fft.irfft(transforms.prod(axis=1))[:, :1:-1].cumsum(axis=1)
-    reached_bins = (tails * passage_counts >= expected_counts[:, None]).sum(axis=1) + 1
+    reached_bins = (tails * counts >= expected_count).sum(axis=1, keepdims=True) + 1
     scores: Floats = reached_bins.astype(np.float32) / _BIN_COUNT
     return scores

@@ -6,8 +6,9 @@ import numpy as np
 from numpy.typing import NDArray
 
 from fedanswer.enclave.answering.answerer import Answerer, Evidence, ExtractiveAnswerer
-from fedanswer.enclave.answering.excerpts import select_excerpts
-from fedanswer.enclave.answering.scoring import rank_passages, score_batch
+from fedanswer.enclave.answering.citations import list_citations
+from fedanswer.enclave.answering.quotations import select_quotations
+from fedanswer.enclave.answering.scoring import score_batch
 from fedanswer.protocol.answer import Outcome
 from fedanswer.protocol.findings import FINDINGS_VERSION, Findings, get_label_budget
 from fedanswer.protocol.search import BatchShape, Records
@@ -32,39 +33,40 @@ def compose_findings(
     CONTRIBUTED are used. A question's findings do not depend on the rest of its batch.
     """
     is_contributed = outcomes == Outcome.CONTRIBUTED.value
-    is_excluded = np.equal(outcomes.T, Outcome.EXCLUDED.value)
-    is_missed = ~(is_contributed.T | is_excluded)
-    findings = []
-    for query, result in enumerate(score_batch(questions, plans, replies, is_contributed)):
-        passages = rank_passages(result.scores, result.is_cited)
-        silos, slots = np.divmod(passages, shape.top_k)
-        quotations, excerpts = select_excerpts(replies, query, result, passages)
-        evidence = Evidence(
-            silo_names=silo_names,
-            asker_silo=asker_indexes[query],
-            question=questions[query].text,
-            missed_silos=is_missed[query].nonzero()[0].tolist(),
-            excluded_silos=is_excluded[query].nonzero()[0].tolist(),
-            citation_silos=silos,
-            has_partial_matches=result.has_partial_matches,
-            quotations=quotations,
-            identifier_labels=_truncate_labels(questions[query]),
-            is_held=result.is_held,
-        )
-        findings.append(
-            Findings(
+    is_excluded = outcomes == Outcome.EXCLUDED.value
+    excluded_silos = _list_silos(is_excluded)
+    missed_silos = _list_silos(~(is_contributed | is_excluded))
+    texts, findings = replies["texts"], {}
+    for group in score_batch(questions, plans, replies, is_contributed):
+        for query, citations in zip(group.queries, list_citations(replies, group), strict=True):
+            quotations, excerpts = select_quotations(texts[:, query], citations)
+            evidence = Evidence(
+                silo_names=silo_names,
+                asker_silo=asker_indexes[query],
+                question=questions[query].text,
+                missed_silos=missed_silos[query],
+                excluded_silos=excluded_silos[query],
+                citation_silos=citations.silos,
+                has_partial_matches=query in group.partially_matched_queries,
+                quotations=quotations,
+                identifier_labels=_truncate_labels(questions[query]),
+                identifier_holders=group.identifier_holders.get(query, []),
+            )
+            findings[query] = Findings(
                 version=FINDINGS_VERSION,
                 segments=answerer.write_text(evidence),
-                citation_silos=silos.tolist(),
-                references=replies["references"][silos, query, slots].tobytes(),
+                citation_silos=citations.silos,
+                references=citations.references,
                 excerpts=excerpts,
                 identifier_labels=evidence.identifier_labels,
-                identifier_holders=[
-                    np.packbits(row, bitorder="little").tobytes() for row in result.is_held
-                ],
+                identifier_holders=evidence.identifier_holders,
             )
-        )
-    return findings
+    return [findings[query] for query in range(shape.query_count)]
+
+
+def _list_silos(is_included: NDArray[np.bool_]) -> list[list[int]]:
+    """Return the silos of each query for which `is_included[silo, query]` is true."""
+    return [row.nonzero()[0].tolist() for row in is_included.T]
 
 
 def _truncate_labels(question: PlannedQuestion) -> list[str]:

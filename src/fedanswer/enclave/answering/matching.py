@@ -1,102 +1,193 @@
-"""The match decision. `journal/match-decision.md` records its calibration and the alternatives.
+"""The match decision: a logistic model of one passage, which other silos' passages can only raise.
 
-A passage is a confident match by its own evidence alone. Weaker passages are accepted only when
-two silos match confidently, so one silo cannot make others match a question that no honest passage
-answers. No rule compares passages, so no reply can remove another silo's match.
+Given the term statistics, other passages enter in two counts. Each count grows with the passages
+released, and the evidence grows with each count. So no reply can remove another member's match, as
+long as the coefficients have the signs in COEFFICIENT_SIGNS. See `journal/monotone-matching.md`.
 """
 
-from functools import reduce
-from typing import NamedTuple
+from functools import lru_cache, reduce
+from typing import Generic, NamedTuple, TypeVar
 
 import numpy as np
-from numpy.typing import NDArray
 
-from fedanswer.enclave.answering.features import PassageFeatures, sum_terms, weigh_sentences
+from fedanswer.enclave.answering.features import Indexes, Passages, sum_terms, weigh_sentences
+from fedanswer.enclave.answering.questions import QuestionKind
 from fedanswer.enclave.answering.statistics import Floats, get_second_largest
 
-
-class MatchRule(NamedTuple):
-    """The coefficients of the decision. `benchmarks.quality.calibrate` refits them."""
-
-    intercept: float = -0.18
-    window_weight: float = 0.87
-    window_coverage: float = 0.78
-    term_coverage: float = 0.53
-    sentence_weight: float = 0.48
-    relative_length: float = -0.73
-    feedback_specificity: float = 0.65
-    feedback_coverage: float = 0.62
-    corroborated_evidence: float = 1.13
+Value = TypeVar("Value")
 
 
-MATCH_RULE = MatchRule()
-CONFIDENT_EVIDENCE = 1.0
-# A passage with this share of the terms matches, however common they are and however long it is.
-SUFFICIENT_TERM_COVERAGE = 0.8
-# Moderate evidence needs no corroboration if one sentence holds far more than chance would give.
-DENSE_SENTENCE_EVIDENCE = 0.75
-DENSE_SENTENCE_WEIGHT = 2.4
-DENSE_SENTENCE_COVERAGE = 0.14
+class Features(NamedTuple, Generic[Value]):
+    """The model's inputs, as arrays of [query, passage], or their coefficients.
 
-
-def compute_evidence(features: PassageFeatures, rule: MatchRule = MATCH_RULE) -> Floats:
-    """Return the evidence of each [query, passage], on a scale where 1 is a confident match."""
-    evidence: Floats = (
-        rule.intercept
-        + rule.window_weight * np.log1p(features.window_weight)
-        + rule.window_coverage * features.window_coverage
-        + rule.term_coverage * features.term_coverage
-        + rule.sentence_weight * np.log1p(features.sentence_weight)
-        + rule.relative_length * np.log1p(np.minimum(np.maximum(features.relative_length, 0.5), 3))
-    )
-    is_sufficient = _has_sufficient_terms(features)
-    is_sufficient |= (
-        (evidence >= DENSE_SENTENCE_EVIDENCE)
-        & (features.sentence_weight >= DENSE_SENTENCE_WEIGHT)
-        & (features.sentence_coverage >= DENSE_SENTENCE_COVERAGE)
-    )
-    return np.maximum(evidence, is_sufficient)
-
-
-def decide_matches(
-    features: PassageFeatures, evidence: Floats, top_k: int, rule: MatchRule = MATCH_RULE
-) -> NDArray[np.bool_]:
-    """Return the confident and supported matches.
-
-    Padding must have no `evidence`.
+    A passage's window is the run of narrative terms that it matches best, or a whole description.
     """
-    is_match = evidence >= CONFIDENT_EVIDENCE
-    is_confident = is_match[..., None].astype(np.float32)
-    counts = (features.is_held @ is_confident)[..., 0]
-    precisions = np.minimum(counts / (features.passage_frequencies + 1), 1)
-    specificities = np.sqrt(precisions)
-    silo_evidence = reduce(np.maximum, [evidence[:, slot::top_k] for slot in range(top_k)])
-    reference = get_second_largest(silo_evidence.T)[:, None]
-    is_corroborated = reference >= CONFIDENT_EVIDENCE
-    if not np.count_nonzero(is_corroborated):
-        return is_match
-    supports = counts / (counts + 2)
-    feedback = _compute_feedback(features, supports, specificities, rule)
-    is_match |= (
-        is_corroborated & (evidence + feedback >= rule.corroborated_evidence) & (evidence > 0)
+
+    intercept: Value
+    length: Value  # Of the passage, relative to the mean.
+    surprisal: Value  # Of the window's terms that it holds. At 1, chance gives one such passage.
+    third_weight: Value  # Of its third heaviest term.
+    window_coverage: Value  # Its share of the heaviest window's squared weights.
+    sentence_weight: Value  # Of the window's terms in its best sentence.
+    sentence_coverage: Value  # The terms in one sentence, relative to a window.
+    missing_share: Value  # The weight that it lacks, of terms that also occur without its own.
+    missing_phrase: Value  # High if it repeats the question's phrases, yet lacks one entirely.
+    specificity: Value  # High if most occurrences of two of its terms are in confident matches.
+
+
+COEFFICIENT_SIGNS = Features(0, -1, 1, 1, 1, 1, 1, -1, -1, 1)
+# `python -m benchmarks.quality.calibrate` fits them.
+COEFFICIENTS = {
+    QuestionKind.DESCRIPTION: Features(-14.6, -4.3, 4.5, 6.1, 4.7, 1.0, 10.9, -13.5, -58.3, 21.5),
+    QuestionKind.NARRATIVE: Features(-25.9, -7.9, 2.9, 10.8, 9.3, 14.7, 8.9, -3.3, -55.3, 14.9),
+}
+WINDOW_TERMS = 14  # About one sentence.
+NEIGHBORHOOD_TERMS = 8
+NO_EVIDENCE = -100
+MAX_SURPRISAL = 1.5
+# A missing term has half its weight if this many passages hold it without the heaviest held term.
+HALF_WEIGHT_PASSAGE_COUNT = 2
+# Half of a confident match is a passage that is this far below the threshold without specificity.
+CONFIDENCE_MARGIN = 3
+
+
+def compute_evidence(passages: Passages, kind: QuestionKind) -> Floats:
+    """Return the log-odds that each [query, passage] matches. It matches at zero or more."""
+    features = add_specificity(passages, compute_features(passages, kind), COEFFICIENTS[kind])
+    return combine_features(passages, features, COEFFICIENTS[kind])
+
+
+def combine_features(passages: Passages, features: Floats, coefficients: Features[float]) -> Floats:
+    """Return the evidence of `features`. A passage with all terms matches regardless."""
+    evidence = np.array(coefficients, np.float32) @ features
+    evidence[passages.has_all_terms & (evidence < 0)] = 0
+    evidence[~passages.has_enough_terms] = NO_EVIDENCE
+    return evidence
+
+
+def add_specificity(passages: Passages, features: Floats, coefficients: Features[float]) -> Floats:
+    """Fill the specificity of `features`, which is pseudo-relevance feedback, and return them.
+
+    No passage counts for more than the second-best silo's, so one silo's claims give no feedback.
+    """
+    features[:, -1] = 0
+    evidence = combine_features(passages, features, coefficients)
+    confidences = (1 + np.tanh((evidence + CONFIDENCE_MARGIN) / 2)) / 2
+    slots = [confidences[:, slot :: passages.top_k] for slot in range(passages.top_k)]
+    confidences = np.minimum(confidences, get_second_largest(reduce(np.maximum, slots).T)[:, None])
+    counts = (passages.is_held @ confidences[..., None])[..., 0]
+    precisions = np.minimum(counts / (passages.statistics.passage_frequencies + 1), 1)
+    specificities = np.sqrt(precisions) * passages.importances
+    _, (first, second) = _find_heaviest_terms(specificities, passages.is_held, 2)
+    features[:, -1] = (first + second) / 2
+    return features
+
+
+def compute_features(passages: Passages, kind: QuestionKind) -> Floats:
+    """Return the `Features` of `passages` as [query, feature, passage], without specificity."""
+    weights, importances = passages.term_weights, passages.importances
+    term_count = weights.shape[1]
+    windows = _get_windows(
+        term_count, WINDOW_TERMS if kind is QuestionKind.NARRATIVE else term_count
     )
-    return is_match
+    # A term outside the released sentences counts half.
+    presence = (passages.term_sentences > 0).astype(np.float32)
+    presence += passages.is_held
+    presence /= 2
+    squared_windows = windows * weights[:, None] ** 2
+    weights_by_window = squared_windows @ presence
+    window_weight = weights_by_window.max(axis=1)
+    held_weights = passages.is_held * weights[..., None]
+    heaviest_terms, (_, _, third_weight) = _find_heaviest_terms(weights, passages.is_held, 3)
+    missing_weights = _weigh_missing_terms(passages, heaviest_terms)
+    weights_by_sentence = passages.weights_by_sentence
+    if kind is QuestionKind.NARRATIVE:
+        nearby_weights = (_get_neighborhoods(term_count) * weights[:, None]) @ held_weights
+        missing_weights *= nearby_weights / (nearby_weights.max(axis=1, keepdims=True) + 1e-9)
+        is_in_window = (windows.T > 0).take(weights_by_window.argmax(axis=1), 1).transpose(1, 0, 2)
+        presence *= is_in_window
+        held_weights *= is_in_window
+        weights_by_sentence = weigh_sentences(weights, passages.term_sentences * is_in_window)
+    missing_weight = (missing_weights**2).sum(axis=1)
+    max_window_weight = squared_windows.sum(axis=2).max(axis=1, keepdims=True) + 1e-9
+    max_window_terms = (importances @ windows.T).max(axis=1, keepdims=True) + 1e-9
+    features = Features(
+        intercept=np.ones_like(window_weight),
+        length=np.log1p(np.minimum(np.maximum(passages.relative_lengths, 0.5), 3)),
+        surprisal=np.minimum(sum_terms(weights, presence), MAX_SURPRISAL),
+        third_weight=third_weight,
+        window_coverage=window_weight / max_window_weight,
+        sentence_weight=np.log1p(weights_by_sentence.max(axis=1)),
+        sentence_coverage=weigh_sentences(importances, passages.term_sentences).max(axis=1)
+        / max_window_terms,
+        missing_share=missing_weight / (missing_weight + window_weight + 1e-9),
+        missing_phrase=_weigh_missing_phrases(passages, held_weights, missing_weights),
+        specificity=np.zeros_like(window_weight),
+    )
+    return np.stack(features, axis=1)
 
 
-def _has_sufficient_terms(features: PassageFeatures) -> NDArray[np.bool_]:
-    return features.has_all_terms | (features.term_coverage >= SUFFICIENT_TERM_COVERAGE)
+def _find_heaviest_terms(
+    weights: Floats, is_held: Floats, count: int
+) -> tuple[Indexes, list[Floats]]:
+    """Return each [query, passage]'s heaviest term, and its `count` largest `weights`."""
+    query_count, term_count = weights.shape
+    order = weights.argsort(axis=1, kind="stable")
+    # Repeated maxima of distinct ranks cost less than a sort. A missing term has rank 0.
+    ranks = is_held * (order.argsort(axis=1) + 1).astype(np.float32)[..., None]
+    best_ranks = [ranks.max(axis=1)]
+    while len(best_ranks) < count:
+        ranks *= ranks < best_ranks[-1][:, None]
+        best_ranks.append(ranks.max(axis=1))
+    cells = np.array(best_ranks, np.intp) + (term_count * np.arange(query_count)[:, None] - 1)
+    return order.take(cells[0]), list(np.sort(weights).take(cells) * np.sign(best_ranks))
 
 
-def _compute_feedback(
-    features: PassageFeatures, supports: Floats, specificities: Floats, rule: MatchRule
+def _weigh_missing_terms(passages: Passages, heaviest_terms: Indexes) -> Floats:
+    """Return the weight of each [query, term, passage] that the passage lacks.
+
+    A term that occurs only together with the passage's heaviest term is an optional detail of the
+    same scheme, and has no weight. One that also occurs apart may be an essential part.
+    """
+    is_held = passages.is_held
+    joint_counts = is_held @ is_held.transpose(0, 2, 1)
+    counts = np.maximum(passages.statistics.passage_frequencies[:, None] - joint_counts, 0)
+    weights = passages.term_weights[:, None] * counts / (counts + HALF_WEIGHT_PASSAGE_COUNT)
+    missing_weights: Floats = 1 - is_held
+    missing_weights *= weights[np.arange(len(weights))[:, None], heaviest_terms].transpose(0, 2, 1)
+    return missing_weights
+
+
+def _weigh_missing_phrases(
+    passages: Passages, held_weights: Floats, missing_weights: Floats
 ) -> Floats:
-    """Return each [query, passage]'s pseudo-relevance feedback, over the question's own terms.
+    """Return the weight of missing neighbors, times the share of held weight that is adjacent.
 
-    `supports[query, term]` grows with the number of confident matches that hold a term.
+    A paraphrase holds and lacks scattered words. Another scheme holds and lacks whole phrases,
+    whose words have similar passage frequencies.
     """
-    weights = features.term_weights**2
-    weights *= supports * rule.feedback_coverage / (weights.sum(axis=1, keepdims=True) + 1e-9)
-    feedback: Floats = sum_terms(weights, features.presence) + weigh_sentences(
-        rule.feedback_specificity * supports * specificities, features.is_in_sentence
-    ).max(axis=1)
-    return feedback
+    frequencies, total = passages.statistics.passage_frequencies, np.zeros((), np.float32)
+    for distance in (1, 2):
+        left, right = frequencies[:, :-distance], frequencies[:, distance:]
+        similarities = np.minimum(left, right) / (np.maximum(left, right) + 1)
+        pair_weights = np.minimum(missing_weights[:, :-distance], missing_weights[:, distance:])
+        total = total + sum_terms(similarities**2, pair_weights**2)
+    adjacent_weight = np.minimum(held_weights[:, 1:], held_weights[:, :-1]).sum(axis=1)
+    weights: Floats = np.sqrt(total) * adjacent_weight / (held_weights.sum(axis=1) + 0.5)
+    return weights
+
+
+@lru_cache(maxsize=128)
+def _get_windows(term_count: int, window_terms: int) -> Floats:
+    """Return the [window, term] indicator matrix of every second run of `window_terms` terms."""
+    starts = np.arange(0, max(term_count - window_terms, 0) + 1, 2)
+    distances = np.arange(term_count) - starts[:, None]
+    return ((distances >= 0) & (distances < window_terms)).astype(np.float32)
+
+
+@lru_cache(maxsize=32)
+def _get_neighborhoods(term_count: int) -> Floats:
+    """Return a [term, term] Gaussian kernel. Its floor avoids slow subnormal numbers."""
+    distances = (np.arange(term_count) - np.arange(term_count)[:, None]) / NEIGHBORHOOD_TERMS
+    kernel: Floats = np.exp(-np.minimum(distances**2, 20), dtype=np.float32)
+    return kernel

@@ -1,51 +1,22 @@
-"""What a question asks for, and how much each of its words says about a matching record."""
+"""What a question asks for."""
 
 import re
-from collections.abc import Sequence
 from enum import Enum, auto
-from functools import lru_cache
 
-import numpy as np
-from numpy.typing import NDArray
-
-from fedanswer.text.dictionary import parse_words
-from fedanswer.text.lexicon import stem_word
 from fedanswer.text.planning import PlannedQuestion
-from fedanswer.text.vocabulary import CONVERSATIONAL_WORDS, WordClass, classify_word
+from fedanswer.text.vocabulary import WordClass, classify_word
 
 MIN_SENTENCE_WORDS = 9
-GENERIC_IMPORTANCE = 0.25
-REPORTING_IMPORTANCE = 0.37
-ROUTINE_IMPORTANCE = 0.65
+MIN_NARRATIVE_TERMS = 9
+MAX_DESCRIPTION_TERMS = 22
 
-# An investigator uses these words about a record, which seldom uses them about itself.
-_GENERIC_WORDS = parse_words(
-    """apparent attempt case colleague currently example fraud fraudster group happen incident
-    indicator instance investigation lately potential recent scam scammer scheme sign spike
-    suspect trend type uptick wave work"""
-)
-# These are frequent in any bank's records, even if a small consortium's statistics say otherwise.
-_ROUTINE_WORDS = parse_words(
-    "alert balance bank call deposit fund money new payment receive review send transaction "
-    "transfer use wire"
-)
-# Every writer reports the same events with a different choice of these words.
-_REPORTING_WORDS = parse_words(
-    """allege apparently approach ask bogus bought buy caller claim contact convince fake fraudulent
-    gave get give got impersonate impersonator involve keep kept later made make mention never offer
-    people person phony pose posing pretend promise purport robocall said say several someone start
-    supposed supposedly take tell threaten told took trick victim went"""
-)
-_IMPORTANCES_BY_STEM = {
-    **dict.fromkeys(map(stem_word, _REPORTING_WORDS), REPORTING_IMPORTANCE),
-    **dict.fromkeys(map(stem_word, _GENERIC_WORDS), GENERIC_IMPORTANCE),
-    **dict.fromkeys(map(stem_word, _ROUTINE_WORDS), ROUTINE_IMPORTANCE),
-}
 _EXISTENCE_QUESTION = re.compile(
     r"(?:ha(?:s|ve)|any\w*|(?:is|are) there|who (?:has|else))\b", re.IGNORECASE
 )
 _OPEN_QUESTION = re.compile(r"(?:what|when|where|why|how)\b(?! about)", re.IGNORECASE)
 _PERSONAL_PRONOUN = re.compile(r"\b(?:[Ww]e|[Oo]ur|[Mm]y|She|He)\b|^I\b")
+_REQUEST = re.compile(r"\?|\b[Aa]ny(?:one|body)\b")
+_SECOND_SENTENCE = re.compile(r"\. (?<=[a-z]{4}\. )[A-Z]")
 _WORD = re.compile(r"\w+")
 
 
@@ -53,36 +24,56 @@ class QuestionKind(Enum):
     """The kinds of question that have different costs of a false match."""
 
     IDENTIFIER = auto()  # Who holds this identifier or name?
-    PATTERN = auto()  # Who has seen this? A description, or a pasted narrative.
+    DESCRIPTION = auto()  # Who has seen this pattern? Most of its words are essential.
+    NARRATIVE = auto()  # Who has seen a case like this one? Most of its words are incidental.
     FACT = auto()  # A question that is not about fraud. Its answer is not among its words.
     CLAIM = auto()  # A statement that is not about fraud. Partial matches are useful.
     KEYWORDS = auto()  # A list of mostly unfamiliar words, any of which may be of interest.
 
 
+RECORD_REQUESTS = QuestionKind.IDENTIFIER, QuestionKind.DESCRIPTION, QuestionKind.NARRATIVE
+
+
 def classify_question(question: PlannedQuestion) -> QuestionKind:
     """Return the kind of `question`."""
-    if question.plan.identifiers:
-        return (
-            QuestionKind.PATTERN
-            if question.plan.is_identifier_optional
-            else QuestionKind.IDENTIFIER
-        )
+    if question.plan.identifiers and not question.plan.is_identifier_optional:
+        return QuestionKind.IDENTIFIER
+    if question.is_narrative:
+        return QuestionKind.NARRATIVE
+    if not question.plan.identifiers and (kind := _classify_general_question(question)):
+        return kind
+    term_count, text = len(question.words), question.text.rstrip()
+    is_story = term_count >= MIN_NARRATIVE_TERMS and text[-1] == "." and not _REQUEST.search(text)
+    is_narrative = is_story or term_count > MAX_DESCRIPTION_TERMS
+    return QuestionKind.NARRATIVE if is_narrative else QuestionKind.DESCRIPTION
+
+
+def _classify_general_question(question: PlannedQuestion) -> QuestionKind | None:
+    """Return the kind of `question`, or None if it is a request for fraud records."""
     text = question.text.strip()
-    if question.is_narrative or _EXISTENCE_QUESTION.match(text) or _PERSONAL_PRONOUN.search(text):
-        return QuestionKind.PATTERN
+    if (
+        _SECOND_SENTENCE.search(text)
+        or _EXISTENCE_QUESTION.match(text)
+        or _PERSONAL_PRONOUN.search(text)
+    ):
+        return None
     is_open_question = _OPEN_QUESTION.match(text) is not None
     is_claim = text.endswith(".") and not is_open_question
     if question.is_investigative and not (is_open_question or is_claim):
-        return QuestionKind.PATTERN
+        return None
     words = list(map(classify_word, _WORD.findall(text.lower())))
     if not question.is_investigative:
         if is_open_question or "?" in text:
             return QuestionKind.FACT
         classes = sorted(word.word_class for word in words) or [WordClass.FUNCTION]
-        if classes[0] > WordClass.FUNCTION and classes[len(classes) // 3] >= WordClass.UNLISTED:
+        if (
+            not is_claim
+            and classes[0] > WordClass.FUNCTION
+            and classes[len(classes) // 3] >= WordClass.UNLISTED
+        ):
             return QuestionKind.KEYWORDS
         is_sentence = len(words) >= MIN_SENTENCE_WORDS and not text[0].islower()
-        return QuestionKind.CLAIM if is_claim or is_sentence else QuestionKind.PATTERN
+        return QuestionKind.CLAIM if is_claim or is_sentence else None
     # One word such as "money" or "cases" does not make a sentence a request for fraud records.
     request_count = sum(word.word_class == WordClass.BOILERPLATE for word in words)
     fraud_count = sum(word.is_fraud_word for word in words)
@@ -90,27 +81,4 @@ def classify_question(question: PlannedQuestion) -> QuestionKind:
         return QuestionKind.FACT
     if is_claim and request_count == 1 and fraud_count == 0 and len(words) >= MIN_SENTENCE_WORDS:
         return QuestionKind.CLAIM
-    return QuestionKind.PATTERN
-
-
-def get_term_importances(
-    questions: Sequence[PlannedQuestion], kinds: Sequence[QuestionKind], width: int
-) -> NDArray[np.float32]:
-    """Return a factor in (0, 1] for the weight of each [question, term], padded with zeros."""
-    importances = np.zeros((len(questions), width), np.float32)
-    for row, question, kind in zip(importances, questions, kinds, strict=True):
-        is_about_fraud = kind is QuestionKind.PATTERN or kind is QuestionKind.IDENTIFIER
-        row[: len(question.words)] = (
-            list(map(_get_importance, question.words)) if is_about_fraud else 1
-        )
-    return importances
-
-
-@lru_cache(maxsize=1 << 15)
-def _get_importance(word: str) -> float:
-    entry = classify_word(word)
-    is_conversational = word in CONVERSATIONAL_WORDS and not entry.is_fraud_word
-    if is_conversational or entry.word_class == WordClass.BOILERPLATE:
-        return GENERIC_IMPORTANCE
-    default = ROUTINE_IMPORTANCE if entry.word_class == WordClass.LABEL else 1.0
-    return _IMPORTANCES_BY_STEM.get(stem_word(word), default)
+    return None

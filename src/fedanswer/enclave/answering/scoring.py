@@ -1,7 +1,12 @@
-"""Selection and ranking of the passages that each query of a batch cites."""
+"""Selection and scoring of the passages that each query of a batch cites.
+
+Given the term statistics, whether a passage is cited is monotone in the other silos' passages: they
+can add a citation, and never remove one.
+"""
 
 from collections import defaultdict
 from collections.abc import Iterator, Sequence
+from itertools import compress
 from typing import NamedTuple
 
 import numpy as np
@@ -10,47 +15,44 @@ from numpy.typing import NDArray
 from fedanswer.enclave.answering.chance import compute_chance_scores
 from fedanswer.enclave.answering.features import (
     SENTENCE_BITS,
-    PassageFeatures,
-    compute_features,
+    Passages,
+    compute_bm25,
+    compute_shares,
     gather_passages,
+    read_passages,
 )
-from fedanswer.enclave.answering.matching import compute_evidence, decide_matches
-from fedanswer.enclave.answering.questions import (
-    QuestionKind,
-    classify_question,
-    get_term_importances,
-)
+from fedanswer.enclave.answering.importance import get_term_importances
+from fedanswer.enclave.answering.matching import compute_evidence
+from fedanswer.enclave.answering.questions import QuestionKind, classify_question
 from fedanswer.enclave.answering.statistics import Floats, get_second_largest
-from fedanswer.protocol.search import PassageKind, Records
+from fedanswer.protocol.search import Records
 from fedanswer.text.planning import PlannedQuestion
 
 SENTENCE_BONUS = 0.2
 SIMILARITY_BONUS = 0.4
-IDENTIFIER_BONUS = np.float32(10)  # Per identifier held. It exceeds the range of all other scores.
-# Beyond this many terms BM25 mostly rewards routine words, and the evidence ranks better.
-MAX_BM25_TERMS = 32
-# These kinds also cite partial matches: those with a score that this many passages reach by chance.
-# With 30 expected, fewer than ten occur once in 100,000 queries.
+IDENTIFIER_BONUS = np.float32(1000)  # Per identifier held. It exceeds the range of other scores.
+MAX_UNKNOWN_SHARE = 0.5  # Partial matches need silos to hold most of the terms.
+# Prose has partial matches only if its best BM25 score reaches this times sqrt(term count).
+MIN_BEST_SCORES = {QuestionKind.FACT: 0.3, QuestionKind.CLAIM: 0.2}
+# A partial match has a score that this many passages reach by chance. The words of prose occur
+# together far more often than that. With 30 expected, fewer than ten occur once in 100,000 queries.
 CHANCE_COUNTS = {QuestionKind.FACT: 1, QuestionKind.CLAIM: 1, QuestionKind.KEYWORDS: 30}
-MIN_FACT_EVIDENCE = 0.63  # Of the best passage.
-MAX_UNKNOWN_SHARE = 0.45
 # The term columns that are scored at once, which keeps the arrays within the CPU cache.
-GROUP_COLUMN_COUNT = 128
-
-_IS_REAL_KIND = np.isin(np.arange(256), [PassageKind.EXCERPT, PassageKind.MATCH_ONLY])
+GROUP_COLUMN_COUNT = 256
 
 
-class ScoredQuery(NamedTuple):
-    """One query's results. A passage is `silo * top_k + slot`."""
+class ScoredGroup(NamedTuple):
+    """The results of the `queries` of one kind. Arrays are indexed like those of `Passages`."""
 
     kind: QuestionKind
-    is_cited: NDArray[np.bool_]  # [passage]
-    scores: Floats  # [passage]
-    weights_by_sentence: Floats  # [sentence, passage]
+    queries: list[int]
+    is_cited: NDArray[np.bool_]
+    scores: Floats
     term_weights: Floats
-    term_sentences: NDArray[np.uint8]  # [term, passage]
-    is_held: NDArray[np.bool_] = np.zeros((0, 0), np.bool_)  # [identifier, silo]
-    has_partial_matches: bool = False
+    term_sentences: NDArray[np.uint8]
+    weights_by_sentence: Floats
+    partially_matched_queries: set[int]
+    identifier_holders: dict[int, list[bytes]]  # By query: little-endian bitmaps of silos.
 
 
 def score_batch(
@@ -58,154 +60,118 @@ def score_batch(
     plans: Records,
     replies: Records,
     is_contributed: NDArray[np.bool_],
-) -> list[ScoredQuery]:
-    """Return the results of each question, from the [silo, query] cells that contributed."""
-    results: dict[int, ScoredQuery] = {}
-    for width, group in _group_queries(questions):
-        group_questions = [questions[query] for query in group]
-        group_results = _score_group(
-            group_questions, np.array(group), width, plans, replies, is_contributed[:, group]
+) -> list[ScoredGroup]:
+    """Return the results of all questions, from the [silo, query] cells that contributed."""
+    offsets, groups = plans["term_offsets"], []
+    for kind, queries in _group_queries(questions):
+        importances = get_term_importances([questions[query] for query in queries], kind)
+        passages = read_passages(
+            replies, queries, offsets[queries], importances, is_contributed[:, queries]
         )
-        results.update(zip(group, group_results, strict=True))
-    return [results[query] for query in range(len(questions))]
+        group = _score_group(kind, queries, passages, replies)
+        for row, query in enumerate(queries):
+            if (plan := questions[query].plan).identifiers:
+                phrase_columns = slice(offsets[query] + len(plan.terms), offsets[query + 1])
+                is_real = passages.is_real[row]
+                _cite_holders(group, row, replies, phrase_columns, len(plan.identifiers), is_real)
+        groups.append(group)
+    return groups
+
+
+def _group_queries(
+    questions: Sequence[PlannedQuestion],
+) -> Iterator[tuple[QuestionKind, list[int]]]:
+    """Yield indexes of questions of one kind, whose term counts round up to one power of two."""
+    groups = defaultdict(list)
+    for query, question in enumerate(questions):
+        width = max(16, 1 << (len(question.words) - 1).bit_length())
+        groups[classify_question(question), width].append(query)
+    for (kind, width), queries in groups.items():
+        group_size = max(1, GROUP_COLUMN_COUNT // width)
+        for start in range(0, len(queries), group_size):
+            yield kind, queries[start : start + group_size]
 
 
 def _score_group(
-    questions: Sequence[PlannedQuestion],
-    queries: NDArray[np.intp],
-    width: int,
-    plans: Records,
-    replies: Records,
-    is_contributed: NDArray[np.bool_],
-) -> Iterator[ScoredQuery]:
-    """Yield the results of `questions`, which have at most `width` terms each."""
-    kinds = list(map(classify_question, questions))
-    offsets, top_k = plans["term_offsets"], replies["kinds"].shape[2]
-    term_count = max(2, *(len(question.words) for question in questions))
-    term_count += term_count % 2  # Windows start at every second term.
-    importances = get_term_importances(questions, kinds, term_count)
-    columns = offsets[queries, None] + np.arange(term_count)
-    features = compute_features(replies, queries, columns, importances, is_contributed)
-    is_real = _IS_REAL_KIND.take(gather_passages(replies["kinds"], queries))
-    is_real &= is_contributed.T.repeat(top_k, axis=1)
-    evidence = compute_evidence(features) * is_real
-    is_match = _match_patterns(kinds, features, evidence, top_k)
-    scores = (
-        evidence
-        if width > MAX_BM25_TERMS
-        else _compute_relevance(features, replies, queries, is_real)
+    kind: QuestionKind, queries: list[int], passages: Passages, replies: Records
+) -> ScoredGroup:
+    is_match = is_partial = np.zeros_like(passages.is_real)
+    if kind is QuestionKind.NARRATIVE:  # BM25 would mostly reward its routine words.
+        scores = compute_evidence(passages, kind)
+        is_match = scores >= 0
+    else:
+        bm25 = compute_bm25(passages)
+        scores = bm25 + _compute_bonuses(passages, replies, queries)
+        if kind is QuestionKind.DESCRIPTION:
+            is_match = compute_evidence(passages, kind) >= 0
+        elif kind is not QuestionKind.IDENTIFIER:
+            is_match = passages.has_all_terms
+            is_partial = _find_partial_matches(kind, passages, bm25) & ~is_match
+    return ScoredGroup(
+        kind=kind,
+        queries=queries,
+        is_cited=is_match | is_partial,
+        scores=scores,
+        term_weights=passages.term_weights,
+        term_sentences=passages.term_sentences,
+        weights_by_sentence=passages.weights_by_sentence,
+        partially_matched_queries=set(compress(queries, is_partial.any(axis=1).flat)),
+        identifier_holders={},
     )
-    chance_scores = np.array([CHANCE_COUNTS.get(kind, 0) for kind in kinds], np.float32)
-    if chance_scores.any():
-        chance_scores = compute_chance_scores(
-            features.term_weights,
-            features.passage_frequencies,
-            features.passage_counts,
-            chance_scores,
-        )
-    for row, (query, kind) in enumerate(zip(queries.tolist(), kinds, strict=True)):
-        plan = questions[row].plan
-        result = ScoredQuery(
-            kind,
-            is_match[row],
-            scores[row],
-            features.weights_by_sentence[row],
-            features.term_weights[row],
-            features.term_sentences[row],
-        )
-        if plan.identifiers:
-            phrase_columns = slice(offsets[query] + len(plan.terms), offsets[query + 1])
-            yield _cite_holders(
-                result, replies, query, phrase_columns, len(plan.identifiers), is_real[row]
-            )
-        elif kind is QuestionKind.PATTERN or features.unknown_share[row] > MAX_UNKNOWN_SHARE or (kind is QuestionKind.FACT and evidence[row].max() < MIN_FACT_EVIDENCE):
-            yield result
-        else:
-            is_partial = is_real[row] & (features.bm25[row] >= chance_scores[row])
-            yield result._replace(
-                is_cited=result.is_cited | is_partial,
-                has_partial_matches=bool((is_partial > result.is_cited).any()),
-            )
 
 
-def _match_patterns(
-    kinds: list[QuestionKind],
-    features: PassageFeatures,
-    evidence: Floats,
-    top_k: int,
+def _find_partial_matches(
+    kind: QuestionKind, passages: Passages, bm25: Floats
 ) -> NDArray[np.bool_]:
-    if kinds.count(QuestionKind.IDENTIFIER) == len(kinds):
-        return np.zeros(evidence.shape, np.bool_)
-    return decide_matches(features, evidence, top_k)
+    """Return the closest passages to the questions that are not requests for fraud records."""
+    weights, statistics = passages.term_weights, passages.statistics
+    is_partial = bm25 >= compute_chance_scores(weights, statistics, CHANCE_COUNTS[kind])
+    if kind in MIN_BEST_SCORES:
+        min_scores = MIN_BEST_SCORES[kind] * np.sqrt(passages.importances.sum(axis=1))
+        is_partial[bm25.max(axis=1) * weights.sum(axis=1) < min_scores] = False
+    unknown_shares = compute_shares(passages.importances) * (statistics.passage_frequencies == 0)
+    is_partial[unknown_shares.sum(axis=1) >= MAX_UNKNOWN_SHARE] = False
+    return is_partial
 
 
-def get_padded_term_count(question: PlannedQuestion) -> int:
-    """Return a power of two that holds the ranking terms and is within the plan's capacity."""
-    return max(8, 1 << (len(question.plan.terms) - 1).bit_length())
-
-
-def _group_queries(questions: Sequence[PlannedQuestion]) -> Iterator[tuple[int, list[int]]]:
-    """Yield a padded term count, and indexes of the questions that have it."""
-    groups = defaultdict(list)
-    for query, question in enumerate(questions):
-        groups[get_padded_term_count(question)].append(query)
-    for width, queries in groups.items():
-        group_size = max(1, GROUP_COLUMN_COUNT // width)
-        for start in range(0, len(queries), group_size):
-            yield width, queries[start : start + group_size]
-
-
-def _compute_relevance(
-    features: PassageFeatures,
-    replies: Records,
-    queries: NDArray[np.intp],
-    is_candidate: NDArray[np.bool_],
-) -> Floats:
-    scores: Floats = features.bm25 + SENTENCE_BONUS * features.sentence_coverage
-    similarities = gather_passages(replies["similarities"], queries) * is_candidate
+def _compute_bonuses(passages: Passages, replies: Records, queries: list[int]) -> Floats:
+    """Return what each passage's best sentence and its embedding add to its BM25 score."""
+    total_weights = passages.term_weights.sum(axis=1, keepdims=True) + 1e-9
+    bonuses: Floats = passages.weights_by_sentence.max(axis=1) * (SENTENCE_BONUS / total_weights)
+    similarities = gather_passages(replies["similarities"], queries) * passages.is_real
     if similarities.any():
         # A silo without an embedding model gets the similarity that is typical of a good passage.
         best_similarities = similarities.reshape(len(queries), len(replies), -1).max(axis=2)
         typical_similarities = 0.8 * get_second_largest(best_similarities.T)[:, None]
-        scores += (
+        bonuses += (
             SIMILARITY_BONUS / 255 * np.where(similarities, similarities, typical_similarities)
         )
-    return scores
-
-
-def rank_passages(scores: Floats, is_included: NDArray[np.bool_]) -> NDArray[np.intp]:
-    """Return the included passages, best first. Ties are in roster order."""
-    (passages,) = is_included.nonzero()
-    return passages[(-scores[passages]).argsort(kind="stable")]
+    return bonuses
 
 
 def _cite_holders(
-    result: ScoredQuery,
+    group: ScoredGroup,
+    row: int,
     replies: Records,
-    query: int,
     phrase_columns: slice,
     identifier_count: int,
-    is_candidate: NDArray[np.bool_],
-) -> ScoredQuery:
-    """Return `result` with the passages that hold an identifier cited, first or exclusively."""
+    is_real: NDArray[np.bool_],
+) -> None:
+    """Change `row` of `group` to cite first the passages that hold an identifier, and quote it."""
+    query = group.queries[row]
     bitmaps = replies["passage_identifiers"][:, query] & np.uint64(2**identifier_count - 1)
-    bitmaps *= is_candidate.reshape(bitmaps.shape)
-    cited_bitmaps = np.bitwise_or.reduce(bitmaps, axis=1)
+    bitmaps *= is_real.reshape(bitmaps.shape)
+    cited_bitmaps = np.bitwise_or.reduce(bitmaps.T.copy())
     # A member that releases no citation is not named, whatever it claims to hold.
     silo_bitmaps = cited_bitmaps | replies["held_identifiers"][:, query] * (cited_bitmaps > 0)
     is_held = silo_bitmaps >> np.arange(identifier_count, dtype=np.uint64)[:, None] & 1
-    counts = np.bitwise_count(bitmaps).ravel()
-    phrase_sentences = replies["term_sentences"][..., phrase_columns].transpose(2, 0, 1).copy()
-    has_phrase = np.bitwise_or.reduce(phrase_sentences).ravel() & SENTENCE_BITS > 0
-    is_holder = counts > 0
-    return ScoredQuery(
-        kind=result.kind,
-        is_cited=is_holder
-        if result.kind is QuestionKind.IDENTIFIER
-        else is_holder | result.is_cited,
-        scores=result.scores + IDENTIFIER_BONUS * counts,
-        weights_by_sentence=(result.weights_by_sentence + is_holder) * (has_phrase | ~is_holder),
-        term_weights=result.term_weights,
-        term_sentences=result.term_sentences * ~is_holder,
-        is_held=is_held > 0,
-    )
+    group.identifier_holders[query] = list(map(bytes, np.packbits(is_held, 1, bitorder="little")))
+
+    holders = np.flatnonzero(bitmaps)
+    silos, slots = np.divmod(holders, bitmaps.shape[1])
+    sentences = np.bitwise_or.reduce(replies["term_sentences"][silos, slots, phrase_columns], 1)
+    group.is_cited[row][holders] = True
+    group.scores[row][holders] += IDENTIFIER_BONUS * np.bitwise_count(bitmaps.take(holders))
+    group.term_sentences[row][:, holders] = 0
+    weights = group.weights_by_sentence[row]
+    weights[:, holders] = (weights[:, holders] + 1) * (sentences & SENTENCE_BITS > 0)

@@ -14,7 +14,7 @@ Floats = NDArray[np.float32]
 
 # Pseudo-passages that hold no term, so that a word in all six passages of a tiny consortium still
 # has weight, and an absent word does not outweigh all the others.
-PRIOR_PASSAGE_COUNT = 300
+PRIOR_PASSAGE_COUNT = 30
 MAX_PASSAGE_COUNT = 2**32
 
 

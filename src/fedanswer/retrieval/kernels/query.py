@@ -3,7 +3,13 @@
 import math
 
 from fedanswer.protocol.answer import Outcome
-from fedanswer.protocol.search import MAX_IDENTIFIERS, MIN_DAY, NO_IDENTIFIER, Filter
+from fedanswer.protocol.search import (
+    IDF_EXPONENT_STEPS,
+    MAX_IDENTIFIERS,
+    MIN_DAY,
+    NO_IDENTIFIER,
+    Filter,
+)
 from fedanswer.retrieval.kernels.compiler import kernel, subroutine
 from fedanswer.retrieval.kernels.dictionary import find_term_slot, get_first_slot
 from fedanswer.retrieval.kernels.intrinsics import (
@@ -23,7 +29,6 @@ from fedanswer.retrieval.kernels.layout import (
 )
 
 MIN_WEIGHT = 16
-MAX_SHORT_PLAN_TERMS = 32
 _PREFETCHED_POSTINGS = 128
 _KNOWN_FILTERS = int(sum(Filter))
 _TRUNCATED, _UNSUPPORTED_FILTER = Outcome.TRUNCATED.value, Outcome.UNSUPPORTED_FILTER.value
@@ -120,8 +125,10 @@ def _find_term(segment: Struct, term: int) -> int:
 @subroutine
 def _compute_weight(passage_frequency: int, passage_count: int, ranking_term_count: int) -> float:
     """Return a power of the IDF, with which a narrative's routine words cannot fill the top k."""
-    idf = math.log((passage_count + 1) / (passage_frequency + 0.5))
-    return idf**3 if ranking_term_count > MAX_SHORT_PLAN_TERMS else idf**2
+    weight = idf = math.log((passage_count + 1) / (passage_frequency + 0.5))
+    for step in IDF_EXPONENT_STEPS:
+        weight *= idf if ranking_term_count > step else 1.0
+    return weight
 
 
 @subroutine
