@@ -60,7 +60,7 @@ def needles(cluster, secrets):
     needles = dict(encode_needles(secrets | {"reference": reference}))
     # The enclave's float32 sums can differ from this process's in the last bits.
     for label in filter(lambda label: label.startswith("scores"), secrets):
-        for errors in itertools.product(range(-2, 3), repeat=2):
+        for errors in itertools.product(range(-32, 33), repeat=2):
             needles[(np.frombuffer(secrets[label], np.int32) + np.int32(errors)).tobytes()] = label
     return needles
 

@@ -86,7 +86,8 @@ def _group_queries(
     for query, question in enumerate(questions):
         width = max(16, 1 << (len(question.words) - 1).bit_length())
         groups[classify_question(question), width].append(query)
-    for (kind, width), queries in groups.items():
+    for (kind, _), queries in groups.items():
+        width = max(1, *[len(questions[query].words) for query in queries])
         group_size = max(1, GROUP_COLUMN_COUNT // width)
         for start in range(0, len(queries), group_size):
             yield kind, queries[start : start + group_size]
