@@ -1,5 +1,6 @@
-from fedanswer.enclave.aggregator.askers import MAX_ASKERS, AskerHistory
-from fedanswer.protocol.fanout import SECONDS_PER_DAY
+from fedanswer.enclave.aggregator.askers import MAX_ASKERS, AskerHistory, encode_askers
+from fedanswer.protocol.encoding import decode_message, remove_padding
+from fedanswer.protocol.fanout import SECONDS_PER_DAY, KnownAskers
 
 
 def test_silo_learns_only_todays_askers_that_did_not_always_exclude_it():
@@ -18,3 +19,10 @@ def test_invented_askers_displace_the_oldest():
     askers = history.get_askers("b").askers
     assert len(askers) <= MAX_ASKERS + 1
     assert askers[-1] == f"a/{index}"
+
+
+def test_message_keeps_its_size_and_the_newest_of_too_many_long_names():
+    askers = [f"a/{index}" + "\U0001f642" * 120 for index in range(MAX_ASKERS)]
+    payload = encode_askers(KnownAskers(0.0, askers))
+    assert len(payload) == len(encode_askers(KnownAskers(0.0, ["a/alice"])))
+    assert set(askers[-500:]) <= set(decode_message(remove_padding(payload), KnownAskers).askers)

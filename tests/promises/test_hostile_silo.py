@@ -53,6 +53,7 @@ class MockSilo:
     def __init__(self, collection, encode_reply=np.ndarray.tobytes, boot=NEWEST_BOOT):
         self.collection, self.encode_reply, self.boot = collection, encode_reply, boot
         self.reply_kind = FanoutKind.REPLY
+        self.asker_lists = []
 
     def handle_open(self, link):
         self.link = link
@@ -60,6 +61,7 @@ class MockSilo:
 
     def handle_message(self, link, kind, payload):
         if kind == FanoutKind.ASKERS:
+            self.asker_lists.append(payload)
             return
         batch = decode_batch(payload)
         plans = np.frombuffer(batch.plans, get_plans_dtype(batch.shape)).reshape(())
@@ -95,14 +97,14 @@ async def connect_silo(cluster, silo):
         network.close()
 
 
-async def ask_question(cluster, wait_for_all=True, **options):
+async def ask_question(cluster, wait_for_all=True, investigator="alice", **options):
     """Return a saved answer, after checking that it cites both honest silos."""
     async with AsyncClient.from_profile(cluster.get_profile_path(HONEST[0])) as client:
         question = "Who has seen account 7730019284?"
         answer = await client.ask(
-            question, investigator="alice", wait_for_all=wait_for_all, **options
+            question, investigator=investigator, wait_for_all=wait_for_all, **options
         )
-        assert await client.fetch(answer.id, investigator="alice") == answer
+        assert await client.fetch(answer.id, investigator=investigator) == answer
     citations = [(item.silo, item.excerpt) for item in answer.citations if item.silo != HOSTILE]
     assert sorted(silo for silo, _ in citations) == HONEST
     assert {excerpt for _, excerpt in citations} - {None} == {TEXT}
@@ -121,6 +123,16 @@ async def test_well_formed_reply_of_the_mock_is_cited(cluster, collection):
         answer = await ask_question(cluster)
     assert answer.contributed == [*HONEST, HOSTILE]
     assert HOSTILE_TEXT in answer.text
+
+
+async def test_size_of_the_asker_list_reveals_no_asker(cluster, collection):
+    silo = MockSilo(collection)
+    for investigator in ("first-asker", "second-asker-with-a-long-name"):
+        await ask_question(cluster, investigator=investigator)
+        async with connect_silo(cluster, silo):
+            await ask_question(cluster)
+        assert investigator.encode() in silo.asker_lists[-1]
+    assert len(set(map(len, silo.asker_lists))) == 1
 
 
 @pytest.mark.parametrize(

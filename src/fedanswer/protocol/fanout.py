@@ -24,7 +24,7 @@ class FanoutKind(IntEnum):
     SHARE_REQUEST = 4  # Aggregator: empty.
     SHARE = 5  # Silo: its decrypted share of the current policy's manifest, if it has one.
     REVOCATIONS = 6  # Either side: list[Signed] that are new to the sender.
-    ASKERS = 7  # Aggregator: KnownAskers, after the link's first SiloHello with a `boot`.
+    ASKERS = 7  # Aggregator: padded KnownAskers, after the link's first SiloHello with a `boot`.
 
 
 class SiloHello(msgspec.Struct, frozen=True):

@@ -12,7 +12,7 @@ from fedanswer.network.links import Link
 from fedanswer.network.session import Identity
 from fedanswer.protocol.boot import Boot
 from fedanswer.protocol.credentials import RevocationSet
-from fedanswer.protocol.encoding import decode_message, encode_message
+from fedanswer.protocol.encoding import decode_message, encode_message, remove_padding
 from fedanswer.protocol.fanout import FanoutKind, KnownAskers, SearchBatch, SiloHello
 from fedanswer.protocol.signatures import Signed
 from fedanswer.silo.gate import decode_batch
@@ -63,7 +63,7 @@ class AggregatorLinks:
             self._record_arrival(link, batch)
             self._releaser.handle_batch(link, self.measurements[link], batch)
         elif kind == FanoutKind.ASKERS:
-            known = decode_message(payload, KnownAskers)
+            known = decode_message(remove_padding(payload), KnownAskers)
             self._releaser.quota.add_askers(known.timestamp_s, known.askers)
         elif kind == FanoutKind.SHARE_REQUEST:
             self._share_requesters.add(link)

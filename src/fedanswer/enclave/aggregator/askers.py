@@ -1,11 +1,23 @@
 """The day's newest askers, whose names a silo may have lost with its disk. Sans-IO."""
 
+from bisect import bisect
 from collections.abc import Iterable
-from itertools import islice
+from itertools import accumulate, islice
 
+from fedanswer.protocol.encoding import add_padding, encode_message
 from fedanswer.protocol.fanout import SECONDS_PER_DAY, KnownAskers
 
 MAX_ASKERS = 10_000
+MAX_NAME_BYTES = 256 * 1024  # Of all encoded names in one message.
+MESSAGE_CAPACITY = MAX_NAME_BYTES + 64
+
+
+def encode_askers(known: KnownAskers) -> bytes:
+    """Encode the newest askers that fit, at a fixed size that reveals no name's length."""
+    askers = known.askers[::-1]
+    count = bisect(list(accumulate(map(len, map(encode_message, askers)))), MAX_NAME_BYTES)
+    content = encode_message(KnownAskers(known.timestamp_s, askers[:count]))
+    return add_padding(content, MESSAGE_CAPACITY)
 
 
 class AskerHistory:

@@ -9,7 +9,7 @@ from collections.abc import Callable
 from dataclasses import dataclass, field
 
 from fedanswer.enclave.aggregator.admission import Lane
-from fedanswer.enclave.aggregator.askers import AskerHistory
+from fedanswer.enclave.aggregator.askers import AskerHistory, encode_askers
 from fedanswer.enclave.aggregator.batch import Batch
 from fedanswer.enclave.aggregator.deadline import StallDetector
 from fedanswer.enclave.aggregator.health import Stage
@@ -159,7 +159,7 @@ class FanOut:
     def _send_askers(self, session: SiloSession) -> None:
         member = self._chain.current.members_by_name[session.member]
         if member.is_active(time.time()) and (known := self._askers.get_askers(member.name)).askers:
-            session.link.send(FanoutKind.ASKERS, encode_message(known))
+            session.link.send(FanoutKind.ASKERS, encode_askers(known))
 
     def _select_session(self, member: str) -> None:
         """Use the latest boot, so that a standby replaces a predecessor that is only paused."""
