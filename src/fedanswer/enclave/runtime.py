@@ -25,6 +25,8 @@ from fedanswer.protocol.policy import PolicyChain, SignedPolicy
 
 EVIDENCE_CHECK_INTERVAL_S = 0.5
 LISTEN_BACKLOG = 4096
+# Above the largest padded request. A request's size sets its record's, and a batch is saved whole.
+MAX_REQUEST_BYTES = 136 * 1024
 
 
 @dataclass(slots=True)
@@ -86,6 +88,9 @@ class _InboundConnection(Link):
             self._pending_tags.add(request.tag)
         self._pending_count += 1
         try:
+            if len(body) > MAX_REQUEST_BYTES and kind != HostKind.EXCHANGE_POLICIES:
+                message = f"size={len(body)} exceeds MAX_REQUEST_BYTES={MAX_REQUEST_BYTES}"
+                raise ProtocolError("message_too_large", message)
             self._host_handlers[kind](request)
         except FedanswerError as error:
             request.send_error(error)
