@@ -7,6 +7,7 @@ import time
 
 import msgspec
 import pytest
+import zstandard
 
 from fedanswer.protocol.document import Document
 from fedanswer.retrieval import building, importing, merging, workers
@@ -166,6 +167,17 @@ def test_text_is_read_from_a_block_larger_than_the_workspace(collection, monkeyp
         "Falcon. Routine",
         "Otter.",
     ]
+
+
+def test_block_that_is_corrupted_while_open_never_gives_altered_text(tmp_path, monkeypatch):
+    monkeypatch.setattr(importing, "COMPRESSION_THRESHOLD_BYTES", -1)
+    with open_collection(tmp_path) as collection:
+        collection.add_documents([Document("1", "Heron paid 4100.")])
+        [path] = tmp_path.glob("segments/*")
+        with path.open("r+b") as file:
+            os.pwrite(file.fileno(), b"9", path.read_bytes().index(b"4100."))
+        with pytest.raises(zstandard.ZstdError):
+            search_plans(collection, [plan_question("heron").plan])
 
 
 def corrupt_column(directory, name):

@@ -32,7 +32,10 @@ class RecordWriter:
     """Accumulates the `records` and block columns of a new segment."""
 
     def __init__(self, is_compressed: bool) -> None:
-        self._compressor = zstandard.ZstdCompressor(level=1) if is_compressed else None
+        # A column's checksum is verified only at opening, but its pages are read again for weeks.
+        self._compressor = (
+            zstandard.ZstdCompressor(level=1, write_checksum=True) if is_compressed else None
+        )
         self._pending, self._pending_count = bytearray(), 0
         self._parts = [np.empty(0, np.uint8)]
         self._block_sizes: list[int] = []
