@@ -14,6 +14,7 @@ MAX_ATTEMPT_COUNT = 4
 # A silo that was paused for this long has lost its links, and needs RECONNECTION_S to dial again.
 IDLE_TIMEOUT_S = 10.0
 RECONNECTION_S = 1.0
+NEW_ASKER_LAG_S = 4.0  # A silo appends new names to its ledger at least every 3 s.
 REFUSAL_CODES = {"quorum_not_met", "release_limit_exceeded", "overloaded", "unavailable"}
 
 Cases = Iterator[tuple[bool, str]]
@@ -139,6 +140,22 @@ def check_retractions(history: History) -> Cases:
             yield cited_s < retraction.acknowledged_s, f"{retraction} has cited_s={cited_s}"
 
 
+def _may_omit_asker(history: History, silo: str, asker: str) -> bool:
+    """docs/threat-model.md: a new name is lost only with both the silo's disk and an aggregator."""
+    first = min((ask for ask in history.asks if ask.asker == asker), key=lambda ask: ask.start_s)
+    restarts = [
+        outage
+        for outage in history.outages
+        if history.roles[outage.node] == "replica" and outage.kind in ("kill", "stop")
+    ]
+    return any(
+        0 <= crash.effective_s - first.start_s <= NEW_ASKER_LAG_S
+        and any(first.start_s <= each.effective_s <= crash.end_s for each in restarts)
+        for crash in history.outages
+        if crash.node == silo and crash.kind == "kill" and crash.has_lost_data
+    )
+
+
 def check_limits(history: History) -> Cases:
     """P5: passages received <= the silo's reported usage <= the limit."""
     counts = Counter(
@@ -149,8 +166,7 @@ def check_limits(history: History) -> Cases:
     last_day = max(day for day, _, _ in counts)
     for (day, silo, asker), count in counts.items():
         usage = history.usage[silo].get(asker, 0) if day == last_day else count
-        # docs/member-guide.md: after the loss of a disk, usage can omit a recent first asker.
-        if not usage and any(item.node == silo and item.kind == "kill" for item in history.outages):
+        if not usage and _may_omit_asker(history, silo, asker):
             usage = count
         yield count <= usage <= history.daily_limit, f"{silo=} {asker=} {count=} {usage=}"
 

@@ -7,6 +7,7 @@ import shutil
 import signal
 import sys
 import time
+import tomllib
 from collections.abc import Iterable, Iterator
 from contextlib import suppress
 from pathlib import Path
@@ -61,6 +62,19 @@ class Cluster:
         options = ["--replicas", replica_count, "--daily-limit", self._history.daily_limit]
         await self._run_subcommand("up", "--corpus", self.corpus_directory, *options)
         await self.refresh_status()
+
+    async def spread_load(self) -> None:
+        """Reopen the cluster with `concentrates_load = false`, the default of a deployment."""
+        await self._run_subcommand("down")
+        topology_file = self.directory / "cluster.json"
+        topology = json.loads(topology_file.read_text())
+        topology["settings"]["concentrates_load"] = False
+        topology_file.write_text(json.dumps(topology))
+        await self._run_subcommand("up")
+        await self.refresh_status()
+        config = tomllib.loads((self.directory / "nodes/replica-0/replica.toml").read_text())
+        if config.get("concentrates_load"):
+            raise RuntimeError(f"{topology_file} did not set concentrates_load=false")
 
     async def refresh_status(self) -> None:
         status = json.loads(await self._run_subcommand("status", "--json"))
@@ -124,10 +138,12 @@ class Cluster:
         self.resume_nodes(name)
 
     def wipe_data(self, name: str) -> None:
+        self._record_data_loss(name)
         for path in self._get_data_directory(name).iterdir():
             (shutil.rmtree if path.is_dir() else os.unlink)(path)
 
     def restore_data(self, name: str) -> None:
+        self._record_data_loss(name)
         shutil.rmtree(self._get_data_directory(name))
         shutil.copytree(self._copy_directory / name, self._get_data_directory(name))
 
@@ -171,6 +187,10 @@ class Cluster:
     def _list_open_outages(self, names: Iterable[str]) -> list[Outage]:
         outages = self._history.outages
         return [outage for outage in outages if outage.node in names and outage.end_s == NEVER_S]
+
+    def _record_data_loss(self, name: str) -> None:
+        for outage in self._list_open_outages([name]):
+            outage.has_lost_data = True
 
     def _set_time(self, names: Iterable[str], field: str) -> None:
         for outage in self._list_open_outages(names):

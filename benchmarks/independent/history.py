@@ -51,6 +51,7 @@ class Outage(msgspec.Struct):
     effective_s: float = NEVER_S
     restart_s: float = NEVER_S
     end_s: float = NEVER_S
+    has_lost_data: bool = False
 
     def overlaps_call(self, call: Call) -> bool:
         return self.start_s <= call.end_s and call.start_s <= self.end_s

@@ -93,6 +93,14 @@ async def fail_silos(recorder: Recorder) -> None:
         await asyncio.to_thread(cluster.wipe_data, "replica-0")
         await _start_and_ask(recorder, silo, needs_import=silo == second)
         await _start_and_ask(recorder, "replica-0")
+    recorder.phase = f"roll {first} back after the first queries of many investigators"
+    await cluster.refresh_status()
+    for _ in range(40):  # More than a silo appends to its ledger without a delay.
+        await recorder.ask_question()
+    await cluster.kill_nodes(first)
+    await asyncio.sleep(0.5)
+    await asyncio.to_thread(cluster.restore_data, first)
+    await _start_and_ask(recorder, first)
     recorder.phase = f"import retracted documents into {third}, and restart it"
     await cluster.import_corpus(third)
     await cluster.stop_nodes(third)
