@@ -7,11 +7,12 @@ import shutil
 import signal
 import sys
 import time
-import tomllib
 from collections.abc import Iterable, Iterator
 from contextlib import suppress
 from pathlib import Path
 from typing import Any
+
+import msgspec
 
 from benchmarks.independent.corpus import get_canary
 from benchmarks.independent.history import NEVER_S, History, Outage, Scan
@@ -66,15 +67,14 @@ class Cluster:
     async def spread_load(self) -> None:
         """Reopen the cluster with `concentrates_load = false`, the default of a deployment."""
         await self._run_subcommand("down")
-        topology_file = self.directory / "cluster.json"
-        topology = json.loads(topology_file.read_text())
-        topology["settings"]["concentrates_load"] = False
-        topology_file.write_text(json.dumps(topology))
+        config_files = list(self.directory.glob("nodes/*/replica.toml"))
+        for path in config_files:
+            config = msgspec.toml.decode(path.read_bytes()) | {"concentrates_load": False}
+            path.write_bytes(msgspec.toml.encode(config))
         await self._run_subcommand("up")
         await self.refresh_status()
-        config = tomllib.loads((self.directory / "nodes/replica-0/replica.toml").read_text())
-        if config.get("concentrates_load"):
-            raise RuntimeError(f"{topology_file} did not set concentrates_load=false")
+        if {"concentrates_load = false" in path.read_text() for path in config_files} != {True}:
+            raise RuntimeError(f"{config_files=} do not all have concentrates_load=false")
 
     async def refresh_status(self) -> None:
         status = json.loads(await self._run_subcommand("status", "--json"))
