@@ -64,6 +64,13 @@ def test_older_policy_is_accepted_only_in_flight_and_never_for_a_suspended_membe
     assert gate.find_rejection(BATCH, 1000, 10 + POLICY_PROPAGATION_S) == Outcome.POLICY_MISMATCH
 
 
+def test_batch_in_flight_is_rejected_once_a_policy_lowers_top_k(consortium):
+    gate = open_gate(consortium)
+    consortium.chain.extend([consortium.sign_successor(overrides={"top_k": 2})])
+    gate.handle_policy_change(10)
+    assert gate.find_rejection(BATCH, 1000, 10.1) == Outcome.POLICY_MISMATCH
+
+
 @pytest.mark.parametrize(
     "fields",
     [

@@ -78,6 +78,20 @@ def test_crash_forfeits_at_most_five_percent(query_count):
     assert 1140 <= TOP_K * query_count + SimulatedBoot(ledger, 1200).spend_remainder() <= 1200
 
 
+@pytest.mark.parametrize("query_count", [0, 10, 25])
+def test_fenced_boot_and_its_successor_together_release_exactly_the_limit(query_count):
+    fenced = SimulatedBoot(ledger := [], limit=1200)
+    for _ in range(query_count):
+        fenced.ask()
+    for _ in range(400):
+        admission = fenced.quota.admit_batch(NOON_S, [ALICE], TOP_K)
+        fenced.quota.charge_batch(admission, [TOP_K])
+        query_count += fenced.quota.is_reserved(admission)
+    successor = SimulatedBoot(ledger, limit=1200)
+    successor_count = successor.spend_remainder()
+    assert TOP_K * query_count + successor_count == successor.quota.get_usage(NOON_S)[ALICE] == 1200
+
+
 @pytest.mark.parametrize("hit_query_count", [0, 1, 10])
 def test_crash_during_a_burst_forfeits_one_block_beyond_its_real_passages(hit_query_count):
     boot = SimulatedBoot(ledger := [], limit=60)
