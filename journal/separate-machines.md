@@ -40,6 +40,17 @@ now decompresses a batch's blocks, and a thread takes several queries at a time.
 
 At 2,000 queries/s the silos on the busiest hosts fall behind first. Next is the replicas' inbound traffic, 600 MB/s in all.
 
+**3. Spreading the load.** Commit `92cdc05` [spreads queries over all aggregators](load-distribution.md), and has cheaper
+[requests](client-session.md) and silos. It ran with 13 replicas and 120 silos of 2M documents, all on 4 cores, for 15 to 20 s per step.
+
+| Offered/s | Right answers/s | p50 / p99, ms | Silos contributing | Refused | Bottleneck |
+|---|---|---|---|---|---|
+| 400 | 400 | 112 / 243 | 99.9999% | 0 | |
+| 1,000 | 994 | 125 / 274 | 100% | 0 | |
+| 2,000 | 1,984 | 179 / 423 | 99.98% | 0 | The slowest machine, which also imported slowest, misses 1.4% of the answers |
+| 3,000 | 2,940 | 382 / 927 | 99.61% | 0 | Two machines miss a fifth of the answers |
+| 4,000 | 3,670 | 811 / 2,511 | 99.17% | 566 | By calculation each replica receives 170 MB/s. The senders also lag by 180 ms. |
+
 ## Raising the member count
 
 1,000 silos of 500 documents on 20 machines of 6 cores, 3 replicas, commit `a69a5b3`, 20 s per step.
@@ -55,6 +66,24 @@ Genesis failed first: sharing the storage key takes 28 s at this size, and the e
 idle after 10. That is fixed. The limit is then padding: 1,000 replies are 2.6 MB per query, so one replica's link
 carries about 50 queries/s. Up to 0.6% of these answers missed a member for a narrative; the later match rule was not
 run at this size.
+
+Spreading queries over 9 replicas multiplies that. These runs had 25 silo machines of 5 cores and 40 ms round trips, for 15 to 20 s per step.
+
+| Code | Offered/s | Right answers/s | p99 of answered, ms | Silos contributing | Refused |
+|---|---|---|---|---|---|
+| `ceb38d1` | 200 | 199 | 565 | 99.99% | 0 |
+| | 400 | 397 | 961 | 99.997% | 0 |
+| | 600 | **173** | 2,791 | 99.6% | 5,954 |
+| | 900 | **81** | 2,826 | 96.1% | 12,183 |
+| `3835f1c`: at most 10,000 replies a batch | 400 | 400 | 691 | 99.996% | 0 |
+| | 600 | 571 | 1,567 | 99.3% | 0 |
+| | 1,200 | 711 | 2,719 | 92.7% | 5,790 |
+| | 400, straight afterwards | 391 | 573 | 99.998% | 0 |
+
+The first series collapsed past its ceiling. A queue makes batches grow, which is the cure for busy CPUs but not for a full link:
+64 queries are 166 MB of replies here, more than the link carries before the aggregator declares itself stalled. One machine never showed this,
+because its loopback is not the limit. Bounding the replies per batch removed the collapse. The two series ran on different machines.
+Eight of about 57,000 answers lacked one planted member for a narrative.
 
 ## Designs that would remove the rest
 

@@ -76,10 +76,30 @@ them as `cleanup_retraction_max_ms`, and P4 is still checked for them. The silo 
 time divides between the generator, the shared disk and the stores was not measured.
 A 20 s run after the change gave a p99 of 25 ms, and 194 ms for the slowest cleanup retraction.
 
+## Making each process cheaper
+
+The plan was one batching process that feeds several answering ones, for an estimated 2.5 ms a query. It was never built.
+Cheaper aggregators drain their queues in larger batches, which gave the silos the same gain: with 512 concurrent queries, batches
+grew from about 20 to 40-50. These runs used 10 CPUs of a machine whose other 22 were busy, so equal code varied by up to 45%.
+
+| Change | Measured alone | Closed loop, queries/s |
+|---|---|---|
+| None (`5257311`) | | 394, 348, 356 |
+| [Client sessions](client-session.md), and failover on one timer (`746e9f8`) | Sessions save 0.24 ms in the aggregator and 0.18 in the client | 877, 1,016, 1,238, 1,026 |
+| Direct planning of plain questions, and a cheaper batch in the silo (`888ff37`) | 0.17 ms; 10% of the silos' time | 1,761, 1,439, 1,493 |
+
+The last two rows also had the lower scheduling weight below. Two further changes were not kept:
+
+| Change | Without | With |
+|---|---|---|
+| All silos together get the scheduling weight of ten processes, at `5257311` | 348, 356 | 533, 620 |
+| The same at `888ff37` | 2,081, 1,900, 1,438 | 1,761, 1,439, 1,493 |
+| One batch in flight, or two if they are full, even when silos are fast | 877, 1,016, 1,238, 1,026 | 794, 1,045, 1,255, 1,060 |
+
+The first looked like a clear gain and was committed. It only helped an aggregator that needed a whole CPU, and was removed once that
+was no longer so.
+
 ## What is left
 
-- Three aggregators send three streams of batches, and each batch costs every silo about 0.6 ms. One batching process
-  with several answering processes would keep batches at 64. That is the largest estimated gain: about 2.5 ms a query.
-- Planning a question of 3,000 words blocks the aggregator's event loop for 36 to 183 ms on a busy machine.
-- Each request costs the aggregator 0.4 ms of HPKE and Ed25519. A session key for each client would remove most of it.
-- Finding near-duplicate excerpts costs about 0.15 ms a query, even when no two have the same digits.
+- Sending a batch to 120 silos takes 15% of an aggregator's wall time, in the kernel's loopback delivery and wake-ups.
+- A batch costs each silo about 0.65 ms before its first query.
