@@ -30,3 +30,66 @@ A cut-off aggregator still answers pings, so the pong says whether its batches r
 | A 2,000-word question blocked the loop for 20 to 34 ms | Planning is Python | Long questions get a quarter of the loop, round-robin by asker |
 
 The first version was wrong in the same way several times: it read slowness as a reason to send more.
+
+## Second version
+
+Figures are from 120 silos of 1,000 documents on 10 CPUs of a VM whose steal time moved between 0 and 20%. Each is
+one run unless several are listed, so small differences mean nothing.
+
+### Dropped messages
+
+A coordinator that dropped a message but relayed pings made the query fail after 10 s.
+
+| Option | Why not |
+|---|---|
+| Ask again after a fixed time | Every slow request is doubled exactly when the service is overloaded, and `wait_for_all` is slow by design |
+| Resend the same ciphertext | A dropped response would have to be cached in the enclave |
+| List the pending requests in the pong | The coordinator that drops can forge it |
+| **Ask the aggregator, through the other coordinator, which ciphertexts it is not processing** | |
+
+Pings before and after the question flush what is in transit. A false report only adds an attempt, because the first is
+not abandoned. With a second coordinator, all 3,485 queries were answered, the slowest in 647 ms. With only the faulty one,
+which mishandles a fifth of all messages, 3 of 2,365 failed, against 243 of 2,616 before. An aggregator now also ignores
+a replay of a request in progress, since its authentic refusal could overtake the answer.
+
+### Two replicas cut off behind the coordinators
+
+An aggregator learned that it was cut off only from its own queries, so each cut-off one cost a request 0.7 s in turn. On one
+machine the first partition refused 24 queries. Stores now send heartbeats, so an idle aggregator knows within 0.5 s
+and refuses at once without charging. That alone gave no refusal in 22,472 queries at 250 a second; later runs had none in 35,434 and 36,434 at 400.
+
+Two of those runs had only 97% of silos. The first guess, stale connection marks in the harness, was wrong; stale
+connection *tracking* made later partitions cut only 10 to 23 silos. That accident showed a real weakness: clients stayed with such an
+aggregator until its links timed out after 10 s. A silo that is 2 s overdue now counts as disconnected. That gain was not measured.
+
+### `wait_for_all`
+
+One client with a silo paused for 2 s had 800 requests outstanding and a window of 512, and refused 1,407 of 13,595.
+A larger window would let a burst overflow the aggregator. The window exists to bound *queued* requests, so the pong now gives the queue's
+age, and a request that has passed a short queue returns its slot. No query has been refused since.
+
+### Quick refusals
+
+822 queries/s were offered to a service on 3 CPUs. Only the slowest refusal had been reported, which hid that the *median* took 2.7 s.
+
+| Change, cumulative | Refusal p50 / max, ms | Answers/s | p50 at 219 queries/s afterwards, ms |
+|---|---|---|---|
+| One timer enforces the deadline; recent overload names the cause | 2,720 / 3,496 | 315 | |
+| The batch queue predicts its wait; no late wait under overload | 2,788 / 3,016; 2,805 / 3,032 | 288; 297 | 913; 755 |
+| The intake queue stays short after an overflow; no second long queue | 529 / 2,901 | 391 | 497 |
+| Slow saves do not spread load over shared CPUs | 627 / 2,934 | 475 | 112 |
+| Accept all waiting connections at once | 574 / 2,852 | 473 | 101 |
+
+The second row was a wrong guess about which queue was standing. Tracing each attempt showed requests waiting 1 s to be decrypted, being
+dropped, and repeating that at the next aggregator. The next trace showed connections that never opened: uvloop accepts one per loop
+iteration, and a starved aggregator's iterations are long. Requests that are admitted and then miss the deadline are still refused
+only at 2.8 s, and a refusal before decryption cannot be fair.
+
+### Client CPU and cold routes
+
+A request had a task, a timer and an `asyncio.wait`. Its first attempt now runs in the caller's task, and one 50 ms timer reviews
+all requests. With a stub attempt and 10 routes, alternately: 55.9, 54.1, 55.8 microseconds before, and 17.9, 17.9, 15.8 after.
+So routing was never most of the SDK's cost. Busy routes are pinged every 200 ms instead of 100.
+
+A failover used to begin by connecting and verifying evidence, which delayed a generator process's sends by up to 150 ms. A client
+now verifies one route to every aggregator in the background. That costs a coordinator one connection per client and aggregator.

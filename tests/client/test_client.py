@@ -118,6 +118,14 @@ async def test_requests_that_wait_for_a_silo_hold_no_slot_and_are_sent_once(
     assert events == ["sent", "sent", "answered", "answered"]
 
 
+async def test_standby_aggregators_are_verified_before_a_failover(client):
+    await client.ask(QUESTION, investigator="alice")
+    routes = client._router._table.routes
+    async with asyncio.timeout(60):
+        while len({route.aggregator for route in routes if route._enclave}) < 3:
+            await asyncio.sleep(0.05)
+
+
 def test_idle_aggregator_notices_silent_stores(cluster):
     def fetch_dependency():
         address = cluster.topology.aggregator_addresses[0][0]

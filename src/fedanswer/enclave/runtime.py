@@ -6,6 +6,7 @@ import socket
 import time
 from collections.abc import Awaitable, Callable, Mapping
 from dataclasses import dataclass
+from functools import partial
 
 import msgspec
 
@@ -161,18 +162,15 @@ class Enclave:
             HostKind.EXCHANGE_POLICIES: exchange_policies,
             **(host_handlers or {}),
         }
-        _accept_connections(
-            self.config.listen_address,
-            lambda: _InboundConnection(self.network, handler, handlers, pending_tags),
-        )
+        family, *_, endpoint = socket.getaddrinfo(*parse_address(self.config.listen_address))[0]
+        listener = socket.create_server(endpoint, family=family, backlog=LISTEN_BACKLOG)
+        create_protocol = partial(_InboundConnection, self.network, handler, handlers, pending_tags)
+        self._acceptor = asyncio.create_task(_accept_forever(listener, create_protocol))
 
 
-def _accept_connections(address: str, create_protocol: Callable[[], asyncio.Protocol]) -> None:
+async def _accept_forever(listener: socket.socket, create_protocol: Callable[[], Link]) -> None:
     """uvloop's server accepts one connection per iteration, which takes seconds on a busy loop."""
     loop, tasks = asyncio.get_running_loop(), set[object]()
-    family, *_, endpoint = socket.getaddrinfo(*parse_address(address))[0]
-    listener = socket.create_server(endpoint, family=family, backlog=LISTEN_BACKLOG)
-    listener.setblocking(False)
 
     def accept_backlog() -> None:
         with contextlib.suppress(OSError):
@@ -182,7 +180,13 @@ def _accept_connections(address: str, create_protocol: Callable[[], asyncio.Prot
                 tasks.add(task)
                 task.add_done_callback(tasks.discard)
 
+    listener.setblocking(False)
     loop.add_reader(listener, accept_backlog)
+    try:
+        await asyncio.Future()
+    finally:
+        loop.remove_reader(listener)
+        listener.close()
 
 
 def run_enclave(role: EnclaveRole, serve: Callable[[Enclave], Awaitable[None]]) -> None:
