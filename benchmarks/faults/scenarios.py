@@ -224,7 +224,6 @@ def race_retractions(trial: Trial) -> None:
     )
 
     old_disk = copy_disk(cluster, crashing_silo)
-    trial.restored_silos.append(crashing_silo)
     with trial.run_phase("rolled_back", mix=mix, silo_config_paths=()):
         for serial in range(4):
             document = trial.consortium.create_retractable_document(serial)

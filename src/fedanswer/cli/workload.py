@@ -126,7 +126,11 @@ def check_histories(
     ],
     restored_silos: Annotated[
         list[str],
-        typer.Option("--restored-silo", default_factory=list, help="A silo that lost disk writes."),
+        typer.Option(
+            "--restored-silo",
+            default_factory=list,
+            help="A silo that lost disk writes while a replica also restarted.",
+        ),
     ],
 ) -> None:
     """Merge histories, print their figures, and fail on a wrong answer or a violation of P2-P5."""

@@ -48,9 +48,9 @@ class RoutingTable:
                 not route.is_healthy,
                 aggregators.count(route.aggregator),
                 coordinators.count(route.coordinator),
+                now_s < route.lossy_until_s,
                 # After a restart or a partition, one aggregator can miss silos that others reach.
                 route.health.disconnected_silo_count,
-                now_s < route.lossy_until_s,
             )
             for route in self.routes
             if route not in excluded and now_s >= route.overloaded_until_s
