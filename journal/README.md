@@ -27,7 +27,7 @@ have the current ones. Rejected designs are runnable under [experiments/](experi
 | Text | [analyzer-speed](analyzer-speed.md) | Analyzing 10,000 documents a second on one core |
 | | [identifier-matching](identifier-matching.md) | Matching identifiers and names across formats |
 | | [code-words](code-words.md) | When a rare word or a short code restricts a search |
-| | [staff-phrasings](staff-phrasings.md) | Seven fresh sets: dictated numbers, chatty questions and names of ordinary words |
+| | [staff-phrasings](staff-phrasings.md) | Nine fresh sets: dictated numbers, chatty questions and names of ordinary words |
 | | [independent-text-evaluation](independent-text-evaluation.md) | The analyzer on phrasings that it was not built from |
 | Answers | [rescoring](rescoring.md) | One score scale for all silos, and the size of a record |
 | | [match-decision](match-decision.md) | Deciding which members match a pattern |

@@ -1,4 +1,4 @@
-# Seven fresh sets of records and questions
+# Nine fresh sets of records and questions
 
 ## Problem
 
@@ -72,12 +72,58 @@ Rules were measured by round, so the last column gives the failures that each on
   `call Nelnet`. A run must now have one letter case.
 - Random token sequences found an `IndexError` in one new rule that no set had reached.
 
+## Sets 8 and 9: near misses of names
+
+Both were written together, before their author had read the analyzer or sets 1 to 7, with most
+names drawn from Faker. They add near misses with another surname or trade. Set 8 was used for
+fixes. Set 9 was run once, afterwards; one author wrote it and the fixes, so it is not independent.
+Each cell is before / after.
+
+| Set | People missed | Companies missed | Near misses that match: people | Companies |
+|---|---|---|---|---|
+| 1 to 7 | 142 / 88 of 40,320 | 38 / 25 of 8,448 | 49 / 31 of 3,360 | 134 / 127 of 1,056 |
+| 8 | **12** / 0 of 5,484 | **38** / 0 of 2,172 | **0** / 0 of 504 | **4** / 2 of 236 |
+| 9 | 28 / **0** of 5,484 | 17 / **3** of 2,172 | 0 / **0** of 504 | 10 / **10** of 236 |
+
+Untuned figures are bold. Both sets find every identifier (1,256 and 1,264) and match no changed
+one (188 and 184). Of 10 literal pairs each, one has a false match. **Near misses of companies
+still miss the target: 4.2% on set 9.** Many of those in sets 1 to 7 are not names that anyone would
+ask for, because the first word was swapped mechanically: `The Holdings Pty Ltd`, `7 Capital`.
+
+| Change | Removed |
+|---|---|
+| The word after `anyone` or `who` is a verb (`does anyone bank velez imports inc`) | 30 of set 8's missed companies |
+| `j and r` is `J&R` | The other 8 |
+| A name is also divided at a syllable or prefix (`Xiao-Ming`, `O Rourke`) | Set 8's 12 missed people |
+| An unlisted word before a trade is a name: required if it is plainly a party, else optional | With more request phrases, 5 of the 13 company near misses of sets 6 and 7 |
+| `originator` is a role, and `used cars` is no verb | Two causes in set 9, fixed after its run and so not in the table |
+
+On the quality benchmark's tuning split, recall of loose patterns went from 0.267 to 0.288 and no
+recall or precision fell by more than 0.001. In three alternating runs on one core, planning took
+185-202 µs for an identifier question (152-166 before) and 112-135 µs for a pattern (105-114).
+Plain questions and import changed by less than the noise.
+
+Two designs lost:
+
+- **Always requiring an unlisted word before a trade.** It removed 10 more company near misses.
+  But it restricted 10 of 60 model-written pattern phrases that were unrestricted before
+  (`hawala networks`, `phantom debt recovery`), each a possible false all-clear. The chosen rule
+  restricts none of them, and no more SciFact claims or XQuAD questions than before.
+- **A term for each proper noun that no trade word continues**, so that `Orvanta LLC` finds
+  `Orvanta` but not `Orvanta Capital` (`patch -p1 < journal/experiments/staff_phrasings/name_ends.patch`).
+  It removed 9 of the 129 remaining company near misses of sets 1 to 8. Marking every unlisted word
+  added 31% to SciFact's terms, so lower-case words were marked only where a sentence has few. That
+  still added 4.5% to the terms of complaints and 42% to their dictionary, and missed 0.7% of
+  lower-case complaints and 6% of lower-case transcripts that hold the name without a legal form.
+  Passage lengths changed too: recall of short complaint patterns fell from 0.975 to 0.923, and the
+  BM25 reference test failed. A phrase operator for "not followed by" would cost no terms, but
+  changes the plan format and both engines; it was not built.
+
 ## Left
 
-- A lower-case company with no legal form or trade word (`eastgate dental care`) only ranks. Its
-  holders are found, but `zamani dental care` matches them too. Restricting such phrases would give
-  a false all-clear for `livestock feed diversion`, which is the worse error.
+- `Has anyone seen zamani dental care?` cites holders first, but also matches
+  `eastgate dental care`. A company of ordinary lower-case words only ranks.
 - `Orvanta LLC` is searched as `Orvanta`, because members omit legal forms. So it matches
   `Orvanta Capital Advisors`, which the sets count as false.
-- Names made of request words (`Ty Oh`) only rank, and `Jiahui Luo` does not find `LUO JIA-HUI`.
+- Names made of function or request words (`he ping`, `TY OH`) only rank.
 - Two eight-digit halves of a card are also searched as two accounts.

@@ -4,7 +4,8 @@
 
 Formats have the notation of ../code_words/run.py. A person is `given family`, with `_` for a space
 inside either. Each form of a value is planted in another silo, and asked in several phrasings.
-Every wrong answer is printed to standard error.
+A party is `kind|label|its forms|forms of other parties`. Every wrong answer is
+printed to standard error.
 """
 
 import re
@@ -73,6 +74,9 @@ class SetBuilder(code_words.SetBuilder):
             for name, other in zip(names, names[1:] + names[:1], strict=True):
                 absent = f"{other.split()[0]} {name.split(maxsplit=1)[1]}"
                 self.add_value(kind, label, list_forms(name), list_forms(absent))
+        for line in self.source.get("parties", ()):
+            kind, label, *forms = line.split("|")
+            self.add_value(kind, label, *(text.split(";") for text in forms))
         for question, *records in self.source["pairs"]:
             silos = self.random.sample(range(SILO_COUNT), 2)
             for silo, record in zip(silos, records, strict=True):

@@ -23,7 +23,7 @@ from fedanswer.text.terms import AUXILIARY_BIT, NAME_BOUNDARY
 from fedanswer.text.tokens import scan_tokens
 
 # An index that was built with another version must be rebuilt from its documents.
-ANALYZER_VERSION = 7
+ANALYZER_VERSION = 8
 PASSAGE_WORDS = 400
 MIN_RUN_DIGITS = 3
 MASKING_CONTEXT_WORDS = 4

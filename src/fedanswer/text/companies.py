@@ -163,6 +163,12 @@ class _CompanyFinder(NameFinder):
         is_marked = index in self.capitalized or (is_upper_case and self.has_lower_case)
         if is_marked and not self.question.starts_sentence(index):
             return True
+        if word_class == WordClass.LABEL and has_legal_form:  # "quick fix phone repair llc"
+            return (
+                not is_cased
+                and self._follows_topic_word(index)
+                and self.keys[index + 1] in gazetteer.TRADE_WORDS
+            )
         if word_class <= WordClass.LABEL or key in _VERBS:
             return False
         if is_cased and self.question.tokens[index].text.islower():
@@ -170,6 +176,7 @@ class _CompanyFinder(NameFinder):
         if word_class >= WordClass.UNLISTED or key in gazetteer.COMPANY_WORDS:
             return True
         is_verb = word_class == WordClass.COMMON and len(key) > 3 and key.endswith(("ed", "ing"))
+        is_verb &= self.keys[index : index + 2] not in (["used", "car"], ["used", "cars"])
         if is_verb and key not in ("united", "advanced", "spring", "speed"):
             return False
         if is_cased or has_legal_form or not self.question.words[index].is_fraud_word:

@@ -146,6 +146,37 @@ COMPANY_WORDS = parse_words(
     systems technologies textiles towing traders trading transport trucking trust ventures
     wholesale"""
 )
+# Words that end a company's name, but are no evidence of one without a proper name.
+TRADE_WORDS = COMPANY_WORDS | parse_words(
+    """academy accounting advertising aerospace agency air analytics antiques apparel appliances
+    architects assets auctions auto automotive aviation bar barbers beauty beverages billing biotech
+    body bookkeeping books brands brewing cabinets cafe care cargo carpentry carriers cars cashing
+    cellular chemicals chiropractic cleaning clinic clothing club coatings coffee collision
+    communications computers concepts concrete cosmetics courier creations dairy daycare deli
+    delivery dental design designs development diagnostics diner drilling drywall electric
+    electrical engineering entertainment equipment equity escrow estates events excavating exchange
+    express fabrication farm farms fashion fashions fencing fitness florist fuel funding furniture
+    gallery garage gems goods graphics grill grocery grooming hardware hauling health healthcare
+    heating homes hospitality hotel hotels hvac innovations institute insurance interiors janitorial
+    kennels kitchen laboratories laundry law legal lending limo lines liquors lounge lumber
+    machinery maintenance marine market markets mart materials meats mechanical medical metals mills
+    minerals mining mortgage moving networks nursery nutrition oil optical outlet outreach packaging
+    painting parts petroleum pharma pharmaceuticals pharmacy photography pizza plastics pools
+    printing produce productions products pros publishing ranch recovery recycling relief
+    renovations restaurant restoration sales salvage seafood securities shop software solar spa
+    specialists steel storage store studio surgical tech technology telecom timber tire tires title
+    tools tours transportation travel wealth welding wellness wireless works"""
+)
+# Words outside the dictionary that name a line of business, as in "hospice care".
+SECTOR_WORDS = TRADE_WORDS | parse_words(
+    """acupuncture airfare alimony artwork asbestos asphalt botox bridal bullion burial camper
+    catalytic cattle charter chimney cigarette concierge copier curbside diabetic dialysis
+    dispensary dorm drone dropship duct earthquake ecommerce eldercare esports fertilizer fireworks
+    gemstone genetic gig golf grain gutter hemp herbal horse hospice insulin lawn metaverse mover
+    neobank orthotic pallet peptide pest podcast poker poultry rideshare scooter semiconductor
+    sportsbook steroid surrogacy tattoo telehealth telemedicine textile tornado vintage vitamin
+    webcam wheelchair wildfire wine yacht"""
+)
 # Words that end the name of a public body, a location or an event.
 PUBLIC_NAME_WORDS = parse_words(
     """act administration agency airport ave avenue bank beach blvd boulevard bureau center centre

@@ -32,6 +32,7 @@ _QUANTITY = re.compile(r"\d{1,4}(?:st|nd|rd|th|s|am|pm|x|gb|mg|kg|km|ml|hrs?)|[1
 # A code whose groups are separated by periods can have the form of an IP address or a host name.
 _DOTTED_CODE = re.compile(r"\d{3}(?:\.\d{3}){3}|(?=\D*\d)(?:\w{2,5}\.){2,8}[A-Za-z]{2,3}")
 _PREFIXED_WORD = re.compile(r"[A-Z]{5,}-[a-z]{5,}(?<!ed)(?<!ing)")
+_NUMBERED_WORDS = re.compile(r"\d\d?(?: -|:)(?: [A-Z]{2,}){2,}")  # "tier 1 - AMBER FROST"
 _LAST_FOUR = re.compile(r"x+\d{4}")
 _EXTENSION = re.compile(r"(\d{10,13})(?:ext|x)\d{1,5}")
 _CHARACTER_CLASS_RUN = re.compile(r"\d+|\D+")
@@ -197,6 +198,8 @@ def _is_code_suffix(question: Question, first: int, index: int) -> bool:
 
 def _read_code(question: Question, first: int, last: int) -> Mention | None:
     tokens, run_first, run_last = question.tokens, first, last
+    if _NUMBERED_WORDS.fullmatch(question.get_text(first, last)):
+        return None
     for index in range(first, last - 1):
         if tokens[index].kind != "word":
             break

@@ -27,7 +27,7 @@ from fedanswer.text.question import (
     split_sentences,
 )
 from fedanswer.text.rare_words import find_only_subject, find_random_words, list_rare_words
-from fedanswer.text.requested_names import find_requested_names
+from fedanswer.text.requested_names import MAX_OBJECT_TOKENS, find_requested_names
 from fedanswer.text.vocabulary import WordClass
 
 MAX_LABEL_LENGTH = 100
@@ -174,6 +174,10 @@ def _has_name_evidence(question: Question, used: set[int]) -> bool:
             and (is_unlisted or len(token.key) == 1 or token.key in gazetteer.AMBIGUOUS_SURNAMES)
         ) or (token.text != token.key and index not in used and (index or len(token.parts) > 1)):
             return True
+        if follows_unlisted and question.words[index].is_topic:  # "zamani dental care"
+            following = question.keys[index : index + MAX_OBJECT_TOKENS - 1]
+            if not gazetteer.TRADE_WORDS.isdisjoint(following):
+                return True
         follows_unlisted = is_unlisted
     return False
 

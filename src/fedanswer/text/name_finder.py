@@ -25,6 +25,7 @@ SIGN_OFFS = parse_words("best cheers regards respectfully sincerely thanks thx w
 _PREPOSITIONS = parse_words("about across for into of on to up with")
 REQUEST_PREFIXES = parse_words("anything have if locate re research trace vet whatever whether")
 _AUXILIARY_VERBS = parse_words("did does has is was")
+_SUBJECT_PRONOUNS = parse_words("anybody anyone else ever we who you")
 _NAMED_NOUNS = parse_words("anyone business company firm guy outfit person somebody someone")
 _PARTY_NOUNS = vocabulary.SUBJECT_ROLES | parse_words("applicant client customer signer")
 _TRANSFER_WORDS = parse_words(
@@ -47,6 +48,8 @@ class NameFinder:
             self.available -= (
                 {0} if self.classes[0] == WordClass.COMMON else set()
             )  # "Double-check"
+        if not _SUBJECT_PRONOUNS.isdisjoint(self.keys):
+            self.available = {i for i in self.available if not self._is_request_verb(i)}
         self.capitalized = {
             i for i in self.available if texts[i][0].isupper() and not texts[i].isupper()
         }
@@ -59,6 +62,17 @@ class NameFinder:
         elif len(self.capitalized) > 4:
             is_title_case = self.classes.count(WordClass.FUNCTION) > 1
             self.capitalized = set() if is_title_case else self.capitalized
+
+    def _is_request_verb(self, index: int) -> bool:
+        """Return whether token `index` is like "bank" in "does anyone bank velez imports"."""
+        return (
+            self.question.get_key(index - 1) in _SUBJECT_PRONOUNS
+            and self.question.get_separator(index) == " "
+            and self.classes[index] == WordClass.COMMON
+            and not self.question.tokens[index].text.istitle()
+            and self.keys[index] not in gazetteer.BRAND_WORDS
+            and self.keys[index] not in PROBABLE_GIVEN_NAMES
+        )
 
     def _is_adjacent(self, index: int) -> bool:
         """Return whether token `index` and its predecessor can be consecutive words of a name."""
@@ -104,7 +118,9 @@ class NameFinder:
             return question.starts_sentence(first - 1) or self.keys[first - 2] in _PARTY_NOUNS
         if previous in _PARTY_NOUNS or (first and ":" in question.get_separator(first)):
             return True
-        if previous == "on" and question.get_key(first - 2) == "case":
+        if (previous == "on" and question.get_key(first - 2) == "case") or self._is_request_verb(
+            first - 1
+        ):
             return True
         previous = question.get_key(first - 1 - (previous in _PREPOSITIONS))
         return (

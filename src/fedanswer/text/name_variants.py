@@ -23,6 +23,11 @@ _ABBREVIATIONS = {
     "svcs": "services",
 }
 _ABBREVIATIONS |= {word: abbreviation for abbreviation, word in _ABBREVIATIONS.items()}
+# One romanized Chinese or Korean syllable.
+_SYLLABLE = re.compile(r"(?:[csz]h|[ht]s|[^aeiouv]y?)?[aeiou]{1,3}(?:ng|[klmn])?")
+_SURNAME_PREFIX = re.compile(
+    r"(?:abdul|abu|[ae]l|bin|d[aeiu]|l[ae]|ma?c|v[ao]n|o(?=[^aeiou][aeiour]))(?=.{4})"
+)
 _COMPONENT = re.compile(r"[^\W_][^\W_A-Z]+|[A-Z]+(?![^\W_A-Z])")
 
 
@@ -77,7 +82,28 @@ def get_person_phrases(tokens: Sequence[Token]) -> list[Phrase]:
         phrases += [(*name[:-2], NAME_BOUNDARY_KEY, *name[-2:]) for name in (typed, phrases[2])]
     if len(keys) > 2 and len(set(map(len, keys))) == 1:  # It may be a code: "NXBR OJZA MBUS".
         phrases.append(("".join(keys),))
-    return phrases + _get_middle_name_phrases(tokens)
+    return phrases + _get_middle_name_phrases(tokens) + _get_divided_phrases(typed)
+
+
+def _get_divided_phrases(name: Phrase) -> list[Phrase]:
+    """Return a name of two words with one of them divided: "Xiao-Ming Zhou", "Ian Mc Kay"."""
+    phrases: list[Phrase] = []
+    for word, other in (name, name[::-1]) if len(name) == 2 else ():
+        offsets = []
+        if _SYLLABLE.fullmatch(other) and not _SYLLABLE.fullmatch(word):
+            offsets = [
+                i
+                for i in range(2, 7)
+                if _SYLLABLE.fullmatch(word, 0, i)
+                and _SYLLABLE.fullmatch(word, i)
+                and len(word) > i + 1
+            ]
+        if word not in gazetteer.GIVEN_NAMES and (prefix := _SURNAME_PREFIX.match(word)):
+            offsets.append(prefix.end())
+        for offset in offsets:
+            parts = list(filter(is_positional, (word[:offset], word[offset:])))
+            phrases += [(*parts, other), (other, *parts)] if len(parts) == 2 or offset == 1 else []
+    return phrases
 
 
 def _get_middle_name_phrases(tokens: Sequence[Token]) -> list[Phrase]:

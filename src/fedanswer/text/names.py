@@ -128,6 +128,10 @@ class _PersonFinder(NameFinder):
             return (
                 len(right) == 1
                 or right[-1] == WordClass.GIVEN_NAME
+                or (
+                    self.keys[next_last - 1] in PROBABLE_GIVEN_NAMES
+                    and self.keys[next_last - 1] not in PROBABLE_SURNAMES
+                )
                 or WordClass.GIVEN_NAME not in right
             )
         is_given = len(right) == 1 or set(right) == {WordClass.GIVEN_NAME}
@@ -253,6 +257,8 @@ class _PersonFinder(NameFinder):
         if last - first == 1:
             pairs = (start for start in (first, first - 1) if self._is_delimited_pair(start))
             first, last = next(((start, start + 2) for start in pairs), (first, last))
+        if self.keys[last - 1] in gazetteer.NAME_PARTICLES and self._is_adjacent(last):
+            last += question.tokens[last].text.isupper() and self._is_noun(last)  # "LE VAN HUNG"
         is_introduced = self._is_introduced(first)
         tokens = question.tokens[first:last]
         if not (1 if is_introduced else 2) <= len(get_name_parts(tokens)) <= MAX_NAME_TOKENS:

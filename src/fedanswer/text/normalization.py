@@ -60,7 +60,9 @@ _NAME_FIELD = (
     r"(?:(first|given) name|(?:last|family) name|surname)(?: is|:|=)? ?([^\W\d_][\w'-]{1,30}+)"
 )
 NAME_FIELDS = re.compile(rf"\b{_NAME_FIELD}[\s,;.|]{{1,4}}(?:and )?{_NAME_FIELD}", re.IGNORECASE)
-_SPACED_INITIALS = re.compile(r"(?<![\w'])([A-Za-z]) & ([A-Za-z])(?![\w'])")
+_SPACED_INITIALS = re.compile(
+    r"(?<![\w'])([A-Za-z]) (?:&|(?:and|AND)(?= [^aiI] )) ([A-Za-z])(?![\w'])"
+)
 _SPELLED_SEPARATORS = DIGIT_WORDS | {
     "dot": ".",
     "at": "@",
@@ -100,7 +102,7 @@ def fold_text(text: str) -> str:
 
 
 def join_initials(text: str) -> str:
-    """Return `text` with "J & K" as "J&K", which is one token."""
+    """Return `text` with "J & K" or "J and K" as "J&K", which is one token."""
     return _SPACED_INITIALS.sub(r"\1&\2", text)
 
 

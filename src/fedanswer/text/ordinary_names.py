@@ -105,7 +105,9 @@ class _OrdinaryNameFinder(NameFinder):
             return Mention(first, last, get_person_phrases(tokens), self._rate_party(first, True))
         if self._is_well_known(first, last) or (is_inverted and not has_given_name):
             return None
-        if self._is_cued(first):
+        is_trade_name = len(keys) > 2 and keys[-1] in gazetteer.TRADE_WORDS
+        is_trade_name &= is_brand or not gazetteer.PLACE_WORDS.isdisjoint(keys)
+        if self._is_cued(first) or (is_trade_name and question.is_investigative):
             max_topic_words = min(self._rate_party(first, is_certain=False), PROBABLE)
         elif not question.is_investigative:
             max_topic_words = 0

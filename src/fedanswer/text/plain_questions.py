@@ -26,7 +26,8 @@ _CUE_WORDS = NAME_CUES.union(
     filing.TRIGGER_WORDS,
     lexicon.DIGIT_WORDS,
     vocabulary.FOREIGN_FUNCTION_WORDS,
-    ["dot", "last", "past", "name", "r", "union", "unions"],
+    ["dot", "last", "past", "mo", "name", "ty", "union", "unions"],
+    "bcdefghjklmnopqrstuvwxyz",  # Initials.
 )
 
 

@@ -57,6 +57,7 @@ _MEMBER_PHRASE = re.compile(
     re.IGNORECASE,
 )
 _ADDRESS_CUE = re.compile(r" (?:dot |@ |at \w{1,10}\.\w)")
+_INITIAL_CUE = re.compile(r" and [b-z] ")
 _get_term = lru_cache(maxsize=1 << 15)(hash_ranking_key)
 
 Identifier = tuple[tuple[int, ...], ...]
@@ -192,7 +193,7 @@ def _parse_text(text: str, is_narrative: bool = False) -> Question:
     text = text.replace(" w/ ", " with ")
     if ", " in text:
         text = join_dictated_groups(text)
-    if " & " in text:
+    if " & " in text or _INITIAL_CUE.search(lower_case):
         text = join_initials(text)
     if not is_narrative and (
         "bank " in lower_case or " union" in lower_case or "l institution" in lower_case

@@ -29,10 +29,14 @@ _NOT_A_WORD = Word(WordClass.COMMON, is_fraud_word=False, is_topic=True)
 _NUMBER = Word(WordClass.COMMON, is_fraud_word=False, is_topic=False)
 _FUNCTION_WORD = Word(WordClass.FUNCTION, is_fraud_word=False, is_topic=False)
 _FOREIGN_NAME = Word(WordClass.UNLISTED, is_fraud_word=False, is_topic=True)
+_GIVEN_NAME = Word(WordClass.GIVEN_NAME, is_fraud_word=False, is_topic=True)
 _REQUEST_PHRASE = re.compile(
-    r"\b(?:any(?:thing)? similar|(?:any|which)(?: other)? member|(?:come|came|run|ran) across"
+    r"\b(?=['abceflrstw])"  # The lookahead only saves time.
+    r"(?:any(?:thing)? similar|(?:any|which)(?: other)? member|(?:come|came|run|ran) across"
     r"|(?:am|are|'m|'re) (?:investigating|reviewing|seeing)|looking for|wh(?:o|ere) else"
-    r"|(?:come|shown|turned) up\?|any (?:reports|history|intel|info|of you))",
+    r"|(?:come|shown|turned) up\?|any (?:reports|history|intel|info|of you)"
+    r"|(?:first|ever|been|who) reported|(?:background|thoughts) on|the (?:deal|story) with"
+    r"|tell me (?:more )?about|legit\?)",
     re.IGNORECASE,
 )
 _SENTENCE_END = re.compile(r"[.!?]\S{0,2}\s|\n")
@@ -167,6 +171,8 @@ def classify_token(token: Token) -> Word:
             return classify_word(token.key)
         is_number = token.key.isdigit() or (len(token.key) <= 4 and token.key[0].isdigit())  # "2nd"
         return _NUMBER if is_number else _NOT_A_WORD
+    if token.text in ("Mo", "Ty"):  # Not "MO" for modus operandi, or "ty" for thank you.
+        return _GIVEN_NAME
     word = classify_word(token.key)
     if not token.text.isascii() and WordClass.COMMON <= word.word_class <= WordClass.DERIVED:
         return _FOREIGN_NAME  # "Şide" is not "side".

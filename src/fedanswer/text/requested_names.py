@@ -10,6 +10,7 @@ from fedanswer.text import gazetteer
 from fedanswer.text.dictionary import parse_words
 from fedanswer.text.lexicon import is_ordinary_name
 from fedanswer.text.name_finder import (
+    MAX_LOOKUP_TOPIC_WORDS,
     PROBABLE_GIVEN_NAMES,
     PROBABLE_SURNAMES,
     NameFinder,
@@ -21,6 +22,8 @@ from fedanswer.text.vocabulary import WordClass
 MAX_OBJECT_TOKENS = 5
 
 _NOUN_PREFIXES = parse_words("a an and her his in my of or our the their through via")
+# A question with one of these words is about one party.
+_SCREENING_WORDS = parse_words("adverse blacklist blacklisted legit onboard watchlist yours")
 
 
 def find_requested_names(question: Question, used: set[int]) -> list[Mention]:
@@ -63,9 +66,46 @@ class _RequestedNameFinder(NameFinder):
                 phrases = get_company_phrases(self.question, first, last, "")
                 phrases += get_person_phrases(tokens) if len(tokens) == 2 else []
             else:
-                continue
-            if max_topic_words := self._rate_object(first, last):
+                phrases = []
+            if phrases and (max_topic_words := self._rate_object(first, last)):
                 yield Mention(first, last, phrases, max_topic_words)
+            elif self._is_trade_name(first, last):
+                yield self._read_trade_name(first, last)
+
+    def _is_trade_name(self, first: int, last: int) -> bool:
+        """Return whether tokens `first:last` are like "zamani dental care"."""
+        question = self.question
+        return (
+            self.keys[last - 1] in gazetteer.TRADE_WORDS
+            and self.classes[first] >= WordClass.UNLISTED
+            and self.keys[first] not in gazetteer.SECTOR_WORDS
+            and self._is_adjacent(first + 1)
+            and question.get_key(first - 1) not in ("a", "an", "did", "does")  # "Did X sell cars?"
+            and (question.is_investigative or self._is_party(first, last))
+        )
+
+    def _read_trade_name(self, first: int, last: int) -> Mention:
+        """Return a mention that is optional if it may be a pattern, like "hawala networks"."""
+        phrases = get_company_phrases(self.question, first, last, "")
+        max_topic_words = max(self._rate_party(first, is_certain=False), 1)
+        if self._is_party(first, last):
+            return Mention(first, last, phrases, max_topic_words)
+        max_topic_words = min(max_topic_words, MAX_LOOKUP_TOPIC_WORDS)
+        return Mention(first, last, phrases, max_topic_words, is_optional=True)
+
+    def _is_party(self, first: int, last: int) -> bool:
+        """Return whether the trade name in tokens `first:last` cannot be a kind of business."""
+        key, text = self.keys[first], self.question.tokens[first].text
+        if key in gazetteer.SURNAMES or key in gazetteer.GIVEN_NAMES or text.endswith("'s"):
+            return True
+        if last - first == 2 and self.keys[last - 1].endswith("s"):
+            return False
+        return (
+            self._is_counterparty(first)
+            or self._is_request_verb(first - 1)
+            or self.keys[:first] == ["who", "is"]
+            or not _SCREENING_WORDS.isdisjoint(self.keys)
+        )
 
     def _rate_object(self, first: int, last: int) -> int:
         """Return the `max_topic_words` of tokens `first:last`, which may also be rare English."""

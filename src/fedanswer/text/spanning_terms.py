@@ -32,6 +32,7 @@ from fedanswer.text.tokens import Token, scan_tokens
 
 MIN_DICTATED_DIGITS = 7
 
+_INITIALS = re.compile(rb"\W?(?:\w\s+&\s+\w|[a-z]\s+and\s+[a-z])", re.IGNORECASE)
 _DICTATION_LINK = re.compile(rb" (?:((?<!\d )as in|(?<=\b[A-Z] )for) \w+|and then(?= ))")
 
 
@@ -193,11 +194,15 @@ def _analyze_middle_names(chunks: Chunks, is_last: Mask) -> tuple[Values, Indice
 
 
 def _analyze_spaced_initials(chunks: Chunks) -> tuple[Values, Indices]:
-    """Return the term of "J&K" for each "J & K", and the chunk of its ampersand."""
-    singles = np.flatnonzero(chunks.ends - chunks.starts == 1)
-    middles = singles[1:-1][singles[2:] - singles[:-2] == 2]
+    """Return the term of "J&K" for each "J & K" or "J and K", and its middle chunk."""
+    lengths = chunks.ends - chunks.starts
+    middles = np.flatnonzero((lengths[2:] == 1) & (lengths[:-2] <= 2) & (lengths[1:-1] <= 3)) + 1
     data = np.frombuffer(chunks.searchable, np.uint8)
-    is_same_field = chunks.fields[middles - 1] == chunks.fields[middles + 1]
-    middles = middles[is_same_field & (data[chunks.starts[middles]] == ord("&"))]
-    letters = data[chunks.starts[middles[:, None] + [-1, 1]]]
+    middles = middles[np.isin(data[chunks.ends[middles] - 1], list(b"&dD"))]
+    middles = middles[chunks.fields[middles - 1] == chunks.fields[middles + 1]]
+    spans = chunks.get_spans(middles - 1, middles + 1)
+    middles = middles[
+        np.array([bool(_INITIALS.fullmatch(chunks.searchable, *span)) for span in spans], np.bool_)
+    ]
+    letters = data[chunks.ends[middles[:, None] + [-1, 1]] - 1]
     return np.array([hash_word(pair.tobytes().decode()) for pair in letters], np.uint64), middles

@@ -42,10 +42,10 @@ CONVERSATIONAL_WORDS = parse_words(
     today tomorrow transcripts trying tuesday turn turned turns urgent urgently verify want wanted
     watchlist wednesday week weekend wonder wondered wondering"""
 ) | parse_words(  # These refer to the records or to the search, and not to their subject.
-    """canary codename codeword contain containing contains context document documents happened
-    intelligence investigation investigations keyword keywords knows marker naming note passage
-    passages phrase referral references say says sighting sightings summarise summarize summary
-    tagged term word"""
+    """attention canary codename codeword colleague contain containing contains context document
+    documents escalated happened helps intelligence investigation investigations keyword keywords
+    knows legit marker naming note often overlap passage passages phrase references referral say
+    says sharing sighting sightings summarise summarize summary tagged term thoughts word"""
 )
 # Words that say what kind of identifier follows.
 IDENTIFIER_LABELS = parse_words(
@@ -64,7 +64,8 @@ SUBJECT_ROLES = parse_words(
 OTHER_ROLES = lexicon.HONORIFICS | parse_words(
     """accountholder agent analyst applicant called caller capt captain cardholder client col
     colonel customer deputy det detective director employee holder inspector investigator lt man
-    manager miss officer owner pastor rev sender sergeant sgt sir teller victim woman"""
+    manager miss officer originator owner pastor payer payor remitter rev sender sergeant sgt sir
+    teller victim woman"""
 )
 COMPARATORS = parse_words(
     """about above almost approximately around below beneath between exceeding least near nearly
