@@ -49,7 +49,7 @@ At 2,000 queries/s the silos on the busiest hosts fall behind first. Next is the
 | 1,000 | 994 | 125 / 274 | 100% | 0 | |
 | 2,000 | 1,984 | 179 / 423 | 99.98% | 0 | The slowest machine, which also imported slowest, misses 1.4% of the answers |
 | 3,000 | 2,940 | 382 / 927 | 99.61% | 0 | Two machines miss a fifth of the answers |
-| 4,000 | 3,670 | 811 / 2,511 | 99.17% | 566 | By calculation each replica receives 170 MB/s. The senders also lag by 180 ms. |
+| 4,000 | 3,670 | 811 / 2,511 | 99.17% | 566 | By calculation each replica receives 160 MB/s. The senders also lag by 180 ms. |
 
 ## Raising the member count
 
@@ -83,7 +83,7 @@ Spreading queries over 9 replicas multiplies that. These runs had 25 silo machin
 The first series collapsed past its ceiling. A queue makes batches grow, which is the cure for busy CPUs but not for a full link:
 64 queries are 166 MB of replies here, more than the link carries before the aggregator declares itself stalled. One machine never showed this,
 because its loopback is not the limit. Bounding the replies per batch removed the collapse. The two series ran on different machines.
-Eight of about 57,000 answers lacked one planted member for a narrative.
+Seven of about 52,000 answers lacked one planted member for a narrative.
 
 ## Designs that would remove the rest
 
