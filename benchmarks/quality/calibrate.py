@@ -31,22 +31,25 @@ DATASET_WEIGHTS = {
     "robocalls": 1,
     "topics": 0.7,
     "workload": 1,
-    "composites": 1.2,
+    "composites": 1.5,
     "reworded": 0.8,
-    "variants": 0.5,
+    "variants": 0.8,
     "small": 0.8,
     "scale": 1,
 }
 CASE_WEIGHTS = {
     "pattern": 1,
     "narrative": 1,
+    "scattered_narrative": 0.5,
     "short_pattern": 0.5,
     "loose_pattern": 0.15,
     "near_miss": 0.3,
     "unanswerable": 3,
     "unplanted_scheme": 3,
 }
-MISS_COSTS = defaultdict(lambda: 0.6, workload=60, scale=20)  # One miss fails a load test.
+# No fit gives these narratives 80% precision, and at full weight they only cost others' recall.
+DISCOUNTS = {(name, "narrative"): 0.7 for name in ("composites", "reworded", "variants")}
+MISS_COSTS = defaultdict(lambda: 0.6, workload=300, scale=20)  # One miss fails a load test.
 FALSE_MATCH_COST = 0.4
 # A shortfall from these costs 1 more. They leave a margin above the targets.
 RECALL_GOAL, PRECISION_GOAL = 0.92, 0.83
@@ -166,7 +169,7 @@ def compute_loss(
     key: Key, example_count: int, rows: Rows, probabilities: np.ndarray
 ) -> tuple[float, np.ndarray]:
     """Return the loss if `rows` match with `probabilities`, and its gradient in those."""
-    weight = DATASET_WEIGHTS[key[0]] * CASE_WEIGHTS[key[1]]
+    weight = DATASET_WEIGHTS[key[0]] * CASE_WEIGHTS[key[1]] * DISCOUNTS.get(key, 1)
     if not rows.is_expected.any():
         abstentions = np.exp(-np.bincount(rows.example_indexes, probabilities))
         weight /= example_count

@@ -17,6 +17,7 @@ CaseKind = Literal[
     "loose_pattern",
     "short_pattern",
     "narrative",
+    "scattered_narrative",
     "unanswerable",
     "unplanted_scheme",
     "near_miss",

@@ -1,6 +1,7 @@
 """Fraud corpora with planted rings, worded independently of `fedanswer.workload`."""
 
 import itertools
+import re
 from collections.abc import Sequence
 from random import Random
 
@@ -101,6 +102,17 @@ class CorpusBuilder:
             self.write_note([statement], self.random.choice([20, 140])),
         ]
 
+    def write_scattered_narrative(self, statement: str) -> str:
+        """Return the clauses of `statement`, with an aside after each one."""
+        clauses = re.split(r"[,.] | and ", statement.removesuffix("."))
+        asides = Random(statement).sample(
+            load_phrases("narrative_asides", self.split), len(clauses)
+        )
+        return " ".join(
+            f"{clause[0].upper()}{clause[1:]}. {aside}"
+            for clause, aside in zip(clauses, asides, strict=True)
+        ).format(amount="$4,200", city="Reno", date="May 2")
+
     def _add_document(self, silo_index: int, text: str) -> None:
         silo = self.silos[silo_index]
         silo.append(Document(str(len(silo)), text))
@@ -154,6 +166,9 @@ def build_scheme_dataset(
             Case(kind if members else "unplanted_scheme", question, members)
             for kind, question in questions
         ]
+        if members:
+            text = builder.write_scattered_narrative(scheme["narrative"])
+            cases.append(Case("scattered_narrative", text, members))
     return Dataset(builder.silos, cases)
 
 

@@ -6,6 +6,10 @@ from hypothesis import example, given, settings
 from hypothesis import strategies as st
 
 from benchmarks.quality.in_process import TOP_K, SearchedBatch
+from fedanswer.enclave.answering.chance import compute_chance_scores
+from fedanswer.enclave.answering.features import BM25_K1
+from fedanswer.enclave.answering.matching import COEFFICIENT_SIGNS, COEFFICIENTS
+from fedanswer.enclave.answering.statistics import TermStatistics
 from fedanswer.protocol.answer import Outcome
 from fedanswer.protocol.search import PassageKind, get_reply_dtype, pack_plans
 from fedanswer.text.planning import plan_question
@@ -65,3 +69,19 @@ def test_no_reply_displaces_a_citation(kind, honest_silos, hostile_silo, passage
 def test_generated_replies_can_match_and_fail_to_match(kind):
     silos = [[(2**20 - 1, 1, 1, 50, 0)], [(1, 1, 1, 50, 0)]]
     assert {silo for silo, _ in find_citations(QUESTIONS[kind], silos, 1000)} == {"bank-0"}
+
+
+@pytest.mark.parametrize("kind", COEFFICIENTS)
+def test_coefficients_have_the_signs_that_make_the_decision_monotone(kind):
+    assert (np.multiply(COEFFICIENTS[kind], COEFFICIENT_SIGNS) >= 0).all()
+
+
+@pytest.mark.parametrize("rates", [(0.09, 0.05, 0.01, 0.001), (0.001,) * 4, (0.3, 0.0002)])
+def test_chance_score_is_close_to_the_simulated_thirtieth_best_score(rates):
+    frequencies = np.random.default_rng(0).poisson(rates, (300_000, len(rates)))
+    weights = -np.log(np.float32([rates]))
+    counts = np.float32([[len(frequencies)]])
+    statistics = TermStatistics(weights, (frequencies > 0).sum(axis=0)[None], counts, None)
+    threshold = compute_chance_scores(weights, statistics, 30).item()
+    scores = np.sort(frequencies / (frequencies + BM25_K1) @ weights[0] / weights.sum())
+    assert scores[-60] - 0.03 <= threshold <= scores[-15]

@@ -3,7 +3,7 @@ import pytest
 
 from benchmarks.quality.in_process import evaluate_in_process
 from benchmarks.quality.planted import CorpusBuilder, build_scheme_dataset
-from fedanswer.enclave.answering.questions import QuestionKind, classify_question
+from fedanswer.enclave.answering.questions import QuestionKind, classify_question, list_alternatives
 from fedanswer.text.planning import plan_question
 from tests.answering.support import ROUTINE_NOTE, ask_question, compose_answers, search_texts
 
@@ -126,3 +126,54 @@ def test_described_patterns_keep_their_recall_and_precision():
     assert correct_count >= 0.85 * sum(len(expected) for expected, _ in pairs)
     assert correct_count >= 0.85 * sum(len(actual) for _, actual in pairs)
     assert not any(actual for expected, actual in pairs if not expected)
+
+
+LURES = ("a gaming forum giveaway", "a psychic hotline reading")
+INFLOWS = ("forged treasury checks", "payday loan proceeds")
+OUTFLOWS = ("pawn shop jewelry", "sports betting vouchers")
+COMPOSITE_QUESTION = f"Who has seen {LURES[0]}, then {INFLOWS[0]}, then {OUTFLOWS[0]}?"
+
+
+def create_composite_silos(schemes):
+    texts = [
+        f"After {LURES[lure]} came {INFLOWS[inflow]}, spent on {OUTFLOWS[outflow]}."
+        for lure, inflow, outflow in schemes
+    ]
+    return [[ROUTINE_NOTE] * 50 + [text] for text in texts]
+
+
+@pytest.mark.parametrize("member_count", [0, 1, 3])
+def test_schemes_that_share_parts_do_not_match(member_count):
+    schemes = [(0, 0, 0)] * member_count + [(0, 0, 1), (1, 1, 0), (1, 0, 0)] * 2
+    answer = ask_question(create_composite_silos(schemes), COMPOSITE_QUESTION)
+    assert answer.silos == {f"bank-{index}" for index in range(member_count)}
+
+
+def test_incomplete_record_matches_if_the_missing_part_never_occurs_alone():
+    silos = create_composite_silos([(0, 0, 0), (0, 0, 1)] * 2)
+    assert len(ask_question(silos, COMPOSITE_QUESTION).silos) == 4
+
+
+@pytest.mark.parametrize("conjunction", ["or", "and"])
+def test_list_of_schemes_matches_each_one(conjunction):
+    silos = create_composite_silos([(0, 1, 1), (1, 1, 0)] * 2)
+    answer = ask_question(silos, f"Who has seen {LURES[0]} {conjunction} {OUTFLOWS[0]}?")
+    assert len(answer.silos) == 4
+
+
+@pytest.mark.parametrize(
+    ("question", "expected_alternatives"),
+    [
+        ("Who has seen SIM swaps, check washing or romance scams?", [[0, 1], [2, 3], [4, 5]]),
+        ("Who has seen bail paid with gift cards or wire transfers?", []),
+        ("Who has seen stolen or forged checks?", []),
+        ("Who has seen fake invoices and wire transfers?", []),
+    ],
+)
+def test_only_bare_noun_phrases_are_alternatives(question, expected_alternatives):
+    assert list_alternatives(plan_question(question)) == expected_alternatives
+
+
+def test_one_word_does_not_match_a_long_description():
+    silos = [["The holder is a student."], *[[CLOSE_RECORD]] * 20]
+    assert "bank-0" not in ask_question(silos, QUESTION).silos

@@ -10,6 +10,7 @@ from fedanswer.protocol.search import PASSAGE_SENTENCES, PassageKind, Records
 
 BM25_K1 = 1.2
 BM25_B = 0.75
+COMPLETE_COVERAGE = 0.85  # A passage with this share of the question's IDF always matches.
 # The importances of a match's terms exceed one of these, so one word cannot match a long question.
 MIN_TERM_COUNT = 1.2
 MIN_TERM_SHARE = 0.26
@@ -28,7 +29,7 @@ class Passages(NamedTuple):
     importances: Floats  # [query, term]; zero for padding.
     term_weights: Floats  # [query, term]: IDF times importance.
     is_real: NDArray[np.bool_]  # [query, passage]: not padding, and its silo contributed.
-    has_all_terms: NDArray[np.bool_]  # [query, passage]
+    is_complete: NDArray[np.bool_]  # [query, passage]
     has_enough_terms: NDArray[np.bool_]  # [query, passage]
     relative_lengths: Floats  # [query, passage]
     term_frequencies: NDArray[np.uint8]  # [query, term, passage]
@@ -56,13 +57,14 @@ def read_passages(
     term_sentences = _gather_terms(replies["term_sentences"], columns)
     held_terms, all_terms = sum_terms(importances, is_held), importances.sum(axis=1, keepdims=True)
     lengths = gather_passages(replies["lengths"], queries).astype(np.float32)
+    coverage = sum_terms(compute_shares(statistics.weights * np.sign(importances)), is_held)
     return Passages(
         top_k=top_k,
         statistics=statistics,
         importances=importances,
         term_weights=weights,
         is_real=is_real,
-        has_all_terms=held_terms > np.maximum(all_terms - 0.01, 0),
+        is_complete=coverage >= COMPLETE_COVERAGE,
         has_enough_terms=held_terms > np.minimum(MIN_TERM_SHARE * all_terms, MIN_TERM_COUNT),
         relative_lengths=lengths / statistics.mean_lengths,
         term_frequencies=frequencies,

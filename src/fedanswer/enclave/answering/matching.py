@@ -29,17 +29,23 @@ class Features(NamedTuple, Generic[Value]):
     third_weight: Value  # Of its third heaviest term.
     window_coverage: Value  # Its share of the heaviest window's squared weights.
     sentence_weight: Value  # Of the window's terms in its best sentence.
+    summary_weight: Value  # Of the terms from anywhere in the question, in one sentence.
     sentence_coverage: Value  # The terms in one sentence, relative to a window.
     missing_share: Value  # The weight that it lacks, of terms that also occur without its own.
+    missing_term: Value  # High if one of those is as heavy as any term that it holds.
     missing_phrase: Value  # High if it repeats the question's phrases, yet lacks one entirely.
     specificity: Value  # High if most occurrences of two of its terms are in confident matches.
 
 
-COEFFICIENT_SIGNS = Features(0, -1, 1, 1, 1, 1, 1, -1, -1, 1)
+COEFFICIENT_SIGNS = Features(0, -1, 1, 1, 1, 1, 1, 1, -1, -1, -1, 1)
 # `python -m benchmarks.quality.calibrate` fits them.
 COEFFICIENTS = {
-    QuestionKind.DESCRIPTION: Features(-14.6, -4.3, 4.5, 6.1, 4.7, 1.0, 10.9, -13.5, -58.3, 21.5),
-    QuestionKind.NARRATIVE: Features(-25.9, -7.9, 2.9, 10.8, 9.3, 14.7, 8.9, -3.3, -55.3, 14.9),
+    QuestionKind.DESCRIPTION: Features(
+        -14.6, -4.5, 4.6, 8.5, 3.7, 0.6, 0.6, 11.0, -10.6, -6.2, -63.1, 23.8
+    ),
+    QuestionKind.NARRATIVE: Features(
+        -24.7, -8.1, 0.0, 7.9, 9.3, 12.6, 7.3, 6.9, -4.5, -1.3, -50.3, 19.1
+    ),
 }
 WINDOW_TERMS = 14  # About one sentence.
 NEIGHBORHOOD_TERMS = 8
@@ -47,7 +53,7 @@ NO_EVIDENCE = -100
 MAX_SURPRISAL = 1.5
 # A missing term has half its weight if this many passages hold it without the heaviest held term.
 HALF_WEIGHT_PASSAGE_COUNT = 2
-# Half of a confident match is a passage that is this far below the threshold without specificity.
+# A passage this far below the threshold, before feedback, counts as half of a confident match.
 CONFIDENCE_MARGIN = 3
 
 
@@ -58,10 +64,10 @@ def compute_evidence(passages: Passages, kind: QuestionKind) -> Floats:
 
 
 def combine_features(passages: Passages, features: Floats, coefficients: Features[float]) -> Floats:
-    """Return the evidence of `features`. A passage with all terms matches regardless."""
+    """Return the evidence of `features`. A complete passage matches regardless."""
     evidence = np.array(coefficients, np.float32) @ features
-    evidence[passages.has_all_terms & (evidence < 0)] = 0
     evidence[~passages.has_enough_terms] = NO_EVIDENCE
+    evidence[passages.is_complete & (evidence < 0)] = 0
     return evidence
 
 
@@ -98,7 +104,9 @@ def compute_features(passages: Passages, kind: QuestionKind) -> Floats:
     weights_by_window = squared_windows @ presence
     window_weight = weights_by_window.max(axis=1)
     held_weights = passages.is_held * weights[..., None]
-    heaviest_terms, (_, _, third_weight) = _find_heaviest_terms(weights, passages.is_held, 3)
+    heaviest_terms, (first_weight, _, third_weight) = _find_heaviest_terms(
+        weights, passages.is_held, 3
+    )
     missing_weights = _weigh_missing_terms(passages, heaviest_terms)
     weights_by_sentence = passages.weights_by_sentence
     if kind is QuestionKind.NARRATIVE:
@@ -109,6 +117,7 @@ def compute_features(passages: Passages, kind: QuestionKind) -> Floats:
         held_weights *= is_in_window
         weights_by_sentence = weigh_sentences(weights, passages.term_sentences * is_in_window)
     missing_weight = (missing_weights**2).sum(axis=1)
+    missing_ratio = missing_weights.max(axis=1) / (first_weight + 1e-9)
     max_window_weight = squared_windows.sum(axis=2).max(axis=1, keepdims=True) + 1e-9
     max_window_terms = (importances @ windows.T).max(axis=1, keepdims=True) + 1e-9
     features = Features(
@@ -118,9 +127,11 @@ def compute_features(passages: Passages, kind: QuestionKind) -> Floats:
         third_weight=third_weight,
         window_coverage=window_weight / max_window_weight,
         sentence_weight=np.log1p(weights_by_sentence.max(axis=1)),
+        summary_weight=np.log1p(passages.weights_by_sentence.max(axis=1)),
         sentence_coverage=weigh_sentences(importances, passages.term_sentences).max(axis=1)
         / max_window_terms,
         missing_share=missing_weight / (missing_weight + window_weight + 1e-9),
+        missing_term=np.square(np.square(np.minimum(missing_ratio, 0.9))),
         missing_phrase=_weigh_missing_phrases(passages, held_weights, missing_weights),
         specificity=np.zeros_like(window_weight),
     )
@@ -161,19 +172,21 @@ def _weigh_missing_terms(passages: Passages, heaviest_terms: Indexes) -> Floats:
 def _weigh_missing_phrases(
     passages: Passages, held_weights: Floats, missing_weights: Floats
 ) -> Floats:
-    """Return the weight of missing neighbors, times the share of held weight that is adjacent.
+    """Return the weight of missing neighbors, times the share of held weight that is in phrases.
 
     A paraphrase holds and lacks scattered words. Another scheme holds and lacks whole phrases,
     whose words have similar passage frequencies.
     """
     frequencies, total = passages.statistics.passage_frequencies, np.zeros((), np.float32)
-    for distance in (1, 2):
+    for distance in (2, 1):
         left, right = frequencies[:, :-distance], frequencies[:, distance:]
         similarities = np.minimum(left, right) / (np.maximum(left, right) + 1)
         pair_weights = np.minimum(missing_weights[:, :-distance], missing_weights[:, distance:])
         total = total + sum_terms(similarities**2, pair_weights**2)
-    adjacent_weight = np.minimum(held_weights[:, 1:], held_weights[:, :-1]).sum(axis=1)
-    weights: Floats = np.sqrt(total) * adjacent_weight / (held_weights.sum(axis=1) + 0.5)
+    pair_weights = np.minimum(held_weights[:, 1:], held_weights[:, :-1])
+    triple_weights = np.minimum(pair_weights[:, 1:], pair_weights[:, :-1])
+    phrase_weight = sum_terms(similarities, pair_weights) + triple_weights.sum(axis=1)
+    weights: Floats = np.sqrt(total) * phrase_weight / (held_weights.sum(axis=1) + 0.5)
     return weights
 
 

@@ -15,9 +15,14 @@ _EXISTENCE_QUESTION = re.compile(
 )
 _OPEN_QUESTION = re.compile(r"(?:what|when|where|why|how)\b(?! about)", re.IGNORECASE)
 _PERSONAL_PRONOUN = re.compile(r"\b(?:[Ww]e|[Oo]ur|[Mm]y|She|He)\b|^I\b")
+# A second sentence or a verb of narration shows that a statement is about a case.
+_NARRATION = re.compile(
+    r"\. (?<=[a-z]{4}\. )[A-Z]| (?:approached|claimed|offered|posing|pretend|said|supposed|told)"
+)
 _REQUEST = re.compile(r"\?|\b[Aa]ny(?:one|body)\b")
-_SECOND_SENTENCE = re.compile(r"\. (?<=[a-z]{4}\. )[A-Z]")
+_LOWER_CASE_WORD = re.compile(r"[a-z]+\b")
 _WORD = re.compile(r"\w+")
+_LIST_SEPARATOR = re.compile(r",? or |, ")
 
 
 class QuestionKind(Enum):
@@ -52,13 +57,13 @@ def _classify_general_question(question: PlannedQuestion) -> QuestionKind | None
     """Return the kind of `question`, or None if it is a request for fraud records."""
     text = question.text.strip()
     if (
-        _SECOND_SENTENCE.search(text)
-        or _EXISTENCE_QUESTION.match(text)
+        _EXISTENCE_QUESTION.match(text)
         or _PERSONAL_PRONOUN.search(text)
+        or ("?" not in text and _NARRATION.search(text))
     ):
         return None
     is_open_question = _OPEN_QUESTION.match(text) is not None
-    is_claim = text.endswith(".") and not is_open_question
+    is_claim = text.endswith((".", '."', ".)")) and not is_open_question
     if question.is_investigative and not (is_open_question or is_claim):
         return None
     words = list(map(classify_word, _WORD.findall(text.lower())))
@@ -72,7 +77,7 @@ def _classify_general_question(question: PlannedQuestion) -> QuestionKind | None
             and classes[len(classes) // 3] >= WordClass.UNLISTED
         ):
             return QuestionKind.KEYWORDS
-        is_sentence = len(words) >= MIN_SENTENCE_WORDS and not text[0].islower()
+        is_sentence = len(words) >= MIN_SENTENCE_WORDS and not _LOWER_CASE_WORD.match(text)
         return QuestionKind.CLAIM if is_claim or is_sentence else None
     # One word such as "money" or "cases" does not make a sentence a request for fraud records.
     request_count = sum(word.word_class == WordClass.BOILERPLATE for word in words)
@@ -82,3 +87,26 @@ def _classify_general_question(question: PlannedQuestion) -> QuestionKind | None
     if is_claim and request_count == 1 and fraud_count == 0 and len(words) >= MIN_SENTENCE_WORDS:
         return QuestionKind.CLAIM
     return None
+
+
+def list_alternatives(question: PlannedQuestion) -> list[list[int]]:
+    """Return the term indexes of each scheme in a list such as "SIM swaps or check washing".
+
+    Every item must be a bare noun phrase. Two short ones joined by "and" are parts of one scheme.
+    """
+    text = question.text.lower()
+    if " or " in text:
+        items, min_word_count = _LIST_SEPARATOR.split(text), 2
+    elif text.count(" and ") == 1 and "," not in text:
+        items, min_word_count = text.split(" and "), 3
+    else:
+        return []
+    alternatives = []
+    for words in map(_WORD.findall, items):
+        positions = [index for index, word in enumerate(words) if word in question.words]
+        if not min_word_count <= len(positions) <= 4 or positions[-1] - positions[0] >= len(
+            positions
+        ):
+            return []
+        alternatives.append([question.words.index(words[index]) for index in positions])
+    return alternatives

@@ -23,7 +23,7 @@ from fedanswer.enclave.answering.features import (
 )
 from fedanswer.enclave.answering.importance import get_term_importances
 from fedanswer.enclave.answering.matching import compute_evidence
-from fedanswer.enclave.answering.questions import QuestionKind, classify_question
+from fedanswer.enclave.answering.questions import QuestionKind, classify_question, list_alternatives
 from fedanswer.enclave.answering.statistics import Floats, get_second_largest
 from fedanswer.protocol.search import Records
 from fedanswer.text.planning import PlannedQuestion
@@ -74,6 +74,9 @@ def score_batch(
                 phrase_columns = slice(offsets[query] + len(plan.terms), offsets[query + 1])
                 is_real = passages.is_real[row]
                 _cite_holders(group, row, replies, phrase_columns, len(plan.identifiers), is_real)
+            elif kind is QuestionKind.DESCRIPTION:
+                for terms in list_alternatives(questions[query]):
+                    group.is_cited[row] |= passages.is_held[row, terms].all(axis=0)
         groups.append(group)
     return groups
 
@@ -106,7 +109,7 @@ def _score_group(
         if kind is QuestionKind.DESCRIPTION:
             is_match = compute_evidence(passages, kind) >= 0
         elif kind is not QuestionKind.IDENTIFIER:
-            is_match = passages.has_all_terms
+            is_match = passages.is_complete
             is_partial = _find_partial_matches(kind, passages, bm25) & ~is_match
     return ScoredGroup(
         kind=kind,
