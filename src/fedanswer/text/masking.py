@@ -15,6 +15,7 @@ LABEL_WORDS = parse_words(
     employer sin nino insurance utr vat cpf cnpj rfc nif tfn"""
 )
 LABEL_DISTANCE = 12
+MAX_GROUP_DIGITS = 6  # Of a dictated card or tax ID.
 
 _SEPARATOR = rf"[-\s._/{DASHES}{INVISIBLE_CHARACTERS}\u00b7\uff0d]"
 _DASH = rf"[-{DASHES}\uff0d]"
@@ -100,15 +101,22 @@ def mask_text(text: str) -> str:
     return mask_spans(text, spans) if spans else text
 
 
+def _is_list(prefix: str, text: str, groups: list[str]) -> bool:
+    """Return whether `text` lists separate numbers, as in "sections 609, 611, 623"."""
+    lengths = list(map(len, groups))
+    if any(map(str.isalpha, text)) or lengths == [3, 2, 4] or max(lengths) == 1:
+        return False
+    has_label = _HAS_CARD_LABEL.search(prefix) or _HAS_TAX_LABEL.search(prefix)
+    return max(lengths) > MAX_GROUP_DIGITS or not (has_label or is_card_number("".join(groups)))
+
+
 def mask_dictation(prefix: str, text: str) -> str:
     """Mask `text`, such as "four, uh, double one", if its digits are masked after `prefix`."""
     groups = transcribe_groups(text)
     digits = "".join(groups)
-    # "609, 611, 623" is a list, although its nine digits could be an SSN.
-    is_list = not any(map(str.isalpha, text)) and list(map(len, groups)) != [3, 2, 4]
-    if is_list or not 9 <= len(digits) <= 32 or not digits.isdigit() or "*" in text:
+    if not 9 <= len(digits) <= 32 or not digits.isdigit() or "*" in text:
         return text
-    if "*" not in mask_text(prefix + digits)[-len(digits) :]:
+    if _is_list(prefix, text, groups) or "*" not in mask_text(prefix + digits)[-len(digits) :]:
         return text
     starts = [word.start() for word in _WORD.finditer(text)][-2 * VISIBLE_CHARACTER_COUNT :]
     end = next(
