@@ -1,4 +1,7 @@
-"""A member that matches when one silo returns nothing matches whatever that silo returns."""
+"""A member that matches when one silo returns nothing matches whatever that silo returns.
+
+The term statistics are held constant here. `test_hostile_replies.py` bounds their shift.
+"""
 
 import numpy as np
 import pytest
@@ -81,7 +84,7 @@ def test_chance_score_is_close_to_the_simulated_thirtieth_best_score(rates):
     frequencies = np.random.default_rng(0).poisson(rates, (300_000, len(rates)))
     weights = -np.log(np.float32([rates]))
     counts = np.float32([[len(frequencies)]])
-    statistics = TermStatistics(weights, (frequencies > 0).sum(axis=0)[None], counts, None)
+    statistics = TermStatistics(weights, (frequencies > 0).sum(axis=0)[None], None, counts, None)
     threshold = compute_chance_scores(weights, statistics, 30).item()
     scores = np.sort(frequencies / (frequencies + BM25_K1) @ weights[0] / weights.sum())
     assert scores[-60] - 0.03 <= threshold <= scores[-15]

@@ -3,7 +3,7 @@ import pytest
 from hypothesis import given, settings
 from hypothesis import strategies as st
 
-from fedanswer.enclave.answering.statistics import sum_winsorized
+from fedanswer.enclave.answering.statistics import sum_robustly
 from fedanswer.protocol.search import BatchShape, get_reply_dtype
 from tests.answering.support import ROUTINE_NOTE, compose_answers, search_texts
 
@@ -72,5 +72,6 @@ def test_arbitrary_replies_cite_only_silos_that_contributed(batch, seed, max_byt
 
 @given(st.lists(st.integers(0, 10**5), min_size=1, max_size=120), st.integers(0, 2**64))
 def test_one_silo_adds_no_more_than_the_largest_honest_silo(honest_values, hostile_value):
-    total = sum_winsorized(np.array([*honest_values, hostile_value], np.float32))
+    trimmed_total, total = sum_robustly(np.array([*honest_values, hostile_value], np.float32))
     assert abs(total - sum(honest_values)) <= max(honest_values) + 1
+    assert sum(honest_values) - max(honest_values) <= trimmed_total <= sum(honest_values)

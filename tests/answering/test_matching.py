@@ -174,6 +174,12 @@ def test_only_bare_noun_phrases_are_alternatives(question, expected_alternatives
     assert list_alternatives(plan_question(question)) == expected_alternatives
 
 
+def test_one_silo_cannot_make_a_part_required():
+    silos = create_composite_silos([(0, 0, 1)] * 3 + [(0, 0, 0), (1, 1, 0), (1, 1, 0)])
+    hostile_silo = [text for silo in silos[3:] for text in silo]
+    assert len(ask_question([*silos[:3], hostile_silo], COMPOSITE_QUESTION).silos) == 4
+
+
 def test_one_word_does_not_match_a_long_description():
     silos = [["The holder is a student."], *[[CLOSE_RECORD]] * 20]
     assert "bank-0" not in ask_question(silos, QUESTION).silos

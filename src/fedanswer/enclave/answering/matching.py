@@ -41,10 +41,10 @@ COEFFICIENT_SIGNS = Features(0, -1, 1, 1, 1, 1, 1, 1, -1, -1, -1, 1)
 # `python -m benchmarks.quality.calibrate` fits them.
 COEFFICIENTS = {
     QuestionKind.DESCRIPTION: Features(
-        -14.6, -4.5, 4.6, 8.5, 3.7, 0.6, 0.6, 11.0, -10.6, -6.2, -63.1, 23.8
+        -15.2, -4.7, 4.6, 8.2, 4.4, 0.4, 0.4, 11.4, -9.2, -7.3, -63.4, 23.0
     ),
     QuestionKind.NARRATIVE: Features(
-        -24.7, -8.1, 0.0, 7.9, 9.3, 12.6, 7.3, 6.9, -4.5, -1.3, -50.3, 19.1
+        -25.4, -8.4, 0.0, 8.2, 9.9, 12.7, 6.8, 8.0, -4.1, -1.3, -52.3, 18.8
     ),
 }
 WINDOW_TERMS = 14  # About one sentence.
@@ -52,7 +52,7 @@ NEIGHBORHOOD_TERMS = 8
 NO_EVIDENCE = -100
 MAX_SURPRISAL = 1.5
 # A missing term has half its weight if this many passages hold it without the heaviest held term.
-HALF_WEIGHT_PASSAGE_COUNT = 2
+HALF_WEIGHT_PASSAGE_COUNT = 3
 # A passage this far below the threshold, before feedback, counts as half of a confident match.
 CONFIDENCE_MARGIN = 3
 
@@ -162,7 +162,7 @@ def _weigh_missing_terms(passages: Passages, heaviest_terms: Indexes) -> Floats:
     """
     is_held = passages.is_held
     joint_counts = is_held @ is_held.transpose(0, 2, 1)
-    counts = np.maximum(passages.statistics.passage_frequencies[:, None] - joint_counts, 0)
+    counts = np.maximum(passages.statistics.trimmed_frequencies[:, None] - joint_counts, 0)
     weights = passages.term_weights[:, None] * counts / (counts + HALF_WEIGHT_PASSAGE_COUNT)
     missing_weights: Floats = 1 - is_held
     missing_weights *= weights[np.arange(len(weights))[:, None], heaviest_terms].transpose(0, 2, 1)

@@ -26,6 +26,7 @@ class TermStatistics(NamedTuple):
 
     weights: Floats
     passage_frequencies: Floats
+    trimmed_frequencies: Floats  # Without the largest silo's, so never above the honest silos' sum.
     passage_counts: Floats
     mean_lengths: Floats
 
@@ -36,10 +37,14 @@ def get_second_largest(values: Floats) -> Floats:
     return second
 
 
-def sum_winsorized(values: Floats) -> Floats:
-    """Return the sum of `values`, with the largest reduced to the second largest plus one."""
-    total: Floats = np.minimum(values, get_second_largest(values) + 1).sum(axis=0)
-    return total
+def sum_robustly(values: Floats) -> tuple[Floats, Floats]:
+    """Return the trimmed and the winsorized sum of `values`.
+
+    The first omits the largest value. The second reduces it to the second largest plus one.
+    """
+    ordered = np.sort(values, axis=0)
+    trimmed = ordered[:-1].sum(axis=0)
+    return trimmed, trimmed + np.minimum(ordered[-1], ordered[-2:-1].sum(axis=0) + 1)
 
 
 def combine_statistics(
@@ -51,10 +56,12 @@ def combine_statistics(
     lengths = replies["total_length"].astype(np.float32)[:, None] * is_contributed
     frequencies = replies["passage_frequencies"][:, columns].astype(np.float32)
     # One array, so that a single sort winsorizes all three.
-    totals = sum_winsorized(
+    trimmed_totals, totals = sum_robustly(
         np.dstack([np.minimum(frequencies, counts[..., None]), counts, lengths])
     )
     frequencies, counts, lengths = totals[:, :-2], totals[:, -2:-1], totals[:, -1:]
     prior_counts = counts + PRIOR_PASSAGE_COUNT
     weights = np.log1p(prior_counts / (frequencies + 0.5)) / np.log1p(prior_counts / 0.5)
-    return TermStatistics(weights, frequencies, prior_counts, (lengths + 50) / (counts + 1))
+    return TermStatistics(
+        weights, frequencies, trimmed_totals[:, :-2], prior_counts, (lengths + 50) / (counts + 1)
+    )
