@@ -29,6 +29,15 @@ def test_share_falls_on_a_slow_link_with_idle_cpu_and_recovers():
     assert controller.share == 1
 
 
+def test_backlog_lowers_the_share_only_of_an_aggregator_that_gets_cpu_time():
+    shares = []
+    for cpu_s, intake_wait_s in [(0.75, 0), (0.75, 0.5), (0.3, 0.5)]:
+        controller = TrafficController(0, 0)
+        controller.update_share(1, cpu_s, is_slow=False, intake_wait_s=intake_wait_s)
+        shares.append(controller.share)
+    assert shares == [1, 0.8, 1]
+
+
 def test_stall_outlasts_its_batch_until_another_succeeds():
     stage = Stage()
     stage.start_batch("expired", 10.0)

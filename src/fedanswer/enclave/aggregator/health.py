@@ -5,6 +5,8 @@ from collections.abc import Hashable
 
 TARGET_UTILIZATION = 0.87
 IDLE_UTILIZATION = 0.3
+# Below this, a backlog means that other processes have the CPUs, and spreading would add work.
+MIN_SATURATED_UTILIZATION = 0.6
 MIN_TRAFFIC_SHARE = 0.02
 MAX_SHARE_INCREASE = 0.01
 SLOW_STAGE_S = 0.15
@@ -65,9 +67,13 @@ class TrafficController:
         """Rounded up to one decimal, because the exact CPU time depends on what matched."""
         return math.ceil(10 * self._share) / 10
 
-    def update_share(self, now_s: float, cpu_s: float, is_slow: bool) -> None:
-        """`is_slow` counts as full utilization, since CPU time does not show a saturated link."""
-        utilization = max((cpu_s - self._cpu_s) / (now_s - self._sampled_at_s), is_slow)
+    def update_share(
+        self, now_s: float, cpu_s: float, is_slow: bool, intake_wait_s: float = 0
+    ) -> None:
+        """CPU time shows neither a saturated link (`is_slow`) nor time lost to preemption."""
+        utilization = (cpu_s - self._cpu_s) / (now_s - self._sampled_at_s)
+        if is_slow or (intake_wait_s > SLOW_STAGE_S and utilization > MIN_SATURATED_UTILIZATION):
+            utilization = max(utilization, 1)
         self._sampled_at_s, self._cpu_s = now_s, cpu_s
         headroom = TARGET_UTILIZATION - utilization
         if headroom < 0:

@@ -99,7 +99,8 @@ class Aggregator:
                 is_slow = (
                     self._save_stage.pop_is_slow(now_s) and not enclave.config.concentrates_load
                 )
-                self._traffic.update_share(now_s, time.process_time(), is_slow)
+                intake_wait_s = now_s - self._intake.get_oldest_arrival_s()
+                self._traffic.update_share(now_s, time.process_time(), is_slow, intake_wait_s)
                 self._find_missing_dependency()
             deadline_s = time.monotonic() + DRAIN_TIMEOUT_S
             while time.monotonic() < deadline_s and (
