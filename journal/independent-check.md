@@ -3,7 +3,9 @@
 The project's own checker shares the product's assumptions. A model that wrote none of the product
 listed the promises, wrote a second recorder and checker, and read the trusted code.
 
-    .venv/bin/python -m benchmarks.independent OUTPUT_DIRECTORY [SCENARIO]...
+    .venv/bin/python -m benchmarks.independent [--spread-load] OUTPUT_DIRECTORY [SCENARIO]...
+
+`--spread-load` sets `concentrates_load = false`, which is the default of a deployment but not of a local cluster.
 
 ## Promises
 
@@ -21,10 +23,15 @@ and *read* is code review alone.
 | P4: no citation after the acknowledgment, across old and empty disks and repeated imports | `p4_retractions` |
 | P4: an unknown ID is acknowledged and blocked; a longer ID stays; 50,000 in under 10 s | Probe (0.4 s, unknown IDs) |
 | P5: passages received are at most `usage`, which is at most the limit | `p5_limits` |
+| P5: `usage` lists every asker after a crash, unless the silo's disk is lost and an aggregator restarts too | `p5_limits` |
+| P5: a fenced boot and its successor stay within one limit; a crash forfeits one block beyond the interrupted replies | Read, unit test |
 | P5: padding is free; a clean stop forfeits nothing; other investigators are answered | `refusals` |
 | P4, P5: a standby fences a paused silo; midnight; a clock set back; the member limit | Read |
 | P6: a veto ends releases | Probe |
 | P6: only approved, non-debug code under a pinned root gets a per-boot key; no policy substitution or rollback; single-use requests | Read |
+| P6: a policy that suspends an asker's member, replaces its key or lowers `top_k` stops a search in progress | Read, unit test |
+| A session key works at one aggregator boot for 10 minutes; revocation applies to a cached session | Read, unit test |
+| A slow request is sent once; at most seven lost attempts are charged; a lossy route is avoided | Probe (the count), read |
 | The storage key survives the loss of all replicas; `up` reopens all data | `p2_fetches` |
 | Exactly a quorum is answered and one fewer is `quorum_not_met`; no query fails with a minority of replicas or one coordinator down | `refusals` |
 | An answer or refusal arrives within 3 s | `deadline` |
@@ -32,10 +39,11 @@ and *read* is code review alone.
 | Exit codes, JSON fields, one entry per citation marker, ten excerpts | `interface`, probe |
 | One client is safe for thousands of concurrent calls; a revoked person is refused | Probe |
 | Identifier formats, plain-text questions, masking, negation, filing statements in documents | Probe, 18 questions |
+| Dictated cards and tax IDs are searchable and masked | Probe, 10 sentences |
 | Corrupt or truncated store files and silo ledgers are repaired | Probe under load |
 | Bad input crashes no node; no member can block the rest | Question fuzzer, read |
 | The gateway accepts only signed tokens of its issuer and audience | Probe (signatures), read |
-| Kernel isolation, reproducible images, governance commands, import formats, ranking quality, hostile replies, full disks, partitions, overload, the README's latency, throughput and recall figures | Not checked here |
+| Kernel isolation, reproducible images, governance commands, import formats, ranking quality, hostile replies, full disks and their warnings, partitions, store heartbeats, overload, the README's latency, throughput and recall figures | Not checked here |
 
 ## Method
 
@@ -51,8 +59,8 @@ to return. Every history is then falsified once per check, and that check must r
 
 The checker tolerates two things:
 
-- After a silo loses disk writes, `usage` can omit a recent first asker, as the member guide says.
-  That was 59 of 15,826 cases in the first run. The limit is still checked for them.
+- `usage` can omit someone who first asked within 4 s of a crash that lost the silo's disk writes, if a replica
+  restarted too, as the threat model says. That was 55 of 17,385 cases at ec8a8dd. The limit is still checked for them.
 - A silo that was paused for over 10 s gets 1 s to reconnect.
 
 SIGKILL keeps the page cache and all processes share one clock, so no scenario tests `fsync` or skew.
@@ -134,3 +142,59 @@ authenticated party. No fault schedule would have found them.
 A client kept at most three attempts open. With a coordinator and a replica both paused, all three could be silent once retries
 were chosen at random. `41ce8c2` allows four, and `tests/client/test_router.py` fails without that. The whole check then passed on that
 commit: 16,384 answers, 20,918 fetches, 1,341 retractions, and 100 of 100 falsified histories detected.
+
+## Review of sessions, the new quota and the new kernels
+
+Another model that wrote none of the product read the changes since 5257311 to the client, aggregator, store, silo and
+the kernels' input and output. It probed the text analysis and the match model, and did not read them in full.
+The runs had three clusters at once on 10 cores of a busy machine.
+
+| Commit | `concentrates_load` | Asks | Fetches | Retractions | Healthy silos missed | Falsifications caught | Violations |
+|---|---|---|---|---|---|---|---|
+| ceb38d1 | true | 19,825 | 20,209 | 1,307 | 25 of 115,538 | 100 of 100 | None |
+| ec8a8dd | false | 19,846 | 20,207 | 1,281 | 30 of 115,254 | 100 of 100 | None |
+| c53f3f9 | true | 20,313 | 20,437 | 1,236 | 17 of 116,476 | 100 of 100 | None |
+| 71a4fe6 | false | 19,030 | 19,424 | 1,230 | 25 of 109,144 | 100 of 100 | None |
+
+A run at f8ef62e failed before its first query. The harness had edited `cluster.json`, which `up` does not apply to existing
+replicas, and its own guard noticed. All runs but the first have the narrower `usage` exemption, and a new rollback
+after 40 first queries. With the aggregators' list of askers disabled, that scenario reports 54 violations.
+
+The runs found none of these faults:
+
+| | Finding | Found by | State |
+|---|---|---|---|
+| 16 | The list of askers was not padded. An operator that made a silo reconnect learned whether an asker was new, and the length of the name | Reading | Fixed: always 256 KiB |
+| 17 | A record's size follows its request's, which had no limit. One request padded to 1 MiB failed 20 other queries | Reading | Fixed: at most 136 KiB |
+| 18 | `FIND_ABSENT` needs no credential and accepted 30 MB of tags, which take 5.6 s to decode and return | Reading | Fixed by the same limit |
+| 19 | `SSN 219, 099, 999` and a card in comma-separated pairs were searchable, but quoted unmasked | Probe | Fixed |
+| 20 | "Who has seen A or B?" named 0 of 4 members. Its test had been deleted with the rule that it covered | Running deleted tests | Fixed; tests restored |
+| 21 | Of 3,000 bits flipped in the compressed text of an open segment, none crashed the kernel, but 931 altered a passage silently | Probe | Fixed: 0 with a checksum per block, for 0.4 to 4.7 µs on a 25 µs block |
+| 22 | A coordinator that dropped messages could stay preferred by forging its count of disconnected silos | Reading | Fixed |
+| 23 | Three lost and four silent attempts can all be charged; the threat model said four | Probe | Documented |
+| 24 | Of 16 mutations of the new code, the tests missed two: a reservation one passage too small, and ignoring a lowered `top_k` | Mutation | Tests added |
+| 25 | The kernels need `cffi`, which was installed only as another package's dependency | Reading | Declared |
+
+Findings 17 and 18 are unbounded fields again, like 1, 2 and 4. These limits remain:
+
+- Uncompressed text and index columns are verified only when a segment is opened.
+- A reply that waits for a top-up is not checked for retractions again. The acknowledgment waits for that reply, so P4 holds.
+- A policy exchange can still be 32 MiB. Its cost was not measured.
+
+A session header is single-shot HPKE with its own `info`. RFC 9180 leaves replay to the application: the signed grant names the
+recipient's key, and each request's response key is single-use. The reservations, the store's snapshot, the ledger's eviction
+and the order of syncs had no fault.
+
+### Changed tests
+
+| Change | Judgment |
+|---|---|
+| Authentication | Stricter. The wrong-recipient case became a session that another enclave forwards. |
+| The quota and its simulation charge before they wait | As strict, with the tests of finding 24. Two mutations of the wait are caught. |
+| The mock silo ignored the list of askers | As strict. It now records the list for finding 16. |
+| A search test disables compaction | The test was wrong. With a forced compaction only `passage_count` and `total_length` differ, which are the maximum of two snapshots by design. |
+| The grader accepts a synonym | Slightly weaker, because it shares the product's table. Filler is still rejected, and expected members are unchanged. |
+| The reference test skips `ask` and `fetch` | As strict: neither had a named subcommand. |
+| P4 uses measured clock bounds | Sound, because the reference is read inside each round trip. Undecided cases do not fail it, so report their count. The local harnesses still allow no error. |
+| The overload scenario returns the CPUs before its last phase | Accepted: a new phase first requires recovery at 80% of the peak on the same CPUs. |
+| Two deleted match cases: three words of a description among 10M passages, and a specialized silo ranking first | Both would fail. Those behaviors were removed on purpose, and no test replaces them. |
