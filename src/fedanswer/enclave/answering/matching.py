@@ -55,6 +55,9 @@ MAX_SURPRISAL = 1.5
 HALF_WEIGHT_PASSAGE_COUNT = 3
 # A passage this far below the threshold, before feedback, counts as half of a confident match.
 CONFIDENCE_MARGIN = 3
+# The only member of a ring gets no feedback, so a sentence far beyond chance gets some regardless.
+DENSE_SUMMARY_WEIGHT = 1.25
+DENSE_SPECIFICITY = 0.2
 
 
 def compute_evidence(passages: Passages, kind: QuestionKind) -> Floats:
@@ -85,7 +88,8 @@ def add_specificity(passages: Passages, features: Floats, coefficients: Features
     precisions = np.minimum(counts / (passages.statistics.passage_frequencies + 1), 1)
     specificities = np.sqrt(precisions) * passages.importances
     _, (first, second) = _find_heaviest_terms(specificities, passages.is_held, 2)
-    features[:, -1] = (first + second) / 2
+    is_dense = Features(*features.swapaxes(0, 1)).summary_weight >= DENSE_SUMMARY_WEIGHT
+    features[:, -1] = np.maximum((first + second) / 2, DENSE_SPECIFICITY * is_dense)
     return features
 
 

@@ -33,7 +33,7 @@ SIMILARITY_BONUS = 0.4
 IDENTIFIER_BONUS = np.float32(1000)  # Per identifier held. It exceeds the range of other scores.
 MAX_UNKNOWN_SHARE = 0.5  # Partial matches need silos to hold most of the terms.
 # Prose has partial matches only if its best BM25 score reaches this times sqrt(term count).
-MIN_BEST_SCORES = {QuestionKind.FACT: 0.3, QuestionKind.CLAIM: 0.2}
+MIN_BEST_SCORES = {QuestionKind.FACT: 0.29, QuestionKind.CLAIM: 0.2}
 # A partial match has a score that this many passages reach by chance. The words of prose occur
 # together far more often than that. With 30 expected, fewer than ten occur once in 100,000 queries.
 CHANCE_COUNTS = {QuestionKind.FACT: 1, QuestionKind.CLAIM: 1, QuestionKind.KEYWORDS: 30}
