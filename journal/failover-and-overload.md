@@ -85,11 +85,17 @@ dropped, and repeating that at the next aggregator. The next trace showed connec
 iteration, and a starved aggregator's iterations are long. Requests that are admitted and then miss the deadline are still refused
 only at 2.8 s, and a refusal before decryption cannot be fair.
 
+Ignoring slow saves exposed another case: preemption kept a saturated aggregator near 75% of a CPU, below the 87% at which it
+sheds traffic. It now also sheds when requests wait 150 ms for its loop while it uses over 60%. At 500, 650 and 800 queries/s,
+p50 fell from 737, 879 and 927 ms to 130, 217 and 623 ms, and refusals at 800 from 724 to 4. Steal time also fell, from 5% to 2.5%.
+
 ### Client CPU and cold routes
 
 A request had a task, a timer and an `asyncio.wait`. Its first attempt now runs in the caller's task, and one 50 ms timer reviews
 all requests. With a stub attempt and 10 routes, alternately: 55.9, 54.1, 55.8 microseconds before, and 17.9, 17.9, 15.8 after.
-So routing was never most of the SDK's cost. Busy routes are pinged every 200 ms instead of 100.
+So routing was never most of the SDK's cost: a generator with one client went from 1.09, 1.11, 1.09 to 0.99, 0.97, 0.96 ms
+a query, session keys included. Its profile is flat: expanding the answer, the send call, and generating the question take 12 to 13% each.
+One such process sent 2,000 queries/s to 12 silos, at 0.45 ms each. Busy routes are pinged every 200 ms instead of 100.
 
 A failover used to begin by connecting and verifying evidence, which delayed a generator process's sends by up to 150 ms. A client
 now verifies one route to every aggregator in the background. That costs a coordinator one connection per client and aggregator.

@@ -68,3 +68,27 @@ rows had a p99 of 98, 1,346, 874 and 188 ms; before the load process froze its h
 3,252, 469 and 197 ms. With 4,000 ledger appends/s the system fell behind, and
 the client refused further appends. These runs do not separate the store from the single load process
 or from the other jobs, so the ceiling on an idle machine is unknown.
+
+## CPU per query
+
+At 400 queries/s most of a store's time is a fixed cost per batch, and most batches are silos' retractions and fence checks. These changes were
+measured only together:
+
+- The replica runs on the event loop. Its worker thread cost two wake-ups a batch, and sockets group messages as well as its queue did.
+  The price is that a slow sync delays heartbeats and status.
+- A member's request waits up to 8 ms to share a batch, and repair lists peers every second instead of every 200 ms.
+- A snapshot rewrote the index tree of all 120 ledgers, which was 14% of the interpreter's samples. It now updates a sixteenth of the small
+  streams, and holds the other positions itself.
+- A coordinator polls a steady enclave every second instead of every 250 ms, and builds its directory entry once.
+
+CPU ms a query, 120 silos of 1,000 documents on 10 CPUs with 7 to 14% steal time, in alternating runs:
+
+| | Before | After |
+|---|---|---|
+| Three stores; one client, no retractions | 0.89, 0.97, 0.91 | 0.66, 0.60, 0.64 |
+| Two coordinators | 0.49, 0.50, 0.48 | 0.42, 0.39, 0.40 |
+| Three stores; 24 clients and 69 retractions/s | 1.12, 1.21, 1.09 | 0.90, 0.94, 0.92 |
+| Two coordinators | 0.66, 0.70, 0.67 | 0.63, 0.64, 0.59 |
+
+That is 27% and 15% less, where the goal was half. The remaining profile is flat. A coordinator spends about 40% on the silos' directory
+polls, and most of the rest on one wake-up and system call per message. Catch-up speed was not measured again.

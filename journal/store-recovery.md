@@ -23,7 +23,7 @@ incarnations were running, and at that moment one of them had the record. It cos
 trip per change, and no copying.
 
 This was found on paper. **The random simulation misses it** (0 of 300 seeds), and it needs five
-slots, which the model checker does not finish. `tests/replication/test_replica.py` scripts the order,
+slots and three faults, which the model checker does not finish. `tests/replication/test_replica.py` scripts the order,
 and the losing rule stays runnable as `--mutation single-pass-cold-start`.
 
 ## Other choices
@@ -65,7 +65,7 @@ mutations:
 | Rejecting fenced appends | 160 | Violates `is_replayed` |
 | Copying fences | Not a mutation | Violates `is_durable` |
 | Reserving before releasing | 129 | Not modelled |
-| Discarding all coverage | 0 | Needs 5 slots |
+| Discarding all coverage | 0 | Needs 5 slots and 3 faults |
 
 | Model | States | Time | Result |
 |---|---|---|---|
@@ -73,5 +73,18 @@ mutations:
 | 3 slots, 2 faults | 2,903,309 | 22 s | Verified |
 | 3 slots, 3 faults | 73,478,511 | 601 s, 8.9 GB | Verified |
 | 5 slots, 1 fault | Over 17 million | Stopped at 420 s | Incomplete; no violation seen |
+
+Slots other than the cloned one are interchangeable, so the model now sorts them after every step. `USE_READER=0` also drops the
+fencing successor, and checks only durability. These runs shared their CPU.
+
+| Model, with symmetry reduction | States | Time | Result |
+|---|---|---|---|
+| 3 slots, 1 fault | 27,337 | 0.7 s | Verified |
+| 5 slots, 1 fault | 5,442,252 | 499 s, 1.0 GB | Verified |
+| 5 slots, 1 fault, durability only | 16,840 | 2 s | Verified |
+| 5 slots, 2 faults, durability only | 8,215,200 | 621 s, 1.5 GB | Verified |
+| 5 slots, 3 faults, durability only, `DISCARD_ALL=0` | 2.5 GB | Stopped at 25 min | Incomplete; the cold-start loss was not reached |
+
+The second fault multiplies the states by 490 and the successor by 320, so either next step extrapolates to billions of states and days.
 
 The simulation does not run the asyncio adapters or the files; the process tests do.

@@ -27,7 +27,7 @@ SNAPSHOT_AMORTIZATION = 16
 DIGIT_BITS = 8
 CACHED_NODE_COUNT = 256
 # A snapshot updates the trees of this share of the streams, and of those with a full leaf. It holds
-# the other positions itself, because updating every member's tree stalls commits for about 90 ms.
+# the other positions itself, because updating every member's tree stalls all commits.
 TREE_UPDATE_SHARE = 1 / 16
 
 
