@@ -103,3 +103,29 @@ was no longer so.
 
 - Sending a batch to 120 silos takes 15% of an aggregator's wall time, in the kernel's loopback delivery and wake-ups.
 - A batch costs each silo about 0.65 ms before its first query.
+
+## Comparisons between commits
+
+`benchmarks.cluster_load` at 400 queries/s, with 120 silos of 10,000 documents on 32 CPUs of an otherwise idle virtual machine.
+The first two rows alternated with each other, and so did the next two. `baseline` was switched to the numba engine.
+
+| Commit | Skewed p50, ms | Skewed p99 | CPU ms a query | p99 without repeats | CPU ms a query | p99 with faults |
+|---|---|---|---|---|---|---|
+| `baseline` | 46 | 205, 142, 259 | 25.3, 24.6, 24.0 | 101, 114, 94 | 24.8, 24.7, 24.6 | 392, 409, 395 |
+| `cae3c2a` | 88, 87, 84 | 151, 148, 160 | 15.5, 14.5, 12.7 | 158, 128, 135 | 16.1, 12.3, 12.6 | 410, 417, 379 |
+| `5257311` | 85, 84, 82 | 143, 149, 145 | 14.9, 14.2, 17.5 | 154, 190, 164 | 15.3, 18.8, 17.7 | 421, 405, 422 |
+| `1c2202f` | 81, 86, 80 | 127, 136, 124 | 11.8, 15.1, 11.5 | 138, 169, 121 | 11.6, 14.4, 11.1 | 372, 394, 380 |
+
+In every run without repeats, one narrative's answer lacked a planted member at `1c2202f`, and none did at `5257311`.
+The host was busiest during the second run of `1c2202f`. One aggregator, measured right after it, answered 720 queries/s of 800
+(683 refusals) and 618 of 1,200 (11,143 refusals).
+
+`benchmarks.interfaces` at its larger size, one run each, at the same time on separate sets of 8 CPUs:
+
+| | `5257311` | `1c2202f` |
+|---|---|---|
+| `ask`; `fetch`, median ms | 579; 562 | 352; 311 |
+| A retraction through the SDK, median ms | 7 | 14 |
+| `silo import` on 1 and 4 CPUs, documents/s | 14,600; 36,800 | 15,300; 43,100 |
+| `AsyncSiloAdmin` on 1 and 4 CPUs, documents/s | 11,500; 33,900 | 12,400; 38,700 |
+| An idle silo after the import; 2M retractions; a restart, MB | 102; 138; 115 | 114; 102; 78 |
