@@ -1,6 +1,8 @@
-"""A member that matches when one silo returns nothing matches whatever that silo returns.
+"""With constant term statistics, one silo's passages remove no citation of another member.
 
-The term statistics are held constant here. `test_hostile_replies.py` bounds their shift.
+Only the passages vary here, for questions without identifiers. A reply's statistics can move a
+borderline passage across a threshold, and its passages can change the order and the excerpts.
+`test_hostile_replies.py` bounds the shift of the statistics, and covers identifiers.
 """
 
 import numpy as np
@@ -62,7 +64,7 @@ def find_citations(question, silos, passage_frequency):
 )
 @example([[(0o37, 1, 1, 50, 0)], [(2**20 - 1, 1, 1, 20, 0)]], [(2**20 - 1, 1, 1, 20, 0)], 30)
 @example([[(0o3, 1, 1, 50, 0)]] * 10, [(2**20 - 1, 9, 1, 20, 0)] * TOP_K, 1)
-def test_no_reply_displaces_a_citation(kind, honest_silos, hostile_silo, passage_frequency):
+def test_added_passages_remove_no_citation(kind, honest_silos, hostile_silo, passage_frequency):
     expected = find_citations(QUESTIONS[kind], [[], *honest_silos], passage_frequency)
     actual = find_citations(QUESTIONS[kind], [hostile_silo, *honest_silos], passage_frequency)
     assert expected <= actual

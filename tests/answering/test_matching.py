@@ -98,7 +98,20 @@ def test_keyword_search_quotes_ten_partial_matches_and_says_so():
     ]
     answer = ask_question(silos, " ".join(words))
     assert (len(answer.excerpts), len(answer.citations)) == (10, 15)
-    assert "only part of the query" in answer.text
+    assert answer.text.startswith(
+        "No full match was found at the other members that were searched. 4 other members have "
+        "only partial matches, which lack some of the words and may be unrelated. "
+        "Your own silo has only partial matches: "
+    )
+
+
+def test_partial_matches_are_counted_and_listed_apart_from_full_ones():
+    words = ["w00101", "w00202", "w00303", "w00404"]
+    silos = [[ROUTINE_NOTE], [words[0]], [" ".join(words), words[1]], [words[2]]]
+    summary, full_list, partial_list, _ = ask_question(silos, " ".join(words)).text.split("\n\n")
+    assert summary.startswith("1 other member has matching records. 2 other members have only")
+    assert full_list == "Other members, best match first: bank-2 [1][2]."
+    assert partial_list == "Partial matches, closest first: bank-1 [3], bank-3 [4]."
 
 
 def test_answer_does_not_depend_on_its_batch():

@@ -31,7 +31,7 @@ class Evidence(msgspec.Struct, frozen=True, gc=False):
     missed_silos: list[int]
     excluded_silos: list[int]
     citation_silos: list[int]
-    has_partial_matches: bool
+    full_match_silos: set[int] | None  # The other cited silos match partially. None means all.
     quotations: list[Quotation]
     identifier_labels: list[str]
     identifier_holders: list[bytes]  # Little-endian bitmaps of silos.
@@ -73,31 +73,45 @@ class ExtractiveAnswerer:
     def write_text(self, evidence: Evidence) -> Segments:
         own_numbers: list[int] = []
         other_numbers: list[int] = []
+        partial_numbers: list[int] = []
+        asker_silo, full_silos = evidence.asker_silo, evidence.full_match_silos
         for number, silo in enumerate(evidence.citation_silos, 1):
-            (own_numbers if silo == evidence.asker_silo else other_numbers).append(number)
+            if silo == asker_silo:
+                own_numbers.append(number)
+            elif full_silos is None or silo in full_silos:
+                other_numbers.append(number)
+            else:
+                partial_numbers.append(number)
         other_count = evidence.match_count - bool(own_numbers)
+        full_count = other_count if full_silos is None else len(full_silos - {asker_silo})
         segments = [
-            _write_headline(evidence, other_count),
+            _write_headline(evidence, full_count, other_count - full_count),
             *_write_own_status(evidence, own_numbers),
         ]
-        if evidence.has_partial_matches:
-            segments.append(" These are the closest records, and some hold only part of the query.")
         segments += _write_silo_list("\nMissing from this answer: ", evidence.missed_silos)
         segments += _write_silo_list("\nExcluded from this search: ", evidence.excluded_silos)
         if other_numbers:
             segments += ["\n\nOther members, best match first: ", other_numbers, "."]
+        if partial_numbers:
+            segments += ["\n\nPartial matches, closest first: ", partial_numbers, "."]
         return segments + _write_identifiers(evidence) + _write_quotations(evidence)
 
 
-def _write_headline(evidence: Evidence, match_count: int) -> str:
+def _write_headline(evidence: Evidence, full_count: int, partial_count: int) -> str:
     absent_silos = evidence.missed_silos + evidence.excluded_silos
-    if match_count:
-        subject = "other member has" if match_count == 1 else "other members have"
-        headline = f"{match_count} {subject} matching records."
+    if full_count:
+        headline = f"{_write_subject(full_count)} matching records."
+    elif partial_count:
+        headline = "No full match was found at the other members that were searched."
     elif absent_silos:
         headline = "No match was found at the other members that were searched."
     else:
         headline = "No other member has matching records."
+    if partial_count:
+        headline += (
+            f" {_write_subject(partial_count)} only partial matches, "
+            "which lack some of the words and may be unrelated."
+        )
     if not absent_silos:
         return headline
     return (
@@ -107,10 +121,16 @@ def _write_headline(evidence: Evidence, match_count: int) -> str:
     )
 
 
+def _write_subject(member_count: int) -> str:
+    return "1 other member has" if member_count == 1 else f"{member_count} other members have"
+
+
 def _write_own_status(evidence: Evidence, citation_numbers: list[int]) -> Segments:
-    silo = evidence.asker_silo
+    silo, full_silos = evidence.asker_silo, evidence.full_match_silos
     if citation_numbers:
-        return [" Your own silo has matching records: ", citation_numbers, "."]
+        is_full = full_silos is None or silo in full_silos
+        description = "matching records" if is_full else "only partial matches"
+        return [f" Your own silo has {description}: ", citation_numbers, "."]
     is_absent = silo in evidence.missed_silos or silo in evidence.excluded_silos
     return [" Your own silo was not searched." if is_absent else " Your own silo did not match."]
 

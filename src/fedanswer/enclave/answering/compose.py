@@ -47,7 +47,7 @@ def compose_findings(
                 missed_silos=missed_silos[query],
                 excluded_silos=excluded_silos[query],
                 citation_silos=citations.silos,
-                has_partial_matches=query in group.partially_matched_queries,
+                full_match_silos=group.full_match_silos.get(query),
                 quotations=quotations,
                 identifier_labels=_truncate_labels(questions[query]),
                 identifier_holders=group.identifier_holders.get(query, []),

@@ -51,7 +51,7 @@ class ScoredGroup(NamedTuple):
     term_weights: Floats
     term_sentences: NDArray[np.uint8]
     weights_by_sentence: Floats
-    partially_matched_queries: set[int]
+    full_match_silos: dict[int, set[int]]  # Only of the queries that have partial matches.
     identifier_holders: dict[int, list[bytes]]  # By query: little-endian bitmaps of silos.
 
 
@@ -119,7 +119,7 @@ def _score_group(
         term_weights=passages.term_weights,
         term_sentences=passages.term_sentences,
         weights_by_sentence=passages.weights_by_sentence,
-        partially_matched_queries=set(compress(queries, is_partial.any(axis=1).flat)),
+        full_match_silos=_list_full_match_silos(queries, is_match, is_partial, passages.top_k),
         identifier_holders={},
     )
 
@@ -136,6 +136,19 @@ def _find_partial_matches(
     unknown_shares = compute_shares(passages.importances) * (statistics.passage_frequencies == 0)
     is_partial[unknown_shares.sum(axis=1) >= MAX_UNKNOWN_SHARE] = False
     return is_partial
+
+
+def _list_full_match_silos(
+    queries: list[int], is_match: NDArray[np.bool_], is_partial: NDArray[np.bool_], top_k: int
+) -> dict[int, set[int]]:
+    """Return the silos that have a full match, for each of `queries` that has a partial one."""
+    has_partial_match = np.asarray(is_partial.any(axis=1))
+    silos: dict[int, set[int]] = {query: set() for query in compress(queries, has_partial_match)}
+    if silos:
+        for cell in np.flatnonzero(is_match & has_partial_match[:, None]).tolist():
+            row, passage = divmod(cell, is_match.shape[1])
+            silos[queries[row]].add(passage // top_k)
+    return silos
 
 
 def _compute_bonuses(passages: Passages, replies: Records, queries: list[int]) -> Floats:
