@@ -61,7 +61,7 @@ def main() -> None:
         for kind, figures in metrics.items():
             missed = find_missed_targets(kind, figures, is_hybrid=bool(options.embedding_model))
             values = " ".join(f"{key}={round(value, 3):g}" for key, value in figures.items())
-            print(f"{'MISS' if missed else 'PASS'} {name:16}{kind:20}{values}", flush=True)
+            print(f"{'MISS' if missed else 'PASS'} {name:18}{kind:20}{values}", flush=True)
 
 
 if __name__ == "__main__":

@@ -15,6 +15,7 @@ import numpy as np
 
 from benchmarks.quality import catalog, planted, public
 from benchmarks.quality.cases import Case, Dataset
+from benchmarks.quality.catalog import STYLED
 from benchmarks.quality.generated import build_workload_dataset
 from benchmarks.quality.in_process import TOP_K, SearchedBatch, search_silos
 from benchmarks.quality.scale import add_background
@@ -26,6 +27,8 @@ from fedanswer.enclave.answering.questions import QuestionKind, classify_questio
 DATASET_WEIGHTS = {
     "schemes": 1.5,
     "complaints": 1.5,
+    "styles": 1.5,
+    "styles-complaints": 1.5,
     "decoys": 1.5,
     "retellings": 1,
     "robocalls": 1,
@@ -94,6 +97,9 @@ def generate_datasets(data_directory: Path) -> Iterator[tuple[str, Dataset]]:
     for seed, size in enumerate([(12, 300), (120, 30), (120, 1000)], 1):
         yield "schemes", planted.build_scheme_dataset(create_builder(*size))
         yield "complaints", catalog.build_complaint_dataset(data_directory, "tuning", size[0], seed)
+        yield "styles", planted.build_scheme_dataset(create_builder(*size), scheme_list=STYLED)
+        source = data_directory, "tuning", size[0], seed
+        yield "styles-complaints", catalog.build_complaint_dataset(*source, STYLED)
     for seed in range(6):
         builder = create_builder(3 + seed, 20 if seed % 2 else 3, seed=seed)
         yield "small", planted.build_scheme_dataset(builder, 6)

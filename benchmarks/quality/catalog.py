@@ -7,6 +7,8 @@ from benchmarks.quality import generated, planted, public
 from benchmarks.quality.cases import Dataset, Split
 from benchmarks.quality.planted import CorpusBuilder
 
+STYLED = "styled_schemes"
+
 
 def list_datasets(
     data_directory: Path | None, split: Split, silo_count: int, documents_per_silo: int
@@ -16,6 +18,7 @@ def list_datasets(
     builders: dict[str, Callable[[], Dataset]] = {
         "identifiers": lambda: planted.build_identifier_dataset(CorpusBuilder(*size)),
         "schemes": lambda: planted.build_scheme_dataset(CorpusBuilder(*size)),
+        "styles": lambda: planted.build_scheme_dataset(CorpusBuilder(*size), scheme_list=STYLED),
         "decoys": lambda: planted.build_scheme_dataset(CorpusBuilder(*size), has_decoys=True),
         "composites": lambda: planted.build_composite_dataset(CorpusBuilder(*size)),
         "reworded": lambda: planted.build_reworded_dataset(CorpusBuilder(*size)),
@@ -28,6 +31,7 @@ def list_datasets(
     source = data_directory, split, silo_count
     return builders | {
         "complaints": lambda: build_complaint_dataset(*source),
+        "styles-complaints": lambda: build_complaint_dataset(*source, scheme_list=STYLED),
         "retellings": lambda: public.build_retelling_dataset(*source),
         "robocalls": lambda: public.build_robocall_dataset(*source),
         "topics": lambda: public.build_topic_dataset(*source),
@@ -38,11 +42,13 @@ def list_datasets(
 
 
 def build_complaint_dataset(
-    data_directory: Path, split: Split, silo_count: int, seed: int = 0
+    data_directory: Path, split: Split, silo_count: int, seed: int = 0, scheme_list: str = "schemes"
 ) -> Dataset:
     """Return schemes planted among real complaints and routine notes, and off-topic questions."""
     texts = public.load_complaints(data_directory)
     builder = CorpusBuilder(split, silo_count, 2 * len(texts) // silo_count, texts, seed)
     cases = public.build_xquad_dataset(data_directory, split, silo_count).cases
     questions = [case.question for case in builder.random.sample(cases, 60)]
-    return planted.build_scheme_dataset(builder, trivia_questions=questions)
+    return planted.build_scheme_dataset(
+        builder, trivia_questions=questions, scheme_list=scheme_list
+    )

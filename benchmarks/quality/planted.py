@@ -145,9 +145,10 @@ def build_scheme_dataset(
     planted_count: int = 16,
     trivia_questions: Sequence[str] = (),
     has_decoys: bool = False,
+    scheme_list: str = "schemes",
 ) -> Dataset:
     """Return schemes that each member words differently. Those not planted are unanswerable."""
-    random, schemes = builder.random, load_phrases("schemes", builder.split)
+    random, schemes = builder.random, load_phrases(scheme_list, builder.split)
     cases = [
         Case("unanswerable", text) for text in load_phrases("unrelated_questions", builder.split)
     ]
