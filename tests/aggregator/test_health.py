@@ -1,4 +1,4 @@
-from fedanswer.enclave.aggregator.health import Stage, TrafficController
+from fedanswer.enclave.aggregator.health import Stage, SurgeDetector, TrafficController
 
 
 def test_failed_batches_are_not_progress():
@@ -29,13 +29,31 @@ def test_share_falls_on_a_slow_link_with_idle_cpu_and_recovers():
     assert controller.share == 1
 
 
-def test_backlog_lowers_the_share_only_of_an_aggregator_that_gets_cpu_time():
+def test_loop_lag_lowers_the_share_only_of_an_aggregator_that_gets_cpu_time():
     shares = []
-    for cpu_s, intake_wait_s in [(0.75, 0), (0.75, 0.5), (0.3, 0.5)]:
+    for cpu_s, loop_lag_s in [(0.75, 0.03), (0.75, 0.07), (0.75, 0.15), (0.75, 5), (0.3, 0.5)]:
         controller = TrafficController(0, 0)
-        controller.update_share(1, cpu_s, is_slow=False, intake_wait_s=intake_wait_s)
+        controller.update_share(1, cpu_s, is_slow=False, loop_lag_s=loop_lag_s)
         shares.append(controller.share)
-    assert shares == [1, 0.8, 1]
+    assert shares == [1, 0.8, 0.6, 0.5, 1]
+
+
+def test_share_falls_again_only_after_clients_could_react():
+    controller, shares = TrafficController(0, 0), []
+    for now_s in (0.4, 0.8, 1.2):
+        controller.update_share(now_s, 0.9 * now_s, is_slow=False, loop_lag_s=0.2)
+        shares.append(controller.share)
+    assert shares == [0.5, 0.5, 0.3]
+
+
+def test_only_a_large_step_in_the_request_rate_is_a_surge():
+    detector, surging_indexes = SurgeDetector(), []
+    for index, request_count in enumerate([20] * 10 + [200] * 10 + [300] * 10):
+        detector.request_count += request_count
+        if detector.is_surging:
+            surging_indexes.append(index)
+        detector.finish_sample()
+    assert surging_indexes == [10, 11, 12]
 
 
 def test_stall_outlasts_its_batch_until_another_succeeds():

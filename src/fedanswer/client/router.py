@@ -87,7 +87,7 @@ class Router:
         for routes in self._table.routes_by_aggregator.values():
             for route in routes:
                 route.handle_tick(now_s, routes)
-        self._table.invalidate_cache()
+        self._table.handle_tick(now_s)
         for request in self._requests:
             request.update_attempts(now_s)
             if request.is_dispatched:

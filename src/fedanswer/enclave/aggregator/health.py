@@ -7,8 +7,15 @@ TARGET_UTILIZATION = 0.87
 IDLE_UTILIZATION = 0.3
 # Below this, a backlog means that other processes have the CPUs, and spreading would add work.
 MIN_SATURATED_UTILIZATION = 0.6
+# A saturated loop gets only about 90% of a CPU, but its timers fire late by more than this.
+MAX_LOOP_LAG_S = 0.06
+MAX_SHARE_DECREASE = 0.5
+# Clients learn of a decrease at their next ping, and the backlog drains only after that.
+DECREASE_HOLD_S = 0.7
 MIN_TRAFFIC_SHARE = 0.02
 MAX_SHARE_INCREASE = 0.01
+MIN_SURGE_REQUEST_COUNT = 48  # In one sample of 250 ms.
+SURGE_RATIO = 3
 SLOW_STAGE_S = 0.15
 STALL_TIMEOUT_S = 0.7
 MAX_STAGE_S = 1.2
@@ -54,6 +61,24 @@ class Stage:
         return now_s - min(self.started_at_s.values(), default=now_s)
 
 
+class SurgeDetector:
+    """Notices a step in the request rate, about a second before TrafficController could react."""
+
+    def __init__(self) -> None:
+        self.request_count = 0
+        self._last_count = 0
+        self._mean_count = 0.0  # Of the samples before the last.
+
+    @property
+    def is_surging(self) -> bool:
+        threshold = max(MIN_SURGE_REQUEST_COUNT, SURGE_RATIO * self._mean_count)
+        return max(self.request_count, self._last_count) > threshold
+
+    def finish_sample(self) -> None:
+        self._mean_count += (self._last_count - self._mean_count) / 4
+        self._last_count, self.request_count = self.request_count, 0
+
+
 class TrafficController:
     """Lowers the share of traffic quickly under pressure, and raises it slowly."""
 
@@ -61,6 +86,7 @@ class TrafficController:
         self._share = 1.0
         self._sampled_at_s = now_s
         self._cpu_s = cpu_s
+        self._held_until_s = now_s
 
     @property
     def share(self) -> float:
@@ -68,16 +94,21 @@ class TrafficController:
         return math.ceil(10 * self._share) / 10
 
     def update_share(
-        self, now_s: float, cpu_s: float, is_slow: bool, intake_wait_s: float = 0
+        self, now_s: float, cpu_s: float, is_slow: bool, loop_lag_s: float = 0
     ) -> None:
         """CPU time shows neither a saturated link (`is_slow`) nor time lost to preemption."""
         utilization = (cpu_s - self._cpu_s) / (now_s - self._sampled_at_s)
-        if is_slow or (intake_wait_s > SLOW_STAGE_S and utilization > MIN_SATURATED_UTILIZATION):
-            utilization = max(utilization, 1)
         self._sampled_at_s, self._cpu_s = now_s, cpu_s
+        if now_s < self._held_until_s:
+            return
+        if loop_lag_s > MAX_LOOP_LAG_S and utilization > MIN_SATURATED_UTILIZATION:
+            utilization = 1 + loop_lag_s - MAX_LOOP_LAG_S  # A longer lag means a greater excess.
+            self._held_until_s = now_s + DECREASE_HOLD_S
+        elif is_slow:
+            utilization = max(utilization, 1)
         headroom = TARGET_UTILIZATION - utilization
         if headroom < 0:
-            change = 2 * headroom * self._share
+            change = max(2 * headroom, -MAX_SHARE_DECREASE) * self._share
         elif utilization < IDLE_UTILIZATION:
             change = headroom * self._share / 2
         else:

@@ -15,7 +15,7 @@ from fedanswer.enclave.aggregator.authentication import Authenticator
 from fedanswer.enclave.aggregator.batch import Batch
 from fedanswer.enclave.aggregator.completion import BatchCompleter, create_quorum_refusal
 from fedanswer.enclave.aggregator.fanout import FanOut
-from fedanswer.enclave.aggregator.health import Stage, TrafficController
+from fedanswer.enclave.aggregator.health import Stage, SurgeDetector, TrafficController
 from fedanswer.enclave.aggregator.intake import Intake
 from fedanswer.enclave.aggregator.key_manager import KeyManager
 from fedanswer.enclave.aggregator.long_questions import LONG_QUESTION_LENGTH, LongQuestionThrottle
@@ -74,6 +74,7 @@ class Aggregator:
         self._save_stage = Stage()
         self._stages = (self._fan_out.quorum_stage, self._save_stage)
         self._traffic = TrafficController(time.monotonic(), time.process_time())
+        self._surge = SurgeDetector()
         self._joined_at_s = math.inf
 
     async def serve(self) -> None:
@@ -92,6 +93,7 @@ class Aggregator:
         async with asyncio.TaskGroup() as group:
             sender = group.create_task(self._scheduler.send_forever())
             while not enclave.stop.is_set():
+                due_at_s = time.monotonic() + TICK_INTERVAL_S
                 await asyncio.sleep(TICK_INTERVAL_S)
                 now_s = time.monotonic()
                 # Slow silos are no reason to spill: more aggregators would send them more batches.
@@ -99,8 +101,8 @@ class Aggregator:
                 is_slow = (
                     self._save_stage.pop_is_slow(now_s) and not enclave.config.concentrates_load
                 )
-                intake_wait_s = now_s - self._intake.get_oldest_arrival_s()
-                self._traffic.update_share(now_s, time.process_time(), is_slow, intake_wait_s)
+                self._traffic.update_share(now_s, time.process_time(), is_slow, now_s - due_at_s)
+                self._surge.finish_sample()
                 self._find_missing_dependency()
             deadline_s = time.monotonic() + DRAIN_TIMEOUT_S
             while time.monotonic() < deadline_s and (
@@ -164,12 +166,13 @@ class Aggregator:
             traffic_share=self._traffic.share,
             disconnected_silo_count=disconnected_count + silent_count,
             queue_wait_s=math.ceil(10 * (now_s - oldest_arrival_s)) / 10,
-            concentrates_load=self._enclave.config.concentrates_load,
+            concentrates_load=self._enclave.config.concentrates_load and not self._surge.is_surging,
         )
         request.send_response(encode_message(health))
 
     def _receive_request(self, host_request: HostRequest) -> None:
         now_s = time.monotonic()
+        self._surge.request_count += 1
         self._refuse_if(self._intake.is_full(now_s) or self._scheduler.queue.is_full(now_s))
         self._intake.submit_request(host_request, now_s)
 
