@@ -25,8 +25,16 @@ def table(monkeypatch):
     return table
 
 
-def test_queries_are_spread_after_an_aggregator_fails_or_returns(table):
+def test_light_load_stays_concentrated_after_an_aggregator_fails(table):
     assert sample_shares(table, 100) == [1, 0, 0]
+    table.routes[0]._silent_ticks = SUSPECT_TICKS
+    assert sample_shares(table, 200) == [0, 1, 0]
+
+
+def test_heavy_load_is_spread_after_an_aggregator_fails_or_returns(table):
+    table.handle_tick(0)
+    table.routes[0].health = replace(table.routes[0].health, traffic_share=0.6)
+    assert sample_shares(table, 100) == pytest.approx([0.6, 0.4, 0], abs=0.05)
 
     table.routes[0]._silent_ticks = SUSPECT_TICKS
     assert sample_shares(table, 200) == pytest.approx([0, 0.5, 0.5], abs=0.05)
@@ -34,8 +42,8 @@ def test_queries_are_spread_after_an_aggregator_fails_or_returns(table):
     assert sample_shares(table, 200 + SLOW_START_S) == [0, 1, 0]
 
     table.routes[0]._silent_ticks = 0
-    assert sample_shares(table, 300) == pytest.approx([1 / 3] * 3, abs=0.05)
-    assert sample_shares(table, 300 + SLOW_START_S) == [1, 0, 0]
+    assert sample_shares(table, 300) == pytest.approx([0.2, 0.4, 0.4], abs=0.05)
+    assert sample_shares(table, 300 + SLOW_START_S) == pytest.approx([0.6, 0.4, 0], abs=0.05)
 
 
 def test_queries_are_concentrated_gradually_after_a_surge(table):

@@ -28,7 +28,7 @@ class RoutingTable:
         """Call this after the routes have handled the tick."""
         self._cached_candidates = []
         healthy = {route.aggregator for route in self.routes if route.is_healthy}
-        if self._healthy_aggregators and healthy != self._healthy_aggregators:
+        if healthy != self._healthy_aggregators and self._needs_several_aggregators(now_s):
             self._slow_start_until_s = now_s + SLOW_START_S
         self._healthy_aggregators = healthy
 
@@ -48,6 +48,11 @@ class RoutingTable:
             return random.choice(candidates)
         self._cached_candidates = candidates
         return self._sample_by_traffic_share(candidates, now_s)
+
+    def _needs_several_aggregators(self, now_s: float) -> bool:
+        """Spreading a load that one aggregator can take only costs the silos CPU time."""
+        is_spreading = now_s < self._slow_start_until_s
+        return is_spreading or any(route.health.traffic_share < 1 for route in self.routes)
 
     def _list_candidates(self, excluded: Collection[Route], now_s: float) -> list[Route]:
         unhealthy = [route for route in self.routes if route in excluded or not route.is_healthy]
