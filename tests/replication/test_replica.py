@@ -6,7 +6,7 @@ from unittest.mock import patch
 
 import pytest
 
-from fedanswer.replication.messages import Checkpoint, LedgerHead, Sender
+from fedanswer.replication.messages import Checkpoint, CopyRecords, LedgerHead, Sender
 from fedanswer.replication.operations import FencedError
 from fedanswer.replication.replica import Replica
 from fedanswer.replication.storage import Storage
@@ -170,3 +170,21 @@ def test_altered_disk_cannot_hide_a_ledger_entry(forgery):
     assert not read.is_complete
     assert group.deliver_operation(writer, MEMBER, read, [1]).is_complete
     assert [entry.entry_index for entry in read.get_ledger().entries] == [0, 1]
+
+
+def test_catch_up_limits_the_disk_reads_of_one_batch():
+    group = ScriptedGroup(3)
+    writer, _ = group.open_ledger(b"boot", group.slots)
+    (append,) = writer.create_appends([b"entry"] * 4000)
+    group.deliver_operation(writer, MEMBER, append, group.slots)
+    group.wipe_store(0)
+    with patch.object(group, "_call_store", wraps=group._call_store) as call_store:
+        group.synchronize_store(0)
+    record_counts = [
+        sum(extent.end - extent.start for extent in call.args[2].extents)
+        for call in call_store.call_args_list
+        if isinstance(call.args[2], CopyRecords)
+    ]
+    assert group.replicas[0].is_operational
+    assert sum(record_counts) == 4000
+    assert max(record_counts) <= 256

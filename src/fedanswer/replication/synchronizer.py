@@ -11,7 +11,6 @@ from itertools import count
 
 from fedanswer.replication.inventory import Inventory
 from fedanswer.replication.messages import (
-    MAX_BATCH_RECORDS,
     Changes,
     CopyRecords,
     Cursor,
@@ -27,8 +26,10 @@ LIST_INTERVAL_S = 0.2
 REPAIR_INTERVAL_S = 1.0
 COPY_TIMEOUT_S = 3.0
 MAX_COPIES_PER_PEER = 3
+# Each record can cost the peer a disk read, during which it neither votes nor sends heartbeats.
+MAX_RECORDS_PER_COPY = 256
 # An answer counts as this many ledger entries, so that one request copies about 2 MB.
-ANSWER_WEIGHT = 64
+ANSWER_WEIGHT = 4
 
 
 @dataclass
@@ -140,7 +141,7 @@ class Synchronizer:
                     requested.add_extent(extent)
         missing = (part for extent in peer.backlog for part in stored.list_missing(extent))
         unclaimed = (part for extent in missing for part in requested.list_missing(extent))
-        claimed, capacity = [], MAX_BATCH_RECORDS
+        claimed, capacity = [], MAX_RECORDS_PER_COPY
         for stream, start, end in unclaimed:
             weight = 1 if is_ledger_stream(stream) else ANSWER_WEIGHT
             record_count = min(end - start, capacity // weight)
