@@ -2,29 +2,113 @@ import asyncio
 from types import SimpleNamespace
 
 import pytest
+from msgspec.structs import replace
 
-from fedanswer.client import route, router
+from fedanswer.client import failover, route, router
+from fedanswer.errors import RefusalError
+from fedanswer.protocol.requests import OVERLOADED, Refusal
+
+
+@pytest.fixture
+async def request_router(monkeypatch):
+    async def list_aggregators(self, url):
+        self._update_routes(url, ["paused", "one", "two"])
+
+    monkeypatch.setattr(router.Router, "_poll_directory", list_aggregators)
+    profile = SimpleNamespace(coordinators=["first", "second"], https_proxy=None)
+    request_router = router.Router(profile, None)
+    yield request_router
+    await request_router.close()
+
+
+def set_progress(routes, is_progressing):
+    for each in routes:
+        each.health = replace(each.health, is_progressing=is_progressing)
 
 
 @pytest.mark.parametrize("paused_coordinator", ["first", "second"])
 @pytest.mark.parametrize("choice_index", [0, -1])
 async def test_request_survives_a_paused_coordinator_and_a_paused_replica(
-    monkeypatch, paused_coordinator, choice_index
+    request_router, monkeypatch, paused_coordinator, choice_index
 ):
-    async def list_aggregators(self, url):
-        self._update_routes(url, ["paused", "one", "two"])
-
     async def send_attempt(chosen, timeout_s):
         if chosen.coordinator == paused_coordinator or chosen.aggregator == "paused":
             chosen._silent_ticks = route.SUSPECT_TICKS
             await asyncio.Event().wait()
         return "answer", "evidence"
 
-    monkeypatch.setattr(router.Router, "_poll_directory", list_aggregators)
     monkeypatch.setattr(router.random, "choice", lambda routes: routes[choice_index])
-    profile = SimpleNamespace(coordinators=["first", "second"], https_proxy=None)
-    request_router = router.Router(profile, None)
-    try:
-        assert await request_router.run_request(send_attempt) == ("answer", "evidence")
-    finally:
-        await request_router.close()
+    assert await request_router.run_request(send_attempt) == ("answer", "evidence")
+
+
+async def test_refused_request_does_not_poll_unhealthy_aggregators(request_router):
+    attempted_routes = []
+
+    async def send_attempt(chosen, timeout_s):
+        attempted_routes.append(chosen)
+        set_progress(request_router._table.routes, False)
+        return Refusal("unavailable", "", is_retryable=True)
+
+    with pytest.raises(RefusalError):
+        await request_router.run_request(send_attempt)
+    assert 3 <= len(attempted_routes) <= 6
+
+
+@pytest.mark.parametrize(
+    ("is_progressing", "expected_code"), [(False, "quorum_not_met"), (True, "overloaded")]
+)
+async def test_only_a_healthy_aggregators_overload_replaces_a_quorum_refusal(
+    request_router, is_progressing, expected_code
+):
+    refusals = [Refusal("quorum_not_met", "", is_retryable=True)]
+
+    async def send_attempt(chosen, timeout_s):
+        set_progress(request_router._table.routes, is_progressing)
+        return refusals.pop() if refusals else OVERLOADED
+
+    with pytest.raises(RefusalError) as error:
+        await request_router.run_request(send_attempt)
+    assert error.value.code == expected_code
+
+
+async def test_refused_request_is_retried_when_an_aggregator_recovers(request_router, monkeypatch):
+    attempted_routes = []
+
+    async def send_attempt(chosen, timeout_s):
+        attempted_routes.append(chosen)
+        if len(attempted_routes) > 3:
+            return "answer", "evidence"
+        set_progress(request_router._table.routes, False)
+        asyncio.get_running_loop().call_soon(set_progress, [chosen], True)
+        return Refusal("unavailable", "", is_retryable=True)
+
+    monkeypatch.setattr(failover, "DEADLINE_S", 30)
+    monkeypatch.setattr(failover, "UNHEALTHY_RETRY_S", 60)
+    assert await request_router.run_request(send_attempt) == ("answer", "evidence")
+
+
+@pytest.mark.parametrize("local_code", ["quorum_not_met", "request_expired"])
+@pytest.mark.parametrize("position", range(3))
+async def test_local_refusal_does_not_end_the_wait_for_unavailable_aggregators(
+    request_router, local_code, position
+):
+    codes = ["unavailable", "unavailable"]
+    codes.insert(position, local_code)
+
+    async def send_attempt(chosen, timeout_s):
+        return Refusal(codes.pop(), "", is_retryable=True) if codes else ("answer", "evidence")
+
+    assert await request_router.run_request(send_attempt) == ("answer", "evidence")
+
+
+async def test_refusal_by_every_aggregator_is_final(request_router):
+    aggregators = []
+
+    async def send_attempt(chosen, timeout_s):
+        aggregators.append(chosen.aggregator)
+        return Refusal("quorum_not_met", "", is_retryable=True)
+
+    with pytest.raises(RefusalError) as error:
+        await request_router.run_request(send_attempt)
+    assert error.value.code == "quorum_not_met"
+    assert sorted(aggregators) == ["one", "paused", "two"]

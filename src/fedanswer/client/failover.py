@@ -23,6 +23,8 @@ MAX_LOST_RESPONSES = 4
 OVERLOAD_BACKOFF_S = 0.05
 # While other requests fail, a later `overloaded` is final: a second queue would only delay it.
 OVERLOAD_RETRY_S = 0.3
+# Pings show a recovery sooner. Polling with every waiting request would overload the aggregators.
+UNHEALTHY_RETRY_S = 1.5
 
 Result = tuple[SavedAnswer, bytes]  # With the evidence of the aggregator that signed it.
 Attempt = Callable[[Route, float], Awaitable[Result | Refusal]]
@@ -47,11 +49,12 @@ class Failover:
         self._table = table
         self._attempt = attempt
         self._called_at_s = self._started_at_s = self._attempted_at_s = time.monotonic()
-        self._retry_at_s = 0.0
+        self._retry_at_s = self._unhealthy_retry_at_s = 0.0
         self._running: dict[asyncio.Task[Any], Route] = {}
         self._tried: set[Route] = set()
         self._lost_count = 0
         self._refusal: Refusal | None = None
+        self._round_refusal_codes: set[str] = set()
         self._error: FedanswerError | None = None
         self._outcome: Result | Exception | None = None
         self._caller = _get_current_task()
@@ -123,7 +126,7 @@ class Failover:
             return None
         route = self._table.choose_route(self._tried, now_s)
         # Hedging to another unhealthy aggregator would only multiply the load and the charges.
-        if route and (route.is_healthy or not awaited):
+        if route and (route.is_healthy or (not awaited and now_s >= self._unhealthy_retry_at_s)):
             self._tried.add(route)
             return route
         if not awaited:
@@ -131,11 +134,16 @@ class Failover:
         return None
 
     def _finish_round(self, now_s: float) -> None:
-        """Every route has failed. Only an unavailable service is worth asking again."""
-        if self._table.is_overloaded(now_s) or (
-            self._refusal and self._refusal.code != "unavailable"
-        ):
+        """Every route has failed. Only an unavailable aggregator is worth asking again.
+
+        Another one's refusal may have a local cause, such as its start-up or its clock.
+        """
+        codes = self._round_refusal_codes
+        if self._table.is_overloaded(now_s) or (codes and "unavailable" not in codes):
             self._fail_request(now_s)
+        codes.clear()
+        if self._tried and self._refusal:
+            self._unhealthy_retry_at_s = now_s + UNHEALTHY_RETRY_S
         self._tried.clear()
         # Exponential backoff, so that waiting clients do not overload a service that recovers.
         elapsed_s = now_s - self._started_at_s
@@ -192,7 +200,11 @@ class Failover:
             self._lost_count += 1
             return
         self._tried.update(self._table.routes_by_aggregator[route.aggregator])
-        if self._refusal is None or refusal.code == "quorum_not_met" or not refusal.is_retryable:
+        self._round_refusal_codes.add(refusal.code)
+        # Without a quorum, retries fill the other aggregators' queues, so overload is a symptom.
+        is_symptom = refusal.code == OVERLOADED.code and not route.is_healthy
+        is_cause = not (refusal.is_retryable or (is_symptom and self._is_below_quorum()))
+        if self._refusal is None or refusal.code == "quorum_not_met" or is_cause:
             self._refusal = refusal
         if refusal.code == OVERLOADED.code and not refusal.silos:
             self._record_overload(route, 0)  # It may concern only this asker.
