@@ -108,7 +108,9 @@ def test_keyword_search_quotes_ten_partial_matches_and_says_so():
 def test_partial_matches_are_counted_and_listed_apart_from_full_ones():
     words = ["w00101", "w00202", "w00303", "w00404"]
     silos = [[ROUTINE_NOTE], [words[0]], [" ".join(words), words[1]], [words[2]]]
-    summary, full_list, partial_list, _ = ask_question(silos, " ".join(words)).text.split("\n\n")
+    answer = ask_question(silos, " ".join(words))
+    assert [match.is_partial for match in answer.matches] == [False, True, True]
+    summary, full_list, partial_list, _ = answer.text.split("\n\n")
     assert summary.startswith("1 other member has matching records. 2 other members have only")
     assert full_list == "Other members, best match first: bank-2 [1][2]."
     assert partial_list == "Partial matches, closest first: bank-1 [3], bank-3 [4]."

@@ -137,6 +137,15 @@ def test_exhausted_silo_can_be_excluded(page, sign_in, cluster):
     expect(page.locator(".coverage li")).to_contain_text(["bank-b: Excluded", "bank-c: Matched"])
 
 
+def test_partial_match_is_not_shown_as_a_match(page, sign_in):
+    sign_in("e9")
+    ask_question(page, "When did the quokkacanary memo come twice?")
+    expect_heading(page, "Only partial matches")
+    expect(page.get_by_role("article").first).to_contain_text("Partial match")
+    expect(page.get_by_title("bank-b: Partial match")).to_be_visible()
+    check_accessibility(page)
+
+
 def test_local_sign_in_and_paged_history(page, cluster):
     page.goto(cluster.get_console_url())
     page.get_by_label("Investigator name").fill("José")

@@ -29,7 +29,7 @@ def print_answer(answer: Answer) -> None:
     audit = answer.audit
     sections = {
         "Contacts and references": [
-            f"{match.silo} ({match.contact}): "
+            f"{match.silo} ({match.contact}){', partial match' * match.is_partial}: "
             + ", ".join(f"[{n}] {answer.citations[n - 1].reference}" for n in match.citations)
             for match in answer.matches
         ],

@@ -43,12 +43,16 @@ class Citation(msgspec.Struct, frozen=True, gc=False):
 
 
 class Match(msgspec.Struct, frozen=True, gc=False):
-    """A member with matching records, and the question's identifiers that it holds."""
+    """A member with matching records, and the question's identifiers that it holds.
+
+    If `is_partial`, its records are only the closest to a search, and may be unrelated.
+    """
 
     silo: str
     citations: list[int]
     contact: str
     identifiers: list[str]
+    is_partial: bool = False
 
 
 class Audit(msgspec.Struct, frozen=True):

@@ -37,6 +37,7 @@ class Findings(msgspec.Struct, frozen=True, array_like=True, gc=False):
     A list segment holds citation numbers, and expands to `bank-a [1][3], bank-b [2]`.
     Citation n is entry n - 1 of `citation_silos` and of the fixed-width `references`.
     `excerpts` maps citation numbers to quoted text. Holders are little-endian bitmaps of silos.
+    Cited silos outside `full_match_silos` match only partially, unless it is None.
     """
 
     version: int
@@ -46,6 +47,7 @@ class Findings(msgspec.Struct, frozen=True, array_like=True, gc=False):
     excerpts: dict[int, str]
     identifier_labels: list[str]
     identifier_holders: list[bytes]
+    full_match_silos: list[int] | None = None
 
     def __repr__(self) -> str:
         return "Findings(...)"
@@ -59,20 +61,22 @@ def get_label_budget(term_capacity: int) -> int:
 def get_findings_size_limit(silo_names: Sequence[str], top_k: int, term_capacity: int) -> int:
     """Return an upper bound on the msgpack size of `Findings`, from public values only.
 
-    Naming a silo as missing takes fewer bytes than one citation of it.
+    Naming a silo as missing takes fewer bytes than one citation of it. A question that has
+    `full_match_silos` has no identifiers.
     """
     silo_count = len(silo_names)
     citation_count = silo_count * top_k
     label_count = min(term_capacity, MAX_LABELS)
     index_bytes = len(msgspec.msgpack.encode(silo_count - 1))
     number_bytes = len(msgspec.msgpack.encode(citation_count))
+    identifier_bytes = label_count * (silo_count // 8 + _IDENTIFIER_LINE_BYTES)
+    identifier_bytes += get_label_budget(term_capacity)
     return (
         MAX_PROSE_BYTES
         + min(citation_count, MAX_EXCERPTS) * (MAX_EXCERPT_BYTES + _EXCERPT_LINE_BYTES)
         # The text lists a citation once with its member, and at most once with an excerpt.
         + citation_count * (REFERENCE_BYTES + index_bytes + 2 * number_bytes)
-        + label_count * (silo_count // 8 + _IDENTIFIER_LINE_BYTES)
-        + get_label_budget(term_capacity)
+        + max(identifier_bytes, silo_count * index_bytes)
     )
 
 
@@ -92,11 +96,13 @@ def expand_findings(
         map(Citation, numbers, cited_names, references, map(findings.excerpts.get, numbers))
     )
     matches: dict[int, Match] = {}
+    full_silos = findings.full_match_silos
     for number, silo in enumerate(findings.citation_silos, 1):
         if silo in matches:
             matches[silo].citations.append(number)
         else:
-            matches[silo] = Match(silo_names[silo], [number], contacts[silo], [])
+            is_partial = full_silos is not None and silo not in full_silos
+            matches[silo] = Match(silo_names[silo], [number], contacts[silo], [], is_partial)
     substitutions = [
         *silo_names,
         *map(_escape_excerpt, findings.excerpts.values()),

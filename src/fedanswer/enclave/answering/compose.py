@@ -40,6 +40,7 @@ def compose_findings(
     for group in score_batch(questions, plans, replies, is_contributed):
         for query, citations in zip(group.queries, list_citations(replies, group), strict=True):
             quotations, excerpts = select_quotations(texts[:, query], citations)
+            full_silos = group.full_match_silos.get(query)
             evidence = Evidence(
                 silo_names=silo_names,
                 asker_silo=asker_indexes[query],
@@ -47,7 +48,7 @@ def compose_findings(
                 missed_silos=missed_silos[query],
                 excluded_silos=excluded_silos[query],
                 citation_silos=citations.silos,
-                full_match_silos=group.full_match_silos.get(query),
+                full_match_silos=full_silos,
                 quotations=quotations,
                 identifier_labels=_truncate_labels(questions[query]),
                 identifier_holders=group.identifier_holders.get(query, []),
@@ -60,6 +61,7 @@ def compose_findings(
                 excerpts=excerpts,
                 identifier_labels=evidence.identifier_labels,
                 identifier_holders=evidence.identifier_holders,
+                full_match_silos=None if full_silos is None else sorted(full_silos),
             )
     return [findings[query] for query in range(shape.query_count)]
 

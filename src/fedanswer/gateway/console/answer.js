@@ -14,12 +14,14 @@ import {
 } from "./dom.js";
 
 const EMAIL_ADDRESS = /^[\w.+-]+@[\w.-]+$/;
+const PARTIAL_MATCH_LABEL = "Partial match: it lacks some of the words and may be unrelated.";
 // These would let an excerpt display the digits of an account number in another order.
 const BIDIRECTIONAL_CONTROLS = /[\u202a-\u202e\u2066-\u2069]/g;
 
 /** Returns the result in one line. It never says "no member" while a silo was not searched. */
 export function summarizeAnswer({ matches, contributed, audit }) {
-  const otherCount = matches.filter((match) => match.silo !== audit.member).length;
+  const fullMatches = matches.filter((match) => !match.is_partial);
+  const otherCount = fullMatches.filter((match) => match.silo !== audit.member).length;
   if (otherCount) {
     const verb = otherCount === 1 ? "has" : "have";
     return `${formatCount(otherCount, "other member")} ${verb} matching records`;
@@ -29,7 +31,8 @@ export function summarizeAnswer({ matches, contributed, audit }) {
     contributed.length < siloCount
       ? ` among the ${contributed.length} of ${siloCount} members searched`
       : "";
-  return (matches.length ? "Only your institution matches" : "No matching records") + scope;
+  if (fullMatches.length) return `Only your institution matches${scope}`;
+  return (matches.length ? "Only partial matches" : "No matching records") + scope;
 }
 
 async function downloadReceipt(answer) {
@@ -67,7 +70,8 @@ function renderCitation({ number, excerpt, reference }, highlights) {
   );
 }
 
-function renderMatch({ silo, contact, identifiers, citations }, answer, highlights = {}) {
+function renderMatch(match, answer, highlights = {}) {
+  const { silo, contact, identifiers, citations, is_partial } = match;
   const renderTag = (text) => createElement("bdi", { className: "tag" }, text);
   const ownLabel = createElement("span", { className: "muted small" }, " (your institution)");
   const items = citations.map((number) => renderCitation(answer.citations[number - 1], highlights));
@@ -82,6 +86,7 @@ function renderMatch({ silo, contact, identifiers, citations }, answer, highligh
         ? createElement("a", { className: "small", href: `mailto:${contact}` }, contact)
         : createElement("bdi", { className: "small" }, contact),
     ),
+    is_partial && createElement("p", { className: "muted small" }, PARTIAL_MATCH_LABEL),
     identifiers.length &&
       createElement("p", { className: "row muted small" }, "Holds", identifiers.map(renderTag)),
     createElement("ol", { className: "plain stack" }, items),

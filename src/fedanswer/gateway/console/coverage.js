@@ -5,6 +5,7 @@ import { createElement } from "./dom.js";
 const MAX_NAMED_SILOS = 16;
 const STATES = {
   matched: { label: "Matched", symbol: "✓" },
+  partial: { label: "Partial match", symbol: "~" },
   unmatched: { label: "No match", symbol: "–" },
   missed: { label: "Missed", symbol: "!" },
   excluded: { label: "Excluded", symbol: "×" },
@@ -29,7 +30,8 @@ const REASON_BY_OUTCOME = {
 };
 
 function getState(answer, silo) {
-  if (answer.matches.some((match) => match.silo === silo)) return "matched";
+  const match = answer.matches.find((item) => item.silo === silo);
+  if (match) return match.is_partial ? "partial" : "matched";
   if (answer.contributed.includes(silo)) return "unmatched";
   return answer.excluded.includes(silo) ? "excluded" : "missed";
 }
