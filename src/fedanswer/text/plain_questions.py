@@ -11,6 +11,7 @@ from fedanswer.text import filing, lexicon, vocabulary
 from fedanswer.text.companies import COMPANY_ENDINGS
 from fedanswer.text.mentions import NAME_CUES
 from fedanswer.text.question import has_request_phrase
+from fedanswer.text.request_frames import find_frame
 from fedanswer.text.vocabulary import WordClass, classify_word
 
 MAX_LENGTH = 200
@@ -33,6 +34,7 @@ _CUE_WORDS = NAME_CUES.union(
 
 class _Chunk(NamedTuple):
     kind: str
+    key: str = ""
     investigative_weight: int = 0
     # Its ranking key, if it has one, in an investigative question and in any other.
     investigative_key: str = ""
@@ -44,13 +46,17 @@ def read_plain_question(text: str) -> tuple[list[str], bool] | None:
     chunks = text.split(" ") if len(text) <= MAX_LENGTH else []
     if not 0 < len(chunks) <= MAX_WORDS or "bank " in text:  # "Which bank" means "which member".
         return None
-    kinds, weights, investigative_keys, general_keys = zip(
+    kinds, all_keys, weights, investigative_keys, general_keys = zip(
         *map(_classify_chunk, chunks), strict=True
     )
     if not _PLAIN_KINDS.fullmatch("".join(kinds)):
         return None
     is_investigative = sum(weights) >= 2 or (kinds[0] != _CODE and has_request_phrase(text))
-    keys = list(filter(None, investigative_keys if is_investigative else general_keys))
+    if is_investigative:
+        frame = find_frame(all_keys, lambda index: chunks[index - 1][len(all_keys[index - 1]) :])
+        keys = [key for index, key in enumerate(investigative_keys) if key and index not in frame]
+    else:
+        keys = list(filter(None, general_keys))
     return (keys, is_investigative) if keys else None
 
 
@@ -67,6 +73,7 @@ def _classify_chunk(chunk: str) -> _Chunk:
         return _Chunk(_OTHER)
     return _Chunk(
         _WORD if key == match[1] else _TITLE,
+        key,
         word.investigative_weight,
         key if word.word_class >= WordClass.LABEL else "",
         key if word.word_class >= WordClass.BOILERPLATE else "",

@@ -40,6 +40,7 @@ from fedanswer.text.question import (
     parse_question,
     split_sentences,
 )
+from fedanswer.text.request_frames import find_frame
 from fedanswer.text.synonyms import hash_ranking_key
 from fedanswer.text.terms import hash_phrase
 from fedanswer.text.vocabulary import WordClass, classify_word
@@ -284,6 +285,7 @@ def _list_ranking_keys(question: Question, mentions: Sequence[Mention]) -> list[
     if mentions:
         minimums = [WordClass.COMMON]
     elif question.is_investigative:
+        used = find_frame(question.keys, question.get_separator)
         minimums = [WordClass.LABEL, WordClass.BOILERPLATE]
     else:
         minimums = [WordClass.BOILERPLATE, WordClass.FUNCTION]

@@ -34,9 +34,9 @@ _REQUEST_PHRASE = re.compile(
     r"\b(?=['abceflrstw])"  # The lookahead only saves time.
     r"(?:any(?:thing)? similar|(?:any|which)(?: other)? member|(?:come|came|run|ran) across"
     r"|(?:am|are|'m|'re) (?:investigating|reviewing|seeing)|looking for|wh(?:o|ere) else"
-    r"|(?:come|shown|turned) up\?|any (?:reports|history|intel|info|of you)"
+    r"|(?:come|shown|turned) up\?|any (?:evidence|reports|history|intel|info|of you)"
     r"|(?:first|ever|been|who) reported|(?:background|thoughts) on|the (?:deal|story) with"
-    r"|tell me (?:more )?about|legit\?)",
+    r"|tell me (?:more )?about|legit\?|show me|case notes|call transcripts)",
     re.IGNORECASE,
 )
 _SENTENCE_END = re.compile(r"[.!?]\S{0,2}\s|\n")
