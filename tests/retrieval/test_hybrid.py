@@ -32,3 +32,14 @@ def test_added_model_finds_synonyms_within_filters_and_retractions(tmp_path, mon
             reply = search_plans(collection, [create_plan("falcon"), create_plan("wire")])
             assert reply["similarities"].tolist() == [[255, 0, 0], [255, 0, 0]]
             collection.compact()
+
+
+def test_similar_passage_below_the_lexical_top_three_is_released(tmp_path, monkeypatch):
+    monkeypatch.setattr(building, "_load_model_once", lambda name: BirdModel())
+    texts = {f"wire-{index}": "Wire, wire, wire." for index in range(3)}
+    texts |= {f"heron-{index}": "A heron." for index in range(5)}
+    texts |= {"both": "A heron sent one wire to a bank."}
+    with open_collection(tmp_path, "numba", embedding_model="birds") as collection:
+        collection.add_documents([Document(*row) for row in texts.items()])
+        first, second, third = find_ids(collection, "falcon wire", top_k=3)
+    assert (first[:4], second, third[:5]) == ("wire", "both", "heron")

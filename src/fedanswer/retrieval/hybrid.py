@@ -11,33 +11,37 @@ from fedanswer.retrieval.kernels.layout import ABSENT, INDEX_MASK, Array
 from fedanswer.retrieval.kernels.nearest import search_nearest
 from fedanswer.retrieval.kernels.query import claim_query
 
-# In 255ths of a cosine. `journal/hybrid-retrieval.md` compares other margins.
-SIMILARITY_MARGIN = 25
+# `journal/hybrid-retrieval.md` compares other values.
+CANDIDATE_COUNT = 12
+RANK_PENALTY = 5  # In 255ths of a cosine, for each position in the lexical ranking.
+SEMANTIC_RANK = 7  # A semantic hit counts as this position at worst.
 
 
 def fuse_rankings(
-    lexical: list[int], semantic: list[int], similarities: dict[int, int], top_k: int
+    lexical: list[int], semantic: list[int], similarities: dict[int, int]
 ) -> list[int]:
     """Return passages in order of preference. The first `top_k` distinct documents are released.
 
-    A semantic hit replaces one of the last third of the lexical hits if it is clearly more similar.
+    The best lexical hit stays first, because the match decision is lexical.
     """
-    kept_count = top_k - top_k // 3
-    contenders = sorted(
-        [*lexical[kept_count:], *semantic],
-        key=lambda location: -similarities[location] - SIMILARITY_MARGIN * (location in lexical),
-    )
-    return [*lexical[:kept_count], *contenders]
+    ranks = {location: rank for rank, location in enumerate(lexical)}
+    ranks |= {item: min(ranks.get(item, SEMANTIC_RANK), SEMANTIC_RANK) for item in semantic}
+    ranking = sorted(ranks, key=lambda item: RANK_PENALTY * ranks[item] - similarities[item])
+    return [*lexical[:1], *ranking]
 
 
-def create_semantic_stage(unsearched: Search, vectors: Array) -> Engine:
-    """Return the engine to run after the lexical one. It also fills the reply's `similarities`."""
+def create_semantic_stage(unsearched: Search, candidates: Search, vectors: Array) -> Engine:
+    """Return the engine to run after the lexical one. It also fills the reply's `similarities`.
+
+    `candidates` is a lexical search of the same plans for at least CANDIDATE_COUNT passages.
+    """
+    _, candidate_state, _ = candidates.get_parts()
     nearest, table = unsearched.copy(), unsearched.snapshot.table
     plans, nearest_state, nearest_reply = nearest.get_parts()
 
     def add_nearest(search: Search) -> None:
         _, state, reply = search.get_parts()
-        outcomes, top_k = reply["outcomes"], state["passages"].shape[1]
+        outcomes = reply["outcomes"]
         while (query := claim_query(nearest.batch)) != ABSENT:
             start, stop = plans["term_offsets"][query : query + 2]
             has_identifiers = (plans["term_identifiers"][start:stop] != NO_IDENTIFIER).any()
@@ -49,11 +53,14 @@ def create_semantic_stage(unsearched: Search, vectors: Array) -> Engine:
                 continue
             rows = state["passages"][query], nearest_state["passages"][query]
             lexical, semantic = (row[row != ABSENT].tolist() for row in rows)
+            if not has_identifiers:
+                row = candidate_state["passages"][query]
+                lexical = list(dict.fromkeys([*lexical, *row[row != ABSENT].tolist()]))
             cosines = {
                 item: _compute_similarity(search, item, vectors[query])
                 for item in lexical + semantic
             }
-            ranking = fuse_rankings(lexical, semantic, cosines, top_k)
+            ranking = lexical if has_identifiers else fuse_rankings(lexical, semantic, cosines)
             selected = search.select_passages(query, ranking)
             reply["similarities"][query, : len(selected)] = [cosines[item] for item in selected]
 

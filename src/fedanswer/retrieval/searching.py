@@ -12,7 +12,7 @@ from fedanswer.protocol.search import BatchShape, Records
 from fedanswer.retrieval.arrays import get_workspace
 from fedanswer.retrieval.embeddings import EmbeddingModel
 from fedanswer.retrieval.engine import Engine, Search
-from fedanswer.retrieval.hybrid import create_semantic_stage
+from fedanswer.retrieval.hybrid import CANDIDATE_COUNT, create_semantic_stage
 from fedanswer.retrieval.kernels.batch import LIMITS, get_layout
 from fedanswer.retrieval.kernels.layout import ABSENT, INDEX_MASK, MAX_TOP_K, Array
 from fedanswer.retrieval.kernels.query import prepare_batch
@@ -53,27 +53,22 @@ class Searcher:
         """Return the reply to the active `plans`."""
         if not 1 <= shape.top_k <= MAX_TOP_K:
             raise ProtocolError("malformed_plan", f"top_k={shape.top_k} is not 1 to {MAX_TOP_K}.")
-        _, header, ranges, reply_dtype = layout = get_layout(shape)
-        deadline_us = int(min(deadline, _MAX_DEADLINE) * 1e6)
-        limits = LIMITS.pack(deadline_us, MAX_RANKING_WORK, MAX_PHRASE_WORK)
-        content = bytearray(ranges["reply"].stop)
-        request = b"".join((limits, header, cast(bytes, plans), cast(bytes, is_active)))
-        memoryview(content)[: ranges["is_active"].stop] = request  # Raises if the sizes differ.
-        search = Search(snapshot, layout, content, deadline)
-        if (malformed := prepare_batch(search.batch, snapshot.table)) != ABSENT:
-            message = f"Plan {malformed} has invalid term_offsets or term_identifiers."
-            raise ProtocolError("malformed_plan", message)
-
+        search, content = _prepare_search(snapshot, shape, plans, is_active, deadline)
+        _, _, ranges, reply_dtype = search.layout
         engine, semantic_stage = self._engine, None
         if helper_count := shape.query_count * snapshot.passage_count // PASSAGES_PER_THREAD:
             engine = partial(self._run_on_threads, engine, min(helper_count, shape.query_count - 1))
         if self._model and keywords:
-            semantic_stage = create_semantic_stage(search, self._model.embed_texts(keywords))
+            wide_shape = shape._replace(top_k=max(shape.top_k, CANDIDATE_COUNT))
+            candidates, _ = _prepare_search(snapshot, wide_shape, plans, is_active, deadline)
+            vectors = self._model.embed_texts(keywords)
+            semantic_stage = create_semantic_stage(search, candidates, vectors)
         if any(content[ranges["is_identifier_optional"]]):
             search_with_patterns(engine, search)
         else:
             engine(search)
         if semantic_stage:
+            engine(candidates)
             self._run_on_threads(semantic_stage, shape.query_count - 1, search)
 
         if not fill_passages(search.batch, snapshot.table, self._kinds_by_type, get_workspace()):
@@ -91,6 +86,27 @@ class Searcher:
         engine(search)
         for task in [task for task in tasks if not task.cancel()]:
             task.result()
+
+
+def _prepare_search(
+    snapshot: Snapshot,
+    shape: BatchShape,
+    plans: Records | bytes,
+    is_active: Array | bytearray,
+    deadline: float,
+) -> tuple[Search, bytearray]:
+    """Return a validated search with its statistics filled, and its buffer."""
+    _, header, ranges, _ = layout = get_layout(shape)
+    deadline_us = int(min(deadline, _MAX_DEADLINE) * 1e6)
+    limits = LIMITS.pack(deadline_us, MAX_RANKING_WORK, MAX_PHRASE_WORK)
+    content = bytearray(ranges["reply"].stop)
+    request = b"".join((limits, header, cast(bytes, plans), cast(bytes, is_active)))
+    memoryview(content)[: ranges["is_active"].stop] = request  # Raises if the sizes differ.
+    search = Search(snapshot, layout, content, deadline)
+    if (malformed := prepare_batch(search.batch, snapshot.table)) != ABSENT:
+        message = f"Plan {malformed} has invalid term_offsets or term_identifiers."
+        raise ProtocolError("malformed_plan", message)
+    return search, content
 
 
 def _copy_long_records(search: Search) -> None:
