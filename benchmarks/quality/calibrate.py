@@ -18,7 +18,7 @@ from benchmarks.quality.cases import Case, Dataset
 from benchmarks.quality.catalog import STYLED
 from benchmarks.quality.generated import build_workload_dataset
 from benchmarks.quality.in_process import TOP_K, SearchedBatch, search_silos
-from benchmarks.quality.scale import add_background
+from benchmarks.quality.scale import search_large_silos
 from fedanswer.enclave.answering import matching
 from fedanswer.enclave.answering.features import Passages, read_passages
 from fedanswer.enclave.answering.importance import get_term_importances
@@ -31,6 +31,7 @@ DATASET_WEIGHTS = {
     "styles-complaints": 1.5,
     "decoys": 1.5,
     "retellings": 1,
+    "off-topic": 1,
     "robocalls": 1,
     "topics": 0.7,
     "workload": 1,
@@ -38,25 +39,25 @@ DATASET_WEIGHTS = {
     "reworded": 0.8,
     "variants": 0.8,
     "small": 0.8,
-    "scale": 1,
+    "scale": 2,
 }
 CASE_WEIGHTS = {
     "pattern": 1,
     "narrative": 1,
     "scattered_narrative": 0.5,
+    "buried_narrative": 0.5,
     "short_pattern": 0.5,
     "loose_pattern": 0.15,
     "near_miss": 0.3,
     "unanswerable": 3,
     "unplanted_scheme": 3,
 }
-# No fit gives these narratives 80% precision, and at full weight they only cost others' recall.
-DISCOUNTS = {(name, "narrative"): 0.7 for name in ("composites", "reworded", "variants")}
-MISS_COSTS = defaultdict(lambda: 0.6, workload=300, scale=20)  # One miss fails a load test.
+MISS_COSTS = defaultdict(lambda: 0.6, workload=300, scale=300)  # One miss fails a load test.
 FALSE_MATCH_COST = 0.4
 # A shortfall from these costs 1 more. They leave a margin above the targets.
 RECALL_GOAL, PRECISION_GOAL = 0.92, 0.83
 WEIGHT_DECAY = 0.002
+STEP_SIZES = np.geomspace(0.03, 0.002, 16)  # Longer rounds overshoot their stale feedback features.
 
 
 class Example(NamedTuple):
@@ -91,7 +92,6 @@ def generate_datasets(data_directory: Path) -> Iterator[tuple[str, Dataset]]:
 
     builders = catalog.list_datasets(data_directory, "tuning", 120, 300)
     yield from ((name, builders[name]()) for name in DATASET_WEIGHTS if name in builders)
-    yield "scale", builders["workload"]()
     for size in (120, 2000), (120, 200), (3, 50), (6, 300):
         yield "workload", build_workload_dataset("tuning", *size, question_count=400)
     for seed, size in enumerate([(12, 300), (120, 30), (120, 1000)], 1):
@@ -134,6 +134,7 @@ def add_examples(
                 plans["term_offsets"][[query]],
                 get_term_importances([question], kind),
                 np.ones((len(replies), 1), bool),
+                kind,
             )
             is_expected = np.isin(np.arange(len(replies)), list(case.expected_silos))
             example = Example(
@@ -147,8 +148,9 @@ def load_examples(data_directory: Path) -> Examples:
     names, datasets = zip(*generate_datasets(data_directory), strict=True)
     with get_context("fork").Pool(len(os.sched_getaffinity(0))) as pool:
         results = pool.map(search_dataset, datasets, chunksize=1)
-    add_background(results[names.index("scale")], 3_000_000)
     examples: Examples = {}
+    large = build_workload_dataset("tuning", 120, 300, question_count=300)
+    add_examples(examples, "scale", large.cases, search_large_silos(large, 5_700_000).batches)
     for name, dataset, batches in zip(names, datasets, results, strict=True):
         add_examples(examples, name, dataset.cases, batches)
     return examples
@@ -158,7 +160,7 @@ def select_rows(examples: list[Example], models: Models) -> Rows:
     """Return the passage of each silo that `models` rate highest."""
     parts = []
     for index, (kind, passages, features, is_expected) in enumerate(examples):
-        features = matching.add_specificity(passages, features, models[kind])
+        features = matching.add_specificity(passages, features, kind, models[kind])
         evidence = matching.combine_features(passages, features, models[kind])[0]
         best = evidence.reshape(-1, TOP_K).argmax(axis=1) + np.arange(0, len(evidence), TOP_K)
         columns = np.hstack([features[0].T[best] * (other is kind) for other in models])
@@ -175,7 +177,7 @@ def compute_loss(
     key: Key, example_count: int, rows: Rows, probabilities: np.ndarray
 ) -> tuple[float, np.ndarray]:
     """Return the loss if `rows` match with `probabilities`, and its gradient in those."""
-    weight = DATASET_WEIGHTS[key[0]] * CASE_WEIGHTS[key[1]] * DISCOUNTS.get(key, 1)
+    weight = DATASET_WEIGHTS[key[0]] * CASE_WEIGHTS[key[1]]
     if not rows.is_expected.any():
         abstentions = np.exp(-np.bincount(rows.example_indexes, probabilities))
         weight /= example_count
@@ -201,7 +203,8 @@ def fit_models(examples: Examples, omitted_features: tuple[str, ...] = ()) -> Mo
     models = matching.COEFFICIENTS
     signs = np.tile(matching.COEFFICIENT_SIGNS, len(models))
     is_used = np.tile(~np.isin(matching.Features._fields, omitted_features), len(models))
-    for step_size in (0.05, 0.03, 0.01):
+    momentum, variance = 0, 1e-3
+    for step_size in STEP_SIZES:
         tables = {key: select_rows(examples[key], models) for key in examples}
         # The steps are taken in features that are standardized over the expected matches.
         matches = np.concatenate([rows.features[rows.is_expected] for rows in tables.values()])
@@ -214,8 +217,7 @@ def fit_models(examples: Examples, omitted_features: tuple[str, ...] = ()) -> Mo
         transform[signs == 0] -= (np.eye(len(models))[..., None] * means).reshape(len(models), -1)
         transform *= is_used / scales
         parameters = np.linalg.pinv(transform) @ np.ravel(list(models.values()))
-        momentum, variance = 0, 1e-3
-        for _ in range(200):
+        for _ in range(60):
             gradient = 2 * WEIGHT_DECAY * parameters * np.abs(signs)
             coefficients = (transform @ parameters).astype(np.float32)
             for key, rows in tables.items():
@@ -230,9 +232,9 @@ def fit_models(examples: Examples, omitted_features: tuple[str, ...] = ()) -> Mo
             )
             parameters -= step_size * momentum / np.sqrt(variance)
             parameters[parameters * signs < 0] = 0
-        rounded = (transform @ parameters).round(1).reshape(len(models), -1).tolist()
-        models = dict(zip(models, map(matching.Features._make, rounded), strict=True))
-    return models
+        values = (transform @ parameters).reshape(len(models), -1).tolist()
+        models = dict(zip(models, map(matching.Features._make, values), strict=True))
+    return {kind: model._make(np.round(model, 1).tolist()) for kind, model in models.items()}
 
 
 def report_models(examples: Examples, models: Models) -> None:

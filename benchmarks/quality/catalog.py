@@ -33,6 +33,7 @@ def list_datasets(
         "complaints": lambda: build_complaint_dataset(*source),
         "styles-complaints": lambda: build_complaint_dataset(*source, scheme_list=STYLED),
         "retellings": lambda: public.build_retelling_dataset(*source),
+        "off-topic": lambda: public.build_off_topic_dataset(*source),
         "robocalls": lambda: public.build_robocall_dataset(*source),
         "topics": lambda: public.build_topic_dataset(*source),
         "scifact-random": lambda: public.build_scifact_dataset(*source, is_topical=False),
@@ -44,11 +45,18 @@ def list_datasets(
 def build_complaint_dataset(
     data_directory: Path, split: Split, silo_count: int, seed: int = 0, scheme_list: str = "schemes"
 ) -> Dataset:
-    """Return schemes planted among real complaints and routine notes, and off-topic questions."""
+    """Return schemes planted among real complaints and routine notes, and off-topic questions.
+
+    STYLED schemes are planted inside complaints, so that a record's length does not reveal them.
+    """
     texts = public.load_complaints(data_directory)
-    builder = CorpusBuilder(split, silo_count, 2 * len(texts) // silo_count, texts, seed)
+    host_texts = texts if scheme_list == STYLED else ()
+    builder = CorpusBuilder(
+        split, silo_count, 2 * len(texts) // silo_count, texts, seed, host_texts
+    )
     cases = public.build_xquad_dataset(data_directory, split, silo_count).cases
     questions = [case.question for case in builder.random.sample(cases, 60)]
+    articles = public.load_paragraphs(data_directory, split)
     return planted.build_scheme_dataset(
-        builder, trivia_questions=questions, scheme_list=scheme_list
+        builder, trivia_questions=questions, scheme_list=scheme_list, articles=articles
     )

@@ -41,12 +41,13 @@ def search_silos(
     texts: Sequence[str],
     embedding_model: str | None = None,
     batch_size: int = 16,
+    top_k: int = TOP_K,
 ) -> SearchResults:
     """Index each of `silos` in turn, and search it for every question of `texts`."""
     batches, document_ids = [], {}
     for start in range(0, len(texts), batch_size):
         questions = [plan_question(text) for text in texts[start : start + batch_size]]
-        shape, plans = pack_plans([question.plan for question in questions], TOP_K)
+        shape, plans = pack_plans([question.plan for question in questions], top_k)
         replies = np.zeros(len(silos), get_reply_dtype(shape))
         batches.append(SearchedBatch(questions, shape, plans, replies))
     disclosures = dict.fromkeys(get_args(DocumentType), "excerpt")

@@ -12,6 +12,15 @@ from benchmarks.quality.cases import Case, CaseKind, Dataset, Observation
 from benchmarks.quality.reference import rank_centrally
 
 _MASKED_RUN = re.compile(r"(?:\\\*|•)+")
+_UNANSWERABLE_KINDS = (
+    "absent_identifier",
+    "absent_keywords",
+    "claim",
+    "near_miss",
+    "trivia",
+    "unanswerable",
+    "unplanted_scheme",
+)
 
 Results = Sequence[tuple[Case, Observation]]
 
@@ -32,7 +41,7 @@ def compute_metrics(
 
 def _measure_kind(dataset: Dataset, kind: CaseKind, results: Results) -> dict[str, float]:
     match kind:
-        case "absent_identifier" | "unanswerable" | "unplanted_scheme" | "near_miss" | "trivia":
+        case _ if kind in _UNANSWERABLE_KINDS:
             return {"any_match": fmean(bool(result.matching_silos) for _, result in results)}
         case "ranking":
             return _measure_ranking(dataset, results)

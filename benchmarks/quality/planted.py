@@ -31,7 +31,10 @@ _VARIANT_RECORDS = (
 
 
 class CorpusBuilder:
-    """Silos of background documents: `background_texts`, or else routine case notes."""
+    """Silos of background documents: `background_texts`, or else routine case notes.
+
+    A ring's statements are planted in `host_texts`, or else in routine case notes.
+    """
 
     def __init__(
         self,
@@ -40,7 +43,9 @@ class CorpusBuilder:
         documents_per_silo: int,
         background_texts: Sequence[str] = (),
         seed: int = 0,
+        host_texts: Sequence[str] = (),
     ) -> None:
+        self._host_texts = host_texts
         self.split = split
         self.random = Random(f"{split}/{silo_count}/{documents_per_silo}/{seed}")
         self.silos: list[list[Document]] = [[] for _ in range(silo_count)]
@@ -75,6 +80,11 @@ class CorpusBuilder:
         size = round(min(max_size, len(self.silos)) ** random.random())
         members = random.sample(range(len(self.silos)), size)
         for silo_index in members:
+            if self._host_texts:
+                sentences = re.split(r"(?<=[.!?])\s+", random.choice(self._host_texts))
+                sentences.insert(random.randrange(len(sentences)), random.choice(statements))
+                self._add_document(silo_index, " ".join(sentences))
+                continue
             # One document in 50 has about 5,000 words.
             sentence_count = 400 if random.random() < 0.02 else random.randint(1, 6)
             text = self.write_note([random.choice(statements)], sentence_count * self._is_padded)
@@ -146,8 +156,12 @@ def build_scheme_dataset(
     trivia_questions: Sequence[str] = (),
     has_decoys: bool = False,
     scheme_list: str = "schemes",
+    articles: Sequence[Sequence[str]] = (),
 ) -> Dataset:
-    """Return schemes that each member words differently. Those not planted are unanswerable."""
+    """Return schemes that each member words differently. Those not planted are unanswerable.
+
+    A `buried_narrative` is a scheme's narrative among the paragraphs of one of `articles`.
+    """
     random, schemes = builder.random, load_phrases(scheme_list, builder.split)
     cases = [
         Case("unanswerable", text) for text in load_phrases("unrelated_questions", builder.split)
@@ -170,6 +184,10 @@ def build_scheme_dataset(
         if members:
             text = builder.write_scattered_narrative(scheme["narrative"])
             cases.append(Case("scattered_narrative", text, members))
+        if members and articles:
+            first, *others = articles[index % len(articles)]
+            text = " ".join([first, scheme["narrative"], *others])
+            cases.append(Case("buried_narrative", text, members))
     return Dataset(builder.silos, cases)
 
 

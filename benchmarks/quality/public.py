@@ -51,10 +51,27 @@ def build_retelling_dataset(data_directory: Path, split: Split, silo_count: int)
             sentences[len(sentences) // 2 :],
         )
         cases.append(Case("narrative", story, builder.plant_ring(list(map(" ".join, parts)))))
-    for article in select_split(_load_articles(data_directory), split):
-        paragraphs = [paragraph["context"] for paragraph in article["paragraphs"]]
+    for paragraphs in load_paragraphs(data_directory, split):
         cases += [Case("unanswerable", text) for text in (*paragraphs[:3], " ".join(paragraphs))]
     return Dataset(builder.silos, cases)
+
+
+def build_off_topic_dataset(data_directory: Path, split: Split, silo_count: int) -> Dataset:
+    """Return real complaints, and SciFact and XQuAD questions that none of them answers."""
+    silos = build_topic_dataset(data_directory, split, silo_count).silos
+    science = build_scifact_dataset(data_directory, split, silo_count, is_topical=False)
+    trivia = build_xquad_dataset(data_directory, split, silo_count)
+    cases = [Case("trivia", case.question) for case in trivia.cases]
+    for case in science.cases:
+        keywords = sorted(re.findall(r"[a-z]+", case.question.lower()), key=len)[-4:]
+        cases += [Case("claim", case.question), Case("absent_keywords", " ".join(keywords))]
+    for texts in load_paragraphs(data_directory, split):
+        texts += [" ".join(texts[start:]) for start in range(len(texts) - 1)]
+        cases += [Case("unanswerable", text) for text in texts]
+    abstracts = [document for silo in science.silos for document in silo]
+    abstracts = select_split(sorted(abstracts, key=lambda document: document.id), split)
+    cases += [Case("unanswerable", document.text) for document in abstracts[:100]]
+    return Dataset(silos, cases)
 
 
 def build_robocall_dataset(data_directory: Path, split: Split, silo_count: int) -> Dataset:
@@ -139,6 +156,12 @@ def build_xquad_dataset(data_directory: Path, split: Split, silo_count: int) -> 
                 ]
     silo_indexes = [index % silo_count for index in range(len(documents))]
     return Dataset(group_documents(documents, silo_indexes, silo_count), cases)
+
+
+def load_paragraphs(data_directory: Path, split: Split) -> list[list[str]]:
+    """Return the paragraphs of each XQuAD article of `split`."""
+    articles = select_split(_load_articles(data_directory), split)
+    return [[paragraph["context"] for paragraph in article["paragraphs"]] for article in articles]
 
 
 def _load_articles(data_directory: Path) -> list[Any]:

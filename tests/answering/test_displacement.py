@@ -86,7 +86,8 @@ def test_chance_score_is_close_to_the_simulated_thirtieth_best_score(rates):
     frequencies = np.random.default_rng(0).poisson(rates, (300_000, len(rates)))
     weights = -np.log(np.float32([rates]))
     counts = np.float32([[len(frequencies)]])
-    statistics = TermStatistics(weights, (frequencies > 0).sum(axis=0)[None], None, counts, None)
+    passage_frequencies = (frequencies > 0).sum(axis=0)[None]
+    statistics = TermStatistics(weights, passage_frequencies, None, counts, None, None, None)
     threshold = compute_chance_scores(weights, statistics, 30).item()
     scores = np.sort(frequencies / (frequencies + BM25_K1) @ weights[0] / weights.sum())
     assert scores[-60] - 0.03 <= threshold <= scores[-15]

@@ -198,3 +198,27 @@ def test_one_silo_cannot_make_a_part_required():
 def test_one_word_does_not_match_a_long_description():
     silos = [["The holder is a student."], *[[CLOSE_RECORD]] * 20]
     assert "bank-0" not in ask_question(silos, QUESTION).silos
+
+
+def test_narrative_among_millions_of_passages_needs_more_than_a_few_very_rare_words():
+    words = [f"w{index:05d}" for index in range(100, 130)]
+    silos = [[" ".join(words[10:19])], [" ".join(words[10:19:2][:4])], *[[ROUTINE_NOTE]] * 118]
+    batch = search_texts(silos, f"We saw {' '.join(words)}")
+    batch.replies["passage_count"], batch.replies["total_length"] = 5_000_000, 50_000_000
+    batch.replies["passage_frequencies"][:, :30] = [20_000, 100_000, 500_000] * 10
+    batch.replies["passage_frequencies"][:, 10:19] = 2
+    assert compose_answers(batch)[0].silos == {"bank-0"}
+
+
+@pytest.mark.parametrize(
+    ("record", "expected_silos"),
+    [
+        ("Daily aspirin for older adults prevents stroke.", {"bank-0"}),
+        ("Adults take a risk.", set()),
+    ],
+)
+def test_claim_has_no_partial_match_on_its_common_words_alone(record, expected_silos):
+    words = ("aspirin", "lowers", "ischemic", "stroke", "diabetic")
+    silos = [[record, *[ROUTINE_NOTE] * 20], *[[word, *[ROUTINE_NOTE] * 20] for word in words]]
+    question = "Daily aspirin lowers the lifetime risk of ischemic stroke in older diabetic adults."
+    assert ask_question(silos, question).silos & {"bank-0"} == expected_silos

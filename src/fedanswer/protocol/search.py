@@ -26,7 +26,7 @@ REFERENCE_BYTES = findings.REFERENCE_BYTES
 NO_IDENTIFIER = 255
 # Silos rank by a power of the IDF: 1, plus 1 for each of these that the ranking terms outnumber.
 # The routine words of a long question would otherwise fill the top k.
-IDF_EXPONENT_STEPS = (4, 32)
+IDF_EXPONENT_STEPS = (4, 32, 64, 96)
 MIN_DAY = -(2**31)
 MAX_DAY = 2**31 - 1
 

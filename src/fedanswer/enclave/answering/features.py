@@ -5,6 +5,7 @@ from typing import NamedTuple
 import numpy as np
 from numpy.typing import NDArray
 
+from fedanswer.enclave.answering.questions import QuestionKind
 from fedanswer.enclave.answering.statistics import Floats, TermStatistics, combine_statistics
 from fedanswer.protocol.search import PASSAGE_SENTENCES, PassageKind, Records
 
@@ -14,6 +15,8 @@ COMPLETE_COVERAGE = 0.85  # A passage with this share of the question's IDF alwa
 # The importances of a match's terms exceed one of these, so one word cannot match a long question.
 MIN_TERM_COUNT = 1.2
 MIN_TERM_SHARE = 0.26
+# Among millions of passages, two words that related schemes share would outweigh all missing ones.
+MIN_NARRATIVE_TERM_RATE = 5e-5
 SENTENCE_BITS = 1 << np.arange(PASSAGE_SENTENCES, dtype=np.uint8)[:, None]
 
 _IS_REAL_KIND = np.isin(np.arange(256), [PassageKind.EXCERPT, PassageKind.MATCH_ONLY])
@@ -44,10 +47,12 @@ def read_passages(
     first_columns: Indexes,
     importances: Floats,
     is_contributed: NDArray[np.bool_],
+    kind: QuestionKind,
 ) -> Passages:
     """Return the passages of `queries`, given `is_contributed[silo, index in queries]`."""
     columns = first_columns[:, None] + np.arange(importances.shape[1])
-    statistics = combine_statistics(replies, columns, is_contributed)
+    min_rate = MIN_NARRATIVE_TERM_RATE if kind is QuestionKind.NARRATIVE else 0
+    statistics = combine_statistics(replies, columns, is_contributed, min_rate)
     weights = statistics.weights * importances
     is_real = _IS_REAL_KIND.take(gather_passages(replies["kinds"], queries))
     top_k = replies["kinds"].shape[2]
@@ -74,11 +79,11 @@ def read_passages(
     )
 
 
-def compute_bm25(passages: Passages) -> Floats:
-    """Return the BM25 score of each [query, passage], as a share of the highest possible score."""
+def compute_bm25(passages: Passages, weights: Floats) -> Floats:
+    """Return each [query, passage]'s BM25 score under term `weights`, as a share of the maximum."""
     impacts = passages.term_frequencies.astype(np.float32)
     impacts /= impacts + (BM25_K1 * (1 - BM25_B + BM25_B * passages.relative_lengths))[:, None]
-    return sum_terms(compute_shares(passages.term_weights), impacts)
+    return sum_terms(compute_shares(weights), impacts)
 
 
 def compute_shares(weights: Floats) -> Floats:

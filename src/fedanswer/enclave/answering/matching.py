@@ -1,7 +1,7 @@
 """The match decision: a logistic model of one passage, which other silos' passages can only raise.
 
-Given the term statistics, other passages enter in two counts. Each count grows with the passages
-released, and the evidence grows with each count. So no reply can remove another member's match, as
+Given the term statistics, other passages enter only as counts. Each count grows with the passages
+released, and the evidence grows with each count. So no passage can remove another's match, as
 long as the coefficients have the signs in COEFFICIENT_SIGNS. See `journal/monotone-matching.md`.
 """
 
@@ -34,17 +34,18 @@ class Features(NamedTuple, Generic[Value]):
     missing_share: Value  # The weight that it lacks, of terms that also occur without its own.
     missing_term: Value  # High if one of those is as heavy as any term that it holds.
     missing_phrase: Value  # High if it repeats the question's phrases, yet lacks one entirely.
+    cohesion: Value  # Of a narrative's terms: high if its heaviest seldom occur apart.
     specificity: Value  # High if most occurrences of two of its terms are in confident matches.
 
 
-COEFFICIENT_SIGNS = Features(0, -1, 1, 1, 1, 1, 1, 1, -1, -1, -1, 1)
+COEFFICIENT_SIGNS = Features(0, -1, 1, 1, 1, 1, 1, 1, -1, -1, -1, 1, 1)
 # `python -m benchmarks.quality.calibrate` fits them.
 COEFFICIENTS = {
     QuestionKind.DESCRIPTION: Features(
-        -15.2, -4.7, 4.6, 8.2, 4.4, 0.4, 0.4, 11.4, -9.2, -7.3, -63.4, 23.0
+        -15.2, -4.7, 4.6, 8.2, 4.4, 0.4, 0.4, 11.4, -9.2, -7.3, -63.4, 0.0, 23.0
     ),
     QuestionKind.NARRATIVE: Features(
-        -25.4, -8.4, 0.0, 8.2, 9.9, 12.7, 6.8, 8.0, -4.1, -1.3, -52.3, 18.8
+        -37.0, -5.0, 0.0, 13.3, 9.9, 18.0, 4.6, 8.6, -0.4, -1.5, -56.3, 4.9, 25.6
     ),
 }
 WINDOW_TERMS = 14  # About one sentence.
@@ -54,15 +55,15 @@ MAX_SURPRISAL = 1.5
 # A missing term has half its weight if this many passages hold it without the heaviest held term.
 HALF_WEIGHT_PASSAGE_COUNT = 3
 # A passage this far below the threshold, before feedback, counts as half of a confident match.
-CONFIDENCE_MARGIN = 3
+CONFIDENCE_MARGINS = {QuestionKind.DESCRIPTION: 3, QuestionKind.NARRATIVE: 6}
 # The only member of a ring gets no feedback, so a sentence far beyond chance gets some regardless.
-DENSE_SUMMARY_WEIGHT = 1.25
+DENSE_SUMMARY_WEIGHT = 1.15
 DENSE_SPECIFICITY = 0.2
 
 
 def compute_evidence(passages: Passages, kind: QuestionKind) -> Floats:
     """Return the log-odds that each [query, passage] matches. It matches at zero or more."""
-    features = add_specificity(passages, compute_features(passages, kind), COEFFICIENTS[kind])
+    features = add_specificity(passages, compute_features(passages, kind), kind, COEFFICIENTS[kind])
     return combine_features(passages, features, COEFFICIENTS[kind])
 
 
@@ -74,20 +75,22 @@ def combine_features(passages: Passages, features: Floats, coefficients: Feature
     return evidence
 
 
-def add_specificity(passages: Passages, features: Floats, coefficients: Features[float]) -> Floats:
+def add_specificity(
+    passages: Passages, features: Floats, kind: QuestionKind, coefficients: Features[float]
+) -> Floats:
     """Fill the specificity of `features`, which is pseudo-relevance feedback, and return them.
 
     No passage counts for more than the second-best silo's, so one silo's claims give no feedback.
     """
     features[:, -1] = 0
     evidence = combine_features(passages, features, coefficients)
-    confidences = (1 + np.tanh((evidence + CONFIDENCE_MARGIN) / 2)) / 2
+    confidences = (1 + np.tanh((evidence + CONFIDENCE_MARGINS[kind]) / 2)) / 2
     slots = [confidences[:, slot :: passages.top_k] for slot in range(passages.top_k)]
     confidences = np.minimum(confidences, get_second_largest(reduce(np.maximum, slots).T)[:, None])
     counts = (passages.is_held @ confidences[..., None])[..., 0]
     precisions = np.minimum(counts / (passages.statistics.passage_frequencies + 1), 1)
     specificities = np.sqrt(precisions) * passages.importances
-    _, (first, second) = _find_heaviest_terms(specificities, passages.is_held, 2)
+    _, (first, second) = _find_heaviest_terms(specificities, passages.is_held, 2, 0)
     is_dense = Features(*features.swapaxes(0, 1)).summary_weight >= DENSE_SUMMARY_WEIGHT
     features[:, -1] = np.maximum((first + second) / 2, DENSE_SPECIFICITY * is_dense)
     return features
@@ -108,11 +111,14 @@ def compute_features(passages: Passages, kind: QuestionKind) -> Floats:
     weights_by_window = squared_windows @ presence
     window_weight = weights_by_window.max(axis=1)
     held_weights = passages.is_held * weights[..., None]
-    heaviest_terms, (first_weight, _, third_weight) = _find_heaviest_terms(
-        weights, passages.is_held, 3
+    heaviest_terms, heaviest_weights = _find_heaviest_terms(
+        weights, passages.is_held, 3, 3 if kind is QuestionKind.NARRATIVE else 1
     )
-    missing_weights = _weigh_missing_terms(passages, heaviest_terms)
-    weights_by_sentence = passages.weights_by_sentence
+    first_weight, _, third_weight = heaviest_weights
+    joint_counts = passages.is_held @ passages.is_held.transpose(0, 2, 1)
+    missing_weights = _weigh_missing_terms(passages, joint_counts, heaviest_terms[0])
+    cohesion = zeros = np.zeros_like(window_weight)
+    sentence_weight = summary_weight = np.log1p(passages.weights_by_sentence.max(axis=1))
     if kind is QuestionKind.NARRATIVE:
         nearby_weights = (_get_neighborhoods(term_count) * weights[:, None]) @ held_weights
         missing_weights *= nearby_weights / (nearby_weights.max(axis=1, keepdims=True) + 1e-9)
@@ -120,6 +126,8 @@ def compute_features(passages: Passages, kind: QuestionKind) -> Floats:
         presence *= is_in_window
         held_weights *= is_in_window
         weights_by_sentence = weigh_sentences(weights, passages.term_sentences * is_in_window)
+        sentence_weight = np.log1p(weights_by_sentence.max(axis=1))
+        cohesion = _measure_cohesion(passages, joint_counts, heaviest_terms, heaviest_weights)
     missing_weight = (missing_weights**2).sum(axis=1)
     missing_ratio = missing_weights.max(axis=1) / (first_weight + 1e-9)
     max_window_weight = squared_windows.sum(axis=2).max(axis=1, keepdims=True) + 1e-9
@@ -130,22 +138,26 @@ def compute_features(passages: Passages, kind: QuestionKind) -> Floats:
         surprisal=np.minimum(sum_terms(weights, presence), MAX_SURPRISAL),
         third_weight=third_weight,
         window_coverage=window_weight / max_window_weight,
-        sentence_weight=np.log1p(weights_by_sentence.max(axis=1)),
-        summary_weight=np.log1p(passages.weights_by_sentence.max(axis=1)),
+        sentence_weight=sentence_weight,
+        summary_weight=summary_weight,
         sentence_coverage=weigh_sentences(importances, passages.term_sentences).max(axis=1)
         / max_window_terms,
         missing_share=missing_weight / (missing_weight + window_weight + 1e-9),
         missing_term=np.square(np.square(np.minimum(missing_ratio, 0.9))),
         missing_phrase=_weigh_missing_phrases(passages, held_weights, missing_weights),
-        specificity=np.zeros_like(window_weight),
+        cohesion=cohesion,
+        specificity=zeros,
     )
     return np.stack(features, axis=1)
 
 
 def _find_heaviest_terms(
-    weights: Floats, is_held: Floats, count: int
-) -> tuple[Indexes, list[Floats]]:
-    """Return each [query, passage]'s heaviest term, and its `count` largest `weights`."""
+    weights: Floats, is_held: Floats, count: int, index_count: int
+) -> tuple[Indexes, Floats]:
+    """Return the `index_count` heaviest terms and the `count` largest `weights` of each passage.
+
+    Both are [rank, query, passage]. Beyond the passage's terms, the weight is zero.
+    """
     query_count, term_count = weights.shape
     order = weights.argsort(axis=1, kind="stable")
     # Repeated maxima of distinct ranks cost less than a sort. A missing term has rank 0.
@@ -155,20 +167,35 @@ def _find_heaviest_terms(
         ranks *= ranks < best_ranks[-1][:, None]
         best_ranks.append(ranks.max(axis=1))
     cells = np.array(best_ranks, np.intp) + (term_count * np.arange(query_count)[:, None] - 1)
-    return order.take(cells[0]), list(np.sort(weights).take(cells) * np.sign(best_ranks))
+    return order.take(cells[:index_count]), np.sort(weights).take(cells) * np.sign(best_ranks)
 
 
-def _weigh_missing_terms(passages: Passages, heaviest_terms: Indexes) -> Floats:
+def _measure_cohesion(
+    passages: Passages, joint_counts: Floats, heaviest_terms: Indexes, heaviest_weights: Floats
+) -> Floats:
+    """Return how often other passages hold a passage's heaviest term with each of its next two.
+
+    Unlike specificity, it finds a ring in which no member matches confidently.
+    """
+    rows = np.arange(len(joint_counts))[:, None]
+    frequencies = passages.statistics.passage_frequencies[rows, heaviest_terms]
+    counts = np.maximum(joint_counts[rows, heaviest_terms[0], heaviest_terms[1:]] - 1, 0)
+    shares = np.minimum(counts / (np.maximum(frequencies[0], frequencies[1:]) + 2), 1)
+    cohesion: Floats = (np.sqrt(shares) * (heaviest_weights[1:] > 0)).mean(axis=0)
+    return cohesion
+
+
+def _weigh_missing_terms(
+    passages: Passages, joint_counts: Floats, heaviest_terms: Indexes
+) -> Floats:
     """Return the weight of each [query, term, passage] that the passage lacks.
 
     A term that occurs only together with the passage's heaviest term is an optional detail of the
     same scheme, and has no weight. One that also occurs apart may be an essential part.
     """
-    is_held = passages.is_held
-    joint_counts = is_held @ is_held.transpose(0, 2, 1)
     counts = np.maximum(passages.statistics.trimmed_frequencies[:, None] - joint_counts, 0)
     weights = passages.term_weights[:, None] * counts / (counts + HALF_WEIGHT_PASSAGE_COUNT)
-    missing_weights: Floats = 1 - is_held
+    missing_weights: Floats = 1 - passages.is_held
     missing_weights *= weights[np.arange(len(weights))[:, None], heaviest_terms].transpose(0, 2, 1)
     return missing_weights
 

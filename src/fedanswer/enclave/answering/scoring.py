@@ -20,6 +20,7 @@ from fedanswer.enclave.answering.features import (
     compute_shares,
     gather_passages,
     read_passages,
+    sum_terms,
 )
 from fedanswer.enclave.answering.importance import get_term_importances
 from fedanswer.enclave.answering.matching import compute_evidence
@@ -30,10 +31,13 @@ from fedanswer.text.planning import PlannedQuestion
 
 SENTENCE_BONUS = 0.2
 SIMILARITY_BONUS = 0.4
+TOPICALITY_BONUS = 0.15
 IDENTIFIER_BONUS = np.float32(1000)  # Per identifier held. It exceeds the range of other scores.
 MAX_UNKNOWN_SHARE = 0.5  # Partial matches need silos to hold most of the terms.
-# Prose has partial matches only if its best BM25 score reaches this times sqrt(term count).
-MIN_BEST_SCORES = {QuestionKind.FACT: 0.29, QuestionKind.CLAIM: 0.2}
+# Prose has partial matches only if its best BM25 score reaches these. For a fact question the score
+# is absolute and over sqrt(term count), and for a claim it is a share of the maximum.
+MIN_FACT_SCORE = 0.29
+MIN_CLAIM_SCORE = 0.15
 # A partial match has a score that this many passages reach by chance. The words of prose occur
 # together far more often than that. With 30 expected, fewer than ten occur once in 100,000 queries.
 CHANCE_COUNTS = {QuestionKind.FACT: 1, QuestionKind.CLAIM: 1, QuestionKind.KEYWORDS: 30}
@@ -66,7 +70,7 @@ def score_batch(
     for kind, queries in _group_queries(questions):
         importances = get_term_importances([questions[query] for query in queries], kind)
         passages = read_passages(
-            replies, queries, offsets[queries], importances, is_contributed[:, queries]
+            replies, queries, offsets[queries], importances, is_contributed[:, queries], kind
         )
         group = _score_group(kind, queries, passages, replies)
         for row, query in enumerate(queries):
@@ -104,8 +108,10 @@ def _score_group(
         scores = compute_evidence(passages, kind)
         is_match = scores >= 0
     else:
-        bm25 = compute_bm25(passages)
-        scores = bm25 + _compute_bonuses(passages, replies, queries)
+        scores = bm25 = compute_bm25(passages, passages.term_weights)
+        if kind is QuestionKind.CLAIM:
+            scores = _score_claim(passages, bm25)
+        scores = scores + _compute_bonuses(passages, replies, queries)
         if kind is QuestionKind.DESCRIPTION:
             is_match = compute_evidence(passages, kind) >= 0
         elif kind is not QuestionKind.IDENTIFIER:
@@ -124,15 +130,26 @@ def _score_group(
     )
 
 
+def _score_claim(passages: Passages, bm25: Floats) -> Floats:
+    """Return `bm25` with more weight on rare terms, and on silos that specialize in the topic."""
+    weights, statistics = passages.term_weights, passages.statistics
+    rates = statistics.silo_frequencies / np.maximum(statistics.silo_passage_counts, 1)
+    topicalities = sum_terms(compute_shares(weights), np.sqrt(rates))
+    scores: Floats = (bm25 + compute_bm25(passages, weights**2)) / 2
+    return scores + TOPICALITY_BONUS * topicalities.repeat(passages.top_k, axis=1)
+
+
 def _find_partial_matches(
     kind: QuestionKind, passages: Passages, bm25: Floats
 ) -> NDArray[np.bool_]:
     """Return the closest passages to the questions that are not requests for fraud records."""
     weights, statistics = passages.term_weights, passages.statistics
     is_partial = bm25 >= compute_chance_scores(weights, statistics, CHANCE_COUNTS[kind])
-    if kind in MIN_BEST_SCORES:
-        min_scores = MIN_BEST_SCORES[kind] * np.sqrt(passages.importances.sum(axis=1))
+    if kind is QuestionKind.FACT:
+        min_scores = MIN_FACT_SCORE * np.sqrt(passages.importances.sum(axis=1))
         is_partial[bm25.max(axis=1) * weights.sum(axis=1) < min_scores] = False
+    elif kind is QuestionKind.CLAIM:
+        is_partial[bm25.max(axis=1) < MIN_CLAIM_SCORE] = False
     unknown_shares = compute_shares(passages.importances) * (statistics.passage_frequencies == 0)
     is_partial[unknown_shares.sum(axis=1) >= MAX_UNKNOWN_SHARE] = False
     return is_partial

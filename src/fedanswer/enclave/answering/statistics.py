@@ -29,6 +29,8 @@ class TermStatistics(NamedTuple):
     trimmed_frequencies: Floats  # Without the largest silo's, so never above the honest silos' sum.
     passage_counts: Floats
     mean_lengths: Floats
+    silo_frequencies: Floats  # [query, term, silo]: each silo's own claim.
+    silo_passage_counts: Floats  # [query, 1, silo]
 
 
 def get_second_largest(values: Floats) -> Floats:
@@ -48,20 +50,25 @@ def sum_robustly(values: Floats) -> tuple[Floats, Floats]:
 
 
 def combine_statistics(
-    replies: Records, columns: NDArray[np.intp], is_contributed: NDArray[np.bool_]
+    replies: Records, columns: NDArray[np.intp], is_contributed: NDArray[np.bool_], min_rate: float
 ) -> TermStatistics:
-    """Return the statistics of `columns[query, term]`, given `is_contributed[silo, query]`."""
+    """Return the statistics of `columns[query, term]`, given `is_contributed[silo, query]`.
+
+    A term weighs no more than one that a share `min_rate` of the passages hold.
+    """
     counts = np.minimum(replies["passage_count"], MAX_PASSAGE_COUNT).astype(np.float32)
     counts = counts[:, None] * is_contributed
     lengths = replies["total_length"].astype(np.float32)[:, None] * is_contributed
     frequencies = replies["passage_frequencies"][:, columns].astype(np.float32)
+    frequencies = np.minimum(frequencies, counts[..., None])
+    silo_values = frequencies.transpose(1, 2, 0), counts.T[:, None]
     # One array, so that a single sort winsorizes all three.
-    trimmed_totals, totals = sum_robustly(
-        np.dstack([np.minimum(frequencies, counts[..., None]), counts, lengths])
-    )
+    trimmed_totals, totals = sum_robustly(np.dstack([frequencies, counts, lengths]))
     frequencies, counts, lengths = totals[:, :-2], totals[:, -2:-1], totals[:, -1:]
     prior_counts = counts + PRIOR_PASSAGE_COUNT
-    weights = np.log1p(prior_counts / (frequencies + 0.5)) / np.log1p(prior_counts / 0.5)
+    floored = np.maximum(frequencies, min_rate * counts) if min_rate else frequencies
+    weights = np.log1p(prior_counts / (floored + 0.5)) / np.log1p(prior_counts / 0.5)
+    mean_lengths = (lengths + 50) / (counts + 1)
     return TermStatistics(
-        weights, frequencies, trimmed_totals[:, :-2], prior_counts, (lengths + 50) / (counts + 1)
+        weights, frequencies, trimmed_totals[:, :-2], prior_counts, mean_lengths, *silo_values
     )
