@@ -8,7 +8,7 @@ import subprocess
 import sys
 import tempfile
 from collections.abc import Iterator
-from contextlib import AbstractContextManager, contextmanager
+from contextlib import AbstractContextManager, ExitStack, contextmanager
 from pathlib import Path
 
 import psutil
@@ -62,10 +62,12 @@ def clone_replica(cluster: LocalCluster, name: str) -> Iterator[None]:
     """Run a second replica in the slot of `name`, from a copy of its disk."""
     config_path = cluster.layout.get_config_file(Node(name, "replica"))
     clone_path = config_path.with_name("clone.toml")
-    with reserve_addresses(2) as (store_address, aggregator_address):
+    with ExitStack() as stack, reserve_addresses(2) as (store_address, aggregator_address):
+        disk = copy_disk(cluster, name)
+        stack.callback(shutil.rmtree, disk)
         config = replace(
             read_config(config_path, ReplicaConfig),
-            volume=copy_disk(cluster, name).name,
+            volume=disk.name,
             store_listen_address=store_address,
             aggregator_listen_addresses=[aggregator_address],
         )
