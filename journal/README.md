@@ -31,7 +31,11 @@ have the current ones. Rejected designs are runnable under [experiments/](experi
 | | [independent-text-evaluation](independent-text-evaluation.md) | The analyzer on phrasings that it was not built from |
 | Answers | [rescoring](rescoring.md) | One score scale for all silos, and the size of a record |
 | | [match-decision](match-decision.md) | Deciding which members match a pattern |
-| | [shared-parts](shared-parts.md) | Comparing a passage with the other silos' passages |
+| | [shared-parts](shared-parts.md) | Comparing a passage with the other silos' passages (replaced) |
+| | [monotone-matching](monotone-matching.md) | A match decision that no reply can reverse |
+| | [narrative-recall](narrative-recall.md) | Narratives in real text and at scale, and claims |
+| | [request-frames](request-frames.md) | The words around a described pattern |
+| | [synonyms](synonyms.md) | Synonyms and irregular forms |
 | Service | [failover-and-overload](failover-and-overload.md) | Client failover and load shedding |
 | | [gateway](gateway.md) | The web server, sign-in, history and highlights |
 | | [local-cluster](local-cluster.md) | Starting and reopening 130 processes with one command |

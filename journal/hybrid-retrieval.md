@@ -23,3 +23,12 @@ topical silos. We use 0.4.
 **Similarity does not decide matches.** The hope was that it would find schemes described in other words. Member
 R-precision for those went only from 0.564 to 0.577, and for close descriptions from 0.918 to 0.961. The cosine is
 also a silo's own claim, on a scale that depends on its model.
+
+**Reranking in the silo** replaced the margin. A silo now takes 12 lexical candidates, and orders them and the semantic
+hits by cosine minus 0.02 a rank. Over five clusterings, topical silos went from 1.001 to 1.009, with 1.005, 1.008 and
+1.007 for penalties of 0.01, 0.04 and 0.08. Keeping the best lexical hit first costs 0.003, and we pay it because the
+match decision is lexical. These simulations had no semantic hits. The cost is a second lexical search.
+
+**That gain did not replicate.** On the held-out claims and one clustering, topical silos have 0.990 with reranking and
+0.992 without; the standard error is 0.003 to 0.006. They had 0.995 before [the threshold for
+claims](narrative-recall.md), which costs 0.004.

@@ -1,5 +1,8 @@
 # Deciding from the agreement among passages
 
+[A monotone model](monotone-matching.md) replaced this rule, because it let one silo displace a match. Commit 5257311
+has the rule and `experiments/match_rules.py`.
+
 The fixed thresholds of [the first rule](match-decision.md) had 18-33% precision when other schemes shared a part
 with the question, and 57-72% recall on reworded narratives. The ranking was not at fault. With the best threshold
 for each question, the same evidence gave 99/99 on composite descriptions and 94/93 on reworded narratives. So the
