@@ -129,3 +129,52 @@ The host was busiest during the second run of `1c2202f`. One aggregator, measure
 | `silo import` on 1 and 4 CPUs, documents/s | 14,600; 36,800 | 15,300; 43,100 |
 | `AsyncSiloAdmin` on 1 and 4 CPUs, documents/s | 11,500; 33,900 | 12,400; 38,700 |
 | An idle silo after the import; 2M retractions; a restart, MB | 102; 138; 115 | 114; 102; 78 |
+
+## The third comparison, on idle machines
+
+These runs used idle virtual machines with 32 Zen 3 CPUs, so their rates do not compare directly with the Zen 5 rates above.
+`71a241e` alternated with the peers on the same 10 CPUs. `3c60ee7` ran later on another such machine, and its ratios use the peers' medians.
+
+| System | Closed loop, queries/s | Busy CPUs in it | Sustained | Times OpenSearch | Times Sphinx | CPU ms a query, with the client |
+|---|---|---|---|---|---|---|
+| OpenSearch | 556, 597, 506 | 9.9 | 500, 478, 455 | | | 19, 20, 21 |
+| Sphinx | 202, 172, 183 | 9.8 | 182, 155, 165 | | | 52, 61, 60 |
+| `507e35f`, from above | 914, 993, 982 | 7 | 823, 795, 884 | 2.1, 2.0, 2.4 | 6.3, 6.1, 6.7 | 9.8, 10.4, 9.2 |
+| `71a241e` | 1,153, 949, 1,027 | 6.6, 4.3, 5.9 | 922, 854, 924 | 1.8, 1.8, 2.0 | 5.1, 5.5, 5.6 | 6.9, 5.2, 5.6 |
+| `3c60ee7` | 1,158, 1,384, 1,284 | 8.6, 8.3, 8.5 | 1,042, 969, 1,156 | 2.2, 2.0, 2.4 | 6.3, 5.9, 7.0 | 7.7, 6.5, 6.9 |
+
+A query became about a third cheaper, but the ratios did not rise, because the peers are faster on an idle machine and fedanswer leaves CPUs idle.
+`71a241e` refused 2,407 of 20,760 queries at 1,038 queries/s with 4.4 CPUs idle. The guess is that one aggregator took most of its traffic,
+which was not measured. `3c60ee7` spreads queries after a surge, and its three aggregators each used 56% to 61% of a CPU.
+It is faster, but costs more at 400 queries/s after the closed loop: 15.7, 12.2 and 13.6 CPU ms a query, against 11.3, 7.0 and 8.5.
+The two commits did not alternate, so the machines may explain part of both differences.
+
+The disk is the next suspect. In the closed loop it took 12,000 writes and 121 to 143 MB a second, and was 59% to 72% busy. One run with
+`TMPDIR` on tmpfs reached 1,700 queries/s at 4.8 CPU ms a query, against 1,158 to 1,384 at 5.9 to 7.3. That run is not durable and
+counts for no target. Which files cause the writes was not measured.
+
+`benchmarks.cluster_load` on 32 CPUs, with the commits alternating:
+
+| | `5257311` | `c51ba51` |
+|---|---|---|
+| Skewed p50, ms | 82, 83, 85 | 77, 78, 78 |
+| Skewed p99 | 148, 125, 149 | 119, 121, 123 |
+| CPU ms a query | 15.5, 11.9, 13.6 | 13.1, 13.6, 13.1 |
+| p99 without repeats | 146, 172, 142 | 124, 125, 121 |
+| CPU ms a query | 12.6, 14.7, 13.6 | 12.9, 13.2, 12.7 |
+| p99 with faults | 419, 400, 445 | 357, 363, 350 |
+| One aggregator, answers a second of 800 offered | 567, 563, 551 | 720, 673, 594 |
+| Of 1,200 offered | 563, 506, 613 | 701, 636, 705 |
+
+No answer was wrong. The host was busy during the third run of `c51ba51`. Latency fell and one aggregator gained about 20%, but the CPU time at
+400 queries/s stayed within the old range. An idle machine did not bring one aggregator to 800 queries/s: it uses 97% of a CPU.
+Its profile at 1,200 offered (py-spy, 1,048 samples, including callees) is flat:
+
+| Function | Share |
+|---|---|
+| `compose_findings`, of which `score_batch` | 28%, 22% |
+| `send_batch` | 19% |
+| `data_received` | 17% |
+| `_send_answer`; `_handle_request`; `save_records` | 8%; 8%; 7% |
+
+One run of `benchmarks.interfaces` at `3c60ee7` retracted 2M IDs in 36 s, against 25 s at `1c2202f` on another machine. The cause is unknown.
