@@ -99,3 +99,43 @@ One such process sent 2,000 queries/s to 12 silos, at 0.45 ms each. Busy routes 
 
 A failover used to begin by connecting and verifying evidence, which delayed a generator process's sends by up to 150 ms. A client
 now verifies one route to every aggregator in the background. That costs a coordinator one connection per client and aggregator.
+
+## Third version: more load than one aggregator takes
+
+120 silos of 1,000 documents on 20 CPUs, with `concentrates_load`. Other work used between 0 and 12 other CPUs, which moves every
+figure, and each is one run.
+
+### A load step saturated one aggregator after another
+
+At 800 queries/s, every phase of the fault campaign began with 4 s of latencies near 1 s, while half the CPUs were idle. A failover
+and a returning replica did the same. A trace of each 250 ms sample showed why: a saturated aggregator uses only 0.89 to 0.95 of a CPU, so
+against a target of 0.87 its share took 3 s to halve. Its intake queue was empty, so the rule for preemption never applied. Its timers,
+though, fired 60 to 150 ms late, against 0 to 50 ms otherwise.
+
+| Change | p99 with no fault, from idle, ms |
+|---|---|
+| None | 228 and 434 at 800 queries/s; 1,201 at 1,000 |
+| Loop lag counts as full utilization, unless the backlog shrinks (not kept) | 724 and 378 at 800; 716 at 1,000 |
+| Instead, the decrease grows with the lag and is then held for 0.7 s; clients spread for 4 s when an aggregator fails or returns | 1,147 at 800, with 5% steal time |
+| Also, an aggregator that sees its request rate triple asks clients to spread | 232 and 218 at 800; 225 and 218 at 1,000; 567 at 1,200 |
+
+Faster feedback was the wrong guess: a sample, a ping and the lag itself take 0.7 s, in which the backlog is already there. Only counting
+arrivals is early enough. The slow start after a failure was not measured alone; with the second change, p99 while replicas restart
+fell from 1,250 to 675 ms.
+
+Spreading has a cost where CPUs are scarce. On 6 CPUs, a step to 196 queries/s had a p99 of 948 ms, because three aggregators sent small
+batches. Clients now spread only for a surge above 480 queries/s, or if an aggregator was already shedding. The higher threshold detects a step later.
+
+What remains is the policy itself. The first aggregator runs at 87%, so any disturbance queues, and the 250 ms grace period comes on top.
+With `--spread-load` the same 800 queries/s had a p99 of 96 ms, and used 60% of the CPUs instead of 48%.
+
+### Retries during an outage
+
+With all disks full, each request asked every aggregator 9 times in 2.5 s. At 800 queries/s that overloaded them, and 79% of the
+refusals said `overloaded`, which hid the cause. A request now repeats a round over unhealthy aggregators only after 1.5 s, and relies on pings
+to see a recovery. The share fell to 15%, and the client's CPU time from 3.3 to 1.9 ms a query.
+
+Below the quorum, the silos' links timed out while 2,000 requests waited. All were refused at once and retried at the other aggregators,
+and 69 ended as `overloaded`; their timing points to a fair-share refusal that replaced `quorum_not_met`.
+Overload at an aggregator that reports no progress no longer replaces it.
+Skipping unhealthy aggregators after any refusal was rejected, because such an aggregator can still serve a fetch.

@@ -73,3 +73,32 @@ of 2,434 refusals as `overloaded`: the client stopped waiting once any aggregato
 It passed after that was fixed. `overload_service` still fails, with 103 `unavailable` refusals and a slowest of 4.2 s.
 `lose_store_disks` with five replicas kept every promise, but one refusal took 3.2 s. A five-replica `fail_replicas` that shared its 10 CPUs with
 three other clusters took 3.9 s for an answer, and was stopped.
+
+## At 800 queries/s
+
+120 silos of 1,000 documents on 20 CPUs. With no fault, `71a241e` had a p99 of 161, 238, 228 and 1,201 ms at 400, 600, 800 and 1,000 queries/s.
+A paused silo adds the 250 ms grace period, so 800 was the highest rate that left room below 500 ms. It was kept for all passes.
+
+| Pass | Commit | Other 12 CPUs busy | Result |
+|---|---|---|---|
+| 1 | `71a241e` | 84%, and up to 500 MB/s of disk writes in all | Stopped after two scenarios. `restart_replicas` had a p99 of 2,501 ms and 42 refusals with no fault, and 1,465 ms with a restart and a pause |
+| 2 | Part of `c51ba51` | 0 to 100% | Stopped after two scenarios: 806 ms with a restart and a pause, 646 with a paused silo, 615 with six slow or dead |
+| 3 | `c51ba51` | 30% | 10 of 13 scenarios passed. `lose_quorum`: 76 of 4,792 refusals had another code. `restart_replicas`: p99 rose by 63%; 553 ms with a pause. `pause_silo`: 696 ms with six slow or dead |
+| 4 | `3c60ee7` | 27% | `lose_quorum` and `fill_disks` passed. `pause_silo` and `restart_replicas` passed with `--spread-load` |
+| 5 | `98f763f` | 5% | The other 11 scenarios. `restart_replicas` (591 ms) and `pause_silo` (541 ms) still fail; for `observe_responses`, see below |
+
+No pass had a wrong answer or a violation of P1 to P5. [Failover and overload](failover-and-overload.md#third-version-more-load-than-one-aggregator-takes)
+has the causes and each change's effect.
+
+- **Still open:** the two p99 misses come from `concentrates_load`, which fills one aggregator to 87% although CPUs are idle.
+  A local cluster could concentrate only when it has few CPUs per silo. That was not tried.
+- **Still open:** in pass 3, 7 requests below the quorum got no response within 2.8 s, after a delay of about 300 ms whose cause is unknown.
+- **Five replicas did not finish `lose_store_disks` at 800 queries/s.** Twenty restarts each copy a store that grows by 20 MB/s, so the phase
+  reached its 300 s limit, and the harness kept every clone's disk until 60 GB were full. It now deletes them. The scenario passed at 400 queries/s.
+- **A mistake spoiled `observe_responses` in pass 5.** The long simulation started on the same CPUs before it had ended. The service
+  was overloaded, and the run failed with two response sizes and refusals after recovery. The scenario was run again alone.
+- **The documented seed no longer showed the three-step loss.** Any protocol change moves a seed's schedule. Without incarnation vectors, 35 of 500 seeds
+  failed at `71a241e` and 21 of 300 at `98f763f`, so the command now names a range. With them, 3,000 seeds passed at both commits. Spin verified
+  3 slots with 2 faults (1.5M states) and 5 slots with 1 (5.4M), and found the loss at depth 44 without vectors.
+- **Timing reveals something at 15 queries/s.** A match was slower than a non-match with probability 0.44, 0.42 and 0.42, on the same 541 questions
+  (standard error 0.025); its median was 2 ms lower. The cause is unknown, and may be the seeded arrival times. At 800 queries/s it was 0.51.
