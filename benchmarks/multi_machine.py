@@ -48,7 +48,7 @@ def provision_directory(
     layout.run_directory.mkdir(parents=True)
     aggregator_ports = range(first_port + 2, first_port + 2 + aggregator_count)
     topology = Topology(
-        settings=ClusterSettings(daily_limit=daily_limit, gateway=False, concentrates_load=False),
+        settings=ClusterSettings(daily_limit=daily_limit, gateway=False),
         silo_names=list(Consortium(0, silo_count).silo_names),
         coordinator_addresses=[f"{host}:{first_port}" for host in coordinator_host],
         store_addresses=[f"{host}:{first_port + 1}" for host in replica_host],

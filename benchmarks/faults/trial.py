@@ -38,7 +38,7 @@ class Trial(ExitStack):
         self.failures: list[str] = []
 
     def start_cluster(self, **settings: object) -> None:
-        settings["concentrates_load"] = not self.options.spread_load
+        settings["concentrates_load"] = False if self.options.spread_load else None
         self.cluster = self.enter_context(start_generated_cluster(self.options, **settings))
         self.history_directory = (
             self.options.history_directory or self.cluster.directory

@@ -15,7 +15,10 @@ Role = Literal["platform", "replica", "coordinator", "silo", "gateway"]
 
 
 class ClusterSettings(msgspec.Struct, frozen=True, kw_only=True):
-    """`quorum=None` is two thirds of the silos, and any other None is the silos' own default."""
+    """`quorum=None` is two thirds of the silos, and `concentrates_load=None` depends on the CPUs.
+
+    Any other None is the silos' own default.
+    """
 
     replica_count: Annotated[int, msgspec.Meta(ge=1, le=15)] = 3
     aggregator_count: Annotated[int, msgspec.Meta(ge=1, le=32)] = 1  # Per replica.
@@ -27,7 +30,7 @@ class ClusterSettings(msgspec.Struct, frozen=True, kw_only=True):
     engine: EngineName | None = None
     embedding_model: str | None = None
     gateway: bool = True
-    concentrates_load: bool = True  # See ReplicaConfig.
+    concentrates_load: bool | None = None  # See ReplicaConfig.
 
 
 class Topology(msgspec.Struct, frozen=True, kw_only=True):
@@ -40,6 +43,7 @@ class Topology(msgspec.Struct, frozen=True, kw_only=True):
     aggregator_addresses: list[list[str]]
     coordinator_addresses: list[str]
     gateway_address: str | None = None
+    concentrates_load: bool = False
 
     @property
     def quorum(self) -> int:
