@@ -3,7 +3,7 @@
 The project's own checker shares the product's assumptions. A model that wrote none of the product
 listed the promises, wrote a second recorder and checker, and read the trusted code.
 
-    .venv/bin/python -m benchmarks.independent [--spread-load] OUTPUT_DIRECTORY [SCENARIO]...
+    .venv/bin/python -m benchmarks.independent [--concentrate-load] OUTPUT_DIRECTORY [SCENARIO]...
 
 `--spread-load` sets `concentrates_load = false`, which is the default of a deployment but not of a local cluster.
 

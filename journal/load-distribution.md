@@ -30,5 +30,7 @@ On 10 CPUs of one busy machine, with 120 silos of 10,000 documents and commit `7
 
 ## Decision
 
-Both stay. A replica spreads load by default, and `fedanswer cluster up` turns concentration on, because it knows that its silos share CPUs.
+Both stay. A replica spreads load by default, and `fedanswer cluster up` turns concentration on above 8 silos a CPU. At first it always did. But with
+6 silos a CPU and 800 queries/s, one full aggregator gave a p99 of 541 to 696 ms with slow or dead silos, against 391 when spreading
+([the campaign](fault-campaign.md#at-800-queriess)). With 12 a CPU concentration wins, as above. No ratio between them was measured.
 An aggregator cannot infer that from reply times: a long round trip and a CPU queue look alike, and need opposite responses.

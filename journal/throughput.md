@@ -104,6 +104,26 @@ was no longer so.
 - Sending a batch to 120 silos takes 15% of an aggregator's wall time, in the kernel's loopback delivery and wake-ups.
 - A batch costs each silo about 0.65 ms before its first query.
 
+## Larger batches and priorities, not kept
+
+At `982a87f` a closed loop kept about 80% of the CPUs busy, each aggregator used at most 60% of one, and batches held about 35 queries.
+The guesses were that silos preempt the aggregators, and that fuller batches would raise the rate. Two 8-CPU machines of different speeds ran each
+variant for 8 s at a time with 512 or 1,024 concurrent queries. The variants did not alternate, and equal code varied by about 20%.
+
+| Variant | Queries/s, first machine | Second machine | Queries a batch |
+|---|---|---|---|
+| None | 1,063, 1,216, 1,152, 1,277 | 670, 805, 1,033, 956 | 27 to 39 |
+| Silos at nice 5, 10 or 19 | 1,148 to 1,196 | 738 to 780 | |
+| A: an interval of three times the last wait for a quorum, at most 200 ms | 1,151, 1,197, 1,127 | 886, 905, 984, 1,002, 955 | 38 to 57 |
+| A, with four full batches in flight and a client window of 1,024 | 1,343, 1,261 | 966, 870 with refusals | 40 to 52 |
+| B: A, with that window, spreading, and `MAX_INTERVAL_FACTOR = 6` | 1,346, 1,297 | 967, 985 | 57 to 62 |
+| B, with four batches of up to 128 in flight | 1,390, 1,332 | 987, 906 | 58 to 84 |
+| A on tmpfs, which is not durable | | 1,058, 1,250 | 35 to 44 |
+
+Batches doubled, and the first machine's CPU time fell from 4.8 to 3.8 ms a query, but the rate rose by at most the noise, and a fifth of the CPU time
+stayed idle even without a disk. The load generator also stayed near 60% of a CPU in every variant. The next step is to measure its time in the run queue:
+it is one thread among 120 runnable silos, and may be the limit.
+
 ## Comparisons between commits
 
 `benchmarks.cluster_load` at 400 queries/s, with 120 silos of 10,000 documents on 32 CPUs of an otherwise idle virtual machine.

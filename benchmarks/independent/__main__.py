@@ -35,7 +35,7 @@ MAX_PRINTED_VIOLATIONS = 4
 
 
 async def record_history(
-    scenario: Scenario, seed: int, spreads_load: bool, log_directory: Path
+    scenario: Scenario, seed: int, concentrates_load: bool, log_directory: Path
 ) -> History:
     silos = [f"bank-{letter}" for letter in string.ascii_lowercase[: scenario.silo_count]]
     texts = {
@@ -50,8 +50,8 @@ async def record_history(
             stack.callback(shutil.copytree, logs, log_directory, dirs_exist_ok=True)
             stack.push_async_callback(cluster.stop_cluster)
             await cluster.create_nodes(scenario.replica_count)
-            if spreads_load:
-                await cluster.spread_load()
+            if concentrates_load:
+                await cluster.concentrate_load()
             recorder = Recorder(cluster, history, seed)
             await recorder.open_clients(stack)
             await run_scenario(scenario, recorder)
@@ -91,7 +91,9 @@ def run_check(arguments: argparse.Namespace, name: str) -> tuple[Counter[str], l
     if not arguments.check_only:
         log_directory = arguments.output_directory / f"{name}-logs"
         history = asyncio.run(
-            record_history(SCENARIOS[name], arguments.seed, arguments.spread_load, log_directory)
+            record_history(
+                SCENARIOS[name], arguments.seed, arguments.concentrate_load, log_directory
+            )
         )
         history_file.write_bytes(msgspec.json.encode(history))
     counts, problems = check_history(history_file.read_bytes())
@@ -110,7 +112,9 @@ def main() -> int:
     parser.add_argument("scenarios", nargs="*", help=f"Default: {' '.join(SCENARIOS)}")
     parser.add_argument("--seed", type=int, default=1)
     parser.add_argument("--cluster-count", type=int, default=3, help="Clusters that run at once")
-    parser.add_argument("--spread-load", action="store_true", help="Set concentrates_load=false")
+    parser.add_argument(
+        "--concentrate-load", action="store_true", help="Set concentrates_load=true"
+    )
     parser.add_argument("--check-only", action="store_true", help="Check the saved histories")
     arguments = parser.parse_args()
     if unknown := set(arguments.scenarios) - set(SCENARIOS):
