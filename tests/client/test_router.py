@@ -112,3 +112,18 @@ async def test_refusal_by_every_aggregator_is_final(request_router):
         await request_router.run_request(send_attempt)
     assert error.value.code == "quorum_not_met"
     assert sorted(aggregators) == ["one", "paused", "two"]
+
+
+async def test_aggregator_below_the_quorum_is_asked_once(request_router):
+    aggregators = []
+
+    async def send_attempt(chosen, timeout_s):
+        aggregators.append(chosen.aggregator)
+        code = "unavailable" if chosen.aggregator == "paused" else "quorum_not_met"
+        return Refusal(code, "", is_retryable=True)
+
+    with pytest.raises(RefusalError) as error:
+        await request_router.run_request(send_attempt)
+    assert error.value.code == "quorum_not_met"
+    assert (aggregators.count("one"), aggregators.count("two")) == (1, 1)
+    assert aggregators.count("paused") > 1

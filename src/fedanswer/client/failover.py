@@ -55,6 +55,7 @@ class Failover:
         self._lost_count = 0
         self._refusal: Refusal | None = None
         self._round_refusal_codes: set[str] = set()
+        self._below_quorum_routes: set[Route] = set()  # Asking again could be charged again.
         self._error: FedanswerError | None = None
         self._outcome: Result | Exception | None = None
         self._caller = _get_current_task()
@@ -142,9 +143,9 @@ class Failover:
         if self._table.is_overloaded(now_s) or (codes and "unavailable" not in codes):
             self._fail_request(now_s)
         codes.clear()
-        if self._tried and self._refusal:
+        if self._tried != self._below_quorum_routes and self._refusal:
             self._unhealthy_retry_at_s = now_s + UNHEALTHY_RETRY_S
-        self._tried.clear()
+        self._tried = set(self._below_quorum_routes)
         # Exponential backoff, so that waiting clients do not overload a service that recovers.
         elapsed_s = now_s - self._started_at_s
         self._retry_at_s = now_s + min(max(elapsed_s, TICK_INTERVAL_S), MIN_ATTEMPT_S)
@@ -199,7 +200,10 @@ class Failover:
         if refusal.code == "request_replayed":  # The coordinator withheld the first response.
             self._lost_count += 1
             return
-        self._tried.update(self._table.routes_by_aggregator[route.aggregator])
+        routes = self._table.routes_by_aggregator[route.aggregator]
+        self._tried.update(routes)
+        if refusal.code == "quorum_not_met":
+            self._below_quorum_routes.update(routes)
         self._round_refusal_codes.add(refusal.code)
         # Without a quorum, retries fill the other aggregators' queues, so overload is a symptom.
         is_symptom = refusal.code == OVERLOADED.code and not route.is_healthy
