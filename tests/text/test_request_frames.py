@@ -10,6 +10,7 @@ from fedanswer.text.planning import plan_any_question, plan_question
         "Please check whether other institutions have records describing {}. Thanks!",
         "Have any of your customers been hit by {}?",
         "Which other members have seen this mule pattern: {}?",
+        "Which other members have seen this mule account pattern: {}?",
         "Find customers who lost money to {}.",
         "Show me case notes or call transcripts about {}.",
         "Our fraud team is tracking {}. Is that happening at your bank too?",
@@ -37,3 +38,18 @@ def test_frame_adds_no_term(template):
 )
 def test_frame_words_count_inside_a_description(description, expected_words):
     assert plan_question(f"Who has seen {description}?").words == expected_words
+
+
+@pytest.mark.parametrize(
+    ("description", "expected_words"),
+    [
+        ("this Zelle scam: fake refunds", ("zelle", "scam", "fake", "refunds")),
+        ("this check fraud: mail theft", ("check", "fraud", "mail", "theft")),
+        ("check or wire fraud", ("check", "wire", "fraud")),
+        ("lost and stolen cards", ("lost", "stolen", "cards")),
+    ],
+)
+def test_frame_keeps_a_named_scheme_and_a_first_conjunct(description, expected_words):
+    question = f"Has anyone seen {description}?"
+    assert plan_question(question).words == expected_words
+    assert plan_question(question) == plan_any_question(question)

@@ -31,15 +31,16 @@ _LOCATION_WORDS = parse_words(
 _FRAME_WORDS = _LEAD_IN_WORDS | _REQUEST_VERBS | _LOCATION_WORDS | {"pattern", "typology"}
 
 # Other roles: f is a function word, boilerplate or a request verb, l a lead-in word, p a location
-# word, and x content.
+# word, and x content. m is content too, except in the label before a colon.
 _ROLES = {"your": "y", "our": "y", "this": "t", "following": "t", "a": "a", "the": "a"}
-_ROLES |= {"check": "c"}
+_ROLES |= {"check": "c", "and": "o", "or": "o"}
+_ROLES |= dict.fromkeys(["mule", "account", "muleaccount"], "m")
 # A space follows the last role of a clause, and ":" precedes that space if a colon ends the clause.
 _FRAME = re.compile(
-    r"""(?<![^ ]) (?: [fytlp] | a(?!c) | c(?=[fy]) )+  # From the start of a clause
-        (?: (?=[ :]) | (?<=[fyta]) )                   # to its end, or its last function word.
-    | (?<=t) \w{1,3} (?=:)                             # "this mule pattern:"
-    | (?<=y) p                                         # "on your side"
+    r"""(?<![^ ]) (?: [fytlpo] | a(?!c) | c(?=[fyo]) )+  # From the start of a clause
+        (?: (?=[ :]) | (?<=[fyta]) )  # to its end, or its last function word but "and" or "or".
+    | (?<=t) [flm]{1,3} (?=:)         # "this mule pattern:", but not "this Zelle scam:"
+    | (?<=y) p                        # "on your side"
     """,
     re.VERBOSE,
 )
@@ -59,7 +60,7 @@ def find_frame(keys: Sequence[str], get_separator: Callable[[int], str]) -> set[
         roles += _get_role(key)
     marked = _FRAME.sub(lambda match: match[0].upper(), f"{roles} ")
     marked = marked.replace(":", "").replace(" ", "")
-    if "x" not in marked:
+    if "x" not in marked and "m" not in marked:
         return set()
     return {index for index, role in enumerate(marked) if role.isupper()}
 
