@@ -6,7 +6,7 @@ from fedanswer.cluster.settings import ClusterSettings
 
 @pytest.mark.parametrize(
     ("cpu_count", "setting", "expected"),
-    [(10, None, True), (20, None, False), (10, False, False), (20, True, True)],
+    [(20, None, True), (32, None, False), (20, False, False), (32, True, True)],
 )
 def test_load_is_concentrated_only_on_few_cpus(monkeypatch, cpu_count, setting, expected):
     monkeypatch.setattr(planning.os, "sched_getaffinity", lambda _: range(cpu_count))

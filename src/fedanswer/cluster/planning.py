@@ -15,7 +15,7 @@ from fedanswer.errors import UsageError
 from fedanswer.protocol.policy import MAX_MEMBERS
 
 # More silos need the larger batches of one busy aggregator (journal/load-distribution.md).
-MAX_SILOS_PER_CPU_TO_SPREAD = 8
+MAX_SILOS_PER_CPU_TO_SPREAD = 4
 
 
 def check_settings(
