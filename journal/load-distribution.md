@@ -30,7 +30,13 @@ On 10 CPUs of one busy machine, with 120 silos of 10,000 documents and commit `7
 
 ## Decision
 
-Both stay. A replica spreads load by default, and `fedanswer cluster up` turns concentration on above 8 silos a CPU. At first it always did. But with
-6 silos a CPU and 800 queries/s, one full aggregator gave a p99 of 541 to 696 ms with slow or dead silos, against 391 when spreading
-([the campaign](fault-campaign.md#at-800-queriess)). With 12 a CPU concentration wins, as above. No ratio between them was measured.
+Both stay. A replica spreads load by default, and `fedanswer cluster up` turns concentration on above 4 silos a CPU. At first it always did, and briefly only above 8:
+
+| Silos a CPU, load | Concentrated | Spread |
+|---|---|---|
+| 3.75, 400 queries/s, alternating | p99 146, 115, 127 ms at 11 to 13 CPU ms | 56, 58, 65 ms at 26 to 29 |
+| 6, 800 queries/s, the other CPUs 5 to 30% busy | 541 to 696 ms with slow or dead silos; 553 to 591 with a restart and a pause | 391; 368 |
+| The same with the other CPUs almost fully busy (`a99183e`) | Not run at this commit | 522; 554; and 394 and 538 refusals in two scenarios |
+
+So at 6 silos a CPU, spreading is faster on a quiet machine but has no reserve.
 An aggregator cannot infer that from reply times: a long round trip and a CPU queue look alike, and need opposite responses.

@@ -107,17 +107,46 @@ The one run after that change is inconclusive. It had no `quorum_not_met`, and p
 but 5,310 queries were `unavailable`. By then the stores held about 7.7 GiB on 8 GiB disks, so full disks are the likely cause.
 The machines were released before that was checked.
 
+At `c0a4a45`, clients kept a verified connection to every aggregator, and aggregators noticed silent stores by their heartbeats. A run with
+two replicas cut off, a one-way partition, 2% loss, a slow disk, one power loss and a coordinator cut off then refused nothing, at a p99 of 333 ms
+(120 silos of 20,000 documents on 30 machines, 120 s). The runs with 680M documents confirmed it for the partitions.
+
+## An empty store silenced its peers
+
+At `9be4660`, 43 queries were refused with `quorum_not_met` within 0.12 s, just as a replacement replica started. The first guess was that clients
+had rushed to the new aggregator. But its count of missed silos was zero, and the coordinators' logs showed three *other* aggregators as `recovering`
+for 250 ms. There were two faults.
+
+**The stores stalled.** The new store asked each peer for three times 4,096 ledger entries. These lie scattered between answers, and the power loss had emptied
+the page cache, so every peer read from disk on its event loop at the same time, and sent no heartbeat. One machine never showed it, because
+its cache is warm. With 60,000 answers and 60,000 entries evicted from the cache, alternating:
+
+| Records a request | The peer's longest batch, ms | Whole copy from one peer, s |
+|---|---|---|
+| 4,096 | 1,303, 1,898, 1,633 | 10.4, 15.4, 12.0 |
+| **256** | 121, 244, 123 | 13.7, 16.4, 13.8 |
+
+**The client gave up.** It retried after `unavailable`, but the starting aggregator's `quorum_not_met` replaced that code. It now retries while any aggregator
+is unavailable. That first version could charge one refused query 15 times, so an aggregator below the quorum is now asked only once.
+
+A silo's boot still reads its ledger in pages of 4,096 entries, which can stall a cold store in the same way. Smaller pages would cost a round trip each.
+That was not measured.
+
+## Chance matches at full size
+
+The same run named 51% planted members for a narrative, where a simulation had predicted 88%. The simulation had ranked passages by the IDF of a small silo.
+[The corrected one](monotone-matching.md) gave 57%, and after the refit the cluster gave 89%.
+
 ## Clocks and the retraction check
 
-The check compares a silo's clock with the client's, and was given an error of 50 ms, which was assumed and not measured. In the
-two final runs it flagged 9 of 41,570 cases, none by more than 67 ms. For each silo, the last question that still cited a document
-marks a sharp edge relative to the acknowledgment. With equal clocks it should lie near -65 ms. It ranged from -177 to +67 ms over the
-silos, with a median of -37. Each silo's edge is consistent to about 30 ms and they spread in both directions, which suggests clock
-offsets of about 100 ms after an hour. It does not prove them: a slow silo also has an early edge, and one silo's offset says nothing about another's.
-These runs leave P4 unverified below 67 ms. Record each machine's clock offset next time.
+The check first assumed a clock error of 50 ms, and flagged 9 of 41,570 cases, none by more than 67 ms. For each silo, the last question that still cited a document
+marked a sharp edge, from 177 ms before the acknowledgment to 67 after. That suggested clock offsets of about 100 ms, but could not prove them.
+Each load generator now measures its offset from one coordinator's monotonic clock every second. With errors of at most 38 ms, later runs had no violation and no
+undecided case in 70,373.
 
 ## Unplanned faults
 
 One silo's machine was lost; its replacement stayed `recovering`, named the missing import, and
 contributed once that was repeated. Another had 48% steal time, missed 21% of the answers, and held many others until the grace
-period. A standby on another machine fenced it before the final runs.
+period. A standby on another machine fenced it. In a later cluster, one silo's machine lost about 60 s to steal time and missed a third of the answers of a
+30 s run. One slow silo is enough to raise p99 from 150 ms to the median plus the grace period.
