@@ -5,7 +5,7 @@ listed the promises, wrote a second recorder and checker, and read the trusted c
 
     .venv/bin/python -m benchmarks.independent [--concentrate-load] OUTPUT_DIRECTORY [SCENARIO]...
 
-`--spread-load` sets `concentrates_load = false`, which is the default of a deployment but not of a local cluster.
+`--concentrate-load` sets `concentrates_load = true`, which is the default only of a local cluster with over 8 silos a CPU.
 
 ## Promises
 
@@ -198,3 +198,34 @@ and the order of syncs had no fault.
 | P4 uses measured clock bounds | Sound, because the reference is read inside each round trip. Undecided cases do not fail it, so report their count. The local harnesses still allow no error. |
 | The overload scenario returns the CPUs before its last phase | Accepted: a new phase first requires recovery at 80% of the peak on the same CPUs. |
 | Two deleted match cases: three words of a description among 10M passages, and a specialized silo ranking first | Both would fail. Those behaviors were removed on purpose, and no test replaces them. |
+
+## Review of retries, partial matches and request frames
+
+A third model that wrote none of the product read the changes since 71a4fe6, except the match model's features. Each run
+had three clusters at once on 11 cores and 393 node outages, caught 100 of 100 falsified histories, and had no violation.
+The columns count checked cases. P6 was not checked again, because its code did not change.
+
+| Commit | `concentrates_load` | P1 | P2 | P3 | P4 | P5 | Refusal rules | 3 s deadline | Healthy silos missed |
+|---|---|---|---|---|---|---|---|---|---|
+| a99183e | false | 358 | 19,536 | 15,317 | 1,260 | 17,019 | 19,115 | 15,478 | 11 of 109,285 |
+| a99183e | true | 358 | 18,940 | 14,770 | 1,181 | 15,908 | 18,371 | 15,036 | 12 of 105,917 |
+| 580200e | false | 358 | 19,086 | 14,833 | 1,239 | 16,590 | 19,395 | 15,214 | 30 of 104,313 |
+| 580200e | true | 358 | 17,916 | 13,961 | 1,113 | 15,470 | 17,474 | 14,300 | 12 of 100,009 |
+
+Probes found these:
+
+| | Finding | State |
+|---|---|---|
+| 26 | The frame took any three words between "this" and a colon, so "this Zelle scam: ..." was searched without `zelle`. "Check or wire fraud" lost `check` | Fixed by the reviewer; the in-process held-out quality output is unchanged |
+| 27 | The frame still takes request words that start a description: "fraud alerts by text" is searched as `text`, and "calls from the IRS" as `irs` | Open |
+| 28 | With one aggregator `unavailable` and two below the quorum after their fan-out, one refused query made 15 attempts that silos would charge (mock routes) | Fixed: at most 6 |
+| 29 | Since that fix, a request does not return to an aggregator that regains its quorum. If both others stay `unavailable`, it is refused after 2.5 s, where it was answered before (mock routes) | Open |
+
+| Question | Evidence |
+|---|---|
+| Does a refusal come within 3 s? | 1,331 combinations of 11 mock aggregator behaviors at 580200e: at most 2.91 s, and no attempt after a limit refusal. With 270 clients at once on one core instead of 45, a99183e reached 3.02 s and 71a4fe6 3.03 s |
+| Can `full_match_silos` overflow a record, or reveal a match? | 6,300 full findings of 1 to 2,000 silos left at least 1,883 bytes. The capacity depends only on public values (read) |
+| Can the frame drop an identifier or a recognized name? | In none of 912 questions. "No" was not a search term before either, so "wires with no callback" has the plan of "wires with a callback" |
+| Can reranking release too much? | 2,000 queries on two engines returned 7,592 passages: none retracted, excluded, out of the date range, or beyond `top_k` |
+| Does health reveal a match? | Read: it has no new field. Its new inputs are a request count and the loop's lag, and the share is still rounded to 0.1 |
+| Do smaller copy requests lose records? | The scenarios that wipe and roll back stores |
