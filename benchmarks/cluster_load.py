@@ -21,6 +21,7 @@ from benchmarks.generated_cluster import (
 )
 from fedanswer.cluster.local import LocalCluster
 from fedanswer.cluster.processes import Supervisor
+from fedanswer.workload.clocks import read_clock
 from fedanswer.workload.history import Outage, open_recorder, read_history
 from fedanswer.workload.load import run_load
 from fedanswer.workload.promises import check_history
@@ -46,11 +47,11 @@ def restart_replicas_and_pause_silo(cluster: LocalCluster, history_directory: Pa
             time.sleep(4)
             cluster.stop_node(node.name)
             Supervisor(cluster.layout).start_node(node)
-            started_at = time.time()
+            started_at = read_clock()
             with pause_nodes(cluster, silo):
                 time.sleep(2)
             with open_recorder(history_directory) as record:
-                record(Outage(silo, started_at, time.time()))
+                record(Outage(silo, started_at, read_clock()))
 
 
 def run_benchmark(options: argparse.Namespace) -> bool:

@@ -92,9 +92,13 @@ has the causes and each change's effect.
 
 - **Still open:** the two p99 misses come from `concentrates_load`, which fills one aggregator to 87% although CPUs are idle.
   A local cluster now [spreads when it has CPUs to spare](load-distribution.md#decision).
-- **Spreading on 20 CPUs of a busy machine was worse** (pass 6, `a99183e`, stopped after seven scenarios, with the other CPUs almost fully busy). `lose_quorum`,
-  `fail_replicas` and `partition_two_replicas` passed. p99 was 522 ms with slow or dead silos, rose from 149 to 258 with restarts, and was 554 with a pause too.
+- **Spreading on 20 CPUs of a busy machine was worse** (pass 6, `a99183e`, stopped after nine scenarios, with the other CPUs almost fully busy). `lose_quorum`,
+  `fail_replicas`, `partition_two_replicas` and `exceed_limits` passed. p99 was 522 ms with slow or dead silos, rose from 149 to 258 with restarts, and was 554 with a pause too.
   `wait_for_paused_silo` refused 394 of 27,142 queries. `lose_store_disks` refused 538 of 53,421 as `overloaded`, and its slowest refusal took 5.3 s.
+  The virtual machine was suspended for about 71 s during that scenario, which may have contributed.
+- **The next scenario of pass 6 reported 19,487 violations of P4, because the checker was wrong.** The suspension stepped the date. Each recording process had fixed
+  its offset from the monotonic clock at its own start, so the harness's retractions appeared 71 s earlier than the new workers' questions. The three
+  printed cases, 47 to 64 s "after" a retraction, were 7 to 24 s before it. The history was not kept, so the rest were not rechecked. Recorders now use the monotonic clock alone.
 - **Still open:** in pass 3, 7 requests below the quorum got no response within 2.8 s, after a delay of about 300 ms whose cause is unknown.
 - **Five replicas did not finish `lose_store_disks` at 800 queries/s.** Twenty restarts each copy a store that grows by 20 MB/s, so the phase
   reached its 300 s limit, and the harness kept every clone's disk until 60 GB were full. It now deletes them. The scenario passed at 400 queries/s.

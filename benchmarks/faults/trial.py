@@ -11,6 +11,7 @@ from zlib import crc32
 
 from benchmarks.generated_cluster import create_load, get_contract, start_generated_cluster
 from fedanswer.workload.canaries import encode_needles, scan_files, scan_process_memory
+from fedanswer.workload.clocks import read_clock
 from fedanswer.workload.corpus import Consortium
 from fedanswer.workload.history import Event, Outage, open_recorder, read_history
 from fedanswer.workload.load import run_load
@@ -66,9 +67,9 @@ class Trial(ExitStack):
     @contextmanager
     def record_outage(self, phase: str, *silos: str) -> Iterator[None]:
         """Declare that `silos` cannot reply while the body runs."""
-        started_at = time.time()
+        started_at = read_clock()
         yield
-        finished_at = time.time()
+        finished_at = read_clock()
         for silo in silos:
             self.record_event(phase, Outage(silo, started_at, finished_at))
 

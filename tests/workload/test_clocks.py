@@ -1,3 +1,5 @@
+import subprocess
+import sys
 from random import Random
 
 import pytest
@@ -61,3 +63,13 @@ def test_different_reference_clocks_are_an_error(tmp_path):
             record(ClockSample(url, 0, 0, 0))
     with pytest.raises(UsageError, match="different reference clocks"):
         read_history(tmp_path)
+
+
+def test_process_started_after_a_date_change_shares_the_clock():
+    code = (
+        "import time; time.time = lambda real=time.time: real() + 3600\n"
+        "from fedanswer.workload.clocks import read_clock; print(read_clock())"
+    )
+    before_s = clocks.read_clock()
+    child_s = float(subprocess.check_output([sys.executable, "-c", code]))
+    assert before_s <= child_s <= clocks.read_clock()

@@ -21,12 +21,10 @@ SAMPLE_TIMEOUT_S = 10.0
 # NTP slews each of two clocks by at most 500 ppm. Samples that contradict this widen the bounds.
 MAX_DRIFT = 0.001
 
-_UNIX_OFFSET_S = time.time() - time.monotonic()
-
 
 def read_clock() -> float:
-    """Return Unix seconds, ignoring every step of the system clock since this process started."""
-    return time.monotonic() + _UNIX_OFFSET_S
+    """Return seconds on a scale that a machine's processes share, even if its date is set."""
+    return time.monotonic()
 
 
 class ClockSample(msgspec.Struct, tag=True):

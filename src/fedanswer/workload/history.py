@@ -1,6 +1,6 @@
 """The record of what clients sent and received: a directory of compressed MessagePack files.
 
-Every writer has its own file, so histories from several machines merge by copying. Times are Unix
+Every writer has its own file, so histories from several machines merge by copying. Times are
 seconds from `read_clock`. A history holds no question or excerpt.
 """
 

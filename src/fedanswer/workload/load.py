@@ -151,7 +151,7 @@ class _Worker:
             self.record(CpuTime(CLIENT_ROLE, time.process_time() - initial_cpu_s))
 
     async def _schedule_arrivals(self, random: Random, rate: float) -> AsyncIterator[float]:
-        """Yield the Unix time of each arrival of a Poisson process, no earlier than that time."""
+        """Yield the time of each arrival of a Poisson process, no earlier than that time."""
         scheduled_at = read_clock()
         ends_at = scheduled_at + self.load.duration_s
         while True:
