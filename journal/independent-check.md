@@ -5,7 +5,7 @@ listed the promises, wrote a second recorder and checker, and read the trusted c
 
     .venv/bin/python -m benchmarks.independent [--concentrate-load] OUTPUT_DIRECTORY [SCENARIO]...
 
-`--concentrate-load` sets `concentrates_load = true`, which is the default only of a local cluster with over 8 silos a CPU.
+`--concentrate-load` sets `concentrates_load = true`, which is the default only of a local cluster with few CPUs for its silos.
 
 ## Promises
 
