@@ -217,7 +217,7 @@ Probes found these:
 | | Finding | State |
 |---|---|---|
 | 26 | The frame took any three words between "this" and a colon, so "this Zelle scam: ..." was searched without `zelle`. "Check or wire fraud" lost `check` | Fixed by the reviewer; the in-process held-out quality output is unchanged |
-| 27 | The frame still takes request words that start a description: "fraud alerts by text" is searched as `text`, and "calls from the IRS" as `irs` | Open |
+| 27 | The frame still takes request words that start a description: "fraud alerts by text" is searched as `text`, and "Has anyone seen calls from the IRS?" as `irs` | Open |
 | 28 | With one aggregator `unavailable` and two below the quorum after their fan-out, one refused query made 15 attempts that silos would charge (mock routes) | Fixed: at most 6 |
 | 29 | Since that fix, a request does not return to an aggregator that regains its quorum. If both others stay `unavailable`, it is refused after 2.5 s, where it was answered before (mock routes) | Open |
 
