@@ -99,6 +99,7 @@ has the causes and each change's effect.
 - **The next scenario of pass 6 reported 19,487 violations of P4, because the checker was wrong.** The suspension stepped the date. Each recording process had fixed
   its offset from the monotonic clock at its own start, so the harness's retractions appeared 71 s earlier than the new workers' questions. The three
   printed cases, 47 to 64 s "after" a retraction, were 7 to 24 s before it. The history was not kept, so the rest were not rechecked. Recorders now use the monotonic clock alone.
+  An independent review shifted the old recorder by 71 s and got 2,904 false violations on the same two silos, and none with the new one. The scenario also passed at 120 silos on another machine.
 - **Still open:** in pass 3, 7 requests below the quorum got no response within 2.8 s, after a delay of about 300 ms whose cause is unknown.
 - **Five replicas did not finish `lose_store_disks` at 800 queries/s.** Twenty restarts each copy a store that grows by 20 MB/s, so the phase
   reached its 300 s limit, and the harness kept every clone's disk until 60 GB were full. It now deletes them. The scenario passed at 400 queries/s.
