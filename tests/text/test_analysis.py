@@ -3,7 +3,7 @@ from itertools import pairwise
 
 import numpy as np
 import pytest
-from hypothesis import given, settings
+from hypothesis import example, given, settings
 from hypothesis import strategies as st
 
 from fedanswer.errors import RefusalError
@@ -112,6 +112,7 @@ def test_document_analysis_is_independent_of_its_batch(pairs):
 
 @settings(max_examples=1000, deadline=None)
 @given(texts)
+@example("Æ[.]  de ")  # The key of a one-letter token has two letters.
 def test_any_question_is_planned_or_refused(question):
     try:
         plan = plan_question(question).plan

@@ -82,7 +82,7 @@ class NameFinder:
         if separator == ". ":
             previous = self.question.tokens[index - 1]
             is_initial = len(previous.key) == 1 or (
-                previous.text[1] == "." and previous.key not in gazetteer.LEGAL_FORMS
+                previous.text[1:2] == "." and previous.key not in gazetteer.LEGAL_FORMS
             )
             return is_initial or previous.key in ("st", "bros", "co")
         return separator.isspace() and "\n" not in separator
