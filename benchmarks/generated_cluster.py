@@ -14,7 +14,7 @@ from pathlib import Path
 
 from fedanswer.cluster.local import LocalCluster
 from fedanswer.cluster.settings import ClusterSettings
-from fedanswer.silo.config import DEFAULT_DAILY_LIMIT
+from fedanswer.member.silo.config import DEFAULT_DAILY_LIMIT
 from fedanswer.workload.corpus import Consortium
 from fedanswer.workload.load import Load
 from fedanswer.workload.population import populate_silos

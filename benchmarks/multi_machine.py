@@ -16,7 +16,7 @@ from fedanswer.cluster.local import LocalCluster
 from fedanswer.cluster.processes import Supervisor
 from fedanswer.cluster.provisioning import create_storage_key, provision_cluster
 from fedanswer.cluster.settings import ClusterSettings, Layout, Node, Topology
-from fedanswer.config import write_json
+from fedanswer.common.config import write_json
 from fedanswer.platform.builder import build_image
 from fedanswer.workload.corpus import Consortium
 

@@ -25,7 +25,7 @@ import psutil
 
 from benchmarks.generated_cluster import report_progress, start_cluster
 from fedanswer import AsyncClient, SiloAdmin
-from fedanswer.protocol.document import Document
+from fedanswer.common.protocol.document import Document
 from fedanswer.workload.corpus import write_documents
 from fedanswer.workload.questions import INVESTIGATOR_COUNT
 from fedanswer.workload.report import format_figures

@@ -11,9 +11,9 @@ from collections.abc import Callable
 from contextlib import suppress
 from itertools import islice
 
-from fedanswer.errors import RefusalError
-from fedanswer.text import dictionary, gazetteer
-from fedanswer.text.planning import MAX_QUESTION_LENGTH, MAX_QUESTION_WORDS, plan_question
+from fedanswer.common.errors import RefusalError
+from fedanswer.member.text import dictionary, gazetteer
+from fedanswer.member.text.planning import MAX_QUESTION_LENGTH, MAX_QUESTION_WORDS, plan_question
 from fedanswer.workload.corpus import Consortium
 from fedanswer.workload.questions import generate_questions, sample_zipf
 

@@ -12,21 +12,21 @@ from random import Random
 import numpy as np
 
 from benchmarks.generated_cluster import create_parser, handle_termination, start_generated_cluster
-from fedanswer.attestation.enclave import EnclaveClaims
 from fedanswer.cluster.local import LocalCluster
 from fedanswer.cluster.settings import Node
-from fedanswer.config import parse_address, read_config
-from fedanswer.crypto.keys import PrivateKeys
-from fedanswer.network.links import Link, Network
-from fedanswer.network.session import Identity
+from fedanswer.common.attestation.enclave import EnclaveClaims
+from fedanswer.common.config import parse_address, read_config
+from fedanswer.common.crypto.keys import PrivateKeys
+from fedanswer.common.network.links import Link, Network
+from fedanswer.common.network.session import Identity
+from fedanswer.common.protocol.answer import Outcome
+from fedanswer.common.protocol.encoding import encode_message
+from fedanswer.common.protocol.fanout import REPLY_HEADER, FanoutKind, SearchBatch
+from fedanswer.common.protocol.policy import PolicyChain
+from fedanswer.common.protocol.search import Plan, get_reply_dtype, pack_plans
+from fedanswer.member.text.planning import plan_question
 from fedanswer.platform.attester import Attester
 from fedanswer.platform.config import PlatformConfig
-from fedanswer.protocol.answer import Outcome
-from fedanswer.protocol.encoding import encode_message
-from fedanswer.protocol.fanout import REPLY_HEADER, FanoutKind, SearchBatch
-from fedanswer.protocol.policy import PolicyChain
-from fedanswer.protocol.search import Plan, get_reply_dtype, pack_plans
-from fedanswer.text.planning import plan_question
 from fedanswer.workload.corpus import Consortium
 from fedanswer.workload.questions import QuestionKind, create_question
 

@@ -31,13 +31,13 @@ from benchmarks.retrieval.common import (
 )
 from fedanswer import AsyncSiloAdmin
 from fedanswer.cluster.local import LocalCluster
-from fedanswer.config import parse_address
-from fedanswer.network.links import Link, Network
-from fedanswer.protocol.answer import Outcome
-from fedanswer.protocol.encoding import encode_message
-from fedanswer.protocol.fanout import REPLY_HEADER, FanoutKind, SearchBatch
-from fedanswer.protocol.search import get_reply_dtype
-from fedanswer.text.planning import plan_question
+from fedanswer.common.config import parse_address
+from fedanswer.common.network.links import Link, Network
+from fedanswer.common.protocol.answer import Outcome
+from fedanswer.common.protocol.encoding import encode_message
+from fedanswer.common.protocol.fanout import REPLY_HEADER, FanoutKind, SearchBatch
+from fedanswer.common.protocol.search import get_reply_dtype
+from fedanswer.member.text.planning import plan_question
 from fedanswer.workload.corpus import count_chunks
 from fedanswer.workload.questions import INVESTIGATOR_COUNT, sample_zipf
 

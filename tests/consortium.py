@@ -4,14 +4,14 @@ import time
 
 from msgspec.structs import replace
 
-from fedanswer.attestation.enclave import EnclaveClaims
-from fedanswer.crypto.keys import PrivateKeys
-from fedanswer.crypto.members import sign_policy
-from fedanswer.governance.changes import PolicyChanges, create_genesis, create_successor
-from fedanswer.network.session import Identity
+from fedanswer.common.attestation.enclave import EnclaveClaims
+from fedanswer.common.crypto.keys import PrivateKeys
+from fedanswer.common.crypto.members import sign_policy
+from fedanswer.common.network.session import Identity
+from fedanswer.common.protocol.encoding import encode_message
+from fedanswer.common.protocol.policy import Member, PolicyChain
+from fedanswer.member.governance.changes import PolicyChanges, create_genesis, create_successor
 from fedanswer.platform.attester import Attester
-from fedanswer.protocol.encoding import encode_message
-from fedanswer.protocol.policy import Member, PolicyChain
 
 MEASUREMENT = "ab" * 48
 OTHER_MEASUREMENT = "cd" * 48

@@ -10,7 +10,7 @@ from contextlib import contextmanager, suppress
 import pytest
 
 from fedanswer import SiloAdmin
-from fedanswer.errors import FedanswerError
+from fedanswer.common.errors import FedanswerError
 
 COMMAND = [sys.executable, "-m", "fedanswer"]
 

@@ -12,10 +12,10 @@ import aiohttp
 from aiohttp import web
 from msgspec.structs import replace
 
-from fedanswer.client.profile import Profile
 from fedanswer.cluster.ports import HOST
-from fedanswer.config import read_config, write_config
-from fedanswer.protocol.host import REQUEST_ID, HostKind
+from fedanswer.common.config import read_config, write_config
+from fedanswer.common.protocol.host import REQUEST_ID, HostKind
+from fedanswer.member.client.profile import Profile
 
 FAULTS = ("replay", "reorder", "drop", "alter")
 REORDER_DELAY_S = 0.1

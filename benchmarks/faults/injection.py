@@ -17,7 +17,7 @@ from msgspec.structs import replace
 from fedanswer.cluster.local import LocalCluster
 from fedanswer.cluster.ports import reserve_addresses
 from fedanswer.cluster.settings import Node
-from fedanswer.config import parse_address, read_config, write_config
+from fedanswer.common.config import parse_address, read_config, write_config
 from fedanswer.platform.config import ReplicaConfig
 
 SMALL_DISK_SIZE = "512m"

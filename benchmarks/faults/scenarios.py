@@ -22,7 +22,7 @@ from benchmarks.generated_cluster import ASKING_MEMBER_COUNT
 from fedanswer import AsyncSiloAdmin, FedanswerError, SiloAdmin
 from fedanswer.cluster.processes import Supervisor
 from fedanswer.cluster.settings import Node
-from fedanswer.protocol.host_client import fetch_enclave_status
+from fedanswer.common.protocol.host_client import fetch_enclave_status
 from fedanswer.workload.history import read_history, select_answers
 from fedanswer.workload.operations import retract_documents
 from fedanswer.workload.report import format_figures, get_latency_s

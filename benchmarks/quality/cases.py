@@ -6,7 +6,7 @@ from functools import cache
 from pathlib import Path
 from typing import Any, Literal, NamedTuple, TypeVar
 
-from fedanswer.protocol.document import Document
+from fedanswer.common.protocol.document import Document
 
 Item = TypeVar("Item")
 Split = Literal["tuning", "held-out"]

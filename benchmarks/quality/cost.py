@@ -9,9 +9,9 @@ import msgspec
 
 from benchmarks.quality.generated import build_keyword_dataset
 from benchmarks.quality.in_process import TOP_K, SearchedBatch, search_silos
+from fedanswer.common.protocol.document import Document
+from fedanswer.common.protocol.findings import Findings, expand_findings, get_findings_size_limit
 from fedanswer.enclave.answering.compose import compose_findings
-from fedanswer.protocol.document import Document
-from fedanswer.protocol.findings import Findings, expand_findings, get_findings_size_limit
 from fedanswer.workload.corpus import Consortium
 from fedanswer.workload.questions import create_question
 

@@ -3,7 +3,7 @@
 from random import Random
 
 from benchmarks.quality.cases import Case, CaseKind, Dataset, Split
-from fedanswer.protocol.document import Document
+from fedanswer.common.protocol.document import Document
 from fedanswer.workload.corpus import Consortium
 from fedanswer.workload.questions import QuestionKind, create_question
 

@@ -9,12 +9,12 @@ from typing import NamedTuple, get_args
 import numpy as np
 
 from benchmarks.quality.cases import CitedDocument, Dataset, Observation
+from fedanswer.common.protocol.document import Document, DocumentType
+from fedanswer.common.protocol.findings import expand_findings
+from fedanswer.common.protocol.search import BatchShape, Records, get_reply_dtype, pack_plans
 from fedanswer.enclave.answering.compose import compose_findings
-from fedanswer.protocol.document import Document, DocumentType
-from fedanswer.protocol.findings import expand_findings
-from fedanswer.protocol.search import BatchShape, Records, get_reply_dtype, pack_plans
-from fedanswer.retrieval.collection import Collection
-from fedanswer.text.planning import PlannedQuestion, plan_question
+from fedanswer.member.index.collection import Collection
+from fedanswer.member.text.planning import PlannedQuestion, plan_question
 
 TOP_K = 3
 SEARCH_TIMEOUT_S = 600

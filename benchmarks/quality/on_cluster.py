@@ -8,7 +8,7 @@ from benchmarks.generated_cluster import start_cluster
 from benchmarks.quality.cases import CitedDocument, Dataset, Observation
 from fedanswer import AsyncClient, AsyncSiloAdmin
 from fedanswer.cluster.local import LocalCluster
-from fedanswer.protocol.answer import Answer
+from fedanswer.common.protocol.answer import Answer
 from fedanswer.workload.corpus import write_documents
 
 

@@ -7,7 +7,7 @@ from random import Random
 
 from benchmarks.quality.cases import Case, CaseKind, Dataset, Split, load_phrases, select_split
 from benchmarks.quality.identifiers import IDENTIFIER_FORMATS, create_identifier_pair
-from fedanswer.protocol.document import Document
+from fedanswer.common.protocol.document import Document
 from fedanswer.workload.vocabulary import GOODS, ROLES, VICTIMS
 
 _CITIES = ("Denver", "Tampa", "Boise", "Akron", "Reno", "Tulsa", "Fresno", "Albany")

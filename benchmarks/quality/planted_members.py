@@ -17,11 +17,11 @@ import numpy as np
 
 from benchmarks.quality.in_process import TOP_K
 from benchmarks.retrieval.common import open_collection
+from fedanswer.common.protocol.search import get_reply_dtype, pack_plans
 from fedanswer.enclave.answering.compose import compose_findings
-from fedanswer.protocol.search import get_reply_dtype, pack_plans
-from fedanswer.retrieval.collection import Collection
-from fedanswer.retrieval.types import DEFAULT_ENGINE
-from fedanswer.text.planning import plan_question
+from fedanswer.member.index.collection import Collection
+from fedanswer.member.index.types import DEFAULT_ENGINE
+from fedanswer.member.text.planning import plan_question
 from fedanswer.workload.corpus import Consortium
 from fedanswer.workload.questions import QuestionKind, create_question
 

@@ -18,7 +18,7 @@ from benchmarks.quality.cases import (
 )
 from benchmarks.quality.planted import CorpusBuilder
 from benchmarks.quality.reference import cluster_by_topic
-from fedanswer.protocol.document import Document
+from fedanswer.common.protocol.document import Document
 
 
 def read_csv_rows(path: Path, delimiter: str = ",") -> list[dict[str, str]]:

@@ -7,7 +7,7 @@ from collections.abc import Sequence
 import numpy as np
 import Stemmer
 
-from fedanswer.protocol.document import Document
+from fedanswer.common.protocol.document import Document
 
 TOPIC_DIMENSION_COUNT = 100
 _WORD = re.compile(

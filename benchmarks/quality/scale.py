@@ -26,10 +26,10 @@ from benchmarks.quality.in_process import (
 )
 from benchmarks.quality.metrics import compute_metrics
 from benchmarks.retrieval.common import open_collection
+from fedanswer.common.protocol.document import Document
+from fedanswer.common.protocol.search import IDF_EXPONENT_STEPS, REFERENCE_BYTES, get_reply_dtype
 from fedanswer.enclave.answering.features import BM25_B, BM25_K1
-from fedanswer.protocol.document import Document
-from fedanswer.protocol.search import IDF_EXPONENT_STEPS, REFERENCE_BYTES, get_reply_dtype
-from fedanswer.retrieval.types import DEFAULT_ENGINE, ImportBatch
+from fedanswer.member.index.types import DEFAULT_ENGINE, ImportBatch
 from fedanswer.workload.background import generate_texts
 from fedanswer.workload.corpus import CHUNK_DOCUMENT_COUNT, count_chunks
 

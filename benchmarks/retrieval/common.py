@@ -8,11 +8,11 @@ from typing import NamedTuple
 
 import numpy as np
 
-from fedanswer.protocol.answer import Outcome
-from fedanswer.protocol.search import BatchShape, Plan, Records, pack_plans
-from fedanswer.retrieval.building import DOCUMENT_TYPES
-from fedanswer.retrieval.collection import Collection
-from fedanswer.text.planning import plan_question
+from fedanswer.common.protocol.answer import Outcome
+from fedanswer.common.protocol.search import BatchShape, Plan, Records, pack_plans
+from fedanswer.member.index.building import DOCUMENT_TYPES
+from fedanswer.member.index.collection import Collection
+from fedanswer.member.text.planning import plan_question
 from fedanswer.workload.corpus import Consortium
 from fedanswer.workload.questions import DEFAULT_MIX, generate_questions
 

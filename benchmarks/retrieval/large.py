@@ -24,9 +24,9 @@ from benchmarks.retrieval.common import (
     pack_batches,
     print_result,
 )
-from fedanswer.protocol.search import MAX_IDENTIFIERS, TERM_CAPACITIES, Plan
-from fedanswer.retrieval.types import ImportBatch
-from fedanswer.text.terms import hash_word
+from fedanswer.common.protocol.search import MAX_IDENTIFIERS, TERM_CAPACITIES, Plan
+from fedanswer.member.index.types import ImportBatch
+from fedanswer.member.text.terms import hash_word
 from fedanswer.workload.corpus import Consortium, count_chunks
 from fedanswer.workload.vocabulary import DOMAIN_WORDS, format_pseudoword
 

@@ -23,9 +23,9 @@ from benchmarks.retrieval.common import (
     pack_batches,
     print_result,
 )
-from fedanswer.protocol.document import Document
-from fedanswer.protocol.search import Plan
-from fedanswer.text.terms import hash_word
+from fedanswer.common.protocol.document import Document
+from fedanswer.common.protocol.search import Plan
+from fedanswer.member.text.terms import hash_word
 from fedanswer.workload.vocabulary import format_pseudoword
 
 VOCABULARY_SIZE = 50_000

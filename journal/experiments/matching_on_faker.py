@@ -10,7 +10,7 @@ import unicodedata
 
 from faker import Faker
 
-from fedanswer.text.planning import plan_question
+from fedanswer.member.text.planning import plan_question
 from tests.text.matching import analyze_text, get_sentence_terms, holds_phrase
 
 SAMPLE_COUNT = 1500

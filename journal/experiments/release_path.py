@@ -19,14 +19,14 @@ from types import SimpleNamespace
 import numpy as np
 import uvloop
 
-from fedanswer.protocol.encoding import encode_message
-from fedanswer.protocol.fanout import SearchBatch
-from fedanswer.protocol.search import Plan, get_reply_dtype, pack_plans
-from fedanswer.silo.gate import Gate, decode_batch
-from fedanswer.silo.inline_budget import InlineBudget
-from fedanswer.silo.quota import Quota
-from fedanswer.silo.record_log import RecordLog
-from fedanswer.silo.releasing import Releaser
+from fedanswer.common.protocol.encoding import encode_message
+from fedanswer.common.protocol.fanout import SearchBatch
+from fedanswer.common.protocol.search import Plan, get_reply_dtype, pack_plans
+from fedanswer.member.silo.gate import Gate, decode_batch
+from fedanswer.member.silo.inline_budget import InlineBudget
+from fedanswer.member.silo.quota import Quota
+from fedanswer.member.silo.record_log import RecordLog
+from fedanswer.member.silo.releasing import Releaser
 
 DURATION_S = 2
 ASKERS = [f"bank-{index % 120:03}/investigator-{index}" for index in range(3000)]

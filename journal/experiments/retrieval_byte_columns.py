@@ -16,11 +16,11 @@ import numba
 import numpy as np
 
 from benchmarks.retrieval.common import generate_queries, pack_batches, print_result
-from fedanswer.retrieval.engine import load_engine
-from fedanswer.retrieval.indexing import decode_passages
-from fedanswer.retrieval.searching import Searcher
-from fedanswer.retrieval.segment import Segment
-from fedanswer.retrieval.snapshot import SegmentView, Snapshot
+from fedanswer.member.index.engine import load_engine
+from fedanswer.member.index.indexing import decode_passages
+from fedanswer.member.index.searching import Searcher
+from fedanswer.member.index.segment import Segment
+from fedanswer.member.index.snapshot import SegmentView, Snapshot
 
 BLOCK_PASSAGES = 16_384
 MAX_PROBED_PASSAGES = 64

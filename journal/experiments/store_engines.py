@@ -12,9 +12,9 @@ from contextlib import closing, contextmanager
 from importlib.util import find_spec
 from pathlib import Path
 
+from fedanswer.common.replication.streams import Record
 from fedanswer.enclave.store.file_log import FileLog
-from fedanswer.replication.storage import Storage
-from fedanswer.replication.streams import Record
+from fedanswer.enclave.store.storage import Storage
 
 PAYLOAD = os.urandom(25 * 1024)
 

@@ -4,11 +4,11 @@ from importlib import import_module
 from typing import TYPE_CHECKING, Any
 
 if TYPE_CHECKING:
-    from fedanswer.client.asynchronous import AsyncClient
-    from fedanswer.client.blocking import Client
-    from fedanswer.client.silo_admin import AsyncSiloAdmin, SiloAdmin
-    from fedanswer.errors import FedanswerError, RefusalError
-    from fedanswer.protocol.answer import Answer
+    from fedanswer.common.errors import FedanswerError, RefusalError
+    from fedanswer.common.protocol.answer import Answer
+    from fedanswer.member.client.asynchronous import AsyncClient
+    from fedanswer.member.client.blocking import Client
+    from fedanswer.member.silo.admin.client import AsyncSiloAdmin, SiloAdmin
 
 __all__ = [
     "Answer",
@@ -22,13 +22,13 @@ __all__ = [
 
 # Resolved on first use, so that enclaves and the coordinator never load the SDK.
 _MODULE_BY_NAME = {
-    "Answer": "protocol.answer",
-    "AsyncClient": "client.asynchronous",
-    "AsyncSiloAdmin": "client.silo_admin",
-    "Client": "client.blocking",
-    "FedanswerError": "errors",
-    "RefusalError": "errors",
-    "SiloAdmin": "client.silo_admin",
+    "Answer": "common.protocol.answer",
+    "AsyncClient": "member.client.asynchronous",
+    "AsyncSiloAdmin": "member.silo.admin.client",
+    "Client": "member.client.blocking",
+    "FedanswerError": "common.errors",
+    "RefusalError": "common.errors",
+    "SiloAdmin": "member.silo.admin.client",
 }
 
 

@@ -1,3 +1,4 @@
+from fedanswer.common.protocol.requests import Ask
 from fedanswer.enclave.aggregator.admission import (
     CONGESTED_QUERY_COUNT,
     DEFAULT_LANE,
@@ -6,8 +7,7 @@ from fedanswer.enclave.aggregator.admission import (
 )
 from fedanswer.enclave.aggregator.batch import Batch
 from fedanswer.enclave.aggregator.query import Query
-from fedanswer.protocol.requests import Ask
-from fedanswer.text.planning import plan_question
+from fedanswer.member.text.planning import plan_question
 from tests.consortium import MemoryConsortium
 
 

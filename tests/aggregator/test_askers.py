@@ -1,6 +1,6 @@
+from fedanswer.common.protocol.encoding import decode_message, remove_padding
+from fedanswer.common.protocol.fanout import SECONDS_PER_DAY, KnownAskers
 from fedanswer.enclave.aggregator.askers import MAX_ASKERS, AskerHistory, encode_askers
-from fedanswer.protocol.encoding import decode_message, remove_padding
-from fedanswer.protocol.fanout import SECONDS_PER_DAY, KnownAskers
 
 
 def test_silo_learns_only_todays_askers_that_did_not_always_exclude_it():

@@ -3,18 +3,18 @@ import os
 import pytest
 from msgspec.structs import replace
 
-from fedanswer.client.session import RequestSession
-from fedanswer.crypto.keys import PrivateKeys, encrypt_to_key
-from fedanswer.enclave.aggregator.authentication import Authenticator
-from fedanswer.protocol.credentials import Credential, Revocation, RevocationSet
-from fedanswer.protocol.encoding import encode_message
-from fedanswer.protocol.requests import (
+from fedanswer.common.crypto.keys import PrivateKeys, encrypt_to_key
+from fedanswer.common.protocol.credentials import Credential, Revocation, RevocationSet
+from fedanswer.common.protocol.encoding import encode_message
+from fedanswer.common.protocol.requests import (
     SESSION_HEADER_BYTES,
     SESSION_LIFETIME_S,
     Ask,
     Fetch,
     Request,
 )
+from fedanswer.enclave.aggregator.authentication import Authenticator
+from fedanswer.member.client.session import RequestSession
 from tests.consortium import MemoryConsortium
 from tests.support import expect_error
 

@@ -1,7 +1,7 @@
 import math
 
+from fedanswer.common.protocol.answer import Outcome
 from fedanswer.enclave.aggregator.deadline import BatchDeadline, Collector, StallDetector
-from fedanswer.protocol.answer import Outcome
 
 CONTRIBUTED = bytes([Outcome.CONTRIBUTED] * 2)
 

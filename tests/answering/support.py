@@ -5,9 +5,9 @@ from typing import NamedTuple
 import msgspec
 
 from benchmarks.quality.in_process import search_silos
+from fedanswer.common.protocol.document import Document
+from fedanswer.common.protocol.findings import Findings, expand_findings, get_findings_size_limit
 from fedanswer.enclave.answering.compose import compose_findings
-from fedanswer.protocol.document import Document
-from fedanswer.protocol.findings import Findings, expand_findings, get_findings_size_limit
 
 ROUTINE_NOTE = "The member updated a mailing address at the branch."
 

@@ -2,9 +2,9 @@ import msgspec
 import numpy as np
 import pytest
 
-from fedanswer.errors import ProtocolError
-from fedanswer.protocol import findings, search
-from fedanswer.protocol.answer import Outcome
+from fedanswer.common.errors import ProtocolError
+from fedanswer.common.protocol import findings, search
+from fedanswer.common.protocol.answer import Outcome
 from tests.answering.support import ROUTINE_NOTE, ask_question, compose_answers, search_texts
 
 

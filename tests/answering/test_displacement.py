@@ -11,13 +11,13 @@ from hypothesis import example, given, settings
 from hypothesis import strategies as st
 
 from benchmarks.quality.in_process import TOP_K, SearchedBatch
+from fedanswer.common.protocol.answer import Outcome
+from fedanswer.common.protocol.search import PassageKind, get_reply_dtype, pack_plans
 from fedanswer.enclave.answering.chance import compute_chance_scores
 from fedanswer.enclave.answering.features import BM25_K1
 from fedanswer.enclave.answering.matching import COEFFICIENT_SIGNS, COEFFICIENTS
 from fedanswer.enclave.answering.statistics import TermStatistics
-from fedanswer.protocol.answer import Outcome
-from fedanswer.protocol.search import PassageKind, get_reply_dtype, pack_plans
-from fedanswer.text.planning import plan_question
+from fedanswer.member.text.planning import plan_question
 from tests.answering.support import compose_answers
 
 SCHEME = "a gaming forum giveaway, then forged treasury bonds, then pawn shop jewelry"

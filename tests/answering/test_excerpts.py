@@ -2,7 +2,7 @@ import re
 
 import pytest
 
-from fedanswer.protocol.search import PassageKind
+from fedanswer.common.protocol.search import PassageKind
 from tests.answering.support import ROUTINE_NOTE, ask_question, compose_answers, search_texts
 
 SCRIPT = "This is the refund department calling about the gift card order placed on your account {}"

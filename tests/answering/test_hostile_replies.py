@@ -3,8 +3,8 @@ import pytest
 from hypothesis import given, settings
 from hypothesis import strategies as st
 
+from fedanswer.common.protocol.search import BatchShape, get_reply_dtype
 from fedanswer.enclave.answering.statistics import sum_robustly
-from fedanswer.protocol.search import BatchShape, get_reply_dtype
 from tests.answering.support import ROUTINE_NOTE, compose_answers, search_texts
 
 HOSTILE_INDEX = 4

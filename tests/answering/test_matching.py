@@ -4,7 +4,7 @@ import pytest
 from benchmarks.quality.in_process import evaluate_in_process
 from benchmarks.quality.planted import CorpusBuilder, build_scheme_dataset
 from fedanswer.enclave.answering.questions import QuestionKind, classify_question, list_alternatives
-from fedanswer.text.planning import plan_question
+from fedanswer.member.text.planning import plan_question
 from tests.answering.support import ROUTINE_NOTE, ask_question, compose_answers, search_texts
 
 QUESTION = "Who has seen students recruited on social media to forward funds to a crypto exchange?"

@@ -9,8 +9,8 @@ from cryptography import x509
 from hypothesis import given, settings
 from hypothesis import strategies as st
 
-from fedanswer.attestation.nitro import MAX_DOCUMENT_BYTES, verify_document
-from fedanswer.errors import VerificationError
+from fedanswer.common.attestation.nitro import MAX_DOCUMENT_BYTES, verify_document
+from fedanswer.common.errors import VerificationError
 from fedanswer.platform.attester import Attester
 
 NOW_S = 1_800_000_000

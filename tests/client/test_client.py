@@ -9,8 +9,8 @@ import pytest
 from benchmarks.faults.faulty_coordinator import FaultyCoordinator
 from benchmarks.faults.injection import pause_nodes
 from fedanswer import AsyncClient, Client, RefusalError
-from fedanswer.client import failover, router, window
-from fedanswer.protocol.host_client import fetch_enclave_status
+from fedanswer.common.protocol.host_client import fetch_enclave_status
+from fedanswer.member.client import failover, router, window
 from tests.support import expect_error, run_command, wait_until
 
 QUESTION = "Who has seen account 4471902238?"

@@ -4,9 +4,9 @@ from types import SimpleNamespace
 import pytest
 from msgspec.structs import replace
 
-from fedanswer.client import failover, route, router
-from fedanswer.errors import RefusalError
-from fedanswer.protocol.requests import OVERLOADED, Refusal
+from fedanswer.common.errors import RefusalError
+from fedanswer.common.protocol.requests import OVERLOADED, Refusal
+from fedanswer.member.client import failover, route, router
 
 
 @pytest.fixture

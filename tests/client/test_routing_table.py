@@ -4,9 +4,9 @@ from collections import Counter
 import pytest
 from msgspec.structs import replace
 
-from fedanswer.client import routing_table
-from fedanswer.client.route import SUSPECT_TICKS, Route
-from fedanswer.client.routing_table import SLOW_START_S, RoutingTable
+from fedanswer.member.client import routing_table
+from fedanswer.member.client.route import SUSPECT_TICKS, Route
+from fedanswer.member.client.routing_table import SLOW_START_S, RoutingTable
 
 SAMPLE_COUNT = 2000
 

@@ -4,7 +4,7 @@ from types import SimpleNamespace
 
 import pytest
 
-from fedanswer.client import window
+from fedanswer.member.client import window
 
 
 @pytest.fixture

@@ -9,8 +9,8 @@ import pytest
 
 from fedanswer import Client, SiloAdmin
 from fedanswer.cluster.local import LocalCluster
-from fedanswer.config import parse_address
-from fedanswer.protocol.policy import PolicyChain
+from fedanswer.common.config import parse_address
+from fedanswer.common.protocol.policy import PolicyChain
 from tests.platform.images import write_altered_image
 from tests.support import run_command
 
@@ -120,7 +120,10 @@ def test_up_reopens_after_a_crash_and_keeps_updates(cluster, corpus, image_file,
 
 def test_up_reopens_with_new_code_quorum_and_ports(cluster, image_file, saved_answer, tmp_path):
     new_image_file = write_altered_image(
-        image_file, tmp_path / "new.zip", "fedanswer/errors.py", lambda content: content + b"\n"
+        image_file,
+        tmp_path / "new.zip",
+        "fedanswer/common/errors.py",
+        lambda content: content + b"\n",
     )
     old_policy = PolicyChain.read(cluster.layout.policy_file).current
     run_cluster_command(cluster, "down")

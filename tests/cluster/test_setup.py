@@ -8,7 +8,7 @@ from fedanswer.cluster.corpus import list_sources
 from fedanswer.cluster.local import LocalCluster
 from fedanswer.cluster.ports import reserve_addresses
 from fedanswer.cluster.settings import ClusterSettings
-from fedanswer.config import parse_address
+from fedanswer.common.config import parse_address
 from fedanswer.workload.demo import DEMO_MATCHING_SILOS
 from tests.support import COMMAND, expect_error
 

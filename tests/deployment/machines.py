@@ -13,7 +13,7 @@ from pathlib import Path
 
 import pytest
 
-from fedanswer.platform.replica import is_platform_listening
+from fedanswer.platform.connection import is_platform_listening
 from tests.support import open_process, wait_until
 
 REPOSITORY = Path(__file__).parents[2]

@@ -7,8 +7,8 @@ import pytest
 
 from fedanswer.cli.main import COMMANDS
 from fedanswer.cluster.local import LocalCluster
+from fedanswer.common.protocol.answer import Answer, Audit, Citation, DeadlineRule, Match, Outcome
 from fedanswer.platform.builder import PACKAGE_DIRECTORY
-from fedanswer.protocol.answer import Answer, Audit, Citation, DeadlineRule, Match, Outcome
 from fedanswer.workload.demo import DEMO_MATCHING_SILOS
 from tests.deployment.machines import REPOSITORY, create_environment, run_shell
 

@@ -6,12 +6,12 @@ import pytest
 from msgspec.structs import replace
 
 from fedanswer import Client, SiloAdmin
-from fedanswer.client.directory import CoordinatorApi
-from fedanswer.config import write_json
-from fedanswer.governance.changes import PolicyChanges, create_successor
-from fedanswer.governance.proposals import Proposal
-from fedanswer.protocol.encoding import encode_message
-from fedanswer.protocol.policy import PolicyChain
+from fedanswer.common.config import write_json
+from fedanswer.common.protocol.encoding import encode_message
+from fedanswer.common.protocol.policy import PolicyChain
+from fedanswer.member.client.directory import CoordinatorApi
+from fedanswer.member.governance.changes import PolicyChanges, create_successor
+from fedanswer.member.governance.proposals import Proposal
 from tests.governance.commands import invoke_command
 from tests.support import expect_error, wait_until
 

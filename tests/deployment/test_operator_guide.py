@@ -6,9 +6,9 @@ from shutil import copytree, ignore_patterns
 
 import pytest
 
-from fedanswer.crypto.keys import PrivateKeys
+from fedanswer.common.crypto.keys import PrivateKeys
+from fedanswer.common.protocol.policy import PolicyChain
 from fedanswer.platform.builder import PACKAGE_DIRECTORY
-from fedanswer.protocol.policy import PolicyChain
 from tests.deployment import investigator
 from tests.deployment.guide import GUIDE, STEPS_BY_SECTION, Deployment
 from tests.support import wait_until

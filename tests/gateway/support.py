@@ -6,8 +6,8 @@ from dataclasses import dataclass
 from pathlib import Path
 
 from fedanswer.cluster.ports import reserve_addresses
-from fedanswer.config import write_config
-from fedanswer.gateway.config import GatewayConfig, OidcConfig
+from fedanswer.common.config import write_config
+from fedanswer.member.gateway.config import GatewayConfig, OidcConfig
 from tests.gateway.provider import API_AUDIENCE, CLIENT_ID, CLIENT_SECRET
 from tests.support import COMMAND, open_process, wait_until
 

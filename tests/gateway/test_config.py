@@ -1,10 +1,10 @@
 import msgspec
 import pytest
 
-from fedanswer.config import read_config
-from fedanswer.errors import UsageError
-from fedanswer.gateway.config import GatewayConfig, get_console_url, write_local_config
-from fedanswer.gateway.sign_in import LocalSignIn
+from fedanswer.common.config import read_config
+from fedanswer.common.errors import UsageError
+from fedanswer.member.gateway.config import GatewayConfig, get_console_url, write_local_config
+from fedanswer.member.gateway.sign_in import LocalSignIn
 
 LOCAL = {"local_token_file": "token"}
 TLS = {"tls_certificate_file": "certificate", "tls_key_file": "key"}

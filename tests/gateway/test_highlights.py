@@ -1,7 +1,7 @@
 import pytest
 
-from fedanswer.gateway.details import find_highlights
-from fedanswer.text.planning import plan_question
+from fedanswer.member.gateway.details import find_highlights
+from fedanswer.member.text.planning import plan_question
 
 
 @pytest.mark.parametrize(

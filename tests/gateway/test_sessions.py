@@ -1,4 +1,4 @@
-from fedanswer.gateway.sessions import MAX_SESSIONS_PER_PERSON, Person, SessionTable
+from fedanswer.member.gateway.sessions import MAX_SESSIONS_PER_PERSON, Person, SessionTable
 
 ALICE, BOB = Person("1", "Alice"), Person("2", "Bob")
 

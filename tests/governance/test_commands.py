@@ -2,7 +2,7 @@ from pathlib import Path
 
 import pytest
 
-from fedanswer.protocol.policy import PolicyChain
+from fedanswer.common.protocol.policy import PolicyChain
 from tests.consortium import MEASUREMENT
 from tests.governance.commands import invoke_command
 from tests.support import expect_error

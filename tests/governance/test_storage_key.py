@@ -1,11 +1,11 @@
 import pytest
 from msgspec.structs import replace
 
-from fedanswer.crypto.keys import PrivateKeys
-from fedanswer.crypto.members import decrypt_share
+from fedanswer.common.crypto.keys import PrivateKeys
+from fedanswer.common.crypto.members import decrypt_share
+from fedanswer.common.protocol.policy import AttestedManifest
 from fedanswer.enclave.aggregator import keyring
-from fedanswer.governance.proposals import Proposal, review_proposal
-from fedanswer.protocol.policy import AttestedManifest
+from fedanswer.member.governance.proposals import Proposal, review_proposal
 from tests.consortium import MEASUREMENT, OTHER_MEASUREMENT, MemoryConsortium
 from tests.support import expect_error
 

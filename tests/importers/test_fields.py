@@ -2,9 +2,9 @@ from datetime import UTC, date, datetime
 
 import pytest
 
-from fedanswer.errors import FedanswerError, UsageError
+from fedanswer.common.errors import FedanswerError, UsageError
+from fedanswer.common.protocol.document import MAX_DOCUMENT_LENGTH, Document
 from fedanswer.importers import ImportOptions, parse_column_map, parse_document
-from fedanswer.protocol.document import MAX_DOCUMENT_LENGTH, Document
 
 
 def parse_created_at(value, **options):

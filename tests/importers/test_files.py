@@ -4,9 +4,9 @@ import tracemalloc
 
 import pytest
 
-from fedanswer.errors import UsageError
+from fedanswer.common.errors import UsageError
+from fedanswer.common.protocol.document import Document
 from fedanswer.importers import get_total_bytes, read_documents
-from fedanswer.protocol.document import Document
 
 LINE = b'{"id": "1", "text": "First"}\n'
 

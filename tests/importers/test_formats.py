@@ -3,8 +3,8 @@ import json
 
 import pytest
 
+from fedanswer.common.protocol.document import Document
 from fedanswer.importers import source
-from fedanswer.protocol.document import Document
 
 SUBJECT = """
 <Party><ActivityPartyTypeCode>30</ActivityPartyTypeCode>

@@ -4,7 +4,7 @@ from datetime import UTC, date, datetime
 import openpyxl
 import pytest
 
-from fedanswer.protocol.document import Document
+from fedanswer.common.protocol.document import Document
 
 MARCH_14 = datetime(2026, 3, 14, tzinfo=UTC)
 EXPECTED = [Document("007", "José paid, twice.\nSee above.", "sar", None, MARCH_14)]

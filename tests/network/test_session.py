@@ -6,9 +6,9 @@ import pytest
 from hypothesis import given, settings
 from hypothesis import strategies as st
 
-from fedanswer.crypto.keys import PrivateKeys
-from fedanswer.errors import FedanswerError
-from fedanswer.network.session import SESSION_LIFETIME_S, Session, SessionKind
+from fedanswer.common.crypto.keys import PrivateKeys
+from fedanswer.common.errors import FedanswerError
+from fedanswer.common.network.session import SESSION_LIFETIME_S, Session, SessionKind
 from tests.consortium import MEASUREMENT, OTHER_MEASUREMENT, MemoryConsortium
 from tests.support import expect_error
 

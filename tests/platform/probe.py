@@ -10,7 +10,7 @@ import sys
 import time
 from pathlib import Path
 
-from fedanswer.attestation.device import request_quote
+from fedanswer.common.attestation.device import request_quote
 
 PR_GET_DUMPABLE, PR_GET_NO_NEW_PRIVS = 3, 39
 

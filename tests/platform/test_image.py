@@ -7,7 +7,7 @@ import zipfile
 
 import pytest
 
-from fedanswer.errors import ProtocolError
+from fedanswer.common.errors import ProtocolError
 from fedanswer.platform import builder, image
 
 
@@ -45,7 +45,7 @@ def test_image_holds_every_package_that_enclave_code_imports(image_file):
                     elif isinstance(node, ast.ImportFrom) and not node.level:
                         imported_names.add(node.module)
     packages = {name.removeprefix("fedanswer.").partition(".")[0] for name in imported_names}
-    sources = {name.removesuffix(".py") for name in builder.ENCLAVE_SOURCES}
+    sources = {name.partition("/")[0] for name in builder.ENCLAVE_SOURCES}
     assert "cryptography" in packages
     assert packages - sys.stdlib_module_names - sources <= set(builder.ENCLAVE_DEPENDENCIES)
 

@@ -12,18 +12,18 @@ import pytest
 from msgspec.structs import replace
 
 from fedanswer import Client
-from fedanswer.attestation.enclave import EnclaveClaims
 from fedanswer.cluster.processes import Supervisor
 from fedanswer.cluster.settings import Node
-from fedanswer.config import parse_address, read_config, write_config
-from fedanswer.crypto.keys import PrivateKeys
-from fedanswer.network.links import Link, Network
-from fedanswer.network.session import Identity, SessionKind
+from fedanswer.common.attestation.enclave import EnclaveClaims
+from fedanswer.common.config import parse_address, read_config, write_config
+from fedanswer.common.crypto.keys import PrivateKeys
+from fedanswer.common.network.links import Link, Network
+from fedanswer.common.network.session import Identity, SessionKind
+from fedanswer.common.protocol.encoding import encode_message
+from fedanswer.common.protocol.host_client import fetch_enclave_status
+from fedanswer.common.protocol.policy import PolicyChain
 from fedanswer.platform.attester import Attester
 from fedanswer.platform.config import PlatformConfig, ReplicaConfig
-from fedanswer.protocol.encoding import encode_message
-from fedanswer.protocol.host_client import fetch_enclave_status
-from fedanswer.protocol.policy import PolicyChain
 from tests.platform.images import write_altered_image
 from tests.support import wait_for_link_errors
 

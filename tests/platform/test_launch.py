@@ -13,11 +13,12 @@ from shutil import rmtree
 import pytest
 from msgspec.structs import replace
 
-from fedanswer.attestation.nitro import verify_document
-from fedanswer.config import read_config, write_config
-from fedanswer.errors import FedanswerError
+from fedanswer.common.attestation.nitro import verify_document
+from fedanswer.common.config import read_config, write_config
+from fedanswer.common.errors import FedanswerError
+from fedanswer.operator.replica import launch_replica
 from fedanswer.platform.config import PlatformConfig, ReplicaConfig
-from fedanswer.platform.replica import connect_to_platform, is_platform_listening, launch_replica
+from fedanswer.platform.connection import connect_to_platform, is_platform_listening
 from tests.platform.images import write_altered_image
 from tests.support import COMMAND, wait_until
 

@@ -9,12 +9,12 @@ import pytest
 from msgspec.structs import replace
 
 from fedanswer import AsyncClient, Client
-from fedanswer.client.profile import Profile, issue_profile
-from fedanswer.config import parse_address, read_config
-from fedanswer.crypto.keys import PrivateKeys
-from fedanswer.protocol.framing import FRAME_HEADER
-from fedanswer.protocol.host import HostKind
-from fedanswer.protocol.host_client import call_enclave
+from fedanswer.common.config import parse_address, read_config
+from fedanswer.common.crypto.keys import PrivateKeys
+from fedanswer.common.protocol.framing import FRAME_HEADER
+from fedanswer.common.protocol.host import HostKind
+from fedanswer.common.protocol.host_client import call_enclave
+from fedanswer.member.client.profile import Profile, issue_profile
 from fedanswer.workload.canaries import encode_needles, scan_files
 from fedanswer.workload.grading import find_defect
 from fedanswer.workload.questions import create_question

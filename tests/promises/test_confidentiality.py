@@ -14,7 +14,7 @@ import pytest
 
 from benchmarks.quality.in_process import observe_answers, search_silos
 from fedanswer import AsyncClient, Client
-from fedanswer.config import parse_address
+from fedanswer.common.config import parse_address
 from fedanswer.enclave.answering.scoring import score_batch
 from fedanswer.workload.canaries import encode_needles, scan_files, scan_process_memory
 from fedanswer.workload.questions import generate_questions

@@ -9,14 +9,14 @@ from msgspec.structs import replace
 from fedanswer import Client, SiloAdmin
 from fedanswer.cluster.processes import Supervisor
 from fedanswer.cluster.settings import Node
-from fedanswer.config import read_config, write_config, write_json
-from fedanswer.crypto.keys import PrivateKeys
-from fedanswer.crypto.members import sign_policy
-from fedanswer.governance.changes import PolicyChanges, create_successor
+from fedanswer.common.config import read_config, write_config, write_json
+from fedanswer.common.crypto.keys import PrivateKeys
+from fedanswer.common.crypto.members import sign_policy
+from fedanswer.common.protocol.host_client import fetch_enclave_status
+from fedanswer.common.protocol.policy import PolicyChain
+from fedanswer.member.governance.changes import PolicyChanges, create_successor
+from fedanswer.member.silo.config import SiloConfig
 from fedanswer.platform.config import ReplicaConfig
-from fedanswer.protocol.host_client import fetch_enclave_status
-from fedanswer.protocol.policy import PolicyChain
-from fedanswer.silo.config import SiloConfig
 from tests.consortium import MemoryConsortium
 from tests.support import expect_error, wait_for_link_errors, wait_until
 

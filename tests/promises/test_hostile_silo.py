@@ -8,22 +8,22 @@ import numpy as np
 import pytest
 
 from fedanswer import AsyncClient
-from fedanswer.config import read_config
-from fedanswer.crypto.keys import PrivateKeys
+from fedanswer.common.config import read_config
+from fedanswer.common.crypto.keys import PrivateKeys
+from fedanswer.common.network import links
+from fedanswer.common.network.session import Identity
+from fedanswer.common.protocol.boot import Boot
+from fedanswer.common.protocol.document import Document
+from fedanswer.common.protocol.encoding import encode_message
+from fedanswer.common.protocol.fanout import REPLY_HEADER, FanoutKind, SiloHello
+from fedanswer.common.protocol.host_client import fetch_enclave_status
+from fedanswer.common.protocol.policy import PolicyChain
+from fedanswer.common.protocol.search import get_plans_dtype
 from fedanswer.enclave.aggregator.deadline import STALL_THRESHOLD
-from fedanswer.network import links
-from fedanswer.network.session import Identity
-from fedanswer.protocol.boot import Boot
-from fedanswer.protocol.document import Document
-from fedanswer.protocol.encoding import encode_message
-from fedanswer.protocol.fanout import REPLY_HEADER, FanoutKind, SiloHello
-from fedanswer.protocol.host_client import fetch_enclave_status
-from fedanswer.protocol.policy import PolicyChain
-from fedanswer.protocol.search import get_plans_dtype
-from fedanswer.silo.config import SiloConfig
-from fedanswer.silo.gate import decode_batch
-from fedanswer.text.analysis import ANALYZER_VERSION
-from tests.retrieval.support import open_collection
+from fedanswer.member.silo.config import SiloConfig
+from fedanswer.member.silo.gate import decode_batch
+from fedanswer.member.text.analysis import ANALYZER_VERSION
+from tests.index.support import open_collection
 from tests.support import expect_error
 
 HONEST, HOSTILE = ["bank-a", "bank-b"], "bank-c"

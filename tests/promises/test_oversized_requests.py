@@ -5,10 +5,10 @@ import asyncio
 import pytest
 
 from fedanswer import AsyncClient
-from fedanswer.client import session
-from fedanswer.protocol.encoding import encode_message
-from fedanswer.protocol.host import HostKind
-from fedanswer.protocol.host_client import call_enclave
+from fedanswer.common.protocol.encoding import encode_message
+from fedanswer.common.protocol.host import HostKind
+from fedanswer.common.protocol.host_client import call_enclave
+from fedanswer.member.client import session
 from tests.support import expect_error
 
 QUESTION = "Who has seen account 7730019284?"

@@ -4,7 +4,7 @@ import socket
 import pytest
 import uvloop
 
-from fedanswer.protocol.framing import FrameConnection
+from fedanswer.common.protocol.framing import FrameConnection
 
 
 def test_connection_whose_connect_was_cancelled_is_closed():

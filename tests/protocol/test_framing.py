@@ -3,8 +3,8 @@ from itertools import pairwise
 from hypothesis import given
 from hypothesis import strategies as st
 
-from fedanswer.protocol.encoding import LENGTH_BYTES, add_padding, remove_padding
-from fedanswer.protocol.framing import FRAME_HEADER, MAX_FRAME_BYTES, FrameParser
+from fedanswer.common.protocol.encoding import LENGTH_BYTES, add_padding, remove_padding
+from fedanswer.common.protocol.framing import FRAME_HEADER, MAX_FRAME_BYTES, FrameParser
 from tests.support import expect_error
 
 

@@ -1,7 +1,7 @@
 import pytest
 
-from fedanswer.crypto.keys import PrivateKeys
-from fedanswer.protocol.policy import PolicyChain
+from fedanswer.common.crypto.keys import PrivateKeys
+from fedanswer.common.protocol.policy import PolicyChain
 from tests.consortium import MemoryConsortium
 from tests.support import expect_error
 

@@ -3,8 +3,8 @@ from itertools import pairwise
 from hypothesis import given, settings
 from hypothesis import strategies as st
 
-from fedanswer.replication.inventory import ChangeHistory, Inventory
-from fedanswer.replication.streams import Extent, RecordKey
+from fedanswer.common.replication.streams import Extent, RecordKey
+from fedanswer.enclave.store.inventory import ChangeHistory, Inventory
 
 extents = st.builds(
     Extent, st.sampled_from([b"a", b"b1", b"b2", b"c"]), st.integers(0, 12), st.integers(0, 12)

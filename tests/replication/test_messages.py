@@ -5,14 +5,14 @@ import pytest
 from hypothesis import given, settings
 from hypothesis import strategies as st
 
-from fedanswer.errors import ProtocolError
-from fedanswer.protocol.boot import Boot
-from fedanswer.replication import messages
-from fedanswer.replication.client import StoreClient
-from fedanswer.replication.messages import Sender, decode_store_message, encode_store_message
-from fedanswer.replication.replica import Replica
-from fedanswer.replication.storage import Storage
-from fedanswer.replication.streams import Extent, RecordKey, get_ledger_stream
+from fedanswer.common.errors import ProtocolError
+from fedanswer.common.protocol.boot import Boot
+from fedanswer.common.replication import messages
+from fedanswer.common.replication.client import StoreClient
+from fedanswer.common.replication.messages import Sender, decode_store_message, encode_store_message
+from fedanswer.common.replication.streams import Extent, RecordKey, get_ledger_stream
+from fedanswer.enclave.store.replica import Replica
+from fedanswer.enclave.store.storage import Storage
 from verification.simulation.memory_log import MemoryLog
 
 MEMBER, OTHER_MEMBER = Sender("member", "bank-a"), Sender("member", "bank-b")

@@ -6,12 +6,17 @@ from unittest.mock import patch
 
 import pytest
 
-from fedanswer.replication.messages import Checkpoint, CopyRecords, LedgerHead, Sender
-from fedanswer.replication.operations import FencedError
-from fedanswer.replication.replica import Replica
-from fedanswer.replication.storage import Storage
-from fedanswer.replication.streams import Record, RecordKey, decode_locator, get_ledger_stream
-from fedanswer.replication.writer import Writer
+from fedanswer.common.replication.messages import Checkpoint, CopyRecords, LedgerHead, Sender
+from fedanswer.common.replication.operations import FencedError
+from fedanswer.common.replication.streams import (
+    Record,
+    RecordKey,
+    decode_locator,
+    get_ledger_stream,
+)
+from fedanswer.common.replication.writer import Writer
+from fedanswer.enclave.store.replica import Replica
+from fedanswer.enclave.store.storage import Storage
 from verification.simulation.memory_log import MemoryLog
 from verification.simulation.run import MUTATIONS
 

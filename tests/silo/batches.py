@@ -1,8 +1,8 @@
 import time
 
-from fedanswer.protocol.fanout import SearchBatch
-from fedanswer.protocol.search import pack_plans
-from fedanswer.text.planning import plan_question
+from fedanswer.common.protocol.fanout import SearchBatch
+from fedanswer.common.protocol.search import pack_plans
+from fedanswer.member.text.planning import plan_question
 
 ALICE = "bank-1/alice"
 

@@ -15,7 +15,7 @@ from msgspec.structs import replace
 
 from fedanswer import AsyncSiloAdmin, Client, FedanswerError, SiloAdmin
 from fedanswer.cli.main import run_command
-from fedanswer.config import write_config
+from fedanswer.common.config import write_config
 from tests.support import expect_error, wait_until
 
 PHONE = "4155550134"

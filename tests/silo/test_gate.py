@@ -6,10 +6,10 @@ from hypothesis import given, settings
 from hypothesis import strategies as st
 from msgspec.structs import replace
 
-from fedanswer.errors import ProtocolError
-from fedanswer.protocol.answer import Outcome
-from fedanswer.protocol.encoding import encode_message
-from fedanswer.silo.gate import POLICY_PROPAGATION_S, Gate, decode_batch
+from fedanswer.common.errors import ProtocolError
+from fedanswer.common.protocol.answer import Outcome
+from fedanswer.common.protocol.encoding import encode_message
+from fedanswer.member.silo.gate import POLICY_PROPAGATION_S, Gate, decode_batch
 from tests.consortium import MemoryConsortium
 from tests.silo.batches import create_batch
 

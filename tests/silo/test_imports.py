@@ -1,11 +1,11 @@
 import os
 import random
 
-from fedanswer.protocol.document import Document
-from fedanswer.silo.admin.batching import create_batches
-from fedanswer.silo.admin.messages import MissingImport
-from fedanswer.silo.imports import ImportTracker
-from fedanswer.silo.ledger import LedgerState
+from fedanswer.common.protocol.document import Document
+from fedanswer.member.silo.admin.batching import create_batches
+from fedanswer.member.silo.admin.messages import MissingImport
+from fedanswer.member.silo.imports import ImportTracker
+from fedanswer.member.silo.ledger import LedgerState
 
 
 def create_documents(start, stop, text="text"):

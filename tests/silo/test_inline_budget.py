@@ -1,4 +1,4 @@
-from fedanswer.silo.inline_budget import MAX_WORK, InlineBudget
+from fedanswer.member.silo.inline_budget import MAX_WORK, InlineBudget
 
 
 def count_inline_batches(duration_s, interval_s, work=1):

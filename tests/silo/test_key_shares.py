@@ -2,11 +2,11 @@ from unittest.mock import Mock
 
 import pytest
 
+from fedanswer.common.protocol.encoding import compute_digest
+from fedanswer.common.protocol.fanout import FanoutKind
+from fedanswer.common.protocol.policy import AttestedManifest
 from fedanswer.enclave.aggregator.keyring import create_manifest
-from fedanswer.protocol.encoding import compute_digest
-from fedanswer.protocol.fanout import FanoutKind
-from fedanswer.protocol.policy import AttestedManifest
-from fedanswer.silo.aggregator_links import AggregatorLinks
+from fedanswer.member.silo.aggregator_links import AggregatorLinks
 from tests.consortium import MEASUREMENT, MemoryConsortium
 
 

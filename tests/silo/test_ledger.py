@@ -7,12 +7,12 @@ import pytest
 from hypothesis import given, settings
 from hypothesis import strategies as st
 
-from fedanswer.crypto.symmetric import encrypt_record
-from fedanswer.errors import ProtocolError, RefusalError
-from fedanswer.protocol.boot import Boot
-from fedanswer.replication.client import MAX_PAYLOAD_BYTES, LedgerEntry, OpenedLedger
-from fedanswer.silo.durable_ledger import DurableLedger
-from fedanswer.silo.ledger import (
+from fedanswer.common.crypto.symmetric import encrypt_record
+from fedanswer.common.errors import ProtocolError, RefusalError
+from fedanswer.common.protocol.boot import Boot
+from fedanswer.common.replication.client import MAX_PAYLOAD_BYTES, LedgerEntry, OpenedLedger
+from fedanswer.member.silo.durable_ledger import DurableLedger
+from fedanswer.member.silo.ledger import (
     AccountRecord,
     Dismissal,
     Import,

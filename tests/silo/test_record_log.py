@@ -6,8 +6,8 @@ import pytest
 from hypothesis import given, settings
 from hypothesis import strategies as st
 
-from fedanswer.silo import record_log
-from fedanswer.silo.record_log import RecordLog, list_log_files, parse_records
+from fedanswer.member.silo import record_log
+from fedanswer.member.silo.record_log import RecordLog, list_log_files, parse_records
 
 PAYLOADS = [f"record {index} ".encode() * (index + 1) for index in range(20)]
 

@@ -11,7 +11,7 @@ from concurrent.futures import ThreadPoolExecutor
 import pytest
 
 from fedanswer import AsyncClient, AsyncSiloAdmin, Client, RefusalError, SiloAdmin
-from fedanswer.silo.admin.messages import MAX_BATCH_DOCUMENTS
+from fedanswer.member.silo.admin.messages import MAX_BATCH_DOCUMENTS
 from tests.support import COMMAND, expect_error, wait_until
 
 DAILY_LIMIT = 180  # High enough that one query causes no top-up.

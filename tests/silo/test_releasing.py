@@ -12,18 +12,18 @@ import numpy as np
 import pytest
 from msgspec.structs import replace
 
-from fedanswer.protocol.answer import Outcome
-from fedanswer.protocol.document import Document
-from fedanswer.protocol.fanout import REPLY_HEADER
-from fedanswer.protocol.search import get_plans_dtype, get_reply_dtype
-from fedanswer.silo.gate import Gate
-from fedanswer.silo.inline_budget import InlineBudget
-from fedanswer.silo.quota import Quota
-from fedanswer.silo.record_log import RecordLog
-from fedanswer.silo.release_log import read_releases
-from fedanswer.silo.releasing import WORKER_THREAD_COUNT, Releaser
+from fedanswer.common.protocol.answer import Outcome
+from fedanswer.common.protocol.document import Document
+from fedanswer.common.protocol.fanout import REPLY_HEADER
+from fedanswer.common.protocol.search import get_plans_dtype, get_reply_dtype
+from fedanswer.member.silo.gate import Gate
+from fedanswer.member.silo.inline_budget import InlineBudget
+from fedanswer.member.silo.quota import Quota
+from fedanswer.member.silo.record_log import RecordLog
+from fedanswer.member.silo.release_log import read_releases
+from fedanswer.member.silo.releasing import WORKER_THREAD_COUNT, Releaser
 from tests.consortium import MEASUREMENT, MemoryConsortium
-from tests.retrieval.support import get_document_ids, open_collection
+from tests.index.support import get_document_ids, open_collection
 from tests.silo.batches import ALICE, create_batch
 from tests.support import wait_until
 

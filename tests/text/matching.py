@@ -2,9 +2,9 @@
 
 from itertools import pairwise
 
-from fedanswer.protocol.document import Document
-from fedanswer.text.analysis import analyze_documents
-from fedanswer.text.planning import plan_question
+from fedanswer.common.protocol.document import Document
+from fedanswer.member.text.analysis import analyze_documents
+from fedanswer.member.text.planning import plan_question
 
 
 def analyze_text(text, title=None):

@@ -6,16 +6,16 @@ import pytest
 from hypothesis import example, given, settings
 from hypothesis import strategies as st
 
-from fedanswer.errors import RefusalError
-from fedanswer.protocol.document import Document
-from fedanswer.protocol.search import PASSAGE_TEXT_BYTES, pack_plans
-from fedanswer.text import dictionary, gazetteer, lexicon, vocabulary
-from fedanswer.text.analysis import PASSAGE_WORDS, SentenceFlag, analyze_documents
-from fedanswer.text.chunk_cache import ChunkCache
-from fedanswer.text.plain_questions import read_plain_question
-from fedanswer.text.planning import KEYWORD_BYTES_PER_TERM, plan_any_question, plan_question
-from fedanswer.text.records import analyze_chunk, tokenize_chunk
-from fedanswer.text.terms import hash_word
+from fedanswer.common.errors import RefusalError
+from fedanswer.common.protocol.document import Document
+from fedanswer.common.protocol.search import PASSAGE_TEXT_BYTES, pack_plans
+from fedanswer.member.text import dictionary, gazetteer, lexicon, vocabulary
+from fedanswer.member.text.analysis import PASSAGE_WORDS, SentenceFlag, analyze_documents
+from fedanswer.member.text.chunk_cache import ChunkCache
+from fedanswer.member.text.plain_questions import read_plain_question
+from fedanswer.member.text.planning import KEYWORD_BYTES_PER_TERM, plan_any_question, plan_question
+from fedanswer.member.text.records import analyze_chunk, tokenize_chunk
+from fedanswer.member.text.terms import hash_word
 from tests.text.matching import analyze_text, get_sentence_terms, get_sentences, holds_identifier
 
 FRAGMENTS = [

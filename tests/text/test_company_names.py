@@ -1,6 +1,6 @@
 import pytest
 
-from fedanswer.text.planning import plan_question
+from fedanswer.member.text.planning import plan_question
 from tests.text.matching import holds_identifier
 
 

@@ -1,7 +1,7 @@
 import pytest
 
-from fedanswer.text.analysis import SentenceFlag
-from fedanswer.text.planning import plan_question
+from fedanswer.member.text.analysis import SentenceFlag
+from fedanswer.member.text.planning import plan_question
 from tests.text.matching import (
     analyze_text,
     get_quotable_text,

@@ -2,7 +2,7 @@ from itertools import product
 
 import pytest
 
-from fedanswer.text.planning import plan_question
+from fedanswer.member.text.planning import plan_question
 from tests.text.matching import holds_identifier
 
 EQUIVALENT_FORMS = [

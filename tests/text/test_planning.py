@@ -2,9 +2,9 @@ from datetime import date
 
 import pytest
 
-from fedanswer.errors import RefusalError
-from fedanswer.protocol.search import MAX_IDENTIFIERS, TERM_CAPACITIES
-from fedanswer.text.planning import KEYWORD_BYTES_PER_TERM, plan_question
+from fedanswer.common.errors import RefusalError
+from fedanswer.common.protocol.search import MAX_IDENTIFIERS, TERM_CAPACITIES
+from fedanswer.member.text.planning import KEYWORD_BYTES_PER_TERM, plan_question
 from tests.text.matching import analyze_text
 
 NARRATIVE = (

@@ -1,6 +1,6 @@
 import pytest
 
-from fedanswer.text.planning import plan_any_question, plan_question
+from fedanswer.member.text.planning import plan_any_question, plan_question
 
 
 @pytest.mark.parametrize(

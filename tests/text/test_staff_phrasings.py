@@ -2,7 +2,7 @@
 
 import pytest
 
-from fedanswer.text.planning import plan_question
+from fedanswer.member.text.planning import plan_question
 from tests.text.matching import analyze_text, get_quotable_text, holds_identifier
 
 

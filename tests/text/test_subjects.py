@@ -4,7 +4,7 @@ import random
 
 import pytest
 
-from fedanswer.text.planning import plan_question
+from fedanswer.member.text.planning import plan_question
 from tests.text.matching import get_quotable_text, holds_identifier
 
 

@@ -4,7 +4,7 @@ from random import Random
 
 import pytest
 
-from fedanswer.errors import UsageError
+from fedanswer.common.errors import UsageError
 from fedanswer.workload import clocks
 from fedanswer.workload.clocks import ClockOffset, ClockSample
 from fedanswer.workload.history import AnswerSummary, Ask, Retraction, open_recorder, read_history

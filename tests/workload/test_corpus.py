@@ -4,7 +4,7 @@ from collections import Counter
 
 import pytest
 
-from fedanswer.errors import UsageError
+from fedanswer.common.errors import UsageError
 from fedanswer.workload.corpus import CHUNK_DOCUMENT_COUNT, Consortium
 from fedanswer.workload.questions import generate_questions
 from fedanswer.workload.subjects import create_identifier, create_pattern

@@ -3,7 +3,7 @@ import shutil
 
 import pytest
 
-from fedanswer.errors import UsageError
+from fedanswer.common.errors import UsageError
 from fedanswer.workload.history import (
     AnswerSummary,
     Ask,

@@ -2,7 +2,7 @@
 
 from collections import Counter, defaultdict
 
-from fedanswer.replication.messages import NO_BOOT, get_majority
+from fedanswer.common.replication.messages import NO_BOOT, get_majority
 
 
 class InvariantError(Exception):

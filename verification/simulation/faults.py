@@ -1,6 +1,6 @@
 """Injects faults. Any number of stores may crash, but only a minority may lose state at once."""
 
-from fedanswer.replication.messages import NO_BOOT
+from fedanswer.common.replication.messages import NO_BOOT
 from verification.simulation.memory_log import MemoryLog
 from verification.simulation.workload import Aggregator, Silo
 from verification.simulation.world import StoreProcess

@@ -3,10 +3,11 @@
 from contextlib import ExitStack
 from unittest.mock import patch
 
-from fedanswer.replication import messages, replica
-from fedanswer.replication.operations import QuorumOperation
-from fedanswer.replication.synchronizer import Synchronizer
-from fedanswer.silo.quota import Quota
+from fedanswer.common.replication import messages
+from fedanswer.common.replication.operations import QuorumOperation
+from fedanswer.enclave.store import replica
+from fedanswer.enclave.store.synchronizer import Synchronizer
+from fedanswer.member.silo.quota import Quota
 from verification.simulation.checker import InvariantError
 from verification.simulation.faults import MAX_FAULT_DURATION_S, FaultInjector
 from verification.simulation.world import World

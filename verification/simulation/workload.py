@@ -2,10 +2,16 @@
 
 from contextlib import suppress
 
-from fedanswer.errors import RefusalError
-from fedanswer.replication.streams import decode_locator
-from fedanswer.silo.ledger import LedgerState, Reservation, Retraction, decode_entry, encode_entry
-from fedanswer.silo.quota import Quota, get_day
+from fedanswer.common.errors import RefusalError
+from fedanswer.common.replication.streams import decode_locator
+from fedanswer.member.silo.ledger import (
+    LedgerState,
+    Reservation,
+    Retraction,
+    decode_entry,
+    encode_entry,
+)
+from fedanswer.member.silo.quota import Quota, get_day
 from verification.simulation.world import ClientProcess
 
 DAILY_LIMIT = 40

@@ -6,12 +6,12 @@ import zlib
 from collections import Counter
 from itertools import count
 
-from fedanswer.errors import RefusalError
-from fedanswer.replication.messages import Sender, decode_store_message, encode_store_message
-from fedanswer.replication.operations import FencedError, Operation
-from fedanswer.replication.replica import Replica
-from fedanswer.replication.storage import Storage
-from fedanswer.replication.writer import Writer
+from fedanswer.common.errors import RefusalError
+from fedanswer.common.replication.messages import Sender, decode_store_message, encode_store_message
+from fedanswer.common.replication.operations import FencedError, Operation
+from fedanswer.common.replication.writer import Writer
+from fedanswer.enclave.store.replica import Replica
+from fedanswer.enclave.store.storage import Storage
 from verification.simulation.checker import Checker
 
 TICK_INTERVAL_S = 0.1

@@ -18,7 +18,7 @@ from pathlib import Path
 
 from benchmarks.quality.cases import Case, Dataset
 from benchmarks.quality.on_cluster import evaluate_on_cluster
-from fedanswer.protocol.document import Document
+from fedanswer.common.protocol.document import Document
 
 LARGE_SILO_COUNT, SILO_COUNT = 8, 12
 ALPHABETS = {

@@ -16,9 +16,9 @@ from pathlib import Path
 
 from benchmarks.quality.cases import Case, Dataset
 from benchmarks.quality.in_process import evaluate_in_process
-from fedanswer.errors import FedanswerError
-from fedanswer.protocol.document import Document
-from fedanswer.text.planning import plan_question
+from fedanswer.common.errors import FedanswerError
+from fedanswer.common.protocol.document import Document
+from fedanswer.member.text.planning import plan_question
 from journal.experiments.code_words import run as code_words
 
 SILO_COUNT = code_words.LARGE_SILO_COUNT

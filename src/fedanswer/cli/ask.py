@@ -5,7 +5,7 @@ import sys
 from datetime import date
 
 from fedanswer.cli.request import create_parser, run_request
-from fedanswer.protocol.requests import DEFAULT_PURPOSE
+from fedanswer.common.protocol.requests import DEFAULT_PURPOSE
 
 
 def _parse_date(text: str) -> date:

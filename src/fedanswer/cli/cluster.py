@@ -12,7 +12,7 @@ from fedanswer.cli.application import create_app
 from fedanswer.cluster.local import LocalCluster
 from fedanswer.cluster.settings import ClusterSettings
 from fedanswer.cluster.status import NodeStatus
-from fedanswer.retrieval.types import EngineName
+from fedanswer.member.index.types import EngineName
 
 app = create_app("Run a whole consortium on this machine, every node in its own process.")
 

@@ -6,10 +6,10 @@ from typing import Annotated
 import typer
 
 from fedanswer.cli.application import create_app
-from fedanswer.config import read_config, write_config
-from fedanswer.coordinator.config import CoordinatorConfig
-from fedanswer.coordinator.server import Coordinator
-from fedanswer.logs import run_service
+from fedanswer.common.config import read_config, write_config
+from fedanswer.common.logs import run_service
+from fedanswer.operator.coordinator.config import CoordinatorConfig
+from fedanswer.operator.coordinator.server import Coordinator
 
 app = create_app("Set up and run the untrusted request relay.")
 

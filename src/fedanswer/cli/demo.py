@@ -7,9 +7,9 @@ from tempfile import TemporaryDirectory
 
 from fedanswer.cli.application import create_app
 from fedanswer.cli.output import print_answer
-from fedanswer.client.blocking import Client
 from fedanswer.cluster.local import LocalCluster
 from fedanswer.cluster.settings import ClusterSettings
+from fedanswer.member.client.blocking import Client
 from fedanswer.workload.demo import DEMO_MEMBER, DEMO_QUESTION
 
 app = create_app()

@@ -7,10 +7,10 @@ from typing import Annotated
 import typer
 
 from fedanswer.cli.application import create_app
-from fedanswer.config import read_config
-from fedanswer.gateway.config import GatewayConfig
-from fedanswer.gateway.server import serve_gateway
-from fedanswer.logs import run_service
+from fedanswer.common.config import read_config
+from fedanswer.common.logs import run_service
+from fedanswer.member.gateway.config import GatewayConfig
+from fedanswer.member.gateway.server import serve_gateway
 
 app = create_app()
 

@@ -6,7 +6,7 @@ import os
 import sys
 from importlib import import_module
 
-from fedanswer.errors import FedanswerError
+from fedanswer.common.errors import FedanswerError
 
 # Command name -> summary. `fedanswer.cli.NAME` defines `app(arguments, prog_name)`.
 COMMANDS = {

@@ -5,7 +5,7 @@ import shutil
 import sys
 import textwrap
 
-from fedanswer.protocol.answer import Answer
+from fedanswer.common.protocol.answer import Answer
 
 MAX_LINE_WIDTH = 110
 

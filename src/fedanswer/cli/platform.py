@@ -6,8 +6,8 @@ from typing import Annotated
 import typer
 
 from fedanswer.cli.application import create_app
-from fedanswer.config import read_config, write_config
-from fedanswer.errors import UsageError
+from fedanswer.common.config import read_config, write_config
+from fedanswer.common.errors import UsageError
 from fedanswer.platform import server
 from fedanswer.platform.config import KEY_FILE, ROOT_FILE, PlatformConfig, create_platform_key
 

@@ -12,20 +12,25 @@ from typer import Argument, Option
 from fedanswer.cli.application import create_app
 from fedanswer.cli.silo.options import ConfigPath
 from fedanswer.cli.silo.output import escape_for_terminal
-from fedanswer.client.directory import CoordinatorApi
-from fedanswer.config import read_config, read_json, write_json
-from fedanswer.crypto.keys import PrivateKeys
-from fedanswer.errors import FedanswerError, UsageError
-from fedanswer.governance.changes import PolicyChanges, create_genesis, create_successor
-from fedanswer.governance.display import describe_difference, describe_policy
-from fedanswer.governance.files import write_public_file
-from fedanswer.governance.proposals import Approval, Proposal, combine_approvals, review_proposal
-from fedanswer.governance.rollout import check_enclave
-from fedanswer.protocol.encoding import encode_message
-from fedanswer.protocol.policy import Member, Policy, PolicyChain
-from fedanswer.silo.config import SiloConfig
-from fedanswer.silo.membership import find_own_member
-from fedanswer.silo.trust import TrustDirectory
+from fedanswer.common.config import read_config, read_json, write_json
+from fedanswer.common.crypto.keys import PrivateKeys
+from fedanswer.common.errors import FedanswerError, UsageError
+from fedanswer.common.protocol.encoding import encode_message
+from fedanswer.common.protocol.policy import Member, Policy, PolicyChain
+from fedanswer.member.client.directory import CoordinatorApi
+from fedanswer.member.governance.changes import PolicyChanges, create_genesis, create_successor
+from fedanswer.member.governance.display import describe_difference, describe_policy
+from fedanswer.member.governance.files import write_public_file
+from fedanswer.member.governance.proposals import (
+    Approval,
+    Proposal,
+    combine_approvals,
+    review_proposal,
+)
+from fedanswer.member.governance.rollout import check_enclave
+from fedanswer.member.silo.config import SiloConfig
+from fedanswer.member.silo.membership import find_own_member
+from fedanswer.member.silo.trust import TrustDirectory
 
 app = create_app("Propose, review, sign and apply the consortium's policy.")
 

@@ -6,9 +6,9 @@ from typing import Annotated
 from typer import Option
 
 from fedanswer.cli.application import create_app
-from fedanswer.config import parse_address, read_config, write_config
-from fedanswer.errors import UsageError
-from fedanswer.platform import replica
+from fedanswer.common.config import parse_address, read_config, write_config
+from fedanswer.common.errors import UsageError
+from fedanswer.operator import replica
 from fedanswer.platform.config import ReplicaConfig
 
 app = create_app("Set up and run one replica's enclaves.")

@@ -12,10 +12,10 @@ from collections.abc import Awaitable, Callable
 from pathlib import Path
 
 from fedanswer.cli.output import print_answer
-from fedanswer.client.asynchronous import AsyncClient
-from fedanswer.config import PRIVATE_MODE, write_file
-from fedanswer.errors import UsageError
-from fedanswer.protocol.answer import Answer
+from fedanswer.common.config import PRIVATE_MODE, write_file
+from fedanswer.common.errors import UsageError
+from fedanswer.common.protocol.answer import Answer
+from fedanswer.member.client.asynchronous import AsyncClient
 
 
 def create_parser(prog_name: str, description: str | None) -> argparse.ArgumentParser:

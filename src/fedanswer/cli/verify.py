@@ -7,11 +7,11 @@ import typer
 
 from fedanswer.cli.application import create_app
 from fedanswer.cli.output import print_answer
-from fedanswer.client.profile import Profile
-from fedanswer.client.receipt import Receipt, verify_receipt
-from fedanswer.config import read_config, read_json
-from fedanswer.errors import UsageError
-from fedanswer.protocol.policy import PolicyChain
+from fedanswer.common.config import read_config, read_json
+from fedanswer.common.errors import UsageError
+from fedanswer.common.protocol.policy import PolicyChain
+from fedanswer.member.client.profile import Profile
+from fedanswer.member.client.receipt import Receipt, verify_receipt
 
 app = create_app()
 

@@ -7,10 +7,10 @@ from typing import Annotated
 import typer
 
 from fedanswer.cli.application import create_app
-from fedanswer.client.profile import Profile
-from fedanswer.config import read_config
-from fedanswer.errors import UsageError
-from fedanswer.silo.config import SiloConfig
+from fedanswer.common.config import read_config
+from fedanswer.common.errors import UsageError
+from fedanswer.member.client.profile import Profile
+from fedanswer.member.silo.config import SiloConfig
 from fedanswer.workload.canaries import encode_needles, scan_files, scan_process_memory
 from fedanswer.workload.corpus import Consortium
 from fedanswer.workload.history import open_recorder, read_history

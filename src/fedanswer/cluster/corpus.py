@@ -8,12 +8,12 @@ from typing import Literal
 
 import msgspec
 
-from fedanswer.client.silo_admin import SiloAdmin
 from fedanswer.cluster.settings import Layout, Node
-from fedanswer.config import read_json, write_json
-from fedanswer.errors import FedanswerError, UsageError
-from fedanswer.protocol.encoding import compute_digest
-from fedanswer.protocol.policy import MemberName
+from fedanswer.common.config import read_json, write_json
+from fedanswer.common.errors import FedanswerError, UsageError
+from fedanswer.common.protocol.encoding import compute_digest
+from fedanswer.common.protocol.policy import MemberName
+from fedanswer.member.silo.admin.client import SiloAdmin
 
 MAX_REPORTED_ROWS = 10  # Per source.
 

@@ -17,10 +17,10 @@ from fedanswer.cluster.processes import Supervisor
 from fedanswer.cluster.provisioning import create_storage_key, provision_cluster
 from fedanswer.cluster.settings import ClusterSettings, Layout, Node, Role, Topology
 from fedanswer.cluster.status import ClusterStatus, NodeStatus, fetch_cluster_status
-from fedanswer.config import read_json, write_json
-from fedanswer.directories import lock_directory
-from fedanswer.errors import FedanswerError, UsageError
-from fedanswer.gateway.config import get_console_url
+from fedanswer.common.config import read_json, write_json
+from fedanswer.common.directories import lock_directory
+from fedanswer.common.errors import FedanswerError, UsageError
+from fedanswer.member.gateway.config import get_console_url
 from fedanswer.platform.builder import build_image
 from fedanswer.platform.image import measure_archive
 

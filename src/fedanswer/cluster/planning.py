@@ -10,9 +10,9 @@ import msgspec
 
 from fedanswer.cluster.ports import reserve_addresses
 from fedanswer.cluster.settings import ClusterSettings, Topology
-from fedanswer.config import parse_address
-from fedanswer.errors import UsageError
-from fedanswer.protocol.policy import MAX_MEMBERS
+from fedanswer.common.config import parse_address
+from fedanswer.common.errors import UsageError
+from fedanswer.common.protocol.policy import MAX_MEMBERS
 
 # More silos need the larger batches of one busy aggregator (journal/load-distribution.md).
 MAX_SILOS_PER_CPU_TO_SPREAD = 4

@@ -9,7 +9,7 @@ import socket
 from collections.abc import Iterable, Iterator
 from contextlib import ExitStack, contextmanager, suppress
 
-from fedanswer.errors import FedanswerError
+from fedanswer.common.errors import FedanswerError
 
 HOST = "127.0.0.1"
 BLOCK_SIZE = 16

@@ -13,9 +13,9 @@ from typing import Literal, NamedTuple
 
 from fedanswer.cluster.fork_server import ForkServer
 from fedanswer.cluster.settings import Layout, Node
-from fedanswer.config import read_json
-from fedanswer.directories import lock_directory
-from fedanswer.errors import FedanswerError
+from fedanswer.common.config import read_json
+from fedanswer.common.directories import lock_directory
+from fedanswer.common.errors import FedanswerError
 
 STOP_TIMEOUT_S = 30
 
@@ -114,7 +114,7 @@ class Supervisor:
             arguments.remove("run")
         elif node.role == "replica":
             arguments += ["--pid-file", str(self._get_enclave_pid_file(node))]
-        module = "fedanswer.cluster.confined" if node.role == "coordinator" else "fedanswer"
+        module = "fedanswer.cli.confined" if node.role == "coordinator" else "fedanswer"
         return [sys.executable, "-P", "-m", module, *arguments]
 
     def _get_all_pids(self, node: Node) -> list[int]:

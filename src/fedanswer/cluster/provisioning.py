@@ -11,10 +11,8 @@ from pathlib import Path
 import msgspec
 from msgspec.structs import replace
 
-from fedanswer.client.directory import CoordinatorApi
-from fedanswer.client.profile import issue_profile
 from fedanswer.cluster.settings import Layout, Node, Topology
-from fedanswer.config import (
+from fedanswer.common.config import (
     PRIVATE_MODE,
     parse_address,
     read_config,
@@ -22,24 +20,26 @@ from fedanswer.config import (
     write_config,
     write_file,
 )
-from fedanswer.coordinator.config import CoordinatorConfig
-from fedanswer.crypto.keys import PrivateKeys
-from fedanswer.crypto.members import sign_policy
-from fedanswer.gateway.config import write_local_config
-from fedanswer.governance.changes import (
+from fedanswer.common.crypto.keys import PrivateKeys
+from fedanswer.common.crypto.members import sign_policy
+from fedanswer.common.protocol.encoding import encode_message
+from fedanswer.common.protocol.policy import Member, PolicyChain
+from fedanswer.member.client.directory import CoordinatorApi
+from fedanswer.member.client.profile import issue_profile
+from fedanswer.member.gateway.config import write_local_config
+from fedanswer.member.governance.changes import (
     DEFAULT_MINIMUM_DAILY_LIMIT,
     PolicyChanges,
     create_genesis,
     create_successor,
 )
-from fedanswer.governance.proposals import Proposal, review_proposal
+from fedanswer.member.governance.proposals import Proposal, review_proposal
+from fedanswer.member.silo import membership
+from fedanswer.member.silo.config import Disclosures, SiloConfig
+from fedanswer.member.silo.trust import TrustDirectory
+from fedanswer.operator.coordinator.config import CoordinatorConfig
 from fedanswer.platform.attester import Attester
 from fedanswer.platform.config import KEY_FILE, PlatformConfig, ReplicaConfig, create_platform_key
-from fedanswer.protocol.encoding import encode_message
-from fedanswer.protocol.policy import Member, PolicyChain
-from fedanswer.silo import membership
-from fedanswer.silo.config import Disclosures, SiloConfig
-from fedanswer.silo.trust import TrustDirectory
 
 LIFETIME_S = 10 * 365 * 86_400  # Of the policy, the registrations and the profiles.
 

@@ -6,10 +6,10 @@ from typing import Annotated, Literal
 
 import msgspec
 
-from fedanswer.governance.changes import compute_default_quorum
+from fedanswer.member.governance.changes import compute_default_quorum
+from fedanswer.member.index.types import EngineName
 from fedanswer.platform.attester import DEFAULT_LIFETIME_S
 from fedanswer.platform.config import EvidenceLifetime, QuoteLatency
-from fedanswer.retrieval.types import EngineName
 
 Role = Literal["platform", "replica", "coordinator", "silo", "gateway"]
 

@@ -9,13 +9,13 @@ from typing import Literal
 
 import msgspec
 
-from fedanswer.client.directory import CoordinatorApi
-from fedanswer.client.silo_admin import SiloAdmin
 from fedanswer.cluster.processes import Supervisor
 from fedanswer.cluster.settings import Layout, Node, Role, Topology
-from fedanswer.errors import FedanswerError
-from fedanswer.platform.replica import is_platform_listening
-from fedanswer.protocol.host_client import fetch_enclave_status
+from fedanswer.common.errors import FedanswerError
+from fedanswer.common.protocol.host_client import fetch_enclave_status
+from fedanswer.member.client.directory import CoordinatorApi
+from fedanswer.member.silo.admin.client import SiloAdmin
+from fedanswer.platform.connection import is_platform_listening
 
 PROBE_TIMEOUT_S = 5
 MAX_LISTED_NAMES = 10

@@ -10,19 +10,25 @@ from functools import partial
 
 import msgspec
 
-from fedanswer.attestation.device import read_launch_config, request_quote
-from fedanswer.attestation.enclave import EnclaveClaims
-from fedanswer.attestation.nitro import read_own_document
-from fedanswer.config import parse_address
-from fedanswer.crypto.keys import PrivateKeys
-from fedanswer.errors import FedanswerError, ProtocolError
-from fedanswer.logs import log_error, log_event, run_service
-from fedanswer.network.links import Link, LinkHandler, Network
-from fedanswer.network.session import Identity
-from fedanswer.protocol.encoding import decode_message, encode_message
-from fedanswer.protocol.host import REQUEST_ID, EnclaveStatus, HostError, HostKind, get_request_tag
-from fedanswer.protocol.launch import EnclaveConfig, EnclaveRole
-from fedanswer.protocol.policy import PolicyChain, SignedPolicy
+from fedanswer.common.attestation.device import read_launch_config, request_quote
+from fedanswer.common.attestation.enclave import EnclaveClaims
+from fedanswer.common.attestation.nitro import read_own_document
+from fedanswer.common.config import parse_address
+from fedanswer.common.crypto.keys import PrivateKeys
+from fedanswer.common.errors import FedanswerError, ProtocolError
+from fedanswer.common.logs import log_error, log_event, run_service
+from fedanswer.common.network.links import Link, LinkHandler, Network
+from fedanswer.common.network.session import Identity
+from fedanswer.common.protocol.encoding import decode_message, encode_message
+from fedanswer.common.protocol.host import (
+    REQUEST_ID,
+    EnclaveStatus,
+    HostError,
+    HostKind,
+    get_request_tag,
+)
+from fedanswer.common.protocol.launch import EnclaveConfig, EnclaveRole
+from fedanswer.common.protocol.policy import PolicyChain, SignedPolicy
 
 EVIDENCE_CHECK_INTERVAL_S = 0.5
 LISTEN_BACKLOG = 4096

@@ -4,17 +4,17 @@ from collections.abc import Mapping
 from functools import lru_cache
 from typing import Any
 
-from fedanswer.importers.columns import Layout, check_layout, find_layout, normalize_name
-from fedanswer.importers.dates import parse_timestamp
-from fedanswer.importers.identity import derive_id
-from fedanswer.importers.options import DEFAULT_OPTIONS, ColumnMap, ImportOptions
-from fedanswer.importers.source import InputError
-from fedanswer.protocol.document import (
+from fedanswer.common.protocol.document import (
     MAX_DOCUMENT_ID_LENGTH,
     MAX_DOCUMENT_LENGTH,
     Document,
     DocumentType,
 )
+from fedanswer.importers.columns import Layout, check_layout, find_layout, normalize_name
+from fedanswer.importers.dates import parse_timestamp
+from fedanswer.importers.identity import derive_id
+from fedanswer.importers.options import DEFAULT_OPTIONS, ColumnMap, ImportOptions
+from fedanswer.importers.source import InputError
 
 _TYPE_BY_NAME: dict[str, DocumentType] = {
     "casenote": "case_note",

@@ -11,7 +11,7 @@ from typing import BinaryIO, cast, get_args
 
 from msgspec.structs import replace
 
-from fedanswer.errors import UsageError
+from fedanswer.common.errors import UsageError
 from fedanswer.importers.options import DEFAULT_OPTIONS, FileFormat, ImportOptions
 from fedanswer.importers.source import InputError, RejectedRow, Rows, Source
 

@@ -4,12 +4,12 @@ from typing import Any
 
 import msgspec
 
+from fedanswer.common.protocol.document import Document
 from fedanswer.importers.fields import build_document, parse_document
 from fedanswer.importers.json_lines import decode_json
 from fedanswer.importers.plain_text import get_id_prefix
 from fedanswer.importers.source import InputError, Rows, Source
 from fedanswer.importers.turns import join_turns
-from fedanswer.protocol.document import Document
 
 MAX_JSON_FILE_LENGTH = 128 * 2**20
 

@@ -5,9 +5,9 @@ from typing import Any
 
 import msgspec
 
+from fedanswer.common.protocol.document import Document
 from fedanswer.importers.fields import parse_document
 from fedanswer.importers.source import InputError, Rows, Source, check_line_length
-from fedanswer.protocol.document import Document
 
 
 class _CanonicalRow(Document, frozen=True, forbid_unknown_fields=True):

@@ -5,8 +5,8 @@ from typing import Literal, get_args
 
 import msgspec
 
-from fedanswer.errors import UsageError
-from fedanswer.protocol.document import Document, DocumentType
+from fedanswer.common.errors import UsageError
+from fedanswer.common.protocol.document import Document, DocumentType
 
 FileFormat = Literal["csv", "tsv", "xlsx", "jsonl", "json", "xml", "vtt", "txt"]
 DateOrder = Literal["mdy", "dmy"]

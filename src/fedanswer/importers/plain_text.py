@@ -2,9 +2,9 @@
 
 from pathlib import PurePath
 
+from fedanswer.common.protocol.document import MAX_DOCUMENT_LENGTH
 from fedanswer.importers.fields import build_document
 from fedanswer.importers.source import Rows, Source
-from fedanswer.protocol.document import MAX_DOCUMENT_LENGTH
 
 _MAX_PREFIX_LENGTH = 200
 

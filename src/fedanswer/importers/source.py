@@ -8,9 +8,9 @@ from typing import BinaryIO, TextIO
 
 import msgspec
 
-from fedanswer.errors import FedanswerError
+from fedanswer.common.errors import FedanswerError
+from fedanswer.common.protocol.document import MAX_DOCUMENT_LENGTH, Document
 from fedanswer.importers.options import ImportOptions
-from fedanswer.protocol.document import MAX_DOCUMENT_LENGTH, Document
 
 # JSON may escape one character as a surrogate pair of 12 characters.
 MAX_LINE_LENGTH = 16 * MAX_DOCUMENT_LENGTH

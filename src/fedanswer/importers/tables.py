@@ -5,12 +5,12 @@ from contextlib import closing
 
 from msgspec.structs import replace
 
+from fedanswer.common.protocol.document import Document
 from fedanswer.importers.columns import Layout, check_layout, find_layout
 from fedanswer.importers.fields import build_document, is_blank
 from fedanswer.importers.identity import OccurrenceCounter
 from fedanswer.importers.options import ImportOptions
 from fedanswer.importers.source import InputError, Rows, Source
-from fedanswer.protocol.document import Document
 
 MAX_HEADER_ROW = 50
 

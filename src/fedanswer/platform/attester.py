@@ -9,8 +9,8 @@ from cryptography import x509
 from cryptography.hazmat.primitives import hashes, serialization
 from cryptography.hazmat.primitives.asymmetric import ec, utils
 
-from fedanswer.attestation import nitro
-from fedanswer.errors import UsageError
+from fedanswer.common.attestation import nitro
+from fedanswer.common.errors import UsageError
 
 DEFAULT_LIFETIME_S = 3 * 3600  # As on Nitro hardware.
 

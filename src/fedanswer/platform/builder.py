@@ -16,14 +16,11 @@ import zipfile
 from importlib.util import find_spec
 from pathlib import Path
 
-from fedanswer.errors import FedanswerError
+from fedanswer.common.errors import FedanswerError
 from fedanswer.platform import bootstrap, image
 
 # Members approve everything that is listed here, so keep both lists short.
-ENCLAVE_SOURCES = (
-    *("__init__.py", "config.py", "errors.py", "logs.py"),
-    *("attestation", "crypto", "enclave", "network", "protocol", "replication", "text"),
-)
+ENCLAVE_SOURCES = ("__init__.py", "common", "enclave", "member/__init__.py", "member/text")
 ENCLAVE_DEPENDENCIES = (
     *("cbor2", "cryptography", "_cffi_backend", "Cryptodome", "msgspec", "numpy"),
     *("Stemmer", "uvloop", "xxhash"),

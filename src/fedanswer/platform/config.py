@@ -5,7 +5,7 @@ from typing import Annotated, Literal
 
 import msgspec
 
-from fedanswer.config import PRIVATE_MODE, write_file
+from fedanswer.common.config import PRIVATE_MODE, write_file
 from fedanswer.platform.attester import DEFAULT_LIFETIME_S, Attester
 
 KEY_FILE = Path("attestation-key.pem")

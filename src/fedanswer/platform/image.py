@@ -17,8 +17,8 @@ from typing import BinaryIO
 
 import msgspec
 
-from fedanswer.directories import lock_directory
-from fedanswer.errors import ProtocolError
+from fedanswer.common.directories import lock_directory
+from fedanswer.common.errors import ProtocolError
 
 MAX_IMAGE_BYTES = 4 << 30
 MAX_IMAGE_FILE_COUNT = 50_000

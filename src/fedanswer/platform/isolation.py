@@ -13,8 +13,8 @@ from collections.abc import Iterable
 from contextlib import suppress
 from pathlib import Path
 
-from fedanswer.directories import get_descriptor_path
-from fedanswer.errors import FedanswerError
+from fedanswer.common.directories import get_descriptor_path
+from fedanswer.common.errors import FedanswerError
 
 # A confined process runs as BASE_UID plus its PID: unique, and above the usual account ranges.
 BASE_UID = 1_900_000_000

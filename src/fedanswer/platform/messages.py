@@ -8,8 +8,8 @@ from typing import Annotated, Literal
 
 import msgspec
 
+from fedanswer.common.protocol.launch import EnclaveRole
 from fedanswer.platform.config import MAX_ENCLAVE_COUNT, VolumeName
-from fedanswer.protocol.launch import EnclaveRole
 
 MAX_MESSAGE_BYTES = 16 * 1024
 

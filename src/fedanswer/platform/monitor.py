@@ -15,17 +15,17 @@ from dataclasses import dataclass
 from pathlib import Path
 from typing import NoReturn
 
-from fedanswer.attestation import device
-from fedanswer.config import sync_directory
-from fedanswer.directories import get_descriptor_path
-from fedanswer.errors import FedanswerError, ProtocolError
-from fedanswer.logs import log_error, log_event
+from fedanswer.common.attestation import device
+from fedanswer.common.config import sync_directory
+from fedanswer.common.directories import get_descriptor_path
+from fedanswer.common.errors import FedanswerError, ProtocolError
+from fedanswer.common.logs import log_error, log_event
+from fedanswer.common.protocol.encoding import decode_message, encode_message
+from fedanswer.common.protocol.launch import EnclaveRole
 from fedanswer.platform import image, isolation
 from fedanswer.platform.attester import Attester
 from fedanswer.platform.config import MAX_ENCLAVE_COUNT, PlatformConfig
 from fedanswer.platform.messages import MAX_MESSAGE_BYTES, LaunchRequest, LaunchResponse
-from fedanswer.protocol.encoding import decode_message, encode_message
-from fedanswer.protocol.launch import EnclaveRole
 
 IMAGE_DESCRIPTOR = 5
 REQUEST_TIMEOUT_S = 10

@@ -8,14 +8,14 @@ import socketserver
 from contextlib import suppress
 from typing import Any
 
-from fedanswer.directories import shorten_socket_path
-from fedanswer.errors import FedanswerError, UsageError
-from fedanswer.logs import log_event
+from fedanswer.common.directories import shorten_socket_path
+from fedanswer.common.errors import FedanswerError, UsageError
+from fedanswer.common.logs import log_event
 from fedanswer.platform.attester import Attester
 from fedanswer.platform.config import PlatformConfig
+from fedanswer.platform.connection import is_platform_listening
 from fedanswer.platform.isolation import protect_memory
 from fedanswer.platform.monitor import Monitor
-from fedanswer.platform.replica import is_platform_listening
 
 
 class _PlatformServer(socketserver.ForkingMixIn, socketserver.UnixStreamServer):

@@ -13,8 +13,8 @@ from contextlib import asynccontextmanager, suppress
 import aiohttp
 import msgspec
 
-from fedanswer.client.connector import create_connector
-from fedanswer.errors import FedanswerError
+from fedanswer.common.errors import FedanswerError
+from fedanswer.member.client.connector import create_connector
 
 SAMPLE_INTERVAL_S = 1.0
 SAMPLE_TIMEOUT_S = 10.0

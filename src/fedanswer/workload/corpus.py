@@ -14,8 +14,8 @@ from random import Random
 import msgspec
 import numpy as np
 
-from fedanswer.errors import UsageError
-from fedanswer.protocol.document import Document, DocumentType
+from fedanswer.common.errors import UsageError
+from fedanswer.common.protocol.document import Document, DocumentType
 from fedanswer.workload.background import generate_texts
 from fedanswer.workload.subjects import create_identifier, create_pattern
 from fedanswer.workload.vocabulary import format_pseudoword

@@ -4,7 +4,7 @@ from datetime import UTC, datetime, timedelta
 from pathlib import Path
 from random import Random
 
-from fedanswer.protocol.document import Document
+from fedanswer.common.protocol.document import Document
 from fedanswer.workload.corpus import write_documents
 
 DEMO_MEMBER = "alder-bank"

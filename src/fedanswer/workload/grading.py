@@ -4,8 +4,8 @@ import hashlib
 import re
 from operator import attrgetter
 
-from fedanswer.protocol.answer import Answer
-from fedanswer.text.synonyms import hash_ranking_key
+from fedanswer.common.protocol.answer import Answer
+from fedanswer.member.text.synonyms import hash_ranking_key
 from fedanswer.workload.history import AnswerSummary
 from fedanswer.workload.questions import Question
 from fedanswer.workload.vocabulary import FUNCTION_WORDS

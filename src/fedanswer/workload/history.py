@@ -15,8 +15,8 @@ from typing import TypeVar
 import msgspec
 import zstandard
 
-from fedanswer.errors import ProtocolError, UsageError
-from fedanswer.protocol.framing import FRAME_HEADER, FrameParser
+from fedanswer.common.errors import ProtocolError, UsageError
+from fedanswer.common.protocol.framing import FRAME_HEADER, FrameParser
 from fedanswer.workload.clocks import ClockOffset, ClockSample
 
 HEADER = b'{"format":"fedanswer-history","version":2}\n'

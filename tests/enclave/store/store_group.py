@@ -9,18 +9,18 @@ import threading
 import time
 from contextlib import ExitStack, suppress
 
-from fedanswer.attestation.device import CONFIG_DESCRIPTOR, QUOTE_DESCRIPTOR, QuoteRequest
-from fedanswer.attestation.enclave import EnclaveClaims
 from fedanswer.cluster.ports import reserve_addresses
-from fedanswer.crypto.keys import PrivateKeys
-from fedanswer.network.links import Network
-from fedanswer.network.session import Identity
+from fedanswer.common.attestation.device import CONFIG_DESCRIPTOR, QUOTE_DESCRIPTOR, QuoteRequest
+from fedanswer.common.attestation.enclave import EnclaveClaims
+from fedanswer.common.crypto.keys import PrivateKeys
+from fedanswer.common.network.links import Network
+from fedanswer.common.network.session import Identity
+from fedanswer.common.protocol.encoding import compute_digest, decode_message, encode_message
+from fedanswer.common.protocol.host_client import fetch_enclave_status
+from fedanswer.common.protocol.launch import EnclaveConfig
+from fedanswer.common.protocol.policy import Member, Policy, PolicyChain, SignedPolicy
+from fedanswer.common.replication.client import StoreClient
 from fedanswer.platform.attester import Attester
-from fedanswer.protocol.encoding import compute_digest, decode_message, encode_message
-from fedanswer.protocol.host_client import fetch_enclave_status
-from fedanswer.protocol.launch import EnclaveConfig
-from fedanswer.protocol.policy import Member, Policy, PolicyChain, SignedPolicy
-from fedanswer.replication.client import StoreClient
 
 MEASUREMENT = "ab" * 48
 

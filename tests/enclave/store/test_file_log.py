@@ -11,13 +11,13 @@ import pytest
 from hypothesis import given, settings
 from hypothesis import strategies as st
 
+from fedanswer.common.errors import ProtocolError
+from fedanswer.common.protocol.boot import Boot
+from fedanswer.common.protocol.encoding import compute_digest
+from fedanswer.common.replication.messages import LedgerHead
+from fedanswer.common.replication.streams import Record
 from fedanswer.enclave.store.file_log import SNAPSHOT_NAME, FileLog
-from fedanswer.errors import ProtocolError
-from fedanswer.protocol.boot import Boot
-from fedanswer.protocol.encoding import compute_digest
-from fedanswer.replication.messages import LedgerHead
-from fedanswer.replication.storage import Storage
-from fedanswer.replication.streams import Record
+from fedanswer.enclave.store.storage import Storage
 
 RECORDS = [
     Record(stream, index, bytes(32), compute_digest(b"%s %d" % (stream, index)) * 4)

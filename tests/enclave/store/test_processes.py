@@ -9,10 +9,10 @@ from contextlib import suppress
 
 import pytest
 
-from fedanswer.errors import ProtocolError, RefusalError, VerificationError
-from fedanswer.protocol.boot import Boot
-from fedanswer.replication import messages
-from fedanswer.replication.client import MAX_PAYLOAD_BYTES, FencedError
+from fedanswer.common.errors import ProtocolError, RefusalError, VerificationError
+from fedanswer.common.protocol.boot import Boot
+from fedanswer.common.replication import messages
+from fedanswer.common.replication.client import MAX_PAYLOAD_BYTES, FencedError
 from tests.enclave.store.store_group import StoreGroup
 
 TIMEOUT_S = 60

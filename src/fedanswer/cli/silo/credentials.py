@@ -10,13 +10,13 @@ import typer
 
 from fedanswer.cli.silo.options import ConfigPath
 from fedanswer.cli.silo.output import require_new_path
-from fedanswer.client.silo_admin import SiloAdmin
-from fedanswer.config import read_config
-from fedanswer.errors import FedanswerError, UsageError
-from fedanswer.protocol.credentials import InvestigatorName, Revocation
-from fedanswer.protocol.encoding import Bytes32
-from fedanswer.silo.config import SiloConfig
-from fedanswer.silo.trust import TrustDirectory
+from fedanswer.common.config import read_config
+from fedanswer.common.errors import FedanswerError, UsageError
+from fedanswer.common.protocol.credentials import InvestigatorName, Revocation
+from fedanswer.common.protocol.encoding import Bytes32
+from fedanswer.member.silo.admin.client import SiloAdmin
+from fedanswer.member.silo.config import SiloConfig
+from fedanswer.member.silo.trust import TrustDirectory
 
 
 def _check_name(investigator: str | None) -> None:
@@ -40,8 +40,8 @@ def issue_credential(
     lifetime_days: Annotated[int, typer.Option(min=1, max=3650)] = 365,
 ) -> None:
     """Write a profile for an investigator, an auditor or a gateway."""
-    from fedanswer.client.profile import issue_profile
-    from fedanswer.crypto.keys import PrivateKeys
+    from fedanswer.common.crypto.keys import PrivateKeys
+    from fedanswer.member.client.profile import issue_profile
 
     if (investigator is not None) == any_investigator:
         raise UsageError("invalid_argument", "Pass either --investigator or --any-investigator")
@@ -74,7 +74,7 @@ def revoke_credential(
     ] = None,
 ) -> None:
     """Revoke a person, or one profile."""
-    from fedanswer.crypto.keys import PrivateKeys
+    from fedanswer.common.crypto.keys import PrivateKeys
 
     if (investigator is None) == (public_key is None):
         raise UsageError("invalid_argument", "Pass either --investigator or --public-key")

@@ -8,9 +8,9 @@ import typer
 
 from fedanswer.cli.silo.options import ConfigPath, JsonFlag
 from fedanswer.cli.silo.output import escape_for_terminal, print_json
-from fedanswer.client.silo_admin import SiloAdmin
-from fedanswer.config import read_config
-from fedanswer.silo.config import SiloConfig
+from fedanswer.common.config import read_config
+from fedanswer.member.silo.admin.client import SiloAdmin
+from fedanswer.member.silo.config import SiloConfig
 
 
 def _print_fields(fields: dict[str, object]) -> None:
@@ -47,7 +47,7 @@ def print_metrics(config: ConfigPath) -> None:
 
 def diagnose_silo(config: ConfigPath, as_json: JsonFlag = False) -> None:
     """Name what is wrong and how to fix it. Exits with 1 if anything is."""
-    from fedanswer.silo.doctor import run_checks
+    from fedanswer.member.silo.doctor import run_checks
 
     findings = list(run_checks(read_config(config, SiloConfig)))
     if as_json:
@@ -67,7 +67,7 @@ def inspect_attestation(
     as_json: JsonFlag = False,
 ) -> None:
     """Verify and explain attestation evidence. Exits with 1 if this silo would refuse any."""
-    from fedanswer.silo.inspection import inspect_enclaves
+    from fedanswer.member.silo.inspection import inspect_enclaves
 
     reports = inspect_enclaves(read_config(config, SiloConfig), evidence_file)
     if as_json:

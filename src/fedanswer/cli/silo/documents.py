@@ -7,8 +7,8 @@ import typer
 
 from fedanswer.cli.silo.options import ConfigPath, JsonFlag
 from fedanswer.cli.silo.output import escape_for_terminal, print_json
-from fedanswer.client.silo_admin import SiloAdmin
-from fedanswer.errors import UsageError
+from fedanswer.common.errors import UsageError
+from fedanswer.member.silo.admin.client import SiloAdmin
 
 MAX_PRINTED_IDS = 20
 

@@ -12,7 +12,7 @@ import typer
 
 from fedanswer.cli.silo.options import ConfigPath, JsonFlag
 from fedanswer.cli.silo.output import create_csv_writer, open_output, print_json
-from fedanswer.client.silo_admin import SiloAdmin
+from fedanswer.common.protocol.document import DocumentType
 from fedanswer.importers import (
     DateOrder,
     FileFormat,
@@ -22,7 +22,7 @@ from fedanswer.importers import (
     parse_column_map,
     read_documents,
 )
-from fedanswer.protocol.document import DocumentType
+from fedanswer.member.silo.admin.client import SiloAdmin
 
 MAX_PRINTED_REJECTIONS = 20
 

@@ -9,12 +9,12 @@ import msgspec
 import typer
 
 from fedanswer.cli.silo.options import ConfigPath
-from fedanswer.config import read_config, read_json
-from fedanswer.errors import UsageError
-from fedanswer.governance.files import write_public_file
-from fedanswer.protocol.document import Disclosure
-from fedanswer.protocol.policy import PolicyChain, SignedPolicy
-from fedanswer.silo.config import DEFAULT_DAILY_LIMIT, Disclosures, SiloConfig
+from fedanswer.common.config import read_config, read_json
+from fedanswer.common.errors import UsageError
+from fedanswer.common.protocol.document import Disclosure
+from fedanswer.common.protocol.policy import PolicyChain, SignedPolicy
+from fedanswer.member.governance.files import write_public_file
+from fedanswer.member.silo.config import DEFAULT_DAILY_LIMIT, Disclosures, SiloConfig
 
 REGISTRATION_LIFETIME_S = 365 * 86_400
 
@@ -55,7 +55,7 @@ def initialize_member(
     ] = None,
 ) -> None:
     """Create a member's private keys, configuration and public join request."""
-    from fedanswer.silo.membership import CONFIG_NAME, JOIN_REQUEST_NAME, create_member_files
+    from fedanswer.member.silo.membership import CONFIG_NAME, JOIN_REQUEST_NAME, create_member_files
 
     member, _ = create_member_files(
         directory,
@@ -81,8 +81,8 @@ def join_consortium(
     ] = None,
 ) -> None:
     """Verify that the service's policy lists this member, and pin the service ID."""
-    from fedanswer.client.directory import CoordinatorApi
-    from fedanswer.silo.membership import join_service
+    from fedanswer.member.client.directory import CoordinatorApi
+    from fedanswer.member.silo.membership import join_service
 
     if policy:
         signed_policies = read_json(policy, list[SignedPolicy])
@@ -101,7 +101,7 @@ def renew_registration(
     contact: Annotated[str | None, typer.Option(help="Default: the one in the policy.")] = None,
 ) -> None:
     """Write a join request with the same keys and a renewed registration."""
-    from fedanswer.silo.membership import create_renewal
+    from fedanswer.member.silo.membership import create_renewal
 
     registered_until_s = _compute_registration_end(registered_until)
     member = create_renewal(read_config(config, SiloConfig), registered_until_s, contact)
@@ -119,6 +119,6 @@ def run_in_foreground(
     settings = read_config(config, SiloConfig)
     if data_directory:
         settings = msgspec.structs.replace(settings, data_directory=data_directory.absolute())
-    from fedanswer.silo.process import run_silo
+    from fedanswer.member.silo.process import run_silo
 
     run_silo(settings)

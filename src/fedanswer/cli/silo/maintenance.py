@@ -6,10 +6,10 @@ from typing import Annotated
 import typer
 
 from fedanswer.cli.silo.options import ConfigPath
-from fedanswer.client.silo_admin import SiloAdmin
-from fedanswer.config import read_config
-from fedanswer.silo.backup import restore_backup
-from fedanswer.silo.config import SiloConfig
+from fedanswer.common.config import read_config
+from fedanswer.member.silo.admin.client import SiloAdmin
+from fedanswer.member.silo.backup import restore_backup
+from fedanswer.member.silo.config import SiloConfig
 
 
 def back_up_silo(

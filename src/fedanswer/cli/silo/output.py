@@ -11,8 +11,8 @@ from typing import TextIO
 
 import msgspec
 
-from fedanswer.config import PRIVATE_MODE
-from fedanswer.errors import UsageError
+from fedanswer.common.config import PRIVATE_MODE
+from fedanswer.common.errors import UsageError
 
 _FORMULA_PREFIXES = tuple("=+-@\uff1d\uff0b\uff0d\uff20")
 

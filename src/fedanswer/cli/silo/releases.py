@@ -15,10 +15,10 @@ from fedanswer.cli.silo.output import (
     open_output,
     print_json,
 )
-from fedanswer.client.silo_admin import SiloAdmin
-from fedanswer.config import read_config
-from fedanswer.silo.config import SiloConfig
-from fedanswer.silo.release_log import Release, read_releases
+from fedanswer.common.config import read_config
+from fedanswer.member.silo.admin.client import SiloAdmin
+from fedanswer.member.silo.config import SiloConfig
+from fedanswer.member.silo.release_log import Release, read_releases
 
 Day = Annotated[datetime | None, typer.Option(formats=["%Y-%m-%d"], help="A UTC day, included.")]
 

@@ -4,9 +4,9 @@ import math
 from collections import Counter, deque
 from typing import NamedTuple
 
+from fedanswer.common.protocol.fanout import MAX_BATCH_QUERIES
+from fedanswer.common.protocol.search import TERM_CAPACITIES
 from fedanswer.enclave.aggregator.query import Query
-from fedanswer.protocol.fanout import MAX_BATCH_QUERIES
-from fedanswer.protocol.search import TERM_CAPACITIES
 
 # Past the first pair of limits, askers above their fair share are refused; past the second, all.
 CONGESTED_QUERY_COUNT = 512

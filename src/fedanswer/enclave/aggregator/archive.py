@@ -5,11 +5,11 @@ import hmac
 import struct
 from collections.abc import Mapping, Sequence
 
-from fedanswer.crypto.symmetric import decrypt_record, derive_key, encrypt_record
-from fedanswer.errors import RefusalError
-from fedanswer.protocol.boot import Boot
-from fedanswer.protocol.encoding import compute_digest
-from fedanswer.replication.client import LOCATOR_SIZE, StoreClient
+from fedanswer.common.crypto.symmetric import decrypt_record, derive_key, encrypt_record
+from fedanswer.common.errors import RefusalError
+from fedanswer.common.protocol.boot import Boot
+from fedanswer.common.protocol.encoding import compute_digest
+from fedanswer.common.replication.client import LOCATOR_SIZE, StoreClient
 
 ID_VERSION = 1
 DIGEST_BYTES = 16

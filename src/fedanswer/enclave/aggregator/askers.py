@@ -4,8 +4,8 @@ from bisect import bisect
 from collections.abc import Iterable
 from itertools import accumulate, islice
 
-from fedanswer.protocol.encoding import add_padding, encode_message
-from fedanswer.protocol.fanout import SECONDS_PER_DAY, KnownAskers
+from fedanswer.common.protocol.encoding import add_padding, encode_message
+from fedanswer.common.protocol.fanout import SECONDS_PER_DAY, KnownAskers
 
 MAX_ASKERS = 10_000
 MAX_NAME_BYTES = 256 * 1024  # Of all encoded names in one message.

@@ -4,13 +4,13 @@ import heapq
 from dataclasses import dataclass
 from functools import lru_cache
 
-from fedanswer.crypto.keys import PrivateKeys
-from fedanswer.crypto.symmetric import decrypt_record
-from fedanswer.errors import ProtocolError, RefusalError, VerificationError
-from fedanswer.protocol.credentials import Credential, RevocationSet, verify_member_signature
-from fedanswer.protocol.encoding import compute_digest, decode_message, remove_padding
-from fedanswer.protocol.policy import PolicyChain
-from fedanswer.protocol.requests import (
+from fedanswer.common.crypto.keys import PrivateKeys
+from fedanswer.common.crypto.symmetric import decrypt_record
+from fedanswer.common.errors import ProtocolError, RefusalError, VerificationError
+from fedanswer.common.protocol.credentials import Credential, RevocationSet, verify_member_signature
+from fedanswer.common.protocol.encoding import compute_digest, decode_message, remove_padding
+from fedanswer.common.protocol.policy import PolicyChain
+from fedanswer.common.protocol.requests import (
     MAX_CLOCK_SKEW_S,
     SESSION_HEADER_BYTES,
     Ask,
@@ -18,7 +18,7 @@ from fedanswer.protocol.requests import (
     Request,
     SessionGrant,
 )
-from fedanswer.protocol.signatures import verify_signature
+from fedanswer.common.protocol.signatures import verify_signature
 
 MAX_CACHED_SESSIONS = 8192
 

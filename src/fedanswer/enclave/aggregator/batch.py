@@ -6,18 +6,18 @@ import time
 
 import numpy as np
 
+from fedanswer.common.network.links import Link
+from fedanswer.common.protocol.answer import Outcome
+from fedanswer.common.protocol.boot import Boot
+from fedanswer.common.protocol.encoding import encode_message
+from fedanswer.common.protocol.fanout import (
+    SearchBatch,
+)
+from fedanswer.common.protocol.policy import Policy
+from fedanswer.common.protocol.search import KEYWORD_BYTES_PER_TERM, get_reply_dtype, pack_plans
 from fedanswer.enclave.aggregator.admission import Lane
 from fedanswer.enclave.aggregator.deadline import BatchDeadline, Collector
 from fedanswer.enclave.aggregator.query import Query
-from fedanswer.network.links import Link
-from fedanswer.protocol.answer import Outcome
-from fedanswer.protocol.boot import Boot
-from fedanswer.protocol.encoding import encode_message
-from fedanswer.protocol.fanout import (
-    SearchBatch,
-)
-from fedanswer.protocol.policy import Policy
-from fedanswer.protocol.search import KEYWORD_BYTES_PER_TERM, get_reply_dtype, pack_plans
 
 METADATA_BLOCK_BYTES = 256
 

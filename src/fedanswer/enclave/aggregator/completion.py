@@ -3,18 +3,23 @@
 import numpy as np
 from numpy.typing import NDArray
 
+from fedanswer.common.errors import RefusalError
+from fedanswer.common.logs import log_error
+from fedanswer.common.protocol.answer import DeadlineRule, Outcome
+from fedanswer.common.protocol.encoding import add_padding, encode_message
+from fedanswer.common.protocol.findings import Findings, get_findings_size_limit
+from fedanswer.common.protocol.policy import Policy
+from fedanswer.common.protocol.requests import (
+    INTERNAL_ERROR,
+    SESSION_HEADER_BYTES,
+    AnswerRecord,
+    Refusal,
+)
+from fedanswer.common.protocol.search import TERM_CAPACITIES
+from fedanswer.common.replication.client import StoreClient
 from fedanswer.enclave.aggregator.archive import save_records
 from fedanswer.enclave.aggregator.batch import Batch
 from fedanswer.enclave.answering.compose import compose_findings
-from fedanswer.errors import RefusalError
-from fedanswer.logs import log_error
-from fedanswer.protocol.answer import DeadlineRule, Outcome
-from fedanswer.protocol.encoding import add_padding, encode_message
-from fedanswer.protocol.findings import Findings, get_findings_size_limit
-from fedanswer.protocol.policy import Policy
-from fedanswer.protocol.requests import INTERNAL_ERROR, SESSION_HEADER_BYTES, AnswerRecord, Refusal
-from fedanswer.protocol.search import TERM_CAPACITIES
-from fedanswer.replication.client import StoreClient
 
 Outcomes = NDArray[np.uint8]
 Completion = tuple[str, bytes] | Refusal  # An answer ID with its record, or a refusal.

@@ -6,7 +6,7 @@ from dataclasses import dataclass
 
 import numpy as np
 
-from fedanswer.protocol.answer import DeadlineRule, Outcome
+from fedanswer.common.protocol.answer import DeadlineRule, Outcome
 
 STALL_THRESHOLD = 3
 MAX_TRACKED_BATCHES = 256

@@ -8,6 +8,20 @@ from collections import Counter
 from collections.abc import Callable
 from dataclasses import dataclass, field
 
+from fedanswer.common.errors import ProtocolError
+from fedanswer.common.network.links import Link
+from fedanswer.common.network.session import VerifiedMember
+from fedanswer.common.protocol.answer import DeadlineRule, Outcome
+from fedanswer.common.protocol.boot import Boot
+from fedanswer.common.protocol.credentials import RevocationSet
+from fedanswer.common.protocol.encoding import decode_message, encode_message
+from fedanswer.common.protocol.fanout import (
+    REPLY_HEADER,
+    FanoutKind,
+    SiloHello,
+)
+from fedanswer.common.protocol.policy import PolicyChain
+from fedanswer.common.protocol.signatures import Signed
 from fedanswer.enclave.aggregator.admission import Lane
 from fedanswer.enclave.aggregator.askers import AskerHistory, encode_askers
 from fedanswer.enclave.aggregator.batch import Batch
@@ -15,21 +29,7 @@ from fedanswer.enclave.aggregator.deadline import StallDetector
 from fedanswer.enclave.aggregator.health import Stage
 from fedanswer.enclave.aggregator.key_manager import KeyManager
 from fedanswer.enclave.aggregator.query import Query
-from fedanswer.errors import ProtocolError
-from fedanswer.network.links import Link
-from fedanswer.network.session import VerifiedMember
-from fedanswer.protocol.answer import DeadlineRule, Outcome
-from fedanswer.protocol.boot import Boot
-from fedanswer.protocol.credentials import RevocationSet
-from fedanswer.protocol.encoding import decode_message, encode_message
-from fedanswer.protocol.fanout import (
-    REPLY_HEADER,
-    FanoutKind,
-    SiloHello,
-)
-from fedanswer.protocol.policy import PolicyChain
-from fedanswer.protocol.signatures import Signed
-from fedanswer.text.analysis import ANALYZER_VERSION
+from fedanswer.member.text.analysis import ANALYZER_VERSION
 
 MAX_SESSIONS_PER_MEMBER = 4
 MAX_QUEUED_PLAN_BYTES = 2**20

@@ -7,10 +7,10 @@ from collections import deque
 from collections.abc import Callable
 from typing import NamedTuple
 
+from fedanswer.common.errors import FedanswerError
+from fedanswer.common.protocol.fanout import MAX_BATCH_QUERIES
 from fedanswer.enclave.aggregator.admission import MAX_QUERY_COUNT, MAX_WAIT_S
 from fedanswer.enclave.runtime import HostRequest
-from fedanswer.errors import FedanswerError
-from fedanswer.protocol.fanout import MAX_BATCH_QUERIES
 
 TIME_SLICE_S = 0.02
 # A long queue absorbs a burst. Once it has overflowed, it would only delay answers and refusals.

@@ -3,6 +3,13 @@
 import asyncio
 from enum import IntEnum
 
+from fedanswer.common.errors import FedanswerError
+from fedanswer.common.logs import log_event
+from fedanswer.common.network.links import Dialer, Link
+from fedanswer.common.protocol.credentials import RevocationSet
+from fedanswer.common.protocol.encoding import compute_digest, decode_message, encode_message
+from fedanswer.common.protocol.policy import AttestedManifest
+from fedanswer.common.protocol.signatures import Signed
 from fedanswer.enclave.aggregator.keyring import (
     combine_shares,
     compute_key_digest,
@@ -10,13 +17,6 @@ from fedanswer.enclave.aggregator.keyring import (
     unwrap_keys,
 )
 from fedanswer.enclave.runtime import Enclave, HostRequest
-from fedanswer.errors import FedanswerError
-from fedanswer.logs import log_event
-from fedanswer.network.links import Dialer, Link
-from fedanswer.protocol.credentials import RevocationSet
-from fedanswer.protocol.encoding import compute_digest, decode_message, encode_message
-from fedanswer.protocol.policy import AttestedManifest
-from fedanswer.protocol.signatures import Signed
 
 
 class PeerKind(IntEnum):

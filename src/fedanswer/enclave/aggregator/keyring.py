@@ -5,10 +5,10 @@ from collections.abc import Collection
 
 from Cryptodome.Protocol.SecretSharing import Shamir
 
-from fedanswer.crypto.keys import encrypt_to_key
-from fedanswer.crypto.symmetric import KEY_BYTES, decrypt_record, derive_key, encrypt_record
-from fedanswer.protocol.encoding import compute_digest, decode_message, encode_message
-from fedanswer.protocol.policy import KeyManifest, KeyShare, Policy
+from fedanswer.common.crypto.keys import encrypt_to_key
+from fedanswer.common.crypto.symmetric import KEY_BYTES, decrypt_record, derive_key, encrypt_record
+from fedanswer.common.protocol.encoding import compute_digest, decode_message, encode_message
+from fedanswer.common.protocol.policy import KeyManifest, KeyShare, Policy
 
 SHAMIR_BLOCK_BYTES = 16
 _BLOCKS = [

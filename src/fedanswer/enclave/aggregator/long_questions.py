@@ -6,7 +6,7 @@ from collections import Counter
 from collections.abc import Callable
 from weakref import WeakValueDictionary
 
-from fedanswer.errors import RefusalError
+from fedanswer.common.errors import RefusalError
 
 LONG_QUESTION_LENGTH = 1500
 MAX_LOOP_SHARE = 0.25

@@ -5,8 +5,8 @@ from collections.abc import Sequence
 
 import numpy as np
 
+from fedanswer.common.protocol.answer import Outcome
 from fedanswer.enclave.aggregator.completion import Outcomes
-from fedanswer.protocol.answer import Outcome
 
 LATENCY_BOUNDS_MS = (100, 250, 500, 3000)
 RESULT_CODES = (

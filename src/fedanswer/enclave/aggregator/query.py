@@ -2,11 +2,11 @@
 
 from dataclasses import dataclass
 
-from fedanswer.crypto.symmetric import encrypt_record
+from fedanswer.common.crypto.symmetric import encrypt_record
+from fedanswer.common.protocol.encoding import add_padding, encode_message
+from fedanswer.common.protocol.requests import Ask, Refusal, Response, SavedAnswer
 from fedanswer.enclave.runtime import HostRequest
-from fedanswer.protocol.encoding import add_padding, encode_message
-from fedanswer.protocol.requests import Ask, Refusal, Response, SavedAnswer
-from fedanswer.text.planning import PlannedQuestion
+from fedanswer.member.text.planning import PlannedQuestion
 
 RESPONSE_OVERHEAD_BYTES = 512
 

@@ -6,12 +6,12 @@ from collections.abc import Callable
 
 from msgspec.structs import replace
 
+from fedanswer.common.logs import log_error
+from fedanswer.common.protocol.requests import INTERNAL_ERROR, OVERLOADED, Refusal
 from fedanswer.enclave.aggregator.admission import AdmissionQueue
 from fedanswer.enclave.aggregator.fanout import FanOut
 from fedanswer.enclave.aggregator.health import SLOW_STAGE_S
 from fedanswer.enclave.aggregator.query import Query, Responder
-from fedanswer.logs import log_error
-from fedanswer.protocol.requests import INTERNAL_ERROR, OVERLOADED, Refusal
 
 # Every batch costs every silo a wake-up and a frame, so the interval grows with the roster.
 BATCH_INTERVAL_PER_SILO_S = 0.00025

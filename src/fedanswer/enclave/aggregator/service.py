@@ -9,6 +9,28 @@ from datetime import UTC, datetime
 from functools import partial
 from typing import Any
 
+from fedanswer.common.errors import FedanswerError, RefusalError
+from fedanswer.common.logs import log_error
+from fedanswer.common.protocol.answer import DeadlineRule
+from fedanswer.common.protocol.credentials import Credential, RevocationSet
+from fedanswer.common.protocol.encoding import (
+    LENGTH_BYTES,
+    decode_message,
+    encode_message,
+    remove_padding,
+)
+from fedanswer.common.protocol.host import EnclaveStatus, Health, HostKind
+from fedanswer.common.protocol.requests import (
+    INTERNAL_ERROR,
+    OVERLOADED,
+    AnswerRecord,
+    Ask,
+    Refusal,
+    Request,
+    SavedAnswer,
+    encode_receipt_statement,
+)
+from fedanswer.common.replication.client import StoreClient
 from fedanswer.enclave.aggregator.admission import MAX_WAIT_S
 from fedanswer.enclave.aggregator.archive import fetch_record
 from fedanswer.enclave.aggregator.authentication import Authenticator
@@ -23,24 +45,7 @@ from fedanswer.enclave.aggregator.metrics import Metrics
 from fedanswer.enclave.aggregator.query import Query, Responder
 from fedanswer.enclave.aggregator.scheduler import BatchScheduler
 from fedanswer.enclave.runtime import Enclave, HostRequest
-from fedanswer.errors import FedanswerError, RefusalError
-from fedanswer.logs import log_error
-from fedanswer.protocol.answer import DeadlineRule
-from fedanswer.protocol.credentials import Credential, RevocationSet
-from fedanswer.protocol.encoding import LENGTH_BYTES, decode_message, encode_message, remove_padding
-from fedanswer.protocol.host import EnclaveStatus, Health, HostKind
-from fedanswer.protocol.requests import (
-    INTERNAL_ERROR,
-    OVERLOADED,
-    AnswerRecord,
-    Ask,
-    Refusal,
-    Request,
-    SavedAnswer,
-    encode_receipt_statement,
-)
-from fedanswer.replication.client import StoreClient
-from fedanswer.text.planning import plan_question
+from fedanswer.member.text.planning import plan_question
 
 TICK_INTERVAL_S = 0.25
 SILENT_LINK_S = 2.0

@@ -7,7 +7,7 @@ from typing import Protocol
 
 import msgspec
 
-from fedanswer.protocol.findings import Segment
+from fedanswer.common.protocol.findings import Segment
 
 Segments = list[Segment]
 

@@ -7,10 +7,15 @@ from typing import NamedTuple
 import numpy as np
 from numpy.typing import NDArray
 
+from fedanswer.common.protocol.search import (
+    PASSAGE_SENTENCES,
+    PASSAGE_TEXT_BYTES,
+    PassageKind,
+    Records,
+)
 from fedanswer.enclave.answering.features import SENTENCE_BITS, Indexes
 from fedanswer.enclave.answering.questions import QuestionKind
 from fedanswer.enclave.answering.scoring import ScoredGroup
-from fedanswer.protocol.search import PASSAGE_SENTENCES, PASSAGE_TEXT_BYTES, PassageKind, Records
 
 # An excerpt is the best sentence, extended to the terms that it lacks if they have this share of
 # the heaviest term's weight.

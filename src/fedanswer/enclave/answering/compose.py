@@ -5,14 +5,14 @@ from collections.abc import Sequence
 import numpy as np
 from numpy.typing import NDArray
 
+from fedanswer.common.protocol.answer import Outcome
+from fedanswer.common.protocol.findings import FINDINGS_VERSION, Findings, get_label_budget
+from fedanswer.common.protocol.search import BatchShape, Records
 from fedanswer.enclave.answering.answerer import Answerer, Evidence, ExtractiveAnswerer
 from fedanswer.enclave.answering.citations import list_citations
 from fedanswer.enclave.answering.quotations import select_quotations
 from fedanswer.enclave.answering.scoring import score_batch
-from fedanswer.protocol.answer import Outcome
-from fedanswer.protocol.findings import FINDINGS_VERSION, Findings, get_label_budget
-from fedanswer.protocol.search import BatchShape, Records
-from fedanswer.text.planning import PlannedQuestion
+from fedanswer.member.text.planning import PlannedQuestion
 
 DEFAULT_ANSWERER = ExtractiveAnswerer()
 

@@ -5,9 +5,9 @@ from typing import NamedTuple
 import numpy as np
 from numpy.typing import NDArray
 
+from fedanswer.common.protocol.search import PASSAGE_SENTENCES, PassageKind, Records
 from fedanswer.enclave.answering.questions import QuestionKind
 from fedanswer.enclave.answering.statistics import Floats, TermStatistics, combine_statistics
-from fedanswer.protocol.search import PASSAGE_SENTENCES, PassageKind, Records
 
 BM25_K1 = 1.2
 BM25_B = 0.75

@@ -7,10 +7,10 @@ import numpy as np
 
 from fedanswer.enclave.answering.questions import RECORD_REQUESTS, QuestionKind
 from fedanswer.enclave.answering.statistics import Floats
-from fedanswer.text.dictionary import parse_words
-from fedanswer.text.lexicon import stem_word
-from fedanswer.text.planning import PlannedQuestion
-from fedanswer.text.vocabulary import CONVERSATIONAL_WORDS, WordClass, classify_word
+from fedanswer.member.text.dictionary import parse_words
+from fedanswer.member.text.lexicon import stem_word
+from fedanswer.member.text.planning import PlannedQuestion
+from fedanswer.member.text.vocabulary import CONVERSATIONAL_WORDS, WordClass, classify_word
 
 GENERIC_IMPORTANCE = 0.15
 REPORTING_IMPORTANCE = 0.37

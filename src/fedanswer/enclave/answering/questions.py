@@ -3,8 +3,8 @@
 import re
 from enum import Enum, auto
 
-from fedanswer.text.planning import PlannedQuestion
-from fedanswer.text.vocabulary import WordClass, classify_word
+from fedanswer.member.text.planning import PlannedQuestion
+from fedanswer.member.text.vocabulary import WordClass, classify_word
 
 MIN_SENTENCE_WORDS = 9
 MIN_NARRATIVE_TERMS = 9

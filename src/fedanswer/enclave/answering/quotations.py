@@ -4,11 +4,11 @@ import re
 import string
 from itertools import compress, count
 
+from fedanswer.common.protocol.findings import MAX_EXCERPTS
+from fedanswer.common.protocol.search import Records
 from fedanswer.enclave.answering.answerer import Quotation
 from fedanswer.enclave.answering.citations import Citations
-from fedanswer.protocol.findings import MAX_EXCERPTS
-from fedanswer.protocol.search import Records
-from fedanswer.text.lexicon import NEGATIONS
+from fedanswer.member.text.lexicon import NEGATIONS
 
 MIN_DUPLICATE_JACCARD = 0.8
 # Excerpts beyond this count are not compared word by word, which bounds a query's cost.

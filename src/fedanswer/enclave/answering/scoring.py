@@ -12,6 +12,7 @@ from typing import NamedTuple
 import numpy as np
 from numpy.typing import NDArray
 
+from fedanswer.common.protocol.search import Records
 from fedanswer.enclave.answering.chance import compute_chance_scores
 from fedanswer.enclave.answering.features import (
     SENTENCE_BITS,
@@ -26,8 +27,7 @@ from fedanswer.enclave.answering.importance import get_term_importances
 from fedanswer.enclave.answering.matching import compute_evidence
 from fedanswer.enclave.answering.questions import QuestionKind, classify_question, list_alternatives
 from fedanswer.enclave.answering.statistics import Floats, get_second_largest
-from fedanswer.protocol.search import Records
-from fedanswer.text.planning import PlannedQuestion
+from fedanswer.member.text.planning import PlannedQuestion
 
 SENTENCE_BONUS = 0.2
 SIMILARITY_BONUS = 0.4

@@ -8,7 +8,7 @@ from typing import NamedTuple
 import numpy as np
 from numpy.typing import NDArray
 
-from fedanswer.protocol.search import Records
+from fedanswer.common.protocol.search import Records
 
 Floats = NDArray[np.float32]
 

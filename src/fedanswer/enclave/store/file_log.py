@@ -18,9 +18,9 @@ from pathlib import Path
 
 import msgspec
 
-from fedanswer.config import sync_directory
-from fedanswer.errors import ProtocolError
-from fedanswer.protocol.encoding import Buffer, decode_message, encode_message
+from fedanswer.common.config import sync_directory
+from fedanswer.common.errors import ProtocolError
+from fedanswer.common.protocol.encoding import Buffer, decode_message, encode_message
 
 SEGMENT_BYTES = 2**30
 MAX_OPEN_SEGMENTS = 64

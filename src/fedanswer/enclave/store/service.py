@@ -11,17 +11,17 @@ from collections import Counter
 from collections.abc import Iterator
 from pathlib import Path
 
+from fedanswer.common.logs import log_event
+from fedanswer.common.network.links import Link
+from fedanswer.common.network.session import Peer, VerifiedMember
+from fedanswer.common.protocol.encoding import encode_message
+from fedanswer.common.protocol.host import EnclaveStatus
+from fedanswer.common.replication import messages
+from fedanswer.common.replication.messages import Message, Sender
 from fedanswer.enclave.runtime import Enclave
 from fedanswer.enclave.store.file_log import FileLog
-from fedanswer.logs import log_event
-from fedanswer.network.links import Link
-from fedanswer.network.session import Peer, VerifiedMember
-from fedanswer.protocol.encoding import encode_message
-from fedanswer.protocol.host import EnclaveStatus
-from fedanswer.replication import messages
-from fedanswer.replication.messages import Message, Sender
-from fedanswer.replication.replica import BatchOutput, Replica
-from fedanswer.replication.storage import Storage
+from fedanswer.enclave.store.replica import BatchOutput, Replica
+from fedanswer.enclave.store.storage import Storage
 
 TICK_INTERVAL_S = 0.05
 # Members' requests wait this long to share a batch. Answers never wait.

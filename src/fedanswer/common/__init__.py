@@ -1,0 +1,1 @@
+"""Code that every party shares. Enclaves import it, so members approve changes to it."""

@@ -1,0 +1,96 @@
+"""Member-signed credentials of investigators and auditors, and their revocations."""
+
+from collections.abc import Iterable
+from typing import Annotated, Literal
+
+import msgspec
+
+from fedanswer.common.errors import ProtocolError, VerificationError
+from fedanswer.common.protocol.encoding import Bytes32, decode_message, encode_message
+from fedanswer.common.protocol.policy import Policy
+from fedanswer.common.protocol.signatures import Signed, verify_signature
+
+MAX_REVOCATIONS_PER_MEMBER = 1000  # All members' revocations travel in one frame.
+
+InvestigatorName = Annotated[str, msgspec.Meta(pattern=r"\A[^\x00-\x1f\x7f]+\Z", max_length=128)]
+CredentialRole = Literal["investigator", "auditor"]
+
+
+class Credential(msgspec.Struct, frozen=True):
+    """Lets `public_key` act as `investigator`, or as anyone at `member` if that is None.
+
+    An auditor fetches every answer of its member and cannot ask.
+    """
+
+    service_id: str
+    member: str
+    public_key: Bytes32
+    role: CredentialRole
+    investigator: InvestigatorName | None
+    issued_at_s: float
+    expires_at_s: float
+    format_version: Literal[1] = 1
+
+
+class Revocation(msgspec.Struct, frozen=True, forbid_unknown_fields=True):
+    """Revokes the credential of `public_key`, or the person `investigator`.
+
+    A revoked person can act again only with a personal credential issued after `revoked_at_s`.
+    """
+
+    member: str
+    revoked_at_s: float
+    investigator: InvestigatorName | None = None
+    public_key: Bytes32 | None = None
+    format_version: Literal[1] = 1
+
+
+def verify_member_signature(policy: Policy, name: str, context: str, signed: Signed) -> None:
+    """Raise VerificationError unless the member `name` of `policy` signed `signed`."""
+    member = policy.members_by_name.get(name)
+    if member is None:
+        raise VerificationError("unknown_member", f"The {context}'s member is not on the roster")
+    verify_signature(member.signing_key, context, signed)
+
+
+class RevocationSet:
+    """A grow-only set of all members' revocations, which silos and aggregators exchange.
+
+    Every silo stores the whole set, so an operator cannot hide a revocation from a new aggregator
+    by disconnecting the member that issued it.
+    """
+
+    def __init__(self) -> None:
+        self.signed_revocations: set[Signed] = set()
+        self._counts: dict[str, int] = {}
+        self._revoked_at_s: dict[tuple[str, str | bytes | None], float] = {}
+
+    def add(self, signed_revocations: Iterable[Signed], policy: Policy) -> list[Signed]:
+        """Add and return those that are new and valid. A former member's are not valid."""
+        added = []
+        for signed in signed_revocations:
+            if signed in self.signed_revocations:
+                continue
+            try:
+                revocation = decode_message(signed.body, Revocation)
+                verify_member_signature(policy, revocation.member, "revocation", signed)
+            except (ProtocolError, VerificationError):
+                continue
+            count = self._counts.get(revocation.member, 0)
+            is_canonical = signed.body == encode_message(revocation)  # This bounds its size.
+            if is_canonical and count < MAX_REVOCATIONS_PER_MEMBER:
+                self._counts[revocation.member] = count + 1
+                subject = (revocation.member, revocation.public_key or revocation.investigator)
+                previous_s = self._revoked_at_s.get(subject, 0)
+                self._revoked_at_s[subject] = max(previous_s, revocation.revoked_at_s)
+                self.signed_revocations.add(signed)
+                added.append(signed)
+        return added
+
+    def is_revoked(self, credential: Credential, investigator: str) -> bool:
+        if (credential.member, credential.public_key) in self._revoked_at_s:
+            return True
+        revoked_at_s = self._revoked_at_s.get((credential.member, investigator))
+        if revoked_at_s is None:
+            return False
+        return credential.investigator is None or credential.issued_at_s <= revoked_at_s

@@ -1,0 +1,57 @@
+"""Messages on the link between a silo and an aggregator."""
+
+import struct
+from enum import IntEnum
+
+import msgspec
+
+from fedanswer.common.protocol.boot import Boot
+from fedanswer.common.protocol.search import BatchShape
+from fedanswer.common.protocol.signatures import Signed
+
+MAX_BATCH_QUERIES = 64
+SECONDS_PER_DAY = 86_400
+
+REPLY_HEADER = struct.Struct("<Q")  # batch_id
+
+
+class FanoutKind(IntEnum):
+    """Message kinds, with their payloads."""
+
+    SILO_HELLO = 1  # Silo: SiloHello; first on a link, and again whenever `boot` changes.
+    BATCH = 2  # Aggregator: SearchBatch.
+    REPLY = 3  # Silo: REPLY_HEADER, then one record of get_reply_dtype(shape). In any order.
+    SHARE_REQUEST = 4  # Aggregator: empty.
+    SHARE = 5  # Silo: its decrypted share of the current policy's manifest, if it has one.
+    REVOCATIONS = 6  # Either side: list[Signed] that are new to the sender.
+    ASKERS = 7  # Aggregator: padded KnownAskers, after the link's first SiloHello with a `boot`.
+
+
+class SiloHello(msgspec.Struct, frozen=True):
+    """`boot` is None until the silo has fenced its predecessors; it cannot contribute before."""
+
+    boot: Boot | None
+    analyzer_version: int
+    revocations: list[Signed]
+
+
+class KnownAskers(msgspec.Struct, frozen=True):
+    """Who has asked on the day of `timestamp_s`, for the usage report of a silo that crashed."""
+
+    timestamp_s: float
+    askers: list[str]
+
+
+class SearchBatch(msgspec.Struct, frozen=True, array_like=True, gc=False):
+    """Queries for one silo. Lists have one item per query."""
+
+    batch_id: int
+    policy_version: int
+    timestamp_s: float  # The aggregator's wall clock, which selects the day that is charged.
+    timeout_s: float  # After this long from receipt, no reply can be used.
+    shape: BatchShape
+    plans: bytes  # One record of get_plans_dtype(shape).
+    askers: list[str]  # MEMBER/INVESTIGATOR
+    purposes: list[str]
+    keywords: list[str]
+    padding: bytes  # Hides the lengths of the strings.

@@ -1,0 +1,82 @@
+"""Unauthenticated requests to an enclave, and the coordinator's directory.
+
+Everything here is public or ciphertext. A body is REQUEST_ID followed by the payload, and the
+response repeats the ID.
+"""
+
+import struct
+from enum import IntEnum
+from typing import Literal
+
+import msgspec
+
+from fedanswer.common.protocol.launch import EnclaveRole
+from fedanswer.common.protocol.policy import SignedPolicy
+
+REQUEST_ID = struct.Struct(">Q")
+
+
+class HostKind(IntEnum):
+    """Frame kinds, with the payloads of the request and of its response."""
+
+    STATUS = 224  # Empty; EnclaveStatus.
+    EXCHANGE_POLICIES = 225  # list[SignedPolicy]; the enclave's whole chain.
+    CREATE_STORAGE_KEY = 226  # Empty; AttestedManifest.
+    PING = 227  # Empty; Health.
+    ENCRYPTED_REQUEST = 228  # A session header and a Request; a Response. All are encrypted.
+    RESPONSE = 229
+    ERROR = 230  # In place of RESPONSE: HostError.
+    FIND_ABSENT = 231  # Tags of requests; those that the enclave is not processing.
+
+
+def get_request_tag(payload: bytes) -> bytes:
+    """Return what identifies an encrypted request on any connection: its authentication tag."""
+    return payload[-16:]
+
+
+class HostError(msgspec.Struct, frozen=True):
+    """An unauthenticated error. A client treats it only as a reason to ask elsewhere."""
+
+    code: str
+    message: str
+
+
+class Health(msgspec.Struct, frozen=True, array_like=True):
+    """`traffic_share` is the fraction of the queries offered to it that an aggregator asks for."""
+
+    is_progressing: bool
+    traffic_share: float
+    disconnected_silo_count: int
+    queue_wait_s: float = 0  # Every request older than this has been sent to the silos.
+    concentrates_load: bool = True  # Otherwise clients spread their queries over all aggregators.
+
+
+class EnclaveStatus(msgspec.Struct, frozen=True, kw_only=True):
+    """`metrics` are named values, `silo_metrics` the same by member. A counter ends in _total."""
+
+    state: Literal["ready", "recovering", "stopping", "unreachable"]
+    waiting_for: str = ""
+    metrics: dict[str, float] = {}
+    silo_metrics: dict[str, dict[str, float]] = {}
+    policy_version: int = 0
+    evidence: bytes = b""
+
+
+class DirectoryEntry(msgspec.Struct, frozen=True):
+    """One enclave. `connected_silos` are the silos that can contribute through an aggregator."""
+
+    role: EnclaveRole
+    address: str
+    state: str
+    waiting_for: str
+    policy_version: int
+    evidence: bytes
+    connected_silos: list[str]
+
+
+class Directory(msgspec.Struct, frozen=True):
+    """An untrusted list of hints. `stores` is ordered by slot."""
+
+    aggregators: list[DirectoryEntry]
+    stores: list[DirectoryEntry]
+    policies: list[SignedPolicy]

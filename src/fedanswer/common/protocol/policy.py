@@ -1,0 +1,251 @@
+"""The member-signed policy and the hash chain that starts at the service ID."""
+
+from collections.abc import Callable, Iterable
+from functools import cached_property
+from pathlib import Path
+from typing import Annotated, Literal, Self
+
+import msgspec
+
+from fedanswer.common.config import read_json, write_json
+from fedanswer.common.errors import VerificationError
+from fedanswer.common.protocol.encoding import Bytes32, compute_digest, decode_message
+from fedanswer.common.protocol.signatures import Signed, verify_signature
+
+MAX_TOP_K = 10
+MAX_MEMBERS = 2000
+
+# A name is used as a directory name, a metric label and the first half of MEMBER/INVESTIGATOR.
+MemberName = Annotated[str, msgspec.Meta(pattern=r"\A\w[\w .,&'()+@-]*\Z", max_length=128)]
+Measurement = Annotated[str, msgspec.Meta(pattern=r"\A[0-9a-f]{96}\Z")]
+Timestamp = Annotated[int, msgspec.Meta(ge=0, le=253_402_300_799)]  # Up to the year 9999.
+
+
+class Member(msgspec.Struct, frozen=True, forbid_unknown_fields=True):
+    """A roster entry. As a JSON file, it is the member's public join request."""
+
+    name: MemberName
+    contact: Annotated[str, msgspec.Meta(max_length=256)]
+    signing_key: Bytes32
+    encryption_key: Bytes32
+    registered_until_s: Timestamp
+    is_suspended: bool = False
+    format_version: Literal[1] = 1
+
+    def is_active(self, now_s: float) -> bool:
+        """Return whether the member may ask and answer."""
+        return not self.is_suspended and now_s < self.registered_until_s
+
+
+class KeyShare(msgspec.Struct, frozen=True, array_like=True):
+    """One member's share of the storage key, encrypted to that member."""
+
+    ciphertext: bytes
+    digest: Bytes32
+
+
+class KeyManifest(msgspec.Struct, frozen=True):
+    """The shares of one epoch's storage key. `previous_keys` is encrypted under that key."""
+
+    epoch: int
+    threshold: int
+    shares: dict[str, KeyShare]
+    key_digest: Bytes32
+    previous_keys: bytes
+    policy_digest: Bytes32
+
+
+class AttestedManifest(msgspec.Struct, frozen=True):
+    """A KeyManifest signed by the aggregator that `evidence` describes."""
+
+    signed: Signed
+    evidence: bytes
+
+
+class Policy(msgspec.Struct, frozen=True, kw_only=True, dict=True, forbid_unknown_fields=True):
+    """One version of what the members agreed on."""
+
+    format_version: Literal[1] = 1
+    version: int = 1
+    previous_digest: bytes = b""
+    expires_at_s: Timestamp
+    members: Annotated[tuple[Member, ...], msgspec.Meta(min_length=1, max_length=MAX_MEMBERS)]
+    signature_threshold: int
+    measurements: Annotated[tuple[Measurement, ...], msgspec.Meta(min_length=1)]
+    platform_roots: Annotated[tuple[bytes, ...], msgspec.Meta(min_length=1)]
+    store_slot_count: Annotated[int, msgspec.Meta(ge=1, le=15)]
+    quorum: int
+    top_k: Annotated[int, msgspec.Meta(ge=1, le=MAX_TOP_K)] = 3
+    grace_period_ms: Annotated[int, msgspec.Meta(ge=1, le=2500)] = 250
+    max_deadline_ms: Annotated[int, msgspec.Meta(ge=100, le=2500)] = 2500
+    minimum_daily_limit: Annotated[int, msgspec.Meta(ge=0)]
+    storage_key: AttestedManifest | None = None
+
+    @cached_property
+    def members_by_name(self) -> dict[str, Member]:
+        return {member.name: member for member in self.members}
+
+    @cached_property
+    def member_names(self) -> tuple[str, ...]:
+        return tuple(member.name for member in self.members)
+
+    @cached_property
+    def member_contacts(self) -> tuple[str, ...]:
+        return tuple(member.contact for member in self.members)
+
+    @cached_property
+    def member_indexes(self) -> dict[str, int]:
+        return {name: index for index, name in enumerate(self.member_names)}
+
+    @cached_property
+    def key_manifest(self) -> KeyManifest | None:
+        if self.storage_key is None:
+            return None
+        return decode_message(self.storage_key.signed.body, KeyManifest)
+
+
+class SignedPolicy(msgspec.Struct, frozen=True):
+    """An encoded Policy and members' signatures over its digest, by member name."""
+
+    body: bytes
+    signatures: dict[str, bytes]
+
+
+def _check_rule(condition: bool, message: str) -> None:
+    if not condition:
+        raise VerificationError("invalid_policy", message)
+
+
+def validate_policy(body: bytes, previous: Policy | None) -> Policy:
+    """Decode `body` and check its values, but not its signatures or its hash link."""
+    try:
+        policy = msgspec.msgpack.decode(body, type=Policy)
+    except (msgspec.DecodeError, ValueError) as error:
+        raise VerificationError("invalid_policy", f"The policy is malformed: {error}") from None
+    count = len(policy.members)
+    _check_rule(len(policy.members_by_name) == count, "Two members have the same name")
+    keys = {member.signing_key for member in policy.members}
+    _check_rule(len(keys) == count, "Two members have the same signing_key")
+    _check_rule(1 <= policy.quorum <= count, f"quorum={policy.quorum} is not in 1..{count}")
+    # Two majorities intersect, so the chain cannot fork unless a member signs both branches.
+    _check_rule(
+        count // 2 < policy.signature_threshold <= count,
+        f"signature_threshold={policy.signature_threshold} is not a majority of {count} members",
+    )
+    expected_version = previous.version + 1 if previous else 1
+    _check_rule(
+        policy.version == expected_version,
+        f"version={policy.version} differs from expected_version={expected_version}",
+    )
+    if previous:
+        _check_rule(
+            policy.store_slot_count == previous.store_slot_count, "store_slot_count cannot change"
+        )
+    old_manifest, manifest = previous.key_manifest if previous else None, policy.key_manifest
+    if manifest != old_manifest:
+        # A manifest that was made under another policy could omit a key that answers depend on.
+        _check_rule(
+            bool(previous and manifest and manifest.policy_digest == policy.previous_digest),
+            "storage_key was not created under the preceding policy",
+        )
+    return policy
+
+
+class PolicyChain:
+    """The verified policies of one service. It only grows."""
+
+    def __init__(self, service_id: str, signed_policies: Iterable[SignedPolicy] = ()) -> None:
+        self.service_id = service_id
+        self.signed_policies: list[SignedPolicy] = []
+        self.policies: list[Policy] = []
+        self.digests: list[bytes] = []
+        self.listeners: list[Callable[[], None]] = []
+        self.extend(signed_policies)
+
+    @classmethod
+    def from_genesis(cls, signed_policies: list[SignedPolicy]) -> Self:
+        """Return the chain of whichever service the first policy founds."""
+        _check_rule(bool(signed_policies), "The policy chain is empty")
+        return cls(compute_digest(signed_policies[0].body).hex(), signed_policies)
+
+    @classmethod
+    def read(cls, path: Path, service_id: str | None = None) -> Self:
+        """Read a chain file. A member passes the `service_id` that it has pinned."""
+        signed_policies = read_json(path, list[SignedPolicy])
+        return cls(service_id, signed_policies) if service_id else cls.from_genesis(signed_policies)
+
+    def write(self, path: Path) -> None:
+        write_json(path, self.signed_policies)
+
+    @property
+    def version(self) -> int:
+        return len(self.policies)
+
+    @property
+    def current(self) -> Policy:
+        return self.get_policy(self.version)
+
+    def get_policy(self, version: int) -> Policy:
+        if not 1 <= version <= self.version:
+            raise VerificationError("unknown_policy", f"policy_version={version} is unknown")
+        return self.policies[version - 1]
+
+    def get_unexpired(self, now_s: float) -> Policy:
+        """Return the current policy, or raise VerificationError if it has expired."""
+        policy = self.current
+        if now_s >= policy.expires_at_s:
+            message = f"policy_version={policy.version} has expired; members must sign a new one"
+            raise VerificationError("policy_expired", message)
+        return policy
+
+    def extend(self, signed_policies: Iterable[SignedPolicy]) -> None:
+        """Verify and append the policies that are new, then call `listeners` if any was."""
+        old_version = self.version
+        try:
+            for signed in signed_policies:
+                digest = compute_digest(signed.body)
+                if digest not in self.digests:
+                    self.policies.append(self._verify_successor(signed, digest))
+                    self.signed_policies.append(signed)
+                    self.digests.append(digest)
+        finally:
+            if self.version > old_version:
+                for listener in self.listeners:
+                    listener()
+
+    def validate_successor(self, body: bytes) -> Policy:
+        """Decode `body` and check everything about it as the next policy but its signatures."""
+        previous = self.policies[-1] if self.policies else None
+        policy = validate_policy(body, previous)
+        _check_rule(
+            policy.previous_digest == self.digests[-1]
+            if previous
+            else compute_digest(body).hex() == self.service_id,
+            f"policy_version={policy.version} is not chained from service_id={self.service_id}",
+        )
+        if manifest := policy.key_manifest:
+            recipients = self.policies[self.digests.index(manifest.policy_digest)].members
+            holders = {(member.name, member.encryption_key) for member in recipients}
+            count = sum(
+                (member.name, member.encryption_key) in holders for member in policy.members
+            )
+            _check_rule(
+                count >= manifest.threshold,
+                f"Only {count} members would hold a share of a storage key that needs "
+                f"{manifest.threshold}; remove fewer members and then rotate the key",
+            )
+        return policy
+
+    def _verify_successor(self, signed: SignedPolicy, digest: bytes) -> Policy:
+        policy = self.validate_successor(signed.body)
+        authority = self.policies[-1] if self.policies else policy
+        signers = [member for member in authority.members if member.name in signed.signatures]
+        _check_rule(
+            len(signers) >= authority.signature_threshold,
+            f"signature_count={len(signers)} is below "
+            f"signature_threshold={authority.signature_threshold}",
+        )
+        for member in signers[: authority.signature_threshold]:
+            signature = signed.signatures[member.name]
+            verify_signature(member.signing_key, "policy", Signed(digest, signature))
+        return policy

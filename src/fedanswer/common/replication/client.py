@@ -1,0 +1,231 @@
+"""The asyncio client of the store, for aggregators and silos."""
+
+import asyncio
+import time
+from collections.abc import Callable, Mapping, Sequence
+from typing import NamedTuple
+
+from fedanswer.common.errors import ProtocolError, RefusalError
+from fedanswer.common.network.links import Link
+from fedanswer.common.protocol.boot import Boot
+from fedanswer.common.protocol.encoding import decode_message
+from fedanswer.common.replication import messages
+from fedanswer.common.replication.operations import (
+    FencedError,
+    LedgerEntry,
+    OpenedLedger,
+    Operation,
+)
+from fedanswer.common.replication.streams import LOCATOR_SIZE, MAX_PAYLOAD_BYTES
+from fedanswer.common.replication.writer import Writer
+
+__all__ = [
+    "LOCATOR_SIZE",
+    "MAX_PAYLOAD_BYTES",
+    "AppendResult",
+    "FencedError",
+    "LedgerEntry",
+    "OpenedLedger",
+    "StoreClient",
+]
+
+MAX_PENDING_BYTES = 128 * 2**20
+MAX_PENDING_OPERATIONS = 8192
+# On a congested link the first copy is still queued, and a second would only add to the queue.
+MAX_QUEUED_BYTES_TO_RETRANSMIT = 2**14
+# In heartbeat intervals, and not seconds, so that a pause of this process silences no store.
+MAX_SILENT_TICKS = 4
+
+
+class AppendResult(NamedTuple):
+    """`silo_boots` is at least what each acknowledging store knew, and only ever increases."""
+
+    locators: list[bytes]
+    silo_boots: Mapping[str, Boot]
+
+
+class StoreClient:
+    """One boot's access to the stores, and the LinkHandler of its links to them.
+
+    Concurrent calls are pipelined. Each may raise RefusalError: `overloaded` if nothing was sent,
+    or `unavailable` if the outcome is unknown. Neither a failure nor a cancellation affects later
+    calls. An aggregator passes its signing key as `boot_key`; a silo passes a fresh random one.
+    """
+
+    def __init__(self, slot_count: int, boot_key: bytes, member: str | None = None) -> None:
+        self._writer = Writer(slot_count, boot_key, member)
+        self._slots: dict[Link, int] = {}
+        self._pending: dict[int, tuple[Operation, asyncio.Event]] = {}
+        self._pending_bytes = 0
+        self._timer: asyncio.TimerHandle | None = None
+        self._expects_heartbeats = member is None
+        self._silent_ticks: dict[Link, int] = {}
+        self._has_free_space: dict[int, bool] = {}
+
+    @property
+    def connected_slots(self) -> set[int]:
+        """An aggregator omits silent stores, so it notices a partition without any query."""
+        return {
+            self._slots[link]
+            for link, ticks in self._silent_ticks.items()
+            if ticks <= MAX_SILENT_TICKS
+        }
+
+    @property
+    def is_majority_connected(self) -> bool:
+        return len(self.connected_slots) >= messages.get_majority(self._writer.slot_count)
+
+    def find_missing_dependency(self) -> str:
+        """Return what prevents saving answers, or an empty string."""
+        slots, majority = self.connected_slots, messages.get_majority(self._writer.slot_count)
+        if len(slots) < majority:
+            return "a majority of stores"
+        is_writable = sum(self._has_free_space.get(slot, True) for slot in slots) >= majority
+        return "" if is_writable else "free disk space on a majority of stores"
+
+    async def append_records(
+        self, payloads: Sequence[bytes], timeout_s: float = 2.0
+    ) -> AppendResult:
+        """Return once every payload is durable on a majority."""
+        locators = self._writer.get_next_locators(len(payloads))
+        await self._append_payloads(payloads, timeout_s)
+        return AppendResult(locators, self._writer.fences)
+
+    async def read_record(
+        self, locator: bytes, is_valid: Callable[[bytes], bool], timeout_s: float = 2.0
+    ) -> bytes:
+        """Return the first copy of a record that `is_valid` accepts."""
+        read = self._writer.create_answer_read(locator, is_valid)
+        await self._run_operation(read, time.monotonic() + timeout_s)
+        return read.payload
+
+    async def open_ledger(self, ledger_key: bytes, timeout_s: float = 60.0) -> OpenedLedger:
+        """Fence this member's earlier boots, and return their entries since the last checkpoint.
+
+        Every acknowledged entry is included. An unacknowledged one may appear at any later boot.
+        Raises FencedError if a concurrent boot takes over, and VerificationError if no majority
+        has entries that the member's secret `ledger_key` authenticates.
+        """
+        deadline_s = time.monotonic() + timeout_s
+        try:
+            return await self._fence_and_read(ledger_key, deadline_s)
+        except FencedError:  # A dead predecessor's fence may have reached only a minority.
+            return await self._fence_and_read(ledger_key, deadline_s)
+
+    async def append_ledger(self, payloads: Sequence[bytes], timeout_s: float = 5.0) -> None:
+        """Return once every payload is durable on a majority. Raises FencedError."""
+        await self._append_payloads(payloads, timeout_s)
+
+    async def check_fence(self, timeout_s: float = 2.0) -> None:
+        """Raise FencedError if a later boot has opened this ledger. Writes nothing."""
+        await self._run_operation(self._writer.create_fence_read(), time.monotonic() + timeout_s)
+        fence = max(self._writer.fences.values())
+        if fence > self._writer.boot:
+            raise FencedError(fence)
+
+    async def checkpoint_ledger(self, payloads: Sequence[bytes], timeout_s: float = 60.0) -> None:
+        """Replace all entries replayed or appended before this call with `payloads`.
+
+        After an interruption, a later boot may get the old entries and some of `payloads`.
+        """
+        deadline_s = time.monotonic() + timeout_s
+        marker = self._writer.create_checkpoint_marker(self._writer.next_index)
+        await self._append_payloads(payloads, timeout_s)
+        await self._run_operation(marker, deadline_s)
+
+    def close(self) -> None:
+        """Fail every pending call. The links belong to their dialers."""
+        for operation, completed in self._pending.values():
+            operation.fail_as_unavailable()
+            completed.set()
+
+    def handle_open(self, link: Link) -> None:
+        if link.peer.role != "store":
+            raise ProtocolError("wrong_role", f"role={link.peer.role} may not vote as a store")
+        slot = self._slots[link] = link.peer.slot
+        self._silent_ticks[link] = 0
+        self._schedule_tick()
+        for operation, _ in self._pending.values():
+            operation.handle_reconnection(slot)
+            self._send_requests(operation)
+
+    def handle_message(self, link: Link, kind: int, payload: bytes) -> None:
+        slot, self._silent_ticks[link] = self._slots[link], 0
+        if kind == messages.HEARTBEAT_KIND:
+            self._has_free_space[slot] = decode_message(payload, bool)
+            return
+        sender = messages.Sender("store", slot=slot)
+        reply = messages.decode_store_message(payload, sender, self._writer.slot_count)
+        if not isinstance(reply, messages.Reply):
+            raise ProtocolError("unexpected_frame", f"{type(reply).__name__} is not a reply")
+        self._writer.observe_reply(slot, reply)
+        if reply.request_id in self._pending:
+            operation, completed = self._pending[reply.request_id]
+            operation.handle_reply(slot, reply, time.monotonic())
+            self._send_requests(operation)
+            if operation.is_complete:
+                completed.set()
+
+    def handle_close(self, link: Link) -> None:
+        self._slots.pop(link, None)
+        self._silent_ticks.pop(link, None)
+
+    async def _fence_and_read(self, ledger_key: bytes, deadline_s: float) -> OpenedLedger:
+        await self._run_operation(self._writer.create_fence_read(), deadline_s)
+        read = self._writer.create_ledger_read(ledger_key, time.time())
+        await self._run_operation(read, deadline_s)
+        return read.get_ledger()
+
+    async def _append_payloads(self, payloads: Sequence[bytes], timeout_s: float) -> None:
+        if self._pending_bytes > MAX_PENDING_BYTES:
+            raise RefusalError("overloaded", f"Appends exceed {MAX_PENDING_BYTES=}")
+        deadline_s = time.monotonic() + timeout_s
+        byte_count = sum(map(len, payloads))
+        self._pending_bytes += byte_count
+        try:
+            for append in self._writer.create_appends(payloads):
+                await self._run_operation(append, deadline_s)
+        finally:
+            self._pending_bytes -= byte_count
+
+    async def _run_operation(self, operation: Operation, deadline_s: float) -> None:
+        if len(self._pending) >= MAX_PENDING_OPERATIONS:
+            raise RefusalError("overloaded", f"Store requests exceed {MAX_PENDING_OPERATIONS=}")
+        completed = asyncio.Event()
+        self._pending[operation.request.request_id] = operation, completed
+        try:
+            self._send_requests(operation)
+            self._schedule_tick()
+            async with asyncio.timeout(deadline_s - time.monotonic()):
+                await completed.wait()
+        except TimeoutError:
+            operation.fail_as_unavailable()
+        finally:
+            del self._pending[operation.request.request_id]
+        if operation.error:
+            raise operation.error
+
+    def _send_requests(
+        self, operation: Operation, max_queued_bytes: int = messages.MAX_SEND_QUEUE_BYTES
+    ) -> None:
+        requests = dict(operation.create_requests(time.monotonic()))
+        encoded_request, payload = None, b""
+        for link, slot in self._slots.items():
+            if slot in requests and link.queued_bytes < max_queued_bytes:
+                if requests[slot] is not encoded_request:
+                    encoded_request = requests[slot]
+                    payload = messages.encode_store_message(encoded_request)
+                link.send(messages.STORE_MESSAGE_KIND, payload)
+
+    def _schedule_tick(self) -> None:
+        if self._timer is None and (self._pending or (self._expects_heartbeats and self._slots)):
+            loop = asyncio.get_running_loop()
+            self._timer = loop.call_later(messages.HEARTBEAT_INTERVAL_S, self._handle_tick)
+
+    def _handle_tick(self) -> None:
+        self._timer = None
+        self._schedule_tick()
+        for link in self._silent_ticks:
+            self._silent_ticks[link] += self._expects_heartbeats
+        for operation, _ in self._pending.values():
+            self._send_requests(operation, MAX_QUEUED_BYTES_TO_RETRANSMIT)

@@ -1,0 +1,203 @@
+"""The store's wire format, and which peer may send which request."""
+
+from typing import Annotated, Literal, NamedTuple
+
+import msgspec
+
+from fedanswer.common.errors import ProtocolError
+from fedanswer.common.protocol.boot import Boot
+from fedanswer.common.protocol.encoding import Buffer, Bytes32, decode_message, encode_message
+from fedanswer.common.replication.streams import (
+    FIRST_KEY,
+    INDEX_BITS,
+    Extent,
+    Index,
+    Payload,
+    Record,
+    RecordKey,
+    Tag,
+    get_ledger_stream,
+)
+
+STORE_MESSAGE_KIND = 128
+HEARTBEAT_KIND = 129  # From a store to an aggregator: whether its disk has room for answers.
+HEARTBEAT_INTERVAL_S = 0.1
+MAX_BATCH_RECORDS = 4096
+MAX_REPLY_BYTES = 4 * 2**20
+# A message to a link with a longer send queue is dropped; every request is retransmitted.
+MAX_SEND_QUEUE_BYTES = 24 * 2**20
+
+NO_BOOT = Boot(0, b"")
+
+# The greatest known incarnation of each slot. A store's own entry is always its own incarnation.
+Vector = tuple[Boot, ...]
+RefusalReason = Literal["recovering", "disk_failed", "overloaded"]
+
+
+class Sender(NamedTuple):
+    """An authenticated peer. A member has only `member`; an enclave has `slot` and `boot_key`."""
+
+    role: Literal["member", "aggregator", "store"]
+    member: str = ""
+    slot: int = -1
+    boot_key: bytes = b""
+
+
+class Checkpoint(NamedTuple):
+    """Acknowledged entries from `start` on restate all entries before it."""
+
+    start: RecordKey = FIRST_KEY
+    tag: Tag = b""
+
+
+NO_CHECKPOINT = Checkpoint()
+
+
+class LedgerHead(NamedTuple):
+    """Boots below `fence` cannot append."""
+
+    fence: Boot = NO_BOOT
+    checkpoint: Checkpoint = NO_CHECKPOINT
+
+
+class _Message(msgspec.Struct, frozen=True, array_like=True):
+    request_id: int
+
+
+class _Append(_Message, frozen=True):
+    """`entries` holds the `previous_digest` and `payload` of consecutive records."""
+
+    first_index: Index
+    entries: Annotated[list[tuple[Bytes32, Payload]], msgspec.Meta(max_length=MAX_BATCH_RECORDS)]
+
+
+class AppendAnswers(_Append, frozen=True, tag=1):
+    """`head_versions` has the `head_version` last received from each store, by its boot key."""
+
+    head_versions: dict[bytes, int]
+
+
+class AppendLedger(_Append, frozen=True, tag=2):
+    """Each payload ends with its `compute_ledger_tag`."""
+
+    boot: Boot
+    checkpoint: Checkpoint = NO_CHECKPOINT
+
+
+class ReadAnswer(_Message, frozen=True, tag=3):
+    locator: bytes
+
+
+class ReadFence(_Message, frozen=True, tag=4):
+    pass
+
+
+class FenceAndRead(_Message, frozen=True, tag=5):
+    boot: Boot
+    start: RecordKey
+
+
+class Cursor(NamedTuple):
+    """A point in the change history of the store process that has `boot_key`."""
+
+    boot_key: bytes = b""
+    head_version: int = 0
+    stream_version: int = 0
+
+
+class ListChanges(_Message, frozen=True, tag=6):
+    """Announces the sender's incarnation, which is durable before the reply is computed."""
+
+    vector: Vector
+    cursor: Cursor
+
+
+class CopyRecords(_Message, frozen=True, tag=7):
+    extents: list[Extent]
+
+
+class Acknowledgment(_Message, frozen=True, tag=8):
+    """For an aggregator, `fences` has those that changed; for ReadFence, the member's own."""
+
+    vector: Vector
+    fences: dict[str, Boot] = {}
+    head_version: int = 0
+
+
+class LedgerPage(_Message, frozen=True, tag=9):
+    """`next_start` is None on the last page."""
+
+    vector: Vector
+    start: RecordKey
+    records: list[Record]
+    next_start: RecordKey | None
+    checkpoint: Checkpoint
+
+
+class Changes(_Message, frozen=True, tag=10):
+    """What changed since the request's cursor. `is_complete` is false if more changes follow."""
+
+    vector: Vector
+    is_operational: bool
+    heads: dict[str, LedgerHead]
+    extents: list[Extent]
+    cursor: Cursor
+    is_complete: bool
+
+
+class Records(_Message, frozen=True, tag=11):
+    records: list[Record]
+
+
+class Fenced(_Message, frozen=True, tag=12):
+    fence: Boot
+
+
+class Refused(_Message, frozen=True, tag=13):
+    reason: RefusalReason
+
+
+Request = (
+    AppendAnswers | AppendLedger | ReadAnswer | ReadFence | FenceAndRead | ListChanges | CopyRecords
+)
+Reply = Acknowledgment | LedgerPage | Changes | Records | Fenced | Refused
+Message = Request | Reply
+
+_MESSAGES_BY_ROLE = {
+    "aggregator": AppendAnswers | ReadAnswer,
+    "member": AppendLedger | ReadFence | FenceAndRead,
+    "store": ListChanges | CopyRecords | Reply,
+}
+
+
+class _Envelope(msgspec.Struct, frozen=True, array_like=True):
+    format_version: Literal[1]
+    message: Message
+
+
+def encode_store_message(message: Message) -> bytes:
+    return encode_message(_Envelope(1, message))
+
+
+def decode_store_message(payload: Buffer, sender: Sender, slot_count: int) -> Message:
+    """Return a well-formed message that `sender` may send, or raise ProtocolError."""
+    message = decode_message(payload, _Envelope).message
+    if not isinstance(message, _MESSAGES_BY_ROLE[sender.role]):
+        reason = f"role={sender.role} may not send {type(message).__name__}"
+        raise ProtocolError("wrong_role", reason)
+    vector = getattr(message, "vector", None)
+    if vector is not None and len(vector) != slot_count:
+        raise ProtocolError("malformed_message", f"vector does not have slot_count={slot_count}")
+    if isinstance(message, _Append) and message.first_index + len(message.entries) >= 2**INDEX_BITS:
+        raise ProtocolError("malformed_message", f"An index exceeds INDEX_BITS={INDEX_BITS}")
+    if isinstance(message, AppendLedger | FenceAndRead):
+        get_ledger_stream(sender.member, message.boot)
+    return message
+
+
+def get_majority(slot_count: int) -> int:
+    return slot_count // 2 + 1
+
+
+def merge_vectors(first: Vector, second: Vector) -> Vector:
+    return tuple(max(pair) for pair in zip(first, second, strict=True))

@@ -1,0 +1,211 @@
+"""A client's operations on the stores, as sans-IO state machines."""
+
+import hmac
+from collections.abc import Callable
+from typing import NamedTuple
+
+from fedanswer.common.errors import FedanswerError, RefusalError, VerificationError
+from fedanswer.common.protocol.boot import Boot
+from fedanswer.common.replication import messages
+from fedanswer.common.replication.messages import NO_BOOT, Reply, Request, Vector
+from fedanswer.common.replication.streams import (
+    FIRST_KEY,
+    TAG_BYTES,
+    RecordKey,
+    compute_ledger_tag,
+    get_ledger_boot,
+)
+
+RETRANSMIT_INTERVAL_S = 1.0
+REFUSAL_RETRY_DELAY_S = 0.1
+
+_IMMEDIATELY = float("-inf")
+
+
+class FencedError(FedanswerError):
+    """A later boot of this member's silo has taken over. The process must exit."""
+
+    def __init__(self, fence: Boot) -> None:
+        super().__init__("fenced", f"A later silo boot with counter={fence.counter} has taken over")
+
+
+class LedgerEntry(NamedTuple):
+    boot: Boot
+    entry_index: int
+    payload: bytes
+
+
+class OpenedLedger(NamedTuple):
+    boot: Boot
+    entries: list[LedgerEntry]
+
+
+class Operation:
+    """Sends a request to every slot until `is_complete`. `error` is then None on success."""
+
+    def __init__(self, request: Request, slot_count: int) -> None:
+        self.request = request
+        self.is_complete = False
+        self.error: FedanswerError | None = None
+        self.refusals: dict[int, messages.RefusalReason] = {}
+        self._slot_count = slot_count
+        self._send_at_s = dict.fromkeys(range(slot_count), _IMMEDIATELY)  # Slots yet to reply.
+
+    def create_requests(self, now_s: float) -> list[tuple[int, Request]]:
+        """Return the transmissions that are due, by slot."""
+        if self.is_complete:
+            return []
+        slots = [slot for slot, send_at_s in self._send_at_s.items() if send_at_s <= now_s]
+        self._send_at_s |= dict.fromkeys(slots, now_s + RETRANSMIT_INTERVAL_S)
+        return [(slot, self._get_request(slot)) for slot in slots]
+
+    def handle_reconnection(self, slot: int) -> None:
+        if slot in self._send_at_s:
+            self._send_at_s[slot] = _IMMEDIATELY
+
+    def handle_reply(self, slot: int, reply: Reply, now_s: float) -> None:
+        if self.is_complete or slot not in self._send_at_s:
+            return
+        self.refusals.pop(slot, None)
+        if isinstance(reply, messages.Refused):
+            self.refusals[slot] = reply.reason
+            self._send_at_s[slot] = now_s + REFUSAL_RETRY_DELAY_S
+        self._process_reply(slot, reply)
+
+    def fail_as_unavailable(self) -> None:
+        """Stop waiting, for example at a timeout."""
+        if not self.is_complete:
+            states = "".join(
+                f"; slot={slot}: {self.refusals.get(slot, 'no reply')}" for slot in self._send_at_s
+            )
+            message = f"Too few stores served {type(self.request).__name__}{states}"
+            self.is_complete, self.error = True, RefusalError("unavailable", message)
+
+    def _get_request(self, slot: int) -> Request:
+        return self.request
+
+    def _process_reply(self, slot: int, reply: Reply) -> None:
+        raise NotImplementedError
+
+
+class AnswerRead(Operation):
+    """Completes with the first copy that `is_valid` accepts."""
+
+    def __init__(
+        self, request: messages.ReadAnswer, slot_count: int, is_valid: Callable[[bytes], bool]
+    ) -> None:
+        super().__init__(request, slot_count)
+        self.payload = b""
+        self._is_valid = is_valid
+
+    def _process_reply(self, slot: int, reply: Reply) -> None:
+        if not isinstance(reply, messages.Records):
+            return
+        del self._send_at_s[slot]
+        if reply.records and self._is_valid(reply.records[0].payload):
+            self.is_complete, self.payload = True, reply.records[0].payload
+        elif not self._send_at_s:
+            self.fail_as_unavailable()
+
+
+class QuorumOperation(Operation):
+    """Completes with votes from a majority, none of which knows that another is superseded."""
+
+    def __init__(self, request: Request, slot_count: int) -> None:
+        super().__init__(request, slot_count)
+        self._majority = messages.get_majority(slot_count)
+        self._vector: Vector = (NO_BOOT,) * slot_count
+        self._voters: dict[int, Boot] = {}
+
+    def _process_reply(self, slot: int, reply: Reply) -> None:
+        if isinstance(reply, messages.Acknowledgment):
+            self._count_vote(slot, reply.vector)
+        elif isinstance(reply, messages.Fenced):
+            self.is_complete, self.error = True, FencedError(reply.fence)
+        else:
+            failed_count = sum(reason != "recovering" for reason in self.refusals.values())
+            if self._slot_count - failed_count < self._majority:
+                self.fail_as_unavailable()
+
+    def _count_vote(self, slot: int, vector: Vector) -> None:
+        del self._send_at_s[slot]
+        self._voters[slot] = vector[slot]
+        self._vector = messages.merge_vectors(self._vector, vector)
+        self._discard_superseded_votes()
+        self.is_complete = len(self._voters) >= self._majority
+
+    def _discard_superseded_votes(self) -> None:
+        for slot, incarnation in list(self._voters.items()):
+            if incarnation < self._vector[slot]:
+                del self._voters[slot]
+                self._send_at_s[slot] = _IMMEDIATELY
+
+
+class LedgerRead(QuorumOperation):
+    """Fences earlier boots. A store votes once one of its incarnations has sent every page.
+
+    Store disks are not authenticated. A store that serves an entry or a checkpoint with an invalid
+    tag may have lost an authentic entry to it, so that store does not vote.
+    """
+
+    def __init__(self, request_id: int, slot_count: int, boot: Boot, ledger_key: bytes) -> None:
+        super().__init__(messages.FenceAndRead(request_id, boot, FIRST_KEY), slot_count)
+        self.boot = boot
+        self._progress: dict[int, tuple[Boot | None, RecordKey]] = {}
+        self._replay_from = FIRST_KEY
+        self._entries: dict[RecordKey, bytes] = {}
+        self._ledger_key = ledger_key
+        self._rejected_slot_count = 0
+
+    def get_ledger(self) -> OpenedLedger:
+        entries = [
+            LedgerEntry(get_ledger_boot(key.stream), key.record_index, payload[:-TAG_BYTES])
+            for key, payload in sorted(self._entries.items())
+            if key >= self._replay_from
+        ]
+        return OpenedLedger(self.boot, entries)
+
+    def _get_request(self, slot: int) -> Request:
+        _, start = self._progress.get(slot, (None, FIRST_KEY))
+        return messages.FenceAndRead(self.request.request_id, self.boot, start)
+
+    def _process_reply(self, slot: int, reply: Reply) -> None:
+        if not isinstance(reply, messages.LedgerPage):
+            super()._process_reply(slot, reply)
+            return
+        incarnation, start = self._progress.get(slot, (None, FIRST_KEY))
+        if reply.start != start:
+            return
+        if not self._is_authentic(reply):
+            self._reject_slot(slot)
+            return
+        self._entries.update((record.key, record.payload) for record in reply.records)
+        self._replay_from = max(self._replay_from, reply.checkpoint.start)
+        self._progress.pop(slot, None)
+        self._send_at_s[slot] = _IMMEDIATELY
+        if incarnation not in (None, reply.vector[slot]):
+            return  # The store restarted between pages, so read it again from the first one.
+        if reply.next_start:
+            self._progress[slot] = reply.vector[slot], reply.next_start
+        else:
+            self._count_vote(slot, reply.vector)
+
+    def _is_authentic(self, page: messages.LedgerPage) -> bool:
+        claims: list[tuple[RecordKey, bytes | None, bytes]] = [
+            (record.key, record.payload[:-TAG_BYTES], record.payload[-TAG_BYTES:])
+            for record in page.records
+            if self._entries.get(record.key) != record.payload
+        ]
+        if page.checkpoint != messages.NO_CHECKPOINT:
+            claims.append((page.checkpoint.start, None, page.checkpoint.tag))
+        return all(
+            hmac.compare_digest(tag, compute_ledger_tag(self._ledger_key, key, payload))
+            for key, payload, tag in claims
+        )
+
+    def _reject_slot(self, slot: int) -> None:
+        del self._send_at_s[slot]
+        self._rejected_slot_count += 1
+        if self._slot_count - self._rejected_slot_count < self._majority:
+            message = "The ledger was written with another key_file, or store disks were altered"
+            self.is_complete, self.error = True, VerificationError("wrong_ledger_key", message)

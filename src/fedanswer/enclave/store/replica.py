@@ -1,0 +1,274 @@
+"""One voter of the store, as a sans-IO state machine.
+
+A batch of messages is processed in three steps: apply every write, commit once, and compute every
+reply from the committed state. So a reply never reveals a vote that a power loss could undo, and an
+acknowledgment carries every incarnation whose listing preceded the acknowledged write.
+"""
+
+from collections import Counter
+from collections.abc import Iterable, Iterator, Sequence
+from typing import NamedTuple
+
+from fedanswer.common.protocol.boot import Boot
+from fedanswer.common.protocol.encoding import compute_digest
+from fedanswer.common.replication import messages, streams
+from fedanswer.common.replication.messages import (
+    LedgerHead,
+    Message,
+    Refused,
+    Reply,
+    Request,
+    Sender,
+)
+from fedanswer.common.replication.streams import Extent, Record, RecordKey
+from fedanswer.enclave.store.storage import Storage
+from fedanswer.enclave.store.synchronizer import Synchronizer
+
+MAX_LISTED_EXTENTS = 4096
+# Each gap is one outage of a correct silo. The limit keeps a listing within one frame.
+MAX_LEDGER_EXTENTS = 65_536
+MIN_REJOIN_DELAY_S = 0.25
+MAX_REJOIN_DELAY_S = 8.0
+DISK_RETRY_DELAY_S = 0.5
+
+
+class BatchOutput(NamedTuple):
+    """`replies` is parallel to the batch. `requests` go to peers, by slot."""
+
+    replies: list[Reply | None]
+    requests: list[tuple[int, Request]]
+
+
+class Replica:
+    """Votes only while `is_operational`, which never holds at boot, whatever is on the disk."""
+
+    def __init__(self, slot: int, boot_key: bytes, storage: Storage) -> None:
+        self.slot = slot
+        self.storage = storage
+        self.is_operational = False
+        self.disk_error: OSError | None = None
+        self.counters = Counter[str]()
+        self.synchronizer = Synchronizer(slot, storage)
+        self._boot_key = boot_key
+        self._rejoin_at_s: float | None = None
+        self._rejoin_delay_s = 0.0
+        self._synchronize_at_s = float("-inf")
+        self._start_incarnation()
+
+    @property
+    def is_superseded(self) -> bool:
+        """Whether this slot has a greater incarnation: a clone, or a boot that the disk forgot."""
+        return self.storage.vector[self.slot] != self.incarnation
+
+    def process_batch(self, batch: Sequence[tuple[Sender, Message]], now_s: float) -> BatchOutput:
+        """Process messages from `decode_store_message`. An empty batch advances the timers."""
+        staged: dict[RecordKey, Record] = {}
+        rejections = [self._apply_message(sender, message, staged) for sender, message in batch]
+        self._rejoin_if_superseded(now_s)
+        is_durable = self._commit_records(staged, now_s)
+        replies = [
+            rejection or self._create_reply(sender, message, is_durable)
+            for rejection, (sender, message) in zip(rejections, batch, strict=True)
+        ]
+        if self.is_superseded or now_s < self._synchronize_at_s:
+            return BatchOutput(replies, [])
+        requests = self.synchronizer.create_requests(now_s)
+        self.is_operational = self.is_operational or self.synchronizer.is_caught_up()
+        return BatchOutput(replies, requests)
+
+    def scrub_records(self) -> Iterator[int]:
+        """Verify each record's checksum and hash link, yielding its size. Run between batches."""
+        inventory = self.storage.committed
+        # Each boot uses another order, so that frequent restarts do not starve any stream.
+        order = sorted(inventory.streams, key=lambda name: compute_digest(self._boot_key + name))
+        for extent in (extent for stream in order for extent in inventory.list_extents(stream)):
+            digest = None
+            for key in _iterate_keys([extent]):
+                record = self._read_record(key)
+                if record is None:
+                    digest = None
+                    yield 0
+                    continue
+                if digest not in (None, record.previous_digest):
+                    self.counters["chain_breaks_total"] += 1
+                digest = streams.compute_chain_digest(record.previous_digest, record.payload)
+                yield len(record.payload)
+
+    def _start_incarnation(self) -> None:
+        vector = list(self.storage.vector)
+        self.incarnation = vector[self.slot] = Boot(vector[self.slot].counter + 1, self._boot_key)
+        self.storage.merge_vector(tuple(vector))
+        self.is_operational = False
+        self._rejoin_at_s = None
+        self.counters["incarnations_total"] += 1
+
+    def _rejoin_if_superseded(self, now_s: float) -> None:
+        # The greater incarnation may be dead, so exiting could leave the slot empty. The growing
+        # delay keeps two live clones from restarting other stores' recoveries indefinitely.
+        if not self.is_superseded:
+            return
+        self.is_operational = False
+        if self._rejoin_at_s is None:
+            self._rejoin_at_s = now_s + self._rejoin_delay_s
+            doubled_delay_s = max(2 * self._rejoin_delay_s, MIN_REJOIN_DELAY_S)
+            self._rejoin_delay_s = min(doubled_delay_s, MAX_REJOIN_DELAY_S)
+        if now_s >= self._rejoin_at_s:
+            self._start_incarnation()
+
+    def _apply_message(
+        self, sender: Sender, message: Message, staged: dict[RecordKey, Record]
+    ) -> Reply | None:
+        """Apply the writes of `message`, or return its rejection."""
+        match message:
+            case messages.ListChanges():
+                self.storage.merge_vector(message.vector)
+            case messages.Changes():
+                self.synchronizer.handle_changes(sender.slot, message)
+            case messages.Records():
+                self.synchronizer.handle_records(sender.slot, message)
+                for record in message.records:
+                    if record.key not in self.storage.inventory:
+                        staged.setdefault(record.key, record)
+                        self.counters["copied_records_total"] += 1
+            case messages.AppendAnswers() | messages.AppendLedger() | messages.FenceAndRead():
+                return self._apply_write(sender, message, staged)
+        return None
+
+    def _apply_write(
+        self,
+        sender: Sender,
+        request: messages.AppendAnswers | messages.AppendLedger | messages.FenceAndRead,
+        staged: dict[RecordKey, Record],
+    ) -> Reply | None:
+        if not self.is_operational:
+            return Refused(request.request_id, "recovering")
+        if isinstance(request, messages.AppendAnswers):
+            stream = streams.get_answer_stream(sender.boot_key)
+        else:
+            self.storage.merge_head(sender.member, LedgerHead(request.boot))
+            fenced = self._check_fence(sender.member, request)
+            if fenced or isinstance(request, messages.FenceAndRead):
+                return fenced
+            stream = streams.get_ledger_stream(sender.member, request.boot)
+            if self.storage.inventory.count_extents(stream) > MAX_LEDGER_EXTENTS:
+                return Refused(request.request_id, "overloaded")
+            self.storage.merge_head(sender.member, LedgerHead(request.boot, request.checkpoint))
+        for index, (previous_digest, payload) in enumerate(request.entries, request.first_index):
+            key, record = RecordKey(stream, index), Record(stream, index, previous_digest, payload)
+            # The authenticated writer overrides a differing copy, which only a disk can have made.
+            if self._read_record(key) != record:
+                staged[key] = record
+        return None
+
+    def _check_fence(
+        self, member: str, request: messages.AppendLedger | messages.FenceAndRead
+    ) -> messages.Fenced | None:
+        fence = self.storage.get_head(member).fence
+        return messages.Fenced(request.request_id, fence) if fence > request.boot else None
+
+    def _commit_records(self, staged: dict[RecordKey, Record], now_s: float) -> bool:
+        try:
+            self.storage.write_snapshot_if_due()
+            self.storage.commit_records(staged.values())
+        except OSError as error:
+            self.disk_error = error.with_traceback(None)
+            self.counters["disk_errors_total"] += 1
+            self._synchronize_at_s = now_s + DISK_RETRY_DELAY_S
+            return False
+        if staged:
+            self.disk_error = None
+            self.counters["commits_total"] += 1
+            self.counters["written_records_total"] += len(staged)
+        return True
+
+    def _create_reply(self, sender: Sender, message: Message, is_durable: bool) -> Reply | None:
+        request_id, storage = message.request_id, self.storage
+        match message:
+            # Records are immutable, so any copy may be served in any state.
+            case messages.ReadAnswer():
+                record = self._read_record(streams.decode_locator(message.locator))
+                return messages.Records(request_id, [record] if record else [])
+            case messages.CopyRecords():
+                return messages.Records(request_id, self._read_page(message.extents)[0])
+            case _ if isinstance(message, Reply):
+                return None
+            case _ if not is_durable:
+                return Refused(request_id, "disk_failed")
+            case messages.ListChanges() if not self.is_superseded:
+                return self._list_changes(message)
+            case _ if not self.is_operational:
+                return Refused(request_id, "recovering")
+            case messages.AppendAnswers():
+                heads = storage.get_changed_heads(message.head_versions.get(self._boot_key, 0))
+                fences = {member: head.fence for member, head in heads.items()}
+                version = storage.head_history.version
+                return messages.Acknowledgment(request_id, storage.vector, fences, version)
+            case messages.AppendLedger():
+                acknowledgment = messages.Acknowledgment(request_id, storage.vector)
+                return self._check_fence(sender.member, message) or acknowledgment
+            case messages.FenceAndRead():
+                fenced = self._check_fence(sender.member, message)
+                return fenced or self._read_ledger(sender.member, message)
+            case _:
+                fences = {sender.member: storage.get_head(sender.member).fence}
+                return messages.Acknowledgment(request_id, storage.vector, fences)
+
+    def _list_changes(self, request: messages.ListChanges) -> messages.Changes:
+        storage, inventory = self.storage, self.storage.inventory
+        cursor = request.cursor if request.cursor.boot_key == self._boot_key else messages.Cursor()
+        extents: list[Extent] = []
+        stream_version = cursor.stream_version
+        for stream, version in inventory.history.list_changes(stream_version):
+            if len(extents) >= MAX_LISTED_EXTENTS:
+                break
+            extents += inventory.list_extents(stream)
+            stream_version = version
+        return messages.Changes(
+            request.request_id,
+            storage.vector,
+            self.is_operational,
+            storage.get_changed_heads(cursor.head_version),
+            extents,
+            messages.Cursor(self._boot_key, storage.head_history.version, stream_version),
+            is_complete=stream_version == inventory.history.version,
+        )
+
+    def _read_ledger(self, member: str, request: messages.FenceAndRead) -> Reply:
+        checkpoint = self.storage.get_head(member).checkpoint
+        prefix, start = streams.get_ledger_prefix(member), max(request.start, checkpoint.start)
+        records, next_start = self._read_page(self.storage.inventory.iterate_extents(prefix, start))
+        if not self.is_operational:  # An entry was corrupt.
+            return Refused(request.request_id, "recovering")
+        return messages.LedgerPage(
+            request.request_id, self.storage.vector, request.start, records, next_start, checkpoint
+        )
+
+    def _read_page(self, extents: Iterable[Extent]) -> tuple[list[Record], RecordKey | None]:
+        """Return the records that fit in one reply, and the first key that does not."""
+        records: list[Record] = []
+        byte_count = 0
+        for key_count, key in enumerate(_iterate_keys(extents)):
+            if key_count >= messages.MAX_BATCH_RECORDS or byte_count >= messages.MAX_REPLY_BYTES:
+                return records, key
+            if record := self._read_record(key):
+                records.append(record)
+                byte_count += len(record.payload)
+        return records, None
+
+    def _read_record(self, key: RecordKey) -> Record | None:
+        """Return a stored record. If it has become unreadable, start its repair."""
+        was_listed = key in self.storage.inventory
+        record = self.storage.read_record(key)
+        if was_listed and record is None:
+            self.counters["corrupt_records_total"] += 1
+            self.synchronizer.reset_cursors()
+            # A ledger read trusts that an operational store omits nothing. A fetch does not.
+            if streams.is_ledger_stream(key.stream) and self.is_operational:
+                self._start_incarnation()
+        return record
+
+
+def _iterate_keys(extents: Iterable[Extent]) -> Iterator[RecordKey]:
+    for stream, start, end in extents:
+        for index in range(start, end):
+            yield RecordKey(stream, index)

@@ -1,0 +1,236 @@
+"""One store's durable state, on an append-only log.
+
+The log holds records, metadata and the nodes of one copy-on-write radix tree per stream, which maps
+a record's index to its log position. A snapshot holds the tree roots and the inventory, so start-up
+reads the snapshot and at most one snapshot interval of the log.
+"""
+
+from collections.abc import Iterable, Iterator
+from contextlib import suppress
+from functools import lru_cache
+from itertools import groupby
+from typing import Any, Protocol, cast
+
+import msgspec
+
+from fedanswer.common.errors import ProtocolError
+from fedanswer.common.protocol.encoding import Buffer, decode_message, encode_message
+from fedanswer.common.replication.messages import NO_BOOT, LedgerHead, Vector, merge_vectors
+from fedanswer.common.replication.streams import FIRST_KEY, INDEX_BITS, Extent, Record, RecordKey
+from fedanswer.enclave.store.inventory import ChangeHistory, Inventory
+
+SNAPSHOT_INTERVAL_BYTES = 64 * 2**20
+# A frame counts as at least this much, which bounds the number of small frames to replay.
+MIN_FRAME_WEIGHT_BYTES = 2048
+# The interval is at least this multiple of the snapshot's size, which bounds write amplification.
+SNAPSHOT_AMORTIZATION = 16
+DIGIT_BITS = 8
+CACHED_NODE_COUNT = 256
+# A snapshot updates the trees of this share of the streams, and of those with a full leaf. It holds
+# the other positions itself, because updating every member's tree stalls all commits.
+TREE_UPDATE_SHARE = 1 / 16
+
+
+class Log(Protocol):
+    """Checksummed frames at integer positions, and one snapshot. I/O raises OSError."""
+
+    def stage_frame(self, body: bytes) -> int:
+        """Buffer `body`, and return its position."""
+
+    def discard_frames(self) -> None:
+        """Drop the buffered frames."""
+
+    def sync_frames(self) -> None:
+        """Make the buffered frames durable. After a failure, their positions are used again."""
+
+    def read_frame(self, position: int) -> Buffer | None:
+        """Return the frame at `position`, or None if it is corrupt."""
+
+    def write_snapshot(self, body: bytes) -> None:
+        """Replace the snapshot with one that covers every durable frame."""
+
+    def replay_frames(self) -> Iterator[tuple[int, Buffer]]:
+        """Yield the snapshot if it is intact, then each intact frame that it does not cover."""
+
+
+class _Metadata(msgspec.Struct, array_like=True, tag=1):
+    vector: Vector
+    heads: dict[str, LedgerHead]
+
+
+class _TreeNode(msgspec.Struct, array_like=True, tag=2):
+    children: dict[int, int]
+
+
+class _Snapshot(_Metadata, tag=3):
+    roots: dict[bytes, int]
+    extents: list[Extent]
+    recent_positions: dict[bytes, dict[int, int]]
+
+
+_Frame = Record | _Metadata | _TreeNode | _Snapshot
+
+
+def _decode_frame(body: Buffer | None) -> _Frame | None:
+    with suppress(ProtocolError):
+        return cast(_Frame, decode_message(body or b"", cast(Any, _Frame)))
+    return None
+
+
+class Storage:
+    """`vector` and the ledger heads are durable after each commit.
+
+    `committed` lists every record that was made durable. `inventory` omits those whose last read
+    failed. That failure may be transient, so it is never persisted.
+    """
+
+    def __init__(
+        self, log: Log, slot_count: int, snapshot_interval_bytes: int = SNAPSHOT_INTERVAL_BYTES
+    ) -> None:
+        self.vector: Vector = (NO_BOOT,) * slot_count
+        self.committed = Inventory()
+        self.inventory = Inventory()
+        self.head_history = ChangeHistory[str]()
+        self._log = log
+        self._heads: dict[str, LedgerHead] = {}
+        self._roots: dict[bytes, int] = {}
+        self._recent_positions: dict[bytes, dict[int, int]] = {}  # Not yet in the trees.
+        self._snapshot_interval_bytes = snapshot_interval_bytes
+        self._bytes_until_snapshot = snapshot_interval_bytes
+        self._read_node = lru_cache(CACHED_NODE_COUNT)(self._read_uncached_node)
+        for position, body in log.replay_frames():
+            self._replay_frame(position, body)
+        self._durable_vector = self.vector
+        self._durable_head_version = self.head_history.version
+
+    def get_head(self, member: str) -> LedgerHead:
+        return self._heads.get(member, LedgerHead())
+
+    def get_changed_heads(self, after_version: int) -> dict[str, LedgerHead]:
+        changes = self.head_history.list_changes(after_version)
+        return {member: self._heads[member] for member, _ in changes}
+
+    def merge_head(self, member: str, head: LedgerHead) -> None:
+        known = self.get_head(member)
+        merged = LedgerHead(max(known.fence, head.fence), max(known.checkpoint, head.checkpoint))
+        if merged != known:
+            self._heads[member] = merged
+            self.head_history.record_change(member)
+
+    def merge_vector(self, vector: Vector) -> None:
+        self.vector = merge_vectors(self.vector, vector)
+
+    def commit_records(self, records: Iterable[Record]) -> None:
+        """Make `records`, the vector and the heads durable with one sync, or raise OSError."""
+        heads = self.get_changed_heads(self._durable_head_version)
+        if heads or self.vector != self._durable_vector:
+            self._stage_frame(_Metadata(self.vector, heads))
+        staged = [(record, self._stage_frame(record)) for record in records]
+        self._log.sync_frames()
+        self._durable_vector = self.vector
+        self._durable_head_version = self.head_history.version
+        for record, position in staged:
+            self._index_record(record, position)
+
+    def read_record(self, key: RecordKey) -> Record | None:
+        """Return the record, or None if it is absent or unreadable, and update `inventory`."""
+        if key not in self.committed:
+            return None
+        extent = Extent(*key, key.record_index + 1)
+        with suppress(OSError):
+            frame = self._read_frame(self._find_position(*key))
+            if isinstance(frame, Record) and frame.key == key:
+                if key not in self.inventory:
+                    self.inventory.add_extent(extent)
+                return frame
+        self.inventory.remove_extent(extent)
+        return None
+
+    def write_snapshot_if_due(self) -> None:
+        """Move recent positions into the trees. Raises OSError, and can then be repeated."""
+        if self._bytes_until_snapshot > 0:
+            return
+        oldest_count = TREE_UPDATE_SHARE * len(self._recent_positions)
+        try:
+            roots = {
+                stream: self._stage_tree(self._roots.get(stream), sorted(positions.items()))
+                for rank, (stream, positions) in enumerate(self._recent_positions.items())
+                if rank < oldest_count or len(positions) >= 2**DIGIT_BITS
+            }
+        except OSError:
+            self._log.discard_frames()
+            raise
+        self._log.sync_frames()
+        self._roots |= roots
+        for stream in roots:
+            del self._recent_positions[stream]
+        extents = list(self.committed.iterate_extents(b"", FIRST_KEY))
+        body = encode_message(
+            _Snapshot(self.vector, self._heads, self._roots, extents, self._recent_positions)
+        )
+        self._log.write_snapshot(body)
+        self._bytes_until_snapshot = max(
+            self._snapshot_interval_bytes, SNAPSHOT_AMORTIZATION * len(body)
+        )
+
+    def _find_position(self, stream: bytes, index: int) -> int | None:
+        position = self._recent_positions.get(stream, {}).get(index)
+        if position is None:
+            position = self._roots.get(stream)
+            for shift in reversed(range(0, INDEX_BITS, DIGIT_BITS)):
+                position = self._read_node(position).get(_get_digit(index, shift))
+        return position
+
+    def _stage_tree(
+        self, root: int | None, positions: list[tuple[int, int]], bit_count: int = INDEX_BITS
+    ) -> int:
+        """Stage a copy of the tree at `root` with the sorted (index, position) pairs added."""
+        if bit_count == 0:
+            return positions[0][1]
+        shift = bit_count - DIGIT_BITS
+        children = dict(self._read_node(root))
+        for digit, group in groupby(positions, lambda pair: _get_digit(pair[0], shift)):
+            children[digit] = self._stage_tree(children.get(digit), list(group), shift)
+        return self._stage_frame(_TreeNode(children))
+
+    def _stage_frame(self, frame: _Frame) -> int:
+        body = encode_message(frame)
+        self._bytes_until_snapshot -= max(len(body), MIN_FRAME_WEIGHT_BYTES)
+        return self._log.stage_frame(body)
+
+    def _read_frame(self, position: int | None) -> _Frame | None:
+        return None if position is None else _decode_frame(self._log.read_frame(position))
+
+    def _read_uncached_node(self, position: int | None) -> dict[int, int]:
+        # The records below a corrupt node read as corrupt, and repair inserts them again.
+        frame = self._read_frame(position)
+        return frame.children if isinstance(frame, _TreeNode) else {}
+
+    def _index_record(self, record: Record, position: int) -> None:
+        self._recent_positions.setdefault(record.stream, {})[record.index] = position
+        self._add_extent(Extent(record.stream, record.index, record.index + 1))
+
+    def _add_extent(self, extent: Extent) -> None:
+        self.committed.add_extent(extent)
+        self.inventory.add_extent(extent)
+
+    def _replay_frame(self, position: int, body: Buffer) -> None:
+        self._bytes_until_snapshot -= max(len(body), MIN_FRAME_WEIGHT_BYTES)
+        frame = _decode_frame(body)
+        if isinstance(frame, Record):
+            self._index_record(frame, position)
+        if isinstance(frame, _Metadata):
+            if len(frame.vector) != len(self.vector):
+                message = f"The log has {len(frame.vector)} slots, not {len(self.vector)}"
+                raise ProtocolError("wrong_slot_count", message)
+            self.merge_vector(frame.vector)
+            for member, head in frame.heads.items():
+                self.merge_head(member, head)
+        if isinstance(frame, _Snapshot):
+            self._roots, self._recent_positions = frame.roots, frame.recent_positions
+            for extent in frame.extents:
+                self._add_extent(extent)
+
+
+def _get_digit(index: int, shift: int) -> int:
+    return (index >> shift) & ((1 << DIGIT_BITS) - 1)

@@ -1,0 +1,184 @@
+"""The asyncio client."""
+
+import contextlib
+import os
+import time
+from collections.abc import Iterable
+from datetime import date
+from functools import partial
+from pathlib import Path
+from typing import Any, Self, TypeVar
+
+import msgspec
+
+from fedanswer.common.config import read_config
+from fedanswer.common.crypto.keys import PrivateKeys
+from fedanswer.common.crypto.symmetric import KEY_BYTES, decrypt_record
+from fedanswer.common.errors import FedanswerError, RefusalError
+from fedanswer.common.protocol.answer import Answer
+from fedanswer.common.protocol.credentials import Credential, InvestigatorName
+from fedanswer.common.protocol.encoding import decode_message, encode_message, remove_padding
+from fedanswer.common.protocol.host import HostKind
+from fedanswer.common.protocol.policy import PolicyChain
+from fedanswer.common.protocol.requests import (
+    DEFAULT_PURPOSE,
+    Ask,
+    Fetch,
+    Refusal,
+    Request,
+    Response,
+    expand_answer,
+)
+from fedanswer.member.client.failover import ResponseLostError, Result
+from fedanswer.member.client.profile import Profile
+from fedanswer.member.client.receipt import Receipt
+from fedanswer.member.client.route import Route
+from fedanswer.member.client.router import Router
+from fedanswer.member.client.session import RequestSession
+
+T = TypeVar("T")
+
+MAX_ANSWER_ID_LENGTH = 256
+
+
+class AsyncClient:
+    """Asks and fetches. One instance serves any number of concurrent calls on one event loop.
+
+    Every failure of a call is a RefusalError with a stable `code`.
+    """
+
+    def __init__(self, profile: Profile, chain: PolicyChain | None = None) -> None:
+        self.credential = decode_message(profile.credential.body, Credential)
+        self.member = self.credential.member
+        self._profile = profile
+        self._keys = PrivateKeys(profile.private_seed)
+        self._chain = chain or PolicyChain(profile.service_id)
+        self._router: Router | None = None
+        self._sessions: dict[str, RequestSession] = {}
+
+    @classmethod
+    def from_profile(cls, profile_path: str | os.PathLike[str]) -> Self:
+        """Read a profile. The newest policy is kept beside it, so that it cannot be rolled back."""
+        path = Path(profile_path)
+        profile = read_config(path, Profile)
+        chain_path = path.absolute().with_name(f".policy-{profile.service_id[:16]}.json")
+        exists = chain_path.exists()
+        service_id = profile.service_id
+        chain = PolicyChain.read(chain_path, service_id) if exists else PolicyChain(service_id)
+
+        def save_chain() -> None:
+            # On a read-only mount, the profile's minimum_policy_version bounds a rollback.
+            with contextlib.suppress(OSError):
+                chain.write(chain_path)
+
+        chain.listeners.append(save_chain)
+        return cls(profile, chain)
+
+    async def __aenter__(self) -> Self:
+        return self
+
+    async def __aexit__(self, *exception: object) -> None:
+        await self.close()
+
+    async def close(self) -> None:
+        router, self._router = self._router, None
+        if router:
+            await router.close()
+
+    async def ask(
+        self,
+        question: str,
+        *,
+        investigator: str | None = None,
+        purpose: str = DEFAULT_PURPOSE,
+        case_reference: str = "",
+        since: date | None = None,
+        until: date | None = None,
+        wait_for_all: bool = False,
+        exclude_silos: Iterable[str] = (),
+    ) -> Answer:
+        """Ask every silo and return the saved answer.
+
+        `investigator` defaults to the person that the profile was issued to. `since` and `until`
+        bound the documents' dates, inclusively. `wait_for_all` waits up to 2.5 s for slow silos.
+        """
+        fields = {
+            "question": question,
+            "purpose": purpose,
+            "case_reference": case_reference,
+            "since": since,
+            "until": until,
+            "wait_for_all": wait_for_all,
+            "exclude_silos": exclude_silos if isinstance(exclude_silos, str) else [*exclude_silos],
+        }
+        return await self._request_answer(_validate_argument("ask", fields, Ask), investigator)
+
+    async def fetch(self, answer_id: str, *, investigator: str | None = None) -> Answer:
+        """Return a saved answer to its asker, or to an auditor of the asker's member."""
+        answer_id = _validate_argument("answer_id", answer_id, str).strip()[:MAX_ANSWER_ID_LENGTH]
+        return await self._request_answer(Fetch(answer_id), investigator)
+
+    async def fetch_receipt(self, answer_id: str, *, investigator: str | None = None) -> bytes:
+        """Return the receipt of a saved answer."""
+        return self.encode_receipt(await self.fetch(answer_id, investigator=investigator))
+
+    def encode_receipt(self, answer: Answer) -> bytes:
+        """Return the JSON receipt that came with `answer`, for `fedanswer verify`."""
+        saved, evidence = vars(answer)["_result"]
+        policies = self._chain.signed_policies
+        receipt = Receipt(answer=answer, saved=saved, evidence=evidence, policies=policies)
+        return msgspec.json.format(msgspec.json.encode(receipt))
+
+    async def _request_answer(self, operation: Ask | Fetch, investigator: str | None) -> Answer:
+        if investigator is None:
+            investigator = self.credential.investigator
+        name: str = _validate_argument("investigator", investigator, InvestigatorName)
+        router = self._router = self._router or Router(self._profile, self._chain)
+        result = await router.run_request(partial(self._send_request, operation, name))
+        answer = expand_answer(result[0], self._chain)
+        vars(answer)["_result"] = result
+        return answer
+
+    async def _send_request(
+        self, operation: Ask | Fetch, investigator: str, route: Route, timeout_s: float
+    ) -> Result | Refusal:
+        enclave = await route.verify_aggregator()
+        key, now_s = enclave.encryption_key, time.time()
+        session = self._sessions.get(route.aggregator)
+        if not (session and session.is_valid(key, now_s)):
+            session = RequestSession(self._keys, self._profile.credential, key, now_s)
+            self._sessions[route.aggregator] = session
+        request = Request(
+            operation=operation,
+            investigator=investigator,
+            response_key=os.urandom(KEY_BYTES),
+            policy_version=self._chain.version,
+            issued_at_s=now_s,
+            timeout_s=timeout_s,
+        )
+        try:
+            payload = session.encrypt_request(request)
+        except RefusalError as error:
+            return Refusal(error.code, error.message)
+        try:
+            ciphertext = await route.send_request(HostKind.ENCRYPTED_REQUEST, payload)
+            plaintext = decrypt_record(request.response_key, "response", ciphertext)
+        except FedanswerError as error:
+            code = "overloaded" if error.code == "overloaded" else "unavailable"
+            raise ResponseLostError(code, error.message) from None
+        result = decode_message(remove_padding(plaintext), Response).result
+        if isinstance(result, Refusal):
+            return result
+        if result.policy_version > self._chain.version:
+            await route.verify_aggregator(result.policy_version)
+            enclave.check_approval(self._chain.get_policy(result.policy_version))
+        return result, enclave.evidence
+
+
+def _validate_argument(parameter: str, value: object, expected_type: type[T] | Any) -> T:
+    try:
+        converted: T = msgspec.convert(value, expected_type)
+        encode_message(converted)  # Rejects lone surrogates.
+    except (msgspec.ValidationError, UnicodeError) as error:
+        raise RefusalError("invalid_request", f"Invalid {parameter}: {error}") from None
+    return converted

@@ -1,0 +1,62 @@
+"""A profile: one self-contained private file that lets its holder use the service."""
+
+import time
+from pathlib import Path
+from typing import Annotated, Literal
+
+import msgspec
+
+from fedanswer.common.config import PRIVATE_MODE, write_config
+from fedanswer.common.crypto.keys import PrivateKeys
+from fedanswer.common.protocol.credentials import Credential, CredentialRole
+from fedanswer.common.protocol.encoding import Bytes32
+from fedanswer.common.protocol.signatures import Signed
+
+DEFAULT_CREDENTIAL_LIFETIME_S = 365 * 86_400
+
+
+class Profile(msgspec.Struct, frozen=True, kw_only=True, forbid_unknown_fields=True):
+    """The client refuses a policy older than `minimum_policy_version` or than one it has seen."""
+
+    format_version: Literal[1] = 1
+    service_id: str
+    coordinators: Annotated[list[str], msgspec.Meta(min_length=1)]
+    https_proxy: str | None = None
+    minimum_policy_version: int = 1
+    vetoed_measurements: list[str] = []
+    private_seed: Bytes32
+    credential: Signed
+
+    def __repr__(self) -> str:
+        return f"Profile(service_id={self.service_id!r})"
+
+
+def issue_profile(
+    path: Path,
+    *,
+    member: str,
+    member_keys: PrivateKeys,
+    service_id: str,
+    coordinators: list[str],
+    investigator: str | None = None,
+    role: CredentialRole = "investigator",
+    lifetime_s: float = DEFAULT_CREDENTIAL_LIFETIME_S,
+    minimum_policy_version: int = 1,
+    https_proxy: str | None = None,
+) -> Credential:
+    """Write a new profile to `path`. With no `investigator`, it may act for anyone at `member`."""
+    keys = PrivateKeys.generate()
+    now_s = time.time()
+    credential = Credential(
+        service_id, member, keys.signing_key, role, investigator, now_s, now_s + lifetime_s
+    )
+    profile = Profile(
+        service_id=service_id,
+        coordinators=coordinators,
+        https_proxy=https_proxy,
+        minimum_policy_version=minimum_policy_version,
+        private_seed=keys.seed,
+        credential=member_keys.sign_message("credential", credential),
+    )
+    write_config(path, profile, PRIVATE_MODE)
+    return credential

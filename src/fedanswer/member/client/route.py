@@ -1,0 +1,292 @@
+"""One multiplexed, self-healing connection through a coordinator to an aggregator."""
+
+import asyncio
+import contextlib
+import itertools
+import time
+from collections.abc import Coroutine, Sequence
+from typing import Any, NamedTuple
+
+import aiohttp
+
+from fedanswer.common.attestation.enclave import VerifiedEnclave, verify_enclave
+from fedanswer.common.errors import FedanswerError, ProtocolError, VerificationError
+from fedanswer.common.protocol.encoding import decode_message, encode_message
+from fedanswer.common.protocol.framing import MAX_FRAME_BYTES
+from fedanswer.common.protocol.host import (
+    REQUEST_ID,
+    EnclaveStatus,
+    Health,
+    HostError,
+    HostKind,
+    get_request_tag,
+)
+from fedanswer.common.protocol.policy import PolicyChain, SignedPolicy
+from fedanswer.member.client.profile import Profile
+
+TICK_INTERVAL_S = 0.05
+# Timeouts count ticks, so a stall of the caller's own event loop does not cause a failover.
+SLOW_PING_TICKS = 2
+BUSY_PING_TICKS = 4
+IDLE_PING_TICKS = 40
+SUSPECT_TICKS = 10
+RECONNECT_TICKS = 200
+RECONNECT_DELAY_S = 0.25
+STANDBY_RETRY_DELAY_S = 5.0
+EVIDENCE_CHECK_INTERVAL_S = 600.0
+SLOW_RESPONSE_S = 0.5
+SHORT_QUEUE_S = 0.3
+LOSS_CHECK_INTERVAL_S = 0.25
+LOSS_CHECK_STEP_TIMEOUT_S = 0.75
+LOSS_PENALTY_S = 30.0
+
+
+class _PendingRequest(NamedTuple):
+    response: asyncio.Future[bytes]
+    task: asyncio.Task[Any] | None
+    tag: bytes
+    sent_at_s: float
+
+
+class Route:
+    """Connects on first use, verifies the aggregator's evidence, and then monitors it."""
+
+    def __init__(
+        self,
+        session: aiohttp.ClientSession,
+        profile: Profile,
+        chain: PolicyChain,
+        coordinator: str,
+        aggregator: str,
+    ) -> None:
+        self.coordinator = coordinator
+        self.aggregator = aggregator
+        self.health = Health(is_progressing=True, traffic_share=1.0, disconnected_silo_count=0)
+        self.dispatched_until_s = 0.0  # Requests sent before it have passed a short queue.
+        self.overloaded_until_s = 0.0
+        self.lossy_until_s = 0.0
+        self.lost_tasks: set[asyncio.Task[Any] | None] = set()  # Their message was dropped.
+        self._session = session
+        self._profile = profile
+        self._chain = chain
+        self._tasks: dict[str, asyncio.Task[Any]] = {}
+        self._websocket: aiohttp.ClientWebSocketResponse[Any] | None = None
+        self._first_attempt_done = asyncio.Event()
+        self._is_disconnected = False
+        self._pending: dict[int, _PendingRequest] = {}
+        self._request_ids = itertools.count(1)  # 0 is the ID of pings.
+        self._silent_ticks = 0
+        self._ticks_since_ping = 0
+        self._pinged_at_s = 0.0
+        self._is_ping_pending = False
+        self._attestation_lock = asyncio.Lock()
+        self._enclave: VerifiedEnclave | None = None
+        self._verified_version = 0
+        self._verified_until_s = 0.0
+
+    @property
+    def is_alive(self) -> bool:
+        return not self._is_disconnected and self._silent_ticks < SUSPECT_TICKS
+
+    @property
+    def is_healthy(self) -> bool:
+        return self.is_alive and self.health.is_progressing
+
+    async def close(self) -> None:
+        tasks = list(self._tasks.values())
+        for task in tasks:
+            task.cancel()
+        await asyncio.gather(*tasks, return_exceptions=True)
+
+    async def verify_aggregator(self, minimum_version: int = 0) -> VerifiedEnclave:
+        """Return the aggregator, verified under the newest policy that either side has."""
+        if enclave := self._get_current_enclave(minimum_version):
+            return enclave
+        await self._await_first_connection()
+        async with self._attestation_lock:
+            self._enclave = (
+                self._get_current_enclave(minimum_version) or await self._verify_evidence()
+            )
+            return self._enclave
+
+    def prepare_standby(self) -> bool:
+        """Start to connect and verify, so that a failover need not. Return whether that was due."""
+        if is_due := "verify" not in self._tasks and not self._get_current_enclave(0):
+            self._start_task("verify", self._verify_standby())
+        return is_due
+
+    async def send_request(self, kind: HostKind, payload: bytes = b"") -> bytes:
+        """Return the unauthenticated response, or raise FedanswerError."""
+        request_id, future = next(self._request_ids), asyncio.get_running_loop().create_future()
+        self._pending[request_id] = _PendingRequest(
+            future, asyncio.current_task(), get_request_tag(payload), time.monotonic()
+        )
+        try:
+            message = await future if await self._send(kind, request_id, payload) else b""
+        finally:
+            self.lost_tasks.discard(self._pending.pop(request_id).task)
+        if not message:
+            raise self._create_connection_error()
+        response = message[1 + REQUEST_ID.size :]
+        if message[0] == HostKind.RESPONSE:
+            return response
+        # The coordinator can forge a HostError, so its text is never shown to the user.
+        is_overloaded = decode_message(response, HostError).code == "overloaded"
+        code = "overloaded" if is_overloaded else "unavailable"
+        raise FedanswerError(code, f"The service is {code}; ask again shortly")
+
+    def handle_tick(self, now_s: float, alternatives: Sequence["Route"]) -> None:
+        """Monitor the connection. `alternatives` are all routes to this aggregator."""
+        if "receive" not in self._tasks:
+            return
+        self._ticks_since_ping += 1
+        self._silent_ticks += bool(self._pending or self._is_ping_pending)
+        if self._is_ping_pending and self._ticks_since_ping == RECONNECT_TICKS:
+            self._tasks["receive"].cancel()
+        oldest = next(iter(self._pending.values()), None)
+        is_slow = oldest is not None and now_s - oldest.sent_at_s > SLOW_RESPONSE_S
+        if is_slow or not self.is_healthy:
+            ping_ticks = SLOW_PING_TICKS
+        else:
+            is_busy = oldest or self.health.traffic_share < 1
+            ping_ticks = BUSY_PING_TICKS if is_busy else IDLE_PING_TICKS
+        if self._ticks_since_ping >= ping_ticks and not self._is_ping_pending:
+            # A task, because sending blocks when the coordinator does not read.
+            self._start_task("ping", self._send_ping())
+        if is_slow and self.is_healthy and "check_loss" not in self._tasks:
+            others = (route for route in alternatives if route is not self and route.is_alive)
+            self._start_task("check_loss", self._find_lost_requests(next(others, self)))
+
+    def _start_task(self, name: str, coroutine: Coroutine[Any, Any, None]) -> asyncio.Task[None]:
+        task = self._tasks[name] = asyncio.create_task(coroutine)
+        task.add_done_callback(lambda _: self._tasks.pop(name, None))
+        return task
+
+    async def _verify_standby(self) -> None:
+        try:
+            await self.verify_aggregator()
+        except FedanswerError:  # A request that needs this route reports the cause.
+            await asyncio.sleep(STANDBY_RETRY_DELAY_S)
+
+    async def _find_lost_requests(self, witness: "Route") -> None:
+        """Mark the slow requests that the aggregator is not processing, so none is sent twice.
+
+        The question goes through `witness`, because this route's coordinator could forge the reply.
+        Messages on a route are ordered, so the pings flush requests and responses in transit.
+        """
+        sent_before_s = time.monotonic() - LOSS_CHECK_INTERVAL_S
+        slow = {key: each for key, each in self._pending.items() if each.sent_at_s < sent_before_s}
+        tags = encode_message([request.tag for request in slow.values()])
+        with contextlib.suppress(FedanswerError):
+            await self._send_probe(HostKind.PING)
+            response = await witness._send_probe(HostKind.FIND_ABSENT, tags)
+            if absent_tags := decode_message(response, set[bytes]):
+                await self._send_probe(HostKind.PING)
+            for request_id, request in slow.items():
+                is_waiting = request_id in self._pending and not request.response.done()
+                if is_waiting and request.tag in absent_tags:
+                    self.lost_tasks.add(request.task)
+                    self.lossy_until_s = time.monotonic() + LOSS_PENALTY_S
+        await asyncio.sleep(LOSS_CHECK_INTERVAL_S)
+
+    async def _send_probe(self, kind: HostKind, payload: bytes = b"") -> bytes:
+        """Return the response, which is empty after LOSS_CHECK_STEP_TIMEOUT_S."""
+        with contextlib.suppress(TimeoutError):
+            async with asyncio.timeout(LOSS_CHECK_STEP_TIMEOUT_S):
+                await self._await_first_connection()
+                return await self.send_request(kind, payload)
+        return b""
+
+    async def _await_first_connection(self) -> None:
+        if not ("reconnect" in self._tasks or self._first_attempt_done.is_set()):
+            self._start_task("reconnect", self._reconnect_forever())
+        await self._first_attempt_done.wait()
+
+    def _get_current_enclave(self, minimum_version: int) -> VerifiedEnclave | None:
+        is_current = self._verified_version >= max(minimum_version, self._chain.version)
+        return self._enclave if is_current and time.time() < self._verified_until_s else None
+
+    async def _send_ping(self) -> None:
+        self._ticks_since_ping, self._is_ping_pending = 0, True
+        self._pinged_at_s = time.monotonic()
+        await self._send(HostKind.PING, 0)
+
+    def _create_connection_error(self) -> FedanswerError:
+        message = f"No aggregator is reachable through coordinator={self.coordinator}"
+        return FedanswerError("unavailable", message)
+
+    async def _send(self, kind: HostKind, request_id: int, payload: bytes = b"") -> bool:
+        if self._websocket is not None:
+            with contextlib.suppress(OSError):
+                header = bytes((kind,)) + REQUEST_ID.pack(request_id)
+                await self._websocket.send_bytes(header + payload)
+                return True
+        return False
+
+    async def _verify_evidence(self) -> VerifiedEnclave:
+        chain, profile = self._chain, self._profile
+        status = decode_message(await self.send_request(HostKind.STATUS), EnclaveStatus)
+        if status.policy_version != chain.version:
+            newer_policies = encode_message(chain.signed_policies[status.policy_version :])
+            response = await self.send_request(HostKind.EXCHANGE_POLICIES, newer_policies)
+            chain.extend(decode_message(response, list[SignedPolicy]))
+        if chain.version < profile.minimum_policy_version:
+            raise VerificationError(
+                "policy_outdated",
+                f"policy_version={chain.version} is below "
+                f"minimum_policy_version={profile.minimum_policy_version}",
+            )
+        now_s = time.time()
+        policy = chain.get_unexpired(now_s)
+        enclave = verify_enclave(
+            status.evidence, chain.service_id, policy, now_s, profile.vetoed_measurements
+        )
+        if enclave.role != "aggregator":
+            raise VerificationError("wrong_role", f"role={enclave.role} is not aggregator")
+        self._verified_version = chain.version
+        self._verified_until_s = min(
+            enclave.expires_at_s, policy.expires_at_s, now_s + EVIDENCE_CHECK_INTERVAL_S
+        )
+        return enclave
+
+    async def _reconnect_forever(self) -> None:
+        while True:
+            await asyncio.wait([self._start_task("receive", self._receive_responses())])
+            await asyncio.sleep(RECONNECT_DELAY_S)
+
+    async def _receive_responses(self) -> None:
+        self._silent_ticks, self._ticks_since_ping, self._is_ping_pending = 0, 0, True
+        try:
+            with contextlib.suppress(aiohttp.ClientError, OSError, ProtocolError):
+                async with self._session.ws_connect(
+                    f"{self.coordinator}/v1/relay",
+                    params={"aggregator": self.aggregator},
+                    max_msg_size=MAX_FRAME_BYTES,
+                    timeout=aiohttp.ClientWSTimeout(ws_close=TICK_INTERVAL_S),
+                ) as websocket:
+                    self._websocket = websocket
+                    self._first_attempt_done.set()
+                    await self._send_ping()
+                    async for message in websocket:
+                        self._handle_response(message.data)
+        finally:
+            self._websocket = self._enclave = None
+            self._is_disconnected = True
+            self._first_attempt_done.set()
+            for request in self._pending.values():
+                if not request.response.done():
+                    request.response.set_result(b"")
+
+    def _handle_response(self, message: object) -> None:
+        if not isinstance(message, bytes) or len(message) <= REQUEST_ID.size:
+            raise ProtocolError("malformed_message", "The response has no request ID")
+        self._silent_ticks, self._is_disconnected = 0, False
+        (request_id,) = REQUEST_ID.unpack_from(message, 1)
+        if request_id == 0:
+            self._is_ping_pending = False
+            if message[0] == HostKind.RESPONSE:
+                self.health = decode_message(message[1 + REQUEST_ID.size :], Health)
+                if self.health.queue_wait_s <= SHORT_QUEUE_S:
+                    self.dispatched_until_s = self._pinged_at_s - self.health.queue_wait_s
+        elif (request := self._pending.get(request_id)) and not request.response.done():
+            request.response.set_result(message)

@@ -1,0 +1,158 @@
+"""The gateway's HTTP server: routes, logs, metrics and shutdown."""
+
+import asyncio
+import logging
+import ssl
+import time
+from contextlib import closing
+from pathlib import Path
+
+import prometheus_client
+from aiohttp import web
+from aiohttp.typedefs import Handler, Middleware
+
+from fedanswer.common.config import parse_address
+from fedanswer.common.errors import UsageError
+from fedanswer.common.logs import log_event
+from fedanswer.member.client.asynchronous import AsyncClient
+from fedanswer.member.gateway.api import Api
+from fedanswer.member.gateway.config import GatewayConfig
+from fedanswer.member.gateway.history import History
+from fedanswer.member.gateway.openapi import build_openapi
+from fedanswer.member.gateway.responses import (
+    SECURITY_HEADERS,
+    create_error_response,
+    create_json_response,
+)
+from fedanswer.member.gateway.sign_in import SignIn, create_sign_in
+
+MAX_REQUEST_BYTES = 2**20
+# An access token that lists many groups exceeds aiohttp's default of 8 KiB.
+MAX_HEADER_BYTES = 2**15
+SHUTDOWN_TIMEOUT_S = 10
+
+_CONSOLE_DIRECTORY = Path(__file__).with_name("console")
+_CONTENT_TYPES = {
+    ".css": "text/css",
+    ".html": "text/html",
+    ".js": "text/javascript",
+    ".svg": "image/svg+xml",
+}
+
+
+async def serve_gateway(config: GatewayConfig, stop: asyncio.Event) -> None:
+    """Serve until `stop` is set, and then finish the requests in progress."""
+    # aiohttp logs the bytes of a malformed request, which may be a question.
+    logging.getLogger("aiohttp.server").disabled = True
+    sign_in = create_sign_in(config)
+    async with AsyncClient.from_profile(config.profile) as client:
+        if client.credential.investigator is not None or client.credential.role != "investigator":
+            message = f"profile={config.profile} is not from `silo issue --any-investigator`"
+            raise UsageError("invalid_config", message)
+        with closing(History(config.data_directory)) as history:
+            runner = web.AppRunner(
+                _create_application(client, history, sign_in),
+                access_log=None,
+                shutdown_timeout=SHUTDOWN_TIMEOUT_S,
+                max_field_size=MAX_HEADER_BYTES,
+            )
+            await runner.setup()
+            try:
+                host, port = parse_address(config.listen_address)
+                await web.TCPSite(runner, host, port, ssl_context=_load_tls_context(config)).start()
+                log_event("gateway_started", url=config.origin, sign_in=sign_in.method)
+                await stop.wait()
+            finally:
+                await runner.cleanup()
+    log_event("gateway_stopped")
+
+
+def _load_tls_context(config: GatewayConfig) -> ssl.SSLContext | None:
+    if config.tls_certificate_file is None:
+        return None
+    context = ssl.create_default_context(ssl.Purpose.CLIENT_AUTH)
+    try:
+        context.load_cert_chain(config.tls_certificate_file, config.tls_key_file)
+    except OSError as error:
+        message = f"Cannot load {config.tls_certificate_file} and {config.tls_key_file}: {error}"
+        raise UsageError("invalid_config", message) from None
+    return context
+
+
+def _create_application(client: AsyncClient, history: History, sign_in: SignIn) -> web.Application:
+    registry = prometheus_client.CollectorRegistry()
+
+    async def get_metrics(request: web.Request) -> web.Response:
+        headers = {"Content-Type": prometheus_client.CONTENT_TYPE_LATEST}
+        return web.Response(body=prometheus_client.generate_latest(registry), headers=headers)
+
+    api = Api(client, history, sign_in)
+    documents = {
+        "/health": {"state": "ready"},
+        "/auth/method": {"method": sign_in.method, "member": client.member},
+        "/openapi.json": build_openapi(api.operations),
+    }
+    files = {"/": _CONSOLE_DIRECTORY / "index.html"} | {
+        f"/console/{path.name}": path
+        for path in _CONSOLE_DIRECTORY.iterdir()
+        if path.suffix in _CONTENT_TYPES
+    }
+    application = web.Application(
+        middlewares=[_create_middleware(registry)], client_max_size=MAX_REQUEST_BYTES
+    )
+    application.add_routes(
+        [
+            *api.get_routes(),
+            *sign_in.get_routes(),
+            *(web.get(route, _create_json_handler(value)) for route, value in documents.items()),
+            *(web.get(route, _create_file_handler(path)) for route, path in files.items()),
+            web.get("/metrics", get_metrics),
+        ]
+    )
+    return application
+
+
+def _create_json_handler(value: object) -> Handler:
+    async def get_document(request: web.Request) -> web.Response:
+        return create_json_response(value)
+
+    return get_document
+
+
+def _create_file_handler(path: Path) -> Handler:
+    content = path.read_bytes()
+
+    async def get_file(request: web.Request) -> web.Response:
+        return web.Response(body=content, content_type=_CONTENT_TYPES[path.suffix], charset="utf-8")
+
+    return get_file
+
+
+def _create_middleware(registry: prometheus_client.CollectorRegistry) -> Middleware:
+    durations = prometheus_client.Histogram(
+        "fedanswer_gateway_request_duration_seconds",
+        "Time from a request's headers to its response.",
+        ["route", "status"],
+        buckets=(0.01, 0.025, 0.05, 0.1, 0.25, 0.5, 1, 3, 10),
+        registry=registry,
+    )
+
+    @web.middleware
+    async def handle_request(request: web.Request, handler: Handler) -> web.StreamResponse:
+        started_at_s = time.monotonic()
+        try:
+            response = await handler(request)
+        except Exception as exception:
+            response = create_error_response(exception)
+        response.headers.update(SECURITY_HEADERS)
+        # Record the route's template: the actual URL holds an answer ID or an authorization code.
+        matched = request.match_info.route
+        route = f"{matched.method} {matched.resource.canonical}" if matched.resource else "other"
+        duration_s = time.monotonic() - started_at_s
+        durations.labels(route, response.status).observe(duration_s)
+        if request.path.startswith(("/api/", "/auth/")):
+            duration_ms = round(duration_s * 1000)
+            log_event("request", route=route, status=response.status, duration_ms=duration_ms)
+        return response
+
+    return handle_request

@@ -1,0 +1,122 @@
+"""Build the genesis policy, and each next policy from a set of changes."""
+
+import math
+from collections.abc import Iterable, Sequence
+from dataclasses import dataclass, field
+from typing import TypeVar
+
+from msgspec.structs import replace
+
+from fedanswer.common.errors import UsageError
+from fedanswer.common.protocol.policy import AttestedManifest, Member, Policy, PolicyChain
+
+T = TypeVar("T")
+
+DEFAULT_MINIMUM_DAILY_LIMIT = 300
+
+
+def compute_default_quorum(member_count: int) -> int:
+    return math.ceil(2 * member_count / 3)
+
+
+def create_genesis(
+    members: Sequence[Member],
+    measurement: str,
+    platform_roots: Sequence[bytes],
+    store_slot_count: int,
+    expires_at_s: int,
+) -> Policy:
+    return Policy(
+        expires_at_s=expires_at_s,
+        members=tuple(sorted(members, key=lambda member: member.name)),
+        signature_threshold=len(members) // 2 + 1,
+        measurements=(measurement,),
+        platform_roots=tuple(platform_roots),
+        store_slot_count=store_slot_count,
+        quorum=compute_default_quorum(len(members)),
+        minimum_daily_limit=DEFAULT_MINIMUM_DAILY_LIMIT,
+    )
+
+
+@dataclass(frozen=True, kw_only=True)
+class PolicyChanges:
+    """`values` sets integer fields of the Policy by name."""
+
+    added_members: Sequence[Member] = ()
+    updated_members: Sequence[Member] = ()
+    removed_members: Sequence[str] = ()
+    suspended_members: Sequence[str] = ()
+    reinstated_members: Sequence[str] = ()
+    approved_measurements: Sequence[str] = ()
+    revoked_measurements: Sequence[str] = ()
+    added_roots: Sequence[bytes] = ()
+    removed_roots: Sequence[bytes] = ()
+    storage_key: AttestedManifest | None = None
+    values: dict[str, int] = field(default_factory=dict)
+
+
+def _update_items(
+    kind: str, items: Sequence[T], added: Iterable[T], removed: Sequence[T]
+) -> tuple[T, ...]:
+    if not set(removed) <= set(items):
+        raise UsageError("invalid_change", f"A {kind} to remove is not in the current policy")
+    return tuple(item for item in dict.fromkeys((*items, *added)) if item not in removed)
+
+
+def _update_members(policy: Policy, changes: PolicyChanges) -> tuple[Member, ...]:
+    members = dict(policy.members_by_name)
+    suspensions = {
+        **dict.fromkeys(changes.reinstated_members, False),
+        **dict.fromkeys(changes.suspended_members, True),
+    }
+    updated_names = [member.name for member in changes.updated_members]
+    if unknown := {*updated_names, *changes.removed_members, *suspensions} - members.keys():
+        raise UsageError("invalid_change", f"members={sorted(unknown)} are not on the roster")
+    for member in changes.updated_members:
+        members[member.name] = replace(member, is_suspended=members[member.name].is_suspended)
+    for member in changes.added_members:
+        if members.setdefault(member.name, member) is not member:
+            raise UsageError("invalid_change", f"member={member.name!r} is already on the roster")
+    for name, is_suspended in suspensions.items():
+        members[name] = replace(members[name], is_suspended=is_suspended)
+    return tuple(members[name] for name in sorted(members) if name not in changes.removed_members)
+
+
+def _compute_threshold(old: Policy, member_count: int) -> int:
+    """A simple majority stays one as the roster changes. A chosen higher threshold is kept."""
+    majority = member_count // 2 + 1
+    if old.signature_threshold == len(old.members) // 2 + 1:
+        return majority
+    return min(max(old.signature_threshold, majority), member_count)
+
+
+def create_successor(chain: PolicyChain, changes: PolicyChanges) -> Policy:
+    """Return the next policy. The quorum changes only if `changes.values` sets it."""
+    old = chain.current
+    members = _update_members(old, changes)
+    threshold = _compute_threshold(old, len(members))
+    quorum = changes.values.get("quorum", old.quorum)
+    active_count = sum(not member.is_suspended for member in members)
+    if quorum > active_count:
+        raise UsageError(
+            "invalid_change",
+            f"quorum={quorum} exceeds the {active_count} members that are not suspended, so every "
+            "query would be refused; lower the quorum in the same proposal",
+        )
+    return replace(
+        old,
+        version=old.version + 1,
+        previous_digest=chain.digests[-1],
+        members=members,
+        measurements=_update_items(
+            "measurement",
+            old.measurements,
+            changes.approved_measurements,
+            changes.revoked_measurements,
+        ),
+        platform_roots=_update_items(
+            "platform root", old.platform_roots, changes.added_roots, changes.removed_roots
+        ),
+        storage_key=changes.storage_key or old.storage_key,
+        **{"signature_threshold": threshold, **changes.values},
+    )

@@ -1,0 +1,30 @@
+"""Allocation helpers for the arrays that kernels fill."""
+
+import mmap
+import threading
+
+import numpy as np
+from numpy.typing import ArrayLike, DTypeLike
+
+from fedanswer.member.index.kernels.layout import ABSENT, WORKSPACE_DTYPE, Array
+
+_thread_state = threading.local()
+
+
+def get_workspace() -> Array:
+    """Return the calling thread's workspace. Only the pages that kernels touch become resident."""
+    if not hasattr(_thread_state, "workspace"):
+        memory = mmap.mmap(-1, WORKSPACE_DTYPE.itemsize, mmap.MAP_PRIVATE)
+        _thread_state.workspace = np.frombuffer(memory, WORKSPACE_DTYPE)
+    workspace: Array = _thread_state.workspace
+    return workspace
+
+
+def compute_offsets(sizes: ArrayLike, dtype: DTypeLike = np.int64) -> Array:
+    """Return the boundaries of consecutive ranges of `sizes`, starting with 0."""
+    return np.cumulative_sum(np.asarray(sizes, dtype), dtype=dtype, include_initial=True)
+
+
+def create_slots(key_count: int) -> Array:
+    """Return an empty hash table that is half full with `key_count` keys."""
+    return np.full(2 * key_count + 1, ABSENT, np.int32)

@@ -1,0 +1,81 @@
+"""Runs imports: analysis in this process or in workers, and commits in the caller's order."""
+
+from collections import deque
+from collections.abc import Callable, Iterable, Iterator
+from concurrent.futures import Executor, Future, ThreadPoolExecutor
+from itertools import compress
+
+import msgspec
+
+from fedanswer.common.errors import UsageError
+from fedanswer.common.protocol.document import Document
+from fedanswer.member.index.records import COMPRESSION_THRESHOLD_BYTES
+from fedanswer.member.index.segment import Segment
+from fedanswer.member.index.store import DocumentStore, ImportPlan, report_storage_errors
+from fedanswer.member.index.types import ImportBatch, ImportCounts
+from fedanswer.member.index.workers import WorkerPool, build_segments
+
+
+class Importer:
+    """Imports batches into `store`. `wait_for_merges` blocks while merging is too far behind."""
+
+    def __init__(
+        self, store: DocumentStore, workers: WorkerPool, wait_for_merges: Callable[[], None]
+    ) -> None:
+        self._store, self._workers, self._wait_for_merges = store, workers, wait_for_merges
+
+    @report_storage_errors()
+    def import_batch(
+        self,
+        batch: ImportBatch,
+        executor: Executor | None = None,
+        predecessor: Future[ImportCounts] | None = None,
+    ) -> ImportCounts:
+        """Analyze `batch`, on `executor` if given, and commit it if `predecessor` succeeds."""
+        documents, counts = _validate_documents(batch), None
+        while counts is None:
+            self._wait_for_merges()
+            plan = self._store.plan_import(documents)
+            with self._store.stage_segments() as segments:
+                segments.extend(self._build_segments(plan, executor))
+                if predecessor:
+                    predecessor.result()
+                counts = self._store.commit_import(plan, segments, batch.token)
+        repeated_count = len(documents) - sum(counts)
+        return counts._replace(updated_count=counts.updated_count + repeated_count)
+
+    def import_batches(
+        self, batches: Iterable[ImportBatch], process_count: int
+    ) -> Iterator[ImportCounts]:
+        """Yield each batch's counts once it is durable. Few batches are in memory at a time."""
+        max_pending_count = process_count + 1 + process_count // 2
+        pending: deque[Future[ImportCounts]] = deque()
+        with (
+            self._workers.acquire_executor(process_count) as executor,
+            ThreadPoolExecutor(max_pending_count, "import") as threads,
+        ):
+            for batch in batches:
+                predecessor = pending[-1] if pending else None
+                pending.append(threads.submit(self.import_batch, batch, executor, predecessor))
+                while pending and (len(pending) == max_pending_count or pending[0].done()):
+                    yield pending.popleft().result()
+            while pending:
+                yield pending.popleft().result()
+
+    def _build_segments(self, plan: ImportPlan, executor: Executor | None) -> Iterator[Segment]:
+        encoded = list(compress(plan.encoded, plan.is_changed.tolist()))
+        record_bytes = plan.snapshot.record_bytes + 2 * sum(map(len, encoded))
+        is_compressed = record_bytes > COMPRESSION_THRESHOLD_BYTES
+        references = plan.references[plan.is_changed]
+        return build_segments(self._store.builder, encoded, references, is_compressed, executor)
+
+
+def _validate_documents(batch: ImportBatch) -> list[Document]:
+    """Return the documents of `batch`. Constructing a `Document` does not check its limits."""
+    try:
+        encoded = batch.documents
+        if not isinstance(encoded, bytes):
+            encoded = msgspec.msgpack.encode(list(encoded))
+        return msgspec.msgpack.decode(encoded, type=list[Document])
+    except (msgspec.DecodeError, UnicodeError) as error:
+        raise UsageError("invalid_document", f"The batch was not imported: {error}") from None

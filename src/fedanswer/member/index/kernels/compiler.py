@@ -1,0 +1,119 @@
+"""numba decorators, and a machine-code cache that is filled once per machine.
+
+numba invalidates a cached function only when its own file changes, although the function embeds
+its callees from other files. The cache directory is therefore named after all kernel sources.
+"""
+
+import fcntl
+import hashlib
+import os
+import subprocess
+import sys
+from collections.abc import Callable
+from pathlib import Path
+from typing import Any, TypeVar, cast
+
+import numba
+from llvmlite import binding  # type: ignore[import-untyped]
+from numba.core import types
+from numba.core.caching import FunctionCache
+
+from fedanswer.common.errors import FedanswerError
+from fedanswer.common.protocol import search
+from fedanswer.member.index.kernels.batch import FIELD_DTYPES
+
+Function = TypeVar("Function", bound=Callable[..., Any])
+
+_OPTIONS: dict[str, Any] = {"error_model": "numpy", "no_cfunc_wrapper": True, "_nrt": False}
+
+
+def _find_cache_directory() -> Path:
+    package_directory = Path(__file__).parent
+    sources = [
+        (str(path), path.stat().st_mtime_ns, path.read_bytes())
+        for path in sorted(package_directory.glob("*.py"))
+    ]
+    identity = (
+        sources,
+        [item for item in vars(search).items() if item[0].isupper()],  # Compiled-in constants.
+        FIELD_DTYPES,
+        (sys.version, numba.__version__, os.environ.get("NUMBA_CPU_NAME")),
+        (binding.get_host_cpu_name(), binding.get_host_cpu_features().flatten()),
+    )
+    if "NUMBA_CACHE_DIR" in os.environ:
+        root = Path(os.environ["NUMBA_CACHE_DIR"])
+    elif os.access(package_directory, os.W_OK):
+        root = package_directory / "__pycache__"
+    else:
+        root = Path(os.environ.get("XDG_CACHE_HOME") or Path.home() / ".cache") / "fedanswer"
+    return root / f"kernels-{hashlib.sha256(repr(identity).encode()).hexdigest()[:16]}"
+
+
+CACHE_DIRECTORY = _find_cache_directory()
+
+
+class _KernelCache(FunctionCache):
+    """Loads machine code without importing the compiler's library and scipy (journal/start-up.md).
+
+    Kernels do not use numba's runtime, which is the only part of those that loaded code can need.
+    """
+
+    def load_overload(self, sig: Any, target_context: Any) -> Any:
+        return cast(Any, self)._load_overload(sig, target_context)
+
+
+def kernel(function: Function) -> Function:
+    """Compile `function` for calls from Python."""
+    dispatcher: Any = numba.njit(nogil=True, **_OPTIONS)(function)
+    config: Any = numba.config
+    previous_directory, config.CACHE_DIR = config.CACHE_DIR, str(CACHE_DIRECTORY)
+    try:
+        dispatcher._cache = cast(Any, _KernelCache)(function)
+    finally:
+        config.CACHE_DIR = previous_directory
+    return cast(Function, dispatcher)
+
+
+def subroutine(function: Function) -> Function:
+    """Compile `function` for calls from compiled code only, with every integer argument as int64.
+
+    By default numba compiles one copy for each combination of integer widths and literal values.
+    """
+    options: Any = {**_OPTIONS, "no_cpython_wrapper": True}
+    dispatcher: Any = numba.njit(**options)(function)
+    get_call_template = dispatcher.get_call_template
+    dispatcher.get_call_template = lambda arguments, keywords: get_call_template(
+        [types.int64 if isinstance(type_, types.Integer) else type_ for type_ in arguments],
+        keywords,
+    )
+    return cast(Function, dispatcher)
+
+
+def fill_cache(module: str, names: tuple[str, ...]) -> None:
+    """Run `python -m module NAME` for each of `names` that has not run on this machine.
+
+    Child processes compile in parallel, and the compiler's memory is freed when they exit. Silos
+    that start together wait for the first one's lock.
+    """
+    markers = {name: CACHE_DIRECTORY / f"{name}.compiled" for name in names}
+    if all(marker.exists() for marker in markers.values()):
+        return
+    CACHE_DIRECTORY.mkdir(parents=True, exist_ok=True)
+    with (CACHE_DIRECTORY / "lock").open("w") as lock_file:
+        fcntl.flock(lock_file, fcntl.LOCK_EX)
+        processes = {
+            name: subprocess.Popen([sys.executable, "-P", "-m", module, name])
+            for name in names
+            if not markers[name].exists()
+        }
+        exit_codes = {name: process.wait() for name, process in processes.items()}
+        if any(exit_codes.values()):
+            raise FedanswerError(
+                "compilation_failed",
+                f"Compiling kernels into {CACHE_DIRECTORY} failed with exit_codes={exit_codes}.",
+            )
+        for path in CACHE_DIRECTORY.rglob("*.nb?"):  # numba fails on a file cut by a power loss.
+            with path.open("rb") as file:
+                os.fsync(file.fileno())
+        for name in processes:
+            markers[name].touch()

@@ -1,0 +1,146 @@
+"""The forward index: each passage's sentences as ordered term indexes.
+
+It answers phrase checks, term frequencies and sentence masks with no tokenizing at query time, and
+merges rebuild postings from it. Frequent terms have small indexes, so most take one byte.
+"""
+
+from typing import NamedTuple
+
+from fedanswer.member.index.kernels.compiler import kernel, subroutine
+from fedanswer.member.index.kernels.intrinsics import get_columns, get_pointer
+from fedanswer.member.index.kernels.layout import ABSENT, SENTENCE_FLAG_BITS, Array, Struct
+
+
+class Passages(NamedTuple):
+    """Decoded passages: the input of indexing, from the analyzer or from merged segments."""
+
+    documents: Array  # int64, like the next three.
+    days: Array
+    text_offsets: Array  # From the start of the document's record.
+    sentence_offsets: Array
+    sentence_headers: Array  # int32: byte count << SENTENCE_FLAG_BITS | flags.
+    token_offsets: Array  # int32, for each sentence.
+    tokens: Array  # int32 indexes into a vocabulary.
+
+
+@subroutine
+def _write_varint(output: Array, offset: int, value: int) -> int:
+    while value >= 0x80:
+        output[offset] = value & 0x7F | 0x80
+        value >>= 7
+        offset += 1
+    output[offset] = value
+    return offset + 1
+
+
+@subroutine
+def _read_varint(data: Array, offset: int) -> tuple[int, int]:
+    value, shift = 0, 0
+    while True:
+        byte = data[offset]
+        value |= (byte & 0x7F) << shift
+        offset += 1
+        if byte < 0x80:
+            return value, offset
+        shift += 7
+
+
+@kernel
+def encode_passages(passages: Passages, order: Array, offsets: Array, forward: Array) -> None:
+    """Write the passages of `order` to `forward` as LEB128 integers.
+
+    A passage is its text offset and sentence count, then each sentence's token count and header,
+    then its tokens.
+    """
+    offset = 0
+    for index, source in enumerate(order):
+        first, last = passages.sentence_offsets[source], passages.sentence_offsets[source + 1]
+        offset = _write_varint(forward, offset, passages.text_offsets[source])
+        offset = _write_varint(forward, offset, last - first)
+        for sentence in range(first, last):
+            token_count = passages.token_offsets[sentence + 1] - passages.token_offsets[sentence]
+            offset = _write_varint(forward, offset, token_count)
+            offset = _write_varint(forward, offset, passages.sentence_headers[sentence])
+        for position in range(passages.token_offsets[first], passages.token_offsets[last]):
+            offset = _write_varint(forward, offset, passages.tokens[position])
+        offsets[index + 1] = offset
+
+
+@subroutine
+def decode_passage(passage: Struct, segment: Struct, index: int) -> None:
+    """Read passage `index` of `segment` into `passage`."""
+    columns = get_columns(segment)
+    data = get_pointer(columns.forward, columns.forward_offsets[index])
+    passage.text_offset, offset = _read_varint(data, 0)
+    passage.sentence_count, offset = _read_varint(data, offset)
+    for sentence in range(passage.sentence_count):
+        token_count, offset = _read_varint(data, offset)
+        header, offset = _read_varint(data, offset)
+        byte_count = header >> SENTENCE_FLAG_BITS
+        passage.sentence_flags[sentence] = header - (byte_count << SENTENCE_FLAG_BITS)
+        passage.token_offsets[sentence + 1] = passage.token_offsets[sentence] + token_count
+        passage.text_offsets[sentence + 1] = passage.text_offsets[sentence] + byte_count
+    # Token sizes are unpredictable, so this loop has no branch on them.
+    tokens, token_count = get_pointer(passage.tokens, 0), count_tokens(passage)
+    position, value, shift = 0, 0, 0
+    while position < token_count:
+        byte = data[offset]
+        value |= (byte & 0x7F) << shift
+        tokens[position] = value
+        continuation_mask = -(byte >> 7)
+        value, shift = value & continuation_mask, shift + 7 & continuation_mask
+        position, offset = position + 1 + continuation_mask, offset + 1
+
+
+@subroutine
+def count_tokens(passage: Struct) -> int:
+    """Return the number of tokens in the decoded `passage`."""
+    return int(passage.token_offsets[passage.sentence_count])
+
+
+@kernel
+def decode_segment(
+    segments: Array, term_map: Array, passages: Passages, first_row: int, workspaces: Array
+) -> None:
+    """Write the passages of `segments[0]` from `first_row` on, with tokens through `term_map`."""
+    passage = workspaces[0].passage
+    for index in range(segments[0].passage_count):
+        decode_passage(passage, segments[0], index)
+        row = first_row + index
+        first_sentence = passages.sentence_offsets[row]
+        first_token = passages.token_offsets[first_sentence]
+        passages.text_offsets[row] = passage.text_offset
+        passages.sentence_offsets[row + 1] = first_sentence + passage.sentence_count
+        for end in range(1, passage.sentence_count + 1):
+            byte_count = passage.text_offsets[end] - passage.text_offsets[end - 1]
+            header = byte_count << SENTENCE_FLAG_BITS | passage.sentence_flags[end - 1]
+            passages.sentence_headers[first_sentence + end - 1] = header
+            passages.token_offsets[first_sentence + end] = first_token + passage.token_offsets[end]
+        for position in range(count_tokens(passage)):
+            passages.tokens[first_token + position] = term_map[passage.tokens[position]]
+
+
+@subroutine
+def find_phrase(passage: Struct, query: Struct, first_column: int) -> int:
+    """Return a bitmap of the sentences that hold the phrase starting at `first_column`."""
+    length, sentences = query.phrase_ends[first_column] - first_column, 0
+    tokens, phrase = get_pointer(passage.tokens, 0), get_pointer(query.term_indexes, first_column)
+    if phrase[0] == ABSENT or not count_term(passage, phrase[0], 0, count_tokens(passage)):
+        return 0
+    for sentence in range(passage.sentence_count):
+        start, stop = passage.token_offsets[sentence], passage.token_offsets[sentence + 1]
+        for position in range(start, stop - length + 1):
+            matched = 0
+            while matched < length and tokens[position + matched] == phrase[matched]:
+                matched += 1
+            sentences |= (matched == length) << sentence
+    return sentences
+
+
+@subroutine
+def count_term(passage: Struct, term_index: int, start: int, stop: int) -> int:
+    """Return the number of tokens from `start` to `stop` that equal `term_index`."""
+    tokens, count = get_pointer(passage.tokens, 0), 0
+    for position in range(start, stop):
+        count += tokens[position] == term_index
+    return count

@@ -1,0 +1,268 @@
+# mypy: allow-untyped-calls
+"""Pointer, bit and vector operations that numba lacks, as target-independent LLVM IR.
+
+LLVM lowers the vector operations to the widest instructions of the machine: one masked addition
+for 32 passages with AVX-512, and a short sequence with AVX2 or NEON.
+"""
+
+from collections.abc import Callable
+from typing import Any
+
+import numba
+from llvmlite import binding, ir  # type: ignore[import-untyped]
+from numba import extending
+from numba.core import cgutils
+from zstandard import backend_cffi
+
+from fedanswer.member.index.kernels.batch import FIELD_DTYPES, PARAMETER_NAMES, Fields
+from fedanswer.member.index.kernels.layout import COLUMN_DTYPES, TILE_PASSAGES, Columns
+
+types: Any = numba.types
+intrinsic: Callable[[Any], Any] = extending.intrinsic
+
+_LANE_COUNT = 32
+_I1, _I8, _I16, _I32, _I64 = (ir.IntType(bit_count) for bit_count in (1, 8, 16, 32, 64))
+_VECTOR = ir.VectorType(_I16, _LANE_COUNT)
+_TILE = ir.ArrayType(_VECTOR, TILE_PASSAGES // _LANE_COUNT)
+
+_zstd: Any = backend_cffi
+for _name in ("ZSTD_initStaticDCtx", "ZSTD_decompressDCtx"):
+    binding.add_symbol(_name, int(_zstd.ffi.cast("size_t", _zstd.ffi.addressof(_zstd.lib, _name))))
+
+
+class _TileType(types.Type):  # type: ignore[misc]
+    """TILE_PASSAGES uint16 scores, held in vector registers."""
+
+
+tile_type = _TileType("Tile")
+extending.register_model(_TileType)(
+    lambda manager, numba_type: extending.models.PrimitiveModel(manager, numba_type, _TILE)
+)
+
+
+def _call_function(builder: Any, name: str, return_type: Any, *arguments: Any) -> Any:
+    signature = ir.FunctionType(return_type, [argument.type for argument in arguments])
+    return builder.call(cgutils.get_or_insert_function(builder.module, signature, name), arguments)
+
+
+def _broadcast_scalar(builder: Any, value: Any, vector_type: Any) -> Any:
+    element = builder.trunc(value, vector_type.element)
+    vector = builder.insert_element(vector_type(None), element, _I32(0))
+    return builder.shuffle_vector(vector, vector, ir.VectorType(_I32, vector_type.count)(None))
+
+
+def _index_pointer(builder: Any, pointer: Any, element_type: Any, index: int) -> Any:
+    return builder.gep(builder.bitcast(pointer, element_type.as_pointer()), [_I64(index)])
+
+
+@intrinsic
+def get_columns(_: Any, segment: Any) -> Any:
+    """Return `Columns` of pointers from a SEGMENT_DTYPE record, which starts with the addresses."""
+    pointer_types = [types.CPointer(numba.from_dtype(dtype)) for dtype in COLUMN_DTYPES.values()]
+
+    def generate(context: Any, builder: Any, signature: Any, arguments: Any) -> Any:
+        pointers = [
+            builder.load(_index_pointer(builder, arguments[0], context.get_value_type(type_), i))
+            for i, type_ in enumerate(pointer_types)
+        ]
+        return context.make_tuple(builder, signature.return_type, pointers)
+
+    return types.NamedTuple(pointer_types, Columns)(segment), generate
+
+
+@intrinsic
+def get_fields(_: Any, batch: Any) -> Any:
+    """Return the `Fields` of the buffer `batch`."""
+    pointer_types = [types.CPointer(numba.from_dtype(dtype)) for dtype in FIELD_DTYPES.values()]
+    field_types = [types.int64] * len(PARAMETER_NAMES) + pointer_types
+
+    def generate(context: Any, builder: Any, signature: Any, arguments: Any) -> Any:
+        base, values = context.make_array(batch)(context, builder, arguments[0]).data, []
+        for index, type_ in enumerate(field_types):
+            value = builder.load(_index_pointer(builder, base, _I64, index))
+            if type_ != types.int64:
+                value = builder.bitcast(builder.gep(base, [value]), context.get_value_type(type_))
+            values.append(value)
+        return context.make_tuple(builder, signature.return_type, values)
+
+    return types.NamedTuple(field_types, Fields)(batch), generate
+
+
+@intrinsic
+def increment_atomically(_: Any, counter: Any) -> Any:
+    """Add 1 to the int64 at the pointer `counter`, and return its previous value."""
+
+    def generate(_: Any, builder: Any, __: Any, arguments: Any) -> Any:
+        return builder.atomic_rmw("add", arguments[0], _I64(1), "monotonic")
+
+    return types.int64(counter), generate
+
+
+@intrinsic
+def copy_bytes(_: Any, target: Any, source: Any, size: Any) -> Any:
+    """Copy `size` bytes between two pointers whose ranges do not overlap."""
+
+    def generate(context: Any, builder: Any, _: Any, arguments: Any) -> Any:
+        cgutils.raw_memcpy(builder, arguments[0], arguments[1], arguments[2], 1)
+        return context.get_dummy_value()
+
+    return types.none(target, source, types.int64), generate
+
+
+@intrinsic
+def create_zstd_context(_: Any, memory: Any, size: Any) -> Any:
+    """Return the address of a decompression context, created in `size` bytes at `memory`."""
+
+    def generate(_: Any, builder: Any, __: Any, arguments: Any) -> Any:
+        return _call_function(builder, "ZSTD_initStaticDCtx", _I64, *arguments)
+
+    return types.int64(memory, types.int64), generate
+
+
+@intrinsic
+def decompress_block(
+    _: Any, zstd_context: Any, target: Any, capacity: Any, source: Any, size: Any
+) -> Any:
+    """Decompress `size` bytes at `source` to `target`. An error returns less than 0."""
+
+    def generate(_: Any, builder: Any, __: Any, arguments: Any) -> Any:
+        return _call_function(builder, "ZSTD_decompressDCtx", _I64, *arguments)
+
+    return types.int64(types.int64, target, types.int64, source, types.int64), generate
+
+
+@intrinsic
+def cast_address(_: Any, address: Any, dtype: Any) -> Any:
+    """Return the integer `address` as a pointer to `dtype`."""
+
+    def generate(context: Any, builder: Any, signature: Any, arguments: Any) -> Any:
+        return builder.inttoptr(arguments[0], context.get_value_type(signature.return_type))
+
+    return types.CPointer(dtype.dtype)(types.int64, dtype), generate
+
+
+@intrinsic
+def get_pointer(_: Any, values: Any, index: Any) -> Any:
+    """Return a pointer to element `index` of a pointer or a contiguous array."""
+
+    def generate(context: Any, builder: Any, _: Any, arguments: Any) -> Any:
+        base = arguments[0]
+        if isinstance(values, types.Array):
+            base = context.make_array(values)(context, builder, base).data
+        return builder.gep(base, [arguments[1]])
+
+    return types.CPointer(values.dtype)(values, types.int64), generate
+
+
+@intrinsic
+def prefetch_line(_: Any, pointer: Any) -> Any:
+    """Start loading the cache line at `pointer`, which may be invalid."""
+
+    def generate(context: Any, builder: Any, _: Any, arguments: Any) -> Any:
+        address = builder.bitcast(arguments[0], _I8.as_pointer())
+        options = _I32(0), _I32(2), _I32(1)  # For reading, into the L2 cache, as data.
+        _call_function(builder, "llvm.prefetch.p0", ir.VoidType(), address, *options)
+        return context.get_dummy_value()
+
+    return types.none(pointer), generate
+
+
+@intrinsic
+def count_bits(_: Any, word: Any) -> Any:
+    """Return the number of set bits in `word`."""
+
+    def generate(_: Any, builder: Any, __: Any, arguments: Any) -> Any:
+        return builder.ctpop(arguments[0])
+
+    return types.int64(types.int64), generate
+
+
+@intrinsic
+def find_lowest_bit(_: Any, word: Any) -> Any:
+    """Return the index of the lowest set bit in the non-zero `word`."""
+
+    def generate(_: Any, builder: Any, __: Any, arguments: Any) -> Any:
+        return builder.cttz(arguments[0], _I1(1))
+
+    return types.int64(types.int64), generate
+
+
+@intrinsic
+def find_in_range(_: Any, pointer: Any, minimum: Any, maximum: Any) -> Any:
+    """Return a bitmap of the 64 integers at `pointer` that lie in a non-empty closed range."""
+
+    def generate(_: Any, builder: Any, __: Any, arguments: Any) -> Any:
+        address, low, high = arguments
+        vector_type = ir.VectorType(ir.IntType(pointer.dtype.bitwidth), 64)
+        values = builder.load(_index_pointer(builder, address, vector_type, 0), align=1)
+        distances = builder.sub(values, _broadcast_scalar(builder, low, vector_type))
+        width = _broadcast_scalar(builder, builder.sub(high, low), vector_type)
+        return builder.bitcast(builder.icmp_unsigned("<=", distances, width), _I64)
+
+    return types.int64(pointer, types.int64, types.int64), generate
+
+
+@intrinsic
+def load_tile(_: Any, scores: Any) -> Any:
+    """Return the tile at the pointer `scores`."""
+
+    def generate(_: Any, builder: Any, __: Any, arguments: Any) -> Any:
+        return builder.load(_index_pointer(builder, arguments[0], _TILE, 0), align=2)
+
+    return tile_type(scores), generate
+
+
+@intrinsic
+def store_tile(_: Any, scores: Any, tile: Any) -> Any:
+    """Write `tile` to the pointer `scores`."""
+
+    def generate(context: Any, builder: Any, _: Any, arguments: Any) -> Any:
+        builder.store(arguments[1], _index_pointer(builder, arguments[0], _TILE, 0), align=2)
+        return context.get_dummy_value()
+
+    return types.none(scores, tile), generate
+
+
+@intrinsic
+def add_masked(_: Any, tile: Any, bitmap: Any, increment: Any) -> Any:
+    """Return `tile` with `increment` added to each score whose bit at `bitmap` is set."""
+
+    def generate(_: Any, builder: Any, __: Any, arguments: Any) -> Any:
+        result = arguments[0]
+        increments = _broadcast_scalar(builder, arguments[2], _VECTOR)
+        for index in range(_TILE.count):
+            bits = builder.load(_index_pointer(builder, arguments[1], _I32, index))
+            mask = builder.bitcast(bits, ir.VectorType(_I1, _LANE_COUNT))
+            vector = builder.extract_value(result, index)
+            vector = builder.select(mask, builder.add(vector, increments), vector)
+            result = builder.insert_value(result, vector, index)
+        return result
+
+    return tile_type(tile, bitmap, types.int64), generate
+
+
+@intrinsic
+def find_maximum(_: Any, tile: Any) -> Any:
+    """Return the highest score in `tile`."""
+
+    def generate(_: Any, builder: Any, __: Any, arguments: Any) -> Any:
+        vectors = [builder.extract_value(arguments[0], index) for index in range(_TILE.count)]
+        while len(vectors) > 1:
+            maxima = _call_function(builder, "llvm.umax.v32i16", _VECTOR, *vectors[:2])
+            vectors = [*vectors[2:], maxima]
+        maximum = _call_function(builder, "llvm.vector.reduce.umax.v32i16", _I16, vectors[0])
+        return builder.zext(maximum, _I64)
+
+    return types.int64(tile), generate
+
+
+@intrinsic
+def read_clock(_: Any, clock_id: Any) -> Any:
+    """Return the seconds and nanoseconds of `clock_gettime(clock_id)`."""
+
+    def generate(_: Any, builder: Any, __: Any, arguments: Any) -> Any:
+        timespec = cgutils.alloca_once(builder, ir.ArrayType(_I64, 2))
+        _call_function(builder, "clock_gettime", _I32, arguments[0], timespec)
+        return builder.load(timespec)
+
+    return types.UniTuple(types.int64, 2)(types.int32), generate

@@ -1,0 +1,299 @@
+"""Exact top-k BM25 over bitmaps and posting lists.
+
+Passages are sorted by length class, so within a class a term's impact depends only on its
+frequency, and each of its bitmaps adds one constant. A chunk's scores start from the posting
+lists. Bitmaps are then added by descending increment, and a tile is dropped as soon as its best
+score plus all remaining increments cannot exceed the k-th best hit.
+"""
+
+import time
+
+import numpy as np
+
+from fedanswer.member.index.kernels.candidates import find_candidates, offer_candidate
+from fedanswer.member.index.kernels.collector import (
+    ALL_IDENTIFIERS,
+    is_eligible,
+    offer_passage,
+    start_next_query,
+    write_selection,
+)
+from fedanswer.member.index.kernels.compiler import kernel, subroutine
+from fedanswer.member.index.kernels.forward import count_term, count_tokens, decode_passage
+from fedanswer.member.index.kernels.intrinsics import (
+    add_masked,
+    cast_address,
+    count_bits,
+    find_in_range,
+    find_lowest_bit,
+    find_maximum,
+    get_columns,
+    get_fields,
+    get_pointer,
+    load_tile,
+    prefetch_line,
+    read_clock,
+    store_tile,
+)
+from fedanswer.member.index.kernels.layout import (
+    ABSENT,
+    CHUNK_TILES,
+    FREQUENCY_BITS,
+    LENGTH_CLASS_COUNT,
+    MAX_FREQUENCY,
+    MAX_SCORE,
+    SCORE_BITS,
+    TILE_PASSAGES,
+    TILE_WORDS,
+    Array,
+    Struct,
+)
+from fedanswer.member.index.kernels.query import bind_query
+
+_CHUNK_PASSAGES = CHUNK_TILES * TILE_PASSAGES
+_TILE_BITS = TILE_PASSAGES.bit_length() - 1
+_MAX_GROUP_BITMAPS = 8
+
+
+@subroutine
+def is_expired(batch: Array) -> bool:
+    """Return whether `time.monotonic()` has reached the deadline of `batch`."""
+    seconds, nanoseconds = read_clock(time.CLOCK_MONOTONIC)
+    return bool(seconds * 1_000_000 + nanoseconds // 1000 >= get_fields(batch).deadline_us)
+
+
+@subroutine
+def _compute_impact(weight: int, saturation: int) -> int:
+    """Return a term's score, rounded up so that every match scores at least 1."""
+    return weight * saturation + MAX_SCORE >> SCORE_BITS
+
+
+@subroutine
+def _open_terms(workspace: Struct, segment: Struct) -> None:
+    """List the posting lists and bitmaps of the ranking terms, bitmaps by descending increment."""
+    query, scorer, columns = workspace.query, workspace.scorer, get_columns(segment)
+    scorer.list_count = scorer.bitmap_count = 0
+    for column in range(query.term_count):
+        term, weight, level_count = query.term_indexes[column], query.weights[column], 0
+        if term == ABSENT or weight == 0:
+            continue
+        if term < segment.frequent_term_count:
+            level_count = columns.bitmap_offsets[term + 1] - columns.bitmap_offsets[term]
+        for level in range(level_count):
+            slot, priority = scorer.bitmap_count, weight // ((level + 1) * (level + 2))
+            while slot > 0 and scorer.bitmaps[slot - 1].increment < priority:
+                scorer.bitmaps[slot] = scorer.bitmaps[slot - 1]
+                slot -= 1
+            bitmap = scorer.bitmaps[slot]
+            bitmap.offset = (columns.bitmap_offsets[term] + level) * segment.word_count
+            bitmap.weight, bitmap.level, bitmap.increment = weight, level, priority
+            scorer.bitmap_count += 1
+        entry = scorer.lists[scorer.list_count]
+        entry.cursor, entry.end = columns.posting_offsets[term], columns.posting_offsets[term + 1]
+        entry.weight, entry.level = weight, level_count
+        scorer.list_count += entry.cursor < entry.end
+
+
+@subroutine
+def _set_increments(scorer: Struct, saturations: Array) -> None:
+    """Set each bitmap's `increment` in a length class, and `bound`, the sum from it onward."""
+    bound = scorer.bitmaps[scorer.bitmap_count].bound = 0
+    for slot in range(scorer.bitmap_count - 1, -1, -1):
+        bitmap = scorer.bitmaps[slot]
+        bitmap.increment = _compute_impact(bitmap.weight, saturations[bitmap.level + 1])
+        bitmap.increment -= _compute_impact(bitmap.weight, saturations[bitmap.level])
+        bitmap.bound = bound = bound + bitmap.increment
+
+
+@subroutine
+def _find_tiles(workspace: Struct, first_word: int, tile_count: int) -> int:
+    """Return a bitmap of the chunk's tiles that may hold a hit."""
+    if not workspace.query.identifier_count:
+        return (1 << tile_count) - 1
+    tiles, words = 0, get_pointer(workspace.candidates.bitmap, first_word)
+    for tile in range(tile_count):
+        candidate_bits = 0
+        for word in range(TILE_WORDS):
+            candidate_bits |= words[tile * TILE_WORDS + word]
+        tiles |= (candidate_bits != 0) << tile
+    return tiles
+
+
+@subroutine
+def _add_lists(
+    scorer: Struct, postings: Array, saturations: Array, scores: Array, bounds: tuple[int, int, int]
+) -> int:
+    """Add the part of each impact that the term's bitmaps do not add.
+
+    `bounds` is (start, stop, cutoff). Return the tiles in which a score has risen above the cutoff.
+    """
+    start, stop, cutoff = bounds
+    tiles, first = 0, start & -TILE_PASSAGES
+    for slot in range(scorer.list_count):
+        entry = scorer.lists[slot]
+        cursor, end, weight = entry.cursor, entry.end, entry.weight
+        while cursor + 16 < end and postings[cursor + 16] < start << FREQUENCY_BITS:
+            cursor += 16
+        while cursor < end and postings[cursor] < start << FREQUENCY_BITS:
+            cursor += 1
+        bitmap_impact = _compute_impact(weight, saturations[entry.level])
+        while cursor < end and postings[cursor] < stop << FREQUENCY_BITS:
+            impact = _compute_impact(weight, saturations[postings[cursor] & MAX_FREQUENCY])
+            index = postings[cursor] >> FREQUENCY_BITS
+            scores[index] = score = scores[index] + impact - bitmap_impact
+            tiles |= (score > cutoff) << (index - first >> _TILE_BITS)
+            cursor += 1
+        for position in range(cursor, 2 * cursor - entry.cursor + 16, 16):
+            prefetch_line(get_pointer(postings, position + 16))
+        entry.cursor = cursor
+    return tiles
+
+
+@subroutine
+def _add_bitmaps(scorer: Struct, bitmaps: Array, scores: Array, tiles: int, threshold: int) -> int:
+    """Add all bitmaps to a chunk, and return those `tiles` with a score above `threshold`."""
+    first, min_group_size = 0, min(2 + scorer.bitmap_count // 8, _MAX_GROUP_BITMAPS)
+    while True:
+        # Few tiles can be dropped until the remaining increments are well below the threshold.
+        last = min(first + min_group_size, scorer.bitmap_count)
+        while last < min(first + _MAX_GROUP_BITMAPS, scorer.bitmap_count):
+            if scorer.bitmaps[last].bound <= threshold // 2:
+                break
+            last += 1
+        # A group that most tiles need will be needed in the next chunk too.
+        prefetch_distance = CHUNK_TILES * TILE_WORDS if 4 * count_bits(tiles) > CHUNK_TILES else 0
+        cutoff, kept_tiles = threshold - scorer.bitmaps[last].bound, 0
+        while tiles:
+            tile, tiles = find_lowest_bit(tiles), tiles & tiles - 1
+            tile_scores = load_tile(get_pointer(scores, tile * TILE_PASSAGES))
+            for slot in range(first, last):
+                bitmap = scorer.bitmaps[np.uint64(slot)]
+                words = get_pointer(bitmaps, bitmap.offset + tile * TILE_WORDS)
+                prefetch_line(get_pointer(words, prefetch_distance))
+                tile_scores = add_masked(tile_scores, words, bitmap.increment)
+            store_tile(get_pointer(scores, tile * TILE_PASSAGES), tile_scores)
+            kept_tiles |= (find_maximum(tile_scores) > cutoff) << tile
+        first, tiles = last, kept_tiles
+        if first == scorer.bitmap_count or not tiles:
+            return tiles
+
+
+@subroutine
+def _get_threshold(workspace: Struct) -> int:
+    """Return the score that a passage must exceed. Holders of identifiers need no score."""
+    if workspace.query.identifier_count:
+        return -1
+    return int(workspace.collector.hits[workspace.collector.top_k - 1].key)
+
+
+@subroutine
+def _offer_range(workspace: Struct, segment: Struct, scores: Array, start: int, stop: int) -> None:
+    """Offer the eligible passages from `start` to `stop` whose scores exceed the threshold."""
+    query = workspace.query
+    for word in range(start >> 6, (stop + 63) >> 6):
+        first, threshold = word * 64, _get_threshold(workspace)
+        bits = find_in_range(get_pointer(scores, first), threshold + 1, MAX_SCORE)
+        if query.identifier_count:
+            bits &= workspace.candidates.bitmap[word]
+        if not bits:
+            continue
+        bits &= cast_address(segment.live_passages_address, np.int64)[word]
+        bits &= -1 << max(start - first, 0) & ~(-2 << min(stop - first, 64) - 1)
+        if query.is_dated:
+            days = get_pointer(get_columns(segment).passage_days, first)
+            bits &= find_in_range(days, query.first_day, query.last_day)
+        while bits:
+            index = first + find_lowest_bit(bits)
+            if query.identifier_count:
+                offer_candidate(workspace, segment, index, scores[index])
+            elif scores[index] > _get_threshold(workspace):
+                offer_passage(workspace, segment, index, scores[index], 0)
+            bits &= bits - 1
+
+
+@subroutine
+def _search_chunk(
+    workspace: Struct, segment: Struct, saturations: Array, start: int, stop: int
+) -> None:
+    """Search the passages from `start` to `stop`, which have one length class."""
+    scorer, columns = workspace.scorer, get_columns(segment)
+    first, last = start & -TILE_PASSAGES, stop + TILE_PASSAGES - 1 & -TILE_PASSAGES
+    tiles = _find_tiles(workspace, first >> 6, (last - first) // TILE_PASSAGES)
+    if not tiles:
+        return
+    scores = get_pointer(workspace.scores, -first)  # Indexed by passage.
+    for index in range(first, last):
+        scores[index] = 0
+    bitmaps, threshold = get_pointer(columns.bitmaps, first >> 6), _get_threshold(workspace)
+    cutoff = threshold - scorer.bitmaps[0].bound
+    raised_tiles = _add_lists(scorer, columns.postings, saturations, scores, (start, stop, cutoff))
+    if cutoff >= 0:  # The bitmaps alone cannot make a hit.
+        tiles &= raised_tiles
+    tiles = _add_bitmaps(scorer, bitmaps, get_pointer(scores, first), tiles, threshold)
+    while tiles:
+        tile_start, tiles = first + find_lowest_bit(tiles) * TILE_PASSAGES, tiles & tiles - 1
+        tile_stop = min(stop, tile_start + TILE_PASSAGES)
+        _offer_range(workspace, segment, scores, max(start, tile_start), tile_stop)
+
+
+@subroutine
+def _search_segment(workspace: Struct, segment: Struct, saturations: Array) -> None:
+    query, class_offsets = workspace.query, get_columns(segment).class_offsets
+    bind_query(query, segment)
+    if query.is_dated and query.first_day > query.last_day:
+        return
+    if query.identifier_count and not find_candidates(workspace, segment):
+        return
+    _open_terms(workspace, segment)
+    for length_class in range(LENGTH_CLASS_COUNT):
+        start, class_stop = class_offsets[length_class], class_offsets[length_class + 1]
+        class_saturations = get_pointer(saturations, length_class << FREQUENCY_BITS)
+        if start < class_stop:
+            _set_increments(workspace.scorer, class_saturations)
+        while start < class_stop:
+            stop = min(class_stop, (start & -TILE_PASSAGES) + _CHUNK_PASSAGES)
+            _search_chunk(workspace, segment, class_saturations, start, stop)
+            start = stop
+
+
+@kernel
+def search_queries(batch: Array, segments: Array, saturations: Array, workspaces: Array) -> None:
+    """Select passages for each query that finishes within the deadline and its work limit."""
+    workspace = workspaces[0]
+    while start_next_query(workspace, segments, batch):
+        for segment in segments:
+            if is_expired(batch):
+                break
+            _search_segment(workspace, segment, saturations)
+            if workspace.collector.remaining_work < 0:
+                break
+        else:
+            write_selection(workspace, batch)
+
+
+@kernel
+def search_exhaustively(
+    batch: Array, segments: Array, saturations: Array, workspaces: Array
+) -> None:
+    """Select what `search_queries` selects, from the forward index alone and with no pruning."""
+    workspace = workspaces[0]
+    query, passage = workspace.query, workspace.passage
+    while start_next_query(workspace, segments, batch):
+        for segment in segments:
+            if is_expired(batch):
+                return
+            bind_query(query, segment)
+            length_class = 0
+            for index in range(segment.passage_count):
+                while index >= get_columns(segment).class_offsets[length_class + 1]:
+                    length_class += 1
+                if not is_eligible(query, segment, index):
+                    continue
+                decode_passage(passage, segment, index)
+                score, token_count = 0, count_tokens(passage)
+                for column in range(query.term_count):
+                    frequency = count_term(passage, query.term_indexes[column], 0, token_count)
+                    saturation = saturations[length_class, min(frequency, MAX_FREQUENCY)]
+                    score += _compute_impact(query.weights[column], saturation)
+                offer_passage(workspace, segment, index, score, ALL_IDENTIFIERS)
+        write_selection(workspace, batch)

@@ -1,0 +1,94 @@
+"""Immutable views of a collection. A search reads one snapshot and takes no lock."""
+
+import math
+from collections.abc import Sequence
+from typing import Self
+
+import numpy as np
+
+from fedanswer.member.index.kernels.dictionary import find_documents, mark_live_passages
+from fedanswer.member.index.kernels.layout import (
+    ABSENT,
+    LENGTH_CLASS_COUNT,
+    MAX_FREQUENCY,
+    MAX_SCORE,
+    SEGMENT_DTYPE,
+    Array,
+)
+from fedanswer.member.index.segment import Segment
+
+BM25_K1, BM25_B = 1.2, 0.75
+# Eight classes for each doubling, which is the resolution of Lucene's length norms.
+LENGTH_CLASS_LIMITS = 16 * 2 ** (np.arange(LENGTH_CLASS_COUNT + 1) / 8) - 16
+
+
+class SegmentView:
+    """A segment with its deletion masks. `deleted_at` is the Unix time of the oldest deletion."""
+
+    def __init__(
+        self, segment: Segment, is_live: Array | None = None, deleted_at: float = math.inf
+    ) -> None:
+        columns = segment.columns
+        self.segment, self.deleted_at = segment, deleted_at
+        self.is_live = np.ones(segment.document_count, np.bool_) if is_live is None else is_live
+        self.document_count = int(np.count_nonzero(self.is_live))
+        self._live_passages = np.zeros(len(columns.passage_days) // 64, np.int64)
+        documents = columns.passage_documents[: 0 if segment.fingerprint is None else None]
+        self.passage_count = mark_live_passages(self.is_live, documents, self._live_passages)
+        self.table_row = (
+            [column.ctypes.data for column in columns],
+            0,
+            segment.passage_count,
+            len(self._live_passages),
+            len(columns.reference_slots),
+            len(columns.term_slots),
+            len(columns.bitmap_offsets) - 1,
+            segment.is_compressed,
+            len(columns.block_offsets) - 1,
+            self.is_live.ctypes.data,
+            self._live_passages.ctypes.data,
+        )
+
+    def delete_documents(self, documents: Array, deleted_at: float) -> Self:
+        """Return a view without `documents`."""
+        is_live = self.is_live.copy()
+        is_live[documents] = False
+        return type(self)(self.segment, is_live, min(deleted_at, self.deleted_at))
+
+
+class Snapshot:
+    """The segments at one commit, newest first. A reference is live in at most one of them.
+
+    `table` holds raw addresses, so a caller keeps the snapshot alive while a kernel reads it.
+    Counts include deleted passages, as the segments' passage frequencies do.
+    """
+
+    def __init__(self, views: Sequence[SegmentView]) -> None:
+        self.views = tuple(views)
+        self.table = np.array([view.table_row for view in views], SEGMENT_DTYPE)
+        self.table["location"] = np.arange(len(views)) << 32
+        self.passage_count = sum(view.segment.passage_count for view in views)
+        self.total_length = sum(int(view.segment.columns.totals[0]) for view in views)
+        self.record_bytes = sum(view.segment.record_bytes for view in views)
+        self.saturations = _compute_saturations(self.total_length / max(self.passage_count, 1))
+
+    def find_documents(
+        self, references: Array, older: "Snapshot | None" = None
+    ) -> tuple[Array, Array]:
+        """Return each reference's location or ABSENT, and digest. Skip the segments of `older`."""
+        table = self.table
+        if older is not None:
+            skipped = {view.segment for view in older.views}
+            table = table[[view.segment not in skipped for view in self.views]]
+        locations, digests = np.full(len(references), ABSENT), np.zeros(len(references), np.uint64)
+        find_documents(table, references, locations, digests)
+        return locations, digests
+
+
+def _compute_saturations(mean_length: float) -> Array:
+    """Return BM25's factor for each length class and frequency, as a fraction of MAX_SCORE."""
+    lengths = (LENGTH_CLASS_LIMITS[:-1, None] + LENGTH_CLASS_LIMITS[1:, None]) / 2
+    norms = BM25_K1 * (1 - BM25_B + BM25_B * lengths / max(mean_length, 1))
+    frequencies = np.arange(MAX_FREQUENCY + 1)
+    saturations: Array = np.ceil(MAX_SCORE * frequencies / (frequencies + norms)).astype(np.int32)
+    return saturations

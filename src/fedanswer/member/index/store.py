@@ -1,0 +1,292 @@
+"""The durable document store: immutable segments, and a catalog that names them.
+
+Writers build segment files with no lock held. Under the lock they write one catalog transaction
+and then publish a new snapshot, so a search never sees what a crash could undo.
+"""
+
+import hashlib
+import sqlite3
+import tempfile
+import threading
+from collections.abc import Iterable, Iterator, Sequence
+from contextlib import contextmanager
+from pathlib import Path
+from typing import NamedTuple, cast
+
+import msgspec
+import numpy as np
+
+from fedanswer.common.config import PRIVATE_MODE, sync_directory, write_file
+from fedanswer.common.errors import FedanswerError, UsageError
+from fedanswer.common.protocol.document import Document
+from fedanswer.common.protocol.search import REFERENCE_BYTES
+from fedanswer.member.index.building import (
+    SegmentBuilder,
+    compute_digests,
+)
+from fedanswer.member.index.catalog import CATALOG_NAME, Catalog, Commit
+from fedanswer.member.index.kernels.layout import ABSENT, INDEX_MASK, Array
+from fedanswer.member.index.records import get_encoded_document
+from fedanswer.member.index.segment import Segment
+from fedanswer.member.index.snapshot import SegmentView, Snapshot
+from fedanswer.member.index.types import CollectionStatistics, ImportCounts
+
+
+class ImportPlan(NamedTuple):
+    """A batch of distinct documents, compared with the store at `snapshot`."""
+
+    snapshot: Snapshot
+    retraction_version: int
+    keys: list[bytes]
+    references: Array  # The `keys`, packed.
+    encoded: list[bytes]
+    digests: Array
+    was_stored: Array
+    is_retracted: Array
+    is_changed: Array
+
+
+@contextmanager
+def report_storage_errors() -> Iterator[None]:
+    """Give disk and database failures a stable code."""
+    try:
+        yield
+    except (OSError, sqlite3.Error) as error:
+        raise FedanswerError("storage_failed", f"The document store failed: {error}") from error
+
+
+def pack_references(references: Iterable[bytes]) -> Array:
+    """Return `references` as rows of three uint32."""
+    return np.frombuffer(bytearray().join(references), "<u4").reshape(-1, 3)
+
+
+class DocumentStore:
+    """Thread-safe upserts, retractions and segment replacement. `snapshot` is always current."""
+
+    def __init__(self, directory: Path, reference_key: bytes, builder: SegmentBuilder) -> None:
+        self.builder = builder
+        self.retraction_version = 0
+        self.changed = threading.Event()
+        self._lock = threading.Lock()
+        self._hasher = hashlib.blake2s(key=reference_key, digest_size=REFERENCE_BYTES)
+        if not (directory / CATALOG_NAME).exists() and any(builder.directory.glob("*")):
+            message = f"{directory} has segments but no {CATALOG_NAME}. Restore it, or empty it."
+            raise FedanswerError("missing_catalog", message)
+        self._catalog = Catalog(directory, key_check=self.get_reference(""))
+        try:
+            builder.directory.mkdir(exist_ok=True)
+            sync_directory(directory)
+            sync_directory(directory.parent)
+            views = [
+                SegmentView(builder.open_segment(name)).delete_documents(documents, deleted_at)
+                for name, documents, deleted_at in self._catalog.read_segments()
+            ]
+        except BaseException:
+            self._catalog.close()
+            raise
+        self.snapshot = Snapshot(views)
+        names = {path.name.partition(".")[0] for path in builder.directory.iterdir()}
+        for name in names - {view.segment.name for view in views}:
+            builder.remove_segment(name)  # A crash left it before its commit or after its merge.
+
+    def get_reference(self, document_id: str) -> bytes:
+        """Return the keyed hash of `document_id`."""
+        hasher = self._hasher.copy()
+        hasher.update(document_id.encode())
+        return hasher.digest()
+
+    def plan_import(self, documents: Sequence[Document]) -> ImportPlan:
+        """Find the `documents` that need analysis. Of those with one ID, the last counts."""
+        latest = {document.id: document for document in documents}
+        keys = list(map(self.get_reference, latest))
+        encoded = list(map(msgspec.msgpack.Encoder().encode, latest.values()))
+        references, digests = pack_references(keys), compute_digests(encoded)
+        with self._lock:
+            snapshot, version = self.snapshot, self.retraction_version
+            is_retracted = self._find_retracted(keys)
+        locations, stored_digests = snapshot.find_documents(references)
+        was_stored = locations != ABSENT
+        is_changed = ~is_retracted & ~(was_stored & (stored_digests == digests))
+        return ImportPlan(
+            snapshot,
+            version,
+            keys,
+            references,
+            encoded,
+            digests,
+            was_stored,
+            is_retracted,
+            is_changed,
+        )
+
+    def commit_import(
+        self, plan: ImportPlan, segments: Sequence[Segment], token: bytes | None
+    ) -> ImportCounts | None:
+        """Add the `segments` that hold the changed documents of `plan`, in order.
+
+        Return None and commit nothing if another import has changed a document that `plan` skipped.
+        """
+        with self._lock:
+            snapshot, is_retracted = self.snapshot, plan.is_retracted
+            if plan.retraction_version != self.retraction_version:
+                is_retracted = self._find_retracted(plan.keys)
+            locations, digests = snapshot.find_documents(plan.references, older=plan.snapshot)
+            found = snapshot.find_documents(plan.references[plan.was_stored])
+            locations[plan.was_stored], digests[plan.was_stored] = found
+            is_unchanged, is_written = (
+                ~plan.is_changed & ~is_retracted,
+                plan.is_changed & ~is_retracted,
+            )
+            if (digests != plan.digests)[is_unchanged].any():
+                return None
+            replaced = locations[is_written & (locations != ABSENT)]
+            commit = Commit(deletions=_group_locations(snapshot, replaced), import_token=token)
+            self._apply_commit(commit, segments, is_live=is_written[plan.is_changed])
+        return ImportCounts(
+            added_count=int(is_written.sum()) - len(replaced),
+            updated_count=len(replaced),
+            unchanged_count=int(is_unchanged.sum()),
+            retracted_count=int(is_retracted.sum()),
+        )
+
+    def retract_documents(self, document_ids: Sequence[str]) -> list[str]:
+        """Delete documents, block their later import, and return the IDs that were never stored."""
+        ids = {self.get_reference(document_id): document_id for document_id in document_ids}
+        with self._lock:
+            retractions = self._catalog.find_retractions(list(ids))
+            keys = [key for key in ids if key not in retractions]
+            if keys:
+                locations, _ = self.snapshot.find_documents(pack_references(keys))
+                for key, was_stored in zip(keys, (locations != ABSENT).tolist(), strict=True):
+                    retractions[key] = ids[key], was_stored
+                deletions = _group_locations(self.snapshot, locations[locations != ABSENT])
+                rows = [(key, *retractions[key]) for key in keys]
+                self._apply_commit(Commit(deletions=deletions, retractions=rows), [], np.empty(0))
+                self.retraction_version += 1
+        return [document_id for key, document_id in ids.items() if not retractions[key][1]]
+
+    def find_unretracted(self, document_ids: set[str]) -> set[str]:
+        """Return the `document_ids` that are not retracted, by one scan of all that are."""
+        with self._lock:
+            return document_ids.difference(self._catalog.read_retracted_ids())
+
+    def replace_segments(self, sources: Sequence[SegmentView], outputs: Sequence[Segment]) -> None:
+        """Replace `sources` by `outputs`, which hold their live documents in the same order.
+
+        Documents that were deleted after `sources` was read stay deleted.
+        """
+        with self._lock:
+            current = {view.segment: view.is_live for view in self.snapshot.views}
+            is_live = np.concatenate([current[view.segment][view.is_live] for view in sources])
+            commit = Commit(removed_segments=[view.segment.name for view in sources])
+            self._apply_commit(commit, outputs, is_live)
+        for name in commit.removed_segments:
+            self.builder.remove_segment(name)
+
+    @contextmanager
+    def stage_segments(self) -> Iterator[list[Segment]]:
+        """Yield a list for new segments, and on exit remove the files of the uncommitted ones."""
+        segments: list[Segment] = []
+        try:
+            yield segments
+        finally:
+            for segment in segments:
+                if not segment.may_be_committed:
+                    self.builder.remove_segment(segment.name)
+
+    def resolve_references(self, references: Sequence[bytes]) -> list[str | None]:
+        """Return the document ID of each live or retracted reference, or None."""
+        keys = [key for key in references if len(key) == REFERENCE_BYTES]
+        with self._lock:
+            snapshot, retractions = self.snapshot, self._catalog.find_retractions(keys)
+        ids = {key: document_id for key, (document_id, _) in retractions.items()}
+        locations, _ = snapshot.find_documents(pack_references(keys))
+        for key, location in zip(keys, locations.tolist(), strict=True):
+            if location != ABSENT:
+                segment = snapshot.views[location >> 32].segment
+                [record] = segment.read_records([location & INDEX_MASK])
+                ids[key] = msgspec.msgpack.decode(get_encoded_document(record))["id"]
+        return [ids.get(reference) for reference in references]
+
+    def get_import_tokens(self) -> set[bytes]:
+        """Return the token of every committed import."""
+        with self._lock:
+            return self._catalog.read_import_tokens()
+
+    def get_statistics(self) -> CollectionStatistics:
+        """Return the current counts."""
+        views = self.snapshot.views
+        return CollectionStatistics(
+            document_count=sum(view.document_count for view in views),
+            passage_count=sum(view.passage_count for view in views),
+            retracted_count=self._catalog.retracted_count,
+            segment_count=len(views),
+            disk_bytes=sum(len(view.segment.content) for view in views),
+        )
+
+    def write_backup(self, output_directory: Path) -> None:
+        """Copy one commit's state. `output_directory` appears only when the copy is complete."""
+        if output_directory.exists() and any(output_directory.iterdir()):
+            raise UsageError(
+                "directory_not_empty", f"output_directory={output_directory} has files."
+            )
+        parent = output_directory.absolute().parent
+        parent.mkdir(parents=True, exist_ok=True)
+        with tempfile.TemporaryDirectory(dir=parent, prefix=".backup-") as name:
+            with self._lock:
+                snapshot = self.snapshot
+                self._catalog.write_backup(Path(name))
+            for view in snapshot.views:
+                path = Path(name, self.builder.directory.name, view.segment.path.name)
+                write_file(path, cast(bytes, view.segment.content), PRIVATE_MODE)
+            sync_directory(Path(name))
+            Path(name).replace(output_directory)
+        sync_directory(parent)
+
+    def close(self) -> None:
+        """Release the catalog."""
+        with self._lock:
+            self._catalog.close()
+
+    def _find_retracted(self, keys: Sequence[bytes]) -> Array:
+        retractions = self._catalog.find_retractions(keys)
+        return np.fromiter(map(retractions.__contains__, keys), np.bool_)
+
+    def _apply_commit(self, commit: Commit, segments: Sequence[Segment], is_live: Array) -> None:
+        """Commit and publish. `is_live` has one element for each document of the new `segments`."""
+        for segment in segments:
+            if segment.fingerprint != self.builder.fingerprint:
+                message = "A new segment's index is corrupt, or a worker ran an upgraded analyzer."
+                raise FedanswerError("import_failed", f"{message} Restart the silo.")
+            commit.added_segments.append(segment.name)
+            deleted = np.flatnonzero(~is_live[: segment.document_count])
+            is_live = is_live[segment.document_count :]
+            if len(deleted):
+                commit.deletions[segment.name] = deleted
+        views = []
+        for view in (*map(SegmentView, reversed(segments)), *self.snapshot.views):
+            name = view.segment.name
+            if name in commit.deletions:
+                views.append(view.delete_documents(commit.deletions[name], commit.deleted_at))
+            elif name not in commit.removed_segments:
+                views.append(view)
+        snapshot, may_be_committed = Snapshot(views), True
+        try:
+            self._catalog.write_commit(commit)
+        except sqlite3.Error as error:
+            # After any other failure, such as that of fsync, the commit may still be on the disk.
+            may_be_committed = getattr(error, "sqlite_errorcode", None) != sqlite3.SQLITE_FULL
+            raise
+        finally:
+            for segment in segments:
+                segment.may_be_committed = may_be_committed
+        self.snapshot = snapshot
+        self.changed.set()
+
+
+def _group_locations(snapshot: Snapshot, locations: Array) -> dict[str, Array]:
+    indexes = locations >> 32
+    return {
+        snapshot.views[index].segment.name: locations[indexes == index] & INDEX_MASK
+        for index in set(indexes.tolist())
+    }

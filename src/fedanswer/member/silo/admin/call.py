@@ -1,0 +1,67 @@
+"""The client's side of one request."""
+
+import select
+import socket
+from collections.abc import Iterator
+from contextlib import contextmanager, suppress
+from typing import Any, TypeVar
+
+from fedanswer.common.directories import shorten_socket_path
+from fedanswer.common.errors import FedanswerError
+from fedanswer.common.protocol.encoding import decode_message
+from fedanswer.member.silo.admin.messages import Request, Response
+from fedanswer.member.silo.admin.transport import receive_frame, send_frame
+from fedanswer.member.silo.config import SiloConfig
+
+T = TypeVar("T")
+
+
+@contextmanager
+def _report_socket_errors() -> Iterator[None]:
+    try:
+        yield
+    except (ConnectionError, TimeoutError, BlockingIOError) as error:
+        raise FedanswerError("unavailable", f"The silo did not respond: {error}") from None
+
+
+class Call:
+    """A request in progress. Its methods raise FedanswerError."""
+
+    def __init__(self, connection: socket.socket) -> None:
+        self._connection = connection
+        self._poller = select.poll()
+        self._poller.register(connection, select.POLLIN)
+
+    @property
+    def has_result(self) -> bool:
+        return bool(self._poller.poll(0))
+
+    @_report_socket_errors()
+    def send_message(self, message: object) -> None:
+        """If the silo has closed the connection, the next `receive_result` says why."""
+        with suppress(BrokenPipeError):
+            send_frame(self._connection, message)
+
+    @_report_socket_errors()
+    def receive_result(self, result_type: type[T]) -> T:
+        response = decode_message(receive_frame(self._connection), Response)
+        if response.error_code:
+            raise FedanswerError(response.error_code, response.error_message)
+        return decode_message(response.result, result_type)
+
+
+@contextmanager
+def open_call(config: SiloConfig, command: Any, timeout_s: float | None) -> Iterator[Call]:
+    """Connect to the silo and send `command`. `timeout_s` applies to each socket operation."""
+    with socket.socket(socket.AF_UNIX) as connection:
+        connection.settimeout(timeout_s)
+        with _report_socket_errors():
+            try:
+                with shorten_socket_path(config.admin_socket) as address:
+                    connection.connect(address)
+            except (FileNotFoundError, ConnectionRefusedError):
+                message = f"No silo of member={config.member!r} runs; start `fedanswer silo run`"
+                raise FedanswerError("silo_not_running", message) from None
+        call = Call(connection)
+        call.send_message(Request(command))
+        yield call

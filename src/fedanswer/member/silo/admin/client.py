@@ -1,0 +1,291 @@
+"""Administer a running silo on the same machine."""
+
+import asyncio
+import os
+from collections.abc import (
+    AsyncIterable,
+    Callable,
+    Iterable,
+    Iterator,
+    Mapping,
+    Sequence,
+)
+from concurrent.futures import ThreadPoolExecutor
+from functools import partial
+from pathlib import Path
+from typing import TYPE_CHECKING, Any, Self, TypeVar, cast
+
+import msgspec
+
+from fedanswer.common.config import read_config
+from fedanswer.common.errors import FedanswerError, UsageError
+from fedanswer.common.protocol.credentials import MAX_REVOCATIONS_PER_MEMBER, Revocation
+from fedanswer.common.protocol.document import Document
+from fedanswer.common.protocol.encoding import decode_message, encode_message
+from fedanswer.common.protocol.policy import Measurement
+from fedanswer.common.protocol.signatures import Signed
+from fedanswer.member.index.types import ImportCounts
+from fedanswer.member.silo.admin import messages
+from fedanswer.member.silo.admin.batching import create_batches
+from fedanswer.member.silo.admin.call import open_call
+from fedanswer.member.silo.admin.feed import Feed
+from fedanswer.member.silo.admin.messages import MissingImport, RetractionResult, SiloStatus
+from fedanswer.member.silo.config import SiloConfig
+from fedanswer.member.silo.trust import TrustDirectory
+
+if TYPE_CHECKING:
+    from fedanswer.importers import ImportOptions, RejectedRow
+
+T = TypeVar("T")
+DocumentLike = Document | Mapping[str, Any]
+
+DEFAULT_TIMEOUT_S = 60.0
+DEFAULT_SOURCE = "import_documents"
+MAX_CONCURRENT_CALLS = 32
+
+
+def _convert_strings(name: str, values: Iterable[str], item_type: Any) -> list[str]:
+    """Validate the argument `name`. A bare string is refused, not split into characters."""
+    try:
+        strings = values if isinstance(values, str) else list(values)
+        return msgspec.msgpack.decode(encode_message(strings), type=list[item_type])
+    except (msgspec.ValidationError, UnicodeError) as error:
+        raise UsageError("invalid_argument", f"{name} is invalid: {error}") from None
+
+
+class SiloAdmin:
+    """The blocking client. Each call uses its own connection, so it is safe across threads.
+
+    A call raises FedanswerError with the code `silo_not_running` if no silo listens, and with
+    `unavailable` if the silo or the stores do not respond. Every call is safe to repeat.
+    """
+
+    def __init__(self, config: SiloConfig, timeout_s: float = DEFAULT_TIMEOUT_S) -> None:
+        self.config = config
+        self.member = config.member
+        self._timeout_s = timeout_s
+        self._trust = TrustDirectory(config.trust_directory)
+
+    @classmethod
+    def from_config(cls, path: str | Path, timeout_s: float = DEFAULT_TIMEOUT_S) -> Self:
+        """`timeout_s` does not apply to imports, compaction and backups."""
+        return cls(read_config(Path(path), SiloConfig), timeout_s)
+
+    def __enter__(self) -> Self:
+        return self
+
+    def __exit__(self, *_: object) -> None:
+        """No connection outlives its call, so there is nothing to close."""
+
+    def get_status(self) -> SiloStatus:
+        return self._send_command(messages.GetStatus(), SiloStatus)
+
+    def get_usage(self) -> dict[str, int]:
+        """Return the passages charged today (UTC), by MEMBER/INVESTIGATOR."""
+        return self._send_command(messages.GetUsage(), dict[str, int])
+
+    def get_metrics(self) -> str:
+        """Return the metrics in the Prometheus text format."""
+        return self._send_command(messages.GetMetrics(), str)
+
+    def import_documents(
+        self,
+        documents: Iterable[DocumentLike],
+        *,
+        source: str = DEFAULT_SOURCE,
+        process_count: int | None = None,
+    ) -> ImportCounts:
+        """Insert or replace `documents` by ID, and return when they are durable and searchable.
+
+        `source` names the import if a disk fault loses it. An invalid document raises
+        FedanswerError, and earlier batches may be imported. To resume after any failure, repeat the
+        call: unchanged documents are not analyzed again.
+        """
+        from fedanswer.importers import parse_document  # Other calls start faster without it.
+
+        def parse_documents() -> Iterator[Document]:
+            for index, document in enumerate(documents):
+                try:
+                    yield parse_document(document)
+                except FedanswerError as error:
+                    raise FedanswerError(error.code, f"documents[{index}]: {error}") from None
+
+        return self._send_documents(parse_documents(), source, process_count)
+
+    def import_files(
+        self,
+        paths: Sequence[str | Path],
+        options: "ImportOptions | None" = None,
+        *,
+        report_rejection: Callable[["RejectedRow"], object],
+        report_progress: Callable[[int], object] = lambda byte_count: None,
+        process_count: int | None = None,
+    ) -> ImportCounts:
+        """Import the valid rows of files and directories, as `import_documents` does."""
+        from fedanswer.importers import ImportOptions, read_documents
+
+        def select_documents() -> Iterator[Document]:
+            for row in read_documents(paths, options or ImportOptions(), report_progress):
+                if isinstance(row, Document):
+                    yield row
+                else:
+                    report_rejection(row)
+
+        source = ", ".join(str(Path(path).absolute()) for path in paths)
+        return self._send_documents(select_documents(), source, process_count)
+
+    def retract_documents(self, document_ids: Iterable[str]) -> RetractionResult:
+        """Retract permanently. No query that starts after this returns cites these documents."""
+        ids = _convert_strings("document_ids", document_ids, messages.DocumentId)
+        total = RetractionResult([], [])
+        for start in range(0, len(ids), messages.MAX_REQUEST_IDS):
+            command = messages.Retract(ids[start : start + messages.MAX_REQUEST_IDS])
+            result = self._send_command(command, RetractionResult)
+            total.unknown_ids.extend(result.unknown_ids)
+            total.references.extend(result.references)
+        return total
+
+    def resolve_references(self, references: Iterable[str]) -> list[str]:
+        """Return the ID of each cited document, or raise FedanswerError with `not_found`."""
+        strings = _convert_strings("references", references, str)
+        document_ids = self.find_document_ids(strings)
+        if None in document_ids:
+            reference = strings[document_ids.index(None)]
+            message = f"reference={reference!r} is not a document of member={self.member!r}"
+            raise FedanswerError("not_found", message)
+        return cast(list[str], document_ids)
+
+    def find_document_ids(self, references: list[str]) -> list[str | None]:
+        """Return the ID of each cited document, or None for an unknown reference."""
+        return self._send_command(messages.Resolve(references), list[str | None])
+
+    def accept_loss(self) -> list[MissingImport]:
+        """Serve without the imports that the data directory lacks, and return them."""
+        return self._send_command(messages.AcceptLoss(), list[MissingImport])
+
+    def compact_documents(self) -> None:
+        """Remove the text of retracted and replaced documents from the disk."""
+        self._send_command(messages.Compact(), type(None), has_timeout=False)
+
+    def write_backup(self, output_directory: str | Path) -> None:
+        """Write a consistent copy of the data directory to the new `output_directory`."""
+        command = messages.Backup(os.fsencode(Path(output_directory).absolute()))
+        self._send_command(command, type(None), has_timeout=False)
+
+    def set_paused(self, is_paused: bool) -> None:
+        """Stop or resume all releases. Answers list a paused silo as missed."""
+        with self._trust.edit_controls() as controls:
+            controls.is_paused = is_paused
+        self._reload_controls()
+
+    def set_veto(self, measurement: str, is_vetoed: bool = True) -> None:
+        """Refuse, or accept again, enclaves with `measurement`, whatever the policy approves."""
+        measurements = set(_convert_strings("measurement", [measurement.lower()], Measurement))
+        with self._trust.edit_controls() as controls:
+            if is_vetoed:
+                controls.vetoed_measurements |= measurements
+            else:
+                controls.vetoed_measurements -= measurements
+        self._reload_controls()
+
+    def add_revocation(self, revocation: Signed) -> int:
+        """Store a member-signed Revocation, and return how many aggregators it was sent to."""
+        with self._trust.edit_controls() as controls:
+            stored = (decode_message(each.body, Revocation) for each in controls.revocations)
+            if sum(each.member == self.member for each in stored) >= MAX_REVOCATIONS_PER_MEMBER:
+                message = (
+                    f"Nothing was revoked: this member has reached {MAX_REVOCATIONS_PER_MEMBER=}"
+                )
+                raise FedanswerError("invalid_request", message)
+            controls.revocations.add(revocation)
+        return self._reload_controls()
+
+    def _send_documents(
+        self, documents: Iterable[Document], source: str, process_count: int | None
+    ) -> ImportCounts:
+        source = source.encode(errors="replace").decode()[: messages.MAX_SOURCE_LENGTH]
+        results = [ImportCounts()]
+        with open_call(self.config, messages.StartImport(source, process_count), None) as call:
+            for batch in create_batches(documents):
+                call.send_message(batch)
+                while call.has_result:
+                    results.append(call.receive_result(ImportCounts))
+            call.send_message(None)
+            while counts := call.receive_result(cast(Any, ImportCounts | None)):
+                results.append(counts)
+        return ImportCounts(*map(sum, zip(*results, strict=True)))
+
+    def _reload_controls(self) -> int:
+        try:
+            return self._send_command(messages.ReloadControls(), int)
+        except FedanswerError as error:
+            if error.code == "silo_not_running":  # A silo reads the controls after it listens.
+                return 0
+            raise
+
+    def _send_command(self, command: Any, result_type: type[T], has_timeout: bool = True) -> T:
+        with open_call(self.config, command, self._timeout_s if has_timeout else None) as call:
+            return call.receive_result(result_type)
+
+
+class AsyncSiloAdmin:
+    """The asyncio form of SiloAdmin, which documents the methods. Calls may be concurrent."""
+
+    def __init__(self, admin: SiloAdmin) -> None:
+        self.member = admin.member
+        self._admin = admin
+        self._executor = ThreadPoolExecutor(MAX_CONCURRENT_CALLS, "silo-admin")
+
+    @classmethod
+    def from_config(cls, path: str | Path, timeout_s: float = DEFAULT_TIMEOUT_S) -> Self:
+        return cls(SiloAdmin.from_config(path, timeout_s))
+
+    async def __aenter__(self) -> Self:
+        return self
+
+    async def __aexit__(self, *_: object) -> None:
+        await self.close()
+
+    async def close(self) -> None:
+        self._executor.shutdown(wait=False, cancel_futures=True)
+
+    async def get_status(self) -> SiloStatus:
+        return await self._run_call(self._admin.get_status)
+
+    async def get_usage(self) -> dict[str, int]:
+        return await self._run_call(self._admin.get_usage)
+
+    async def import_documents(
+        self, documents: Iterable[DocumentLike] | AsyncIterable[DocumentLike], **options: Any
+    ) -> ImportCounts:
+        """`documents` is consumed on the event loop's thread, one chunk at a time."""
+        feed = Feed(documents)
+        try:
+            return await self._run_call(partial(self._admin.import_documents, feed, **options))
+        finally:
+            feed.close()
+
+    async def retract_documents(self, document_ids: Iterable[str]) -> RetractionResult:
+        return await self._run_call(self._admin.retract_documents, document_ids)
+
+    async def resolve_references(self, references: Iterable[str]) -> list[str]:
+        return await self._run_call(self._admin.resolve_references, references)
+
+    async def accept_loss(self) -> list[MissingImport]:
+        return await self._run_call(self._admin.accept_loss)
+
+    async def compact_documents(self) -> None:
+        await self._run_call(self._admin.compact_documents)
+
+    async def write_backup(self, output_directory: str | Path) -> None:
+        await self._run_call(self._admin.write_backup, output_directory)
+
+    async def set_paused(self, is_paused: bool) -> None:
+        await self._run_call(self._admin.set_paused, is_paused)
+
+    async def set_veto(self, measurement: str, is_vetoed: bool = True) -> None:
+        await self._run_call(self._admin.set_veto, measurement, is_vetoed)
+
+    async def _run_call(self, function: Callable[..., T], *arguments: object) -> T:
+        loop = asyncio.get_running_loop()
+        return await loop.run_in_executor(self._executor, function, *arguments)

@@ -1,0 +1,160 @@
+"""Requests and results of the administration API.
+
+A connection carries one request. Every response frame is a `Response`.
+"""
+
+from typing import Annotated, Literal
+
+import msgspec
+
+from fedanswer.common.protocol.document import MAX_DOCUMENT_ID_LENGTH
+from fedanswer.common.protocol.launch import EnclaveRole
+
+FINGERPRINT_BYTES = 8
+MAX_BATCH_DOCUMENTS = 10_000
+MAX_REQUEST_IDS = 100_000
+MAX_SOURCE_LENGTH = 500
+
+DocumentId = Annotated[str, msgspec.Meta(min_length=1, max_length=MAX_DOCUMENT_ID_LENGTH)]
+SiloState = Literal["ready", "recovering", "paused", "stopping"]
+
+
+class Command(msgspec.Struct, frozen=True, tag=True):
+    """The docstring of each subclass names its result."""
+
+
+class GetStatus(Command, frozen=True):
+    """SiloStatus."""
+
+
+class GetUsage(Command, frozen=True):
+    """dict[str, int]."""
+
+
+class GetMetrics(Command, frozen=True):
+    """The Prometheus text exposition, as str."""
+
+
+class ReloadControls(Command, frozen=True):
+    """The number of linked aggregators, once the trust directory's controls are in effect."""
+
+
+class Retract(Command, frozen=True):
+    """RetractionResult."""
+
+    document_ids: Annotated[list[DocumentId], msgspec.Meta(max_length=MAX_REQUEST_IDS)]
+
+
+class Resolve(Command, frozen=True):
+    """list[str | None]."""
+
+    references: list[str]
+
+
+class StartImport(Command, frozen=True):
+    """None, once the ledger holds all batches.
+
+    The client follows this with DocumentBatch frames, and None after the last. The silo sends
+    ImportCounts for each batch that it has committed.
+    """
+
+    source: Annotated[str, msgspec.Meta(max_length=MAX_SOURCE_LENGTH)]
+    process_count: Annotated[int, msgspec.Meta(ge=1, le=256)] | None
+
+
+class AcceptLoss(Command, frozen=True):
+    """list[MissingImport]: the imports that are no longer required."""
+
+
+class Compact(Command, frozen=True):
+    """None."""
+
+
+class Backup(Command, frozen=True):
+    """None."""
+
+    output_directory: bytes
+
+
+class Request(msgspec.Struct, frozen=True):
+    command: (
+        GetStatus
+        | GetUsage
+        | GetMetrics
+        | ReloadControls
+        | Retract
+        | Resolve
+        | StartImport
+        | AcceptLoss
+        | Compact
+        | Backup
+    )
+    protocol_version: Literal[1] = 1
+
+
+class Response(msgspec.Struct, frozen=True):
+    """An encoded `result`, or else an error."""
+
+    result: bytes = b""
+    error_code: str = ""
+    error_message: str = ""
+
+
+class DocumentBatch(msgspec.Struct, frozen=True):
+    """`documents` is an encoded list[Document], with FINGERPRINT_BYTES of `fingerprints` each."""
+
+    documents: bytes
+    fingerprints: Annotated[bytes, msgspec.Meta(min_length=FINGERPRINT_BYTES)]
+
+    def __repr__(self) -> str:
+        return f"DocumentBatch(document_count={self.document_count})"
+
+    @property
+    def document_count(self) -> int:
+        return len(self.fingerprints) // FINGERPRINT_BYTES
+
+
+class RetractionResult(msgspec.Struct, frozen=True):
+    """`unknown_ids` were never imported, and now cannot be. `references` has one item per ID."""
+
+    unknown_ids: list[str]
+    references: list[str]
+
+
+class MissingImport(msgspec.Struct, frozen=True):
+    """Documents that the ledger records and the data directory lacks."""
+
+    source: str
+    document_count: int
+
+    def __str__(self) -> str:
+        return f"{self.source!r} (document_count={self.document_count})"
+
+
+class LinkStatus(msgspec.Struct, frozen=True):
+    """The link to one enclave. `error` is empty when it is connected."""
+
+    role: EnclaveRole
+    address: str
+    error: str
+
+
+class SiloStatus(msgspec.Struct, frozen=True, kw_only=True):
+    """`waiting_for` says what keeps `state` from being `ready`."""
+
+    member: str
+    pid: int
+    state: SiloState
+    waiting_for: str
+    missing_imports: list[MissingImport]
+    boot_counter: int | None  # None until the silo has fenced its predecessors.
+    policy_version: int
+    daily_limit: int
+    document_count: int
+    passage_count: int
+    retracted_count: int
+    disk_bytes: int
+    vetoed_measurements: list[str]
+    links: list[LinkStatus]
+    clock_difference_s: float  # This machine's clock minus the latest batch's timestamp.
+    batch_error: str  # Why the latest batch failed, if it did.

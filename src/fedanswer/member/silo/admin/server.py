@@ -1,0 +1,193 @@
+"""The silo's side of the administration API. Each request runs on its own thread."""
+
+import asyncio
+import os
+import secrets
+import socket
+import time
+from collections import deque
+from collections.abc import Coroutine, Iterator, Sequence
+from concurrent.futures import Future
+from contextlib import AbstractAsyncContextManager, suppress
+from itertools import chain, islice
+from pathlib import Path
+from typing import Any, TypeVar, cast
+
+from fedanswer.common.config import PRIVATE_MODE
+from fedanswer.common.directories import shorten_socket_path
+from fedanswer.common.errors import FedanswerError, RefusalError
+from fedanswer.common.protocol.document import Document
+from fedanswer.common.protocol.encoding import decode_message, encode_message
+from fedanswer.member.index.types import ImportBatch, ImportCounts
+from fedanswer.member.silo.admin import messages
+from fedanswer.member.silo.admin.transport import receive_frame, send_frame
+from fedanswer.member.silo.backup import write_backup
+from fedanswer.member.silo.durable_ledger import APPEND_TIMEOUT_S
+from fedanswer.member.silo.ledger import Entry, Import
+from fedanswer.member.silo.service import Silo
+from fedanswer.member.silo.status import get_state, get_status
+from fedanswer.member.silo.threaded_server import serve_connections
+
+T = TypeVar("T")
+
+# A smaller import is analyzed in this process, sooner than a worker process could start.
+MAX_IN_PROCESS_IMPORT_BYTES = 2 * 2**20
+MAX_DEFAULT_PROCESS_COUNT = 12  # One client cannot parse documents faster than they analyze.
+TOKEN_BYTES = 16
+
+
+def serve_admin(silo: Silo) -> AbstractAsyncContextManager[None]:
+    """Listen on `admin_socket`. The newest process takes the path over, and none removes it."""
+    loop = asyncio.get_running_loop()
+    path = silo.config.admin_socket
+    temporary_path = path.with_name(f".{secrets.token_hex(8)}.sock")
+    listener = socket.socket(socket.AF_UNIX)
+    with shorten_socket_path(temporary_path) as address:
+        listener.bind(address)
+    temporary_path.chmod(PRIVATE_MODE)
+    listener.listen(socket.SOMAXCONN)
+    temporary_path.replace(path)
+    return serve_connections(
+        listener, lambda peer: _RequestHandler(silo, loop, peer).handle_request()
+    )
+
+
+def _decode_reference(reference: str) -> bytes:
+    try:
+        return bytes.fromhex(reference)
+    except ValueError:
+        return b""
+
+
+class _RequestHandler:
+    def __init__(
+        self, silo: Silo, loop: asyncio.AbstractEventLoop, connection: socket.socket
+    ) -> None:
+        self._silo = silo
+        self._loop = loop
+        self._connection = connection
+        self._uncommitted: deque[tuple[bytes, bytes]] = deque()  # Tokens and fingerprints.
+        self._tokens: set[bytes] = set()
+        self._input_error: Exception | None = None
+
+    def handle_request(self) -> None:
+        try:
+            request = decode_message(receive_frame(self._connection), messages.Request)
+            self._send_result(self._execute_command(request.command))
+        except FedanswerError as error:
+            send_frame(self._connection, messages.Response(b"", error.code, error.message))
+        except OSError as error:
+            send_frame(self._connection, messages.Response(b"", "io_error", str(error)))
+
+    def _send_result(self, result: object) -> None:
+        send_frame(self._connection, messages.Response(encode_message(result)))
+
+    def _run_on_loop(self, coroutine: Coroutine[Any, Any, T]) -> T:
+        return asyncio.run_coroutine_threadsafe(coroutine, self._loop).result()
+
+    def _execute_command(self, command: messages.Command) -> object:
+        silo, collection = self._silo, self._silo.collection
+        match command:
+            case messages.GetStatus():
+                return self._run_on_loop(get_status(silo))
+            case messages.GetUsage():
+                self._run_on_loop(self._wait_for_recovery())
+                return silo.releaser.quota.get_usage(time.time())
+            case messages.GetMetrics():
+                from fedanswer.member.silo.monitoring import (
+                    format_metrics,  # Loads prometheus_client.
+                )
+
+                return self._run_on_loop(format_metrics(silo))
+            case messages.Retract(document_ids):
+                unknown_ids = collection.retract_documents(document_ids)
+                self._run_on_loop(silo.commit_retraction(document_ids))
+                references = [collection.get_reference(item).hex() for item in document_ids]
+                return messages.RetractionResult(unknown_ids, references)
+            case messages.Resolve(references):
+                return collection.resolve_references(list(map(_decode_reference, references)))
+            case messages.AcceptLoss():
+                return self._run_on_loop(self._accept_loss())
+            case messages.ReloadControls():
+                self._run_on_loop(silo.reload_controls())
+                return len(silo.aggregators.measurements)
+            case messages.StartImport():
+                self._import_documents(command)
+            case messages.Compact():
+                collection.compact()
+            case messages.Backup(output_directory):
+                write_backup(silo.config, collection, Path(os.fsdecode(output_directory)))
+        return None
+
+    async def _wait_for_recovery(self) -> None:
+        try:
+            await asyncio.wait_for(self._silo.recovered.wait(), APPEND_TIMEOUT_S)
+        except TimeoutError:
+            message = f"The silo waits for {get_state(self._silo)[1]}"
+            raise RefusalError("unavailable", message) from None
+
+    async def _accept_loss(self) -> list[messages.MissingImport]:
+        await self._wait_for_recovery()
+        imports = self._silo.imports
+        missing, dismissal = imports.get_missing_imports(), imports.create_dismissal()
+        await self._silo.ledger.append_entries([dismissal])
+        imports.apply_dismissal(dismissal)
+        self._silo.review_gate()
+        return missing
+
+    async def _append_import(self, entries: Sequence[Entry]) -> None:
+        self._silo.review_gate()
+        await self._silo.ledger.append_entries(entries)
+
+    def _import_documents(self, command: messages.StartImport) -> None:
+        """A batch enters the ledger only after its commit, so a crash leaves none missing."""
+        self._run_on_loop(self._wait_for_recovery())
+        imports = self._silo.imports
+        append: Future[None] | None = None
+        for counts in self._commit_batches(command):
+            token, fingerprints = self._uncommitted.popleft()
+            is_unchanged = counts.added_count == counts.updated_count == 0
+            if is_unchanged and imports.is_ledger_current(self._tokens):
+                entries: list[Entry] = [Import(token, command.source, 0, b"", b"")]
+            else:
+                entries = imports.record_batch(token, command.source, fingerprints)
+            if append:  # A dismissal must not precede the batches that justify it.
+                append.result()
+            append = asyncio.run_coroutine_threadsafe(self._append_import(entries), self._loop)
+            with suppress(ConnectionError):
+                self._send_result(counts)
+        if append:
+            append.result()
+        imports.confirm_tokens(self._tokens)
+        if self._input_error:
+            raise self._input_error
+
+    def _commit_batches(self, command: messages.StartImport) -> Iterator[ImportCounts]:
+        batches = self._receive_batches()
+        first_batches = list(islice(batches, 2))
+        collection, config = self._silo.collection, self._silo.config
+        if (
+            len(first_batches) == 1
+            and len(first_batches[0].documents) <= MAX_IN_PROCESS_IMPORT_BYTES
+        ):
+            encoded, token = first_batches[0]
+            yield collection.add_documents(
+                decode_message(cast(bytes, encoded), list[Document]), token
+            )
+        elif first_batches:
+            default_count = min(len(os.sched_getaffinity(0)), MAX_DEFAULT_PROCESS_COUNT)
+            process_count = command.process_count or config.import_process_count or default_count
+            yield from collection.import_batches(chain(first_batches, batches), process_count)
+
+    def _receive_batches(self) -> Iterator[ImportBatch]:
+        """End normally if the client disconnects, so that the batches in progress are recorded."""
+        frame_type = cast(Any, messages.DocumentBatch | None)
+        try:
+            while batch := decode_message(receive_frame(self._connection), frame_type):
+                token = secrets.token_bytes(TOKEN_BYTES)
+                self._tokens.add(token)
+                self._silo.imports.add_token(token)
+                self._uncommitted.append((token, batch.fingerprints))
+                yield ImportBatch(batch.documents, token)
+        except (ConnectionError, FedanswerError) as error:
+            self._input_error = error

@@ -1,0 +1,103 @@
+"""The silo's side of its links to aggregators."""
+
+import math
+import time
+from collections.abc import Callable, Iterable
+
+from fedanswer.common.attestation.enclave import VerifiedEnclave
+from fedanswer.common.crypto.members import decrypt_share
+from fedanswer.common.errors import ProtocolError
+from fedanswer.common.logs import log_event
+from fedanswer.common.network.links import Link
+from fedanswer.common.network.session import Identity
+from fedanswer.common.protocol.boot import Boot
+from fedanswer.common.protocol.credentials import RevocationSet
+from fedanswer.common.protocol.encoding import decode_message, encode_message, remove_padding
+from fedanswer.common.protocol.fanout import FanoutKind, KnownAskers, SearchBatch, SiloHello
+from fedanswer.common.protocol.signatures import Signed
+from fedanswer.member.silo.gate import decode_batch
+from fedanswer.member.silo.releasing import Releaser
+from fedanswer.member.text.analysis import ANALYZER_VERSION
+
+MAX_CLOCK_DRIFT_PER_BATCH_S = 50e-6
+
+
+class AggregatorLinks:
+    """The LinkHandler of aggregators. A link opens only after its evidence is verified."""
+
+    def __init__(
+        self, identity: Identity, releaser: Releaser, handle_revocations: Callable[[], None]
+    ) -> None:
+        self.measurements: dict[Link, str] = {}
+        self.revocations = RevocationSet()
+        self.boot: Boot | None = None
+        self._identity = identity
+        self._releaser = releaser
+        self._handle_revocations = handle_revocations
+        self._share_requesters: set[Link] = set()
+        self._min_batch_ages_s: dict[Link, float] = {}
+        identity.chain.listeners.append(self._repeat_share_releases)
+
+    def announce_boot(self, boot: Boot) -> None:
+        self.boot = boot
+        for link in self.measurements:
+            self._send_hello(link)
+
+    def add_revocations(self, revocations: Iterable[Signed]) -> bool:
+        """Send the new and valid `revocations` to every aggregator, and return whether any was."""
+        added = self.revocations.add(revocations, self._identity.chain.current)
+        for link in self.measurements if added else ():
+            link.send(FanoutKind.REVOCATIONS, encode_message(added))
+        return bool(added)
+
+    def handle_open(self, link: Link) -> None:
+        if not isinstance(link.peer, VerifiedEnclave):
+            raise ProtocolError("wrong_role", f"role={link.peer.role} is not an enclave")
+        self.measurements[link] = link.peer.measurement
+        log_event("aggregator_verified", slot=link.peer.slot, measurement=link.peer.measurement)
+        self._send_hello(link)
+
+    def handle_message(self, link: Link, kind: int, payload: bytes) -> None:
+        if kind == FanoutKind.BATCH:
+            batch = decode_batch(payload)
+            self._record_arrival(link, batch)
+            self._releaser.handle_batch(link, self.measurements[link], batch)
+        elif kind == FanoutKind.ASKERS:
+            known = decode_message(remove_padding(payload), KnownAskers)
+            self._releaser.quota.add_askers(known.timestamp_s, known.askers)
+        elif kind == FanoutKind.SHARE_REQUEST:
+            self._share_requesters.add(link)
+            self._release_share(link)
+        elif kind != FanoutKind.REVOCATIONS:
+            raise ProtocolError("unexpected_frame", f"kind={kind} is not an aggregator's message")
+        elif self.add_revocations(decode_message(payload, list[Signed])):
+            self._handle_revocations()
+
+    def handle_close(self, link: Link) -> None:
+        self.measurements.pop(link, None)
+        self._share_requesters.discard(link)
+        self._min_batch_ages_s.pop(link, None)
+
+    def _record_arrival(self, link: Link, batch: SearchBatch) -> None:
+        """The clocks differ, so only the delay above the link's recent minimum is known."""
+        age_s = time.time() - batch.timestamp_s
+        previous_s = self._min_batch_ages_s.get(link, math.inf)
+        self._min_batch_ages_s[link] = min(previous_s + MAX_CLOCK_DRIFT_PER_BATCH_S, age_s)
+        self._releaser.record_duration("arrival", age_s - previous_s)
+
+    def _send_hello(self, link: Link) -> None:
+        hello = SiloHello(self.boot, ANALYZER_VERSION, list(self.revocations.signed_revocations))
+        link.send(FanoutKind.SILO_HELLO, encode_message(hello))
+
+    def _repeat_share_releases(self) -> None:
+        """An aggregator requests a share once, possibly before this silo has the policy with it."""
+        for link in self._share_requesters:
+            if link.is_open:  # Network has already closed the links that the policy revokes.
+                self._release_share(link)
+
+    def _release_share(self, link: Link) -> None:
+        """This needs no ledger, so a cold start has no cycle. A paused silo does it too."""
+        identity = self._identity
+        if share := decrypt_share(identity.chain.current, identity.member or "", identity.keys):
+            log_event("share_released", measurement=self.measurements[link])
+            link.send(FanoutKind.SHARE, share)

@@ -1,0 +1,120 @@
+"""Back up and restore a data directory.
+
+A restored silo is one with an old disk: the stores' ledger supplies the later retractions and
+charges, and names the later imports.
+"""
+
+import hashlib
+import os
+import shutil
+import tempfile
+from collections.abc import Iterator
+from contextlib import contextmanager
+from datetime import UTC, datetime
+from pathlib import Path
+from typing import TYPE_CHECKING, Literal
+
+import msgspec
+
+from fedanswer.common.config import read_json, sync_directory, write_json
+from fedanswer.common.errors import FedanswerError, UsageError
+from fedanswer.member.silo.config import SiloConfig
+from fedanswer.member.silo.locks import lock_data_directory
+from fedanswer.member.silo.record_log import list_log_files, parse_records
+
+if TYPE_CHECKING:
+    from fedanswer.member.index.collection import Collection
+
+MANIFEST_NAME = "backup.json"
+
+
+class BackupManifest(msgspec.Struct, frozen=True):
+    """`digests` holds the SHA-256 of every other file, by relative path."""
+
+    member: str
+    service_id: str
+    created_at: datetime
+    digests: dict[str, str]
+    format_version: Literal[1] = 1
+
+
+def _compute_digests(directory: Path) -> dict[str, str]:
+    digests = {}
+    for path in directory.rglob("*"):
+        if path.is_file() and path != directory / MANIFEST_NAME:
+            with path.open("rb") as file:
+                digest = hashlib.file_digest(file, "sha256").hexdigest()
+            digests[str(path.relative_to(directory))] = digest
+    return digests
+
+
+@contextmanager
+def _stage_directory(parent: Path) -> Iterator[Path]:
+    with tempfile.TemporaryDirectory(dir=parent, prefix=".incomplete-") as name:
+        staged = Path(name, "content")
+        staged.mkdir(mode=0o700)
+        yield staged
+
+
+def _sync_tree(directory: Path) -> None:
+    for path in (*directory.rglob("*"), directory):
+        descriptor = os.open(path, os.O_RDONLY)
+        try:
+            os.fsync(descriptor)
+        finally:
+            os.close(descriptor)
+
+
+def write_backup(config: SiloConfig, collection: "Collection", output_directory: Path) -> None:
+    """Create `output_directory` atomically. The silo keeps serving meanwhile."""
+    if output_directory.exists() and any(output_directory.iterdir()):
+        raise UsageError("already_exists", f"output_directory={output_directory} is not empty")
+    if output_directory.resolve().is_relative_to(config.data_directory.resolve()):
+        message = f"output_directory={output_directory} is inside the data directory"
+        raise UsageError("invalid_argument", message)
+    output_directory.parent.mkdir(parents=True, exist_ok=True)
+    with _stage_directory(output_directory.parent) as staged:
+        collection.write_backup(staged / config.collection_directory.name)
+        for directory in (config.ledger_directory, config.release_log_directory):
+            shutil.copytree(directory, staged / directory.name)
+        identity = (config.member, config.get_service_id())
+        manifest = BackupManifest(*identity, datetime.now(UTC), _compute_digests(staged))
+        write_json(staged / MANIFEST_NAME, manifest)
+        _sync_tree(staged)
+        staged.replace(output_directory)
+    sync_directory(output_directory.parent)
+
+
+def restore_backup(config: SiloConfig, backup_directory: Path) -> Path | None:
+    """Restore into a stopped silo, and return where its previous documents were moved, if any.
+
+    Nothing is deleted: log files are added to those that the data directory still holds.
+    """
+    manifest = read_json(backup_directory / MANIFEST_NAME, BackupManifest)
+    if (manifest.member, manifest.service_id) != (config.member, config.service_id):
+        message = f"The backup is of member={manifest.member!r}, service_id={manifest.service_id}"
+        raise UsageError("wrong_backup", message)
+    data_directory, previous_directory = config.data_directory, None
+    with lock_data_directory(data_directory), _stage_directory(data_directory) as staged:
+        shutil.copytree(backup_directory, staged, dirs_exist_ok=True)
+        if differences := manifest.digests.items() ^ _compute_digests(staged).items():
+            message = f"{min(differences)[0]!r} in {backup_directory} differs from {MANIFEST_NAME}"
+            raise FedanswerError("corrupt_backup", message)
+        _sync_tree(staged)
+        for directory in (config.ledger_directory, config.release_log_directory):
+            directory.mkdir(mode=0o700, exist_ok=True)
+            for path in list_log_files(staged / directory.name):
+                if _count_records(path) > _count_records(directory / path.name):
+                    path.replace(directory / path.name)
+            sync_directory(directory)
+        if config.collection_directory.exists():
+            previous_directory = Path(tempfile.mkdtemp(dir=data_directory, prefix="replaced-"))
+            config.collection_directory.replace(previous_directory)
+        (staged / config.collection_directory.name).replace(config.collection_directory)
+    sync_directory(data_directory)
+    return previous_directory
+
+
+def _count_records(path: Path) -> int:
+    """Two copies of a log file differ only in how many of its records they hold."""
+    return sum(map(bool, parse_records(path.read_bytes()))) if path.exists() else 0

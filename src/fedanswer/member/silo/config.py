@@ -1,0 +1,88 @@
+"""The silo's TOML configuration."""
+
+from pathlib import Path
+from typing import Annotated, Literal
+
+import msgspec
+
+from fedanswer.common.errors import UsageError
+from fedanswer.common.protocol.document import Disclosure, DocumentType
+from fedanswer.common.protocol.policy import MemberName
+from fedanswer.member.index.types import EngineName
+
+# 33,000 questions a day, each with a full reply (journal/release-quota.md).
+DEFAULT_DAILY_LIMIT = 100_000
+MEMBER_LIMIT_FACTOR = 200
+
+Limit = Annotated[int, msgspec.Meta(ge=0, le=10**15)]
+WorkerCount = Annotated[int, msgspec.Meta(ge=1, le=256)]
+
+
+class Disclosures(msgspec.Struct, frozen=True, kw_only=True, forbid_unknown_fields=True):
+    """What leaves the silo for each document type. `sar` has no default: the member must choose."""
+
+    sar: Disclosure
+    case_note: Disclosure = "excerpt"
+    call_transcript: Disclosure = "excerpt"
+
+    def to_mapping(self) -> dict[DocumentType, Disclosure]:
+        return {
+            "sar": self.sar,
+            "case_note": self.case_note,
+            "call_transcript": self.call_transcript,
+        }
+
+
+class SiloConfig(msgspec.Struct, frozen=True, kw_only=True, forbid_unknown_fields=True):
+    """Paths are relative to the configuration file.
+
+    `data_directory` may come back old or empty without breaking a promise. `trust_directory` holds
+    the policies, revocations, vetoes and pause flag, and belongs with `key_file`.
+    """
+
+    format_version: Literal[1] = 1
+    member: MemberName
+    service_id: Annotated[str, msgspec.Meta(pattern=r"\A[0-9a-f]{64}\Z")] | None = None
+    coordinators: list[Annotated[str, msgspec.Meta(pattern=r"\Ahttps?://")]] = []
+    https_proxy: Annotated[str, msgspec.Meta(pattern=r"\Ahttp://.+:\d+/?\Z")] | None = None
+
+    key_file: Path
+    trust_directory: Path
+    data_directory: Path
+    admin_socket: Path
+    monitoring_address: str | None = None  # HOST:PORT of /healthz and /metrics.
+
+    daily_limit: Limit = DEFAULT_DAILY_LIMIT  # Passages per investigator per UTC day.
+    member_daily_limit: Limit | None = None  # Default: MEMBER_LIMIT_FACTOR * daily_limit.
+
+    engine: EngineName | None = None  # Default: the installed version's DEFAULT_ENGINE.
+    embedding_model: str | None = None
+    search_thread_count: WorkerCount | None = None  # Default: the available CPUs.
+    import_process_count: WorkerCount | None = None  # Default: one per CPU, at most 12.
+    max_queued_batches: Annotated[int, msgspec.Meta(ge=1)] = 256
+
+    disclosure: Disclosures
+
+    @property
+    def collection_directory(self) -> Path:
+        return self.data_directory / "documents"
+
+    @property
+    def ledger_directory(self) -> Path:
+        return self.data_directory / "ledger"
+
+    @property
+    def release_log_directory(self) -> Path:
+        return self.data_directory / "releases"
+
+    def get_member_limit(self) -> int:
+        if self.member_daily_limit is None:
+            return MEMBER_LIMIT_FACTOR * self.daily_limit
+        return self.member_daily_limit
+
+    def get_service_id(self) -> str:
+        """Return the pinned service ID, or raise UsageError if the member has not joined."""
+        if self.service_id is None or not self.coordinators:
+            message = "service_id or coordinators is not set; run `fedanswer silo join`"
+            raise UsageError("not_joined", message)
+        return self.service_id

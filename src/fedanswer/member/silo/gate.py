@@ -1,0 +1,106 @@
+"""The checks that a batch must pass before it is admitted. Sans-IO."""
+
+import math
+
+from fedanswer.common.errors import ProtocolError
+from fedanswer.common.protocol.answer import Outcome
+from fedanswer.common.protocol.encoding import decode_message
+from fedanswer.common.protocol.fanout import MAX_BATCH_QUERIES, SearchBatch
+from fedanswer.common.protocol.policy import MAX_TOP_K, PolicyChain
+from fedanswer.common.protocol.search import TERM_CAPACITIES, get_plans_dtype
+
+MAX_CLOCK_DIFFERENCE_S = 60
+POLICY_PROPAGATION_S = 3.0
+TICK_INTERVAL_S = 1.0
+MIN_STALL_S = 1.25 * TICK_INTERVAL_S
+
+
+def decode_batch(payload: bytes) -> SearchBatch:
+    """Return a batch whose fields agree with its shape, or raise ProtocolError."""
+    batch = decode_message(payload, SearchBatch)
+    query_count, term_count, top_k = batch.shape
+    if not (
+        0 < query_count <= MAX_BATCH_QUERIES
+        and 0 < term_count <= query_count * TERM_CAPACITIES[-1]
+        and 0 < top_k <= MAX_TOP_K
+        and query_count == len(batch.askers) == len(batch.purposes) == len(batch.keywords)
+        and len(batch.plans) == get_plans_dtype(batch.shape).itemsize
+        and not [asker for asker in batch.askers if "/" not in asker]
+    ):
+        raise ProtocolError("malformed_plan", f"The batch does not match shape={batch.shape}")
+    return batch
+
+
+class Gate:
+    """Decides whether the silo may search a batch at all. `monotonic_s` is the monotonic clock."""
+
+    def __init__(self, chain: PolicyChain, lowest_limit: int, monotonic_s: float) -> None:
+        self.is_paused = False
+        self.is_recovering = True
+        self.clock_difference_s = 0.0  # Between this machine and the latest batch.
+        self._chain = chain
+        self._lowest_limit = lowest_limit
+        self._last_tick_s = monotonic_s
+        self._last_stall_s = 0.0
+        # When this process learned of each version's successor. Version 0 does not exist.
+        self._superseded_s = [-math.inf] * chain.version
+
+    @property
+    def is_limit_below_minimum(self) -> bool:
+        return self._lowest_limit < self._chain.current.minimum_daily_limit
+
+    def handle_tick(self, monotonic_s: float) -> None:
+        """Call this every TICK_INTERVAL_S, so that a longer gap reveals a pause of the process."""
+        self._last_stall_s = self._measure_stall(monotonic_s)
+        self._last_tick_s = monotonic_s
+
+    def handle_policy_change(self, monotonic_s: float) -> None:
+        self._superseded_s += [monotonic_s] * (self._chain.version - len(self._superseded_s))
+
+    def get_deadline(self, batch: SearchBatch, now_s: float, monotonic_s: float) -> float:
+        """Return the monotonic time after which the aggregator cannot use a reply to `batch`.
+
+        A batch's apparent age may be clock skew, so it counts only up to the length of a pause.
+        """
+        stall_s = max(self._last_stall_s, self._measure_stall(monotonic_s))
+        return monotonic_s + batch.timeout_s - min(max(now_s - batch.timestamp_s, 0), stall_s)
+
+    def find_rejection(
+        self, batch: SearchBatch, now_s: float, monotonic_s: float
+    ) -> Outcome | None:
+        """Return the outcome of all queries of a batch that must not be searched."""
+        if self.is_paused:
+            return Outcome.PAUSED
+        if self.is_recovering:
+            return Outcome.RECOVERING
+        self.clock_difference_s = now_s - batch.timestamp_s
+        if not abs(self.clock_difference_s) <= MAX_CLOCK_DIFFERENCE_S:
+            return Outcome.EXPIRED
+        if self.is_limit_below_minimum:
+            return Outcome.LIMIT_BELOW_MINIMUM
+        return None if self.is_authorized(batch, now_s, monotonic_s) else Outcome.POLICY_MISMATCH
+
+    def is_authorized(self, batch: SearchBatch, now_s: float, monotonic_s: float) -> bool:
+        """Return whether `batch` has the newest policy, or crossed one that revokes none of it.
+
+        Refusing every older batch would cost the queries in flight their quorum at each change.
+        A member's new signing key revokes its investigators. A revoked measurement has no link.
+        """
+        version = batch.policy_version
+        if version >= len(self._superseded_s):
+            return True
+        if version < 1 or monotonic_s - self._superseded_s[version] >= POLICY_PROPAGATION_S:
+            return False
+        old, new = self._chain.get_policy(version), self._chain.current
+        allowed = {
+            member.signing_key: member.name for member in new.members if member.is_active(now_s)
+        }
+        names = {
+            member.name for member in old.members if allowed.get(member.signing_key) == member.name
+        }
+        askers = {asker.partition("/")[0] for asker in batch.askers}
+        return batch.shape.top_k <= new.top_k and askers <= names
+
+    def _measure_stall(self, monotonic_s: float) -> float:
+        gap_s = monotonic_s - self._last_tick_s
+        return gap_s if gap_s > MIN_STALL_S else 0.0

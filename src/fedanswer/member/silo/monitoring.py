@@ -1,0 +1,109 @@
+"""/healthz and /metrics. No value depends on a query's content or on its matches."""
+
+import asyncio
+import socket
+from collections.abc import Iterator
+from contextlib import AbstractAsyncContextManager
+from http import HTTPStatus
+from http.server import BaseHTTPRequestHandler
+from itertools import accumulate
+from typing import Any, cast, get_args
+
+from prometheus_client import CONTENT_TYPE_LATEST, ProcessCollector, generate_latest
+from prometheus_client.core import (
+    CounterMetricFamily,
+    GaugeMetricFamily,
+    HistogramMetricFamily,
+    Metric,
+)
+
+from fedanswer.common.config import parse_address
+from fedanswer.member.silo.admin.messages import SiloState, SiloStatus
+from fedanswer.member.silo.releasing import DURATION_BUCKETS_S
+from fedanswer.member.silo.service import Silo
+from fedanswer.member.silo.status import get_state, get_status
+from fedanswer.member.silo.threaded_server import serve_connections
+
+PREFIX = "fedanswer_silo"
+BATCH_RESULTS = (
+    "searched",
+    "expired",
+    "failed",
+    "limit_below_minimum",
+    "overloaded",
+    "paused",
+    "policy_mismatch",
+    "recovering",
+)
+
+
+class _SiloCollector:
+    def __init__(self, silo: Silo, status: SiloStatus) -> None:
+        self._silo = silo
+        self._status = status
+
+    def collect(self) -> Iterator[Metric]:
+        silo, status = self._silo, self._status
+        gauges = {
+            "documents": ("Searchable documents", status.document_count),
+            "retracted_documents": ("Retracted document IDs", status.retracted_count),
+            "missing_imports": ("Sources that must be imported again", len(status.missing_imports)),
+            "index_bytes": ("Size of the documents and their index", status.disk_bytes),
+            "policy_version": ("Newest verified policy", status.policy_version),
+            "aggregator_links": ("Verified aggregators", len(silo.aggregators.measurements)),
+            "store_links": ("Verified stores", len(silo.store.connected_slots)),
+            "pending_batches": ("Admitted, unanswered batches", silo.releaser.pending_batch_count),
+        }
+        for name, (description, value) in gauges.items():
+            yield GaugeMetricFamily(f"{PREFIX}_{name}", description, value)
+        states = GaugeMetricFamily(f"{PREFIX}_state", "1 for the current state", labels=["state"])
+        for state in get_args(SiloState):
+            states.add_metric([state], state == status.state)
+        yield states
+        queries = CounterMetricFamily(f"{PREFIX}_queries", "Plans received", labels=["result"])
+        for result in BATCH_RESULTS:
+            queries.add_metric([result], silo.releaser.query_counts[result])
+        yield queries
+        name, bounds = f"{PREFIX}_batch_stage_seconds", [*map(str, DURATION_BUCKETS_S), "+Inf"]
+        durations = HistogramMetricFamily(name, "Time of a batch in each stage", labels=["stage"])
+        for stage, counts in silo.releaser.duration_counts.items():
+            # An exact sum would give the search time of a single batch.
+            durations.add_metric([stage], list(zip(bounds, accumulate(counts), strict=True)), None)
+        yield durations
+        yield from ProcessCollector(registry=None).collect()
+
+
+async def format_metrics(silo: Silo) -> str:
+    return generate_latest(_SiloCollector(silo, await get_status(silo))).decode()
+
+
+async def _create_response(silo: Silo, path: str) -> tuple[HTTPStatus, str]:
+    if path == "/metrics":
+        return HTTPStatus.OK, await format_metrics(silo)
+    if path == "/healthz":
+        state, _ = get_state(silo)
+        return HTTPStatus.OK if state == "ready" else HTTPStatus.SERVICE_UNAVAILABLE, f"{state}\n"
+    return HTTPStatus.NOT_FOUND, "The paths are /healthz and /metrics.\n"
+
+
+def serve_monitoring(silo: Silo, address: str) -> AbstractAsyncContextManager[None]:
+    loop = asyncio.get_running_loop()
+
+    class Handler(BaseHTTPRequestHandler):
+        timeout = 10
+
+        def do_GET(self) -> None:
+            response = _create_response(silo, self.path.partition("?")[0])
+            status, body = asyncio.run_coroutine_threadsafe(response, loop).result()
+            self.send_response(status)
+            self.send_header("Content-Type", CONTENT_TYPE_LATEST)
+            self.end_headers()
+            self.wfile.write(body.encode())
+
+        def log_message(self, *_: Any) -> None:
+            """Requests are not logged."""
+
+    host, port = parse_address(address)
+    family = socket.AF_INET6 if ":" in host else socket.AF_INET
+    listener = socket.create_server((host, port), family=family)
+    return serve_connections(listener, lambda connection: Handler(connection, "", cast(Any, None)))

@@ -1,0 +1,71 @@
+"""The entry point of a silo process."""
+
+import asyncio
+import ctypes
+import os
+from contextlib import AsyncExitStack
+from functools import partial
+
+from fedanswer.common.crypto.keys import PrivateKeys
+from fedanswer.common.crypto.symmetric import derive_key
+from fedanswer.common.errors import RefusalError
+from fedanswer.common.logs import log_event, run_service
+from fedanswer.common.network.session import Identity
+from fedanswer.common.replication.client import FencedError
+from fedanswer.member.index.collection import Collection
+from fedanswer.member.index.types import DEFAULT_ENGINE
+from fedanswer.member.silo.admin.server import serve_admin
+from fedanswer.member.silo.config import SiloConfig
+from fedanswer.member.silo.locks import lock_data_directory
+from fedanswer.member.silo.service import Silo
+from fedanswer.member.silo.trust import TrustDirectory
+
+MAX_RETAINED_HEAP_BYTES = 2 * 2**20  # Per thread.
+_M_TRIM_THRESHOLD, _M_MMAP_THRESHOLD = -1, -3
+
+
+def _limit_retained_heap() -> None:
+    """glibc would keep up to 64 MiB for each thread that has handled an import's batch."""
+    if set_option := getattr(ctypes.CDLL(None), "mallopt", None):
+        for option in (_M_TRIM_THRESHOLD, _M_MMAP_THRESHOLD):
+            set_option(option, MAX_RETAINED_HEAP_BYTES)
+
+
+def run_silo(config: SiloConfig) -> None:
+    """Serve until SIGTERM or SIGINT. Raises RefusalError if a standby takes over."""
+    _limit_retained_heap()
+    chain = TrustDirectory(config.trust_directory).read_chain(config.get_service_id())
+    identity = Identity(PrivateKeys.read(config.key_file), chain, config.member)
+    with (
+        lock_data_directory(config.data_directory),
+        Collection(
+            config.collection_directory,
+            derive_key(identity.keys.seed, "reference"),
+            config.disclosure.to_mapping(),
+            config.engine or DEFAULT_ENGINE,
+            config.embedding_model,
+            config.search_thread_count or len(os.sched_getaffinity(0)),
+        ) as collection,
+    ):
+        try:
+            run_service(partial(_serve_silo, config, identity, collection))
+        except FencedError as error:  # A distinct exit code, so that no supervisor restarts it.
+            raise RefusalError(error.code, error.message) from None
+    log_event("silo_stopped")
+
+
+async def _serve_silo(
+    config: SiloConfig, identity: Identity, collection: Collection, stop: asyncio.Event
+) -> None:
+    silo = Silo(config, identity, collection)
+    async with AsyncExitStack() as resources:
+        resources.callback(silo.close)
+        if config.monitoring_address:
+            from fedanswer.member.silo.monitoring import (
+                serve_monitoring,  # Loads prometheus_client.
+            )
+
+            await resources.enter_async_context(serve_monitoring(silo, config.monitoring_address))
+        await resources.enter_async_context(serve_admin(silo))
+        log_event("silo_started", member=config.member)
+        await silo.serve_until(stop)

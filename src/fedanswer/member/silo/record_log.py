@@ -1,0 +1,136 @@
+"""A directory of append-only files of checksummed records.
+
+Every boot writes new files, so a torn tail is never repaired or appended to. A file is extended
+with zeros ahead of its records and written with direct I/O. A durable append then changes no file
+system metadata, which halves its CPU cost (journal/release-log.md).
+"""
+
+import errno
+import fcntl
+import mmap
+import os
+import struct
+import threading
+import zlib
+from collections import deque
+from collections.abc import Iterable, Iterator
+from contextlib import suppress
+from datetime import UTC, datetime
+from pathlib import Path
+
+from fedanswer.common.config import PRIVATE_MODE, sync_directory
+
+HEADER = struct.Struct("<4sII")  # MAGIC, payload size, CRC-32 of the payload.
+MAGIC = b"\xc1FA1"  # The last byte is the format version. 0xC1 occurs in no UTF-8 text.
+BLOCK_BYTES = 4096
+EXTENSION_BYTES = 256 * 1024
+MAX_FILE_BYTES = 64 * 2**20
+NO_DESCRIPTOR = -1
+
+
+def list_log_files(directory: Path) -> list[Path]:
+    """Return the files of a log, oldest first."""
+    return sorted(directory.glob("*.records"))
+
+
+def parse_records(content: bytes) -> Iterator[bytes | None]:
+    """Yield each payload of a file's `content`, and None for each damaged run of records.
+
+    Damage after the last valid record is a write that never completed, and is not reported.
+    """
+    offset = valid_end = 0
+    while 0 <= (offset := content.find(MAGIC, offset)) <= len(content) - HEADER.size:
+        _, size, checksum = HEADER.unpack_from(content, offset)
+        start = offset + HEADER.size
+        payload = content[start : start + size]
+        if size and len(payload) == size and zlib.crc32(payload) == checksum:
+            if offset > valid_end:
+                yield None
+            yield payload
+            offset = valid_end = start + size
+        else:
+            offset += 1
+
+
+class RecordLog:
+    """The writer of a log. Thread-safe; concurrent appends share one write."""
+
+    def __init__(self, directory: Path) -> None:
+        directory.mkdir(mode=0o700, exist_ok=True)
+        sync_directory(directory.parent)
+        self._directory = directory
+        self._lock = threading.Lock()
+        self._pending: deque[tuple[bytes, list[OSError | None]]] = deque()
+        self._buffer = mmap.mmap(-1, EXTENSION_BYTES)  # Page-aligned, as direct I/O requires.
+        self._descriptor = NO_DESCRIPTOR
+        self._tail = b""  # The records' last, partial block, which the next write repeats.
+        self._tail_offset = self._file_size = 0
+        self._is_closed = False
+
+    def append_records(self, payloads: Iterable[bytes]) -> None:
+        """Return once the non-empty `payloads` are durable. The log is usable after an OSError."""
+        content = b"".join([HEADER.pack(MAGIC, len(p), zlib.crc32(p)) + p for p in payloads])
+        result: list[OSError | None] = []
+        self._pending.append((content, result))
+        with self._lock:
+            if not result:
+                self._write_pending()
+        if result[0]:
+            raise result[0]
+
+    def start_new_file(self) -> list[Path]:
+        """Return the existing files, to which nothing more will be appended."""
+        with self._lock:
+            self._close_file()
+            return list_log_files(self._directory)
+
+    def close(self) -> None:
+        with self._lock:
+            self._is_closed = True
+            self._close_file()
+
+    def _write_pending(self) -> None:
+        group = [self._pending.popleft() for _ in range(len(self._pending))]
+        failure = None
+        try:
+            if self._descriptor == NO_DESCRIPTOR or self._tail_offset > MAX_FILE_BYTES:
+                self._open_file()
+            self._write_content(b"".join([self._tail, *[content for content, _ in group]]))
+        except OSError as error:
+            failure = error
+        for _, result in group:
+            result.append(failure)
+
+    def _write_content(self, content: bytes) -> None:
+        size = len(content) + -len(content) % BLOCK_BYTES
+        if self._tail_offset + size <= self._file_size and size <= EXTENSION_BYTES:
+            buffer = self._buffer
+            buffer[:size] = content.ljust(size, b"\0")
+        else:
+            size += EXTENSION_BYTES
+            buffer = mmap.mmap(-1, size, mmap.MAP_PRIVATE)
+            buffer.write(content)
+        if os.pwrite(self._descriptor, memoryview(buffer)[:size], self._tail_offset) < size:
+            raise OSError(errno.ENOSPC, os.strerror(errno.ENOSPC))
+        self._file_size = max(self._file_size, self._tail_offset + size)
+        complete_size = len(content) - len(content) % BLOCK_BYTES
+        self._tail_offset += complete_size
+        self._tail = content[complete_size:]
+
+    def _open_file(self) -> None:
+        self._close_file()
+        if self._is_closed:
+            raise OSError(errno.EBADF, "The log is closed")
+        path = self._directory / f"{datetime.now(UTC):%Y%m%dT%H%M%S.%fZ}.records"
+        descriptor = os.open(path, os.O_WRONLY | os.O_CREAT | os.O_EXCL | os.O_DSYNC, PRIVATE_MODE)
+        with suppress(OSError):  # O_DSYNC alone is as durable, where O_DIRECT is not supported.
+            fcntl.fcntl(descriptor, fcntl.F_SETFL, os.O_DIRECT)
+        sync_directory(self._directory)
+        self._descriptor = descriptor
+
+    def _close_file(self) -> None:
+        if self._descriptor != NO_DESCRIPTOR:
+            os.close(self._descriptor)
+        self._descriptor = NO_DESCRIPTOR
+        self._tail = b""
+        self._tail_offset = self._file_size = 0

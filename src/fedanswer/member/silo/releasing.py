@@ -1,0 +1,305 @@
+"""The path of a batch through the silo.
+
+    event loop      check, admit
+    worker thread   search, recheck retractions, charge
+    event loop      wait for a top-up, only if the batch passes a reservation
+    worker thread   write the release log
+    event loop      recheck the policy, send
+
+A cheap batch runs entirely on the event loop (see `InlineBudget`). Every batch gets one reply of
+the same size, whatever happens to it.
+"""
+
+import asyncio
+import time
+from bisect import bisect_left
+from collections import Counter, deque
+from collections.abc import Callable
+from concurrent.futures import ThreadPoolExecutor
+from dataclasses import dataclass
+from functools import lru_cache
+from typing import cast
+
+import numpy as np
+
+from fedanswer.common.logs import log_error
+from fedanswer.common.network.links import Link
+from fedanswer.common.protocol.answer import Outcome
+from fedanswer.common.protocol.encoding import encode_message
+from fedanswer.common.protocol.fanout import REPLY_HEADER, FanoutKind, SearchBatch
+from fedanswer.common.protocol.search import (
+    BatchShape,
+    Records,
+    get_plans_dtype,
+    get_reply_dtype,
+    locate_query_fields,
+)
+from fedanswer.member.index.collection import Collection
+from fedanswer.member.index.kernels.batch import get_byte_ranges
+from fedanswer.member.silo.gate import Gate
+from fedanswer.member.silo.inline_budget import InlineBudget
+from fedanswer.member.silo.quota import Admission, Quota
+from fedanswer.member.silo.record_log import RecordLog
+from fedanswer.member.silo.release_log import ReleaseRecord
+
+# The kernel shares the CPUs between this many batches, so that a costly one delays no other.
+WORKER_THREAD_COUNT = 8
+MAX_UNSENT_BYTES = 8 * 2**20
+POLL_INTERVAL_S = 0.001
+ERROR_LOG_INTERVAL_S = 10.0
+# The search of so few queries is padded in time, which hides a match (journal/silo-latency.md).
+MAX_PADDED_QUERIES = 4
+PADDED_SEARCH_S = 0.001
+STAGES = ("arrival", "queue", "search", "reservation", "release")
+# The first bucket hides the microseconds that a match adds (docs/threat-model.md).
+DURATION_BUCKETS_S = (0.002, 0.005, 0.01, 0.02, 0.035, 0.05, 0.075, 0.1, 0.15, 0.25, 0.5, 1.0)
+
+
+@dataclass(slots=True, eq=False)
+class _Job:
+    link: Link
+    measurement: str
+    batch: SearchBatch
+    deadline_s: float
+    admission: Admission
+    stage_start_s: float
+    is_releasing: bool = False  # Set before the last check of retractions and of the pause flag.
+    payload: bytes = b""  # The charged reply.
+    record: bytes = b""  # Its ReleaseRecord.
+
+
+def clear_query(plans: Records, reply: Records, query_index: int, outcome: Outcome) -> None:
+    """Erase everything that `reply` says about one query."""
+    for name, index in locate_query_fields(plans, reply, query_index):
+        reply[name][index] = 0
+    reply["outcomes"][query_index] = outcome
+
+
+def _encode_reply(batch: SearchBatch, reply: Records) -> bytes:
+    return b"".join((REPLY_HEADER.pack(batch.batch_id), cast(bytes, reply)))
+
+
+def _sleep_until(monotonic_s: float) -> None:
+    if (delay_s := monotonic_s - time.monotonic()) > 0:
+        time.sleep(delay_s)
+
+
+def _get_plans(batch: SearchBatch) -> Records:
+    return np.ndarray((), get_plans_dtype(batch.shape), batch.plans)
+
+
+@lru_cache(maxsize=1024)
+def _locate_logged_fields(shape: BatchShape) -> tuple[slice, slice, slice]:
+    ranges = get_byte_ranges(get_reply_dtype(shape), REPLY_HEADER.size)
+    return ranges["outcomes"], ranges["kinds"], ranges["references"]
+
+
+class Releaser:
+    """Answers batches. Call its methods on the event loop, and set `quota` before `gate` opens."""
+
+    quota: Quota
+
+    def __init__(
+        self,
+        collection: Collection,
+        release_log: RecordLog,
+        gate: Gate,
+        inline_budget: InlineBudget,
+        max_queued_batches: int,
+        handle_quota_change: Callable[[], None],
+    ) -> None:
+        self.query_counts: Counter[str] = Counter()  # By what happened to the whole batch.
+        self.duration_counts = {stage: [0] * (len(DURATION_BUCKETS_S) + 1) for stage in STAGES}
+        self.last_error: Exception | None = None  # Cleared by the next release.
+        self._collection = collection
+        self._release_log = release_log
+        self._gate = gate
+        self._max_queued_batches = max_queued_batches
+        self._handle_quota_change = handle_quota_change
+        self._loop = asyncio.get_running_loop()
+        self._workers = ThreadPoolExecutor(WORKER_THREAD_COUNT, "release")
+        self._inline_budget = inline_budget
+        self._jobs: set[_Job] = set()
+        self._unreserved_jobs: deque[_Job] = deque()
+        self._queued_jobs: deque[_Job] = deque()
+        self._error_logged_s = -ERROR_LOG_INTERVAL_S
+
+    @property
+    def pending_batch_count(self) -> int:
+        return len(self._jobs)
+
+    def handle_batch(self, link: Link, measurement: str, batch: SearchBatch) -> None:
+        now_s, monotonic_s = time.time(), time.monotonic()
+        if rejection := self._gate.find_rejection(batch, now_s, monotonic_s):
+            return self._send_reply(link, batch, rejection)
+        deadline_s = self._gate.get_deadline(batch, now_s, monotonic_s)
+        if not deadline_s > monotonic_s:
+            return self._send_reply(link, batch, Outcome.EXPIRED)
+        if link.queued_bytes > MAX_UNSENT_BYTES:
+            return self._send_reply(link, batch, Outcome.OVERLOADED)
+        admission = self.quota.admit_batch(batch.timestamp_s, batch.askers, batch.shape.top_k)
+        if admission is None:
+            return self._send_reply(link, batch, Outcome.EXPIRED)
+        job = _Job(link, measurement, batch, deadline_s, admission, monotonic_s)
+        self._jobs.add(job)
+        return self._enqueue_job(job)
+
+    def resume_reserved_jobs(self) -> None:
+        """Call this after each committed top-up."""
+        for job in list(self._unreserved_jobs):
+            if self.quota.is_reserved(job.admission):
+                self._unreserved_jobs.remove(job)
+                self._enqueue_job(job)
+
+    async def wait_for_releases(self) -> None:
+        """Return once every reply that passed its last check before this call has been sent.
+
+        So nothing leaves the silo after it has acknowledged a retraction or a pause.
+        """
+        releasing_jobs = {job for job in self._jobs if job.is_releasing}
+        while not releasing_jobs.isdisjoint(self._jobs):
+            await asyncio.sleep(POLL_INTERVAL_S)
+
+    async def close(self) -> None:
+        """Finish the admitted batches that can still meet their deadlines. Close `gate` first."""
+        while any(job.deadline_s > time.monotonic() for job in self._jobs):
+            await asyncio.sleep(POLL_INTERVAL_S)
+        for job in list(self._unreserved_jobs):
+            self._expire_unreserved_job(job)
+        await asyncio.to_thread(self._workers.shutdown)
+
+    def _enqueue_job(self, job: _Job) -> None:
+        work = self._collection.passage_count * job.batch.shape.term_count
+        if self._inline_budget.admit_work(work, time.monotonic()):
+            self._finish_job(job, self._run_job(job))
+            self._inline_budget.charge_work(time.monotonic())
+            return
+        self._queued_jobs.append(job)
+        if not self._shed_oldest(self._queued_jobs):
+            self._workers.submit(self._run_newest_job)
+
+    def _shed_oldest(self, jobs: deque[_Job]) -> bool:
+        """Each queued job but the newest has a task, so the workers cannot empty `jobs` now."""
+        is_full = len(jobs) > self._max_queued_batches
+        if is_full:
+            self._finish_job(jobs.popleft(), Outcome.OVERLOADED)
+        return is_full
+
+    def _expire_unreserved_job(self, job: _Job) -> None:
+        if job in self._unreserved_jobs:
+            self._unreserved_jobs.remove(job)
+            self._finish_job(job, Outcome.EXPIRED)
+
+    def _finish_job(self, job: _Job, result: bytes | Outcome | None) -> None:
+        """Send `result`. If it is None, hold the job until its top-up or its deadline."""
+        if result is None:
+            self._unreserved_jobs.append(job)
+            self._shed_oldest(self._unreserved_jobs)
+            timeout_s = job.deadline_s - time.monotonic()
+            self._loop.call_later(timeout_s, self._expire_unreserved_job, job)
+            self.resume_reserved_jobs()
+        else:
+            if not self._gate.is_authorized(job.batch, time.time(), time.monotonic()):
+                result = Outcome.POLICY_MISMATCH
+            if result is not job.payload:
+                self.quota.refund_batch(job.admission)
+            self._jobs.discard(job)
+            self._send_reply(job.link, job.batch, result)
+        self._handle_quota_change()
+
+    def _send_reply(self, link: Link, batch: SearchBatch, result: bytes | Outcome) -> None:
+        label = "searched"
+        if not isinstance(result, bytes):
+            reply = np.zeros((), get_reply_dtype(batch.shape))
+            reply["outcomes"] = result
+            label, result = result.name.lower(), _encode_reply(batch, reply)
+        self.query_counts[label] += batch.shape.query_count
+        link.send(FanoutKind.REPLY, result)
+
+    # The remaining methods may run on worker threads.
+
+    def _run_newest_job(self) -> None:
+        """Under overload, oldest-first order would make every reply late."""
+        job = self._queued_jobs.pop()
+        self._loop.call_soon_threadsafe(self._finish_job, job, self._run_job(job))
+
+    def _run_job(self, job: _Job) -> bytes | Outcome | None:
+        start_s = time.monotonic()
+        try:
+            if not job.payload:
+                self._end_stage(job, "queue")
+                if start_s >= job.deadline_s:
+                    return Outcome.EXPIRED
+                self._charge_reply(job, self._search_plans(job))
+                if job.batch.shape.query_count <= MAX_PADDED_QUERIES:
+                    _sleep_until(start_s + PADDED_SEARCH_S)
+                self._end_stage(job, "search")
+                if not self.quota.is_reserved(job.admission):
+                    return None if job.stage_start_s < job.deadline_s else Outcome.EXPIRED
+            else:
+                self._end_stage(job, "reservation")
+            return self._release_reply(job)
+        except Exception as error:
+            self.last_error = error
+            if start_s - self._error_logged_s > ERROR_LOG_INTERVAL_S:
+                self._error_logged_s = start_s
+                log_error("batch_failed", error)
+            return Outcome.FAILED
+        finally:
+            self._inline_budget.last_duration_s = time.monotonic() - start_s
+
+    def record_duration(self, stage: str, duration_s: float) -> None:
+        self.duration_counts[stage][bisect_left(DURATION_BUCKETS_S, duration_s)] += 1
+
+    def _end_stage(self, job: _Job, stage: str) -> None:
+        now_s = time.monotonic()
+        self.record_duration(stage, now_s - job.stage_start_s)
+        job.stage_start_s = now_s
+
+    def _search_plans(self, job: _Job) -> Records:
+        batch, collection = job.batch, self._collection
+        is_active = bytearray(b"\1") * batch.shape.query_count
+        for query_index in job.admission.refusals:
+            is_active[query_index] = False
+        retraction_version = collection.retraction_version
+        reply = collection.search(
+            batch.shape, batch.plans, is_active, job.deadline_s, batch.keywords
+        )
+        job.is_releasing = True
+        if collection.retraction_version != retraction_version:
+            collection.remove_retracted(batch.shape, _get_plans(batch), reply, batch.keywords)
+        return reply
+
+    def _charge_reply(self, job: _Job, reply: Records) -> None:
+        """Set `job.payload` and `job.record`. With cold caches, bytes are cheaper than numpy."""
+        batch, content = job.batch, _encode_reply(job.batch, reply)
+        outcomes, kinds, references = _locate_logged_fields(batch.shape)
+        top_k = batch.shape.top_k
+        starts = range(kinds.start, kinds.stop, top_k)
+        counts = [top_k - content.count(0, start, start + top_k) for start in starts]
+        if refusals := self.quota.charge_batch(job.admission, counts):
+            for query_index, outcome in refusals.items():
+                clear_query(_get_plans(batch), reply, query_index, outcome)
+            content = _encode_reply(batch, reply)
+        record = ReleaseRecord(
+            format_version=1,
+            timestamp_s=batch.timestamp_s,
+            policy_version=batch.policy_version,
+            measurement=job.measurement,
+            askers=batch.askers,
+            purposes=batch.purposes,
+            outcomes=content[outcomes],
+            kinds=content[kinds],
+            references=content[references],
+        )
+        job.payload, job.record = content, encode_message(record)
+
+    def _release_reply(self, job: _Job) -> bytes | Outcome:
+        if job.link.closed.is_set():
+            return Outcome.EXPIRED
+        if self._gate.is_paused:
+            return Outcome.PAUSED
+        self._release_log.append_records([job.record])
+        self._end_stage(job, "release")
+        self.last_error = None
+        return job.payload

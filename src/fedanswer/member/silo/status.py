@@ -1,0 +1,58 @@
+"""What a silo reports about itself."""
+
+import os
+
+from fedanswer.member.silo.admin.messages import SiloState, SiloStatus
+from fedanswer.member.silo.service import Silo
+
+MAX_NAMED_IMPORTS = 5
+
+
+def get_state(silo: Silo) -> tuple[SiloState, str]:
+    """Return the state and what keeps it from being `ready`."""
+    if silo.is_stopping:
+        return "stopping", ""
+    if not silo.recovered.is_set():
+        if not silo.connections.get_statuses():
+            return "recovering", "a coordinator"
+        if not silo.store.is_majority_connected:
+            slots = sorted(silo.store.connected_slots)
+            return "recovering", f"a majority of stores (connected_slots={slots})"
+        return "recovering", "its ledger from the stores"
+    if missing := silo.imports.get_missing_imports():
+        names = ", ".join(map(str, missing[:MAX_NAMED_IMPORTS]))
+        suffix = " and others" if len(missing) > MAX_NAMED_IMPORTS else ""
+        return "recovering", f"the missing import of {names}{suffix}"
+    if silo.gate.is_paused:
+        return "paused", "`fedanswer silo resume`"
+    if silo.gate.is_limit_below_minimum:
+        minimum = silo.identity.chain.current.minimum_daily_limit
+        return "paused", f"a daily_limit of at least minimum_daily_limit={minimum}"
+    if not silo.aggregators.measurements:
+        return "recovering", "a verified aggregator"
+    return "ready", ""
+
+
+async def get_status(silo: Silo) -> SiloStatus:
+    """A coroutine, so that other threads read the silo's state on the event loop."""
+    statistics = silo.collection.get_statistics()
+    state, waiting_for = get_state(silo)
+    boot, error = silo.aggregators.boot, silo.releaser.last_error
+    return SiloStatus(
+        member=silo.config.member,
+        pid=os.getpid(),
+        state=state,
+        waiting_for=waiting_for,
+        missing_imports=silo.imports.get_missing_imports(),
+        boot_counter=boot.counter if boot else None,
+        policy_version=silo.identity.chain.version,
+        daily_limit=silo.config.daily_limit,
+        document_count=statistics.document_count,
+        passage_count=statistics.passage_count,
+        retracted_count=statistics.retracted_count,
+        disk_bytes=statistics.disk_bytes,
+        vetoed_measurements=sorted(silo.identity.vetoed_measurements),
+        links=silo.connections.get_statuses(),
+        clock_difference_s=silo.gate.clock_difference_s,
+        batch_error=(getattr(error, "strerror", None) or type(error).__name__) if error else "",
+    )

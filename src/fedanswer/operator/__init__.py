@@ -1,0 +1,1 @@
+"""Code that the untrusted operator runs outside the enclaves. It holds only ciphertext."""

@@ -1,0 +1,123 @@
+"""Health checks of the enclaves, from which the directory and the metrics are served."""
+
+import asyncio
+import contextlib
+from collections.abc import Iterator
+
+from prometheus_client.core import CounterMetricFamily, GaugeMetricFamily, Metric
+from prometheus_client.registry import Collector
+
+from fedanswer.common.errors import FedanswerError
+from fedanswer.common.logs import log_event
+from fedanswer.common.protocol.encoding import decode_message, encode_message
+from fedanswer.common.protocol.host import Directory, DirectoryEntry, EnclaveStatus, HostKind
+from fedanswer.common.protocol.host_client import call_enclave, fetch_enclave_status
+from fedanswer.common.protocol.launch import EnclaveRole
+from fedanswer.common.protocol.policy import PolicyChain, SignedPolicy
+from fedanswer.operator.coordinator.config import CoordinatorConfig
+
+POLL_INTERVAL_S = 0.25
+READY_POLL_INTERVAL_S = 1.0
+POLL_TIMEOUT_S = 2.0
+
+
+class Monitor(Collector):
+    """The last status of every enclave, and the newest policy chain that any of them has."""
+
+    def __init__(self, config: CoordinatorConfig) -> None:
+        self.chain: PolicyChain | None = None
+        self._roles: dict[str, EnclaveRole] = {
+            **dict.fromkeys(config.aggregator_addresses, "aggregator"),
+            **dict.fromkeys(config.store_addresses, "store"),
+        }
+        self._statuses: dict[str, EnclaveStatus] = {}
+        self._entries: dict[str, DirectoryEntry] = {}
+        for address in self._roles:
+            self._set_status(address, EnclaveStatus(state="unreachable"))
+
+    async def poll_forever(self) -> None:
+        await asyncio.gather(*map(self._poll_enclave, self._roles))
+
+    def list_aggregators(self) -> list[str]:
+        """Return the aggregators' addresses, the ready ones first and otherwise in fixed order.
+
+        Clients fill them in this order, because one large batch costs silos less than many small.
+        """
+        entries = self._list_entries("aggregator")
+        return [entry.address for entry in sorted(entries, key=lambda e: e.state != "ready")]
+
+    def build_directory(self, policy_version: int) -> Directory:
+        policies = self.chain.signed_policies[policy_version:] if self.chain else []
+        return Directory(self._list_entries("aggregator"), self._list_entries("store"), policies)
+
+    async def apply_policies(self, signed_policies: list[SignedPolicy]) -> int:
+        """Send `signed_policies` to every enclave. One that accepts them spreads them."""
+        results = await asyncio.gather(
+            *(self._exchange_policies(address, signed_policies) for address in self._roles),
+            return_exceptions=True,
+        )
+        if versions := [result for result in results if isinstance(result, int)]:
+            return max(versions)
+        errors = [result for result in results if isinstance(result, FedanswerError)]
+        raise min(errors, key=lambda error: error.code == "unavailable")
+
+    def collect(self) -> Iterator[Metric]:
+        families: dict[str, CounterMetricFamily | GaugeMetricFamily] = {}
+
+        def add_sample(name: str, value: float, **labels: str) -> None:
+            if name not in families:
+                family_type = CounterMetricFamily if name.endswith("_total") else GaugeMetricFamily
+                description = name.replace("_", " ")
+                families[name] = family_type(f"fedanswer_{name}", description, labels=list(labels))
+            families[name].add_metric(list(labels.values()), value)
+
+        for address, status in self._statuses.items():
+            role = self._roles[address]
+            add_sample("enclave_ready", status.state == "ready", role=role, address=address)
+            add_sample("enclave_policy_version", status.policy_version, role=role, address=address)
+            for name, value in status.metrics.items():
+                add_sample(f"{role}_{name}", value, address=address)
+            for name, values in status.silo_metrics.items():
+                for silo, value in values.items():
+                    add_sample(f"{role}_{name}", value, address=address, silo=silo)
+        if self.chain:
+            add_sample("policy_expiry_timestamp_seconds", self.chain.current.expires_at_s)
+        yield from families.values()
+
+    def _list_entries(self, role: EnclaveRole) -> list[DirectoryEntry]:
+        return [entry for entry in self._entries.values() if entry.role == role]
+
+    def _set_status(self, address: str, status: EnclaveStatus) -> None:
+        connections = status.silo_metrics.get("silo_connected", {})
+        self._statuses[address] = status
+        self._entries[address] = DirectoryEntry(
+            role=self._roles[address],
+            address=address,
+            state=status.state,
+            waiting_for=status.waiting_for,
+            policy_version=status.policy_version,
+            evidence=status.evidence,
+            connected_silos=[silo for silo, is_connected in connections.items() if is_connected],
+        )
+
+    async def _exchange_policies(self, address: str, additions: list[SignedPolicy]) -> int:
+        known = self.chain.signed_policies if self.chain else []
+        request = encode_message(known + additions)
+        response = await call_enclave(address, HostKind.EXCHANGE_POLICIES, request, timeout_s=10)
+        signed_policies = decode_message(response, list[SignedPolicy])
+        self.chain = self.chain or PolicyChain.from_genesis(signed_policies)
+        self.chain.extend(signed_policies)
+        return self.chain.version
+
+    async def _poll_enclave(self, address: str) -> None:
+        while True:
+            status = await fetch_enclave_status(address, POLL_TIMEOUT_S)
+            if status.policy_version not in (0, self.chain.version if self.chain else 0):
+                with contextlib.suppress(FedanswerError):
+                    await self._exchange_policies(address, [])
+            if status.state != self._statuses[address].state:
+                log_event("enclave_state_changed", address=address, state=status.state)
+            previous_entry = self._entries[address]
+            self._set_status(address, status)
+            is_steady = status.state == "ready" and self._entries[address] == previous_entry
+            await asyncio.sleep(READY_POLL_INTERVAL_S if is_steady else POLL_INTERVAL_S)

@@ -1,0 +1,79 @@
+"""The operator's side of a launch. The enclaves run for as long as this process does."""
+
+import os
+import signal
+import socket
+import sys
+from contextlib import ExitStack, suppress
+from pathlib import Path
+
+from fedanswer.common.config import parse_address, read_json, write_json
+from fedanswer.common.errors import FedanswerError
+from fedanswer.common.logs import log_event
+from fedanswer.common.protocol.encoding import decode_message, encode_message
+from fedanswer.common.protocol.launch import EnclaveConfig, EnclaveRole
+from fedanswer.common.protocol.policy import SignedPolicy
+from fedanswer.platform.config import ReplicaConfig
+from fedanswer.platform.connection import connect_to_platform
+from fedanswer.platform.isolation import confine_operator_process
+from fedanswer.platform.messages import (
+    MAX_MESSAGE_BYTES,
+    LaunchRequest,
+    LaunchResponse,
+)
+
+
+def launch_replica(connection: socket.socket, config: ReplicaConfig) -> LaunchResponse:
+    """Have the platform start the store and the aggregators, which log to standard error."""
+    policies = read_json(config.policy_file, list[SignedPolicy])
+    addresses = [config.store_listen_address, *config.aggregator_listen_addresses]
+    roles: list[EnclaveRole] = [
+        "aggregator" if index else "store" for index in range(len(addresses))
+    ]
+    with ExitStack() as files:
+        image_file = files.enter_context(config.image_file.open("rb"))
+        descriptors = [image_file.fileno(), sys.stderr.fileno()]
+        for role, address in zip(roles, addresses, strict=True):
+            parse_address(address)
+            enclave_config = EnclaveConfig(
+                slot=config.slot,
+                listen_address=address,
+                store_addresses=config.store_addresses,
+                aggregator_addresses=config.aggregator_addresses,
+                policies=policies,
+                data_directory="." if role == "store" else "",
+                concentrates_load=config.concentrates_load,
+            )
+            descriptors.append(os.memfd_create("config"))
+            files.callback(os.close, descriptors[-1])
+            os.write(descriptors[-1], encode_message(enclave_config))
+        request = encode_message(LaunchRequest(roles, config.volume))
+        socket.send_fds(connection, [request], descriptors)
+    response = decode_message(connection.recv(MAX_MESSAGE_BYTES), LaunchResponse)
+    if response.error_code:
+        raise FedanswerError(response.error_code, response.error_message)
+    return response
+
+
+def run_replica(config: ReplicaConfig, pid_file: Path | None = None) -> None:
+    """Run the replica until SIGTERM or SIGINT, or raise FedanswerError when an enclave exits."""
+    is_stopping = False
+
+    def request_stop(*_: object) -> None:
+        nonlocal is_stopping
+        is_stopping = True
+        with suppress(OSError):
+            connection.shutdown(socket.SHUT_WR)
+
+    with connect_to_platform(config.platform_socket_file) as connection:
+        signal.signal(signal.SIGTERM, request_stop)
+        signal.signal(signal.SIGINT, request_stop)
+        response = launch_replica(connection, config)
+        if pid_file is not None:
+            write_json(pid_file, response.pids)
+        confine_operator_process()
+        log_event("replica_launched", slot=config.slot, measurement=response.measurement)
+        while connection.recv(MAX_MESSAGE_BYTES):
+            pass
+    if not is_stopping:
+        raise FedanswerError("enclave_exited", f"An enclave of slot={config.slot} exited")

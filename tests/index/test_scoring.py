@@ -1,0 +1,100 @@
+"""Compares the pruning engine with its exhaustive mode, and both with floating-point BM25."""
+
+import itertools
+import math
+from collections import Counter
+from concurrent.futures import ThreadPoolExecutor
+from datetime import UTC, datetime
+
+import numpy as np
+import pytest
+
+from fedanswer.common.protocol.answer import Outcome
+from fedanswer.common.protocol.document import Document
+from fedanswer.member.index import merging, searching
+from tests.index.support import create_plan, find_ids, open_collection, search_plans
+
+WORDS = np.array(["z" + "".join(letters) for letters in itertools.product("bcfhkmpqvx", repeat=3)])
+PROBABILITIES = 1 / np.arange(1, len(WORDS) + 1) / sum(1 / np.arange(1, len(WORDS) + 1))
+
+
+def generate_documents(generator, count, prefix=""):
+    # Most documents have one length, so that a length class spans several chunks.
+    lengths = np.where(generator.random(count) < 0.8, 12, generator.integers(1, 60, count))
+    lengths[::500] = 900
+    words = generator.choice(WORDS, lengths.sum(), p=PROBABILITIES)
+    return [
+        Document(
+            f"{prefix}{index}",
+            " ".join(row),
+            created_at=datetime.fromtimestamp(86_400 * (index % 97), UTC) if index % 5 else None,
+        )
+        for index, row in enumerate(np.split(words, np.cumsum(lengths)[:-1]))
+    ]
+
+
+def choose_words(generator, count):
+    return " ".join(generator.choice(WORDS, count, replace=False, p=PROBABILITIES))
+
+
+def generate_plan(generator):
+    identifiers = [
+        "|".join(choose_words(generator, size) for size in generator.integers(1, 4, count))
+        for count in generator.integers(1, 3, generator.choice([0, 0, 0, 1, 1, 4, 64]))
+    ]
+    days = {}
+    if generator.random() < 0.3:
+        days = dict(
+            zip(("first_day", "last_day"), sorted(generator.integers(0, 110, 2)), strict=True)
+        )
+    term_counts = [0, 1, 2, 4, 8, 50] if identifiers else [1, 2, 4, 4, 8, 8, 50, 512]
+    return create_plan(choose_words(generator, generator.choice(term_counts)), identifiers, **days)
+
+
+def test_pruned_replies_equal_exhaustive_replies(tmp_path, monkeypatch):
+    monkeypatch.setattr(merging, "choose_merge", lambda sizes, is_idle: [])
+    monkeypatch.setattr(searching, "PASSAGES_PER_THREAD", 1)
+    generator = np.random.default_rng(0)
+    plans = [generate_plan(generator) for _ in range(80)]
+    with open_collection(tmp_path, thread_count=3) as collection:
+        for prefix, count in ("a", 30_000), ("b", 3000), ("c", 7):
+            collection.add_documents(generate_documents(generator, count, prefix))
+        collection.retract_documents([f"a{index}" for index in range(0, 30_000, 7)])
+        with ThreadPoolExecutor(2) as executor:
+            replies = list(executor.map(lambda k: search_plans(collection, plans, k), (1, 10)))
+    with open_collection(tmp_path, "exhaustive", thread_count=2) as collection:
+        for top_k, reply in zip((1, 10), replies, strict=True):
+            expected = search_plans(collection, plans, top_k)
+            assert (expected["outcomes"] == Outcome.CONTRIBUTED).all()
+            assert expected["kinds"].mean() > 0.8
+            for name in expected.dtype.names:
+                np.testing.assert_array_equal(reply[name], expected[name], name)
+
+
+@pytest.mark.parametrize("engine", ["numba", "tantivy"])
+def test_ranking_is_within_quantization_error_of_bm25(tmp_path, engine):
+    generator = np.random.default_rng(1)
+    documents = [item for item in generate_documents(generator, 3000) if len(item.text) < 500]
+    counts = {item.id: Counter(item.text.split()) for item in documents}
+    frequencies = Counter(word for counter in counts.values() for word in counter)
+    mean_length = np.mean([counter.total() for counter in counts.values()])
+
+    def compute_score(document_id, words):
+        counter = counts[document_id]
+        norm = 1.2 * (0.25 + 0.75 * counter.total() / mean_length)
+        return sum(
+            math.log((len(counts) + 1) / (frequencies[word] + 0.5)) ** 2
+            / (1 + norm / counter[word])
+            for word in words.split()
+            if word in counter
+        )
+
+    with open_collection(tmp_path, engine) as collection:
+        collection.add_documents(documents[:1500])
+        collection.add_documents(documents[1500:])
+        collection.compact()
+        for _ in range(30):
+            words = choose_words(generator, 5)
+            scores = [compute_score(name, words) for name in find_ids(collection, words)]
+            expected = sorted((compute_score(name, words) for name in counts), reverse=True)[:10]
+            assert scores == pytest.approx(expected, rel=0.06)
