@@ -43,6 +43,7 @@ have the current ones. Rejected designs are runnable under [experiments/](experi
 | Speed | [baseline](baseline.md) | The commit that later speed is compared with |
 | | [throughput](throughput.md) | What each change gained on ten CPUs |
 | | [start-up](start-up.md) | Start-up time and idle memory |
+| Formats | [query-formats](query-formats.md) | Typed queries, and what plans, replies and records hold |
 | Verification | [workload](workload.md) | A generated workload whose right answers are known |
 | | [fault-campaign](fault-campaign.md) | Eleven fault scenarios under load, and the requirements missed |
 | | [independent-check](independent-check.md) | A second recorder and checker of the promises, and its findings |

@@ -1,11 +1,18 @@
-"""The answer that clients see."""
+"""The answer that clients see.
+
+A field whose default is UNSET is absent from an answer that was saved before the field existed.
+"""
 
 from enum import IntEnum
 from typing import Literal
 
 import msgspec
+from msgspec import UNSET, UnsetType
+
+from fedanswer.common.protocol.query import NotSearched, Query
 
 DeadlineRule = Literal["all_replied", "responsive_replied", "grace_period", "maximum"]
+NoExcerptReason = Literal["match_only", "common_name", "duplicate", "excerpt_limit"]
 
 
 class Outcome(IntEnum):
@@ -30,22 +37,52 @@ class Outcome(IntEnum):
     LIMIT_BELOW_MINIMUM = 15
     QUOTA_FORFEITED = 16
     POLICY_MISMATCH = 17
-    ANALYZER_MISMATCH = 18
+    ANALYZER_MISMATCH = 18  # Only in records of format 1.
+    LOOKUP_LIMIT_EXCEEDED = 19
+    BLOCKED = 20
 
 
 class Citation(msgspec.Struct, frozen=True, gc=False):
-    """One document of one member. Only that member can resolve `reference`."""
+    """One document of one member. Only that member can resolve `reference`.
+
+    `month` is YYYY-MM, or None for an undated record. `subjects` indexes `Query.subjects`.
+    """
 
     number: int
     silo: str
     reference: str
     excerpt: str | None = None
+    no_excerpt_reason: NoExcerptReason | UnsetType | None = UNSET
+    duplicate_of: int | UnsetType | None = UNSET  # The citation that has the same excerpt.
+    month: str | UnsetType | None = UNSET
+    is_partial: bool | UnsetType = UNSET
+    subjects: list[int] | UnsetType = UNSET
+
+
+class SubjectMatch(msgspec.Struct, frozen=True, gc=False):
+    """A member's best record of `Query.subjects[subject]`.
+
+    `reasons` are the lower-case names of `Reason`. If `citations` is empty, the subject is held
+    beyond the cited records, and asking for it alone gives its reference.
+    """
+
+    subject: int
+    label: str
+    is_partial: bool
+    reasons: list[str]
+    found: list[str]
+    not_found: list[str]
+    spelling: str | None
+    record_count: int | None
+    citations: list[int]
 
 
 class Match(msgspec.Struct, frozen=True, gc=False):
-    """A member with matching records, and the question's identifiers that it holds.
+    """A member with matching records. If `is_partial`, it is only a possible match.
 
-    If `is_partial`, its records are only the closest to a search, and may be unrelated.
+    `identifiers` labels the subjects that it holds at that grade, and `subjects` describes those of
+    either grade. `record_count` counts the subjects' records, and 10 means 10 or more; it is None
+    for a pattern. `missing_terms` are the pattern's words that its best record lacks.
     """
 
     silo: str
@@ -53,6 +90,9 @@ class Match(msgspec.Struct, frozen=True, gc=False):
     contact: str
     identifiers: list[str]
     is_partial: bool = False
+    record_count: int | UnsetType | None = UNSET
+    subjects: list[SubjectMatch] | UnsetType = UNSET
+    missing_terms: list[str] | UnsetType = UNSET
 
 
 class Audit(msgspec.Struct, frozen=True):
@@ -74,7 +114,10 @@ class Audit(msgspec.Struct, frozen=True):
 
 
 class Answer(msgspec.Struct, dict=True):
-    """A saved answer. `contributed`, `missed_deadline` and `excluded` partition the roster."""
+    """A saved answer. `contributed`, `missed_deadline` and `excluded` partition the roster.
+
+    `previous_answer_id` names the answer that this one completes with late replies.
+    """
 
     id: str
     question: str
@@ -85,6 +128,11 @@ class Answer(msgspec.Struct, dict=True):
     missed_deadline: list[str]
     excluded: list[str]
     audit: Audit
+    query: Query | UnsetType = UNSET
+    not_searched: list[NotSearched] | UnsetType = UNSET
+    page: int | UnsetType = UNSET
+    has_next_page: bool | UnsetType = UNSET
+    previous_answer_id: str | UnsetType | None = UNSET
 
     def to_json(self) -> bytes:
         """Return the canonical JSON, which is the same for every fetch of `id`."""

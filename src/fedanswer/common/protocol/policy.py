@@ -14,6 +14,7 @@ from fedanswer.common.protocol.signatures import Signed, verify_signature
 
 MAX_TOP_K = 10
 MAX_MEMBERS = 2000
+DEFAULT_PEOPLE_PER_MEMBER = 5_000_000
 
 # A name is used as a directory name, a metric label and the first half of MEMBER/INVESTIGATOR.
 MemberName = Annotated[str, msgspec.Meta(pattern=r"\A\w[\w .,&'()+@-]*\Z", max_length=128)]
@@ -79,7 +80,19 @@ class Policy(msgspec.Struct, frozen=True, kw_only=True, dict=True, forbid_unknow
     grace_period_ms: Annotated[int, msgspec.Meta(ge=1, le=2500)] = 250
     max_deadline_ms: Annotated[int, msgspec.Meta(ge=100, le=2500)] = 2500
     minimum_daily_limit: Annotated[int, msgspec.Meta(ge=0)]
+    # A silo that shows no progress is given up this long after its usual round trip.
+    silence_margin_ms: Annotated[int, msgspec.Meta(ge=1, le=2500)] = 60
+    # Lookups of masked values at each silo per UTC day.
+    investigator_lookup_limit: Annotated[int, msgspec.Meta(ge=0)] = 500
+    member_lookup_limit: Annotated[int, msgspec.Meta(ge=0)] = 4000
+    # The sum over all silos of the people in their records, which decides how rare a name is.
+    population: Annotated[int, msgspec.Meta(ge=1)] | None = None
+    # The SHA-256 of the word-vector model. Without one, a pattern's words match only exactly.
+    word_vector_digest: Annotated[str, msgspec.Meta(pattern=r"\A[0-9a-f]{64}\Z")] | None = None
     storage_key: AttestedManifest | None = None
+
+    def get_population(self) -> int:
+        return self.population or DEFAULT_PEOPLE_PER_MEMBER * len(self.members)
 
     @cached_property
     def members_by_name(self) -> dict[str, Member]:

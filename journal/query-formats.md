@@ -1,0 +1,41 @@
+# Plan, reply and record formats
+
+## Problem
+
+At `28f1b5c` the enclave parsed the question, and sent term hashes in the question's order, with its words beside them.
+
+- 38 of 104 investigators' questions got a right answer, and the asker could not see how a question was read.
+- Every silo could read a pasted narrative, and invert the hash of an SSN.
+- The image had 14,141 project lines, 6,200 of them English rules. Each edit of a word list needed a vote, and all silos had to change analyzer together.
+- A query cost 613 KB of plans and replies at 120 silos, and a saved answer 21 KB, about 90% of it padding.
+
+Grades, pages, late replies, lookup budgets and smaller frames all touch the same three formats, so they were designed together.
+
+## Plans: text, not hashes
+
+| Option | Verdict |
+|---|---|
+| The client sends hashes | A client could look up terms that the audit record does not show, such as a masked value under an account's label. |
+| The enclave hashes typed parts | It needs the stemmer and every identifier's normalization, so the analyzer stays measured. Silos need a name's text anyway to expand it, and a word's text for its vector. |
+| **The enclave forwards typed parts and sorted words** | Chosen. Each silo normalizes with its own analyzer and applies its own rule for masked values. Silos with different analyzers answer together. |
+
+The cost: a silo that does not hold a high-entropy subject, such as a wallet address, now reads it, where a hash hid it. Hashes never
+hid account numbers, telephones or names, which can be enumerated. The preview shows the asker exactly these values.
+Each silo also repeats the normalization.
+
+## Replies
+
+Size classes follow the numbers of terms (8, 32) and subjects (0, 4, 16, 64). The passages of a query share one text slot: 704 bytes for a
+pattern, and 512 for each passage of a subject lookup. The silo writes finished excerpts, so the enclave reads no sentence.
+
+Compressing the slot would save about 300 bytes a reply, but costs a compressor call in every silo for every query, and the enclave would
+parse a member's compressed bytes. Plain slots were calculated to stay under 200 KB a query, so they were kept.
+
+The silo grades its own subject matches. Rarity needs tables of name frequencies, which would otherwise be measured, or be supplied by
+a client that could call `James Smith` rare to get excerpts. A silo that lies about a grade changes only its own, as it could by lying about a spelling.
+
+## Records
+
+Format 1 stored the wording as segments, and was padded to the worst case. Format 2 stores only facts, compressed inside a fixed slot.
+The wording is a function of the format's version at the member, which a test pins. The grades of all members are stored uncompressed,
+so an overflow can drop details but never a member.

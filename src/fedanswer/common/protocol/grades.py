@@ -1,0 +1,26 @@
+"""The values that both a silo's reply and a saved answer hold. Saved answers fix their meaning."""
+
+from enum import IntEnum, IntFlag
+
+REFERENCE_BYTES = 12
+MAX_RECORD_COUNT = 10  # Stands for "10 or more".
+
+
+class Grade(IntEnum):
+    """How well a record matches a subject or a pattern."""
+
+    NONE = 0
+    NOT_SEARCHED = 1  # The member's disclosure mode does not allow this kind of subject.
+    POSSIBLE = 2
+    MATCH = 3
+
+
+class Reason(IntFlag):
+    """What weakens a subject's match. An answer holds the lower-case names."""
+
+    VARIANT_SPELLING = 1  # A nickname, a typing error, a transliteration, joined or split words.
+    INCOMPLETE_NAME = 2  # An initial, or a part of the name is absent on one side.
+    NAMESAKES_EXPECTED = 4  # More than one namesake is expected in the consortium.
+    COMMON_NAME = 8  # So many are expected that nothing is quoted.
+    NEAR_BIRTH_DATE = 16
+    PARTIAL_IDENTIFIER = 32

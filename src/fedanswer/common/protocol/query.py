@@ -1,0 +1,155 @@
+"""The typed query: what the asker sees and corrects, and what the enclave validates."""
+
+from collections.abc import Sequence
+from datetime import date
+from typing import Literal, NoReturn
+
+import msgspec
+
+from fedanswer.common.errors import RefusalError
+
+MAX_SUBJECTS = 64
+MAX_SUBJECT_PARTS = 8
+MAX_PART_LENGTH = 512
+MAX_PATTERN_TERMS = 32
+MAX_TERM_LENGTH = 64
+MAX_QUESTION_LENGTH = 30_000
+MAX_PAGE = 10
+
+PartKind = Literal[
+    # Matched with variants, and graded by spelling and rarity. "name" is either of the other two.
+    "name",
+    "person",
+    "organization",
+    # Qualifiers. A birth date is YYYY-MM-DD or YYYY.
+    "birth_date",
+    "routing_number",
+    # Matched whole. "identifier" has no label, so its shape decides how it is read: a number,
+    # telephone, IBAN, e-mail address, URL, IP address, wallet or other code.
+    "identifier",
+    "account",
+    "phone",
+    "address",
+    "amount",
+    # Masked values. Each lookup is charged to the lookup budget.
+    "card",
+    "tax_id",
+    "identity_document",
+    "card_last_four",
+    # Matched in part. "last_four" is of an unmasked number, and "ip_range" is in CIDR notation.
+    "last_four",
+    "prefix",
+    "ip_range",
+    "phrase",
+]
+
+NAME_KINDS = frozenset({"name", "person", "organization"})
+QUALIFIER_KINDS = frozenset({"birth_date", "routing_number"})
+MASKED_KINDS = frozenset({"card", "tax_id", "identity_document", "card_last_four"})
+
+
+class Part(msgspec.Struct, frozen=True, forbid_unknown_fields=True, gc=False):
+    """One condition on a record. `value` is as typed; each silo normalizes it."""
+
+    kind: PartKind
+    value: str
+
+
+class Subject(msgspec.Struct, frozen=True, kw_only=True, forbid_unknown_fields=True):
+    """A conjunction within one record.
+
+    A record must hold every part that is not a qualifier, and no exclusion. A qualifier never
+    matches alone: a conflicting one is no match, and an absent one neither helps nor excludes.
+    A string among `identifiers` or `exclusions` stands for `Part("identifier", string)`.
+    """
+
+    name: str | None = None
+    name_kind: Literal["name", "person", "organization"] = "name"
+    birth_date: date | None = None
+    identifiers: Sequence[str | Part] = []
+    exclusions: Sequence[str | Part] = []
+
+    def list_parts(self) -> list[Part]:
+        """Return the name, the birth date and the identifiers, in that order."""
+        parts = [] if self.name is None else [Part(self.name_kind, self.name)]
+        if self.birth_date:
+            parts.append(Part("birth_date", self.birth_date.isoformat()))
+        return parts + _convert_parts(self.identifiers)
+
+    def list_exclusions(self) -> list[Part]:
+        return _convert_parts(self.exclusions)
+
+    @property
+    def label(self) -> str:
+        """The subject's entry in `Match.identifiers`."""
+        parts = self.list_parts()
+        return " and ".join(part.value for part in parts if part.kind not in QUALIFIER_KINDS)
+
+
+class NotSearched(msgspec.Struct, frozen=True, omit_defaults=True, forbid_unknown_fields=True):
+    """Text of the question that is not searched, and a sentence that gives the reason.
+
+    The asker selects a withheld party by adding `subject` to `Query.subjects`. If `silos` is not
+    empty, only those members did not search it.
+    """
+
+    text: str
+    reason: str
+    subject: Subject | None = None
+    silos: Sequence[str] = []
+
+
+class Query(msgspec.Struct, frozen=True, kw_only=True, forbid_unknown_fields=True):
+    """Subjects, which are alternatives; an optional pattern; and inclusive bounds on dates.
+
+    The SDK reduces `pattern` to at most MAX_PATTERN_TERMS distinct words, separated by spaces and
+    in the question's order. `negated_terms` are those of them that the question denies. If
+    `is_ranking_only`, the pattern only orders the subjects' records and chooses their excerpts.
+    Silos receive neither `question` nor `not_searched`.
+    """
+
+    subjects: Sequence[Subject] = []
+    pattern: str = ""
+    negated_terms: Sequence[str] = []
+    is_ranking_only: bool = False
+    since: date | None = None
+    until: date | None = None
+    not_searched: Sequence[NotSearched] = []
+    question: str = ""
+
+
+def _convert_parts(values: Sequence[str | Part]) -> list[Part]:
+    return [Part("identifier", value) if isinstance(value, str) else value for value in values]
+
+
+def _refuse_query(message: str, code: str = "invalid_question") -> NoReturn:
+    raise RefusalError(code, message)
+
+
+def validate_query(query: Query) -> None:
+    """Raise RefusalError unless `query` is searchable and within the limits."""
+    terms = query.pattern.split()
+    if len(query.question) > MAX_QUESTION_LENGTH:
+        message = f"The question has more than {MAX_QUESTION_LENGTH} characters"
+        _refuse_query(message, "question_too_long")
+    if len(query.subjects) > MAX_SUBJECTS:
+        message = f"The query has {len(query.subjects)} subjects; the limit is {MAX_SUBJECTS}"
+        _refuse_query(message, "too_many_identifiers")
+    if not query.subjects and (query.is_ranking_only or not terms):
+        _refuse_query("The query has no subject and no pattern to search")
+    if len(terms) > min(MAX_PATTERN_TERMS, len(set(terms))):
+        _refuse_query(f"The pattern must be at most {MAX_PATTERN_TERMS} distinct words")
+    if max(map(len, terms), default=0) > MAX_TERM_LENGTH:
+        _refuse_query(f"A word of the pattern has more than {MAX_TERM_LENGTH} characters")
+    if not set(query.negated_terms).issubset(terms):
+        _refuse_query("negated_terms holds a word that is not in the pattern")
+    if query.since and query.until and query.since > query.until:
+        _refuse_query(f"The first date, {query.since}, is after the last date, {query.until}")
+    for number, subject in enumerate(query.subjects, 1):
+        parts, exclusions = subject.list_parts(), subject.list_exclusions()
+        if all(part.kind in QUALIFIER_KINDS for part in parts):
+            _refuse_query(f"Subject {number} needs a name or an identifier besides its qualifiers")
+        if max(len(parts), len(exclusions)) > MAX_SUBJECT_PARTS:
+            _refuse_query(f"Subject {number} has more than {MAX_SUBJECT_PARTS} parts or exclusions")
+        if not all(0 < len(part.value.strip()) <= MAX_PART_LENGTH for part in parts + exclusions):
+            _refuse_query(f"A value of subject {number} is not 1 to {MAX_PART_LENGTH} characters")

@@ -1,0 +1,126 @@
+"""A silo's reply to a batch of plans.
+
+It is one numpy record whose dtype, and therefore size, depends only on the plans' size classes.
+Both sides process whole columns, so the interpreter does no work per passage.
+"""
+
+from bisect import bisect_left
+from collections.abc import Iterator, Sequence
+from enum import IntEnum
+from functools import lru_cache
+from typing import Any, NamedTuple
+
+import numpy as np
+from numpy.typing import NDArray
+
+from fedanswer.common.protocol.grades import REFERENCE_BYTES
+from fedanswer.common.protocol.plans import Plan
+from fedanswer.common.protocol.query import MAX_PATTERN_TERMS, MAX_SUBJECTS
+
+TERM_CAPACITIES = (8, MAX_PATTERN_TERMS)
+SUBJECT_CAPACITIES = (0, 4, 16, MAX_SUBJECTS)
+MAX_EXCERPT_BYTES = 704
+SUBJECT_EXCERPT_BYTES = 512  # The share of each passage in the text slot of a plan with subjects.
+SPELLING_BYTES = 48
+
+Records = NDArray[Any]
+
+
+class PassageKind(IntEnum):
+    """The content of one passage slot. Every kind but PADDING is charged and logged."""
+
+    PADDING = 0
+    EXCERPT = 1  # Its text is empty if the query's text slot had no room for it.
+    MATCH_ONLY = 2
+    COMMON_NAME = 3
+
+
+class BatchShape(NamedTuple):
+    """The public values that determine a reply's size. The counts include padding."""
+
+    query_count: int
+    term_count: int
+    subject_count: int
+    text_size: int
+    top_k: int
+
+
+# Name, element type and axes of each column, by descending alignment. Unused cells are zero.
+_COLUMNS: tuple[tuple[str, str, tuple[str | int, ...]], ...] = (
+    ("passage_count", "<u8", ()),  # Of the silo's whole index.
+    ("total_length", "<u8", ()),  # The sum of the lengths of those passages, in terms.
+    ("passage_frequencies", "<u4", ("term",)),  # Passages of the silo that hold the term.
+    ("lengths", "<u2", ("query", "slot")),  # Of the whole passage, in terms.
+    ("months", "<u2", ("query", "slot")),  # 12 * year + month - 1, or 0 for an undated record.
+    ("text_ends", "<u2", ("query", "slot")),  # Cumulative, from the start of the query's text slot.
+    ("outcomes", "u1", ("query",)),  # `Outcome` values.
+    ("record_counts", "u1", ("query",)),  # Records of any subject, up to MAX_RECORD_COUNT.
+    ("kinds", "u1", ("query", "slot")),  # `PassageKind` values, best passage first.
+    ("references", "u1", ("query", "slot", REFERENCE_BYTES)),  # Distinct within a query.
+    ("texts", "u1", ("text",)),  # Finished excerpts, as masked UTF-8.
+    # The pattern's features.
+    ("similarities", "u1", ("query", "slot")),  # 255 * cosine of the best sentence.
+    ("term_frequencies", "u1", ("slot", "term")),
+    ("term_sentences", "u1", ("slot", "term")),  # Bit i: sentence i of the best run has the term.
+    ("term_similarities", "u1", ("slot", "term")),
+    # The grade of each passage's record.
+    ("passage_grades", "u1", ("slot", "subject")),
+    # The best record of each subject in the whole index, whether or not it is released.
+    ("subject_grades", "u1", ("subject",)),  # `Grade` values.
+    ("subject_reasons", "u1", ("subject",)),  # `Reason` flags.
+    ("subject_parts", "u1", ("subject",)),  # Bit i: `SubjectPlan.parts[i]` was found.
+    ("subject_spellings", "u1", ("subject", SPELLING_BYTES)),  # The name as found, in UTF-8.
+    ("subject_record_counts", "u1", ("subject",)),  # Of that grade, up to MAX_RECORD_COUNT.
+)
+
+
+@lru_cache(maxsize=4096)
+def get_reply_dtype(shape: BatchShape) -> np.dtype[Any]:
+    """Return the layout of one silo's reply to a batch."""
+    sizes: dict[Any, int] = dict(
+        zip(("query", "term", "subject", "text", "slot"), shape, strict=True)
+    )
+    fields = [
+        (name, element, tuple([sizes.get(axis, axis) for axis in axes]))
+        for name, element, axes in _COLUMNS
+    ]
+    return np.dtype(fields, align=True)
+
+
+def get_subject_capacity(subject_count: int) -> int:
+    """Return the size class of a plan with `subject_count` subjects."""
+    return SUBJECT_CAPACITIES[bisect_left(SUBJECT_CAPACITIES, subject_count)]
+
+
+class PlanBatch:
+    """Plans, and where each one's cells are in a reply.
+
+    Query q owns `offsets[q]:offsets[q + 1]` of the term, subject and text axes. Its terms and
+    subjects come first, in the plan's order, and padding follows.
+    """
+
+    __slots__ = ("plans", "shape", "subject_offsets", "term_offsets", "text_offsets")
+
+    def __init__(self, plans: Sequence[Plan], top_k: int) -> None:
+        terms, subjects, texts = [0], [0], [0]
+        subject_text_size = max(MAX_EXCERPT_BYTES, top_k * SUBJECT_EXCERPT_BYTES)
+        for plan in plans:
+            terms.append(terms[-1] + TERM_CAPACITIES[bisect_left(TERM_CAPACITIES, len(plan.terms))])
+            subjects.append(subjects[-1] + get_subject_capacity(len(plan.subjects)))
+            texts.append(texts[-1] + (subject_text_size if plan.subjects else MAX_EXCERPT_BYTES))
+        self.plans = plans
+        self.term_offsets, self.subject_offsets, self.text_offsets = terms, subjects, texts
+        self.shape = BatchShape(len(plans), terms[-1], subjects[-1], texts[-1], top_k)
+
+    def locate_query_fields(self, query_index: int) -> Iterator[tuple[str, Any]]:
+        """Yield each per-query column's name, and the numpy index of `query_index` in it."""
+        bounds = slice(query_index, query_index + 2)
+        indexes: dict[str | int, int | slice] = {
+            "query": query_index,
+            "term": slice(*self.term_offsets[bounds]),
+            "subject": slice(*self.subject_offsets[bounds]),
+            "text": slice(*self.text_offsets[bounds]),
+        }
+        for name, _, axes in _COLUMNS:
+            if axes:
+                yield name, tuple(indexes.get(axis, slice(None)) for axis in axes)
