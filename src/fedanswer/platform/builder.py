@@ -20,7 +20,7 @@ from fedanswer.common.errors import FedanswerError
 from fedanswer.platform import bootstrap, image
 
 # Members approve everything that is listed here, so keep both lists short.
-ENCLAVE_SOURCES = ("__init__.py", "common", "enclave", "member/__init__.py", "member/text")
+ENCLAVE_SOURCES = ("__init__.py", "common", "enclave")
 ENCLAVE_DEPENDENCIES = (
     *("cbor2", "cryptography", "_cffi_backend", "Cryptodome", "msgspec", "numpy"),
     *("Stemmer", "uvloop", "xxhash"),

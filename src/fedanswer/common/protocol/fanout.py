@@ -6,7 +6,7 @@ from enum import IntEnum
 import msgspec
 
 from fedanswer.common.protocol.boot import Boot
-from fedanswer.common.protocol.search import BatchShape
+from fedanswer.common.protocol.plans import Plan
 from fedanswer.common.protocol.signatures import Signed
 
 MAX_BATCH_QUERIES = 64
@@ -20,7 +20,7 @@ class FanoutKind(IntEnum):
 
     SILO_HELLO = 1  # Silo: SiloHello; first on a link, and again whenever `boot` changes.
     BATCH = 2  # Aggregator: SearchBatch.
-    REPLY = 3  # Silo: REPLY_HEADER, then one record of get_reply_dtype(shape). In any order.
+    REPLY = 3  # Silo: REPLY_HEADER, then one record of `get_reply_dtype`. In any order.
     SHARE_REQUEST = 4  # Aggregator: empty.
     SHARE = 5  # Silo: its decrypted share of the current policy's manifest, if it has one.
     REVOCATIONS = 6  # Either side: list[Signed] that are new to the sender.
@@ -31,7 +31,6 @@ class SiloHello(msgspec.Struct, frozen=True):
     """`boot` is None until the silo has fenced its predecessors; it cannot contribute before."""
 
     boot: Boot | None
-    analyzer_version: int
     revocations: list[Signed]
 
 
@@ -49,9 +48,8 @@ class SearchBatch(msgspec.Struct, frozen=True, array_like=True, gc=False):
     policy_version: int
     timestamp_s: float  # The aggregator's wall clock, which selects the day that is charged.
     timeout_s: float  # After this long from receipt, no reply can be used.
-    shape: BatchShape
-    plans: bytes  # One record of get_plans_dtype(shape).
+    top_k: int
+    plans: list[Plan]
     askers: list[str]  # MEMBER/INVESTIGATOR
     purposes: list[str]
-    keywords: list[str]
     padding: bytes  # Hides the lengths of the strings.

@@ -6,6 +6,15 @@ REFERENCE_BYTES = 12
 MAX_RECORD_COUNT = 10  # Stands for "10 or more".
 
 
+class PassageKind(IntEnum):
+    """The content of one passage slot. Every kind but PADDING is charged and logged."""
+
+    PADDING = 0
+    EXCERPT = 1  # Its text is empty if the query's text slot had no room for it.
+    MATCH_ONLY = 2
+    COMMON_NAME = 3
+
+
 class Grade(IntEnum):
     """How well a record matches a subject or a pattern."""
 

@@ -1,5 +1,6 @@
 """The typed query: what the asker sees and corrects, and what the enclave validates."""
 
+import re
 from collections.abc import Sequence
 from datetime import date
 from typing import Literal, NoReturn
@@ -54,6 +55,13 @@ class Part(msgspec.Struct, frozen=True, forbid_unknown_fields=True, gc=False):
     kind: PartKind
     value: str
 
+    @property
+    def label(self) -> str:
+        """The value as an answer shows it. A masked kind keeps only its last four characters."""
+        if self.kind not in MASKED_KINDS:
+            return self.value
+        return re.sub(r"\w", "*", self.value[:-4]) + self.value[-4:]
+
 
 class Subject(msgspec.Struct, frozen=True, kw_only=True, forbid_unknown_fields=True):
     """A conjunction within one record.
@@ -83,7 +91,7 @@ class Subject(msgspec.Struct, frozen=True, kw_only=True, forbid_unknown_fields=T
     def label(self) -> str:
         """The subject's entry in `Match.identifiers`."""
         parts = self.list_parts()
-        return " and ".join(part.value for part in parts if part.kind not in QUALIFIER_KINDS)
+        return " and ".join(part.label for part in parts if part.kind not in QUALIFIER_KINDS)
 
 
 class NotSearched(msgspec.Struct, frozen=True, omit_defaults=True, forbid_unknown_fields=True):

@@ -6,7 +6,6 @@ Both sides process whole columns, so the interpreter does no work per passage.
 
 from bisect import bisect_left
 from collections.abc import Iterator, Sequence
-from enum import IntEnum
 from functools import lru_cache
 from typing import Any, NamedTuple
 
@@ -24,15 +23,6 @@ SUBJECT_EXCERPT_BYTES = 512  # The share of each passage in the text slot of a p
 SPELLING_BYTES = 48
 
 Records = NDArray[Any]
-
-
-class PassageKind(IntEnum):
-    """The content of one passage slot. Every kind but PADDING is charged and logged."""
-
-    PADDING = 0
-    EXCERPT = 1  # Its text is empty if the query's text slot had no room for it.
-    MATCH_ONLY = 2
-    COMMON_NAME = 3
 
 
 class BatchShape(NamedTuple):

@@ -5,7 +5,6 @@ from collections import Counter, deque
 from typing import NamedTuple
 
 from fedanswer.common.protocol.fanout import MAX_BATCH_QUERIES
-from fedanswer.common.protocol.search import TERM_CAPACITIES
 from fedanswer.enclave.aggregator.query import Query
 
 # Past the first pair of limits, askers above their fair share are refused; past the second, all.
@@ -16,7 +15,8 @@ MAX_WAIT_S = 1.0
 # A queue that grows fast is full long before its oldest query has waited MAX_WAIT_S.
 MAX_PREDICTED_WAIT_S = 1.2
 MIN_WAIT_TO_PREDICT_S = 0.25
-MAX_BATCH_TERMS = 4096
+MAX_COSTLY_QUERIES = 8
+MAX_CHEAP_SUBJECTS = 16
 # About 26 MB. More would occupy a slow link for so long that the aggregator seems stalled.
 MAX_BATCH_REPLIES = 10_000
 TIMEOUT_STEP_S = 0.1
@@ -70,7 +70,7 @@ class AdmissionQueue:
         Members share equally, and so do the investigators of a member, so a member gains nothing by
         inventing investigators.
         """
-        is_costly = query.term_capacity == TERM_CAPACITIES[-1]
+        is_costly = len(query.plan.subjects) > MAX_CHEAP_SUBJECTS
         ask, timeout_s = query.ask, query.deadline_s - query.received_at_s
         timeout_steps = round(timeout_s / TIMEOUT_STEP_S) if ask.wait_for_all else 0
         lane = Lane(ask.wait_for_all, ask.exclude_silos, is_costly, timeout_steps)
@@ -101,7 +101,7 @@ class AdmissionQueue:
             lane = next((lane for lane in self._lanes if lane != DEFAULT_LANE), DEFAULT_LANE)
         self._last_lane = lane
         queries = self._lanes.pop(lane)
-        limit = MAX_BATCH_TERMS // TERM_CAPACITIES[-1] if lane.is_costly else MAX_BATCH_QUERIES
+        limit = MAX_COSTLY_QUERIES if lane.is_costly else MAX_BATCH_QUERIES
         batch = [queries.popleft() for _ in range(min(limit, self.max_batch_size, len(queries)))]
         if queries:
             self._lanes[lane] = queries

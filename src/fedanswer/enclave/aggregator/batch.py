@@ -14,12 +14,20 @@ from fedanswer.common.protocol.fanout import (
     SearchBatch,
 )
 from fedanswer.common.protocol.policy import Policy
-from fedanswer.common.protocol.search import KEYWORD_BYTES_PER_TERM, get_reply_dtype, pack_plans
+from fedanswer.common.protocol.replies import PlanBatch, get_reply_dtype
 from fedanswer.enclave.aggregator.admission import Lane
 from fedanswer.enclave.aggregator.deadline import BatchDeadline, Collector
 from fedanswer.enclave.aggregator.query import Query
 
-METADATA_BLOCK_BYTES = 256
+MIN_PLAN_CAPACITY = 256
+# So many bytes of padding, up to 64 KiB, keep the size of its own length prefix constant.
+MIN_PADDING_BYTES = 256
+
+
+def compute_plan_padding(query: Query, asker: str) -> int:
+    """Return the bytes that pad the plan, asker and purpose to a power of two."""
+    size = len(encode_message((query.plan, asker, query.ask.purpose)))
+    return max(MIN_PLAN_CAPACITY, 1 << (size - 1).bit_length()) - size
 
 
 class Batch:
@@ -31,7 +39,7 @@ class Batch:
         self.askers = [f"{query.member}/{query.investigator}" for query in queries]
         self.policy = policy
         self.timestamp_s = time.time()
-        self.shape, self.plans = pack_plans([query.planned.plan for query in queries], policy.top_k)
+        self.plans = PlanBatch([query.plan for query in queries], policy.top_k)
         expires_at_s = min(
             queries[0].received_at_s + policy.max_deadline_ms / 1000,
             max(query.deadline_s for query in queries),
@@ -44,7 +52,7 @@ class Batch:
         self.silo_indexes: dict[Link, int] = {}
         self.boots: dict[int, Boot] = {}
         self.timer: asyncio.TimerHandle | None = None
-        dtype = get_reply_dtype(self.shape)
+        dtype = get_reply_dtype(self.plans.shape)
         buffer = np.zeros(len(policy.members) * dtype.itemsize, np.uint8)
         self.replies = buffer.view(dtype)
         self._buffer = buffer.data
@@ -54,25 +62,16 @@ class Batch:
 
     def encode_plans(self, now_s: float) -> bytes:
         purposes = [query.ask.purpose for query in self.queries]
-        keywords = [query.planned.plan.keywords for query in self.queries]
-        # At least 256 bytes of padding keep the size of its own length prefix constant.
-        block_bytes = METADATA_BLOCK_BYTES * len(self.queries)
-        padding_size = (
-            METADATA_BLOCK_BYTES
-            + (KEYWORD_BYTES_PER_TERM + 1) * self.shape.term_count
-            - len(encode_message(keywords))
-            + -len(encode_message((self.askers, purposes))) % block_bytes
-        )
+        padding_size = MIN_PADDING_BYTES + sum(map(compute_plan_padding, self.queries, self.askers))
         batch = SearchBatch(
             batch_id=self.deadline.batch_id,
             policy_version=self.policy.version,
             timestamp_s=self.timestamp_s,
             timeout_s=self.deadline.expires_at_s - now_s,
-            shape=self.shape,
-            plans=self.plans.tobytes(),
+            top_k=self.policy.top_k,
+            plans=[query.plan for query in self.queries],
             askers=self.askers,
             purposes=purposes,
-            keywords=keywords,
             padding=bytes(padding_size),
         )
         return encode_message(batch)

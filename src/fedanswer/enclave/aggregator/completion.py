@@ -7,15 +7,15 @@ from fedanswer.common.errors import RefusalError
 from fedanswer.common.logs import log_error
 from fedanswer.common.protocol.answer import DeadlineRule, Outcome
 from fedanswer.common.protocol.encoding import add_padding, encode_message
-from fedanswer.common.protocol.findings import Findings, get_findings_size_limit
+from fedanswer.common.protocol.findings import Findings, get_findings_capacity
 from fedanswer.common.protocol.policy import Policy
+from fedanswer.common.protocol.replies import get_subject_capacity
 from fedanswer.common.protocol.requests import (
     INTERNAL_ERROR,
     SESSION_HEADER_BYTES,
     AnswerRecord,
     Refusal,
 )
-from fedanswer.common.protocol.search import TERM_CAPACITIES
 from fedanswer.common.replication.client import StoreClient
 from fedanswer.enclave.aggregator.archive import save_records
 from fedanswer.enclave.aggregator.batch import Batch
@@ -33,18 +33,24 @@ _LINK_OUTCOMES = [
     Outcome.SUPERSEDED,
     Outcome.EXPIRED,
     Outcome.POLICY_MISMATCH,
-    Outcome.ANALYZER_MISMATCH,
 ]
+# The refusal code and the name of each daily limit.
+_LIMITS = {
+    Outcome.LIMIT_EXCEEDED: ("release_limit_exceeded", "release limit"),
+    Outcome.LOOKUP_LIMIT_EXCEEDED: ("lookup_limit_exceeded", "limit on card and ID lookups"),
+}
+_IS_OVER_LIMIT = np.isin(np.arange(256), list(_LIMITS))
 
 
 def compute_record_capacities(batch: Batch) -> list[int]:
-    """Return each query's padded record size. The padded request covers the question."""
-    names, top_k = batch.policy.member_names, batch.policy.top_k
-    sizes = {each: get_findings_size_limit(names, top_k, each) for each in TERM_CAPACITIES}
+    """Return each query's padded record size. The padded request covers the query."""
+    names = batch.policy.member_names
     name_size = max(map(len, map(str.encode, names)))
     fixed_size = AUDIT_BYTES + name_size + len(names) - SESSION_HEADER_BYTES
     return [
-        sizes[query.term_capacity] + len(query.responder.host_request.payload) + fixed_size
+        get_findings_capacity(len(names), get_subject_capacity(len(query.plan.subjects)))
+        + len(query.responder.host_request.payload)
+        + fixed_size
         for query in batch.queries
     ]
 
@@ -57,20 +63,21 @@ def create_quorum_refusal(policy: Policy, absent_silos: list[str], is_retryable:
 
 def find_refusals(policy: Policy, outcomes: Outcomes) -> dict[int, Refusal]:
     """Return the refusal of each query, by index, that is over a limit or below the quorum."""
-    is_exhausted = outcomes == Outcome.LIMIT_EXCEEDED
+    is_exhausted = _IS_OVER_LIMIT[outcomes]
     is_absent = outcomes != Outcome.CONTRIBUTED
     spare_counts = len(outcomes) - is_absent.sum(axis=0) - policy.quorum
     refusals = {}
     for index in np.flatnonzero(is_exhausted.any(axis=0) | (spare_counts < 0)).tolist():
         column = outcomes[:, index]
-        exhausted = [policy.member_names[silo] for silo in np.flatnonzero(is_exhausted[:, index])]
         absent = [policy.member_names[silo] for silo in np.flatnonzero(is_absent[:, index])]
-        if exhausted:
-            message = (
-                f"The daily release limit is reached at {', '.join(exhausted)}; "
-                "exclude these silos or ask again after 00:00 UTC"
-            )
-            refusals[index] = Refusal("release_limit_exceeded", message, exhausted)
+        if is_exhausted[:, index].any():
+            outcome = column[is_exhausted[:, index]].min()
+            code, limit_name = _LIMITS[outcome]
+            exhausted = [policy.member_names[silo] for silo in np.flatnonzero(column == outcome)]
+            message = f"The daily {limit_name} is reached at {', '.join(exhausted)}; "
+            if spare_counts[index] >= 0:
+                message += "exclude these silos or "
+            refusals[index] = Refusal(code, f"{message}ask again after 00:00 UTC", exhausted)
         elif spare_counts[index] + (column == Outcome.OVERLOADED).sum() >= 0:
             refusals[index] = Refusal("overloaded", "Too many silos are overloaded", absent)
         else:
@@ -118,15 +125,8 @@ class BatchCompleter:
         Such a silo may not know a retraction that its successor acknowledged before the query.
         """
         batch, policy = self._batch, self._batch.policy
-        findings = compose_findings(
-            [query.planned for query in batch.queries],
-            batch.shape,
-            batch.plans,
-            batch.replies,
-            self.outcomes,
-            policy.member_names,
-            [policy.member_indexes.get(query.member, 0) for query in batch.queries],
-        )
+        queries = [query.ask.query for query in batch.queries]
+        findings = compose_findings(queries, batch.plans, batch.replies, self.outcomes)
         records = {index: self._encode_record(index, findings[index]) for index in indexes}
         padded = [add_padding(records[i], self.capacities[i]) for i in indexes]
         answer_ids, boots = await save_records(store, keys, padded)
@@ -144,11 +144,10 @@ class BatchCompleter:
         record = AnswerRecord(
             member=query.member,
             investigator=query.investigator,
-            question=query.ask.question,
+            query=query.ask.query,
+            page=query.ask.page,
             purpose=query.ask.purpose,
             case_reference=query.ask.case_reference,
-            since=query.planned.since,
-            until=query.planned.until,
             asked_at_s=int(self._batch.timestamp_s),
             policy_version=self._batch.policy.version,
             measurement=self._measurement,

@@ -29,7 +29,6 @@ from fedanswer.enclave.aggregator.deadline import StallDetector
 from fedanswer.enclave.aggregator.health import Stage
 from fedanswer.enclave.aggregator.key_manager import KeyManager
 from fedanswer.enclave.aggregator.query import Query
-from fedanswer.member.text.analysis import ANALYZER_VERSION
 
 MAX_SESSIONS_PER_MEMBER = 4
 MAX_QUEUED_PLAN_BYTES = 2**20
@@ -147,10 +146,7 @@ class FanOut:
         if hello.boot and not session.boot:
             self._send_askers(session)
         session.boot = hello.boot
-        if hello.analyzer_version != ANALYZER_VERSION:  # Its terms would silently not match.
-            session.absence = Outcome.ANALYZER_MISMATCH
-        else:
-            session.absence = None if hello.boot else Outcome.RECOVERING
+        session.absence = None if hello.boot else Outcome.RECOVERING
         self._select_session(session.member)
         if missing := self._revocations.signed_revocations.difference(hello.revocations):
             session.link.send(FanoutKind.REVOCATIONS, encode_message(missing))

@@ -4,9 +4,9 @@ from dataclasses import dataclass
 
 from fedanswer.common.crypto.symmetric import encrypt_record
 from fedanswer.common.protocol.encoding import add_padding, encode_message
+from fedanswer.common.protocol.plans import Plan
 from fedanswer.common.protocol.requests import Ask, Refusal, Response, SavedAnswer
 from fedanswer.enclave.runtime import HostRequest
-from fedanswer.member.text.planning import PlannedQuestion
 
 RESPONSE_OVERHEAD_BYTES = 512
 
@@ -33,7 +33,6 @@ class Query:
     member: str
     investigator: str
     ask: Ask
-    planned: PlannedQuestion
-    term_capacity: int
+    plan: Plan
     received_at_s: float
     deadline_s: float

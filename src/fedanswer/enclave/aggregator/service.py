@@ -5,8 +5,6 @@ import math
 import time
 from collections import Counter
 from collections.abc import Awaitable, Coroutine
-from datetime import UTC, datetime
-from functools import partial
 from typing import Any
 
 from fedanswer.common.errors import FedanswerError, RefusalError
@@ -20,11 +18,13 @@ from fedanswer.common.protocol.encoding import (
     remove_padding,
 )
 from fedanswer.common.protocol.host import EnclaveStatus, Health, HostKind
+from fedanswer.common.protocol.plans import create_plan
+from fedanswer.common.protocol.query import validate_query
 from fedanswer.common.protocol.requests import (
     INTERNAL_ERROR,
     OVERLOADED,
-    AnswerRecord,
     Ask,
+    AuditRecord,
     Refusal,
     Request,
     SavedAnswer,
@@ -40,12 +40,10 @@ from fedanswer.enclave.aggregator.fanout import FanOut
 from fedanswer.enclave.aggregator.health import Stage, SurgeDetector, TrafficController
 from fedanswer.enclave.aggregator.intake import Intake
 from fedanswer.enclave.aggregator.key_manager import KeyManager
-from fedanswer.enclave.aggregator.long_questions import LONG_QUESTION_LENGTH, LongQuestionThrottle
 from fedanswer.enclave.aggregator.metrics import Metrics
 from fedanswer.enclave.aggregator.query import Query, Responder
 from fedanswer.enclave.aggregator.scheduler import BatchScheduler
 from fedanswer.enclave.runtime import Enclave, HostRequest
-from fedanswer.member.text.planning import plan_question
 
 TICK_INTERVAL_S = 0.25
 SILENT_LINK_S = 2.0
@@ -63,7 +61,6 @@ class Aggregator:
         self._chain = enclave.chain
         self._metrics = Metrics()
         self._intake = Intake(self._handle_request)
-        self._throttle = LongQuestionThrottle()
         revocations = RevocationSet()
         self._key_manager = KeyManager(enclave, revocations)
         self._fan_out = FanOut(
@@ -210,14 +207,10 @@ class Aggregator:
         self, responder: Responder, credential: Credential, request: Request, received_at_s: float
     ) -> None:
         operation, investigator = request.operation, request.investigator
-        if not isinstance(operation, Ask):
-            job = self._fetch_answer(responder, credential, investigator, operation.answer_id)
-        else:
+        if isinstance(operation, Ask):
             member = credential.member
-            admit = partial(self._admit_question, responder, member, request, operation)
-            if len(operation.question) < LONG_QUESTION_LENGTH:
-                return admit(received_at_s)
-            job = self._throttle.run_job(member, investigator, lambda: admit(time.monotonic()))
+            return self._admit_question(responder, member, request, operation, received_at_s)
+        job = self._fetch_answer(responder, credential, investigator, operation.answer_id)
         return self._start_task(self._report_failure(responder, job))
 
     async def _report_failure(self, responder: Responder, job: Awaitable[None]) -> None:
@@ -232,7 +225,7 @@ class Aggregator:
         policy = self._chain.current
         if unknown := [name for name in ask.exclude_silos if name not in policy.members_by_name]:
             raise RefusalError("unknown_silo", f"exclude_silos={unknown} are not on the roster")
-        planned = plan_question(ask.question, ask.since, ask.until, datetime.now(UTC).date())
+        validate_query(ask.query)
         connected = self._fan_out.connected_members
         if len(connected) - len(ask.exclude_silos & connected) < policy.quorum:
             absent = [
@@ -247,8 +240,7 @@ class Aggregator:
                 member=member,
                 investigator=request.investigator,
                 ask=ask,
-                planned=planned,
-                term_capacity=planned.plan.term_capacity,
+                plan=create_plan(ask.query, ask.page),
                 received_at_s=received_at_s,
                 deadline_s=received_at_s + min(request.timeout_s, policy.max_deadline_ms / 1000),
             )
@@ -261,7 +253,7 @@ class Aggregator:
             raise RefusalError("unavailable", "The service is waiting for the storage key")
         padded = await fetch_record(self._store, self._key_manager.keys, answer_id)
         encoded = remove_padding(padded)
-        record = decode_message(encoded, AnswerRecord)
+        record = decode_message(encoded, AuditRecord)
         is_reader = credential.role == "auditor" or record.investigator == investigator
         if record.member != credential.member or not is_reader:
             message = "Only the asker and an auditor of the asker's member can fetch an answer"

@@ -1,0 +1,149 @@
+"""Records of format 2. A change to what they expand to needs a new format version (P2)."""
+
+from collections.abc import Sequence
+from typing import TypeVar
+
+from fedanswer.common.protocol.answer import Answer, Citation, Match, NoExcerptReason, SubjectMatch
+from fedanswer.common.protocol.encoding import decode_message
+from fedanswer.common.protocol.findings import Details, SubjectFinding, decompress_details
+from fedanswer.common.protocol.grades import Grade, PassageKind, Reason
+from fedanswer.common.protocol.policy import Policy, PolicyChain
+from fedanswer.common.protocol.query import NotSearched, Query
+from fedanswer.common.protocol.requests import AnswerRecord, SavedAnswer
+from fedanswer.member.answers.audit import create_answer
+from fedanswer.member.answers.wording import write_text
+
+T = TypeVar("T")
+Grades = list[dict[int, int]]  # For each column of `Findings.grades`, the non-zero grades by silo.
+
+_NO_EXCERPT_REASONS: dict[int, NoExcerptReason] = {
+    PassageKind.EXCERPT: "excerpt_limit",
+    PassageKind.MATCH_ONLY: "match_only",
+    PassageKind.COMMON_NAME: "common_name",
+}
+_REASON_NAMES = [name.lower() for name in Reason.__members__]
+_NOT_SEARCHED_REASON = "A member that releases no excerpts searches no phrase, prefix or range."
+
+
+def expand_record(saved: SavedAnswer, chain: PolicyChain) -> Answer:
+    record = decode_message(saved.record, AnswerRecord)
+    query, policy = record.query, chain.get_policy(record.policy_version)
+    details = decompress_details(record.findings)
+    grades = _unpack_grades(record.findings.grades, 1 + len(query.subjects), len(policy.members))
+    answer = create_answer(saved, record, chain, query.question, query.since, query.until)
+    answer.citations = _list_citations(details, policy)
+    answer.matches = _list_matches(query, grades, details, policy)
+    answer.query = query
+    answer.not_searched = _list_not_searched(query, grades, policy)
+    answer.page = record.page
+    answer.has_next_page = record.findings.has_next_page
+    answer.previous_answer_id = record.previous_answer_id
+    answer.text = write_text(answer, query, details.omitted_citation_count)
+    return answer
+
+
+def _unpack_grades(packed: bytes, column_count: int, silo_count: int) -> Grades:
+    grades: Grades = [{} for _ in range(column_count)]
+    for index, byte in enumerate(packed):
+        for offset in range((byte.bit_length() + 1) // 2):
+            if grade := byte >> 2 * offset & 3:
+                column, silo = divmod(4 * index + offset, silo_count)
+                grades[column][silo] = grade
+    return grades
+
+
+def _select_items(items: Sequence[T], bitmap: int) -> list[T]:
+    return [item for index, item in enumerate(items) if bitmap >> index & 1] if bitmap else []
+
+
+def _list_citations(details: Details, policy: Policy) -> list[Citation]:
+    citations = []
+    numbers_by_excerpt: dict[int, int] = {}
+    for number, finding in enumerate(details.citations, 1):
+        excerpt, reason, duplicate_of = None, None, None
+        if finding.excerpt < 0:
+            reason = _NO_EXCERPT_REASONS[finding.kind]
+        elif numbers_by_excerpt.setdefault(finding.excerpt, number) == number:
+            excerpt = details.excerpts[finding.excerpt]
+        else:
+            reason, duplicate_of = "duplicate", numbers_by_excerpt[finding.excerpt]
+        year, month = divmod(finding.month, 12)
+        citation = Citation(
+            number=number,
+            silo=policy.member_names[finding.silo],
+            reference=finding.reference.hex(),
+            excerpt=excerpt,
+            no_excerpt_reason=reason,
+            duplicate_of=duplicate_of,
+            month=f"{year:04}-{month + 1:02}" if finding.month else None,
+            is_partial=finding.grade != Grade.MATCH,
+            subjects=_select_items(range(finding.subjects.bit_length()), finding.subjects),
+        )
+        citations.append(citation)
+    return citations
+
+
+def _list_matches(query: Query, grades: Grades, details: Details, policy: Policy) -> list[Match]:
+    """Return full matches before possible ones, each in the order of their best citations."""
+    numbers_by_silo: dict[int, list[int]] = {}
+    for number, citation in enumerate(details.citations, 1):
+        numbers_by_silo.setdefault(citation.silo, []).append(number)
+    for silo in grades[0]:
+        numbers_by_silo.setdefault(silo, [])
+    subjects_by_silo = _list_subject_matches(query, grades, details, numbers_by_silo)
+    terms = sorted(query.pattern.split())
+    matches = []
+    for silo, numbers in numbers_by_silo.items():
+        is_partial = grades[0][silo] != Grade.MATCH
+        subjects = subjects_by_silo.get(silo, [])
+        best = details.citations[numbers[0] - 1] if numbers else None
+        match = Match(
+            silo=policy.member_names[silo],
+            citations=numbers,
+            contact=policy.member_contacts[silo],
+            identifiers=[each.label for each in subjects if each.is_partial == is_partial],
+            is_partial=is_partial,
+            record_count=best.record_count if best and subjects else None,
+            subjects=subjects,
+            missing_terms=_select_items(terms, best.missing_terms) if best else [],
+        )
+        matches.append(match)
+    return sorted(matches, key=lambda match: match.is_partial)
+
+
+def _list_subject_matches(
+    query: Query, grades: Grades, details: Details, numbers_by_silo: dict[int, list[int]]
+) -> dict[int, list[SubjectMatch]]:
+    findings = {(finding.silo, finding.subject): finding for finding in details.subjects}
+    subjects_by_silo: dict[int, list[SubjectMatch]] = {}
+    for index, subject in enumerate(query.subjects):
+        label, values = subject.label, [part.label for part in subject.list_parts()]
+        for silo, grade in grades[1 + index].items():
+            if grade < Grade.POSSIBLE:
+                continue
+            # A finding that did not fit in the record leaves only the grade.
+            finding = findings.get((silo, index)) or SubjectFinding(silo, index, 0, 0, 0, "")
+            numbers = numbers_by_silo[silo]
+            match = SubjectMatch(
+                subject=index,
+                label=label,
+                is_partial=grade != Grade.MATCH,
+                reasons=_select_items(_REASON_NAMES, finding.reasons),
+                found=_select_items(values, finding.parts),
+                not_found=_select_items(values, ~finding.parts) if finding.parts else [],
+                spelling=finding.spelling or None,
+                record_count=finding.record_count or None,
+                citations=[n for n in numbers if details.citations[n - 1].subjects >> index & 1],
+            )
+            subjects_by_silo.setdefault(silo, []).append(match)
+    return subjects_by_silo
+
+
+def _list_not_searched(query: Query, grades: Grades, policy: Policy) -> list[NotSearched]:
+    items = list(query.not_searched)
+    for subject, column in zip(query.subjects, grades[1:], strict=True):
+        silos = [silo for silo, grade in column.items() if grade == Grade.NOT_SEARCHED]
+        if silos:
+            names = [policy.member_names[silo] for silo in silos]
+            items.append(NotSearched(subject.label, _NOT_SEARCHED_REASON, silos=names))
+    return items
