@@ -11,6 +11,7 @@ import time
 from pathlib import Path
 
 from fedanswer.common.attestation.device import request_quote
+from fedanswer.common.protocol.encoding import encode_message
 
 PR_GET_DUMPABLE, PR_GET_NO_NEW_PRIVS = 3, 39
 
@@ -35,7 +36,7 @@ def report_confinement(key_file):
     import numpy  # noqa: F401
 
     prctl = ctypes.CDLL(None).prctl
-    quote = request_quote(b"public key", b"user data")
+    quote = request_quote(b"public key", encode_message({"role": "aggregator", "slot": 1}))
     report = {
         "pid": os.getpid(),
         "uid": os.getuid(),

@@ -22,6 +22,7 @@ def create_archive(files):
 def test_image_depends_only_on_enclave_code(image_file, tmp_path, monkeypatch):
     package_directory = shutil.copytree(builder.PACKAGE_DIRECTORY, tmp_path / "another path")
     (package_directory / "operator/coordinator/server.py").write_text("# Not enclave code.")
+    (package_directory / "common/protocol/document.py").write_text("# Not imported.")
     (package_directory / "enclave/stale.pyc").write_bytes(b"stale")
     (tmp_path / "sitecustomize.py").write_text("raise SystemExit(1)")
     monkeypatch.setenv("PYTHONPATH", str(tmp_path))

@@ -16,6 +16,7 @@ from msgspec.structs import replace
 from fedanswer.common.attestation.nitro import verify_document
 from fedanswer.common.config import read_config, write_config
 from fedanswer.common.errors import FedanswerError
+from fedanswer.common.protocol.encoding import decode_message
 from fedanswer.operator.replica import launch_replica
 from fedanswer.platform.config import PlatformConfig, ReplicaConfig
 from fedanswer.platform.connection import connect_to_platform, is_platform_listening
@@ -93,7 +94,13 @@ def test_quotes_carry_the_image_measurement_and_are_serial(directory, reports):
         verify_document(bytes.fromhex(report["quote"]), roots, time.time()) for report in reports
     )
     assert first.measurement == read_command_output(directory, "image measure probe.zip").strip()
-    assert (first.public_key, first.user_data) == (b"public key", b"user data")
+    assert first.public_key == b"public key"
+    # Both enclaves claim to be an aggregator.
+    claims = [decode_message(document.user_data, dict) for document in (first, second)]
+    assert sorted((each["role"], each["slot"]) for each in claims) == [
+        ("aggregator", 1),
+        ("store", 1),
+    ]
     assert first.expires_at_s - first.issued_at_s == pytest.approx(900, abs=1)
     assert abs(first.issued_at_s - second.issued_at_s) >= 0.2
 

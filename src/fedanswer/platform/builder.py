@@ -1,8 +1,8 @@
 """Build the enclave image from the running installation.
 
-The image holds the enclave's packages, their dependencies, the standard library, the interpreter
-and every shared library that they link, the dynamic loader included. Equal files give an equal
-image, wherever they are installed and whenever it is built.
+The image holds the project's modules that enclaves import, their dependencies, the standard
+library, the interpreter and every shared library that they link, the dynamic loader included.
+Equal files give an equal image, wherever they are installed and whenever it is built.
 """
 
 import os
@@ -47,6 +47,7 @@ def build_image(image_file: Path, package_directory: Path = PACKAGE_DIRECTORY) -
         binaries = _copy_python_files(directory, package_directory)
         _copy_shared_libraries(directory, binaries)
         _compile_bytecode(directory)
+        _remove_unimported_modules(directory)
         archive_file = directory.with_suffix(".zip")
         with zipfile.ZipFile(archive_file, "w") as archive:
             for name in image.list_files(directory):
@@ -105,6 +106,13 @@ def _compile_bytecode(directory: Path) -> None:
     """Compile what enclaves import at boot, which also proves that the image is complete."""
     modules = [f"{package}.__main__" for package in image.MODULE_BY_ROLE.values()]
     _run_tool(image.build_command(Path("/proc/self/cwd"), "compile", *modules), directory)
+
+
+def _remove_unimported_modules(directory: Path) -> None:
+    """Remove the project's modules that `_compile_bytecode` did not reach."""
+    for source in list(directory.glob(f"{sys.platlibdir}/*/fedanswer/**/*.py")):
+        if not any(source.parent.glob(f"__pycache__/{source.stem}.*.pyc")):
+            source.unlink()
 
 
 def _run_tool(command: list[str], directory: Path) -> str:

@@ -13,7 +13,7 @@ import time
 from contextlib import ExitStack, suppress
 from dataclasses import dataclass
 from pathlib import Path
-from typing import NoReturn
+from typing import Any, NoReturn
 
 from fedanswer.common.attestation import device
 from fedanswer.common.config import sync_directory
@@ -109,17 +109,20 @@ class Monitor:
 
     def _serve_quotes(self) -> None:
         """Sign one quote at a time, as hardware does, until any party closes its socket."""
-        sockets = [self._connection, *(enclave.quote_socket for enclave in self._enclaves)]
+        roles = {enclave.quote_socket: enclave.role for enclave in self._enclaves}
+        sockets = [self._connection, *roles]
         while True:
             for peer in select.select(sockets, [], [])[0]:
                 if peer is self._connection or not (message := peer.recv(MAX_MESSAGE_BYTES)):
                     return
                 request = decode_message(message, device.QuoteRequest)
+                # The platform chose the module that runs, so it states the role itself.
+                claims = decode_message(request.user_data, dict[str, Any]) | {"role": roles[peer]}
                 time.sleep(self._config.quote_latency_ms / 1000)
                 document = self._attester.sign_document(
                     self._measurement,
                     request.public_key,
-                    request.user_data,
+                    encode_message(claims),
                     time.time(),
                     self._config.evidence_lifetime_s,
                 )
