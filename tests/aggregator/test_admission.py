@@ -1,3 +1,5 @@
+from fedanswer.common.protocol.plans import create_plan
+from fedanswer.common.protocol.query import Query, Subject
 from fedanswer.common.protocol.requests import Ask
 from fedanswer.enclave.aggregator.admission import (
     CONGESTED_QUERY_COUNT,
@@ -6,15 +8,13 @@ from fedanswer.enclave.aggregator.admission import (
     AdmissionQueue,
 )
 from fedanswer.enclave.aggregator.batch import Batch
-from fedanswer.enclave.aggregator.query import Query
-from fedanswer.member.text.planning import plan_question
+from fedanswer.enclave.aggregator.query import AdmittedQuery
 from tests.consortium import MemoryConsortium
 
 
-def create_query(member="bank-0", investigator="alice", question="mule account", **options):
-    planned = plan_question(question, None, None)
-    ask = Ask(question, **options)
-    return Query(None, member, investigator, ask, planned, planned.plan.term_capacity, 0.0, 2.5)
+def create_query(member="bank-0", investigator="alice", query=None, **options):
+    ask = Ask(query or Query(pattern="mule account"), **options)
+    return AdmittedQuery(None, member, investigator, ask, create_plan(ask.query), 0.0, 2.5)
 
 
 def test_flooding_investigator_is_shed_and_colleagues_are_not():
@@ -63,8 +63,10 @@ def test_large_roster_gets_small_batches():
 def test_plan_frame_size_hides_the_question_and_the_asker():
     policy = MemoryConsortium().chain.current
     queries = [
-        create_query(question="4155550134"),
-        create_query(investigator="a.much.longer.name", question="romance scam with gift cards"),
+        create_query(query=Query(subjects=[Subject(identifiers=["4155550134"])])),
+        create_query(
+            investigator="a.much.longer.name", query=Query(pattern="romance scam gift cards")
+        ),
     ]
     sizes = {len(Batch(1, DEFAULT_LANE, [query], policy).encode_plans(0.0)) for query in queries}
     assert len(sizes) == 1

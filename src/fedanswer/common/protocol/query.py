@@ -159,5 +159,6 @@ def validate_query(query: Query) -> None:
             _refuse_query(f"Subject {number} needs a name or an identifier besides its qualifiers")
         if max(len(parts), len(exclusions)) > MAX_SUBJECT_PARTS:
             _refuse_query(f"Subject {number} has more than {MAX_SUBJECT_PARTS} parts or exclusions")
-        if not all(0 < len(part.value.strip()) <= MAX_PART_LENGTH for part in parts + exclusions):
+        values = [part.value for part in parts + exclusions]
+        if not all(map(str.strip, values)) or max(map(len, values)) > MAX_PART_LENGTH:
             _refuse_query(f"A value of subject {number} is not 1 to {MAX_PART_LENGTH} characters")

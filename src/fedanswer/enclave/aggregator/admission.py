@@ -5,7 +5,7 @@ from collections import Counter, deque
 from typing import NamedTuple
 
 from fedanswer.common.protocol.fanout import MAX_BATCH_QUERIES
-from fedanswer.enclave.aggregator.query import Query
+from fedanswer.enclave.aggregator.query import AdmittedQuery
 
 # Past the first pair of limits, askers above their fair share are refused; past the second, all.
 CONGESTED_QUERY_COUNT = 512
@@ -40,7 +40,7 @@ class AdmissionQueue:
     def __init__(self) -> None:
         self.query_count = 0
         self.max_batch_size = MAX_BATCH_QUERIES
-        self._lanes: dict[Lane, deque[Query]] = {}
+        self._lanes: dict[Lane, deque[AdmittedQuery]] = {}
         self._counts_by_member: dict[str, Counter[str]] = {}
         self._last_lane = DEFAULT_LANE
         self._popped_count = 0
@@ -64,7 +64,7 @@ class AdmissionQueue:
     def get_oldest_arrival_s(self) -> float:
         return min((queries[0].received_at_s for queries in self._lanes.values()), default=math.inf)
 
-    def admit_query(self, query: Query) -> bool:
+    def admit_query(self, query: AdmittedQuery) -> bool:
         """Queue `query` and return True, unless its asker exceeds its share of a congested queue.
 
         Members share equally, and so do the investigators of a member, so a member gains nothing by
@@ -93,7 +93,7 @@ class AdmissionQueue:
             self._popped_counts_at_arrival.append(self._popped_count)
         return True
 
-    def pop_batch(self) -> tuple[Lane, list[Query]]:
+    def pop_batch(self) -> tuple[Lane, list[AdmittedQuery]]:
         """Remove the next batch. The default lane gets every other turn; the rest rotate."""
         if DEFAULT_LANE in self._lanes and self._last_lane != DEFAULT_LANE:
             lane = DEFAULT_LANE

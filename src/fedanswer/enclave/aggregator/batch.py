@@ -17,14 +17,14 @@ from fedanswer.common.protocol.policy import Policy
 from fedanswer.common.protocol.replies import PlanBatch, get_reply_dtype
 from fedanswer.enclave.aggregator.admission import Lane
 from fedanswer.enclave.aggregator.deadline import BatchDeadline, Collector
-from fedanswer.enclave.aggregator.query import Query
+from fedanswer.enclave.aggregator.query import AdmittedQuery
 
 MIN_PLAN_CAPACITY = 256
 # So many bytes of padding, up to 64 KiB, keep the size of its own length prefix constant.
 MIN_PADDING_BYTES = 256
 
 
-def compute_plan_padding(query: Query, asker: str) -> int:
+def compute_plan_padding(query: AdmittedQuery, asker: str) -> int:
     """Return the bytes that pad the plan, asker and purpose to a power of two."""
     size = len(encode_message((query.plan, asker, query.ask.purpose)))
     return max(MIN_PLAN_CAPACITY, 1 << (size - 1).bit_length()) - size
@@ -33,7 +33,9 @@ def compute_plan_padding(query: Query, asker: str) -> int:
 class Batch:
     """Queries that share one frame to and from each silo, under one policy."""
 
-    def __init__(self, batch_id: int, lane: Lane, queries: list[Query], policy: Policy) -> None:
+    def __init__(
+        self, batch_id: int, lane: Lane, queries: list[AdmittedQuery], policy: Policy
+    ) -> None:
         self.lane = lane
         self.queries = queries
         self.askers = [f"{query.member}/{query.investigator}" for query in queries]

@@ -63,7 +63,7 @@ class Collector:
         self._query_count = query_count
         self._all_contributed = bytes([Outcome.CONTRIBUTED]) * query_count
         self._rows = [bytes([Outcome.TIMEOUT]) * query_count] * silo_count
-        # Query q has _full_count + _partial_counts[q] contributors.
+        # AdmittedQuery q has _full_count + _partial_counts[q] contributors.
         self._full_count = 0
         self._partial_counts = np.zeros(query_count, np.int32)
         self._min_partial_count = 0

@@ -28,7 +28,7 @@ from fedanswer.enclave.aggregator.batch import Batch
 from fedanswer.enclave.aggregator.deadline import StallDetector
 from fedanswer.enclave.aggregator.health import Stage
 from fedanswer.enclave.aggregator.key_manager import KeyManager
-from fedanswer.enclave.aggregator.query import Query
+from fedanswer.enclave.aggregator.query import AdmittedQuery
 
 MAX_SESSIONS_PER_MEMBER = 4
 MAX_QUEUED_PLAN_BYTES = 2**20
@@ -71,7 +71,7 @@ class FanOut:
         self._batch_ids = itertools.count(1)
         chain.listeners.append(self._request_shares)
 
-    def send_batch(self, lane: Lane, queries: list[Query]) -> None:
+    def send_batch(self, lane: Lane, queries: list[AdmittedQuery]) -> None:
         now_s = time.monotonic()
         batch = Batch(next(self._batch_ids), lane, queries, self._chain.current)
         payload = batch.encode_plans(now_s)

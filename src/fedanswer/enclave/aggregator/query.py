@@ -26,7 +26,7 @@ class Responder:
 
 
 @dataclass(slots=True, repr=False)
-class Query:
+class AdmittedQuery:
     """An admitted question. Times are on the monotonic clock."""
 
     responder: Responder

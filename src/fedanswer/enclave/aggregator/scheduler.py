@@ -11,7 +11,7 @@ from fedanswer.common.protocol.requests import INTERNAL_ERROR, OVERLOADED, Refus
 from fedanswer.enclave.aggregator.admission import AdmissionQueue
 from fedanswer.enclave.aggregator.fanout import FanOut
 from fedanswer.enclave.aggregator.health import SLOW_STAGE_S
-from fedanswer.enclave.aggregator.query import Query, Responder
+from fedanswer.enclave.aggregator.query import AdmittedQuery, Responder
 
 # Every batch costs every silo a wake-up and a frame, so the interval grows with the roster.
 BATCH_INTERVAL_PER_SILO_S = 0.00025
@@ -35,7 +35,7 @@ class BatchScheduler:
         self._next_batch_at_s = 0.0
         self._wakeup = asyncio.Event()
 
-    def submit_query(self, query: Query) -> None:
+    def submit_query(self, query: AdmittedQuery) -> None:
         if self.queue.admit_query(query):
             self._wakeup.set()
         else:

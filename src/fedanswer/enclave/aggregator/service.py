@@ -41,7 +41,7 @@ from fedanswer.enclave.aggregator.health import Stage, SurgeDetector, TrafficCon
 from fedanswer.enclave.aggregator.intake import Intake
 from fedanswer.enclave.aggregator.key_manager import KeyManager
 from fedanswer.enclave.aggregator.metrics import Metrics
-from fedanswer.enclave.aggregator.query import Query, Responder
+from fedanswer.enclave.aggregator.query import AdmittedQuery, Responder
 from fedanswer.enclave.aggregator.scheduler import BatchScheduler
 from fedanswer.enclave.runtime import Enclave, HostRequest
 
@@ -235,7 +235,7 @@ class Aggregator:
         elif dependency := self._find_missing_dependency():
             raise RefusalError("unavailable", f"The service is waiting for {dependency}")
         else:
-            query = Query(
+            query = AdmittedQuery(
                 responder=responder,
                 member=member,
                 investigator=request.investigator,

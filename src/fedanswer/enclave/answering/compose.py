@@ -49,7 +49,7 @@ def compose_findings(
 
 
 class _QueryComposer:
-    """One query's cells of the replies. A silo's grades of subjects depend only on its own reply."""
+    """One query's cells of the replies. A silo's subject grades depend only on its own reply."""
 
     def __init__(
         self,
@@ -146,7 +146,7 @@ class _QueryComposer:
         )
 
     def _select_excerpts(self, citations: list[CitationFinding]) -> list[str]:
-        """Return at most MAX_EXCERPTS distinct texts, best first, and set `excerpt` on citations."""
+        """Return at most MAX_EXCERPTS distinct texts, best first, and set each `excerpt`."""
         if not citations:
             return []
         texts = self._replies["texts"][:, self._text_columns]

@@ -99,7 +99,8 @@ def _write_summary(
     else:
         headline = "No other member has matching records."
     if possible_count:
-        headline += f" {_format_member_count(possible_count)} only possible matches, which may be unrelated."
+        members = _format_member_count(possible_count)
+        headline += f" {members} only possible matches, which may be unrelated."
     if absent_count:
         headline += (
             f" This answer is incomplete: {absent_count} of {len(answer.audit.outcomes)} members "

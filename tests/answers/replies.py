@@ -1,0 +1,80 @@
+"""Replies that a test writes directly, and the answers that they give."""
+
+from functools import cache
+
+import numpy as np
+
+from fedanswer.common.protocol.answer import Outcome
+from fedanswer.common.protocol.encoding import encode_message
+from fedanswer.common.protocol.findings import get_findings_capacity
+from fedanswer.common.protocol.grades import Grade, PassageKind
+from fedanswer.common.protocol.plans import create_plan
+from fedanswer.common.protocol.replies import PlanBatch, get_reply_dtype, get_subject_capacity
+from fedanswer.common.protocol.requests import AnswerRecord, SavedAnswer
+from fedanswer.enclave.answering.compose import compose_findings
+from fedanswer.member.answers.expansion import expand_answer
+from tests.consortium import MemoryConsortium
+
+
+@cache
+def get_chain(silo_count):
+    return MemoryConsortium(silo_count).chain
+
+
+class Replies:
+    """The replies of `silo_count` silos to one query of bank-0."""
+
+    def __init__(self, query, silo_count, page=1):
+        self.query, self.page = query, page
+        self.batch = PlanBatch([create_plan(query, page)], top_k=3)
+        self.records = np.zeros(silo_count, get_reply_dtype(self.batch.shape))
+        self.outcomes = np.full((silo_count, 1), Outcome.CONTRIBUTED, np.uint8)
+        self.generator = np.random.default_rng(0)
+
+    def add_subject(
+        self, silo, subject, grade=Grade.MATCH, reasons=0, parts=255, spelling="", count=1
+    ):
+        values = {"grades": grade, "reasons": reasons, "parts": parts, "record_counts": count}
+        for name, value in values.items():
+            self.records[f"subject_{name}"][silo, subject] = value
+        self.records["subject_spellings"][silo, subject, : len(spelling)] = list(spelling.encode())
+        self.records["record_counts"][silo, 0] += count
+
+    def add_passage(self, silo, subjects, text="", month=0, kind=PassageKind.EXCERPT):
+        records = self.records
+        slot = np.count_nonzero(records["kinds"][silo, 0])
+        start, content = int(records["text_ends"][silo, 0].max()), text.encode()
+        records["kinds"][silo, 0, slot] = kind
+        records["months"][silo, 0, slot] = month
+        records["references"][silo, 0, slot] = self.generator.integers(0, 256, 12)
+        records["texts"][silo, start : start + len(content)] = list(content)
+        records["text_ends"][silo, 0, slot] = start + len(content)
+        records["passage_grades"][silo, slot, subjects] = records["subject_grades"][silo, subjects]
+
+    def save_answer(self):
+        (findings,) = compose_findings([self.query], self.batch, self.records, self.outcomes)
+        subject_capacity = get_subject_capacity(len(self.query.subjects))
+        capacity = get_findings_capacity(len(self.records), subject_capacity)
+        assert len(encode_message(findings)) <= capacity
+        record = AnswerRecord(
+            member="bank-0",
+            investigator="alice",
+            purpose="fraud investigation",
+            case_reference="",
+            asked_at_s=0,
+            policy_version=1,
+            measurement="",
+            deadline_rule="all_replied",
+            outcomes=self.outcomes.tobytes(),
+            query=self.query,
+            page=self.page,
+            findings=findings,
+        )
+        return SavedAnswer("id", encode_message(record), b"", 1)
+
+    def compose_answer(self):
+        answer = expand_answer(self.save_answer(), get_chain(len(self.records)))
+        assert sorted(
+            (number, match.silo) for match in answer.matches for number in match.citations
+        ) == [(citation.number, citation.silo) for citation in answer.citations]
+        return answer
