@@ -1,0 +1,1 @@
+"""Names of people and organizations: their variants, their index terms and their rarity."""

@@ -1,0 +1,90 @@
+"""Public frequencies of given names, surnames and English words, in one memory-mapped table.
+
+Names are from the 1990 US census (the `names` package), and words from `wordfreq`.
+"""
+
+import hashlib
+from array import array
+from bisect import bisect_left
+from collections import defaultdict
+from collections.abc import Iterator
+from functools import cache, lru_cache
+from pathlib import Path
+from typing import NamedTuple
+
+from fedanswer.member.cache import map_cached_file
+from fedanswer.member.names import keys
+
+_MIN_WORD_FREQUENCY = 2e-8
+_MIN_ORDINARY_FREQUENCY = 3e-6
+# A typical name's share of people is 100 times its share of running text.
+_MAX_ORDINARY_NAME_RATIO = 3
+
+
+class Frequencies(NamedTuple):
+    """Shares of all people, and of all words of English text. Zero means unlisted."""
+
+    given_name: float = 0.0
+    surname: float = 0.0
+    word: float = 0.0
+
+    @property
+    def name(self) -> float:
+        """The share in the word's more frequent role."""
+        return max(self.given_name, self.surname)
+
+    @property
+    def is_ordinary(self) -> bool:
+        """Whether the word is frequent, and mostly not a personal name."""
+        return self.word >= max(_MIN_ORDINARY_FREQUENCY, self.name / _MAX_ORDINARY_NAME_RATIO)
+
+
+def _read_census_file(path: str) -> Iterator[tuple[str, float]]:
+    """Percentages have three decimals, so a rare name's comes from the cumulative column."""
+    rows = [line.split() for line in Path(path).read_text().splitlines()]
+    for index, (name, percentage, *_) in enumerate(rows):
+        share = float(percentage)
+        if share < 0.005:
+            first, last = index - index // 20 - 1, min(index + index // 20, len(rows) - 1)
+            share = (float(rows[last][2]) - float(rows[first][2])) / (last - first)
+        yield name.lower(), share / 100
+
+
+def _build_table() -> bytes:
+    import names  # type: ignore[import-untyped]
+    import wordfreq
+
+    rows: dict[int, list[float]] = defaultdict(lambda: list(Frequencies()))
+    for source, column, weight in (
+        ("first:male", 0, 0.5),
+        ("first:female", 0, 0.5),
+        ("last", 1, 1),
+    ):
+        for name, share in _read_census_file(names.FILES[source]):
+            rows[keys.hash_spelling(name)][column] += weight * share
+    buckets = wordfreq.read_cBpack(wordfreq.available_languages("large")["en"])
+    for centibels, words in enumerate(buckets):
+        if (frequency := wordfreq.cB_to_freq(-centibels)) >= _MIN_WORD_FREQUENCY:
+            for word in words:
+                if (key := word.replace("'", "")).isascii() and key.isalpha():
+                    rows[keys.hash_spelling(key)][2] += frequency
+    terms = sorted(rows)
+    values = array("f", [value for term in terms for value in rows[term]])
+    return array("Q", terms).tobytes() + values.tobytes()
+
+
+@cache
+def load_table() -> tuple[memoryview, "memoryview[float]"]:
+    """Return the ascending spelling terms, and the three `Frequencies` of each."""
+    source = Path(__file__).read_bytes() + Path(keys.__file__).read_bytes()
+    content = map_cached_file(f"names-{hashlib.sha256(source).hexdigest()[:16]}.bin", _build_table)
+    terms_size = len(content) // (8 + 4 * len(Frequencies._fields)) * 8
+    return content[:terms_size].cast("Q"), content[terms_size:].cast("f")
+
+
+@lru_cache(maxsize=1 << 13)
+def get_frequencies(key: str) -> Frequencies:
+    """Return the frequencies of a non-empty spelling key."""
+    (terms, values), term = load_table(), keys.hash_spelling(key)
+    index = bisect_left(terms, term, hi=len(terms) - 1)
+    return Frequencies(*values[3 * index : 3 * index + 3] if terms[index] == term else ())
