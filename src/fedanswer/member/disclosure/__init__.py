@@ -1,0 +1,37 @@
+"""The one place that decides what text can leave a member (docs/disclosure.md)."""
+
+from fedanswer.member.disclosure.digits import DigitGroup, find_digit_groups
+from fedanswer.member.disclosure.normalization import normalize_text
+from fedanswer.member.disclosure.pipeline import (
+    Disclosed,
+    MaskedValue,
+    Redaction,
+    disclose_document,
+    disclose_text,
+    find_redactions,
+)
+from fedanswer.member.disclosure.rules import DEFAULT_RULES, DisclosureRules
+from fedanswer.member.disclosure.sentences import split_sentences
+from fedanswer.member.disclosure.shapes import (
+    canonicalize_value,
+    has_masked_shape,
+    is_masked_lookup,
+)
+
+__all__ = [
+    "DEFAULT_RULES",
+    "DigitGroup",
+    "Disclosed",
+    "DisclosureRules",
+    "MaskedValue",
+    "Redaction",
+    "canonicalize_value",
+    "disclose_document",
+    "disclose_text",
+    "find_digit_groups",
+    "find_redactions",
+    "has_masked_shape",
+    "is_masked_lookup",
+    "normalize_text",
+    "split_sentences",
+]

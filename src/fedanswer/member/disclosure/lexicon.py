@@ -1,0 +1,51 @@
+"""Finds every phrase of a lexicon in one pass over a text."""
+
+import re
+import tomllib
+from collections.abc import Iterator, Mapping
+from importlib.resources import files
+from itertools import product
+from typing import Any
+
+from ahocorasick_rs import BytesAhoCorasick
+
+_FOLDING_TABLE = bytes(
+    ord(chr(code).lower()) if code < 128 and chr(code).isalnum() else 32 for code in range(256)
+)
+
+
+def read_data(file_name: str) -> dict[str, Any]:
+    """Return the content of one of this package's TOML files."""
+    return tomllib.loads(files(__package__).joinpath(file_name).read_text("utf-8"))
+
+
+def fold_text(text: str) -> bytes:
+    """Return one byte per character: a lower-case ASCII letter, a digit, or else a space."""
+    return text.encode("ascii", "replace").translate(_FOLDING_TABLE)
+
+
+def expand_phrases(source: str) -> Iterator[str]:
+    """Yield the comma-separated phrases of `source`. "a|b_c d" stands for "a d" and "b c d"."""
+    for entry in filter(str.strip, re.split(",", source)):
+        choices = [word.split("|") for word in re.sub(r"\s+\|", "|", entry).split()]
+        for words in product(*choices):
+            yield " ".join(words).replace("_", " ")
+
+
+class Lexicon:
+    """Phrases of whole words, by category. A "*" at either end of a phrase matches any letters."""
+
+    def __init__(self, sources: Mapping[str, str]) -> None:
+        entries = [
+            (category, f" {phrase} ".removeprefix(" *").removesuffix("* ").encode())
+            for category, source in sources.items()
+            for phrase in expand_phrases(source)
+        ]
+        self._categories = [category for category, _ in entries]
+        self._automaton = BytesAhoCorasick([pattern for _, pattern in entries])
+
+    def find_phrases(self, folded: bytes) -> list[tuple[str, int, int]]:
+        """Return the (category, start, end) of all phrases, even overlapping ones, by `end`."""
+        matches = self._automaton.find_matches_as_indexes(b" %b " % folded, overlapping=True)
+        categories = self._categories
+        return [(categories[index], start, end - 2) for index, start, end in matches]

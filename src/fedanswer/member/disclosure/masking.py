@@ -1,0 +1,119 @@
+"""Finds everything that is masked in a text: numbers, labelled secrets and health conditions."""
+
+import re
+from collections.abc import Iterator
+
+from fedanswer.member.disclosure.digits import NUMBER_WORDS, find_digit_groups, find_written_groups
+from fedanswer.member.disclosure.lexicon import Lexicon, fold_text, read_data
+from fedanswer.member.disclosure.numbers import LABEL_DISTANCES, Label, find_number_masks
+from fedanswer.member.disclosure.rules import DisclosureRules
+from fedanswer.member.disclosure.shapes import Mask, MaskRule, canonicalize_value
+
+MIN_DICTATED_WORDS = 2
+MIN_DOCUMENT_NUMBER_DIGITS = 5
+
+_LEXICON = Lexicon(read_data("masks.toml") | {"number_word": ",".join(NUMBER_WORDS)})
+# A label may touch its number, as in "SSN536228174".
+_ATTACHED_NUMBER = re.compile(rb"[0-9](?<=[a-z][0-9])(?=[0-9][0-9])")
+
+_REPLY = r"[^.?\n]{0,40}\?\s(?:[\w ]{1,24}: )?(?:(?:yes|yeah|sure|ok|okay|uh|um|it's|it is)\W+)*+"
+_COPULA = r"(?: [\w']+){0,5}?(?: (?:is|was|are|were|(?:changed|reset|set) to):? | ?[:=] ?| - )"
+# What a note says about a secret, as opposed to the secret itself.
+_PREDICATE = (
+    r"(?!(?-i:[a-z]+(?:ed|ly)|reset|stolen|given|taken|sent|set|known|written|forgotten|weak|wrong"
+    r"|(?:in)?correct|(?:in)?valid|not|never|no|also|then|still|being|the|an?|in|on|to|too|that"
+    r"|what|I|s?he|they|it|we|you)\b(?![\d@#$%*_]))"
+)
+_QUOTED = r"""[\w ]{0,16}[ :=(,]{1,3}["'](?P<quoted>[^"\n]{1,120}?)["'](?!\w)"""
+_CLAUSE = (
+    r"(?P<clause>[^\s.,;:!?]++(?: (?!(?:and|but|so|which|who|in|on|since|last)\b)[^\s.,;:!?]++)"
+)
+_DOCUMENT_NUMBER = (
+    rf"(?:{_REPLY}|(?:[\s:#=.,(\"'-]|(?:numbers?|num|no|is|was|card|id|(?-i:[A-Z]{{2}}(?=\)| #)))\b"
+    r"|\)){0,10}+)(?P<code>(?-i:[A-Z]{0,6}[ -]?|[a-z]{1,2})\d[\dA-Z]{0,19}+"
+    r"(?:[-. ]\d[\dA-Z]{0,9}+(?!/)){0,5})"
+)
+# By the label's category: the rule, and the expression that finds the value from the label's end.
+_VALUE_SOURCES: dict[str, tuple[MaskRule, str]] = {
+    "tax_id": ("tax_id", _DOCUMENT_NUMBER),
+    "identity_document": ("identity_document", _DOCUMENT_NUMBER),
+    "password": (
+        "secret",
+        rf"{_QUOTED}|(?:(?:{_REPLY}|{_COPULA}){_PREDICATE}|,? (?:to |of |as |\()?"
+        r"(?=\S*[\d@#$%*_]|\S+!\S|(?-i:[A-Za-z]*[a-z][A-Z]|[A-Z][a-z]+[!.,;)])))"
+        r"(?P<token>\S*[^\s.,;)](?: \d{1,4}\b)?)",
+    ),
+    "security_answer": (
+        "secret",
+        rf"(?:(?:{_REPLY}|(?: \([^)]{{1,40}}\))?{_COPULA}){_PREDICATE}|,? \(?(?=(?-i:[A-Z][a-z])))"
+        rf"{_CLAUSE}{{0,23}})|{_QUOTED}",
+    ),
+    "diagnosis": (
+        "health_condition",
+        rf"(?:(?<!sis|ion) |:? ?(?<=: )| (?:of|is|was) ){_CLAUSE}{{0,4}})",
+    ),
+}
+_VALUES = {
+    category: (rule, re.compile(source, re.IGNORECASE))
+    for category, (rule, source) in _VALUE_SOURCES.items()
+}
+_CONDITION_END = re.compile(r"\w*(?:'s)?(?: (?:disease|disorder|syndrome))?", re.IGNORECASE)
+
+
+def find_masks(text: str, rules: DisclosureRules) -> list[Mask]:
+    """Return the disjoint masks of normalized `text`, in order."""
+    folded = fold_text(text)
+    groups = find_written_groups(text)
+    if any(text[group.start - 1].isalpha() for group in groups):
+        folded = _ATTACHED_NUMBER.sub(b" ", folded)
+    phrases = _remove_nested_phrases(_LEXICON.find_phrases(folded))
+    masks = list(_find_word_masks(text, folded, phrases))
+    labels = [phrase for phrase in phrases if phrase[0] in LABEL_DISTANCES]
+    if sum([phrase[0] == "number_word" for phrase in phrases]) >= MIN_DICTATED_WORDS:
+        groups = find_digit_groups(text)
+    if groups:
+        masks[:0] = find_number_masks(text, groups, labels)
+    for pattern in rules.mask_expressions:
+        masks += [
+            Mask(*match.span(), "member_rule") for match in pattern.finditer(text) if match[0]
+        ]
+    return _merge_masks(masks) if masks else masks
+
+
+def _remove_nested_phrases(phrases: list[Label]) -> list[Label]:
+    """Keep "zip code" and not "code"."""
+    kept: list[Label] = []
+    for phrase in phrases:
+        while kept and phrase[1] <= kept[-1][1] and phrase[1:] != kept[-1][1:]:
+            kept.pop()
+        if not kept or phrase[2] > kept[-1][2] or phrase[1:] == kept[-1][1:]:
+            kept.append(phrase)
+    return kept
+
+
+def _find_word_masks(text: str, folded: bytes, phrases: list[Label]) -> Iterator[Mask]:
+    for category, start, end in phrases:
+        if category == "health_condition" and (match := _CONDITION_END.match(text, end)):
+            yield Mask(folded.rfind(b" ", 0, start) + 1, match.end(), "health_condition")
+        elif category in _VALUES:
+            rule, pattern = _VALUES[category]
+            if not (match := pattern.match(text, end)):
+                continue
+            if match.lastgroup != "code":
+                yield Mask(*match.span(match.lastgroup or 0), rule)
+            elif sum(map(str.isdigit, match["code"])) >= MIN_DOCUMENT_NUMBER_DIGITS:
+                yield Mask(*match.span("code"), rule, value=canonicalize_value(match["code"]))
+
+
+def _merge_masks(masks: list[Mask]) -> list[Mask]:
+    """Drop each mask that another contains. One that extends past another hides the remainder."""
+    merged: list[Mask] = []
+    for mask in sorted(
+        masks, key=lambda m: (m.start, -m.end, m.rule != "member_rule", not m.value)
+    ):
+        if not merged or mask.start >= merged[-1].end:
+            merged.append(mask)
+        elif mask.end > merged[-1].end:
+            merged[-1] = merged[-1]._replace(replacement="****")
+            merged.append(mask._replace(start=merged[-1].end, replacement=" ****"))
+    return merged

@@ -1,0 +1,59 @@
+"""A member's own disclosure rules, which add to the built-in ones."""
+
+import hashlib
+import re
+from dataclasses import dataclass
+from functools import cache, cached_property
+from importlib.resources import files
+
+from fedanswer.member.disclosure.normalization import normalize_text
+
+
+@cache
+def _hash_built_in_rules() -> bytes:
+    """Hash this package's files, so that no edit of a rule can leave an index stale."""
+    paths = [path for path in files(__package__).iterdir() if path.name.endswith((".py", ".toml"))]
+    contents = [path.read_bytes() for path in sorted(paths, key=lambda path: path.name)]
+    return hashlib.sha256(b"\0".join(contents)).digest()
+
+
+def _compile_pattern(setting: str, source: str) -> re.Pattern[str]:
+    try:
+        pattern = re.compile(source, re.IGNORECASE)
+    except re.error as error:
+        raise ValueError(f"{setting} has the invalid expression {source!r}: {error}") from None
+    if pattern.search(""):
+        raise ValueError(f"{setting} has an entry that matches empty text")
+    return pattern
+
+
+@dataclass(frozen=True)
+class DisclosureRules:
+    """Phrases and regular expressions, compared without case. An invalid one raises ValueError."""
+
+    withhold_phrases: tuple[str, ...] = ()
+    withhold_patterns: tuple[str, ...] = ()
+    mask_patterns: tuple[str, ...] = ()
+
+    def __post_init__(self) -> None:
+        _ = self.withhold_expressions, self.mask_expressions
+
+    @cached_property
+    def withhold_expressions(self) -> list[re.Pattern[str]]:
+        patterns = [_compile_pattern("withhold_patterns", each) for each in self.withhold_patterns]
+        for phrase in self.withhold_phrases:
+            source = r"[\W_]*".join(re.findall(r"[^\W_]+", normalize_text(phrase)))
+            patterns.append(_compile_pattern("withhold_phrases", rf"(?<![^\W_]){source}(?![^\W_])"))
+        return patterns
+
+    @cached_property
+    def mask_expressions(self) -> list[re.Pattern[str]]:
+        return [_compile_pattern("mask_patterns", source) for source in self.mask_patterns]
+
+    @cached_property
+    def fingerprint(self) -> str:
+        """Changes with these rules and with the built-in ones."""
+        return hashlib.sha256(_hash_built_in_rules() + repr(self).encode()).hexdigest()
+
+
+DEFAULT_RULES = DisclosureRules()
