@@ -2,8 +2,9 @@ from itertools import product
 
 import pytest
 
-from fedanswer.member.text.planning import plan_question
-from tests.text.matching import holds_identifier
+from fedanswer.member.disclosure import normalize_text
+from fedanswer.member.text.values import find_values
+from tests.text.support import is_match
 
 WALLET = "0x52908400098527886E0F7030069857D2E4169EE7"
 EQUIVALENT_FORMS = [
@@ -43,28 +44,41 @@ EQUIVALENT_FORMS = [
     "$1,234,567.80 | 1234567.8 | 1.234.567,80 EUR | 1 234 567,80 €",
     "@quick_flip | quick_flip | @Quick_Flip",
 ]
-QUESTIONS = ["{}", "Which other members have seen {}?", "any hits on {} in a romance scam, please"]
-DOCUMENTS = ["{}", "Customer gave {}.", "On 2 May we saw {} 3 times, then nothing."]
+DOCUMENTS = [
+    "{}",
+    "Customer gave {}.",
+    "On 2 May we saw {} 3 times, then nothing.",
+    "03/14/2026 {} $250.00 WIRE OUT",
+    "José 🙂 said ({}), and hung up",
+]
+
+
+def list_spans(text):
+    return [text[value.start : value.end] for value in find_values(text)]
 
 
 @pytest.mark.parametrize("forms", EQUIVALENT_FORMS, ids=lambda forms: forms.split(" | ")[0])
 def test_each_form_matches_each_other_form(forms):
     forms = forms.split(" | ")
     missed = [
-        (question.format(asked), document.format(held))
-        for asked, held in product(forms, forms)
-        for question, document in zip(QUESTIONS, DOCUMENTS, strict=True)
-        if not (question is QUESTIONS[2] and "9500" in forms)
-        and not (
-            len(plan_question(question.format(asked)).plan.identifiers) == 1
-            and holds_identifier(question.format(asked), document.format(held))
-        )
+        (asked, document.format(held))
+        for held, document, asked in product(forms, DOCUMENTS, forms)
+        if not is_match("identifier", asked, document.format(held))
     ]
     assert missed == []
 
 
+@pytest.mark.parametrize("forms", EQUIVALENT_FORMS, ids=lambda forms: forms.split(" | ")[0])
+def test_each_form_is_one_span_that_finds_the_value(forms):
+    forms = forms.split(" | ")
+    for form in forms:
+        spans = list_spans(normalize_text(f"any hits on {form} in a romance scam, please"))
+        assert len(spans) == 1, spans
+        assert is_match("identifier", spans[0], forms[0]), spans
+
+
 @pytest.mark.parametrize(
-    ("question", "text"),
+    ("value", "text"),
     [
         ("jo@x.example", "jo.b@x.example"),
         ("jo@x.example", "b.jo@x.example"),
@@ -85,31 +99,30 @@ def test_each_form_matches_each_other_form(forms):
         ("secure-pay.example", "securepay.example"),
         ("ZX-4471-KQ", "ZX-4471-KR"),
         (WALLET, WALLET[:-1] + "8"),
-        ("account 004483920174", "Funds reached account 000083920174."),
-        ("account 002083920174", "Funds reached account 83920174."),
+        ("004483920174", "Funds reached account 000083920174."),
+        ("002083920174", "Funds reached account 83920174."),
     ],
 )
-def test_similar_identifier_does_not_match(question, text):
-    assert not holds_identifier(question, text)
+def test_similar_identifier_does_not_match(value, text):
+    assert not is_match("identifier", value, text)
 
 
 @pytest.mark.parametrize(
-    ("question", "text"),
+    ("value", "text"),
     [
         ("evil.example", "Mail came from jo@mail.evil.example today"),
         ("evil.example", "See https://login.evil.example/a/b?c=1."),
-        ("card ending in 1111", "Card 4111 1111 1111 1111 was used"),
         ("021000021", "Routing/account 021000021/483920174455"),
         ("4155550135", "Numbers 415-555-0134 415-555-0135 were used"),
         ("4155550134", '{"phone":"415-555-0134","ip":"203.0.113.7"}'),
         ("4155550134", "Call 415 555\n0134 today"),
         ("4155550134", "请拨打4155550134联系"),
-        ("Who has seen reference SL-367?", "Your reference number is SL 367."),
+        ("SL-367", "Your reference number is SL 367."),
         ("AMZ0987", "order number, AMZ-0987, of iPhone"),
     ],
 )
-def test_identifier_is_found_in_context(question, text):
-    assert holds_identifier(question, text)
+def test_identifier_is_found_in_context(value, text):
+    assert is_match("identifier", value, text)
 
 
 @pytest.mark.parametrize("separator", [" ", ", ", ",", "\n", " or ", " OR ", "; ", " / "])
@@ -123,17 +136,17 @@ def test_identifier_is_found_in_context(question, text):
     ],
 )
 def test_listed_identifiers_are_separate(identifiers, separator):
-    assert plan_question(separator.join(identifiers)).identifier_labels == identifiers
+    assert list_spans(separator.join(identifiers)) == list(identifiers)
 
 
 @pytest.mark.parametrize("value", ["+33 6 62 15 15 47", "jo@x.example", "203.0.113.7"])
 @pytest.mark.parametrize("dash", ["\u2014", "--"])
 def test_identifier_between_em_dashes_is_found(value, dash):
-    assert holds_identifier(value, f"The payee{dash}{value}{dash}never replied.")
+    assert is_match("identifier", value, f"The payee{dash}{value}{dash}never replied.")
 
 
 def test_mobile_number_without_a_plus_sign_matches_its_national_form():
-    assert holds_identifier("07700 900123", "It was 447700900123.")
-    assert holds_identifier("447700900123", "It was 07700 900123.")
-    assert not holds_identifier("917700900123", "It was 447700900123.")
-    assert not holds_identifier("+33 7700900123", "It was +44-7700900123.")
+    assert is_match("identifier", "07700 900123", "It was 447700900123.")
+    assert is_match("identifier", "447700900123", "It was 07700 900123.")
+    assert not is_match("identifier", "917700900123", "It was 447700900123.")
+    assert not is_match("identifier", "+33 7700900123", "It was +44-7700900123.")

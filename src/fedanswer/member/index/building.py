@@ -5,7 +5,6 @@ import shutil
 from collections.abc import Iterable, Iterator, Mapping, Sequence
 from dataclasses import dataclass
 from datetime import UTC
-from functools import cache
 from itertools import pairwise
 from pathlib import Path
 from typing import get_args
@@ -15,21 +14,21 @@ import numpy as np
 from xxhash import xxh3_64_intdigest
 
 from fedanswer.common.protocol.document import Document, DocumentType
-from fedanswer.common.protocol.search import MIN_DAY
+from fedanswer.member.disclosure import DEFAULT_RULES, DisclosureRules
+from fedanswer.member.index.analysis import ANALYZER_VERSION, AnalyzedBatch, analyze_documents
 from fedanswer.member.index.arrays import compute_offsets
-from fedanswer.member.index.embeddings import EmbeddingModel, load_embedding_model
 from fedanswer.member.index.indexing import build_index, build_vocabulary, decode_passages
 from fedanswer.member.index.kernels.forward import Passages
 from fedanswer.member.index.kernels.layout import (
     MAX_PASSAGE_SENTENCES,
     MAX_PASSAGE_TOKENS,
-    SENTENCE_FLAG_BITS,
+    MIN_DAY,
     Array,
 )
 from fedanswer.member.index.records import SIZE_BYTES, RecordWriter, encode_record
 from fedanswer.member.index.segment import SEGMENT_SUFFIX, Segment, write_segment
 from fedanswer.member.index.snapshot import Snapshot
-from fedanswer.member.text.analysis import ANALYZER_VERSION, AnalyzedBatch, analyze_documents
+from fedanswer.member.names.terms import NAME_TERMS_VERSION
 
 DOCUMENT_TYPES: tuple[DocumentType, ...] = get_args(DocumentType)
 # The encoded documents of one imported segment, which keeps it under MAX_SEGMENT_PASSAGES.
@@ -37,7 +36,6 @@ MAX_IMPORT_SEGMENT_BYTES = 12 << 20
 _ANALYSIS_BYTES = 1 << 20
 
 _decode_document = msgspec.msgpack.Decoder(Document).decode
-_load_model_once = cache(load_embedding_model)
 
 
 def split_by_size(items: Iterable[bytes], max_bytes: int) -> Iterator[list[bytes]]:
@@ -67,61 +65,44 @@ class SegmentBuilder:
 
     directory: Path
     excluded_types: frozenset[DocumentType] = frozenset()
-    embedding_model: str | None = None
-    has_tantivy_index: bool = False
-
-    @property
-    def model(self) -> EmbeddingModel | None:
-        """The embedding model, which each process loads once."""
-        return _load_model_once(self.embedding_model) if self.embedding_model else None
+    rules: DisclosureRules = DEFAULT_RULES
 
     @property
     def fingerprint(self) -> str:
         """The settings that determine a segment's index."""
-        model_fingerprint = self.model.fingerprint if self.model else None
-        return repr((ANALYZER_VERSION, sorted(self.excluded_types), model_fingerprint))
+        versions = ANALYZER_VERSION, NAME_TERMS_VERSION
+        return repr((*versions, sorted(self.excluded_types), self.rules.fingerprint))
 
     def open_segment(self, name: str) -> Segment:
         """Map and verify a segment."""
-        segment = Segment(self.directory / f"{name}{SEGMENT_SUFFIX}")
-        if self.has_tantivy_index and segment.fingerprint == self.fingerprint:
-            from fedanswer.member.index.tantivy_engine import TantivyIndex
-
-            segment.tantivy_index = TantivyIndex(segment)
-        return segment
+        return Segment(self.directory / f"{name}{SEGMENT_SUFFIX}")
 
     def remove_segment(self, name: str) -> None:
         """Remove a segment's files. Snapshots that have it open can still read it."""
         for path in self.directory.glob(f"{name}.*"):
-            if path.is_dir():
+            if path.is_dir():  # Release 0.1.0 could keep a tantivy index beside a segment.
                 shutil.rmtree(path)
             else:
                 path.unlink()
 
     def build_segment(self, encoded: list[bytes], references: Array, is_compressed: bool) -> str:
         """Analyze MessagePack documents into a new segment, and return its name."""
-        writer, model = RecordWriter(is_compressed), self.model
+        writer = RecordWriter(is_compressed)
         types: list[int] = []
         record_sizes: list[int] = []
-        parts, embeddings = [], []
+        parts = []
         for group in split_by_size(encoded, _ANALYSIS_BYTES):
             documents = [_decode_document(item) for item in group]
             included = np.flatnonzero([item.type not in self.excluded_types for item in documents])
-            batch = analyze_documents([documents[index] for index in included.tolist()])
+            batch = analyze_documents([documents[index] for index in included.tolist()], self.rules)
             vocabulary, passages = _convert_batch(batch, included, documents)
-            if model:
-                bounds = pairwise(batch.sentence_text_offsets[passages.sentence_offsets].tolist())
-                texts = [str(batch.text.data[start:stop], "utf-8") for start, stop in bounds]
-                embeddings.append(model.embed_texts(texts))
-            else:
-                embeddings.append(np.empty((len(passages.documents), 0), np.int8))
-            record_sizes += _write_records(writer, group, batch.text.data, passages)
+            record_sizes += _write_records(writer, group, memoryview(batch.text), passages)
             passages.documents[:] += len(types)
             types += [DOCUMENT_TYPES.index(item.type) for item in documents]
             parts.append((vocabulary, passages))
         vocabulary, passages = _concatenate_passages(parts)
         rows = np.arange(len(passages.documents))
-        columns = build_index(references, vocabulary, passages, np.concatenate(embeddings), rows)
+        columns = build_index(references, vocabulary, passages, rows)
         columns |= {
             "references": references,
             "digests": compute_digests(encoded),
@@ -136,19 +117,16 @@ class SegmentBuilder:
         inputs = [view.segment.columns for view in sources.views]
         references = np.concatenate([c.references for c in inputs]).reshape(-1, 3)[is_live]
         record_sizes = np.concatenate([np.diff(c.record_offsets) for c in inputs])
-        embeddings = np.concatenate([c.embeddings for c in inputs]).reshape(
-            sources.passage_count, self.model.dimension_count if self.model else 0
-        )
         vocabulary, passages = decode_passages(sources)
         rows = np.flatnonzero(is_live[passages.documents])
         passages.documents[:] = compute_offsets(is_live)[passages.documents]
-        columns = build_index(references, vocabulary, passages, embeddings, rows) | {
+        columns = build_index(references, vocabulary, passages, rows) | {
             "references": references,
             "digests": np.concatenate([c.digests for c in inputs])[is_live],
             "document_types": np.concatenate([c.document_types for c in inputs])[is_live],
             "record_offsets": compute_offsets(record_sizes[is_live]),
         }
-        del vocabulary, passages, embeddings
+        del vocabulary, passages
         writer = RecordWriter(is_compressed)
         for view in sources.views:
             writer.copy_records(view.segment, view.is_live)
@@ -158,8 +136,6 @@ class SegmentBuilder:
         name = secrets.token_hex(8)
         try:
             write_segment(self.directory / f"{name}{SEGMENT_SUFFIX}", columns, self.fingerprint)
-            if self.has_tantivy_index:
-                self.open_segment(name)  # Builds that index here, which may be a worker process.
         except BaseException:
             self.remove_segment(name)
             raise
@@ -182,13 +158,13 @@ def _convert_batch(
     sources = np.searchsorted(batch.passage_sentence_offsets, offsets[:-1], "right") - 1
     passage_documents = included[batch.passage_documents[sources]]
     vocabulary, tokens = build_vocabulary(batch.terms)
-    headers = np.diff(batch.sentence_text_offsets) << SENTENCE_FLAG_BITS | batch.sentence_flags
     return vocabulary, Passages(
         documents=passage_documents,
         days=np.fromiter(map(_get_day, documents), np.int64)[passage_documents],
         text_offsets=batch.sentence_text_offsets[offsets[:-1]],
         sentence_offsets=offsets,
-        sentence_headers=headers.astype(np.int32),
+        sentence_sizes=np.diff(batch.sentence_text_offsets).astype(np.int32),
+        sentence_negations=batch.sentence_negations,
         token_offsets=batch.sentence_term_offsets,
         tokens=tokens,
     )
@@ -200,8 +176,6 @@ def _split_oversized_passages(batch: AnalyzedBatch) -> Array:
     while True:
         sentence_counts = np.diff(offsets)
         is_oversized = np.diff(batch.sentence_term_offsets[offsets]) > MAX_PASSAGE_TOKENS
-        if (is_oversized & (sentence_counts == 1)).any():
-            raise RuntimeError(f"The analyzer made a sentence of over {MAX_PASSAGE_TOKENS} terms.")
         is_oversized |= sentence_counts > MAX_PASSAGE_SENTENCES
         if not is_oversized.any():
             return offsets
@@ -235,7 +209,8 @@ def _concatenate_passages(parts: Sequence[tuple[Array, Passages]]) -> tuple[Arra
         sentence_offsets=compute_offsets(
             np.concatenate([np.diff(group.sentence_offsets) for group in groups])
         ),
-        sentence_headers=np.concatenate([group.sentence_headers for group in groups]),
+        sentence_sizes=np.concatenate([group.sentence_sizes for group in groups]),
+        sentence_negations=np.concatenate([group.sentence_negations for group in groups]),
         token_offsets=compute_offsets(
             np.concatenate([np.diff(group.token_offsets) for group in groups]), np.int32
         ),

@@ -40,7 +40,8 @@ def decode_passages(snapshot: Snapshot) -> tuple[Array, Passages]:
         days=np.empty(snapshot.passage_count, np.int64),
         text_offsets=np.empty(snapshot.passage_count, np.int64),
         sentence_offsets=np.zeros(snapshot.passage_count + 1, np.int64),
-        sentence_headers=np.empty(sentence_count, np.int32),
+        sentence_sizes=np.empty(sentence_count, np.int32),
+        sentence_negations=np.empty(sentence_count, np.int64),
         token_offsets=np.zeros(sentence_count + 1, np.int32),
         tokens=np.empty(snapshot.total_length, np.int32),
     )
@@ -56,7 +57,7 @@ def decode_passages(snapshot: Snapshot) -> tuple[Array, Passages]:
 
 
 def build_index(
-    references: Array, vocabulary: Array, passages: Passages, embeddings: Array, rows: Array
+    references: Array, vocabulary: Array, passages: Passages, rows: Array
 ) -> dict[str, Array]:
     """Return the index columns of the `rows` of `passages`, whose tokens are overwritten."""
     if len(rows) > MAX_SEGMENT_PASSAGES:
@@ -80,8 +81,18 @@ def build_index(
         "class_offsets": compute_offsets(np.bincount(classes, minlength=LENGTH_CLASS_COUNT)),
         "forward_offsets": forward_offsets,
         "forward": forward[: forward_offsets[-1]],
-        "embeddings": embeddings[order],
+        "next_passages": _link_passages(passages.documents[order], passages.text_offsets[order]),
     }
+
+
+def _link_passages(documents: Array, text_offsets: Array) -> Array:
+    """Return each passage's successor in its document's text. The last links to the first."""
+    text_order = np.lexsort((text_offsets, documents))
+    firsts = np.flatnonzero(np.diff(documents[text_order], prepend=-1))
+    successors = np.empty_like(text_order)
+    successors[text_order] = np.roll(text_order, -1)
+    successors[text_order[np.roll(firsts, -1) - 1]] = text_order[firsts]
+    return successors
 
 
 def _build_slots(keys: Array) -> Array:

@@ -1,1 +1,1 @@
-"""The analyzer that import and query planning share. docs/matching.md states its rules."""
+"""Words, values and their index terms. Documents and queries share these modules."""

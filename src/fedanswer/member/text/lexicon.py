@@ -1,28 +1,24 @@
-"""Word classes that determine index terms. Changing one requires a new ANALYZER_VERSION.
+"""Word lists. Entries are folded and have no apostrophes. An edit needs a new ANALYZER_VERSION."""
 
-All entries are folded, without apostrophes.
-"""
 
-import Stemmer  # type: ignore[import-not-found]
+def parse_words(text: str) -> frozenset[str]:
+    """Return the words of `text`, which whitespace separates."""
+    return frozenset(text.split())
 
-from fedanswer.member.text.dictionary import FRAUD_WORDS, GENERAL_WORDS, parse_words
-from fedanswer.member.text.gazetteer import (
-    AMBIGUOUS_GIVEN_NAMES,
-    AMBIGUOUS_NAMES,
-    GIVEN_NAMES,
-    NAME_PARTICLES,
-    SURNAMES,
-)
 
-# Never indexed. Function words that are also names (Will, May, An, Do, He, So) are indexed.
+def parse_groups(text: str) -> dict[str, str]:
+    """Map each word of the comma-separated groups in `text` to the first word of its group."""
+    return {word: group[0] for group in map(str.split, text.split(",")) for word in group}
+
+
+def _parse_expansions(text: str) -> dict[str, tuple[str, ...]]:
+    return {group[0]: tuple(group[1:]) for group in map(str.split, text.split(","))}
+
+
+# Never indexed.
 STOP_WORDS = parse_words(
     "a and are as at be been by for from had has have i in is it of on or that the this to was "
     "were with"
-)
-NEGATIONS = parse_words(
-    """no not never none neither nor nothing nobody without cannot cant didnt doesnt dont isnt wasnt
-    werent arent hasnt havent hadnt wont wouldnt couldnt shouldnt denied denies deny unable unlikely
-    nunca ningun ninguna sin nao pas jamais aucun aucune nicht kein keine non"""
 )
 FUNCTION_WORDS = STOP_WORDS | parse_words(
     """about above across after again against ago all along already also although am among an
@@ -36,79 +32,73 @@ FUNCTION_WORDS = STOP_WORDS | parse_words(
     werent what whatever when where whether which while who whom whose why will within without wont
     would wouldnt yet you your yours"""
 )
-SENTENCE_OPENERS = (FUNCTION_WORDS - {"may", "will", "do", "so"}) | parse_words(
-    """account agent aml analyst bsa caller client compliance customer funds investigator member
-    payment please review sar subject suspicious victim"""
+
+# A negation applies from the next word to the end of its clause.
+NEGATIONS = parse_words(
+    """no not never none neither nor nothing nobody without cannot cant didnt doesnt dont isnt wasnt
+    werent arent hasnt havent hadnt wont wouldnt couldnt shouldnt denied denies deny unable unlikely
+    nunca ningun ninguna sin nao pas jamais aucun aucune nicht kein keine"""
 )
-HONORIFICS = parse_words("mr mrs ms mx dr prof messrs mme mlle sra srta")
-ABBREVIATIONS = parse_words(
-    """acc acct addr al amt approx apr apt assn attn aug ave bal bene benef blvd bros ca capt cf co
-    col corp cust dec dept det esq est etc ext feb fig figs ft gen gov inc intl jan jr jul jun lt
-    ltd mar mbr mfg mt no nos nov nr num oct orig ph pmt pp pty pymt rd ref rep rev rm sen sep sept
-    sgt sr st ste susp tel txn viz vol vs xfer"""
+CLAUSE_OPENERS = parse_words(
+    """after although and because before but however instead just only rather since so then though
+    unless until when whereas which while who"""
 )
-DIGIT_WORDS = {"oh": "0"} | {
-    word: str(digit)
-    for digit, word in enumerate(
-        ("zero", "one", "two", "three", "four", "five", "six", "seven", "eight", "nine")
-    )
-}
-# Words that are also written as two.
+# These deny their whole clause, as does a negated finding: "Kiting was not confirmed".
+DISMISSALS = parse_words("disproved disproven unfounded unsubstantiated")
+FINDINGS = parse_words(
+    """confirmed detected established evident found identified indicated involved observed present
+    proven substantiated suspected"""
+)
+
+# A document indexes an abbreviation and its words. A question replaces it by its words.
+ABBREVIATIONS = _parse_expansions(
+    """ato account takeover, bec business email compromise, eac email account compromise,
+    vec vendor email compromise, cnp card not present, efe elder financial exploitation,
+    fpf first party fraud, idt identity theft, sif synthetic identity fraud,
+    tbml trade based money laundering, msb money services business,
+    rdc remote deposit capture, mrdc mobile remote deposit capture, nsf insufficient funds,
+    poa power attorney, p2p peer, mfa multi factor authentication, 2fa two factor authentication,
+    bnpl buy now pay later, acct account, chk check,
+    cust customer, mbr member, pmt payment, pymt payment, txn transaction, xfer transfer,
+    wd withdrawal, wdl withdrawal, dep deposit, bene beneficiary, unauth unauthorized"""
+)
+# A document indexes both spellings of these, whichever it has.
 COMPOUNDS = {
-    compound.replace("-", ""): compound.split("-")
+    compound.replace("-", ""): tuple(compound.split("-"))
     for compound in parse_words(
-        """any-desk bit-coin cash-app charge-back coin-base face-book fed-ex gift-card gift-cards
-        green-dot money-gram money-pak pay-pal team-viewer wal-mart whats-app"""
+        """any-desk bit-coin bust-out cash-app charge-back coin-base face-book fed-ex gift-card
+        gift-cards green-dot money-gram money-pak pay-pal take-over team-viewer wal-mart
+        whats-app"""
     )
 }
-CURRENCY_CODES = parse_words(
-    "usd eur gbp cad aud nzd chf jpy cny rmb hkd sgd inr mxn brl aed sar ngn zar sek nok dkk pln "
-    "btc eth"
-)
-# Any two-letter suffix is also accepted.
-TOP_LEVEL_DOMAINS = parse_words(
-    """com net org edu gov mil int info biz xyz top site online shop store app dev club live vip pro
-    link click icu cloud tech support help finance bank money cash loan win work world website space
-    page mobi email services digital network exchange onion example test invalid buzz cfd cyou
-    sbs"""
-)
 
-# PyStemmer holds the GIL during a call, and without its cache a call keeps no state.
-_STEMMER = Stemmer.Stemmer("english", 0)
-_SURNAMES_AS_GIVEN_NAMES = parse_words(
-    """allen bailey clark cole graham harper harrison hunter jackson lee li marshall mason mitchell
-    morgan nelson parker perry riley ross spencer stewart taylor warren"""
-)
-_UNSTEMMED_WORDS = GIVEN_NAMES | {f"{name}s" for name in GIVEN_NAMES}
-
-
-def stem_word(word: str) -> str:
-    """Return the English Snowball stem of the folded `word`.
-
-    Given names and their patronymics are kept whole: Robert Williams is not William Roberts.
-    """
-    stem: str = word if word in _UNSTEMMED_WORDS else _STEMMER.stemWord(word)
-    return stem
-
-
-FRAUD_STEMS = frozenset(map(stem_word, FRAUD_WORDS))
-COMMON_STEMS = FRAUD_STEMS | frozenset(map(stem_word, GENERAL_WORDS | FUNCTION_WORDS))
-
-
-def is_common_word(word: str) -> bool:
-    """Return whether the folded `word` is a form of an ordinary English word."""
-    return stem_word(word) in COMMON_STEMS
-
-
-def is_ordinary_name(given: str, family: str) -> bool:
-    """Return whether both parts of a name are also English words, like Will Banks."""
-    return given in AMBIGUOUS_GIVEN_NAMES and family in AMBIGUOUS_NAMES
-
-
-def may_be_given_name(word: str) -> bool:
-    """Return whether the folded `word`, inside a name, can be a first or middle name."""
-    if word in GIVEN_NAMES or word in AMBIGUOUS_GIVEN_NAMES or word in _SURNAMES_AS_GIVEN_NAMES:
-        return True
-    return len(word) > 1 and not (
-        word in SURNAMES or word in NAME_PARTICLES or is_common_word(word)
-    )
+_WORD_FORMS = """
+begin began begun, break broke broken, build built, buy bought purchase, catch caught, child
+children kid, draw drew drawn, freeze froze frozen, hide hid hidden, hold held, lose lost, man men,
+meet met, pay paid, sell sold, send sent, spend spent, steal stole stolen theft, thief thieves,
+win won winner, withdraw withdrew withdrawn withdrawal, woman women, write wrote written,
+deliver delivery, forge forgery, overdraft overdraw overdrawn overdrew, overpay overpaid
+overpayment, recruit recruiter, rent rental, repay repaid repayment, resell resold resale,
+skim skimmer, suspend suspension, threat threaten, verify verification, recover recovery,
+close closure, die died dead death deceased, marry marriage, expire expiry
+"""
+_SYNONYMS = """
+ad advert advertisement, abroad overseas foreign international, attorney lawyer solicitor,
+auto automobile car vehicle, blackmail extort sextortion, boss ceo executive,
+boyfriend girlfriend fiance sweetheart lover suitor, business company firm, check cheque,
+charity charitable nonprofit, college university, crypto cryptocurrency bitcoin btc,
+dealer dealership, disconnect shutoff, doctor physician, dog puppy, dormant inactive,
+elder elderly senior retiree pensioner, electricity electric utility,
+employee worker staff, fake bogus phony phoney fictitious sham counterfeit fabricated falsified,
+fuel gas gasoline petrol, gambling betting wager sportsbook,
+grandchild grandchildren grandson granddaughter grandkid,
+grandparent grandmother grandfather grandma grandpa, hack hacker hijack, home house residence,
+impersonate impostor imposter pose pretend masquerade, jail prison arrest custody,
+jewelry jewellery, job employment, lottery sweepstakes lotto, malware virus trojan spyware,
+otp passcode, package parcel, payroll paycheck salary wage, photo photograph picture,
+refund reimburse, romance romantic, shop store retailer, site website webpage, sms text,
+supplier vendor, tech technical technician, teen teenager, tenant renter, phone telephone,
+alter tamper, quick rapid, soldier military army, identical duplicate
+"""
+# The words of a group share one term (journal/synonyms.md).
+WORD_GROUPS = parse_groups(f"{_WORD_FORMS},{_SYNONYMS}")

@@ -1,7 +1,7 @@
 """Keys that make the national and international forms of a telephone number match.
 
 A number with a country code is indexed under its E.164 digits and under a marked national key.
-Only a question without a country code searches the marked key, so two numbers that differ in
+Only a query without a country code searches the marked key, so two numbers that differ in
 their country code alone do not match.
 """
 
@@ -28,24 +28,20 @@ def split_country_code(digits: str, has_plus: bool) -> tuple[str, str] | None:
     return (match[1], match[2]) if match else None
 
 
-def get_indexed_phone_keys(digits: str, has_plus: bool) -> list[str]:
-    """Return the keys under which `digits` is indexed, besides the digits themselves."""
+def list_indexed_phone_keys(digits: str, has_plus: bool) -> list[str]:
+    """Return the keys under which `digits` is indexed, besides its own."""
     number = split_country_code(digits, has_plus)
-    return ["".join(number), f"tel:{number[1]}"] if number else []
+    return [f"number:{''.join(number)}", f"national:{number[1]}"] if number else []
 
 
-def get_searched_phone_keys(digits: str, has_plus: bool) -> list[str]:
-    """Return the keys that a question about `digits` searches, besides the digits themselves."""
-    if number := split_country_code(digits, has_plus):
-        keys = ["".join(number)]
-        # Without a plus sign, a short national number is usually a zero-padded account's suffix.
-        if has_plus or len(number[1]) > 8:
-            keys.append(number[1])
-        # Without a plus sign, 11 digits that start with 1 may also be a Chinese national number.
-        return keys if has_plus else [*keys, f"tel:{digits}"]
-    return [f"tel:{digits.lstrip('0')}"] if 7 <= len(digits) <= 12 else []
-
-
-def has_plus_prefix(text: str, start: int) -> bool:
-    """Return whether a plus sign introduces the number at offset `start` of `text`."""
-    return text.endswith(("+", "+ ", "+("), 0, start)
+def list_searched_phone_keys(digits: str, has_plus: bool) -> list[str]:
+    """Return the keys that a query for `digits` searches, besides its own."""
+    number = split_country_code(digits, has_plus)
+    if number is None:
+        return [f"national:{digits.lstrip('0')}"] if 7 <= len(digits) <= 12 else []
+    keys = [f"number:{''.join(number)}"]
+    # Without a plus sign, a short national number is usually a zero-padded account's suffix.
+    if has_plus or len(number[1]) > 8:
+        keys.append(f"number:{number[1]}")
+    # Without a plus sign, 11 digits that start with 1 may also be a Chinese national number.
+    return keys if has_plus else [*keys, f"national:{digits}"]

@@ -8,7 +8,7 @@ from typing import NamedTuple
 
 from fedanswer.member.index.kernels.compiler import kernel, subroutine
 from fedanswer.member.index.kernels.intrinsics import get_columns, get_pointer
-from fedanswer.member.index.kernels.layout import ABSENT, SENTENCE_FLAG_BITS, Array, Struct
+from fedanswer.member.index.kernels.layout import Array, Struct
 
 
 class Passages(NamedTuple):
@@ -18,7 +18,8 @@ class Passages(NamedTuple):
     days: Array
     text_offsets: Array  # From the start of the document's record.
     sentence_offsets: Array
-    sentence_headers: Array  # int32: byte count << SENTENCE_FLAG_BITS | flags.
+    sentence_sizes: Array  # int32, in bytes.
+    sentence_negations: Array  # int64. Bit i is set if the sentence's token i is negated.
     token_offsets: Array  # int32, for each sentence.
     tokens: Array  # int32 indexes into a vocabulary.
 
@@ -49,8 +50,8 @@ def _read_varint(data: Array, offset: int) -> tuple[int, int]:
 def encode_passages(passages: Passages, order: Array, offsets: Array, forward: Array) -> None:
     """Write the passages of `order` to `forward` as LEB128 integers.
 
-    A passage is its text offset and sentence count, then each sentence's token count and header,
-    then its tokens.
+    A passage is its text offset and sentence count, then each sentence's token count, size and
+    negations, then its tokens.
     """
     offset = 0
     for index, source in enumerate(order):
@@ -60,7 +61,8 @@ def encode_passages(passages: Passages, order: Array, offsets: Array, forward: A
         for sentence in range(first, last):
             token_count = passages.token_offsets[sentence + 1] - passages.token_offsets[sentence]
             offset = _write_varint(forward, offset, token_count)
-            offset = _write_varint(forward, offset, passages.sentence_headers[sentence])
+            offset = _write_varint(forward, offset, passages.sentence_sizes[sentence])
+            offset = _write_varint(forward, offset, passages.sentence_negations[sentence])
         for position in range(passages.token_offsets[first], passages.token_offsets[last]):
             offset = _write_varint(forward, offset, passages.tokens[position])
         offsets[index + 1] = offset
@@ -75,9 +77,8 @@ def decode_passage(passage: Struct, segment: Struct, index: int) -> None:
     passage.sentence_count, offset = _read_varint(data, offset)
     for sentence in range(passage.sentence_count):
         token_count, offset = _read_varint(data, offset)
-        header, offset = _read_varint(data, offset)
-        byte_count = header >> SENTENCE_FLAG_BITS
-        passage.sentence_flags[sentence] = header - (byte_count << SENTENCE_FLAG_BITS)
+        byte_count, offset = _read_varint(data, offset)
+        passage.negations[sentence], offset = _read_varint(data, offset)
         passage.token_offsets[sentence + 1] = passage.token_offsets[sentence] + token_count
         passage.text_offsets[sentence + 1] = passage.text_offsets[sentence] + byte_count
     # Token sizes are unpredictable, so this loop has no branch on them.
@@ -113,28 +114,11 @@ def decode_segment(
         passages.sentence_offsets[row + 1] = first_sentence + passage.sentence_count
         for end in range(1, passage.sentence_count + 1):
             byte_count = passage.text_offsets[end] - passage.text_offsets[end - 1]
-            header = byte_count << SENTENCE_FLAG_BITS | passage.sentence_flags[end - 1]
-            passages.sentence_headers[first_sentence + end - 1] = header
+            passages.sentence_sizes[first_sentence + end - 1] = byte_count
+            passages.sentence_negations[first_sentence + end - 1] = passage.negations[end - 1]
             passages.token_offsets[first_sentence + end] = first_token + passage.token_offsets[end]
         for position in range(count_tokens(passage)):
             passages.tokens[first_token + position] = term_map[passage.tokens[position]]
-
-
-@subroutine
-def find_phrase(passage: Struct, query: Struct, first_column: int) -> int:
-    """Return a bitmap of the sentences that hold the phrase starting at `first_column`."""
-    length, sentences = query.phrase_ends[first_column] - first_column, 0
-    tokens, phrase = get_pointer(passage.tokens, 0), get_pointer(query.term_indexes, first_column)
-    if phrase[0] == ABSENT or not count_term(passage, phrase[0], 0, count_tokens(passage)):
-        return 0
-    for sentence in range(passage.sentence_count):
-        start, stop = passage.token_offsets[sentence], passage.token_offsets[sentence + 1]
-        for position in range(start, stop - length + 1):
-            matched = 0
-            while matched < length and tokens[position + matched] == phrase[matched]:
-                matched += 1
-            sentences |= (matched == length) << sentence
-    return sentences
 
 
 @subroutine

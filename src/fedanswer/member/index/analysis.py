@@ -1,0 +1,174 @@
+"""Analysis of documents into passages, sentences and terms. It reads only disclosed text."""
+
+from collections.abc import Sequence
+from dataclasses import dataclass
+
+import numpy as np
+
+from fedanswer.common.protocol.document import Document
+from fedanswer.member.disclosure import (
+    DEFAULT_RULES,
+    Disclosed,
+    DisclosureRules,
+    disclose_document,
+    split_sentences,
+)
+from fedanswer.member.index.arrays import compute_offsets
+from fedanswer.member.index.chunk_table import ChunkTable
+from fedanswer.member.index.kernels import analysis as kernels
+from fedanswer.member.index.kernels.layout import Array
+from fedanswer.member.text.chunks import COMPOUND_HEAD, COMPOUND_TAIL
+from fedanswer.member.text.lexicon import COMPOUNDS
+from fedanswer.member.text.terms import get_masked_key, get_masked_last_four_key, hash_key
+from fedanswer.member.text.values import find_indexed_values
+from fedanswer.member.text.words import compact_text, stem_word
+
+# An index that was built with another version is rebuilt from its documents.
+ANALYZER_VERSION = 9
+PASSAGE_WORDS = 400
+
+_CHUNK_TABLE = ChunkTable()
+
+
+@dataclass(frozen=True, repr=False)
+class AnalyzedBatch:
+    """The passages of a batch of documents, in order. Item i spans `offsets[i]:offsets[i + 1]`.
+
+    A document may have no passage, and a sentence no term. `text` is disclosed UTF-8, in which a
+    sentence includes its trailing whitespace. A sentence's terms are its words in order, and then
+    its auxiliary terms. Bit i of its `sentence_negations` element is set if term i is negated.
+    """
+
+    passage_documents: Array
+    passage_sentence_offsets: Array
+    text: bytes
+    sentence_text_offsets: Array
+    sentence_negations: Array
+    terms: Array
+    sentence_term_offsets: Array
+
+
+class _BatchText:
+    """The concatenated text of a batch, and the keys that are indexed at its character offsets."""
+
+    def __init__(self, documents: Sequence[Disclosed]) -> None:
+        self.keys: list[str] = []
+        self.key_offsets: list[int] = []
+        disclosed, searchable, sentence_starts, sentence_counts, offset = [], [], [], [], 0
+        for document in documents:
+            spans = split_sentences(document.text)
+            sentence_counts.append(len(spans))
+            if spans:
+                sentence_starts += [offset, *[offset + start for start, _ in spans[1:]]]
+                disclosed.append(document.text)
+                searchable.append(self._remove_masks(document, offset))
+                offset += len(document.text) + 1
+        self.disclosed = "\n".join([*disclosed, ""]).encode()
+        self.searchable = "\n".join([*searchable, ""])
+        self.sentence_offsets = np.array([*sentence_starts, offset], np.int64)
+        self.document_sentence_offsets = compute_offsets(sentence_counts)
+        # The byte offset of each continuation byte, and the character offset that follows it.
+        self._continuations = np.flatnonzero(np.frombuffer(self.disclosed, np.int8) < -0x40)
+        self._continued_ends = self._continuations - np.arange(len(self._continuations))
+
+    def _remove_masks(self, document: Disclosed, offset: int) -> str:
+        """Index masked values, and blank their ASCII masks, whose digits must yield no term."""
+        pieces, previous_end = [], 0
+        for start, end, kind, value in document.masked_values:
+            pieces += [document.text[previous_end:start], "%" * (end - start)]
+            previous_end = end
+            self.add_keys(offset + start, [get_masked_key(value)])
+            if kind == "card":
+                self.add_keys(offset + start, [get_masked_last_four_key(value)])
+        return "".join(pieces) + document.text[previous_end:]
+
+    def add_keys(self, offset: int, keys: list[str]) -> None:
+        self.keys += keys
+        self.key_offsets += [offset] * len(keys)
+
+    def convert_to_bytes(self, offsets: Array) -> Array:
+        return np.asarray(offsets + np.searchsorted(self._continued_ends, offsets, "right"))
+
+    def list_character_offsets(self, byte_offsets: Array) -> list[int]:
+        offsets = byte_offsets - np.searchsorted(self._continuations, byte_offsets)
+        return list(offsets.tolist())
+
+
+def analyze_documents(
+    documents: Sequence[Document], rules: DisclosureRules = DEFAULT_RULES
+) -> AnalyzedBatch:
+    """Return the passages of `documents`. A document's result does not depend on the others."""
+    text = _BatchText([disclose_document(document, rules) for document in documents])
+    offsets = text.convert_to_bytes(text.sentence_offsets)
+    chunks, *entry_columns = _CHUNK_TABLE.analyze_chunks(text.searchable.encode(), offsets)
+    document_offsets = offsets[text.document_sentence_offsets]
+    _add_value_keys(text, chunks, document_offsets)
+    _add_compound_keys(text, chunks)
+    is_negated = np.empty(len(chunks.flags), np.bool_)
+    kernels.mark_negations(chunks.flags, offsets, is_negated)
+
+    divided_offsets = np.empty_like(chunks.starts)
+    offsets = divided_offsets[: kernels.divide_sentences(chunks, offsets, divided_offsets)]
+    text_offsets = chunks.starts[offsets]
+    key_offsets = text.convert_to_bytes(np.array(text.key_offsets, np.int64))
+    order = np.argsort(key_offsets, kind="stable")
+    sources = kernels.TermSources(
+        entries=chunks.entries,
+        is_negated=is_negated,
+        entry_offsets=entry_columns[0],
+        entry_terms=entry_columns[1],
+        value_offsets=np.searchsorted(key_offsets[order], text_offsets),
+        value_terms=np.fromiter(map(hash_key, text.keys), np.uint64)[order],
+    )
+    terms, term_offsets, negations = _collect_terms(sources, offsets)
+    sentence_documents = np.searchsorted(document_offsets, offsets[:-1], "right") - 1
+    passage_offsets = _split_passages(sentence_documents, offsets, document_offsets)
+    return AnalyzedBatch(
+        passage_documents=sentence_documents[passage_offsets[:-1]],
+        passage_sentence_offsets=passage_offsets,
+        text=text.disclosed,
+        sentence_text_offsets=text_offsets,
+        sentence_negations=negations,
+        terms=terms,
+        sentence_term_offsets=term_offsets,
+    )
+
+
+def _add_value_keys(text: _BatchText, chunks: kernels.Chunks, document_offsets: Array) -> None:
+    spans = np.empty((len(chunks.flags), 2), np.int64)
+    spans = spans[: kernels.find_value_spans(chunks.flags, document_offsets, spans)]
+    starts = text.list_character_offsets(chunks.starts[spans[:, 0]])
+    ends = text.list_character_offsets(chunks.ends[spans[:, 1]])
+    for start, end in zip(starts, ends, strict=True):
+        for value in find_indexed_values(text.searchable[start:end]):
+            text.add_keys(start + value.start, value.keys)
+
+
+def _add_compound_keys(text: _BatchText, chunks: kernels.Chunks) -> None:
+    """Add the key of "moneygram" for each "money gram"."""
+    heads = np.flatnonzero(chunks.flags[:-1] & COMPOUND_HEAD)
+    heads = heads[chunks.flags[heads + 1] & COMPOUND_TAIL != 0]
+    starts = text.list_character_offsets(chunks.starts[heads])
+    for start, end in zip(starts, text.list_character_offsets(chunks.ends[heads + 1]), strict=True):
+        pair = text.searchable[start:end]
+        if "\n" not in pair and (word := compact_text(pair)) in COMPOUNDS:
+            text.add_keys(start, [stem_word(word)])
+
+
+def _collect_terms(sources: kernels.TermSources, offsets: Array) -> tuple[Array, Array, Array]:
+    """Return the terms of the sentences at `offsets`, their offsets, and their negations."""
+    term_count = np.diff(sources.entry_offsets[::2])[sources.entries].sum()
+    terms = np.empty(term_count + len(sources.value_terms), np.uint64)
+    term_offsets, negations = np.zeros_like(offsets), np.zeros_like(offsets[1:])
+    kernels.write_terms(sources, offsets, terms, term_offsets, negations)
+    return terms[: term_offsets[-1]], term_offsets, negations
+
+
+def _split_passages(documents: Array, sentence_offsets: Array, document_offsets: Array) -> Array:
+    """Return sentence offsets that divide each document into passages of about equal length."""
+    positions = sentence_offsets[:-1] - document_offsets[documents]
+    word_counts = np.diff(document_offsets)[documents]
+    passages = positions * -(-word_counts // PASSAGE_WORDS) // word_counts
+    is_start = np.ones(len(documents) + 1, np.bool_)
+    is_start[1:-1] = (documents[1:] != documents[:-1]) | (passages[1:] != passages[:-1])
+    return np.flatnonzero(is_start)

@@ -1,0 +1,226 @@
+"""The per-word loops of analysis. `member.text.chunks` defines chunks and their flags."""
+
+from typing import NamedTuple
+
+from fedanswer.member.index.kernels.compiler import kernel, subroutine
+from fedanswer.member.index.kernels.dictionary import find_term_slot
+from fedanswer.member.index.kernels.layout import ABSENT, MAX_PASSAGE_TOKENS, Array
+from fedanswer.member.text import chunks as flag
+
+MAX_SENTENCE_BYTES = 500
+NEGATION_SCOPE_CHUNKS = 14
+_MAX_CHUNK_BYTES = 400
+_SEPARATOR_REACH = 8
+_MAX_REACH = 6
+
+
+class Chunks(NamedTuple):
+    """The chunks of a UTF-8 text. `starts` has one more element, the length of the text."""
+
+    starts: Array
+    ends: Array  # Before any final punctuation.
+    flags: Array
+    entries: Array  # A hash of the bytes, which `intern_chunks` replaces by an index in the table.
+
+
+@kernel
+def split_chunks(text: Array, seed: int, sentence_offsets: Array, chunks: Chunks) -> int:
+    """Fill `chunks` and return their count. Convert `sentence_offsets` from bytes to chunks.
+
+    All long numbers get the hash 0, because their analysis is the same.
+    """
+    count = 0
+    for sentence in range(len(sentence_offsets) - 1):
+        position, limit = sentence_offsets[sentence], sentence_offsets[sentence + 1]
+        sentence_offsets[sentence] = count
+        while position < limit:
+            start = end = position
+            state = digest = seed
+            digit_count, has_letter = 0, False
+            while position < limit and text[position] > ord(" "):
+                byte = text[position]
+                if position - start >= _MAX_CHUNK_BYTES and byte & 0xC0 != 0x80:
+                    break
+                position += 1
+                state = (state ^ byte) * 0x2545F4914F6CDD1D
+                state ^= state >> 32 & 0xFFFFFFFF
+                has_letter |= byte >= 0x80 or ord("a") <= byte | 0x20 <= ord("z")
+                digit_count += ord("0") <= byte <= ord("9")
+                if byte > ord("?") or not _is_final_punctuation(byte):
+                    end, digest = position, state
+            chunks.starts[count], chunks.ends[count] = start, end
+            chunks.flags[count] = flag.CLAUSE_END if end < position else 0
+            is_number = digit_count > flag.MAX_WORD_DIGITS and not has_letter
+            chunks.entries[count] = 0 if is_number else digest
+            count += 1
+            position += position < limit and text[position] <= ord(" ")
+    chunks.starts[count], sentence_offsets[-1] = len(text), count
+    return count
+
+
+@subroutine
+def _is_final_punctuation(byte: int) -> bool:
+    is_pause = byte == ord(",") or ord(":") <= byte <= ord(";")
+    return is_pause or byte == ord(".") or byte == ord("!") or byte == ord("?")
+
+
+@kernel
+def intern_chunks(entries: Array, slots: Array, hashes: Array, count: int, firsts: Array) -> int:
+    """Replace `entries` by their indexes in `hashes`, to which new ones are appended from `count`.
+
+    Return the number of new hashes, and write the first chunk of each to `firsts`.
+    """
+    new_count = 0
+    for index in range(len(entries)):
+        slot = find_term_slot(slots, len(slots), hashes, entries[index])
+        if slots[slot] == ABSENT:
+            slots[slot], hashes[count + new_count] = count + new_count, entries[index]
+            firsts[new_count] = index
+            new_count += 1
+        entries[index] = slots[slot]
+    return new_count
+
+
+@kernel
+def find_value_spans(flags: Array, document_offsets: Array, spans: Array) -> int:
+    """Write the first and last chunk of each span that may hold values, and return their count."""
+    count = 0
+    for document in range(len(document_offsets) - 1):
+        start, stop = document_offsets[document], document_offsets[document + 1]
+        first, last = -2, -2
+        for index in range(start, stop):
+            is_value = flags[index] & flag.VALUE != 0
+            if flags[index] & flag.CODE:
+                neighbors = flags[max(index - 1, start)] | flags[min(index + 1, stop - 1)]
+                is_value = neighbors & flag.LETTERS != 0
+            if not is_value:
+                continue
+            margin = _SEPARATOR_REACH if flags[index] & flag.SEPARATOR else 0
+            bound = max(start, last)
+            left = _extend_span(flags, max(index - margin, bound), bound, -1)
+            if left > last + 1:
+                first, count = left, count + 1
+            if index + margin > last:
+                last = _extend_span(flags, min(index + margin, stop - 1), stop - 1, 1)
+            spans[count - 1, 0], spans[count - 1, 1] = first, last
+    return count
+
+
+@subroutine
+def _extend_span(flags: Array, edge: int, bound: int, step: int) -> int:
+    """Move `edge` toward `bound`, over every chunk whose reach includes it."""
+    distance = 1
+    while distance <= min(_MAX_REACH, (bound - edge) * step):
+        if flags[edge + step * distance] & flag.REACH >= distance:
+            edge, distance = edge + step * distance, 0
+        distance += 1
+    return edge
+
+
+@kernel
+def divide_sentences(chunks: Chunks, sentence_offsets: Array, output: Array) -> int:
+    """Write offsets under which no sentence exceeds MAX_SENTENCE_BYTES, and return their count."""
+    count = 0
+    for sentence in range(len(sentence_offsets) - 1):
+        first, stop = sentence_offsets[sentence], sentence_offsets[sentence + 1]
+        while first < stop:
+            output[count] = first
+            count += 1
+            fits = chunks.starts[stop] - chunks.starts[first] <= MAX_SENTENCE_BYTES
+            first = stop if fits else _choose_cut(chunks, first)
+    output[count] = sentence_offsets[-1]
+    return count + 1
+
+
+@subroutine
+def _choose_cut(chunks: Chunks, first: int) -> int:
+    """Return the chunk before which to cut the oversized sentence that starts at `first`.
+
+    In descending priority, a cut leaves no short piece, avoids a value, avoids the scope of a
+    negation, is between clauses, and is next to a function word, where it divides no name.
+    """
+    best, best_score, scope_end = first + 1, -1, 0
+    index = first + 1
+    while chunks.starts[index] - chunks.starts[first] <= MAX_SENTENCE_BYTES:
+        left, right = chunks.flags[index - 1], chunks.flags[index]
+        if left & flag.NEGATION:
+            scope_end = index + NEGATION_SCOPE_CHUNKS
+        score = (
+            16 * (chunks.starts[index] - chunks.starts[first] > MAX_SENTENCE_BYTES // 3)
+            + 8 * (left & flag.REACH == 0 or right & flag.REACH == 0)
+            + 4 * (index >= scope_end)
+            + 2 * (left & flag.CLAUSE_END != 0 or right & flag.CLAUSE_OPENER != 0)
+            + ((left | right) & flag.FUNCTION_WORD != 0)
+        )
+        if score >= best_score:
+            best, best_score = index, score
+        index += 1
+    return best
+
+
+@kernel
+def mark_negations(flags: Array, sentence_offsets: Array, is_negated: Array) -> None:
+    """Mark the chunks after a negation in its clause, and the chunks of a dismissed clause."""
+    for sentence in range(len(sentence_offsets) - 1):
+        clause_start, stop = sentence_offsets[sentence], sentence_offsets[sentence + 1]
+        scope_end = 0
+        for index in range(clause_start, stop):
+            current = flags[index]
+            following = flags[index + 1] if index + 1 < stop else 0
+            if current & flag.CLAUSE_OPENER:
+                clause_start, scope_end = index, 0
+            is_negated[index] = index < scope_end
+            is_dismissal = current & flag.DISMISSAL != 0 or (
+                current & flag.RULE != 0 and following & flag.OUT != 0
+            )
+            follows_negation = scope_end - index > NEGATION_SCOPE_CHUNKS - 2
+            if (is_dismissal and not is_negated[index]) or (
+                follows_negation and current & flag.FINDING != 0
+            ):
+                for earlier in range(max(clause_start, index - NEGATION_SCOPE_CHUNKS), index):
+                    is_negated[earlier] = True
+                scope_end = index + 1 + NEGATION_SCOPE_CHUNKS
+            if current & flag.NEGATION and not _is_label(flags, index, clause_start, following):
+                scope_end = index + 1 + NEGATION_SCOPE_CHUNKS
+            if current & flag.CLAUSE_END:
+                clause_start, scope_end = index + 1, 0
+
+
+@subroutine
+def _is_label(flags: Array, index: int, clause_start: int, following: int) -> bool:
+    """Return whether the negation at `index` is the "no" of "account no 48392017"."""
+    follows_label = index > clause_start and flags[index - 1] & flag.REACH != 0
+    return bool(follows_label and following & flag.VALUE != 0)
+
+
+class TermSources(NamedTuple):
+    """The terms of each chunk, by its entry in the table, and those of each sentence's values."""
+
+    entries: Array
+    is_negated: Array
+    entry_offsets: Array  # Entry i has word terms from element 2i, and auxiliary ones from 2i + 1.
+    entry_terms: Array
+    value_offsets: Array
+    value_terms: Array
+
+
+@kernel
+def write_terms(
+    sources: TermSources, sentence_offsets: Array, terms: Array, offsets: Array, negations: Array
+) -> None:
+    """Write each sentence's word terms, and then its auxiliary terms, up to MAX_PASSAGE_TOKENS."""
+    count = 0
+    for sentence in range(len(sentence_offsets) - 1):
+        start = count
+        for group in range(2):
+            for index in range(sentence_offsets[sentence], sentence_offsets[sentence + 1]):
+                row = 2 * sources.entries[index] + group
+                for source in range(sources.entry_offsets[row], sources.entry_offsets[row + 1]):
+                    if group == 0 and sources.is_negated[index] and count - start < 63:
+                        negations[sentence] |= 1 << count - start
+                    terms[count] = sources.entry_terms[source]
+                    count += 1
+        for source in range(sources.value_offsets[sentence], sources.value_offsets[sentence + 1]):
+            terms[count] = sources.value_terms[source]
+            count += 1
+        offsets[sentence + 1] = count = min(count, start + MAX_PASSAGE_TOKENS)

@@ -1,0 +1,102 @@
+"""Street addresses and post office boxes."""
+
+import re
+from collections.abc import Iterator
+from typing import NamedTuple
+
+from fedanswer.member.text.lexicon import FUNCTION_WORDS, parse_groups, parse_words
+from fedanswer.member.text.words import compact_text, join_alternatives, split_words
+
+STREET_TYPES = parse_groups(
+    """st street str, ave avenue av, rd road, blvd boulevard, dr drive, ln lane, ct court,
+    pkwy parkway, pl place, ter terrace terr, cir circle, hwy highway, rte route, sq square,
+    trl trail, plz plaza, aly alley, cres crescent, expy expressway, fwy freeway, tpke turnpike,
+    xing crossing, cv cove, gdns gardens, way, row, loop, pike, close, mews, walk, quay, wharf"""
+)
+# These are also ordinary words, so in lower case they may not be part of an address.
+_AMBIGUOUS_TYPES = parse_words(
+    "drive court place circle route square trail crossing way row loop close walk"
+)
+_DIRECTIONS = parse_groups(
+    "n north, s south, e east, w west, ne northeast, nw northwest, se southeast, sw southwest"
+)
+_SPELLINGS = {
+    **STREET_TYPES,
+    **_DIRECTIONS,
+    **parse_groups(
+        """1 first, 2 second, 3 third, 4 fourth, 5 fifth, 6 sixth, 7 seventh, 8 eighth, 9 ninth,
+        10 tenth, 11 eleventh, 12 twelfth, 13 thirteenth, 14 fourteenth, 15 fifteenth,
+        16 sixteenth, 17 seventeenth, 18 eighteenth, 19 nineteenth, 20 twentieth, mt mount,
+        ft fort, st saint, co county cty, jr junior"""
+    ),
+}
+_DIRECTION = rf"(?:[ns]\.[ew]|{join_alternatives(_DIRECTIONS)})\b"
+_NAME_WORD = (
+    rf"(?!(?-i:{join_alternatives(FUNCTION_WORDS)})\b)"
+    r"(?:[^\W\d_][\w'-]{0,24}+\.?|\d{1,3}(?:st|nd|rd|th))"
+)
+_CONTINUATION = r"\.?,?\s{1,3}"
+_ADDRESS = re.compile(
+    rf"""(?=[\dp])(?<![\w$.,/-])
+    (?: (?P<number>\d{{1,6}}+(?:-\d{{1,4}}|[a-z])?),?\s
+        (?:(?P<direction>{_DIRECTION})\.?\s)?
+        (?P<street>(?:\d{{1,3}}\s|(?:{_NAME_WORD}\s){{1,4}}?|(?=(?:highway|hwy|route|rte)\ \d))
+            {join_alternatives(STREET_TYPES)})\b
+        (?:(?:(?<=road|oute|hway)|(?<=\ rd|hwy|rte))\.?\ (?P<route>\d{{1,4}})\b(?![-/.,]\d))?
+        (?:\.?\ (?P<suffix>{_DIRECTION})(?![-/']))?
+      | (?:p\.?\ ?o\.?|post\ office)\ ?box\ \#?(?P<box>\d{{1,6}})\b)
+    (?:{_CONTINUATION}(?:(?:apt|apartment|suite|ste|unit|room|rm|pmb)\b\.?\ ?\#?|\#\ ?)
+        (?P<unit>[a-z]?-?\d{{1,5}}(?:-?[a-z])?|[a-z])\b)?
+    (?:{_CONTINUATION}(?P<city>(?-i:[A-Z][\w.'-]{{1,24}}(?:\ [A-Z][\w.'-]{{1,24}}){{0,2}}?))
+        (?:,\ (?-i:[A-Z]{{2}})\b|\ (?-i:[A-Z]{{2}})(?=\ \d{{5}}\b|[.,;?]|$)))?
+    (?:{_CONTINUATION}(?:(?:[a-z]{{2,20}},?\ ){{1,3}}(?<=\ [a-z]{{2}}\ )(?<!\ (?:to|of|on|is)\ ))?
+        (?P<postal_code>\d{{5}})(?:-\d{{4}})?\b(?![-.,]?\d))?""",
+    re.IGNORECASE | re.VERBOSE,
+)
+_ORDINAL_SUFFIX = re.compile(r"(?<=\d)(?:st|nd|rd|th)\b")
+
+
+class Address(NamedTuple):
+    """An address in canonical spelling. A field that the text omits is empty."""
+
+    start: int
+    end: int
+    is_ambiguous: bool  # It may be prose, like "3 fake court summonses".
+    street: str  # With its house number.
+    direction: str
+    route: str
+    unit: str
+    city: str
+    postal_code: str
+
+    def agrees_with(self, other: "Address") -> bool:
+        """Return whether the streets are equal, and no field that both addresses have differs."""
+        # One postal code can have several city names.
+        locality = "postal_code" if self.postal_code and other.postal_code else "city"
+        pairs = [
+            (getattr(self, name), getattr(other, name))
+            for name in ("street", "direction", "route", "unit", locality)
+        ]
+        return all(left == right for left, right in pairs if left and right)
+
+
+def _normalize_spelling(text: str) -> str:
+    words = [_SPELLINGS.get(word, word) for word in split_words(text)]
+    return _ORDINAL_SUFFIX.sub("", " ".join(words))
+
+
+def find_addresses(text: str) -> Iterator[Address]:
+    """Yield the addresses of `text` in order."""
+    for match in _ADDRESS.finditer(text):
+        fields = match.groupdict("")
+        street = f"{fields['number']} {fields['street']}"
+        yield Address(
+            *match.span(),
+            is_ambiguous=street.rpartition(" ")[2] in _AMBIGUOUS_TYPES,
+            street=f"box {fields['box']}" if fields["box"] else _normalize_spelling(street),
+            direction=_normalize_spelling(compact_text(fields["direction"] or fields["suffix"])),
+            route=fields["route"],
+            unit=compact_text(fields["unit"]),
+            city=_normalize_spelling(fields["city"]),
+            postal_code=fields["postal_code"],
+        )

@@ -1,0 +1,118 @@
+"""E-mail addresses, URLs and IP addresses, whether written, defanged or spelled out."""
+
+import ipaddress
+import re
+from urllib.parse import unquote
+
+from fedanswer.member.text.dictation import NUMBER_WORDS
+from fedanswer.member.text.lexicon import parse_words
+from fedanswer.member.text.words import fold_text, join_alternatives
+
+# Before one of these, "at" is part of an address: "jo77 at gmail.com".
+MAIL_PROVIDERS = parse_words(
+    "aol gmail gmx hotmail icloud live mail msn outlook proton protonmail qq yahoo yandex ymail"
+)
+# The prefix lengths, by IP version, of the networks under which an address is indexed.
+NETWORK_PREFIX_LENGTHS = {4: (8, 16, 24), 6: (16, 32, 48, 64)}
+MAX_URL_PREFIXES = 8
+
+_GENERIC_DOMAINS = parse_words(
+    """com net org edu gov mil int info biz xyz top site online shop store app dev club live vip pro
+    link click icu cloud tech support help finance bank money cash loan win work world website space
+    page mobi email services digital network exchange onion example test invalid buzz cfd cyou
+    sbs"""
+)
+_LETTERS = r"a-z\u00c0-\u052f"
+_LABEL = rf"[{_LETTERS}\d][{_LETTERS}\d-]{{0,62}}+"
+_HOST = rf"(?:{_LABEL}\.){{1,8}}[{_LETTERS}]{{2,24}}+"
+# Without a scheme or a path, a host must differ from a dotted code and from a missing space.
+_BARE_HOST = rf"""(?:{_LABEL}\.){{1,8}}(?:{join_alternatives(_GENERIC_DOMAINS)}
+    | (?<=[a-z\d-]{{3}}\.)(?<!\.\w{{3}}\.)(?<!\.\w{{4}}\.)(?<!\d{{4}}\.)
+      (?!a[nmst]|b[ey]|do|he|i[fst]|my|no|o[fnr]|so|up|we)(?-i:[a-z]{{2}}|[A-Z]{{2}})
+    | (?:(?<=\.co\.)|(?<=[a-z]{{3}}\.))(?-i:[a-z]{{2}})(?<!\.(?:a[nms]|he|if|my|o[fnr]|so|we)))"""
+_OCTET = r"(?:25[0-5]|2[0-4]\d|[01]?\d\d?)"
+_IPV4 = rf"(?<!\+){_OCTET}(?:\.{_OCTET}){{3}}(?![a-z\d]|\.[a-f]?\d)"
+_HOST_END = r"(?![a-z\d@]|-\w|\.(?-i:[a-z\d]|[A-Z]{2}))"
+
+EMAIL_PATTERN = rf"[{_LETTERS}\d][{_LETTERS}\w.%+'-]{{0,63}}+@(?:{_HOST}|[a-z]{{2,24}}+)"
+URL_PATTERN = rf"""(?:
+      [a-z]{{3,5}}://(?:[\w.:%-]{{1,64}}@)?(?:{_HOST}|{_IPV4})
+    | (?={_LABEL}\.\w)(?:(?:www\.{_HOST}|{_BARE_HOST}){_HOST_END}|(?:{_HOST}|{_IPV4})(?=/[a-z]))
+)(?::\d{{1,5}})?(?:[/?\#][^\s<>"|,()\[\]]{{0,2000}}[\w/=])?"""
+IP_PATTERN = rf"""(?:{_IPV4}(?::\d{{1,5}}\b)?
+    | [\da-f]{{1,4}}+(?:(?::[\da-f]{{1,4}}+){{7}}
+        | (?::[\da-f]{{1,4}}+){{0,6}}+:(?::[\da-f]{{1,4}}+){{1,6}}+)(?!:?\w))"""
+
+_SEPARATORS = {"dot": ".", "at": "@", "underscore": "_", "dash": "-", "hyphen": "-"}
+_DOT = r"(?:\ ?[\[({](?:\.|dot)[\])}]\ ?|\ dot\ )"
+_MARKED_AT = r"(?:\ ?[\[({](?:@|at)[\])}]\ ?|\ @\ )"
+_JOINER = rf"(?:{_DOT}|\ (?:underscore|dash|hyphen)\ )"
+_PART = rf"[\w.+-]{{1,64}}+(?:\ (?:\d{{1,4}}|{join_alternatives(NUMBER_WORDS)})\b){{0,4}}+"
+_MAILBOX = rf"{_PART}(?:{_JOINER}{_PART}){{0,4}}+"
+SPELLED_ADDRESS = re.compile(
+    rf"""(?<![\w.+-])(?:
+      (?:{_MAILBOX}(?:{_MARKED_AT}|\ at\ |@)|[a-z]{{3,5}}\[?:\]?//\]?)?
+        (?:[\w.-]{{1,64}}+{_JOINER}){{0,4}}[\w.-]{{1,64}}+{_DOT}(?:[a-z]{{2,24}}|\d{{1,3}})\b
+        (?:/[^\s<>"|,()]{{0,2000}}[\w/=])?
+    | {_MAILBOX}(?:{_MARKED_AT}|\ at\ (?={join_alternatives(MAIL_PROVIDERS)}\.)){_HOST})""",
+    re.IGNORECASE | re.VERBOSE | re.ASCII,
+)
+SPELLED_SEPARATOR = re.compile(r"[\[({](?:\.|dot|@|at)[\])}]| (?:dot |@ |at \w+\.\w)", re.I)
+_URL_FIELDS = re.compile(
+    r"(?:\w+://(?:[^/@]*@)?)?(?:www\.(?=.+\.))?([^/:?#]+)(?::\d+)?([^?#]*)\??([^#]*)"
+)
+_TRACKING_FIELDS = ("utm_", "utm=", "fbclid=", "gclid=", "msclkid=")
+_REDIRECTION = re.compile(r"[?&](?:url|u|q)=(https?(?::|%3A)[^&]+)|/__(https?:.+?)__", re.I)
+
+
+def join_spelled_address(text: str) -> str:
+    """Return the written form of a match of SPELLED_ADDRESS."""
+    words = re.split(r"[\s\[\](){}]+", text.lower())
+    return "".join([_SEPARATORS.get(word) or NUMBER_WORDS.get(word, word) for word in words])
+
+
+def unwrap_url(url: str) -> str:
+    """Return the target of a mail filter's or search engine's redirection, or else `url`."""
+    match = _REDIRECTION.search(url)
+    return unquote(match[1] or match[2]) if match else url
+
+
+def normalize_url(url: str) -> str:
+    """Return host, path and query, without scheme, user, "www", port and tracking fields."""
+    host, path, query = _URL_FIELDS.findall(fold_text(url))[0]
+    query = "&".join(field for field in query.split("&") if not field.startswith(_TRACKING_FIELDS))
+    return f"{host}{path.rstrip('/')}?{query}".removesuffix("?")
+
+
+def get_embedded_text(url: str) -> str:
+    """Return the decoded path and query fields of `url`, in which other values may be found."""
+    text = re.sub(r"^(?:\w+://)?[^/?#]*", "", re.sub(r"(wa\.me/|phone=)(?=\d{11})", r"\1+", url))
+    return re.sub(r"[?&=#;!]|__", "; ", unquote(text))
+
+
+def list_url_scopes(url: str) -> list[str]:
+    """Return the normalized `url`, its parent paths, its host and its parent domains."""
+    prefixes = [url[: match.start()] for match in re.finditer(r"[/?&]|$", url)]
+    labels = prefixes[0].split(".")
+    parent_count = 0 if labels[-1].isdigit() else len(labels) - 1
+    parents = [".".join(labels[index:]) for index in range(1, parent_count)]
+    return list(dict.fromkeys([url, *prefixes[:MAX_URL_PREFIXES], *parents]))
+
+
+def list_email_scopes(address: str) -> list[str]:
+    """Return the folded `address`, the same without a "+tag", and its domains."""
+    mailbox, _, host = address.partition("@")
+    untagged = [f"{mailbox.partition('+')[0]}@{host}"] if "+" in mailbox else []
+    return [address, *untagged, *list_url_scopes(host)]
+
+
+def parse_ip_address(text: str) -> ipaddress.IPv4Address | ipaddress.IPv6Address:
+    """Return the address in a match of IP_PATTERN. Raise ValueError if it has too many groups."""
+    if "." in text:
+        return ipaddress.IPv4Address(bytes(map(int, text.partition(":")[0].split("."))))
+    return ipaddress.IPv6Address(text)
+
+
+def get_network_key(address: ipaddress.IPv4Address | ipaddress.IPv6Address, length: int) -> str:
+    """Return the key of the network that the first `length` bits of `address` identify."""
+    return f"network:{address.version}/{address.packed[: length // 8].hex()}"
