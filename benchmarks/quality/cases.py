@@ -1,44 +1,43 @@
 """What every data set consists of."""
 
 import tomllib
-from collections.abc import Iterable, Sequence
+from collections.abc import Callable, Iterable, Mapping, Sequence
 from functools import cache
 from pathlib import Path
 from typing import Any, Literal, NamedTuple, TypeVar
 
 from fedanswer.common.protocol.document import Document
+from fedanswer.common.protocol.query import Query
 
 Item = TypeVar("Item")
 Split = Literal["tuning", "held-out"]
-CaseKind = Literal[
-    "identifier",
-    "absent_identifier",
-    "pattern",
-    "loose_pattern",
-    "short_pattern",
-    "narrative",
-    "scattered_narrative",
-    "buried_narrative",
-    "unanswerable",
-    "unplanted_scheme",
-    "near_miss",
-    "trivia",
-    "claim",
-    "absent_keywords",
-    "ranking",
-    "reading",
-    "keywords",
-]
+# By kind of case, the bound on each figure. `metrics.py` defines the figures.
+Targets = Mapping[str, Mapping[str, float]]
+
+
+class Options(NamedTuple):
+    """What the command line chooses. Without `data_directory`, only generated sets are listed."""
+
+    data_directory: Path | None = None
+    split: Split = "held-out"
+    silo_count: int = 120
+    documents_per_silo: int = 500
 
 
 class Case(NamedTuple):
-    """A question and its truth: silo indexes, relevant document IDs, or answer strings."""
+    """A question and its truth. Cases of one `kind` are measured together.
 
-    kind: CaseKind
-    question: str
+    The truth is the first of `expected_parties`, `expected_answers`, `relevant_ids` and
+    `expected_silos` that any case of the kind has. With none, no member should match.
+    """
+
+    kind: str
+    question: str | Query
     expected_silos: frozenset[int] = frozenset()
     relevant_ids: frozenset[str] = frozenset()
     expected_answers: tuple[str, ...] = ()
+    expected_parties: tuple[str, ...] = ()  # Names that the query's subjects should include.
+    ignored_silos: frozenset[int] = frozenset()  # Neither right nor wrong to name.
 
 
 class Dataset(NamedTuple):
@@ -46,11 +45,16 @@ class Dataset(NamedTuple):
 
     silos: list[list[Document]]
     cases: list[Case]
+    targets: Targets = {}
+    population: int | None = None  # Of the policy. By default the cluster derives it from `silos`.
 
     @property
     def silo_names(self) -> list[str]:
         """The name of each silo, by index."""
         return [f"bank-{index:03d}" for index in range(len(self.silos))]
+
+
+Builders = dict[str, Callable[[], Dataset]]
 
 
 class CitedDocument(NamedTuple):
@@ -62,10 +66,13 @@ class CitedDocument(NamedTuple):
 
 
 class Observation(NamedTuple):
-    """The matching silos and the citations of one answer."""
+    """One answer. `listed_silos` includes possible matches. A refusal has only `refusal_code`."""
 
-    matching_silos: frozenset[int]
-    citations: list[CitedDocument]
+    matching_silos: frozenset[int] = frozenset()
+    listed_silos: frozenset[int] = frozenset()
+    citations: Sequence[CitedDocument] = ()
+    query: Query = Query()
+    refusal_code: str | None = None
 
 
 def select_split(items: Sequence[Item], split: Split) -> list[Item]:

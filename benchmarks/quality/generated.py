@@ -2,12 +2,12 @@
 
 from random import Random
 
-from benchmarks.quality.cases import Case, CaseKind, Dataset, Split
+from benchmarks.quality.cases import Case, Dataset, Split
 from fedanswer.common.protocol.document import Document
 from fedanswer.workload.corpus import Consortium
 from fedanswer.workload.questions import QuestionKind, create_question
 
-_CASE_KINDS: dict[QuestionKind, CaseKind] = {
+_CASE_KINDS: dict[QuestionKind, str] = {
     "identifier": "identifier",
     "absent_identifier": "absent_identifier",
     "pattern": "pattern",

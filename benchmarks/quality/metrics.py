@@ -3,24 +3,17 @@
 import math
 import re
 from collections import defaultdict
-from collections.abc import Sequence
+from collections.abc import Mapping, Sequence
 from statistics import fmean
 
 import numpy as np
 
-from benchmarks.quality.cases import Case, CaseKind, Dataset, Observation
+from benchmarks.quality.cases import Case, Dataset, Observation
 from benchmarks.quality.reference import rank_centrally
 
 _MASKED_RUN = re.compile(r"(?:\\\*|•)+")
-_UNANSWERABLE_KINDS = (
-    "absent_identifier",
-    "absent_keywords",
-    "claim",
-    "near_miss",
-    "trivia",
-    "unanswerable",
-    "unplanted_scheme",
-)
+# A target is a maximum for these figures, and a minimum for the others.
+ERROR_FIGURES = ("any_match", "any_listed", "wrong_matches", "refused", "not_source_text")
 
 Results = Sequence[tuple[Case, Observation]]
 
@@ -29,50 +22,84 @@ def compute_metrics(
     dataset: Dataset, observations: Sequence[Observation]
 ) -> dict[str, dict[str, float]]:
     """Return the figures of each kind of question in `dataset`, and those of all its excerpts."""
-    results: dict[CaseKind, list[tuple[Case, Observation]]] = defaultdict(list)
+    results = defaultdict(list)
     for case, observation in zip(dataset.cases, observations, strict=True):
         results[case.kind].append((case, observation))
-    metrics: dict[str, dict[str, float]] = {
-        kind: {"count": len(results[kind]), **_measure_kind(dataset, kind, results[kind])}
-        for kind in sorted(results)
-    }
+    metrics = {}
+    for kind in sorted(results):
+        metrics[kind] = {"count": len(results[kind]), **_measure_kind(dataset, results[kind])}
+        if refused_count := sum(bool(result.refusal_code) for _, result in results[kind]):
+            metrics[kind]["refused"] = refused_count
     return metrics | {"excerpts": _measure_excerpts(dataset, observations)}
 
 
-def _measure_kind(dataset: Dataset, kind: CaseKind, results: Results) -> dict[str, float]:
-    match kind:
-        case _ if kind in _UNANSWERABLE_KINDS:
-            return {"any_match": fmean(bool(result.matching_silos) for _, result in results)}
-        case "ranking":
-            return _measure_ranking(dataset, results)
-        case "reading":
-            return {
-                f"answer_in_first_{count}": _measure_reading(results, count) for count in (1, 3)
-            }
-        case "keywords":
-            return {"mean_excerpts": fmean(len(_get_excerpts(result)) for _, result in results)}
-        case _:
-            return _measure_members(results)
+def find_missed_targets(figures: Mapping[str, float], targets: Mapping[str, float]) -> list[str]:
+    """Return the names of the `figures` that miss their `targets`."""
+    return [
+        name
+        for name, bound in targets.items()
+        if (figures[name] > bound if name in ERROR_FIGURES else figures[name] < bound)
+    ]
+
+
+def is_right_answer(case: Case, result: Observation) -> bool:
+    """Return whether `result` lists every holder, and has no other member as a full match."""
+    allowed_silos = case.expected_silos | case.ignored_silos
+    is_complete = case.expected_silos <= result.listed_silos and not result.refusal_code
+    return is_complete and result.matching_silos <= allowed_silos
+
+
+def _measure_kind(dataset: Dataset, results: Results) -> dict[str, float]:
+    if any(case.expected_parties for case, _ in results):
+        return {"searched_parties": _measure_parties(results)}
+    if any(case.expected_answers for case, _ in results):
+        return {f"answer_in_first_{count}": _measure_reading(results, count) for count in (1, 3)}
+    if any(case.relevant_ids for case, _ in results):
+        return _measure_ranking(dataset, results)
+    return _measure_members(results)
 
 
 def _measure_members(results: Results) -> dict[str, float]:
-    """Return recall and precision over all (question, member) pairs, and their question means."""
-    correct, expected, reported = np.array(
+    """Return figures over (question, member) pairs. "Listed" includes possible matches."""
+    expected, matched, listed, wrongly_matched, wrongly_listed = np.array(
         [
             (
-                len(case.expected_silos & result.matching_silos),
                 len(case.expected_silos),
-                len(result.matching_silos),
+                len(case.expected_silos & result.matching_silos),
+                len(case.expected_silos & result.listed_silos),
+                len(result.matching_silos - case.expected_silos - case.ignored_silos),
+                len(result.listed_silos - case.expected_silos - case.ignored_silos),
             )
             for case, result in results
         ]
     ).T
+    if not expected.any():
+        return {
+            "any_match": np.mean(wrongly_matched > 0),
+            "any_listed": np.mean(wrongly_listed > 0),
+            "wrong_matches": wrongly_matched.mean(),
+        }
     return {
-        "recall": correct.sum() / expected.sum(),
-        "precision": correct.sum() / max(reported.sum(), 1),
-        "mean_recall": np.mean(correct / expected),
-        "mean_precision": np.sum(correct / reported.clip(1)) / max(np.count_nonzero(reported), 1),
+        "recall": matched.sum() / expected.sum(),
+        "precision": matched.sum() / max(matched.sum() + wrongly_matched.sum(), 1),
+        "listed_recall": listed.sum() / expected.sum(),
+        "listed_precision": listed.sum() / max(listed.sum() + wrongly_listed.sum(), 1),
+        "right_answers": fmean(is_right_answer(*result) for result in results),
+        "wrong_matches": wrongly_matched.mean(),
     }
+
+
+def _measure_parties(results: Results) -> float:
+    """Return the share of expected parties whose words are all in one subject's label."""
+
+    def split_words(text: str) -> set[str]:
+        return set(re.findall(r"\w+", text.casefold()))
+
+    return fmean(
+        any(split_words(party) <= split_words(subject.label) for subject in result.query.subjects)
+        for case, result in results
+        for party in case.expected_parties
+    )
 
 
 def _get_excerpts(observation: Observation) -> list[str]:

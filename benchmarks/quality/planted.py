@@ -5,14 +5,14 @@ import re
 from collections.abc import Sequence
 from random import Random
 
-from benchmarks.quality.cases import Case, CaseKind, Dataset, Split, load_phrases, select_split
+from benchmarks.quality.cases import Case, Dataset, Split, load_phrases, select_split
 from benchmarks.quality.identifiers import IDENTIFIER_FORMATS, create_identifier_pair
 from fedanswer.common.protocol.document import Document
 from fedanswer.workload.vocabulary import GOODS, ROLES, VICTIMS
 
 _CITIES = ("Denver", "Tampa", "Boise", "Akron", "Reno", "Tulsa", "Fresno", "Albany")
 _MONTHS = ("January", "March", "April", "June", "August", "October")
-_DESCRIPTION_KINDS: tuple[CaseKind, ...] = ("pattern", "loose_pattern", "short_pattern")
+_DESCRIPTION_KINDS = ("pattern", "loose_pattern", "short_pattern")
 _COMPOSITE_RECORDS = (
     "The holder was drawn in by {}. The account received {}, and the money went on {}.",
     "It started with {}; we then saw {} followed by {}.",
@@ -150,25 +150,14 @@ def build_identifier_dataset(builder: CorpusBuilder) -> Dataset:
     return Dataset(builder.silos, cases)
 
 
-def build_scheme_dataset(
-    builder: CorpusBuilder,
-    planted_count: int = 16,
-    trivia_questions: Sequence[str] = (),
-    has_decoys: bool = False,
-    scheme_list: str = "schemes",
-    articles: Sequence[Sequence[str]] = (),
-) -> Dataset:
-    """Return schemes that each member words differently. Those not planted are unanswerable.
-
-    A `buried_narrative` is a scheme's narrative among the paragraphs of one of `articles`.
-    """
-    random, schemes = builder.random, load_phrases(scheme_list, builder.split)
+def build_scheme_dataset(builder: CorpusBuilder, has_decoys: bool = False) -> Dataset:
+    """Return schemes that each member words differently. A third of them are not planted."""
+    schemes = load_phrases("schemes", builder.split) + load_phrases("styled_schemes", builder.split)
     cases = [
         Case("unanswerable", text) for text in load_phrases("unrelated_questions", builder.split)
     ]
-    cases += [Case("trivia", text) for text in trivia_questions]
-    for index, scheme in enumerate(random.sample(schemes, len(schemes))[: 2 * planted_count]):
-        members = builder.plant_ring(scheme["records"]) if index < planted_count else frozenset()
+    for index, scheme in enumerate(builder.random.sample(schemes, len(schemes))):
+        members = builder.plant_ring(scheme["records"]) if index % 3 else frozenset()
         if has_decoys:
             builder.plant_decoys(scheme["descriptions"][0])
         questions = [
@@ -184,21 +173,17 @@ def build_scheme_dataset(
         if members:
             text = builder.write_scattered_narrative(scheme["narrative"])
             cases.append(Case("scattered_narrative", text, members))
-        if members and articles:
-            first, *others = articles[index % len(articles)]
-            text = " ".join([first, scheme["narrative"], *others])
-            cases.append(Case("buried_narrative", text, members))
     return Dataset(builder.silos, cases)
 
 
-def build_composite_dataset(builder: CorpusBuilder, planted_count: int = 12) -> Dataset:
+def build_composite_dataset(builder: CorpusBuilder, planted_count: int = 16) -> Dataset:
     """Return three-part schemes whose parts other schemes share.
 
     A `near_miss` question combines three parts that occur, but never in one document.
     """
     random, cases = builder.random, []
     part_lists = [load_phrases(name, builder.split) for name in ("lures", "inflows", "outflows")]
-    schemes = random.sample(list(itertools.product(*part_lists)), planted_count * 3 // 2)
+    schemes = random.sample(list(itertools.product(*part_lists)), 3 * planted_count)
     for index, parts in enumerate(schemes):
         statements = [
             template.format(*wordings)
@@ -253,4 +238,24 @@ def build_variant_dataset(builder: CorpusBuilder, planted_count: int = 40) -> Da
             cases.append(Case("pattern", builder.write_question(template.format(*words)), members))
         narratives = builder.write_narratives(random.choice(statements))
         cases += [Case("narrative", text, members) for text in narratives]
+    return Dataset(builder.silos, cases)
+
+
+def build_paraphrased_dataset(builder: CorpusBuilder, planted_count: int = 24) -> Dataset:
+    """Return three-part schemes whose parts are shared, and worded differently by each writer."""
+    random, cases = builder.random, []
+    names = ("approaches", "pretexts", "payments")
+    part_lists = [load_phrases(name, builder.split) for name in names]
+    schemes = random.sample(list(itertools.product(*part_lists)), planted_count * 3 // 2)
+
+    def write_text(template_list: str, parts: Sequence[Sequence[str]]) -> str:
+        template: str = random.choice(load_phrases(template_list, builder.split))
+        return template.format(*map(random.choice, parts))
+
+    for index, parts in enumerate(schemes):
+        statements = [write_text("paraphrased_records", parts) for _ in range(40)]
+        members = builder.plant_ring(statements, 20) if index < planted_count else frozenset()
+        for _ in range(3):
+            question = builder.write_question(write_text("paraphrased_descriptions", parts))
+            cases.append(Case("pattern" if members else "near_miss", question, members))
     return Dataset(builder.silos, cases)

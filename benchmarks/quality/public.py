@@ -1,6 +1,7 @@
 """Data sets made from public corpora. `docs/quality.md` gives their sources and layout."""
 
 import csv
+import gzip
 import json
 import re
 from collections import defaultdict
@@ -22,14 +23,20 @@ from fedanswer.common.protocol.document import Document
 
 
 def read_csv_rows(path: Path, delimiter: str = ",") -> list[dict[str, str]]:
-    """Return the rows of a delimited file with a header."""
-    with path.open(newline="") as file:
+    """Return the rows of a delimited file with a header, which may be compressed with gzip."""
+    with (gzip.open if path.suffix == ".gz" else open)(path, "rt", newline="") as file:
         return list(csv.DictReader(file, delimiter=delimiter))
 
 
 def load_complaints(data_directory: Path) -> list[str]:
     """Return the CFPB complaint narratives."""
     return [row["narrative"] for row in read_csv_rows(data_directory / "cfpb/complaints.csv")]
+
+
+def load_many_complaints(data_directory: Path) -> list[str]:
+    """Return the narratives of the large CFPB sample."""
+    path = data_directory / "cfpb/complaints-large.csv.gz"
+    return [row["narrative"] for row in read_csv_rows(path)]
 
 
 def build_retelling_dataset(data_directory: Path, split: Split, silo_count: int) -> Dataset:

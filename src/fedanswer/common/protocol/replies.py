@@ -21,6 +21,7 @@ SUBJECT_CAPACITIES = (0, 4, 16, MAX_SUBJECTS)
 MAX_EXCERPT_BYTES = 704
 SUBJECT_EXCERPT_BYTES = 512  # The share of each passage in the text slot of a plan with subjects.
 SPELLING_BYTES = 48
+RARITY_SCALE = 16
 
 Records = NDArray[Any]
 
@@ -40,6 +41,7 @@ _COLUMNS: tuple[tuple[str, str, tuple[str | int, ...]], ...] = (
     ("passage_count", "<u8", ()),  # Of the silo's whole index.
     ("total_length", "<u8", ()),  # The sum of the lengths of those passages, in terms.
     ("passage_frequencies", "<u4", ("term",)),  # Passages of the silo that hold the term.
+    ("negated_terms", "<u4", ("query", "slot")),  # Bit i: the word closest to term i is negated.
     ("lengths", "<u2", ("query", "slot")),  # Of the whole passage, in terms.
     ("months", "<u2", ("query", "slot")),  # 12 * year + month - 1, or 0 for an undated record.
     ("text_ends", "<u2", ("query", "slot")),  # Cumulative, from the start of the query's text slot.
@@ -48,11 +50,13 @@ _COLUMNS: tuple[tuple[str, str, tuple[str | int, ...]], ...] = (
     ("kinds", "u1", ("query", "slot")),  # `PassageKind` values, best passage first.
     ("references", "u1", ("query", "slot", REFERENCE_BYTES)),  # Distinct within a query.
     ("texts", "u1", ("text",)),  # Finished excerpts, as masked UTF-8.
-    # The pattern's features.
+    # The pattern's features. A passage's window is its best sentence and two on each side.
+    ("term_rarities", "u1", ("term",)),  # RARITY_SCALE times the term's IDF in general English.
     ("similarities", "u1", ("query", "slot")),  # 255 * cosine of the best sentence.
-    ("term_frequencies", "u1", ("slot", "term")),
-    ("term_sentences", "u1", ("slot", "term")),  # Bit i: sentence i of the best run has the term.
-    ("term_similarities", "u1", ("slot", "term")),
+    ("sentence_coverages", "u1", ("query", "slot")),  # 255 * its share that the pattern covers.
+    ("term_frequencies", "u1", ("slot", "term")),  # In the whole passage.
+    ("term_similarities", "u1", ("slot", "term")),  # Of the window's closest word; 255 if equal.
+    ("term_positions", "u1", ("slot", "term")),  # Of that word in the passage, modulo 256.
     # The grade of each passage's record.
     ("passage_grades", "u1", ("slot", "subject")),
     # The best record of each subject in the whole index, whether or not it is released.

@@ -1,0 +1,44 @@
+"""A data set that is read from a JSON file. `docs/quality.md` describes the format."""
+
+from pathlib import Path
+
+import msgspec
+
+from benchmarks.quality.cases import Case, Dataset, Options
+from benchmarks.quality.planted import CorpusBuilder
+from fedanswer.common.protocol.document import Document
+
+TARGETS = {"question": {"right_answers": 0.8, "listed_recall": 0.85, "precision": 0.95}}
+
+
+class _Question(msgspec.Struct):
+    question: str
+    holders: list[str]
+    ignored: list[str] = []
+    kind: str = "question"
+
+
+class _Content(msgspec.Struct):
+    records: dict[str, list[Document]]
+    questions: list[_Question]
+
+
+def load_dataset(path: Path, options: Options) -> Dataset:
+    """Return the records and questions in `path`, among the routine notes that `options` set."""
+    content = msgspec.json.decode(path.read_bytes(), type=_Content)
+    indexes = {name: index for index, name in enumerate(content.records)}
+    silo_count = max(options.silo_count, len(indexes))
+    notes = CorpusBuilder(options.split, silo_count, options.documents_per_silo).silos
+    silos = [[Document(f"routine-{note.id}", note.text) for note in silo] for silo in notes]
+    for name, records in content.records.items():
+        silos[indexes[name]] += records
+    cases = [
+        Case(
+            item.kind,
+            item.question,
+            frozenset(indexes[name] for name in item.holders),
+            ignored_silos=frozenset(indexes[name] for name in item.ignored),
+        )
+        for item in content.questions
+    ]
+    return Dataset(silos, cases, TARGETS)
