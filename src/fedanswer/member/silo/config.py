@@ -1,7 +1,7 @@
 """The silo's TOML configuration."""
 
 from pathlib import Path
-from typing import Annotated, Literal
+from typing import TYPE_CHECKING, Annotated, Literal
 
 import msgspec
 
@@ -9,6 +9,9 @@ from fedanswer.common.errors import UsageError
 from fedanswer.common.protocol.document import Disclosure, DocumentType
 from fedanswer.common.protocol.policy import MemberName
 from fedanswer.member.index.types import EngineName
+
+if TYPE_CHECKING:
+    from fedanswer.member.disclosure import DisclosureRules
 
 # 33,000 questions a day, each with a full reply (journal/release-quota.md).
 DEFAULT_DAILY_LIMIT = 100_000
@@ -24,6 +27,38 @@ class Disclosures(msgspec.Struct, frozen=True, kw_only=True, forbid_unknown_fiel
     sar: Disclosure
     case_note: Disclosure = "excerpt"
     call_transcript: Disclosure = "excerpt"
+    withhold_phrases: tuple[str, ...] = ()
+    withhold_patterns: tuple[str, ...] = ()
+    mask_patterns: tuple[str, ...] = ()
+
+    @property
+    def mode(self) -> Literal["excerpt", "match_only"]:
+        """The strictest mode of the searched types. Raises UsageError if only SARs differ."""
+        other_modes = {self.case_note, self.call_transcript} - {"exclude"}
+        if other_modes and self.sar not in (*other_modes, "exclude"):
+            raise UsageError(
+                "unsafe_disclosure",
+                f'disclosure.sar = "{self.sar}" differs from every other searched type, so a'
+                " citation would reveal that its record is a SAR. There are two safe choices: set"
+                ' sar = "exclude", or give all searched types one mode, "excerpt" or "match_only"',
+            )
+        return "match_only" if "match_only" in (*other_modes, self.sar) else "excerpt"
+
+    @property
+    def excluded_types(self) -> frozenset[DocumentType]:
+        return frozenset(name for name, mode in self.to_mapping().items() if mode == "exclude")
+
+    @property
+    def rules(self) -> "DisclosureRules":
+        """The member's own rules. Raises UsageError if one is invalid."""
+        from fedanswer.member.disclosure import DisclosureRules  # Most commands need no rules.
+
+        try:
+            return DisclosureRules(
+                self.withhold_phrases, self.withhold_patterns, self.mask_patterns
+            )
+        except ValueError as error:
+            raise UsageError("invalid_config", f"disclosure.{error}") from None
 
     def to_mapping(self) -> dict[DocumentType, Disclosure]:
         return {

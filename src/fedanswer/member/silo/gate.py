@@ -7,7 +7,6 @@ from fedanswer.common.protocol.answer import Outcome
 from fedanswer.common.protocol.encoding import decode_message
 from fedanswer.common.protocol.fanout import MAX_BATCH_QUERIES, SearchBatch
 from fedanswer.common.protocol.policy import MAX_TOP_K, PolicyChain
-from fedanswer.common.protocol.search import TERM_CAPACITIES, get_plans_dtype
 
 MAX_CLOCK_DIFFERENCE_S = 60
 POLICY_PROPAGATION_S = 3.0
@@ -16,18 +15,17 @@ MIN_STALL_S = 1.25 * TICK_INTERVAL_S
 
 
 def decode_batch(payload: bytes) -> SearchBatch:
-    """Return a batch whose fields agree with its shape, or raise ProtocolError."""
+    """Return a batch whose fields agree with each other, or raise ProtocolError."""
     batch = decode_message(payload, SearchBatch)
-    query_count, term_count, top_k = batch.shape
+    query_count = len(batch.plans)
     if not (
         0 < query_count <= MAX_BATCH_QUERIES
-        and 0 < term_count <= query_count * TERM_CAPACITIES[-1]
-        and 0 < top_k <= MAX_TOP_K
-        and query_count == len(batch.askers) == len(batch.purposes) == len(batch.keywords)
-        and len(batch.plans) == get_plans_dtype(batch.shape).itemsize
+        and 0 < batch.top_k <= MAX_TOP_K
+        and query_count == len(batch.askers) == len(batch.purposes)
         and not [asker for asker in batch.askers if "/" not in asker]
     ):
-        raise ProtocolError("malformed_plan", f"The batch does not match shape={batch.shape}")
+        message = f"The batch with query_count={query_count} and top_k={batch.top_k} is malformed"
+        raise ProtocolError("malformed_plan", message)
     return batch
 
 
@@ -99,7 +97,7 @@ class Gate:
             member.name for member in old.members if allowed.get(member.signing_key) == member.name
         }
         askers = {asker.partition("/")[0] for asker in batch.askers}
-        return batch.shape.top_k <= new.top_k and askers <= names
+        return batch.top_k <= new.top_k and askers <= names
 
     def _measure_stall(self, monotonic_s: float) -> float:
         gap_s = monotonic_s - self._last_tick_s

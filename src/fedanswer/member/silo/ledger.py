@@ -21,6 +21,7 @@ MAX_ENTRY_ITEMS = 900  # An ID or account name has up to 1,025 bytes, and a payl
 MAX_INTEGER = 2**64 - 1
 
 T = TypeVar("T")
+Budget = Literal["passages", "lookups"]
 
 
 class AccountRecord(NamedTuple):
@@ -45,6 +46,7 @@ class Reservation(msgspec.Struct, array_like=True, tag=1):
     member_block: int
     accounts: dict[str, AccountRecord]
     final_account_count: int | None = None
+    budget: Budget = "passages"
 
     def get_record(self, account: str) -> AccountRecord:
         block = self.investigator_block if "/" in account else self.member_block
@@ -121,7 +123,7 @@ class LedgerState:
     """The merge of a set of entries."""
 
     def __init__(self, entries: Iterable[Entry] = ()) -> None:
-        self._reservations: dict[tuple[bytes, int], Reservation] = {}
+        self._reservations: dict[tuple[bytes, int, Budget], Reservation] = {}
         self._immutable_entries: set[Import | Dismissal] = set()
         self.retracted_ids: set[str] = set()
         for entry in entries:
@@ -155,7 +157,7 @@ class LedgerState:
             yield Retraction(tuple(self.retracted_ids))
 
     def _apply_reservation(self, entry: Reservation) -> bool:
-        key = (entry.boot_key, entry.day)
+        key = (entry.boot_key, entry.day, entry.budget)
         merged = self._reservations.get(key)
         if merged is None:
             self._reservations[key] = msgspec.structs.replace(entry, accounts=dict(entry.accounts))

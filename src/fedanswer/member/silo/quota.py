@@ -1,10 +1,10 @@
-"""Daily release limits, spent within reservations that are already in the ledger. Sans-IO.
+"""One budget's daily limits, spent within reservations that are in the ledger. Sans-IO.
 
 A batch is admitted before its search and charged after it. Each account counts twice:
 
-- `remaining_count` falls by the real passages. It decides refusals.
-- `planned_count` rises by `top_k` for every plan. It alone decides when a top-up is sent and when a
-  reply waits for one, so neither reveals a hit.
+- `remaining_count` falls by the real cost. It decides refusals.
+- `planned_count` rises by `max_count`, the most that a plan can cost. It alone decides when a
+  top-up is sent and when a reply waits for one, so neither reveals a hit.
 
 A top-up reserves what is charged plus one block, which bounds the charges of all plans up to
 `covered_count`. That count never falls. So every later top-up, committed or not, also bounds what
@@ -19,7 +19,7 @@ from typing import NamedTuple
 
 from fedanswer.common.protocol.answer import Outcome
 from fedanswer.common.protocol.fanout import SECONDS_PER_DAY
-from fedanswer.member.silo.ledger import AccountRecord, Reservation
+from fedanswer.member.silo.ledger import AccountRecord, Budget, Reservation
 
 BLOCKS_PER_LIMIT = 20  # A crash forfeits at most one block: 5% of the limit.
 NEXT_DAY_LEAD_S = 30
@@ -67,20 +67,22 @@ class _Account:
         return self.allowance - self.remaining_count
 
     def extend_cover(self, planned_count: int) -> None:
-        """Record that the ledger holds a block beyond the first `planned_count` passages."""
+        """Record that the ledger holds a block beyond the first `planned_count`."""
         self.covered_count = planned_count + self.block
         self.due_count = planned_count + (self.block + 1) // 2
 
-    def get_refusal(self, top_k: int) -> Outcome:
-        """Return why fewer than `top_k` passages remain in this account or its parent.
+    def get_refusal(self, max_count: int) -> Outcome:
+        """Return why fewer than `max_count` passages remain in this account or its parent.
 
         A refusal blocks the query at all silos. An account that lost more than half of its limit
         to crashes is therefore reported as QUOTA_FORFEITED, which only marks this silo as missed.
         """
-        exhausted = [a for a in (self, self.parent) if a.remaining_count < top_k]
+        exhausted = [a for a in (self, self.parent) if a.remaining_count < max_count]
         for account in exhausted:
             spent_count = account.inherited_count + account.charged_count
-            if account.limit < top_k or (spent_count and 2 * (spent_count + top_k) > account.limit):
+            if account.limit < max_count or (
+                spent_count and 2 * (spent_count + max_count) > account.limit
+            ):
                 return Outcome.LIMIT_EXCEEDED
         return Outcome.QUOTA_FORFEITED
 
@@ -100,7 +102,7 @@ class Admission:
 
     day_number: int
     day: _Day
-    top_k: int
+    max_count: int
     accounts: list[_Account]
     refusals: dict[int, Outcome]
     required_counts: dict[_Account, int]  # The `covered_count` that the reply waits for.
@@ -117,7 +119,10 @@ class TopUp(NamedTuple):
 
 
 class Quota:
-    """The accounts of one boot, given the merged reservations of all earlier boots. Thread-safe."""
+    """The accounts of one boot, given the merged reservations of all earlier boots. Thread-safe.
+
+    A block is at least `top_k`. With a block of 0, each charge is in the ledger before its reply.
+    """
 
     def __init__(
         self,
@@ -126,10 +131,12 @@ class Quota:
         *,
         investigator_limit: int,
         member_limit: int,
-        top_k: int,
         now_s: float,
+        top_k: int = 0,
+        budget: Budget = "passages",
     ) -> None:
         self._boot_key = boot_key
+        self._budget = budget
         self._investigator_limit = investigator_limit
         self._member_limit = member_limit
         self._investigator_block = max(top_k, investigator_limit // BLOCKS_PER_LIMIT)
@@ -142,7 +149,8 @@ class Quota:
         self._sequence = self._committed_sequence = 0
         self._is_closed = False
         for reservation in history:
-            self._days.setdefault(reservation.day, _Day()).history.append(reservation)
+            if reservation.budget == budget:
+                self._days.setdefault(reservation.day, _Day()).history.append(reservation)
         self._request_day(get_day(now_s))
 
     @property
@@ -154,7 +162,7 @@ class Quota:
         return bool(self._new_accounts)
 
     def admit_batch(
-        self, timestamp_s: float, askers: Sequence[str], top_k: int
+        self, timestamp_s: float, askers: Sequence[str], max_count: int
     ) -> Admission | None:
         """Find the accounts of `askers`, each MEMBER/INVESTIGATOR, and refuse the exhausted ones.
 
@@ -175,32 +183,32 @@ class Quota:
                     known.get(name) or self._add_account(day_number, name) for name in askers
                 ]
             refusals = {
-                index: account.get_refusal(top_k)
+                index: account.get_refusal(max_count)
                 for index, account in enumerate(accounts)
-                if account.remaining_count < top_k or account.parent.remaining_count < top_k
+                if account.remaining_count < max_count or account.parent.remaining_count < max_count
             }
-        return Admission(day_number, day, top_k, accounts, refusals, {})
+        return Admission(day_number, day, max_count, accounts, refusals, {})
 
     def charge_batch(self, admission: Admission, counts: list[int]) -> dict[int, Outcome]:
-        """Charge `counts` passages per query, and return the queries that must release nothing.
+        """Charge `counts` per query, and return the queries that must release nothing.
 
         The limit is checked again, because concurrent queries may have spent it. The check never
         uses a query's own count, so a refusal reveals nothing about its matches.
         """
-        top_k, refusals = admission.top_k, admission.refusals
+        max_count, refusals = admission.max_count, admission.refusals
         with self._lock:
             if self._is_closed:
                 return dict.fromkeys(range(len(counts)), Outcome.RECOVERING)
             admission.charged_counts, admission.sequence = counts, self._sequence
             for index, account in enumerate(admission.accounts):
                 parent = account.parent
-                if account.remaining_count < top_k or parent.remaining_count < top_k:
-                    refusals[index] = account.get_refusal(top_k)
+                if account.remaining_count < max_count or parent.remaining_count < max_count:
+                    refusals[index] = account.get_refusal(max_count)
                 elif index not in refusals:
                     account.remaining_count -= counts[index]
                     parent.remaining_count -= counts[index]
                 for level in (account, parent):
-                    level.planned_count += top_k
+                    level.planned_count += max_count
                     if level.planned_count >= level.due_count:
                         self._due.setdefault(admission.day_number, {})[level.name] = level
                         admission.required_counts[level] = level.planned_count
@@ -333,4 +341,4 @@ class Quota:
         self, day_number: int, records: dict[str, AccountRecord], final_count: int | None = None
     ) -> Reservation:
         blocks = (self._investigator_block, self._member_block)
-        return Reservation(self._boot_key, day_number, *blocks, records, final_count)
+        return Reservation(self._boot_key, day_number, *blocks, records, final_count, self._budget)

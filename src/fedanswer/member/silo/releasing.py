@@ -1,7 +1,7 @@
 """The path of a batch through the silo.
 
-    event loop      check, admit
-    worker thread   search, recheck retractions, charge
+    event loop      check, admit, charge lookups
+    worker thread   search, recheck retractions, charge passages
     event loop      wait for a top-up, only if the batch passes a reservation
     worker thread   write the release log
     event loop      recheck the policy, send
@@ -17,7 +17,6 @@ from collections import Counter, deque
 from collections.abc import Callable
 from concurrent.futures import ThreadPoolExecutor
 from dataclasses import dataclass
-from functools import lru_cache
 from typing import cast
 
 import numpy as np
@@ -27,18 +26,11 @@ from fedanswer.common.network.links import Link
 from fedanswer.common.protocol.answer import Outcome
 from fedanswer.common.protocol.encoding import encode_message
 from fedanswer.common.protocol.fanout import REPLY_HEADER, FanoutKind, SearchBatch
-from fedanswer.common.protocol.search import (
-    BatchShape,
-    Records,
-    get_plans_dtype,
-    get_reply_dtype,
-    locate_query_fields,
-)
+from fedanswer.common.protocol.replies import PlanBatch, Records, get_reply_dtype
 from fedanswer.member.index.collection import Collection
-from fedanswer.member.index.kernels.batch import get_byte_ranges
+from fedanswer.member.silo.budgets import Budgets, Charge
 from fedanswer.member.silo.gate import Gate
 from fedanswer.member.silo.inline_budget import InlineBudget
-from fedanswer.member.silo.quota import Admission, Quota
 from fedanswer.member.silo.record_log import RecordLog
 from fedanswer.member.silo.release_log import ReleaseRecord
 
@@ -60,17 +52,18 @@ class _Job:
     link: Link
     measurement: str
     batch: SearchBatch
+    plans: PlanBatch
     deadline_s: float
-    admission: Admission
+    charge: Charge
     stage_start_s: float
     is_releasing: bool = False  # Set before the last check of retractions and of the pause flag.
     payload: bytes = b""  # The charged reply.
     record: bytes = b""  # Its ReleaseRecord.
 
 
-def clear_query(plans: Records, reply: Records, query_index: int, outcome: Outcome) -> None:
+def clear_query(plans: PlanBatch, reply: Records, query_index: int, outcome: Outcome) -> None:
     """Erase everything that `reply` says about one query."""
-    for name, index in locate_query_fields(plans, reply, query_index):
+    for name, index in plans.locate_query_fields(query_index):
         reply[name][index] = 0
     reply["outcomes"][query_index] = outcome
 
@@ -84,20 +77,10 @@ def _sleep_until(monotonic_s: float) -> None:
         time.sleep(delay_s)
 
 
-def _get_plans(batch: SearchBatch) -> Records:
-    return np.ndarray((), get_plans_dtype(batch.shape), batch.plans)
-
-
-@lru_cache(maxsize=1024)
-def _locate_logged_fields(shape: BatchShape) -> tuple[slice, slice, slice]:
-    ranges = get_byte_ranges(get_reply_dtype(shape), REPLY_HEADER.size)
-    return ranges["outcomes"], ranges["kinds"], ranges["references"]
-
-
 class Releaser:
     """Answers batches. Call its methods on the event loop, and set `quota` before `gate` opens."""
 
-    quota: Quota
+    quota: Budgets
 
     def __init__(
         self,
@@ -137,17 +120,18 @@ class Releaser:
             return self._send_reply(link, batch, Outcome.EXPIRED)
         if link.queued_bytes > MAX_UNSENT_BYTES:
             return self._send_reply(link, batch, Outcome.OVERLOADED)
-        admission = self.quota.admit_batch(batch.timestamp_s, batch.askers, batch.shape.top_k)
-        if admission is None:
+        charge = self.quota.admit_batch(batch)
+        if charge is None:
             return self._send_reply(link, batch, Outcome.EXPIRED)
-        job = _Job(link, measurement, batch, deadline_s, admission, monotonic_s)
+        plans = PlanBatch(batch.plans, batch.top_k)
+        job = _Job(link, measurement, batch, plans, deadline_s, charge, monotonic_s)
         self._jobs.add(job)
         return self._enqueue_job(job)
 
     def resume_reserved_jobs(self) -> None:
         """Call this after each committed top-up."""
         for job in list(self._unreserved_jobs):
-            if self.quota.is_reserved(job.admission):
+            if self.quota.is_reserved(job.charge):
                 self._unreserved_jobs.remove(job)
                 self._enqueue_job(job)
 
@@ -169,7 +153,8 @@ class Releaser:
         await asyncio.to_thread(self._workers.shutdown)
 
     def _enqueue_job(self, job: _Job) -> None:
-        work = self._collection.passage_count * job.batch.shape.term_count
+        shape = job.plans.shape
+        work = self._collection.passage_count * (shape.term_count + shape.subject_count)
         if self._inline_budget.admit_work(work, time.monotonic()):
             self._finish_job(job, self._run_job(job))
             self._inline_budget.charge_work(time.monotonic())
@@ -202,7 +187,7 @@ class Releaser:
             if not self._gate.is_authorized(job.batch, time.time(), time.monotonic()):
                 result = Outcome.POLICY_MISMATCH
             if result is not job.payload:
-                self.quota.refund_batch(job.admission)
+                self.quota.refund_batch(job.charge)
             self._jobs.discard(job)
             self._send_reply(job.link, job.batch, result)
         self._handle_quota_change()
@@ -210,10 +195,10 @@ class Releaser:
     def _send_reply(self, link: Link, batch: SearchBatch, result: bytes | Outcome) -> None:
         label = "searched"
         if not isinstance(result, bytes):
-            reply = np.zeros((), get_reply_dtype(batch.shape))
+            reply = np.zeros((), get_reply_dtype(PlanBatch(batch.plans, batch.top_k).shape))
             reply["outcomes"] = result
             label, result = result.name.lower(), _encode_reply(batch, reply)
-        self.query_counts[label] += batch.shape.query_count
+        self.query_counts[label] += len(batch.plans)
         link.send(FanoutKind.REPLY, result)
 
     # The remaining methods may run on worker threads.
@@ -231,10 +216,10 @@ class Releaser:
                 if start_s >= job.deadline_s:
                     return Outcome.EXPIRED
                 self._charge_reply(job, self._search_plans(job))
-                if job.batch.shape.query_count <= MAX_PADDED_QUERIES:
+                if len(job.batch.plans) <= MAX_PADDED_QUERIES:
                     _sleep_until(start_s + PADDED_SEARCH_S)
                 self._end_stage(job, "search")
-                if not self.quota.is_reserved(job.admission):
+                if not self.quota.is_reserved(job.charge):
                     return None if job.stage_start_s < job.deadline_s else Outcome.EXPIRED
             else:
                 self._end_stage(job, "reservation")
@@ -258,29 +243,23 @@ class Releaser:
 
     def _search_plans(self, job: _Job) -> Records:
         batch, collection = job.batch, self._collection
-        is_active = bytearray(b"\1") * batch.shape.query_count
-        for query_index in job.admission.refusals:
+        is_active = bytearray(b"\1") * len(batch.plans)
+        for query_index in job.charge.passages.refusals:
             is_active[query_index] = False
         retraction_version = collection.retraction_version
-        reply = collection.search(
-            batch.shape, batch.plans, is_active, job.deadline_s, batch.keywords
-        )
+        reply = collection.search(job.plans, is_active, job.deadline_s)
         job.is_releasing = True
         if collection.retraction_version != retraction_version:
-            collection.remove_retracted(batch.shape, _get_plans(batch), reply, batch.keywords)
+            collection.remove_retracted(job.plans, reply)
         return reply
 
     def _charge_reply(self, job: _Job, reply: Records) -> None:
         """Set `job.payload` and `job.record`. With cold caches, bytes are cheaper than numpy."""
-        batch, content = job.batch, _encode_reply(job.batch, reply)
-        outcomes, kinds, references = _locate_logged_fields(batch.shape)
-        top_k = batch.shape.top_k
-        starts = range(kinds.start, kinds.stop, top_k)
-        counts = [top_k - content.count(0, start, start + top_k) for start in starts]
-        if refusals := self.quota.charge_batch(job.admission, counts):
-            for query_index, outcome in refusals.items():
-                clear_query(_get_plans(batch), reply, query_index, outcome)
-            content = _encode_reply(batch, reply)
+        batch, kinds, top_k = job.batch, reply["kinds"].tobytes(), job.batch.top_k
+        starts = range(0, len(kinds), top_k)
+        counts = [top_k - kinds.count(0, start, start + top_k) for start in starts]
+        for query_index, outcome in self.quota.charge_passages(job.charge, counts).items():
+            clear_query(job.plans, reply, query_index, outcome)
         record = ReleaseRecord(
             format_version=1,
             timestamp_s=batch.timestamp_s,
@@ -288,11 +267,11 @@ class Releaser:
             measurement=job.measurement,
             askers=batch.askers,
             purposes=batch.purposes,
-            outcomes=content[outcomes],
-            kinds=content[kinds],
-            references=content[references],
+            outcomes=reply["outcomes"].tobytes(),
+            kinds=reply["kinds"].tobytes(),
+            references=reply["references"].tobytes(),
         )
-        job.payload, job.record = content, encode_message(record)
+        job.payload, job.record = _encode_reply(batch, reply), encode_message(record)
 
     def _release_reply(self, job: _Job) -> bytes | Outcome:
         if job.link.closed.is_set():

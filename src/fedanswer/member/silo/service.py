@@ -16,6 +16,7 @@ from fedanswer.common.network.session import Identity
 from fedanswer.common.replication.client import StoreClient
 from fedanswer.member.index.collection import Collection
 from fedanswer.member.silo.aggregator_links import AggregatorLinks
+from fedanswer.member.silo.budgets import Budgets
 from fedanswer.member.silo.config import SiloConfig
 from fedanswer.member.silo.connections import Connections
 from fedanswer.member.silo.durable_ledger import RETRY_DELAY_S, DurableLedger
@@ -23,7 +24,6 @@ from fedanswer.member.silo.gate import TICK_INTERVAL_S, Gate
 from fedanswer.member.silo.imports import ImportTracker
 from fedanswer.member.silo.inline_budget import InlineBudget
 from fedanswer.member.silo.ledger import LedgerState, Reservation, Retraction
-from fedanswer.member.silo.quota import Quota
 from fedanswer.member.silo.record_log import RecordLog
 from fedanswer.member.silo.release_log import read_last_records
 from fedanswer.member.silo.releasing import Releaser
@@ -137,12 +137,12 @@ class Silo:
     async def _recover_and_top_up(self) -> None:
         boot, state = await self.ledger.recover_state()
         self.imports = await asyncio.to_thread(self._replay_ledger, state)
-        self.releaser.quota = Quota(
+        self.releaser.quota = Budgets(
             boot.key,
             state.get_entries(Reservation),
             investigator_limit=self.config.daily_limit,
             member_limit=self.config.get_member_limit(),
-            top_k=self.identity.chain.current.top_k,
+            chain=self.identity.chain,
             now_s=time.time(),
         )
         del state  # It holds every retracted ID.
