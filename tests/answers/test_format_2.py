@@ -1,0 +1,73 @@
+"""Saved answers never change (P2). If a test here fails, the change needs a new format version."""
+
+from datetime import date
+from pathlib import Path
+
+import msgspec
+
+from fedanswer.common.protocol.answer import Outcome
+from fedanswer.common.protocol.encoding import encode_message
+from fedanswer.common.protocol.grades import Grade, PassageKind, Reason
+from fedanswer.common.protocol.query import NotSearched, Part, Query, Subject
+from fedanswer.common.protocol.requests import SavedAnswer
+from fedanswer.member.answers.expansion import expand_answer
+from tests.answers.replies import Replies, get_chain
+from tests.support import expect_error
+
+VECTOR_FILE = Path(__file__).with_name("format_2.json")
+MARCH_2026 = 12 * 2026 + 2
+
+
+def create_replies():
+    query = Query(
+        subjects=[
+            Subject(name="Lena Marchetti", birth_date=date(1984, 2, 7)),
+            Subject(
+                identifiers=[Part("account", "55012-88170"), Part("routing_number", "123456780")],
+                exclusions=[Part("person", "Ana Ruiz")],
+            ),
+            Subject(identifiers=[Part("card", "4111 1111 1111 1111")]),
+            Subject(identifiers=[Part("phrase", "gift for nana")]),
+            Subject(name="James Smith"),
+        ],
+        since=date(2025, 1, 1),
+        not_searched=[NotSearched("2026-88412", "It is your own case number.")],
+    )
+    replies = Replies(query, 7)
+    replies.add_subject(0, 1)
+    replies.add_passage(0, [1], "Account 5501288170 was closed.", MARCH_2026 - 1)
+    replies.add_subject(1, 0, parts=1, spelling="Lena Marchetti")
+    replies.add_subject(1, 1, count=10)
+    for age, state in enumerate(("closed", "frozen", "opened")):
+        replies.add_passage(1, [1], f"Account 5501288170 was {state}.", MARCH_2026 - 2 * age)
+    reasons = Reason.INCOMPLETE_NAME | Reason.NAMESAKES_EXPECTED
+    replies.add_subject(2, 0, Grade.POSSIBLE, reasons, parts=1, spelling="L. Marchetti")
+    replies.add_passage(2, [0], "L. Marchetti phoned.")
+    replies.add_subject(3, 1)
+    replies.add_subject(3, 3, Grade.NOT_SEARCHED, count=0)
+    replies.add_passage(3, [1], kind=PassageKind.MATCH_ONLY)
+    replies.add_subject(4, 4, Grade.POSSIBLE, Reason.COMMON_NAME)
+    replies.add_passage(4, [4], kind=PassageKind.COMMON_NAME)
+    replies.outcomes[5:, 0] = Outcome.TIMEOUT, Outcome.EXCLUDED
+    return replies
+
+
+def test_replies_give_the_pinned_findings():
+    expected = msgspec.json.decode(VECTOR_FILE.read_bytes())["answer"]
+    answer = msgspec.json.decode(create_replies().compose_answer().to_json())
+    for name in ("text", "matches", "citations", "not_searched", "has_next_page"):
+        assert answer[name] == expected[name]
+
+
+def test_saved_record_expands_to_the_pinned_answer():
+    vector = msgspec.json.decode(VECTOR_FILE.read_bytes())
+    chain = get_chain(7)
+    vector["answer"]["audit"]["service_id"] = chain.service_id
+    answer = expand_answer(msgspec.convert(vector["saved"], SavedAnswer), chain)
+    assert answer.to_json() == msgspec.json.encode(vector["answer"])
+
+
+def test_newer_record_format_is_refused():
+    saved = SavedAnswer("id", encode_message({"format_version": 3}), b"", 1)
+    with expect_error("unsupported_version"):
+        expand_answer(saved, get_chain(7))
