@@ -4,6 +4,7 @@ import tomllib
 from collections.abc import Callable, Iterable, Mapping, Sequence
 from functools import cache
 from pathlib import Path
+from types import MappingProxyType
 from typing import Any, Literal, NamedTuple, TypeVar
 
 from fedanswer.common.protocol.document import Document
@@ -45,7 +46,7 @@ class Dataset(NamedTuple):
 
     silos: list[list[Document]]
     cases: list[Case]
-    targets: Targets = {}
+    targets: Targets = MappingProxyType({})
     population: int | None = None  # Of the policy. By default the cluster derives it from `silos`.
 
     @property

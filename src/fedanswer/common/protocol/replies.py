@@ -42,6 +42,7 @@ _COLUMNS: tuple[tuple[str, str, tuple[str | int, ...]], ...] = (
     ("total_length", "<u8", ()),  # The sum of the lengths of those passages, in terms.
     ("passage_frequencies", "<u4", ("term",)),  # Passages of the silo that hold the term.
     ("negated_terms", "<u4", ("query", "slot")),  # Bit i: the word closest to term i is negated.
+    ("denied_terms", "<u4", ("query", "slot")),  # The most terms that any one sentence negates.
     ("lengths", "<u2", ("query", "slot")),  # Of the whole passage, in terms.
     ("months", "<u2", ("query", "slot")),  # 12 * year + month - 1, or 0 for an undated record.
     ("text_ends", "<u2", ("query", "slot")),  # Cumulative, from the start of the query's text slot.

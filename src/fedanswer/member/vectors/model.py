@@ -1,0 +1,40 @@
+"""The files of a model2vec model, whose digest the policy pins."""
+
+import hashlib
+from pathlib import Path
+from typing import NamedTuple
+
+from fedanswer.common.errors import FedanswerError
+
+HUB_MODEL = "minishlab/potion-base-8M"
+HUB_REVISION = "bf8b056651a2c21b8d2565580b8569da283cab23"
+HUB_DIGEST = "540b14182238b04153c3f96e7a1885a9c1b2384bd507f5fb72a94445bf47a2ba"
+FILE_NAMES = ("model.safetensors", "tokenizer.json")
+
+
+class ModelFiles(NamedTuple):
+    """The contents of FILE_NAMES. A model's digest is the SHA-256 of their concatenation."""
+
+    tensors: bytes
+    tokenizer: bytes
+
+
+def _download_file(name: str) -> Path:
+    from huggingface_hub import hf_hub_download
+
+    return Path(hf_hub_download(HUB_MODEL, name, revision=HUB_REVISION))
+
+
+def read_model(digest: str, directory: Path | None) -> ModelFiles:
+    """Return the model in `directory`, or else HUB_MODEL. Raise unless it has `digest`."""
+    source = directory or f"the Hugging Face model {HUB_MODEL}"
+    try:
+        paths = [directory / name if directory else _download_file(name) for name in FILE_NAMES]
+        files = ModelFiles(*(path.read_bytes() for path in paths))
+    except Exception as error:  # The errors of the hub's HTTP client have no narrower base class.
+        message = f"The word vectors cannot be read from {source}: {error}"
+        raise FedanswerError("word_vectors_unavailable", message) from error
+    if (actual_digest := hashlib.sha256(b"".join(files)).hexdigest()) != digest:
+        message = f"The policy has word_vector_digest={digest}, but {source} has {actual_digest}"
+        raise FedanswerError("word_vectors_unavailable", message)
+    return files
