@@ -21,7 +21,7 @@ from fedanswer.member.vectors.model import read_model
 WORD_COUNT = 1 << 16
 SLOT_COUNT = 2 * WORD_COUNT
 DIMENSION_COUNT = 256
-VECTOR_SCALE = 400  # The length of a vector. Few components reach the limit of an int8.
+VECTOR_SCALE = 300  # The length of a vector. Few components reach the limit of an int8.
 UNLISTED_WORD = WORD_COUNT - 1  # The row of every other term: the highest rarity, and no vector.
 
 WORD_TABLE_DTYPE = np.dtype(
