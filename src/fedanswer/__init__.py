@@ -6,8 +6,10 @@ from typing import TYPE_CHECKING, Any
 if TYPE_CHECKING:
     from fedanswer.common.errors import FedanswerError, RefusalError
     from fedanswer.common.protocol.answer import Answer
+    from fedanswer.common.protocol.query import NotSearched, Part, Query, Subject
     from fedanswer.member.client.asynchronous import AsyncClient
     from fedanswer.member.client.blocking import Client
+    from fedanswer.member.query import parse_question
     from fedanswer.member.silo.admin.client import AsyncSiloAdmin, SiloAdmin
 
 __all__ = [
@@ -16,8 +18,13 @@ __all__ = [
     "AsyncSiloAdmin",
     "Client",
     "FedanswerError",
+    "NotSearched",
+    "Part",
+    "Query",
     "RefusalError",
     "SiloAdmin",
+    "Subject",
+    "parse_question",
 ]
 
 # Resolved on first use, so that enclaves and the coordinator never load the SDK.
@@ -27,8 +34,13 @@ _MODULE_BY_NAME = {
     "AsyncSiloAdmin": "member.silo.admin.client",
     "Client": "member.client.blocking",
     "FedanswerError": "common.errors",
+    "NotSearched": "common.protocol.query",
+    "Part": "common.protocol.query",
+    "Query": "common.protocol.query",
     "RefusalError": "common.errors",
     "SiloAdmin": "member.silo.admin.client",
+    "Subject": "common.protocol.query",
+    "parse_question": "member.query",
 }
 
 

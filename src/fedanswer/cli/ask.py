@@ -4,8 +4,11 @@ import argparse
 import sys
 from datetime import date
 
-from fedanswer.cli.request import create_parser, run_request
+from fedanswer.cli.output import print_preview
+from fedanswer.cli.request import create_client, create_parser, run_request
+from fedanswer.common.protocol.query import MAX_PAGE
 from fedanswer.common.protocol.requests import DEFAULT_PURPOSE
+from fedanswer.member.client.arguments import create_ask
 
 
 def _parse_date(text: str) -> date:
@@ -29,21 +32,31 @@ def ask_question(arguments: list[str], prog_name: str) -> None:
         "--wait-for-all", action="store_true", help="Wait up to 2.5 s for slow silos."
     )
     parser.add_argument("--exclude-silo", action="append", default=[], help="Do not ask this silo.")
+    parser.add_argument(
+        "--page",
+        type=int,
+        choices=range(1, MAX_PAGE + 1),
+        default=1,
+        metavar="N",
+        help="Ask for the records after those of the earlier pages.",
+    )
+    parser.add_argument(
+        "--dry-run", action="store_true", help="Print what members would receive, and send nothing."
+    )
     options = parser.parse_args(arguments)
     question = sys.stdin.read() if options.question == "-" else options.question
-    run_request(
-        options,
-        lambda client: client.ask(
-            question,
-            investigator=options.investigator,
-            purpose=options.purpose,
-            case_reference=options.case_reference,
-            since=options.since,
-            until=options.until,
-            wait_for_all=options.wait_for_all,
-            exclude_silos=options.exclude_silo,
-        ),
-    )
+    names = ("purpose", "case_reference", "since", "until", "page", "wait_for_all")
+    fields = {name: getattr(options, name) for name in names}
+    fields["exclude_silos"] = options.exclude_silo
+    if options.dry_run:
+        client = create_client(options)
+        asker = f"{client.member}/{options.investigator or client.credential.investigator}"
+        print_preview(create_ask(question, **fields), asker, is_json=options.json)
+    else:
+        run_request(
+            options,
+            lambda client: client.ask(question, investigator=options.investigator, **fields),
+        )
 
 
 app = ask_question

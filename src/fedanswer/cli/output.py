@@ -1,11 +1,18 @@
-"""Terminal output of an answer."""
+"""Terminal output of an answer, and of a query that is not sent."""
 
 import re
 import shutil
 import sys
 import textwrap
+from collections.abc import Mapping
+
+import msgspec
 
 from fedanswer.common.protocol.answer import Answer
+from fedanswer.common.protocol.plans import create_plan
+from fedanswer.common.protocol.query import Query
+from fedanswer.common.protocol.requests import Ask
+from fedanswer.member.answers.wording import describe_subject
 
 MAX_LINE_WIDTH = 110
 
@@ -25,11 +32,12 @@ def _wrap_text(text: str, indent: str = "") -> str:
 
 
 def print_answer(answer: Answer) -> None:
-    """Print the text, whom to contact with which references, and the coverage."""
+    """Print the text, what was searched, whom to contact with which references, and the coverage."""
     audit = answer.audit
     sections = {
+        "Searched": _describe_query(answer.query) if answer.query else [],
         "Contacts and references": [
-            f"{match.silo} ({match.contact}){', partial match' * match.is_partial}: "
+            f"{match.silo} ({match.contact}){', possible match' * match.is_partial}: "
             + ", ".join(f"[{n}] {answer.citations[n - 1].reference}" for n in match.citations)
             for match in answer.matches
         ],
@@ -45,6 +53,55 @@ def print_answer(answer: Answer) -> None:
         ],
     }
     print(_wrap_text(answer.text))
+    _print_sections(sections)
+
+
+def print_preview(ask: Ask, asker: str, *, is_json: bool) -> None:
+    """Print the query of `ask`, and everything that each member would receive."""
+    plan = create_plan(ask.query, ask.page)
+    if is_json:
+        received = {"asker": asker, "purpose": ask.purpose, **msgspec.structs.asdict(plan)}
+        received["subjects"] = list(map(msgspec.structs.asdict, plan.subjects))
+        preview = {"query": ask.query, "members_receive": received}
+        sys.stdout.buffer.write(msgspec.json.encode(preview) + b"\n")
+        return
+    lines = [f"Asker: {asker}", f"Purpose: {ask.purpose}"]
+    for subject in plan.subjects:
+        parts = [f'{part.kind} "{part.value}"' for part in subject.parts]
+        parts += [f'not {part.kind} "{part.value}"' for part in subject.exclusions]
+        lines.append(f"Subject: {', '.join(parts)}")
+    fields = {
+        "Terms for ranking" if plan.is_ranking_only else "Terms": ", ".join(plan.terms),
+        "Since": plan.since,
+        "Until": plan.until,
+        "Page": plan.page,
+    }
+    print("Nothing was sent.")
+    sections = {
+        "Query": _describe_query(ask.query),
+        "Not searched": [f'"{item.text}". {item.reason}' for item in ask.query.not_searched],
+        "Every member would receive": lines + _format_fields(fields),
+    }
+    _print_sections(sections)
+
+
+def _format_fields(fields: Mapping[str, object]) -> list[str]:
+    return [f"{name}: {value}" for name, value in fields.items() if value]
+
+
+def _describe_query(query: Query) -> list[str]:
+    words = [f"NOT {w}" if w in query.negated_terms else w for w in query.pattern.split()]
+    fields = {
+        "Ranked by" if query.is_ranking_only else "Pattern": " ".join(words),
+        "Since": query.since,
+        "Until": query.until,
+    }
+    return [f"Subject: {describe_subject(each)}" for each in query.subjects] + _format_fields(
+        fields
+    )
+
+
+def _print_sections(sections: dict[str, list[str]]) -> None:
     for title, lines in sections.items():
         if lines:
             print(f"\n\x1b[1m{title}\x1b[0m" if sys.stdout.isatty() else f"\n{title}")

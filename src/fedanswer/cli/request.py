@@ -39,6 +39,14 @@ def create_parser(prog_name: str, description: str | None) -> argparse.ArgumentP
     return parser
 
 
+def create_client(options: argparse.Namespace) -> AsyncClient:
+    """Return the client of `options.profile`. It connects only when it sends a request."""
+    client = AsyncClient.from_profile(options.profile)
+    if options.investigator is None and client.credential.investigator is None:
+        raise UsageError("missing_option", "This profile is not personal; pass --investigator")
+    return client
+
+
 def run_request(
     options: argparse.Namespace, request: Callable[[AsyncClient], Awaitable[Answer]]
 ) -> None:
@@ -48,9 +56,7 @@ def run_request(
         async with client:
             return await request(client)
 
-    client = AsyncClient.from_profile(options.profile)
-    if options.investigator is None and client.credential.investigator is None:
-        raise UsageError("missing_option", "This profile is not personal; pass --investigator")
+    client = create_client(options)
     answer = asyncio.run(request_answer())
     if options.json:
         sys.stdout.buffer.write(answer.to_json() + b"\n")

@@ -7,7 +7,7 @@ from collections.abc import Iterable
 from datetime import date
 from functools import partial
 from pathlib import Path
-from typing import Any, Self, TypeVar
+from typing import Self
 
 import msgspec
 
@@ -17,9 +17,10 @@ from fedanswer.common.crypto.symmetric import KEY_BYTES, decrypt_record
 from fedanswer.common.errors import FedanswerError, RefusalError
 from fedanswer.common.protocol.answer import Answer
 from fedanswer.common.protocol.credentials import Credential, InvestigatorName
-from fedanswer.common.protocol.encoding import decode_message, encode_message, remove_padding
+from fedanswer.common.protocol.encoding import decode_message, remove_padding
 from fedanswer.common.protocol.host import HostKind
 from fedanswer.common.protocol.policy import PolicyChain
+from fedanswer.common.protocol.query import Query
 from fedanswer.common.protocol.requests import (
     DEFAULT_PURPOSE,
     Ask,
@@ -27,16 +28,15 @@ from fedanswer.common.protocol.requests import (
     Refusal,
     Request,
     Response,
-    expand_answer,
 )
+from fedanswer.member.answers.expansion import expand_answer
+from fedanswer.member.client.arguments import create_ask, validate_argument
 from fedanswer.member.client.failover import ResponseLostError, Result
 from fedanswer.member.client.profile import Profile
 from fedanswer.member.client.receipt import Receipt
 from fedanswer.member.client.route import Route
 from fedanswer.member.client.router import Router
 from fedanswer.member.client.session import RequestSession
-
-T = TypeVar("T")
 
 MAX_ANSWER_ID_LENGTH = 256
 
@@ -87,35 +87,38 @@ class AsyncClient:
 
     async def ask(
         self,
-        question: str,
+        question: str | Query,
         *,
         investigator: str | None = None,
         purpose: str = DEFAULT_PURPOSE,
         case_reference: str = "",
         since: date | None = None,
         until: date | None = None,
+        page: int = 1,
         wait_for_all: bool = False,
         exclude_silos: Iterable[str] = (),
     ) -> Answer:
         """Ask every silo and return the saved answer.
 
-        `investigator` defaults to the person that the profile was issued to. `since` and `until`
-        bound the documents' dates, inclusively. `wait_for_all` waits up to 2.5 s for slow silos.
+        Text is read by `parse_question`. `investigator` defaults to the person that the profile was
+        issued to. `since` and `until` bound the documents' dates, inclusively. A later `page` is a
+        new query for the next records. `wait_for_all` waits up to 2.5 s for slow silos.
         """
-        fields = {
-            "question": question,
-            "purpose": purpose,
-            "case_reference": case_reference,
-            "since": since,
-            "until": until,
-            "wait_for_all": wait_for_all,
-            "exclude_silos": exclude_silos if isinstance(exclude_silos, str) else [*exclude_silos],
-        }
-        return await self._request_answer(_validate_argument("ask", fields, Ask), investigator)
+        operation = create_ask(
+            question,
+            since=since,
+            until=until,
+            purpose=purpose,
+            case_reference=case_reference,
+            page=page,
+            wait_for_all=wait_for_all,
+            exclude_silos=exclude_silos if isinstance(exclude_silos, str) else [*exclude_silos],
+        )
+        return await self._request_answer(operation, investigator)
 
     async def fetch(self, answer_id: str, *, investigator: str | None = None) -> Answer:
         """Return a saved answer to its asker, or to an auditor of the asker's member."""
-        answer_id = _validate_argument("answer_id", answer_id, str).strip()[:MAX_ANSWER_ID_LENGTH]
+        answer_id = validate_argument("answer_id", answer_id, str).strip()[:MAX_ANSWER_ID_LENGTH]
         return await self._request_answer(Fetch(answer_id), investigator)
 
     async def fetch_receipt(self, answer_id: str, *, investigator: str | None = None) -> bytes:
@@ -132,7 +135,7 @@ class AsyncClient:
     async def _request_answer(self, operation: Ask | Fetch, investigator: str | None) -> Answer:
         if investigator is None:
             investigator = self.credential.investigator
-        name: str = _validate_argument("investigator", investigator, InvestigatorName)
+        name: str = validate_argument("investigator", investigator, InvestigatorName)
         router = self._router = self._router or Router(self._profile, self._chain)
         result = await router.run_request(partial(self._send_request, operation, name))
         answer = expand_answer(result[0], self._chain)
@@ -173,12 +176,3 @@ class AsyncClient:
             await route.verify_aggregator(result.policy_version)
             enclave.check_approval(self._chain.get_policy(result.policy_version))
         return result, enclave.evidence
-
-
-def _validate_argument(parameter: str, value: object, expected_type: type[T] | Any) -> T:
-    try:
-        converted: T = msgspec.convert(value, expected_type)
-        encode_message(converted)  # Rejects lone surrogates.
-    except (msgspec.ValidationError, UnicodeError) as error:
-        raise RefusalError("invalid_request", f"Invalid {parameter}: {error}") from None
-    return converted

@@ -1,0 +1,46 @@
+"""Validates a caller's arguments, and builds the operation that `ask` sends."""
+
+from datetime import date
+from typing import Any, TypeVar
+
+import msgspec
+
+from fedanswer.common.errors import RefusalError
+from fedanswer.common.protocol.encoding import encode_message
+from fedanswer.common.protocol.query import Query
+from fedanswer.common.protocol.requests import Ask
+
+T = TypeVar("T")
+
+
+def validate_argument(parameter: str, value: object, expected_type: type[T] | Any) -> T:
+    """Return `value` as `expected_type`, or refuse it. The fields of a struct are checked too."""
+    try:
+        converted: T = msgspec.convert(
+            msgspec.to_builtins(value, builtin_types=[bytes]), expected_type
+        )
+        encode_message(converted)  # Rejects lone surrogates.
+    except (msgspec.ValidationError, TypeError, UnicodeError) as error:
+        raise RefusalError("invalid_request", f"Invalid {parameter}: {error}") from None
+    return converted
+
+
+def create_ask(
+    question: str | Query,
+    *,
+    since: date | None = None,
+    until: date | None = None,
+    **options: object,
+) -> Ask:
+    """Return exactly what is sent for `question`. `options` are the other fields of `Ask`."""
+    # Imported on demand, because `fetch` needs no parser.
+    from fedanswer.member.query import check_purpose, prepare_query
+
+    question = validate_argument(
+        "question", question, Query if isinstance(question, Query) else str
+    )
+    if since is not None or until is not None:
+        since, until = validate_argument("since or until", [since, until], list[date | None])
+    ask = validate_argument("ask", {"query": {}, **options}, Ask)
+    check_purpose(ask.purpose)
+    return msgspec.structs.replace(ask, query=prepare_query(question, since, until))

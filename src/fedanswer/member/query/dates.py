@@ -1,0 +1,212 @@
+"""Proposes birth dates, periods that bound the records' dates, and the dates of events."""
+
+import re
+from collections.abc import Iterator
+from datetime import date, timedelta
+
+from dateutil.relativedelta import relativedelta
+
+from fedanswer.common.errors import RefusalError
+from fedanswer.member.query.spans import Span
+from fedanswer.member.query.tokens import Question
+from fedanswer.member.text.dates import DATE_PATTERN, LATEST_BIRTH_YEAR, MONTHS, parse_date
+from fedanswer.member.text.lexicon import parse_words
+from fedanswer.member.text.values import Value
+from fedanswer.member.text.words import join_alternatives
+
+_WEEKDAYS = ("monday", "tuesday", "wednesday", "thursday", "friday", "saturday", "sunday")
+_ORDINALS = ("first", "second", "third", "fourth")
+_NUMERALS = "one two three four five six seven eight nine ten eleven twelve"
+_COUNTS = {word: count for count, word in enumerate(_NUMERALS.split(), 1)}
+_COUNTS |= {"a": 1, "eighteen": 18, "thirty": 30, "sixty": 60, "ninety": 90}
+_UNITS = {
+    "h": relativedelta(hours=1),
+    "d": relativedelta(days=1),
+    "w": relativedelta(weeks=1),
+    "m": relativedelta(months=1),
+    "q": relativedelta(months=3),
+    "y": relativedelta(years=1),
+}
+_UNIT_WORDS = parse_words(
+    "hours hrs day days week weeks wks month months mo mos quarter quarters year years yr yrs"
+)
+_TRIGGERS = _UNIT_WORDS.union(MONTHS, _WEEKDAYS, ["today", "yesterday", "ytd"])
+_SEASONS = parse_words("spring summer fall autumn winter christmas thanksgiving easter holidays")
+
+_MONTH, _UNIT = rf"{join_alternatives(MONTHS)}\b", rf"{join_alternatives(_UNIT_WORDS)}\b"
+_YEAR, _DAY = r"(?:19|20)\d\d", r"\d\d?(?:st|nd|rd|th)?\b"
+_COUNT = rf"(?:\d{{1,3}}|{'|'.join(_COUNTS)})"
+_PERIOD = rf"""(?:{DATE_PATTERN}
+    | (?:(?:early|mid|late|last|this|the\ (?:start|beginning|end)\ of)[ -])?
+      (?: (?:{_DAY}\ (?:of\ )?{_MONTH}|{_MONTH}(?:\.?\ {_DAY})?|q[1-4]|h[12]
+           |the\ (?:{"|".join(_ORDINALS)})\ (?:quarter|half))
+          (?:\.?,?[ -](?:of\ )?(?:{_YEAR}|'\d\d|(?:this|last)\ year))?
+        | {_YEAR}(?:-[01]\d)?|{"|".join(_WEEKDAYS)}
+        | (?:this|last|(?<=of\ )the)\ (?:week|month|quarter|year))
+    | \d\d?/(?:{_YEAR}|\d\d?)|{_COUNT}\ {_UNIT}\ ago|yesterday|today
+    )(?![/.,:]?\w|\ \d{{3}})"""
+_EXPRESSION = rf"""(?<![\w$#/.-])(?:
+      (?:(?:between|from|in|during)\ )?(?P<first>{_PERIOD})
+      (?:\ (?:and|or|to|through|thru|until)\ |\ ?-\ ?)(?P<last>{_PERIOD})
+    | (?:(?:in|within|over|during|from|for)\ )?(?:(?:the\ )?(?:past|previous)|the\ last|last(?=\ {_COUNT}))
+      \ (?:(?P<count>{_COUNT})\ ?)?(?P<unit>{_UNIT}|(?<=\d)[dh]\b)
+    | (?P<ytd>ytd|year[ -]to[ -]date)\b
+    | (?:(?P<relation>on\ or\ after|on\ or\ before|since|after|before|prior\ to|until|till|through
+          |thru|up\ to|starting|(?:older|newer|earlier|later)\ than|in|during|from|for|on|dated)\ )?
+      (?P<period>{_PERIOD})(?P<open>\ (?:onwards?|forward|or\ later|to\ (?:date|now|present)))?
+    | (?:since|before|after|until|(?:in|over)\ the\ (?:last|past))\ (?:\w+\ ){{0,2}}?
+      (?:{"|".join(_SEASONS)}|days|weeks|months|years)\b
+    )"""
+# A date after one of these words describes an event, and not the record.
+_EVENT_WORDS = parse_words(
+    """born opened issued expired expires expiring registered incorporated formed founded dormant
+    inactive customer client died deceased"""
+)
+_SEARCH_WORDS = parse_words("any anyone anything seen hits records cases members activity")
+_UPPER_BOUNDS = ("on or before", "until", "till", "through", "thru", "up to")
+
+
+def find_dates(question: Question, values: list[Value], today: date) -> Iterator[Span]:
+    """Yield birth dates, then other dates. A "period" has no bounds until `resolve_period`."""
+    for value in values:
+        if value.kind == "birth_date":
+            yield Span(value.start, value.end, "birth_date", tuple(value.readings))
+    has_number = any(value.kind == "date" or len(value.readings[0]) <= 8 for value in values)
+    if not has_number and question.keys.isdisjoint(_TRIGGERS | _SEASONS):
+        return
+    for match in _compile_expression().finditer(question.text):
+        span = Span(*match.span(), "date", (match[0],))
+        is_bare = match["period"] and not (match["relation"] or match["open"])
+        if is_bare and match[0].isalpha() and match[0].lower() not in ("today", "yesterday"):
+            continue  # "May" or "April" alone can be a verb or a name.
+        if is_bare and (readings := _read_unlabelled_birth_date(match[0], today)):
+            span.kind, span.values = "birth_date", readings
+        elif match.lastgroup and _is_filter(question, span, match):
+            span.kind = "period"
+        yield span
+
+
+def _compile_expression() -> re.Pattern[str]:
+    """Compile on demand, through the cache of `re`, because most questions have no date."""
+    return re.compile(_EXPRESSION, re.IGNORECASE | re.VERBOSE | re.ASCII)
+
+
+def _read_unlabelled_birth_date(text: str, today: date) -> tuple[str, ...]:
+    """A whole date that is too old for a record is an adult's birth date."""
+    readings = parse_date(text, LATEST_BIRTH_YEAR) if re.search(_YEAR, text) else []
+    return tuple(day.isoformat() for day in readings if day.year <= today.year - 18)
+
+
+def _is_filter(question: Question, span: Span, match: re.Match[str]) -> bool:
+    """Return whether the date bounds the requested records, and does not date a described event."""
+    before = question.list_tokens_before(span.start, 64)
+    keys = [token.word.key for token in before]
+    if (keys[:1] and keys[0] in _EVENT_WORDS) or (match["relation"] or "").lower() in (
+        "on",
+        "dated",
+    ):
+        return False
+    if match["period"] and not (match["relation"] or match["open"]) and parse_date(match[0]):
+        return False
+    if question.get_tokens(span.start, span.end)[0].is_request:
+        # "Who won in 2015?" asks about the event.
+        is_factual = keys[-1:] and keys[-1].startswith(("wh", "how"))
+        return not is_factual or not _SEARCH_WORDS.isdisjoint(keys) or match["relation"] != "in"
+    has_request = any(token.is_request for token in question.tokens)
+    is_fragment = all(token.word.word_class in ("grammar", "request") for token in before)
+    is_fragment &= (
+        not question.text[span.end : span.end + 6].removeprefix(" only").startswith((" ", ","))
+    )
+    return is_fragment or not (has_request or question.is_narrative)
+
+
+def resolve_period(text: str, today: date) -> tuple[date | None, date | None]:
+    """Return the inclusive bounds of a "period" span, or refuse an ambiguous or invalid one."""
+    match = _compile_expression().match(text.lower())
+    try:
+        if not match:
+            raise ValueError(text)
+        if match["ytd"]:
+            return date(today.year, 1, 1), None
+        if match["unit"]:
+            return _subtract_units(today, match["count"] or "1", match["unit"]), None
+        start, end = _parse_period(match["last"] or match["period"], today, text)
+        if match["first"]:
+            return _parse_period(match["first"], end if re.search(_YEAR, text) else today, text)[
+                0
+            ], end
+    except (ValueError, OverflowError):
+        raise RefusalError("invalid_question", f'"{text}" is not a valid date') from None
+    relation = match["relation"]
+    if match["open"] or relation in ("since", "on or after", "starting"):
+        return start, None
+    if relation in ("after", "newer than", "later than"):
+        return end + timedelta(1), None
+    if relation in ("before", "prior to", "older than", "earlier than"):
+        return None, start - timedelta(1)
+    if relation == "from" and start == end:
+        return start, None
+    return None if relation in _UPPER_BOUNDS else start, end
+
+
+def _subtract_units(today: date, count: str, unit: str) -> date:
+    day = today - _UNITS[unit[0]] * (_COUNTS.get(count) or int(count))
+    return date(day.year, day.month, day.day)
+
+
+def _parse_period(text: str, today: date, expression: str) -> tuple[date, date]:
+    """Return the first and last day of `text`. Without a year, it is the latest up to `today`."""
+    words = re.findall(r"[a-z]+|\d+", text)
+    if re.fullmatch(rf"{DATE_PATTERN}|\d\d?/\d\d?", text, re.VERBOSE | re.IGNORECASE):
+        day = _parse_day(text, today, expression)
+    elif words[-1] == "ago":
+        day = _subtract_units(today, words[0], words[1])
+    elif words[-1] in _WEEKDAYS:
+        day = today - timedelta((today.weekday() - _WEEKDAYS.index(words[-1]) - 1) % 7 + 1)
+    elif text in ("today", "yesterday"):
+        day = today - timedelta(text == "yesterday")
+    elif words[-1] == "week":
+        monday = today - timedelta(today.weekday() + 7 * (words[-2] == "last"))
+        return monday, monday + timedelta(6)
+    else:
+        return _parse_months(text, today)
+    return day, day
+
+
+def _parse_day(text: str, today: date, expression: str) -> date:
+    """Parse one day. Another date of `expression` can settle the order of day and month."""
+    readings = parse_date(text) or [
+        day - relativedelta(years=day > today) for day in parse_date(f"{text}/{today.year}")
+    ]
+    if not readings:
+        raise ValueError(text)
+    for first, second in re.findall(r"(?<![\d/.-])(\d\d?)[/.-](\d\d?)\b", expression):
+        if max(int(first), int(second)) > 12:
+            return readings[-1 if int(first) > 12 else 0]
+    if len(readings) > 1:
+        options = " or ".join(f"{day.day} {day:%B %Y} ({day})" for day in readings)
+        raise RefusalError("invalid_question", f'"{text}" can mean {options}. Write one of those.')
+    return readings[0]
+
+
+def _parse_months(text: str, today: date) -> tuple[date, date]:
+    """Parse a year, half, quarter or month, or a day of a named month."""
+    year = None
+    if match := re.search(rf"({_YEAR})|'(\d\d)|(this|the|last) year", text):
+        year = today.year - (match[3] == "last") if match[3] else int(match[1] or f"20{match[2]}")
+        text = text.replace(match[0], "")
+    words, numbers = re.findall(r"[a-z]+", text), list(map(int, re.findall(r"\d+", text)))
+    numbers += [_ORDINALS.index(word) + 1 for word in words if word in _ORDINALS]
+    month = next((MONTHS[word] for word in words if word in MONTHS), None)
+    length = 3 if {"q", "quarter"} & set(words) else 6 if {"h", "half"} & set(words) else 1
+    if month or numbers:
+        first_month = month or length * (numbers[0] - 1) + 1
+        start = date(year or today.year, first_month, numbers[0] if month and numbers else 1)
+        is_future = start > today or ("last" in words and start.month == today.month)
+        start -= relativedelta(years=not year and is_future)
+    elif year:
+        start, length = date(year, 1, 1), 12
+    else:
+        start = date(today.year, (today.month - 1) // length * length + 1, 1)
+        start -= relativedelta(months=length * ("last" in words))
+    return start, start if month and numbers else start + relativedelta(months=length, days=-1)

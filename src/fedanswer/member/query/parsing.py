@@ -1,0 +1,89 @@
+"""The entry points: parse a question, make a query safe to send, and check a purpose."""
+
+from datetime import UTC, date, datetime
+from functools import lru_cache
+
+from msgspec.structs import replace
+
+from fedanswer.common.errors import RefusalError
+from fedanswer.common.protocol.query import MAX_QUESTION_LENGTH, Query, validate_query
+from fedanswer.member.disclosure import normalize_text
+from fedanswer.member.query.resolver import Resolver
+
+MAX_QUESTION_WORDS = 3000
+
+
+def _create_resolver(text: str, today: date | None = None) -> Resolver:
+    if len(text) > MAX_QUESTION_LENGTH or len(text.split()) > MAX_QUESTION_WORDS:
+        limits = f"{MAX_QUESTION_WORDS} words or {MAX_QUESTION_LENGTH} characters"
+        raise RefusalError("question_too_long", f"The question has more than {limits}")
+    return Resolver(normalize_text(text), today or datetime.now(UTC).date())
+
+
+def parse_question(question: str, *, today: date | None = None) -> Query:
+    """Return the query that `question` asks. Relative dates count from `today`, in UTC by default.
+
+    Raises RefusalError if it has nothing to search, has an ambiguous date or exceeds a limit.
+    """
+    query = replace(_create_resolver(question, today).resolve_query(), question=question)
+    _validate_query(query)
+    return query
+
+
+def _validate_query(query: Query) -> None:
+    if not (query.subjects or query.pattern):
+        reasons = "".join(
+            f" {reason}" for reason in dict.fromkeys(n.reason for n in query.not_searched)
+        )
+        raise RefusalError("invalid_question", f"The question has nothing to search.{reasons}")
+    validate_query(query)
+
+
+def prepare_query(
+    question: str | Query, since: date | None = None, until: date | None = None
+) -> Query:
+    """Return the valid query to send for `question`, narrowed to `since` and `until`.
+
+    The free-text pattern of a Query is reduced and disclosed like a question's. A second call
+    changes nothing.
+    """
+    query = parse_question(question) if isinstance(question, str) else _reduce_pattern(question)
+    if since or until:
+        since = max(filter(None, (since, query.since)), default=None)
+        until = min(filter(None, (until, query.until)), default=None)
+        query = replace(query, since=since, until=until)
+        validate_query(query)
+    return query
+
+
+def _reduce_pattern(query: Query) -> Query:
+    """Reduce `query.pattern` until it is a fixed point."""
+    reduced = _create_resolver(query.pattern).resolve_pattern()
+    if reduced.not_searched and query.question:
+        # Terms from separate sentences can read as a restricted statement when they are adjacent.
+        disclosed_terms = _create_resolver(query.question).resolve_query().pattern.split()
+        if set(disclosed_terms).issuperset(query.pattern.split()):
+            reduced = Query(pattern=" ".join(dict.fromkeys(query.pattern.split())))
+    negated_terms = {*reduced.negated_terms, *" ".join(query.negated_terms).lower().split()}
+    result = replace(
+        query,
+        pattern=reduced.pattern,
+        negated_terms=[term for term in reduced.pattern.split() if term in negated_terms],
+        not_searched=[*query.not_searched, *reduced.not_searched],
+    )
+    if result.pattern != query.pattern:
+        return _reduce_pattern(result)
+    _validate_query(result)
+    return result
+
+
+@lru_cache(maxsize=256)
+def check_purpose(purpose: str) -> None:
+    """Raise RefusalError if `purpose`, which every member logs, would disclose anything."""
+    if private_texts := _create_resolver(purpose).list_private_texts():
+        raise RefusalError(
+            "invalid_request",
+            "Every member records the purpose, so it cannot hold a name, an identifier or a "
+            f'restricted statement. Remove "{private_texts[0]}". A case number belongs in the case '
+            "reference, which no other member receives.",
+        )

@@ -1,0 +1,181 @@
+"""Finds which spans are the asker's own: its customer, a victim, its staff and its references."""
+
+import re
+from enum import Enum
+
+from fedanswer.common.protocol.query import NAME_KINDS
+from fedanswer.member.query import vocabulary
+from fedanswer.member.query.spans import Span
+from fedanswer.member.query.tokens import Question, Token
+from fedanswer.member.text.lexicon import parse_words
+
+
+class Role(Enum):
+    """Whose a name or identifier is. The value completes "It appears to be ..."."""
+
+    COUNTERPARTY = "a counterparty's"
+    CUSTOMER = "your own customer's"
+    VICTIM = "a victim's"
+    STAFF = "your own staff's or case's"
+
+
+_OWN_DETERMINERS = ("our", "my")
+_SUSPECT_WORDS = vocabulary.PARTY_WORDS - {
+    "called",
+    "man",
+    "woman",
+    "person",
+    "paid",
+} | parse_words(
+    "mule fraudster scammer caller impostor imposter perpetrator recruiter posing claiming "
+    "pretending himself herself fake supposed purported"
+)
+_ROLES = {
+    **dict.fromkeys(_SUSPECT_WORDS, Role.COUNTERPARTY),
+    **dict.fromkeys(vocabulary.CUSTOMER_WORDS, Role.CUSTOMER),
+    **dict.fromkeys(vocabulary.VICTIM_WORDS, Role.VICTIM),
+    **dict.fromkeys(vocabulary.STAFF_WORDS, Role.STAFF),
+}
+_GENDERS = {"he": "m", "him": "m", "his": "m", "mr": "m"} | dict.fromkeys(
+    ("she", "her", "mrs", "ms"), "f"
+)
+_REFERENCE_LABELS = parse_words("case ticket alert file ref reference claim callback")
+# Words that can stand between a party or role and its name or attribute.
+_LINKS = (vocabulary.LABELS | vocabulary.NAMING_WORDS | _REFERENCE_LABELS) | parse_words(
+    """is was are a an the of at in on with and who whose no date age aged years old lives living
+    resides residing home mobile checking savings card debit social security direct line here own
+    internal ext"""
+)
+_SIGNATURE = re.compile(
+    r"(?:\b(?:thanks|thank you|thx|regards|cheers|sincerely)\W{1,4}"
+    r"|\b(?:prepared|reviewed|submitted|escalated|investigated|written|approved) by:? "
+    r"|\bassigned to:? |\b(?:call|reach|contact|e-?mail|text) (?:me|us)\b[^.\n]{0,40}"
+    r"|(?:^|[.?!\n] ?)(?:this is|i am|i'm|my name is) "
+    r"|[.?!\n] ?(?:please |pls )?(?:call ?back|call|contact|reply|respond|questions)"
+    r"(?: (?:to|at|on|number|is))*\W{1,3})\Z",
+    re.IGNORECASE,
+)
+_APPOSITION = re.compile(
+    r"(?:,? \(?(?:aged? )?\d\d\)?)?(?:, | \(| - | is | was |\n)(?:(?:an?|the|our|one of our) )?"
+    r"(?P<words>[\w-]+(?: [\w-]+){0,3})"
+)
+_VICTIM_PREDICATE = re.compile(
+    r"(?:[, ]{1,2}\(?(?:aged? )?\d\d\)?,?| \([^)]{1,120}\))? (?:lost|fell (?:for|victim)|reported|reports"
+    r"|complained|disputed|(?:called|contacted|told) us|(?:was|got|has been) (?:\w+ly )?"
+    r"(?:scammed|defrauded|tricked|conned|deceived|duped|told|contacted|persuaded|instructed"
+    r"|targeted|victimized|diagnosed)|(?:received|got|had) an? (?:\w+ )?(?:call|text|e-?mail|pop-?up))\b",
+    re.IGNORECASE,
+)
+
+
+def assign_roles(question: Question, spans: list[Span]) -> dict[Span, Role]:
+    """Return the role of each of the ordered `spans`.
+
+    An attribute has the role of the party that it follows, and every mention of a name has the
+    role of the mention that states one.
+    """
+    stated = {span: _find_stated_role(question, span) for span in spans}
+    names = {span: list_name_keys(question, span) for span in spans if span.kind in NAME_KINDS}
+    known = [(keys, role) for span, keys in names.items() if (role := stated[span])]
+    roles: dict[Span, Role] = {}
+    previous = None
+    for span in spans:
+        role = stated[span]
+        if span in names:
+            role = role or next(
+                (r for keys, r in known if names[span] <= keys or keys <= names[span]), None
+            )
+        if not role and previous and _is_attribute(question, previous, span):
+            role = roles[previous]
+        if not role and span not in names:
+            role = _find_possessor(question, span, roles)
+        roles[span], previous = role or Role.COUNTERPARTY, span
+    return roles
+
+
+def list_name_keys(question: Question, span: Span) -> frozenset[str]:
+    tokens = question.get_tokens(span.start, span.end)
+    return frozenset(token.word.key for token in tokens)
+
+
+def _find_stated_role(question: Question, span: Span) -> Role | None:
+    text, is_name = question.text, span.kind in NAME_KINDS
+    before = question.list_tokens_before(span.start, 8)
+    keys = [token.word.key for token in before]
+    index = next((i for i, key in enumerate(keys) if key not in _LINKS or key == "and"), len(keys))
+    labels, (head, *modifiers) = keys[:index], keys[index:] or [""]
+    role = _ROLES.get(head)
+    # In "gave the victim account 123", the account is not the victim's.
+    is_object = (
+        not is_name and modifiers[1:] and modifiers[0] == "the" and "'" not in before[index].text
+    )
+    if role and not is_object and not (is_name and {"of", "at", "with", "in", "on"} & set(labels)):
+        is_impostor = role is Role.STAFF and not _is_own_staff(head, modifiers)
+        return Role.COUNTERPARTY if is_impostor or "your" in modifiers[:1] else role
+    if head in _OWN_DETERMINERS and (labels or not is_name):
+        return Role.CUSTOMER if span.kind in ("account", "last_four") else Role.STAFF
+    is_heading = not head and labels and labels[-1] in _REFERENCE_LABELS and not is_name
+    if is_heading or (not is_name and {"case", "ticket", "alert"} & set(labels[:2])):
+        return Role.STAFF
+    if _SIGNATURE.search(text, max(0, span.start - 56), span.start):
+        return Role.STAFF
+    if is_name and (match := _APPOSITION.match(text, span.end)):
+        for word in match["words"].lower().split():
+            if word in vocabulary.GRAMMAR_WORDS:
+                break
+            if (role := _ROLES.get(word)) and (
+                role is not Role.STAFF or _is_own_staff(word, match[0].split())
+            ):
+                return role
+    return Role.VICTIM if is_name and _VICTIM_PREDICATE.match(text, span.end) else None
+
+
+def _is_own_staff(title: str, modifiers: list[str]) -> bool:
+    """Impostors also use titles, so one that any organization has needs "our" or "branch"."""
+    if not _SUSPECT_WORDS.isdisjoint(modifiers):
+        return False
+    is_bank_title = title in ("teller", "analyst", "investigator", "banker", "colleague")
+    return is_bank_title or bool({"our", "my", "branch", "bsa", "compliance"} & set(modifiers[:3]))
+
+
+def _is_attribute(question: Question, previous: Span, span: Span) -> bool:
+    """Return whether only labels separate `span` from `previous`: "Ann Lee (DOB ..., acct ...)"."""
+    tokens = question.get_tokens(previous.end, span.start)
+    if span.kind in NAME_KINDS:
+        return previous.kind in NAME_KINDS and [token.word.key for token in tokens] in (
+            ["and"],
+            ["aka"],
+            ["of"],
+        )
+    if "?" in question.text[previous.end : span.start]:
+        return False
+    return all(
+        (token.word.key in _LINKS or token.text.isdigit()) and token.text != "The"
+        for token in tokens
+    )
+
+
+def _find_possessor(question: Question, span: Span, roles: dict[Span, Role]) -> Role | None:
+    """Return the role of "her" or "his" in "her account 123"."""
+    keys = question.list_keys_before(span, 6)
+    pronoun = next((key for key in keys if key not in _LINKS), "")
+    if pronoun not in ("her", "his") or "gave" in keys:
+        return None
+    mentions: dict[Token, Role] = {
+        question.get_tokens(other.start, other.end)[0]: role
+        for other, role in roles.items()
+        if other.kind == "name"
+        and question.get_tokens(other.start, other.end)[0].word.word_class in ("name", "rare")
+    }
+    # A pronoun refers to the party that opened the latest sentence, unless that has the other gender.
+    referents: dict[str, Role] = {}
+    topic, is_open = None, True
+    for token in question.get_tokens(0, span.start):
+        is_open |= token.gap == "\n"
+        if is_open and (role := mentions.get(token) or _ROLES.get(token.word.key)):
+            topic, is_open = role if role is not Role.STAFF else None, False
+        elif gender := _GENDERS.get(token.word.key):
+            if topic and gender not in referents:
+                referents[gender] = topic
+            topic, is_open = None, False
+    return referents.get(_GENDERS[pronoun])
