@@ -3,32 +3,40 @@ import math
 import numpy as np
 
 from fedanswer.common.protocol.answer import Outcome
-from fedanswer.common.protocol.search import Plan, pack_plans
+from fedanswer.common.protocol.document import Document
+from fedanswer.common.protocol.plans import Plan, SubjectPlan
+from fedanswer.common.protocol.query import Part
+from fedanswer.common.protocol.replies import PlanBatch
 from fedanswer.member.index.collection import Collection
-from fedanswer.member.text.terms import hash_word
 
 REFERENCE_KEY = bytes(range(32))
 
 
-def open_collection(directory, engine="numba", sar="excerpt", **options):
-    disclosures = {"case_note": "excerpt", "call_transcript": "excerpt", "sar": sar}
-    return Collection(directory, REFERENCE_KEY, disclosures, engine, **options)
+def open_collection(directory, **options):
+    return Collection(directory, REFERENCE_KEY, **options)
 
 
-def hash_words(text):
-    return tuple(map(hash_word, text.split()))
+def add_texts(collection, **texts):
+    collection.add_documents([Document(name, text) for name, text in texts.items()])
 
 
-def create_plan(words="", identifiers=(), **options):
-    """Each of `identifiers` is alternative phrases separated by '|'."""
-    phrases = tuple(tuple(map(hash_words, identifier.split("|"))) for identifier in identifiers)
-    return Plan(hash_words(words), phrases, words, **options)
+def create_subject(description):
+    """Parts are separated by ' & '. Each is 'KIND:VALUE' or a phrase, after '-' if excluded."""
+    parts, exclusions = [], []
+    for item in description.split(" & "):
+        kind, _, value = item.removeprefix("-").rpartition(":")
+        (exclusions if item[0] == "-" else parts).append(Part(kind or "phrase", value))
+    return SubjectPlan(tuple(parts), tuple(exclusions))
+
+
+def create_plan(words="", subjects=(), **options):
+    options.setdefault("is_ranking_only", bool(subjects))
+    subjects = [create_subject(item) if isinstance(item, str) else item for item in subjects]
+    return Plan(tuple(subjects), tuple(sorted(words.split())), **options)
 
 
 def search_plans(collection, plans, top_k=3, deadline=math.inf):
-    shape, record = pack_plans(plans, top_k)
-    keywords = [plan.keywords for plan in plans]
-    return collection.search(shape, record, np.ones(len(plans), bool), deadline, keywords)
+    return collection.search(PlanBatch(plans, top_k), np.ones(len(plans), bool), deadline)
 
 
 def get_document_ids(collection, reply, query_index=0):
@@ -37,10 +45,13 @@ def get_document_ids(collection, reply, query_index=0):
 
 
 def get_text(reply, query_index=0, slot=0):
-    return reply["texts"][query_index, slot].tobytes().rstrip(b"\0").decode().strip()
+    """The plans of `reply` must all have subjects, or all have none."""
+    text = reply["texts"].reshape(len(reply["outcomes"]), -1)[query_index]
+    ends = [0, *reply["text_ends"][query_index]]
+    return text[ends[slot] : ends[slot + 1]].tobytes().decode()
 
 
-def find_ids(collection, words="", identifiers=(), top_k=10, **options):
-    reply = search_plans(collection, [create_plan(words, identifiers, **options)], top_k)
+def find_ids(collection, words="", subjects=(), top_k=10, **options):
+    reply = search_plans(collection, [create_plan(words, subjects, **options)], top_k)
     assert reply["outcomes"][0] == Outcome.CONTRIBUTED
     return get_document_ids(collection, reply)

@@ -1,4 +1,4 @@
-"""Compares the pruning engine with its exhaustive mode, and both with floating-point BM25."""
+"""Compares the pruning kernels with exhaustive ones, and with floating-point BM25."""
 
 import itertools
 import math
@@ -12,13 +12,21 @@ import pytest
 from fedanswer.common.protocol.answer import Outcome
 from fedanswer.common.protocol.document import Document
 from fedanswer.member.index import merging, searching
+from fedanswer.member.index.subjects import records
+from tests.index import oracle
 from tests.index.support import create_plan, find_ids, open_collection, search_plans
 
 WORDS = np.array(["z" + "".join(letters) for letters in itertools.product("bcfhkmpqvx", repeat=3)])
 PROBABILITIES = 1 / np.arange(1, len(WORDS) + 1) / sum(1 / np.arange(1, len(WORDS) + 1))
 
 
-def generate_documents(generator, count, prefix=""):
+def get_time(day):
+    return datetime.fromtimestamp(86_400 * int(day), UTC)
+
+
+def generate_documents(generator, count, prefix="a"):
+    # Dates are distinct, so that the order of records has no ties.
+    days = 3 * generator.permutation(count) + "abc".index(prefix)
     # Most documents have one length, so that a length class spans several chunks.
     lengths = np.where(generator.random(count) < 0.8, 12, generator.integers(1, 60, count))
     lengths[::500] = 900
@@ -27,7 +35,7 @@ def generate_documents(generator, count, prefix=""):
         Document(
             f"{prefix}{index}",
             " ".join(row),
-            created_at=datetime.fromtimestamp(86_400 * (index % 97), UTC) if index % 5 else None,
+            created_at=get_time(days[index]),
         )
         for index, row in enumerate(np.split(words, np.cumsum(lengths)[:-1]))
     ]
@@ -37,23 +45,29 @@ def choose_words(generator, count):
     return " ".join(generator.choice(WORDS, count, replace=False, p=PROBABILITIES))
 
 
+def generate_subject(generator):
+    parts = [choose_words(generator, size) for size in generator.integers(1, 3, 3)]
+    name = f"person:{choose_words(generator, 2)}"
+    return generator.choice([parts[0], name, f"{parts[0]} & {parts[1]}", f"{name} & -{parts[2]}"])
+
+
 def generate_plan(generator):
-    identifiers = [
-        "|".join(choose_words(generator, size) for size in generator.integers(1, 4, count))
-        for count in generator.integers(1, 3, generator.choice([0, 0, 0, 1, 1, 4, 64]))
+    subjects = [
+        generate_subject(generator) for _ in range(generator.choice([0, 0, 0, 1, 1, 4, 16]))
     ]
-    days = {}
+    options = {"page": generator.choice([1, 1, 1, 2]), "is_ranking_only": False}
     if generator.random() < 0.3:
-        days = dict(
-            zip(("first_day", "last_day"), sorted(generator.integers(0, 110, 2)), strict=True)
-        )
-    term_counts = [0, 1, 2, 4, 8, 50] if identifiers else [1, 2, 4, 4, 8, 8, 50, 512]
-    return create_plan(choose_words(generator, generator.choice(term_counts)), identifiers, **days)
+        days = sorted(generator.integers(0, 90_000, 2))
+        options["since"], options["until"] = (get_time(day).date() for day in days)
+    term_counts = [0, 1, 2, 4, 8, 32] if subjects else [1, 2, 4, 4, 8, 8, 20, 32]
+    return create_plan(choose_words(generator, generator.choice(term_counts)), subjects, **options)
 
 
 def test_pruned_replies_equal_exhaustive_replies(tmp_path, monkeypatch):
     monkeypatch.setattr(merging, "choose_merge", lambda sizes, is_idle: [])
     monkeypatch.setattr(searching, "PASSAGES_PER_THREAD", 1)
+    for limit in "MAX_SUBJECT_WORK", "MAX_QUERY_WORK", "MAX_REORDERING_WORK":
+        monkeypatch.setattr(records, limit, 2**60)
     generator = np.random.default_rng(0)
     plans = [generate_plan(generator) for _ in range(80)]
     with open_collection(tmp_path, thread_count=3) as collection:
@@ -62,17 +76,17 @@ def test_pruned_replies_equal_exhaustive_replies(tmp_path, monkeypatch):
         collection.retract_documents([f"a{index}" for index in range(0, 30_000, 7)])
         with ThreadPoolExecutor(2) as executor:
             replies = list(executor.map(lambda k: search_plans(collection, plans, k), (1, 10)))
-    with open_collection(tmp_path, "exhaustive", thread_count=2) as collection:
+        monkeypatch.setattr(searching, "rank_passages", oracle.rank_passages)
+        monkeypatch.setattr(records, "find_records", oracle.find_records)
         for top_k, reply in zip((1, 10), replies, strict=True):
             expected = search_plans(collection, plans, top_k)
             assert (expected["outcomes"] == Outcome.CONTRIBUTED).all()
-            assert expected["kinds"].mean() > 0.8
+            assert (expected["kinds"] != 0).mean() > 0.8
             for name in expected.dtype.names:
                 np.testing.assert_array_equal(reply[name], expected[name], name)
 
 
-@pytest.mark.parametrize("engine", ["numba", "tantivy"])
-def test_ranking_is_within_quantization_error_of_bm25(tmp_path, engine):
+def test_ranking_is_within_quantization_error_of_bm25(tmp_path):
     generator = np.random.default_rng(1)
     documents = [item for item in generate_documents(generator, 3000) if len(item.text) < 500]
     counts = {item.id: Counter(item.text.split()) for item in documents}
@@ -89,7 +103,7 @@ def test_ranking_is_within_quantization_error_of_bm25(tmp_path, engine):
             if word in counter
         )
 
-    with open_collection(tmp_path, engine) as collection:
+    with open_collection(tmp_path) as collection:
         collection.add_documents(documents[:1500])
         collection.add_documents(documents[1500:])
         collection.compact()

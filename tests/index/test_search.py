@@ -1,15 +1,17 @@
 import math
-from datetime import datetime
+from datetime import date, datetime
 
 import numpy as np
 import pytest
 
-from fedanswer.common.errors import ProtocolError
 from fedanswer.common.protocol.answer import Outcome
 from fedanswer.common.protocol.document import Document
-from fedanswer.common.protocol.search import PassageKind, pack_plans
-from fedanswer.member.index import merging, searching
+from fedanswer.common.protocol.grades import PassageKind
+from fedanswer.common.protocol.replies import PlanBatch
+from fedanswer.member.index import merging
+from fedanswer.member.index.subjects import records
 from tests.index.support import (
+    add_texts,
     create_plan,
     find_ids,
     get_document_ids,
@@ -21,19 +23,10 @@ from tests.index.support import (
 FILLER = "The branch reviewed routine paperwork during the afternoon. "
 
 
-@pytest.fixture(params=["numba", "tantivy"])
-def engine(request):
-    return request.param
-
-
 @pytest.fixture
-def collection(tmp_path, engine):
-    with open_collection(tmp_path, engine) as collection:
+def collection(tmp_path):
+    with open_collection(tmp_path) as collection:
         yield collection
-
-
-def add_texts(collection, **texts):
-    collection.add_documents([Document(name, text) for name, text in texts.items()])
 
 
 def test_empty_collection_contributes_no_passage(collection):
@@ -46,11 +39,9 @@ def test_reply_describes_the_passage(collection):
     assert get_document_ids(collection, reply, 0) == []
     assert get_document_ids(collection, reply, 1) == ["hit", "other"]
     assert get_text(reply, 1) == "José 🙂 saw mule cash. Mule mule wire."
-    assert reply["sentence_ends"][1, 0, 0] == len("José 🙂 saw mule cash. ".encode())
-    assert reply["passage_frequencies"][16:20].tolist() == [1, 2, 0, 0]
-    assert reply["term_frequencies"][0, 16:19].tolist() == [3, 1, 0]
-    assert reply["term_sentences"][0, 16:19].tolist() == [0b11, 0b10, 0]
-    assert (reply["passage_count"], reply["total_length"]) == (2, reply["lengths"].sum())
+    assert get_text(reply, 1, slot=1) == "Wire desk."
+    assert reply["passage_frequencies"][8:12].tolist() == [1, 2, 0, 0]
+    assert reply["passage_count"] == 2
 
 
 def test_phrase_must_be_consecutive_in_one_sentence(collection):
@@ -62,19 +53,7 @@ def test_phrase_must_be_consecutive_in_one_sentence(collection):
         split="The truck was red. Falcon paid.",
     )
     assert find_ids(collection, "paid", ["red falcon"]) == ["exact"]
-    assert sorted(find_ids(collection, "", ["red falcon|falcon red"])) == ["exact", "inverted"]
-    reply = search_plans(collection, [create_plan("", ["red falcon"])])
-    assert reply["term_sentences"][0, :2].tolist() == [0b10, 0b10]
-
-
-def test_top_passages_cover_identifiers_and_bitmap_covers_the_rest(collection):
-    add_texts(collection, **{f"common{index}": "The falcon mule paid." for index in range(20)})
-    add_texts(collection, heron="The heron left.", otter="The otter left.")
-    identifiers = ["falcon", "heron", *["zebra"] * 61, "otter"]
-    reply = search_plans(collection, [create_plan("mule", identifiers)])
-    assert sorted(reply["passage_identifiers"][0].tolist()) == [1, 2, 1 << 63]
-    reply = search_plans(collection, [create_plan("mule", identifiers)], top_k=1)
-    assert reply["held_identifiers"][0] == 1 | 2 | 1 << 63
+    assert sorted(find_ids(collection, "", ["red falcon", "falcon red"])) == ["exact", "inverted"]
 
 
 @pytest.mark.parametrize("filler", [FILLER, "Yes indeed. "])
@@ -87,11 +66,52 @@ def test_long_document_yields_one_passage_with_the_matching_sentence(collection,
         assert get_text(reply).replace(filler.strip(), "").strip() == sentence
 
 
-def test_excerpt_has_no_title_and_does_not_span_a_dropped_sentence(collection):
-    text = "The mule took cash. We filed a SAR on 2 May. The wire failed."
-    collection.add_documents([Document("1", text, title="Falcon dossier")])
-    reply = search_plans(collection, [create_plan("falcon"), create_plan("wire")])
-    assert [get_text(reply, 0), get_text(reply, 1)] == ["The mule took cash.", "The wire failed."]
+def test_excerpt_keeps_a_following_denial_wherever_the_passage_ends(collection):
+    sentences = "The courier {} collected gold bars. This was later disproved."
+    words = [f"z{'k' * count}" for count in range(1, 60)]
+    texts = {
+        word: f"{FILLER * index}{sentences.format(word)} {FILLER * (60 - index)}"
+        for index, word in enumerate(words)
+    }
+    add_texts(collection, **texts)
+    for word in words:
+        for plan in create_plan(word), create_plan("", [word]):
+            assert sentences.format(word) in get_text(search_plans(collection, [plan]))
+
+
+@pytest.mark.parametrize("word_count", [2, 24])
+def test_pages_of_a_pattern_list_each_record_once(collection, word_count):
+    words = [f"z{letter * 3}k" for letter in "abcdefghijklmnopqrstuvwx"][:word_count]
+    generator = np.random.default_rng(0)
+    texts = {str(index): " ".join(generator.choice(words, 20 + index)) for index in range(26)}
+    add_texts(collection, **texts)
+    pages = [find_ids(collection, " ".join(words), top_k=3, page=page) for page in range(1, 11)]
+    assert list(map(len, pages)) == [3] * 8 + [2, 0]
+    assert sorted(name for page in pages for name in page) == sorted(texts)
+
+
+def test_frequent_terms_of_a_long_pattern_order_its_candidates(collection):
+    rare_words = " ".join(f"z{letter * 3}k" for letter in "abcdefghijklmnop")
+    add_texts(collection, **{str(index): "Wire." for index in range(5)})
+    add_texts(collection, first=f"{rare_words} cash", best=f"{rare_words} wire")
+    assert find_ids(collection, f"{rare_words} wire", top_k=1) == ["best"]
+
+
+def test_month_is_that_of_the_record(collection):
+    days = [
+        date(2023, 12, 31),
+        date(2024, 1, 1),
+        date(2024, 2, 29),
+        date(2024, 3, 1),
+        date(1900, 3, 1),
+    ]
+    collection.add_documents(
+        [Document(str(day), "Mule.", created_at=datetime.fromisoformat(str(day))) for day in days]
+    )
+    add_texts(collection, undated="Mule.")
+    reply = search_plans(collection, [create_plan("mule")], top_k=6)
+    months = dict(zip(get_document_ids(collection, reply), reply["months"][0], strict=True))
+    assert months == {str(day): 12 * day.year + day.month - 1 for day in days} | {"undated": 0}
 
 
 def test_date_filter_includes_its_bounds_in_utc_and_omits_undated_documents(collection):
@@ -100,18 +120,24 @@ def test_date_filter_includes_its_bounds_in_utc_and_omits_undated_documents(coll
         [Document(day, "Mule.", created_at=datetime.fromisoformat(dates[day])) for day in dates]
     )
     add_texts(collection, undated="Mule.")
-    assert sorted(find_ids(collection, "mule", first_day=10, last_day=11)) == ["10", "11"]
-    assert find_ids(collection, "", ["mule"], last_day=9) == ["9"]
-    assert find_ids(collection, "mule", first_day=11, last_day=9) == []
+    days = {day: date(1970, 1, day + 1) for day in (9, 10, 11)}
+    assert sorted(find_ids(collection, "mule", since=days[10], until=days[11])) == ["10", "11"]
+    assert find_ids(collection, "", ["mule"], until=days[9]) == ["9"]
+    assert find_ids(collection, "mule", since=days[11], until=days[9]) == []
 
 
-def test_changed_disclosure_applies_to_stored_documents(tmp_path, engine):
+def test_changed_disclosure_applies_to_stored_documents(tmp_path):
     replies = {}
-    for disclosure in ("match_only", "exclude", "excerpt"):
-        with open_collection(tmp_path, engine, sar=disclosure) as collection:
+    modes = {
+        "match_only": {"is_quoting": False},
+        "exclude": {"excluded_types": frozenset({"sar"})},
+        "excerpt": {},
+    }
+    for disclosure, options in modes.items():
+        with open_collection(tmp_path, **options) as collection:
             if not replies:
                 collection.add_documents([Document("1", "The falcon paid.", type="sar")])
-            replies[disclosure] = search_plans(collection, [create_plan("paid", ["falcon"])])
+            replies[disclosure] = search_plans(collection, [create_plan("paid", ["identifier:falcon"])])
     assert replies["match_only"]["kinds"][0, 0] == PassageKind.MATCH_ONLY
     assert not replies["match_only"]["texts"].any()
     assert replies["exclude"].tobytes().strip(b"\0") == bytes([Outcome.CONTRIBUTED])
@@ -125,40 +151,29 @@ def test_expired_search_is_truncated_and_releases_nothing(collection):
     assert not reply["kinds"].any()
 
 
-def test_inactive_queries_and_unknown_filters_are_not_searched(collection):
+def test_inactive_queries_are_not_searched(collection):
     add_texts(collection, hit="Mule.")
-    shape, plans = pack_plans([create_plan("mule")] * 3, 3)
-    plans["filters"][1] = 2
-    reply = collection.search(shape, plans, np.array([False, True, True]), math.inf)
-    assert reply["outcomes"].tolist() == [0, Outcome.UNSUPPORTED_FILTER, Outcome.CONTRIBUTED]
-    assert reply["kinds"].any(axis=1).tolist() == [False, False, True]
-    assert np.flatnonzero(reply["passage_frequencies"]).tolist() == [32]
-
-
-@pytest.mark.parametrize(
-    ("field", "value"), [("term_offsets", -1), ("term_offsets", 999), ("term_identifiers", 64)]
-)
-def test_malformed_plan_is_refused(collection, field, value):
-    shape, plans = pack_plans([create_plan("mule wire")], 3)
-    plans[field][1] = value
-    with pytest.raises(ProtocolError, match="Plan 0 has invalid"):
-        collection.search(shape, plans, np.ones(1, bool), math.inf)
+    batch = PlanBatch([create_plan("mule", ["mule"])] * 2, 3)
+    reply = collection.search(batch, np.array([False, True]), math.inf)
+    assert reply["outcomes"].tolist() == [0, Outcome.CONTRIBUTED]
+    assert not any(reply[name][index].any() for name, index in batch.locate_query_fields(0))
+    assert get_document_ids(collection, reply, 1) == ["hit"]
 
 
 def test_document_retracted_after_search_is_replaced_by_the_next_best(collection, monkeypatch):
     monkeypatch.setattr(merging, "MAX_DELETED_FRACTION", 1)  # A compaction changes the statistics.
     add_texts(collection, best="Mule mule.", second="Mule cash.", other="Wire.")
-    shape, plans = pack_plans([create_plan("mule"), create_plan("wire")], 1)
-    reply = collection.search(shape, plans, np.ones(2, bool), math.inf)
+    batch = PlanBatch([create_plan("mule"), create_plan("wire")], 1)
+    reply = collection.search(batch, np.ones(2, bool), math.inf)
     version = collection.retraction_version
     collection.retract_documents(["best"])
     assert collection.retraction_version > version
-    collection.remove_retracted(shape, plans, reply)
+    collection.remove_retracted(batch, reply)
     assert get_document_ids(collection, reply) == ["second"]
-    assert reply == collection.search(shape, plans, np.ones(2, bool), math.inf)
+    assert reply == collection.search(batch, np.ones(2, bool), math.inf)
 
 
-def test_costly_ranking_keeps_the_rarest_terms_and_costly_phrases_truncate(tmp_path, monkeypatch):
+def test_costly_phrase_truncates_only_its_query(tmp_path, monkeypatch):
     plans = [
         create_plan("wire falcon"),
         create_plan("", ["wire cash"]),
@@ -169,10 +184,8 @@ def test_costly_ranking_keeps_the_rarest_terms_and_costly_phrases_truncate(tmp_p
         reply = search_plans(collection, plans)
         assert reply["outcomes"].tolist() == [Outcome.CONTRIBUTED] * 3
         assert reply["kinds"].sum(axis=1).tolist() == [3, 0, 1]
-        monkeypatch.setattr(searching, "MAX_RANKING_WORK", 5)
-        monkeypatch.setattr(searching, "MAX_PHRASE_WORK", 20_000)
+        monkeypatch.setattr(records, "MAX_SUBJECT_WORK", 20_000)
         reply = search_plans(collection, plans)
-        assert get_document_ids(collection, reply, 0) == ["rare"]
         assert (reply["outcomes"] == Outcome.TRUNCATED).tolist() == [False, True, False]
 
 
@@ -184,6 +197,6 @@ def test_long_plan_prefers_one_rare_word_to_several_routine_ones(collection):
         collection, rare="Falcon" + " paperwork" * 5, routine=" ".join(routine_words), **texts
     )
     words = " ".join(["falcon", *routine_words])
-    absent_words = " ".join(f"absent{index}" for index in range(26))
+    absent_words = " ".join(f"absent{index}" for index in range(25))
     assert find_ids(collection, words, top_k=1) == ["routine"]
     assert find_ids(collection, f"{words} {absent_words}", top_k=1) == ["rare"]

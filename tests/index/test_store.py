@@ -8,13 +8,13 @@ import time
 import msgspec
 import pytest
 import zstandard
+from fedanswer.member.text.planning import plan_question
 
 from fedanswer.common.protocol.document import Document
 from fedanswer.member.index import building, importing, merging, workers
 from fedanswer.member.index.building import SegmentBuilder
 from fedanswer.member.index.segment import Segment
 from fedanswer.member.index.types import ImportBatch, ImportCounts
-from fedanswer.member.text.planning import plan_question
 from tests.index import support
 from tests.index.support import find_ids, get_text, open_collection, search_plans
 from tests.support import expect_error, wait_until

@@ -1,31 +1,25 @@
 """A silo's documents and their index, behind one blocking, thread-safe interface."""
 
 import time
-from collections.abc import Iterable, Iterator, Mapping, Sequence
+from collections.abc import Iterable, Iterator, Sequence
 from contextlib import ExitStack, closing, suppress
 from pathlib import Path
-from typing import Self, get_args
+from typing import Self
 
 import numpy as np
 from numpy.typing import NDArray
 
-from fedanswer.common.errors import UsageError
-from fedanswer.common.protocol.document import Disclosure, Document, DocumentType
-from fedanswer.common.protocol.search import BatchShape, PassageKind, Records, locate_query_fields
-from fedanswer.member.index.building import DOCUMENT_TYPES, SegmentBuilder
-from fedanswer.member.index.engine import load_engine
+from fedanswer.common.protocol.document import Document, DocumentType
+from fedanswer.common.protocol.grades import PassageKind
+from fedanswer.common.protocol.replies import PlanBatch, Records
+from fedanswer.member.disclosure import DEFAULT_RULES, DisclosureRules
+from fedanswer.member.index.building import SegmentBuilder
 from fedanswer.member.index.importing import Importer
 from fedanswer.member.index.kernels.layout import ABSENT
 from fedanswer.member.index.merging import Merger
 from fedanswer.member.index.searching import Searcher
 from fedanswer.member.index.store import DocumentStore, report_storage_errors
-from fedanswer.member.index.types import (
-    DEFAULT_ENGINE,
-    CollectionStatistics,
-    EngineName,
-    ImportBatch,
-    ImportCounts,
-)
+from fedanswer.member.index.types import CollectionStatistics, ImportBatch, ImportCounts
 from fedanswer.member.index.warm_up import load_indexing_kernels, prepare_kernels
 from fedanswer.member.index.workers import WorkerPool
 
@@ -44,32 +38,22 @@ class Collection:
         self,
         directory: Path,
         reference_key: bytes,
-        disclosures: Mapping[DocumentType, Disclosure],
-        engine: EngineName = DEFAULT_ENGINE,
-        embedding_model: str | None = None,
+        *,
+        is_quoting: bool = True,
+        excluded_types: frozenset[DocumentType] = frozenset(),
+        rules: DisclosureRules = DEFAULT_RULES,
         thread_count: int = 1,
     ) -> None:
-        _check_choice("engine", engine, EngineName)
-        for name in DOCUMENT_TYPES:
-            _check_choice(f"disclosures[{name!r}]", disclosures.get(name), Disclosure)
-        is_quotable = [disclosures[name] == "excerpt" for name in DOCUMENT_TYPES]
-        kinds = np.where(is_quotable, PassageKind.EXCERPT, PassageKind.MATCH_ONLY).astype(np.uint8)
-        builder = SegmentBuilder(
-            directory.absolute() / "segments",
-            frozenset(name for name in DOCUMENT_TYPES if disclosures[name] == "exclude"),
-            embedding_model,
-            has_tantivy_index=engine == "tantivy",
-        )
+        builder = SegmentBuilder(directory.absolute() / "segments", excluded_types, rules)
         with report_storage_errors(), ExitStack() as stack:
-            prepare_kernels(engine, has_embeddings=builder.model is not None)
+            prepare_kernels()
             directory.mkdir(0o700, parents=True, exist_ok=True)
             enter = stack.enter_context
             self._store = enter(closing(DocumentStore(directory, reference_key, builder)))
             workers = enter(closing(WorkerPool()))
             self._merger = enter(closing(Merger(self._store, workers, thread_count)))
             self._importer = Importer(self._store, workers, self._merger.wait_for_merges)
-            searcher = Searcher(load_engine(engine), kinds, builder.model, thread_count)
-            self._searcher = enter(closing(searcher))
+            self._searcher = enter(closing(Searcher(is_quoting, thread_count)))
             if self.passage_count >= _MIN_PRELOADING_PASSAGES:
                 with suppress(OSError):  # A full disk must not prevent searches.
                     load_indexing_kernels()
@@ -95,25 +79,21 @@ class Collection:
         """A number that increases before a call that retracts a document returns."""
         return self._store.retraction_version
 
+    def set_population(self, population: int) -> None:
+        """Grade the rarity of names as in a consortium whose records hold `population` people."""
+        self._searcher.population = population
+
     def search(
-        self,
-        shape: BatchShape,
-        plans: Records | bytes,
-        is_active: NDArray[np.bool_] | bytearray,
-        deadline: float,
-        keywords: Sequence[str] = (),
+        self, batch: PlanBatch, is_active: NDArray[np.bool_] | bytearray, deadline: float
     ) -> Records:
-        """Return the reply to a batch. The fields of inactive queries are zero.
+        """Return the reply to `batch`. The fields of inactive queries are zero.
 
         A query that is unfinished at `deadline`, a value of `time.monotonic()`, is TRUNCATED and
-        has no passages. `keywords` holds each plan's text, and matters only to an embedding model.
+        has no passages.
         """
-        snapshot = self._store.snapshot
-        return self._searcher.search_batch(snapshot, shape, plans, is_active, deadline, keywords)
+        return self._searcher.search_batch(self._store.snapshot, batch, is_active, deadline)
 
-    def remove_retracted(
-        self, shape: BatchShape, plans: Records, reply: Records, keywords: Sequence[str] = ()
-    ) -> None:
+    def remove_retracted(self, batch: PlanBatch, reply: Records) -> None:
         """Search again each query of `reply` that holds a document retracted since its search.
 
         Merely clearing the slot could report "no match" for a query that other documents match.
@@ -126,9 +106,9 @@ class Collection:
             if not is_active.any():
                 return
             deadline = time.monotonic() + _REPEATED_SEARCH_TIMEOUT_S
-            fresh = self.search(shape, plans, is_active, deadline, keywords)
+            fresh = self.search(batch, is_active, deadline)
             for query_index in np.flatnonzero(is_active).tolist():
-                for name, index in locate_query_fields(plans, reply, query_index):
+                for name, index in batch.locate_query_fields(query_index):
                     reply[name][index] = fresh[name][index]
             for name in ("passage_count", "total_length"):
                 reply[name] = max(reply[name], fresh[name])
@@ -187,8 +167,3 @@ class Collection:
     def write_backup(self, output_directory: Path) -> None:
         """Write a consistent copy, which can be opened as a collection's `directory`."""
         self._store.write_backup(output_directory)
-
-
-def _check_choice(name: str, value: str | None, literal: object) -> None:
-    if value not in get_args(literal):
-        raise UsageError("invalid_config", f"{name}={value!r} is not one of {get_args(literal)}.")

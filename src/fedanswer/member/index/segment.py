@@ -11,7 +11,7 @@ import threading
 from bisect import bisect_right
 from collections.abc import Iterator, Mapping
 from pathlib import Path
-from typing import Any, BinaryIO
+from typing import BinaryIO
 
 import msgspec
 import numpy as np
@@ -78,7 +78,6 @@ class Segment:
 
     def __init__(self, path: Path) -> None:
         self.path, self.name = path, path.stem
-        self.tantivy_index: Any = None
         self.may_be_committed = False
         try:
             with path.open("rb") as file:
@@ -105,7 +104,7 @@ class Segment:
         footer = msgspec.msgpack.decode(encoded, type=_Footer)
         columns, is_index_intact = [], True
         for name, dtype in COLUMN_DTYPES.items():
-            offset, count, checksum = footer.columns[name]
+            offset, count, checksum = footer.columns.get(name, (0, 0, 0))  # Of an older index.
             columns.append(np.frombuffer(self.content, dtype, count, offset))
             if compute_checksum(columns[-1].data) != checksum:
                 if name in STORE_COLUMNS:

@@ -19,7 +19,7 @@ import numpy as np
 from fedanswer.common.config import PRIVATE_MODE, sync_directory, write_file
 from fedanswer.common.errors import FedanswerError, UsageError
 from fedanswer.common.protocol.document import Document
-from fedanswer.common.protocol.search import REFERENCE_BYTES
+from fedanswer.common.protocol.grades import REFERENCE_BYTES
 from fedanswer.member.index.building import (
     SegmentBuilder,
     compute_digests,

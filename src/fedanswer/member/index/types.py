@@ -1,13 +1,9 @@
 """The values that cross the `Collection` interface. Importing this module does not load numba."""
 
 from collections.abc import Sequence
-from typing import Literal, NamedTuple
+from typing import NamedTuple
 
 from fedanswer.common.protocol.document import Document
-
-# "exhaustive" scores every passage from the forward index. It is the test oracle of "numba".
-EngineName = Literal["numba", "tantivy", "exhaustive"]
-DEFAULT_ENGINE: EngineName = "numba"
 
 
 class ImportBatch(NamedTuple):

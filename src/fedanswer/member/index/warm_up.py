@@ -4,32 +4,31 @@ import math
 import sys
 import tempfile
 from pathlib import Path
-from typing import cast
 
 import msgspec
-import numpy as np
 
 from fedanswer.common.protocol.document import Document
-from fedanswer.common.protocol.search import REFERENCE_BYTES, Plan, pack_plans
-from fedanswer.member.index.arrays import get_workspace
+from fedanswer.common.protocol.grades import REFERENCE_BYTES
+from fedanswer.common.protocol.plans import Plan, SubjectPlan
+from fedanswer.common.protocol.query import Part
+from fedanswer.common.protocol.replies import PlanBatch
 from fedanswer.member.index.building import SegmentBuilder
-from fedanswer.member.index.engine import Engine, Search, load_engine
 from fedanswer.member.index.kernels.compiler import fill_cache
-from fedanswer.member.index.kernels.nearest import search_nearest
+from fedanswer.member.index.search import Search
 from fedanswer.member.index.searching import Searcher
 from fedanswer.member.index.snapshot import SegmentView, Snapshot
 from fedanswer.member.index.store import pack_references
-from fedanswer.member.index.types import EngineName
+from fedanswer.member.index.subjects.replying import search_subjects
 
 _REFERENCES = pack_references([bytes(REFERENCE_BYTES)])
+_IS_ACTIVE = bytearray([True])
 
 
-def prepare_kernels(engine: EngineName, has_embeddings: bool) -> None:
-    """Compile what this machine has not compiled, and load the kernels on the query path."""
-    query_groups = (engine, "reply", *["nearest"] * has_embeddings)
-    fill_cache(__name__, (*query_groups, "indexing"))
-    for group in query_groups:
-        _run_group(group)
+def prepare_kernels() -> None:
+    """Compile what this machine has not compiled, and load what the query path uses."""
+    fill_cache(__name__, tuple(_GROUPS))
+    _load_pattern_kernels()
+    _load_subject_kernels()
 
 
 def load_indexing_kernels() -> None:
@@ -41,25 +40,25 @@ def load_indexing_kernels() -> None:
         builder.merge_segments(Snapshot([SegmentView(segment)]), False)
 
 
-def _run_group(group: str) -> None:
-    if group == "indexing":
-        load_indexing_kernels()
-    elif group == "reply":
-        Snapshot([]).find_documents(_REFERENCES)
-        _run_engine(lambda _: None)
-    else:
-        _run_engine(_search_nearest if group == "nearest" else load_engine(cast(EngineName, group)))
+def _load_pattern_kernels() -> None:
+    Snapshot([]).find_documents(_REFERENCES)
+    plans = PlanBatch([Plan(terms=("wire",))], top_k=1)
+    Searcher(is_quoting=True, thread_count=1).search_batch(
+        Snapshot([]), plans, _IS_ACTIVE, math.inf
+    )
 
 
-def _search_nearest(search: Search) -> None:
-    search_nearest(search.batch, search.snapshot.table, 0, np.zeros(1, np.int8), get_workspace())
+def _load_subject_kernels() -> None:
+    plans = PlanBatch([Plan((SubjectPlan((Part("name", "Ana Lopez"),)),))], top_k=1)
+    search = Search(Snapshot([]), plans, _IS_ACTIVE, math.inf)
+    search_subjects(search, query_index=0, population=1, is_quoting=True)
 
 
-def _run_engine(engine: Engine) -> None:
-    shape, plans = pack_plans([Plan(terms=(1,))], top_k=1)
-    searcher = Searcher(engine, np.zeros(1, np.uint8), None, thread_count=1)
-    searcher.search_batch(Snapshot([]), shape, plans, np.ones(1, np.bool_), math.inf)
-
+_GROUPS = {
+    "patterns": _load_pattern_kernels,
+    "subjects": _load_subject_kernels,
+    "indexing": load_indexing_kernels,
+}
 
 if __name__ == "__main__":
-    _run_group(sys.argv[1])
+    _GROUPS[sys.argv[1]]()

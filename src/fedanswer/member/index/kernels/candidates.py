@@ -1,91 +1,146 @@
-"""Finds the passages that hold every term of a phrase. Only these need a check of term order."""
+"""Looks up a condition's terms in a segment, and marks the passages in which it can hold."""
 
-from fedanswer.member.index.kernels.collector import offer_passage
 from fedanswer.member.index.kernels.compiler import subroutine
-from fedanswer.member.index.kernels.forward import count_tokens
-from fedanswer.member.index.kernels.intrinsics import (
-    count_bits,
-    find_lowest_bit,
-    get_columns,
-    get_pointer,
+from fedanswer.member.index.kernels.conditions import get_phrase_offset
+from fedanswer.member.index.kernels.dictionary import get_first_slot
+from fedanswer.member.index.kernels.intrinsics import get_columns, get_pointer, prefetch_line
+from fedanswer.member.index.kernels.layout import (
+    ABSENT,
+    FREQUENCY_BITS,
+    NAME_BUCKET_COUNT,
+    Array,
+    Struct,
 )
-from fedanswer.member.index.kernels.layout import ABSENT, FREQUENCY_BITS, SCORE_BITS, Array, Struct
+from fedanswer.member.index.kernels.programs import (
+    ANCHOR_WORDS,
+    CONDITION_HEADER_SIZE,
+    ENTRY_COUNT,
+    INITIALS,
+    PARTNER_WORDS,
+    SIZE,
+    WORD_COUNT,
+)
+from fedanswer.member.index.kernels.query import find_term
+from fedanswer.member.names.keys import END_SHIFT, INITIAL_MASK
 
-# A phrase of common words can have millions of candidates. Their cost is subtracted from
-# `collector.remaining_work`, in units of about a nanosecond.
-_CANDIDATE_WORK = 6
-_VERIFICATION_WORK = 150
-_TOKEN_WORK = 2  # To decode a token, and again for each identifier that is checked.
+_PREFETCH_DISTANCE = 16
 
 
 @subroutine
-def _get_term_bitmap(segment: Struct, term: int, buffer: Array) -> Array:
-    """Return the bitmap of passages that hold `term`: its stored one, or `buffer`."""
+def _look_up_terms(matcher: Struct, segment: Struct, program: Array, start: int, stop: int) -> None:
+    """Each lookup is two dependent cache misses, which two stages of prefetches overlap."""
     columns = get_columns(segment)
+    for offset in range(start - 2 * _PREFETCH_DISTANCE, stop):
+        if offset + 2 * _PREFETCH_DISTANCE < stop:
+            slot = get_first_slot(program[offset + 2 * _PREFETCH_DISTANCE], segment.term_slot_count)
+            prefetch_line(get_pointer(columns.term_slots, slot))
+        if start <= offset + _PREFETCH_DISTANCE < stop:
+            slot = get_first_slot(program[offset + _PREFETCH_DISTANCE], segment.term_slot_count)
+            prefetch_line(get_pointer(columns.term_hashes, columns.term_slots[slot]))
+        if start <= offset:
+            matcher.term_indexes[offset] = find_term(segment, program[offset])
+
+
+@subroutine
+def bind_condition(
+    matcher: Struct, segment: Struct, program: Array, condition: int, number: int
+) -> int:
+    """Look up the terms of `condition`, and return a bound on the passages in which it holds."""
+    frequencies, count = get_columns(segment).passage_frequencies, 0
+    start, entry_count = condition + CONDITION_HEADER_SIZE, program[condition + ENTRY_COUNT]
+    if entry_count:
+        _look_up_terms(matcher, segment, program, start, start + entry_count)
+        first_entries = get_pointer(matcher.first_entries, number * NAME_BUCKET_COUNT)
+        for bucket in range(NAME_BUCKET_COUNT):
+            first_entries[bucket] = ABSENT
+        for entry in range(start, start + entry_count):
+            term = matcher.term_indexes[entry]
+            if term != ABSENT:
+                bucket = term & NAME_BUCKET_COUNT - 1
+                matcher.next_entries[entry], first_entries[bucket] = first_entries[bucket], entry
+                if program[entry + entry_count] >> END_SHIFT & program[condition + ANCHOR_WORDS]:
+                    count += frequencies[term]
+    start, stop = get_phrase_offset(program, condition), condition + program[condition + SIZE]
+    _look_up_terms(matcher, segment, program, start, stop)
+    phrase_count = segment.passage_count
+    for offset in range(start, stop):
+        term = matcher.term_indexes[offset]
+        if program[offset]:
+            phrase_count = 0 if term == ABSENT else min(phrase_count, frequencies[term])
+        else:
+            count, phrase_count = count + phrase_count, segment.passage_count
+    return count
+
+
+@subroutine
+def _fill_bitmap(segment: Struct, bitmap: Array, value: int) -> None:
+    for word in range(segment.word_count):
+        bitmap[word] = value
+
+
+@subroutine
+def _add_bitmap(segment: Struct, bitmap: Array, source: Array) -> None:
+    for word in range(segment.word_count):
+        bitmap[word] |= source[word]
+
+
+@subroutine
+def _add_term(segment: Struct, bitmap: Array, term: int) -> None:
+    columns = get_columns(segment)
+    if term == ABSENT:
+        return
     if term < segment.frequent_term_count:
         offset = columns.bitmap_offsets[term] * segment.word_count
-        stored: Array = get_pointer(columns.bitmaps, offset)
-        return stored
-    for word in range(segment.word_count):
-        buffer[word] = 0
+        _add_bitmap(segment, bitmap, get_pointer(columns.bitmaps, offset))
+        return
     for position in range(columns.posting_offsets[term], columns.posting_offsets[term + 1]):
         index = columns.postings[position] >> FREQUENCY_BITS
-        buffer[index >> 6] |= 1 << (index & 63)
-    return buffer
+        bitmap[index >> 6] |= 1 << (index & 63)
 
 
 @subroutine
-def _add_phrase(workspace: Struct, segment: Struct, first_column: int) -> None:
-    query, candidates = workspace.query, workspace.candidates
-    phrase_bitmap = get_pointer(candidates.phrase_bitmap, 0)
-    buffer = get_pointer(candidates.term_bitmap, 0)
+def _intersect_union(matcher: Struct, segment: Struct) -> None:
+    """Restrict `matcher.intersection` to `matcher.union`, and empty the latter."""
+    intersection, union = get_pointer(matcher.intersection, 0), get_pointer(matcher.union, 0)
     for word in range(segment.word_count):
-        phrase_bitmap[word] = -1
-    for column in range(first_column, query.phrase_ends[first_column]):
-        term_bitmap = _get_term_bitmap(segment, query.term_indexes[column], buffer)
-        for word in range(segment.word_count):
-            phrase_bitmap[word] &= term_bitmap[word]
-    for word in range(segment.word_count):
-        bits = phrase_bitmap[word]
-        while bits:
-            bit = find_lowest_bit(bits)
-            if not candidates.bitmap[word] >> bit & 1:
-                candidates.identifiers[word * 64 + bit] = 0
-            candidates.identifiers[word * 64 + bit] |= 1 << query.identifiers[first_column]
-            candidates.bitmap[word] |= 1 << bit
-            workspace.collector.remaining_work -= _CANDIDATE_WORK
-            bits &= bits - 1
+        intersection[word] &= union[word]
+        union[word] = 0
 
 
 @subroutine
-def find_candidates(workspace: Struct, segment: Struct) -> bool:
-    """Fill `workspace.candidates`, or return False if `segment` lacks a term of every phrase."""
-    query, is_filled = workspace.query, False
-    for first_column in range(query.term_count):
-        is_possible = query.phrase_ends[first_column] > 0
-        for column in range(first_column, query.phrase_ends[first_column]):
-            is_possible &= query.term_indexes[column] != ABSENT
-        if is_possible and workspace.collector.remaining_work >= 0:
-            if not is_filled:
-                bitmap = get_pointer(workspace.candidates.bitmap, 0)
-                for word in range(segment.word_count):
-                    bitmap[word] = 0
-            _add_phrase(workspace, segment, first_column)
-            is_filled = True
-    return is_filled
+def _intersect_words(
+    matcher: Struct, segment: Struct, program: Array, condition: int, words: int
+) -> None:
+    """Keep the passages that have a term that ends one of `words`, unless one is an initial."""
+    for word in range(program[condition + WORD_COUNT]):
+        if words >> word & 1 and program[condition + INITIALS] >> 8 * word & INITIAL_MASK:
+            return
+    start, entry_count = condition + CONDITION_HEADER_SIZE, program[condition + ENTRY_COUNT]
+    for entry in range(start, start + entry_count):
+        if program[entry + entry_count] >> END_SHIFT & words:
+            _add_term(segment, get_pointer(matcher.union, 0), matcher.term_indexes[entry])
+    _intersect_union(matcher, segment)
 
 
 @subroutine
-def offer_candidate(workspace: Struct, segment: Struct, index: int, score: int) -> None:
-    """Offer a candidate only if it would replace a hit when all of its phrases verify."""
-    collector, possible = workspace.collector, workspace.candidates.identifiers[index]
-    max_key = count_bits(possible) << SCORE_BITS | score
-    threshold, identifiers = collector.hits[collector.top_k - 1].key, possible
-    while identifiers:
-        hit = collector.hits[collector.top_k + find_lowest_bit(identifiers)]
-        threshold = min(threshold, hit.key)
-        identifiers &= identifiers - 1
-    if max_key > threshold and collector.remaining_work >= 0:
-        offer_passage(workspace, segment, index, score, possible)
-        token_work = _TOKEN_WORK * count_tokens(workspace.passage) * (1 + count_bits(possible))
-        collector.remaining_work -= _VERIFICATION_WORK + workspace.query.term_count + token_work
+def mark_candidates(matcher: Struct, segment: Struct, program: Array, condition: int) -> None:
+    """Set `matcher.bitmap` to the passages that have the terms of the bound `condition`."""
+    bitmap, intersection = get_pointer(matcher.bitmap, 0), get_pointer(matcher.intersection, 0)
+    _fill_bitmap(segment, bitmap, 0)
+    if program[condition + ENTRY_COUNT]:
+        _fill_bitmap(segment, intersection, -1)
+        _intersect_words(matcher, segment, program, condition, program[condition + ANCHOR_WORDS])
+        _intersect_words(matcher, segment, program, condition, program[condition + PARTNER_WORDS])
+        _add_bitmap(segment, bitmap, intersection)
+    start, is_possible = get_phrase_offset(program, condition), True
+    for stop in range(start, condition + program[condition + SIZE]):
+        if program[stop]:
+            is_possible &= matcher.term_indexes[stop] != ABSENT
+            continue
+        if is_possible:
+            _fill_bitmap(segment, intersection, -1)
+            for offset in range(start, stop):
+                _add_term(segment, get_pointer(matcher.union, 0), matcher.term_indexes[offset])
+                _intersect_union(matcher, segment)
+            _add_bitmap(segment, bitmap, intersection)
+        start, is_possible = stop + 1, True

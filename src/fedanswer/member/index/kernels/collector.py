@@ -1,134 +1,68 @@
-"""Chooses a query's passages from the candidates of any engine.
+"""Keeps the best passages of distinct documents for a pattern, up to the end of the asked page.
 
-A hit's key is `identifier count << SCORE_BITS | score`; zero marks an empty slot. `hits` holds the
-`top_k` best hits of distinct documents, best first, and then the best hit of each identifier.
-Of equal keys, the first offered wins.
+`results` is ordered by descending score. Of equal scores, the first offered wins.
 """
 
-import numpy as np
-
 from fedanswer.common.protocol.answer import Outcome
-from fedanswer.member.index.kernels.compiler import kernel, subroutine
-from fedanswer.member.index.kernels.forward import decode_passage, find_phrase
-from fedanswer.member.index.kernels.intrinsics import (
-    cast_address,
-    count_bits,
-    get_columns,
-    get_fields,
-)
-from fedanswer.member.index.kernels.layout import ABSENT, SCORE_BITS, Array, Struct
-from fedanswer.member.index.kernels.query import bind_query, claim_query, load_query
+from fedanswer.common.protocol.query import MAX_PAGE
+from fedanswer.member.index.kernels.compiler import subroutine
+from fedanswer.member.index.kernels.intrinsics import get_columns, get_fields, get_pointer
+from fedanswer.member.index.kernels.layout import ABSENT, RESCORING_BLOCK, Array, Struct
+from fedanswer.member.index.kernels.query import claim_query, load_query
 
-ALL_IDENTIFIERS = -1
 _CONTRIBUTED = Outcome.CONTRIBUTED.value
 
 
 @subroutine
-def start_query(workspace: Struct, segments: Array, batch: Array, query_index: int) -> None:
-    """Load a plan, and remove all hits."""
-    load_query(workspace.query, segments, batch, query_index)
-    collector, top_k = workspace.collector, get_fields(batch).top_k
-    collector.top_k, collector.held_identifiers = top_k, 0
-    collector.query_index, collector.remaining_work = query_index, get_fields(batch).max_phrase_work
-    for slot in range(top_k + workspace.query.identifier_count):
-        collector.hits[slot].key, collector.hits[slot].document = 0, ABSENT
-
-
-@subroutine
-def start_next_query(workspace: Struct, segments: Array, batch: Array) -> bool:
-    """Claim and start a query, and return whether one was left."""
-    query_index = claim_query(batch)
-    if query_index != ABSENT:
-        start_query(workspace, segments, batch, query_index)
-    return query_index != ABSENT
-
-
-@subroutine
-def is_eligible(query: Struct, segment: Struct, index: int) -> bool:
-    """Return whether passage `index` is live and passes the date filter."""
-    live_word = cast_address(segment.live_passages_address, np.int64)[index >> 6]
-    if not live_word >> (index & 63) & 1:
+def start_next_query(workspace: Struct, batch: Array) -> bool:
+    """Claim and load a query, remove all results, and return whether a query was left."""
+    collector, fields, query_index = workspace.collector, get_fields(batch), claim_query(batch)
+    if query_index == ABSENT:
         return False
-    day = get_columns(segment).passage_days[index]
-    return bool(not query.is_dated or query.first_day <= day <= query.last_day)
+    load_query(workspace.query, batch, query_index)
+    collector.query_index = query_index
+    collector.capacity = fields.pages[query_index] * fields.top_k
+    if workspace.query.is_rescored:
+        collector.capacity += -collector.capacity % RESCORING_BLOCK
+    for rank in range(collector.capacity):
+        result = collector.results[rank]
+        result.score, result.passage, result.document = 0, ABSENT, ABSENT
+    return True
 
 
 @subroutine
-def _find_identifiers(workspace: Struct, segment: Struct, index: int, possible: int) -> int:
-    query, identifiers = workspace.query, 0
-    decode_passage(workspace.passage, segment, index)
-    for column in range(query.term_count):
-        if query.phrase_ends[column]:
-            bit = 1 << query.identifiers[column] & possible & ~identifiers
-            if bit and find_phrase(workspace.passage, query, column):
-                identifiers |= bit
-    return identifiers
+def get_threshold(collector: Struct) -> int:
+    """Return the score that a passage must exceed."""
+    return int(collector.results[collector.capacity - 1].score)
 
 
 @subroutine
-def _set_hit(hit: Struct, values: tuple[int, int, int, int]) -> None:
-    hit.key, hit.passage, hit.document, hit.identifiers = values
+def raise_result(collector: Struct, rank: int, min_rank: int, values: tuple[int, int, int]) -> None:
+    """Replace result `rank` by `values`, and move it before lower scores, as far as `min_rank`."""
+    results = collector.results
+    while rank > min_rank and values[0] > results[rank - 1].score:
+        results[rank] = results[rank - 1]
+        rank -= 1
+    results[rank].score, results[rank].passage, results[rank].document = values
 
 
 @subroutine
-def offer_passage(
-    workspace: Struct, segment: Struct, index: int, score: int, possible: int
-) -> None:
-    """Verify the `possible` identifiers of an eligible passage, and keep it if it ranks."""
-    collector, identifiers = workspace.collector, 0
-    if workspace.query.identifier_count:
-        identifiers = _find_identifiers(workspace, segment, index, possible)
-        if not identifiers:
-            return
-    hits, key = collector.hits, count_bits(identifiers) << SCORE_BITS | score
+def offer_passage(collector: Struct, segment: Struct, index: int, score: int) -> None:
+    """Keep the eligible passage `index` if it ranks."""
     document = segment.location | get_columns(segment).passage_documents[index]
-    values = key, segment.location | index, document, identifiers
-    collector.held_identifiers |= identifiers
-    for identifier in range(workspace.query.identifier_count):
-        if identifiers >> identifier & 1 and key > hits[collector.top_k + identifier].key:
-            _set_hit(hits[collector.top_k + identifier], values)
-    slot = 0  # The hit to replace: that of the same document, or else the last.
-    while slot < collector.top_k - 1 and hits[slot].document != document:
-        slot += 1
-    if key > hits[slot].key:
-        while slot > 0 and key > hits[slot - 1].key:
-            hits[slot] = hits[slot - 1]
-            slot -= 1
-        _set_hit(hits[slot], values)
+    rank = 0  # The result to replace: that of the same document, or else the last.
+    while rank < collector.capacity - 1 and collector.results[rank].document != document:
+        rank += 1
+    if score > collector.results[rank].score:
+        raise_result(collector, rank, 0, (score, segment.location | index, document))
 
 
 @subroutine
-def write_selection(workspace: Struct, batch: Array) -> None:
-    """Choose hits of distinct documents greedily: most uncovered identifiers, then highest key."""
-    collector, fields, covered = workspace.collector, get_fields(batch), 0
-    query_index = collector.query_index
-    hits, hit_count = collector.hits, collector.top_k + workspace.query.identifier_count
-    for rank in range(collector.top_k):
-        best_slot, best_gain = ABSENT, 0
-        for slot in range(hit_count):
-            gain = count_bits(hits[slot].identifiers & ~covered) << 32 | hits[slot].key
-            if hits[slot].key and gain > best_gain:
-                best_slot, best_gain = slot, gain
-        if best_slot == ABSENT:
-            break
-        fields.passages[query_index * collector.top_k + rank] = hits[best_slot].passage
-        covered |= hits[best_slot].identifiers
-        for slot in range(hit_count):
-            if hits[slot].document == hits[best_slot].document:
-                hits[slot].key = 0
-    fields.held_identifiers[query_index] = collector.held_identifiers
+def write_page(collector: Struct, batch: Array) -> None:
+    """Select the results of the query's page, and mark the query as CONTRIBUTED."""
+    fields, query_index = get_fields(batch), collector.query_index
+    ranking = get_pointer(fields.rankings, query_index * MAX_PAGE * fields.top_k)
+    for rank in range(fields.pages[query_index] * fields.top_k):
+        ranking[rank] = collector.results[rank].passage
+        fields.passages[query_index * fields.top_k + rank % fields.top_k] = ranking[rank]
     fields.outcomes[query_index] = _CONTRIBUTED
-
-
-@kernel
-def collect_candidates(
-    batch: Array, segments: Array, query_index: int, candidates: Array, workspaces: Array
-) -> None:
-    """Select from eligible `candidates`, which are rows of (segment, passage, score)."""
-    workspace = workspaces[0]
-    start_query(workspace, segments, batch, query_index)
-    for row in range(len(candidates)):
-        segment = segments[candidates[row, 0]]
-        bind_query(workspace.query, segment)
-        offer_passage(workspace, segment, candidates[row, 1], candidates[row, 2], ALL_IDENTIFIERS)
-    write_selection(workspace, batch)

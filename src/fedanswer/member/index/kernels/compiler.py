@@ -19,8 +19,10 @@ from numba.core import types
 from numba.core.caching import FunctionCache
 
 from fedanswer.common.errors import FedanswerError
-from fedanswer.common.protocol import search
-from fedanswer.member.index.kernels.batch import FIELD_DTYPES
+from fedanswer.common.protocol import grades, query, replies
+from fedanswer.member.cache import find_cache_root
+from fedanswer.member.names import keys
+from fedanswer.member.text import chunks
 
 Function = TypeVar("Function", bound=Callable[..., Any])
 
@@ -28,25 +30,15 @@ _OPTIONS: dict[str, Any] = {"error_model": "numpy", "no_cfunc_wrapper": True, "_
 
 
 def _find_cache_directory() -> Path:
-    package_directory = Path(__file__).parent
-    sources = [
-        (str(path), path.stat().st_mtime_ns, path.read_bytes())
-        for path in sorted(package_directory.glob("*.py"))
-    ]
+    paths = sorted(Path(__file__).parent.glob("*.py"))
+    # Kernels embed constants of these modules.
+    paths += [Path(str(module.__file__)) for module in (chunks, grades, keys, query, replies)]
     identity = (
-        sources,
-        [item for item in vars(search).items() if item[0].isupper()],  # Compiled-in constants.
-        FIELD_DTYPES,
+        [(str(path), path.stat().st_mtime_ns, path.read_bytes()) for path in paths],
         (sys.version, numba.__version__, os.environ.get("NUMBA_CPU_NAME")),
         (binding.get_host_cpu_name(), binding.get_host_cpu_features().flatten()),
     )
-    if "NUMBA_CACHE_DIR" in os.environ:
-        root = Path(os.environ["NUMBA_CACHE_DIR"])
-    elif os.access(package_directory, os.W_OK):
-        root = package_directory / "__pycache__"
-    else:
-        root = Path(os.environ.get("XDG_CACHE_HOME") or Path.home() / ".cache") / "fedanswer"
-    return root / f"kernels-{hashlib.sha256(repr(identity).encode()).hexdigest()[:16]}"
+    return find_cache_root() / f"kernels-{hashlib.sha256(repr(identity).encode()).hexdigest()[:16]}"
 
 
 CACHE_DIRECTORY = _find_cache_directory()

@@ -6,7 +6,8 @@ import numpy as np
 import zstandard
 from numpy.typing import NDArray
 
-from fedanswer.common.protocol.search import MAX_IDENTIFIERS, TERM_CAPACITIES
+from fedanswer.common.protocol.query import MAX_PAGE, MAX_PATTERN_TERMS
+from fedanswer.member.names.keys import MAX_PROBE_WORDS
 
 Array = NDArray[Any]
 Struct = Any  # A numpy record, which compiled code passes by address.
@@ -14,10 +15,20 @@ Struct = Any  # A numpy record, which compiled code passes by address.
 MAX_SEGMENT_PASSAGES = 1 << 20
 MAX_PASSAGE_TOKENS = 1 << 13
 MAX_PASSAGE_SENTENCES = 63
-MAX_QUERY_TERMS = TERM_CAPACITIES[-1]
 MAX_TOP_K = 64
+# A pattern is ranked by its rarest terms. Each block of that ranking is then ordered by all terms.
+MAX_RANKING_TERMS = 16
+RESCORING_BLOCK = 16
 
-SENTENCE_FLAG_BITS = 2
+MAX_CONDITIONS = 32  # Of one subject.
+MAX_PROGRAM_SIZE = 1 << 20  # Of one subject, in int64 values.
+MAX_CONDITION_HITS = 8  # Of one record, unless a further hit is cheaper than those.
+MAX_CANDIDATES = 1 << 16  # Of all subjects of one call.
+MAX_HITS = 1 << 20
+NAME_BUCKET_COUNT = 1 << 11
+
+MIN_DAY, MAX_DAY = -(2**31), 2**31 - 1  # Days since 1970. MIN_DAY means undated.
+
 FREQUENCY_BITS = 4
 MAX_FREQUENCY = (1 << FREQUENCY_BITS) - 1
 MAX_TERM_BITMAPS = 6
@@ -65,14 +76,13 @@ class Columns(NamedTuple):
     bitmaps: Array  # A term's bitmap i marks the passages that hold it more than i times.
     posting_offsets: Array
     postings: Array  # passage << FREQUENCY_BITS | frequency, if above the term's bitmap count.
-    embeddings: Array
+    next_passages: Array  # Of the same document. Its last passage points to its first.
 
 
 COLUMN_DTYPES = {name: np.dtype("<i4") for name in Columns._fields} | {
     name: np.dtype(dtype)
     for dtype, names in {
         "u1": ("document_types", "records", "forward"),
-        "i1": ("embeddings",),
         "<u4": ("references",),
         "<i8": ("record_offsets", "block_offsets", "class_offsets", "bitmaps"),
         "<u8": ("digests", "term_hashes"),
@@ -100,58 +110,74 @@ SEGMENT_DTYPE = _define_struct(
     live_passages_address="i8",  # A bitmap.
 )
 
-HIT_DTYPE = _define_struct(key="i8", passage="i8", document="i8", identifiers="i8")
+# A record that has the terms of a subject. Its hits are consecutive.
+CANDIDATE_DTYPE = _define_struct(
+    key="i8", document="i8", day="i4", cost="i4", score="i4", first_hit="i4", hit_count="i4"
+)
+# The sentences of one passage in which a condition holds, as bytes of the document's record.
+HIT_DTYPE = _define_struct(
+    condition="i4", cost="i4", score="i4", start="i4", stop="i4", passage="i8"
+)
 
 _SEGMENT_WORDS = MAX_SEGMENT_PASSAGES // 64
-_QUERY_BITMAPS = MAX_QUERY_TERMS * MAX_TERM_BITMAPS
+_QUERY_BITMAPS = MAX_PATTERN_TERMS * MAX_TERM_BITMAPS
 
 WORKSPACE_DTYPE = _define_struct(
     scores=("u2", CHUNK_TILES * TILE_PASSAGES),  # First, so that vector loads are aligned.
     query=_define_struct(
         term_count="i8",
-        identifier_count="i8",
+        is_rescored="i8",
         is_dated="i8",
         first_day="i8",
         last_day="i8",
-        terms=("u8", MAX_QUERY_TERMS),
-        identifiers=("u1", MAX_QUERY_TERMS),
-        phrase_ends=("i4", MAX_QUERY_TERMS),  # Non-zero in the first column of each phrase.
-        weights=("i4", MAX_QUERY_TERMS),  # Zero for phrase terms.
-        term_indexes=("i4", MAX_QUERY_TERMS),  # In the current segment, or ABSENT.
+        terms=("u8", MAX_PATTERN_TERMS),
+        weights=("i4", MAX_PATTERN_TERMS),
+        ranking_weights=("i4", MAX_PATTERN_TERMS),  # Zero beyond the MAX_RANKING_TERMS rarest.
+        term_indexes=("i4", MAX_PATTERN_TERMS),  # In the current segment, or ABSENT.
     ),
     passage=_define_struct(
         text_offset="i8",  # From the start of its document's record.
         sentence_count="i8",
         token_offsets=("i4", MAX_PASSAGE_SENTENCES + 1),
         text_offsets=("i4", MAX_PASSAGE_SENTENCES + 1),
-        sentence_flags=("i4", MAX_PASSAGE_SENTENCES),
-        term_sentences=("i8", MAX_QUERY_TERMS),  # A bitmap for each column of the query.
-        sentence_weights=("i4", MAX_PASSAGE_SENTENCES),
+        negations=("i8", MAX_PASSAGE_SENTENCES),  # Bit i: token i of the sentence is negated.
         tokens=("i4", MAX_PASSAGE_TOKENS),
     ),
     collector=_define_struct(
         query_index="i8",
-        top_k="i8",
-        held_identifiers="i8",
-        remaining_work="i8",
-        hits=(HIT_DTYPE, MAX_TOP_K + MAX_IDENTIFIERS),
+        capacity="i8",
+        results=(
+            _define_struct(score="i8", passage="i8", document="i8"),
+            MAX_PAGE * MAX_TOP_K + RESCORING_BLOCK,
+        ),
     ),
     scorer=_define_struct(
         list_count="i8",
         bitmap_count="i8",
-        lists=(_define_struct(cursor="i8", end="i8", weight="i4", level="i4"), MAX_QUERY_TERMS),
+        lists=(_define_struct(cursor="i8", end="i8", weight="i4", level="i4"), MAX_PATTERN_TERMS),
         bitmaps=(
             _define_struct(offset="i8", weight="i4", level="i4", increment="i4", bound="i4"),
             _QUERY_BITMAPS + 1,
         ),
     ),
-    candidates=_define_struct(
-        bitmap=("i8", _SEGMENT_WORDS),  # The passages that hold all terms of some phrase.
-        phrase_bitmap=("i8", _SEGMENT_WORDS),
-        term_bitmap=("i8", _SEGMENT_WORDS),
-        identifiers=("i8", MAX_SEGMENT_PASSAGES),  # Valid only for the passages in `bitmap`.
+    matcher=_define_struct(
+        remaining_work="i8",
+        hit_count="i8",
+        costs=("i4", MAX_CONDITIONS),  # Of each condition's best hit in the record, or ABSENT.
+        hit_counts=("i4", MAX_CONDITIONS),
+        half_costs=("i4", 2 * MAX_PROBE_WORDS),  # Of the start and the end of each word of a name.
+        # These two have an element for each value of the subject's program.
+        term_indexes=("i4", MAX_PROGRAM_SIZE),
+        next_entries=("i4", MAX_PROGRAM_SIZE),
+        first_entries=("i4", MAX_CONDITIONS * NAME_BUCKET_COUNT),  # Hash chains by term index.
+        bitmap=("i8", _SEGMENT_WORDS),  # The passages that remain to be checked.
+        intersection=("i8", _SEGMENT_WORDS),
+        union=("i8", _SEGMENT_WORDS),  # Zero between uses.
     ),
-    block=("u1", 1 << 20),  # Decompressed records.
+    candidates=(CANDIDATE_DTYPE, MAX_CANDIDATES),
+    hits=(HIT_DTYPE, MAX_HITS),
+    sentence_bounds=("i4", 2 * MAX_PASSAGE_SENTENCES + 1),  # Of an excerpt's passage and the next.
+    block=("u1", 1 << 25),  # Decompressed records.
     zstd_context="i8",  # Created once, because that runs CPUID, which a hypervisor traps.
     zstd_memory=("u1", zstandard.estimate_decompression_context_size()),  # Aligned to 8 bytes.
 )

@@ -1,15 +1,8 @@
-"""Validates a batch's plans, and loads each into a workspace with its BM25 weights."""
+"""Orders a batch's plans, and loads each into a workspace with its BM25 weights."""
 
 import math
 
 from fedanswer.common.protocol.answer import Outcome
-from fedanswer.common.protocol.search import (
-    IDF_EXPONENT_STEPS,
-    MAX_IDENTIFIERS,
-    MIN_DAY,
-    NO_IDENTIFIER,
-    Filter,
-)
 from fedanswer.member.index.kernels.compiler import kernel, subroutine
 from fedanswer.member.index.kernels.dictionary import find_term_slot, get_first_slot
 from fedanswer.member.index.kernels.intrinsics import (
@@ -21,48 +14,34 @@ from fedanswer.member.index.kernels.intrinsics import (
 )
 from fedanswer.member.index.kernels.layout import (
     ABSENT,
-    BITMAP_SPARSITY,
-    MAX_QUERY_TERMS,
+    MAX_RANKING_TERMS,
     MAX_SCORE,
+    MIN_DAY,
     Array,
     Struct,
 )
 
 MIN_WEIGHT = 16
+IDF_EXPONENT_STEPS = (4, 24)  # The exponent rises by one above each of these numbers of terms.
 _PREFETCHED_POSTINGS = 128
-_KNOWN_FILTERS = int(sum(Filter))
-_TRUNCATED, _UNSUPPORTED_FILTER = Outcome.TRUNCATED.value, Outcome.UNSUPPORTED_FILTER.value
+_TRUNCATED = Outcome.TRUNCATED.value
 
 
 @kernel
-def prepare_batch(batch: Array, segments: Array) -> int:
-    """Validate and order the plans, and fill the statistics. Return a malformed query or ABSENT.
-
-    Other kernels index memory with a plan's values, so they may run only after this one.
-    """
+def prepare_batch(batch: Array, segments: Array) -> None:
+    """Order the active plans, mark them as TRUNCATED, and fill the statistics."""
     fields = get_fields(batch)
     for row in range(fields.query_count * fields.top_k):
-        fields.passages[row] = ABSENT
+        fields.passages[row] = fields.best_sentences[row] = ABSENT
     for query_index in range(fields.query_count):
-        if not fields.is_active[query_index]:
-            continue
-        if fields.filters[query_index] & ~_KNOWN_FILTERS:
-            fields.outcomes[query_index] = _UNSUPPORTED_FILTER
-            continue
-        start, stop = fields.term_offsets[query_index], fields.term_offsets[query_index + 1]
-        if not 0 <= start <= stop <= min(fields.term_count, start + MAX_QUERY_TERMS):
-            return query_index
-        for column in range(start, stop):
-            if MAX_IDENTIFIERS <= fields.term_identifiers[column] < NO_IDENTIFIER:
-                return query_index
-        fields.outcomes[query_index] = _TRUNCATED
-        _insert_query(batch, query_index)
+        if fields.is_active[query_index]:
+            fields.outcomes[query_index] = _TRUNCATED
+            _insert_query(batch, query_index)
     for segment in segments:
         fields.passage_count[0] += segment.passage_count
         fields.total_length[0] += get_columns(segment).totals[0]
         for depth in range(3):
             _look_up_terms(batch, segment, depth)
-    return ABSENT
 
 
 @subroutine
@@ -98,7 +77,7 @@ def _look_up_terms(batch: Array, segment: Struct, depth: int) -> None:
                 prefetch_line(get_pointer(columns.passage_frequencies, columns.term_slots[slot]))
                 prefetch_line(get_pointer(columns.posting_offsets, columns.term_slots[slot]))
             else:
-                term = _find_term(segment, fields.terms[column])
+                term = find_term(segment, fields.terms[column])
                 if term == ABSENT:
                     continue
                 fields.passage_frequencies[column] += columns.passage_frequencies[term]
@@ -107,7 +86,7 @@ def _look_up_terms(batch: Array, segment: Struct, depth: int) -> None:
                     prefetch_line(get_pointer(columns.postings, start + offset))
 
 
-@kernel
+@subroutine
 def claim_query(batch: Array) -> int:
     """Return a query that no thread has claimed, or ABSENT."""
     fields = get_fields(batch)
@@ -116,7 +95,8 @@ def claim_query(batch: Array) -> int:
 
 
 @subroutine
-def _find_term(segment: Struct, term: int) -> int:
+def find_term(segment: Struct, term: int) -> int:
+    """Return the index of the hash `term` in `segment`, or ABSENT."""
     columns = get_columns(segment)
     slot = find_term_slot(columns.term_slots, segment.term_slot_count, columns.term_hashes, term)
     return int(columns.term_slots[slot])
@@ -132,63 +112,33 @@ def _compute_weight(passage_frequency: int, passage_count: int, ranking_term_cou
 
 
 @subroutine
-def load_query(query: Struct, segments: Array, batch: Array, query_index: int) -> None:
+def load_query(query: Struct, batch: Array, query_index: int) -> None:
     """Copy a plan into `query`. The weights sum to at most MAX_SCORE, so no score overflows."""
     plans = get_fields(batch)
     start, stop = plans.term_offsets[query_index], plans.term_offsets[query_index + 1]
     while stop > start and plans.terms[stop - 1] == 0:
         stop -= 1
-    query.term_count, query.identifier_count = stop - start, 0
-    query.is_dated = plans.filters[query_index] != 0
-    query.first_day = max(plans.first_days[query_index], MIN_DAY + 1)  # MIN_DAY means undated.
-    query.last_day = plans.last_days[query_index]
-    passage_count, ranking_count, weight_sum = 0, 0, 0.0
-    for segment in segments:
-        passage_count += segment.passage_count
-    for source in range(start, stop):
-        ranking_count += plans.term_identifiers[source] == NO_IDENTIFIER
-    for source in range(start, stop):
-        if plans.term_identifiers[source] == NO_IDENTIFIER:
-            weight_sum += _compute_weight(
-                plans.passage_frequencies[source], passage_count, ranking_count
-            )
-    phrase_start = ABSENT
+    query.term_count, query.is_rescored = stop - start, False
+    query.first_day = plans.day_ranges[2 * query_index]
+    query.last_day = plans.day_ranges[2 * query_index + 1]
+    query.is_dated = query.first_day != MIN_DAY
+    frequencies, weight_sum = get_pointer(plans.passage_frequencies, start), 0.0
     for column in range(query.term_count):
-        identifier = plans.term_identifiers[start + column]
-        query.terms[column], query.identifiers[column] = plans.terms[start + column], identifier
-        query.weights[column] = query.phrase_ends[column] = 0
-        if identifier == NO_IDENTIFIER:
-            weight = _compute_weight(
-                plans.passage_frequencies[start + column], passage_count, ranking_count
-            )
-            scale = (MAX_SCORE - MIN_WEIGHT * query.term_count) / weight_sum
-            query.weights[column] = max(MIN_WEIGHT, int(weight * scale))
-        else:
-            if plans.term_positions[start + column] == 0 or phrase_start == ABSENT:
-                phrase_start = column
-            query.phrase_ends[phrase_start] = column + 1
-            query.identifier_count = max(query.identifier_count, identifier + 1)
-    frequencies = get_pointer(plans.passage_frequencies, start)
-    _limit_ranking(query, frequencies, passage_count // BITMAP_SPARSITY, plans.max_ranking_work)
-
-
-@subroutine
-def _limit_ranking(query: Struct, frequencies: Array, bitmap_work: int, max_work: int) -> None:
-    """Zero the weights of the most frequent terms until the rest cost `max_work` postings."""
-    while True:
-        work, most_frequent = 0, ABSENT
-        for column in range(query.term_count):
-            if query.weights[column]:
-                work += min(frequencies[column], bitmap_work)
-                if most_frequent == ABSENT or frequencies[column] > frequencies[most_frequent]:
-                    most_frequent = column
-        if work <= max_work:
-            return
-        query.weights[most_frequent] = 0
+        weight_sum += _compute_weight(frequencies[column], plans.passage_count[0], stop - start)
+    for column in range(query.term_count):
+        weight = _compute_weight(frequencies[column], plans.passage_count[0], stop - start)
+        scale = (MAX_SCORE - MIN_WEIGHT * query.term_count) / weight_sum
+        query.terms[column] = plans.terms[start + column]
+        query.weights[column] = max(MIN_WEIGHT, int(weight * scale))
+        rarer_count = 0
+        for other in range(query.term_count):
+            rarer_count += 0 < frequencies[other] < frequencies[column] + (other < column)
+        query.ranking_weights[column] = query.weights[column] * (rarer_count < MAX_RANKING_TERMS)
+        query.is_rescored |= rarer_count >= MAX_RANKING_TERMS
 
 
 @subroutine
 def bind_query(query: Struct, segment: Struct) -> None:
     """Look up the terms of `query` in the dictionary of `segment`."""
     for column in range(query.term_count):
-        query.term_indexes[column] = _find_term(segment, query.terms[column])
+        query.term_indexes[column] = find_term(segment, query.terms[column])

@@ -1,172 +1,66 @@
-"""Fills a reply's passage slots from the selection of any engine."""
+"""Fills the references, months and excerpts of a reply's selected passages."""
 
-from fedanswer.common.protocol.search import (
-    PASSAGE_SENTENCES,
-    PASSAGE_TEXT_BYTES,
-    REFERENCE_BYTES,
-    PassageKind,
-)
+from fedanswer.common.protocol.grades import REFERENCE_BYTES, PassageKind
+from fedanswer.common.protocol.replies import MAX_EXCERPT_BYTES
+from fedanswer.member.index.kernels.batch import EXCERPT_RANGE_COUNT
 from fedanswer.member.index.kernels.compiler import kernel, subroutine
-from fedanswer.member.index.kernels.forward import count_tokens, decode_passage, find_phrase
+from fedanswer.member.index.kernels.excerpts import choose_ranges, copy_ranges
 from fedanswer.member.index.kernels.intrinsics import (
-    count_bits,
-    find_in_range,
-    find_lowest_bit,
+    copy_bytes,
     get_columns,
     get_fields,
     get_pointer,
-    prefetch_line,
 )
-from fedanswer.member.index.kernels.layout import ABSENT, INDEX_MASK, Array, Struct
-from fedanswer.member.index.kernels.query import bind_query, load_query
-from fedanswer.member.index.kernels.texts import copy_texts, prefetch_text
-from fedanswer.member.text.analysis import SentenceFlag
+from fedanswer.member.index.kernels.layout import ABSENT, INDEX_MASK, MIN_DAY, Array
+from fedanswer.member.index.kernels.texts import load_record
 
 _EXCERPT, _MATCH_ONLY = PassageKind.EXCERPT.value, PassageKind.MATCH_ONLY.value
-_UNQUOTABLE = SentenceFlag.UNQUOTABLE.value
+_DAYS_FROM_MARCH_OF_YEAR_0 = 719_468  # To 1970.
+_DAYS_PER_400_YEARS, _DAYS_PER_4_YEARS = 146_097, 1461
 
 
 @subroutine
-def _locate_terms(passage: Struct, query: Struct, frequencies: Array) -> None:
-    """Write each column's frequency and sentence bitmap, and each sentence's weight."""
-    token_count = count_tokens(passage)
-    for sentence in range(passage.sentence_count):
-        passage.sentence_weights[sentence] = 0
-    for column in range(query.term_count):
-        term, frequency, sentences, sentence = query.term_indexes[column], 0, 0, 0
-        for first in range(0, token_count, 64):
-            bits = find_in_range(get_pointer(passage.tokens, first), term, term)
-            while bits and first + find_lowest_bit(bits) < token_count:
-                while first + find_lowest_bit(bits) >= passage.token_offsets[sentence + 1]:
-                    sentence += 1
-                if not sentences >> sentence & 1:
-                    passage.sentence_weights[sentence] += query.weights[column]
-                frequency, sentences = frequency + 1, sentences | 1 << sentence
-                bits &= bits - 1
-        frequencies[column], passage.term_sentences[column] = min(frequency, 255), sentences
-    for first_column in range(query.term_count):
-        if query.phrase_ends[first_column]:
-            sentences = find_phrase(passage, query, first_column)
-            for column in range(first_column, query.phrase_ends[first_column]):
-                passage.term_sentences[column] = sentences
-
-
-@subroutine
-def _measure_window(passage: Struct, query: Struct, start: int, stop: int) -> tuple[int, int]:
-    """Return the identifiers and the distinct terms' weight of sentences `start` to `stop`."""
-    identifiers, weight = 0, 0
-    for column in range(query.term_count):
-        if passage.term_sentences[column] & (1 << stop) - (1 << start):
-            weight += query.weights[column]
-            if query.phrase_ends[column]:
-                identifiers |= 1 << query.identifiers[column]
-    return identifiers, weight
-
-
-@subroutine
-def _choose_window(passage: Struct, query: Struct) -> tuple[int, int]:
-    """Return the best range of quotable, contiguous sentences that fits a slot.
-
-    Identifiers count first. Then the weight of distinct terms counts, plus that of the best
-    single sentence, which the answer will quote.
-    """
-    best_start, best_stop, best_key, stop = 0, 0, -1, 0
-    for start in range(passage.sentence_count):
-        if passage.sentence_flags[start] & _UNQUOTABLE:
-            continue
-        stop = max(stop, start + 1)
-        while (
-            stop < min(passage.sentence_count, start + PASSAGE_SENTENCES)
-            and not passage.sentence_flags[stop]
-            and passage.text_offsets[stop + 1] - passage.text_offsets[start] <= PASSAGE_TEXT_BYTES
-        ):
-            stop += 1
-        identifiers, weight = _measure_window(passage, query, start, stop)
-        sentence_weight = 0
-        for sentence in range(start, stop):
-            sentence_weight = max(sentence_weight, passage.sentence_weights[sentence])
-        key = count_bits(identifiers) << 32 | weight + sentence_weight
-        if key > best_key:
-            best_start, best_stop, best_key = start, stop, key
-        if stop == passage.sentence_count:
-            break
-    return best_start, best_stop
-
-
-@subroutine
-def _prefetch_passages(batch: Array, segments: Array) -> None:
-    """The second pass reads what the first has prefetched."""
-    fields = get_fields(batch)
-    for depth in range(2):
-        for row in range(fields.query_count * fields.top_k):
-            location = fields.passages[row]
-            if location == ABSENT:
-                continue
-            columns, index = get_columns(segments[location >> 32]), location & INDEX_MASK
-            if depth == 0:
-                prefetch_line(get_pointer(columns.forward_offsets, index))
-                document = columns.passage_documents[index]
-                prefetch_line(get_pointer(columns.references, 3 * document))
-                prefetch_line(get_pointer(columns.document_types, document))
-                prefetch_line(get_pointer(columns.record_offsets, document))
-            else:
-                start = columns.forward_offsets[index]
-                for offset in range(start, start + 256, 64):
-                    prefetch_line(get_pointer(columns.forward, offset))
-
-
-@subroutine
-def _describe_passage(
-    batch: Array, workspace: Struct, query_index: int, slot: int
-) -> tuple[int, int]:
-    """Write the statistics of the decoded passage, and return the range of sentences to quote."""
-    fields, query, passage = get_fields(batch), workspace.query, workspace.passage
-    first_column = slot * fields.term_count + fields.term_offsets[query_index]
-    _locate_terms(passage, query, get_pointer(fields.term_frequencies, first_column))
-    start, stop = _choose_window(passage, query)
-    for column in range(query.term_count):
-        sentences = (passage.term_sentences[column] & (1 << stop) - 1) >> start
-        fields.term_sentences[first_column + column] = sentences
-    row = query_index * fields.top_k + slot
-    fields.passage_identifiers[row] = _measure_window(passage, query, 0, passage.sentence_count)[0]
-    fields.lengths[row] = count_tokens(passage)
-    return start, stop
+def _get_month(day: int) -> int:
+    """Return 12 * year + month - 1 in the Gregorian calendar, or 0 if the reply cannot hold it."""
+    if day == MIN_DAY:
+        return 0
+    century, remainder = divmod(4 * (day + _DAYS_FROM_MARCH_OF_YEAR_0) + 3, _DAYS_PER_400_YEARS)
+    year, remainder = divmod(remainder | 3, _DAYS_PER_4_YEARS)
+    month = 12 * (100 * century + year) + (5 * (remainder // 4) + 2) // 153 + 2
+    return month if month < 1 << 16 else 0
 
 
 @kernel
-def fill_passages(batch: Array, segments: Array, kinds_by_type: Array, workspaces: Array) -> bool:
-    """Fill the slots of the selected passages. Return whether all texts are copied."""
+def fill_passages(batch: Array, segments: Array, is_quoting: bool, workspaces: Array) -> bool:
+    """Fill the slots of the selected passages. Return False if a record's text is corrupt."""
     fields, workspace = get_fields(batch), workspaces[0]
-    query, passage = workspace.query, workspace.passage
-    _prefetch_passages(batch, segments)
     for query_index in range(fields.query_count):
-        segment_index = ABSENT
-        for slot in range(fields.top_k):
-            row = query_index * fields.top_k + slot
-            location = fields.passages[row]
-            if location == ABSENT:
+        rows = range(query_index * fields.top_k, (query_index + 1) * fields.top_k)
+        text_start, text_size, subject_count = fields.text_offsets[query_index], 0, 0
+        capacity = fields.text_offsets[query_index + 1] - text_start
+        for row in rows:
+            subject_count += fields.kinds[row] == _EXCERPT
+        for row in rows:
+            if fields.passages[row] == ABSENT:
                 break
-            if slot == 0:
-                load_query(query, segments, batch, query_index)
-            if location >> 32 != segment_index:
-                segment_index = location >> 32
-                bind_query(query, segments[segment_index])
-            segment, index = segments[segment_index], location & INDEX_MASK
-            decode_passage(passage, segment, index)
-            start, stop = _describe_passage(batch, workspace, query_index, slot)
-
+            segment, index = segments[fields.passages[row] >> 32], fields.passages[row] & INDEX_MASK
             columns = get_columns(segment)
             document = columns.passage_documents[index]
-            for byte in range(REFERENCE_BYTES):
-                word = columns.references[3 * document + (byte >> 2)]
-                fields.references[row * REFERENCE_BYTES + byte] = word >> 8 * (byte & 3)
-            kind = kinds_by_type[columns.document_types[document]] if stop else _MATCH_ONLY
-            fields.kinds[row] = kind
-            if kind == _EXCERPT:
-                offset, size = passage.text_offset + passage.text_offsets[start], 0
-                for sentence in range(start, stop):
-                    size = passage.text_offsets[sentence + 1] - passage.text_offsets[start]
-                    fields.sentence_ends[row * PASSAGE_SENTENCES + sentence - start] = size
-                fields.text_offsets[row], fields.text_sizes[row] = offset, size
-                prefetch_text(segment, document, offset, size)
-    return copy_texts(batch, segments, workspace)
+            reference = get_pointer(fields.references, row * REFERENCE_BYTES)
+            copy_bytes(reference, get_pointer(columns.references, 3 * document), REFERENCE_BYTES)
+            fields.months[row] = _get_month(columns.passage_days[index])
+            fields.kinds[row] = max(fields.kinds[row], _EXCERPT) if is_quoting else _MATCH_ONLY
+            if fields.kinds[row] == _EXCERPT:
+                # Subjects' records share the slot equally. A pattern's record takes what is left.
+                budget = min((capacity - text_size) // max(subject_count, 1), MAX_EXCERPT_BYTES)
+                subject_count -= 1
+                ranges = get_pointer(fields.excerpt_ranges, row * 2 * EXCERPT_RANGE_COUNT)
+                sentence = max(fields.best_sentences[row], 0)
+                if choose_ranges(workspace, segment, (index, sentence), ranges, budget):
+                    record, is_readable = load_record(workspace, segment, document)
+                    if not is_readable:
+                        return False
+                    target = get_pointer(fields.texts, text_start + text_size)
+                    text_size += copy_ranges(target, record, ranges)
+            fields.text_ends[row] = text_size
+    return True

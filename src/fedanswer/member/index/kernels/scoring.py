@@ -10,13 +10,12 @@ import time
 
 import numpy as np
 
-from fedanswer.member.index.kernels.candidates import find_candidates, offer_candidate
 from fedanswer.member.index.kernels.collector import (
-    ALL_IDENTIFIERS,
-    is_eligible,
+    get_threshold,
     offer_passage,
+    raise_result,
     start_next_query,
-    write_selection,
+    write_page,
 )
 from fedanswer.member.index.kernels.compiler import kernel, subroutine
 from fedanswer.member.index.kernels.forward import count_term, count_tokens, decode_passage
@@ -39,9 +38,11 @@ from fedanswer.member.index.kernels.layout import (
     ABSENT,
     CHUNK_TILES,
     FREQUENCY_BITS,
+    INDEX_MASK,
     LENGTH_CLASS_COUNT,
     MAX_FREQUENCY,
     MAX_SCORE,
+    RESCORING_BLOCK,
     SCORE_BITS,
     TILE_PASSAGES,
     TILE_WORDS,
@@ -74,7 +75,7 @@ def _open_terms(workspace: Struct, segment: Struct) -> None:
     query, scorer, columns = workspace.query, workspace.scorer, get_columns(segment)
     scorer.list_count = scorer.bitmap_count = 0
     for column in range(query.term_count):
-        term, weight, level_count = query.term_indexes[column], query.weights[column], 0
+        term, weight, level_count = query.term_indexes[column], query.ranking_weights[column], 0
         if term == ABSENT or weight == 0:
             continue
         if term < segment.frequent_term_count:
@@ -103,20 +104,6 @@ def _set_increments(scorer: Struct, saturations: Array) -> None:
         bitmap.increment = _compute_impact(bitmap.weight, saturations[bitmap.level + 1])
         bitmap.increment -= _compute_impact(bitmap.weight, saturations[bitmap.level])
         bitmap.bound = bound = bound + bitmap.increment
-
-
-@subroutine
-def _find_tiles(workspace: Struct, first_word: int, tile_count: int) -> int:
-    """Return a bitmap of the chunk's tiles that may hold a hit."""
-    if not workspace.query.identifier_count:
-        return (1 << tile_count) - 1
-    tiles, words = 0, get_pointer(workspace.candidates.bitmap, first_word)
-    for tile in range(tile_count):
-        candidate_bits = 0
-        for word in range(TILE_WORDS):
-            candidate_bits |= words[tile * TILE_WORDS + word]
-        tiles |= (candidate_bits != 0) << tile
-    return tiles
 
 
 @subroutine
@@ -179,36 +166,31 @@ def _add_bitmaps(scorer: Struct, bitmaps: Array, scores: Array, tiles: int, thre
 
 
 @subroutine
-def _get_threshold(workspace: Struct) -> int:
-    """Return the score that a passage must exceed. Holders of identifiers need no score."""
-    if workspace.query.identifier_count:
-        return -1
-    return int(workspace.collector.hits[workspace.collector.top_k - 1].key)
+def find_eligible_passages(query: Struct, segment: Struct, word: int) -> int:
+    """Return a bitmap of the 64 passages of `word` that are live and pass the date filter."""
+    bits: int = cast_address(segment.live_passages_address, np.int64)[word]
+    if query.is_dated:
+        days = get_pointer(get_columns(segment).passage_days, word * 64)
+        is_empty = query.first_day > query.last_day
+        bits &= 0 if is_empty else find_in_range(days, query.first_day, query.last_day)
+    return bits
 
 
 @subroutine
 def _offer_range(workspace: Struct, segment: Struct, scores: Array, start: int, stop: int) -> None:
     """Offer the eligible passages from `start` to `stop` whose scores exceed the threshold."""
-    query = workspace.query
+    collector = workspace.collector
     for word in range(start >> 6, (stop + 63) >> 6):
-        first, threshold = word * 64, _get_threshold(workspace)
+        first, threshold = word * 64, get_threshold(collector)
         bits = find_in_range(get_pointer(scores, first), threshold + 1, MAX_SCORE)
-        if query.identifier_count:
-            bits &= workspace.candidates.bitmap[word]
         if not bits:
             continue
-        bits &= cast_address(segment.live_passages_address, np.int64)[word]
+        bits &= find_eligible_passages(workspace.query, segment, word)
         bits &= -1 << max(start - first, 0) & ~(-2 << min(stop - first, 64) - 1)
-        if query.is_dated:
-            days = get_pointer(get_columns(segment).passage_days, first)
-            bits &= find_in_range(days, query.first_day, query.last_day)
         while bits:
-            index = first + find_lowest_bit(bits)
-            if query.identifier_count:
-                offer_candidate(workspace, segment, index, scores[index])
-            elif scores[index] > _get_threshold(workspace):
-                offer_passage(workspace, segment, index, scores[index], 0)
-            bits &= bits - 1
+            index, bits = first + find_lowest_bit(bits), bits & bits - 1
+            if scores[index] > get_threshold(collector):
+                offer_passage(collector, segment, index, scores[index])
 
 
 @subroutine
@@ -218,13 +200,14 @@ def _search_chunk(
     """Search the passages from `start` to `stop`, which have one length class."""
     scorer, columns = workspace.scorer, get_columns(segment)
     first, last = start & -TILE_PASSAGES, stop + TILE_PASSAGES - 1 & -TILE_PASSAGES
-    tiles = _find_tiles(workspace, first >> 6, (last - first) // TILE_PASSAGES)
-    if not tiles:
-        return
+    tiles = (1 << (last - first) // TILE_PASSAGES) - 1
     scores = get_pointer(workspace.scores, -first)  # Indexed by passage.
     for index in range(first, last):
         scores[index] = 0
-    bitmaps, threshold = get_pointer(columns.bitmaps, first >> 6), _get_threshold(workspace)
+    bitmaps, threshold = (
+        get_pointer(columns.bitmaps, first >> 6),
+        get_threshold(workspace.collector),
+    )
     cutoff = threshold - scorer.bitmaps[0].bound
     raised_tiles = _add_lists(scorer, columns.postings, saturations, scores, (start, stop, cutoff))
     if cutoff >= 0:  # The bitmaps alone cannot make a hit.
@@ -240,10 +223,6 @@ def _search_chunk(
 def _search_segment(workspace: Struct, segment: Struct, saturations: Array) -> None:
     query, class_offsets = workspace.query, get_columns(segment).class_offsets
     bind_query(query, segment)
-    if query.is_dated and query.first_day > query.last_day:
-        return
-    if query.identifier_count and not find_candidates(workspace, segment):
-        return
     _open_terms(workspace, segment)
     for length_class in range(LENGTH_CLASS_COUNT):
         start, class_stop = class_offsets[length_class], class_offsets[length_class + 1]
@@ -256,44 +235,49 @@ def _search_segment(workspace: Struct, segment: Struct, saturations: Array) -> N
             start = stop
 
 
-@kernel
-def search_queries(batch: Array, segments: Array, saturations: Array, workspaces: Array) -> None:
-    """Select passages for each query that finishes within the deadline and its work limit."""
-    workspace = workspaces[0]
-    while start_next_query(workspace, segments, batch):
-        for segment in segments:
-            if is_expired(batch):
-                break
-            _search_segment(workspace, segment, saturations)
-            if workspace.collector.remaining_work < 0:
-                break
-        else:
-            write_selection(workspace, batch)
+@subroutine
+def score_passage(
+    workspace: Struct, segment: Struct, index: int, weights: Array, saturations: Array
+) -> int:
+    """Return the score of passage `index` for the bound query, from the forward index."""
+    query, passage, length_class, score = workspace.query, workspace.passage, 0, 0
+    while index >= get_columns(segment).class_offsets[length_class + 1]:
+        length_class += 1
+    decode_passage(passage, segment, index)
+    for column in range(query.term_count):
+        frequency = count_term(passage, query.term_indexes[column], 0, count_tokens(passage))
+        saturation = saturations[length_class, min(frequency, MAX_FREQUENCY)]
+        score += _compute_impact(weights[column], saturation)
+    return score
+
+
+@subroutine
+def rescore_results(workspace: Struct, segments: Array, saturations: Array) -> None:
+    """Order each block of results by all terms. Fixed blocks keep the pages of a query disjoint."""
+    query, results, bound_index = workspace.query, workspace.collector.results, ABSENT
+    for rank in range(workspace.collector.capacity * query.is_rescored):
+        location, document = results[rank].passage, results[rank].document
+        if document == ABSENT:
+            return
+        if location >> 32 != bound_index:
+            bound_index = location >> 32
+            bind_query(query, segments[bound_index])
+        segment, index = segments[bound_index], location & INDEX_MASK
+        score = score_passage(workspace, segment, index, query.weights, saturations)
+        raise_result(
+            workspace.collector, rank, rank & -RESCORING_BLOCK, (score, location, document)
+        )
 
 
 @kernel
-def search_exhaustively(
-    batch: Array, segments: Array, saturations: Array, workspaces: Array
-) -> None:
-    """Select what `search_queries` selects, from the forward index alone and with no pruning."""
+def rank_passages(batch: Array, segments: Array, saturations: Array, workspaces: Array) -> None:
+    """Claim queries until none is left, and select the page of each that meets the deadline."""
     workspace = workspaces[0]
-    query, passage = workspace.query, workspace.passage
-    while start_next_query(workspace, segments, batch):
+    while start_next_query(workspace, batch):
         for segment in segments:
             if is_expired(batch):
                 return
-            bind_query(query, segment)
-            length_class = 0
-            for index in range(segment.passage_count):
-                while index >= get_columns(segment).class_offsets[length_class + 1]:
-                    length_class += 1
-                if not is_eligible(query, segment, index):
-                    continue
-                decode_passage(passage, segment, index)
-                score, token_count = 0, count_tokens(passage)
-                for column in range(query.term_count):
-                    frequency = count_term(passage, query.term_indexes[column], 0, token_count)
-                    saturation = saturations[length_class, min(frequency, MAX_FREQUENCY)]
-                    score += _compute_impact(query.weights[column], saturation)
-                offer_passage(workspace, segment, index, score, ALL_IDENTIFIERS)
-        write_selection(workspace, batch)
+            if workspace.collector.capacity:
+                _search_segment(workspace, segment, saturations)
+        rescore_results(workspace, segments, saturations)
+        write_page(workspace.collector, batch)

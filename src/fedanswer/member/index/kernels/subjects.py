@@ -1,0 +1,212 @@
+"""Finds the best records that have the terms of each subject of a query.
+
+In each segment, the rarest required condition gives the passages to check. Every condition is then
+evaluated on all passages of such a passage's document, so a conjunction holds within one record.
+"""
+
+from fedanswer.member.index.kernels.candidates import bind_condition, mark_candidates
+from fedanswer.member.index.kernels.compiler import kernel, subroutine
+from fedanswer.member.index.kernels.conditions import match_name, match_phrases, sum_weights
+from fedanswer.member.index.kernels.forward import count_tokens, decode_passage
+from fedanswer.member.index.kernels.intrinsics import (
+    find_lowest_bit,
+    get_columns,
+    get_pointer,
+    prefetch_line,
+)
+from fedanswer.member.index.kernels.layout import ABSENT, MAX_SCORE, MIN_DAY, Array, Struct
+from fedanswer.member.index.kernels.programs import (
+    ABSENT_COST,
+    BY_SCORE,
+    BY_SPELLING,
+    CAPACITY,
+    CONDITION_COUNT,
+    COST_UNIT,
+    ENTRY_COUNT,
+    FOUND_COST,
+    MAX_WORK,
+    ORDER,
+    PROGRAM_HEADER_SIZE,
+    REJECTION_COST,
+    SIZE,
+    WAIVERS,
+)
+from fedanswer.member.index.kernels.query import bind_query, load_query
+from fedanswer.member.index.kernels.scoring import find_eligible_passages, is_expired
+
+_PASSAGE_WORK = 150
+_TOKEN_WORK = 1  # To decode a token, and again for each condition.
+
+
+@subroutine
+def bind_program(matcher: Struct, segment: Struct, program: Array) -> int:
+    """Return the offset of the rarest required condition, or ABSENT if one cannot hold."""
+    condition, rarest, min_count = PROGRAM_HEADER_SIZE, ABSENT, 0
+    for number in range(program[CONDITION_COUNT]):
+        count = bind_condition(matcher, segment, program, condition, number)
+        if program[condition + ABSENT_COST] >= REJECTION_COST:
+            if not count:
+                return ABSENT
+            if rarest == ABSENT or count < min_count:
+                rarest, min_count = condition, count
+        condition += program[condition + SIZE]
+    return rarest
+
+
+@subroutine
+def _match_document(workspace: Struct, segment: Struct, program: Array, index: int) -> int:
+    """Add the hits of the document of passage `index`, and return its best passage's score."""
+    matcher, next_passages, score = workspace.matcher, get_columns(segment).next_passages, 0
+    first, sibling = index, next_passages[index]
+    while sibling != index:  # The hits that are kept must not depend on `index`.
+        first, sibling = min(first, sibling), next_passages[sibling]
+    index = first
+    for number in range(program[CONDITION_COUNT]):
+        matcher.costs[number], matcher.hit_counts[number] = ABSENT, 0
+    while True:
+        matcher.bitmap[index >> 6] &= ~(1 << (index & 63))
+        decode_passage(workspace.passage, segment, index)
+        token_count, first_hit = count_tokens(workspace.passage), matcher.hit_count
+        condition = PROGRAM_HEADER_SIZE
+        for number in range(program[CONDITION_COUNT]):
+            hit_count = matcher.hit_count
+            if program[condition + ENTRY_COUNT]:
+                match_name(workspace, segment, program, condition, number)
+            if matcher.hit_count == hit_count:
+                match_phrases(workspace, program, condition, number)
+            condition += program[condition + SIZE]
+        for hit in range(first_hit, matcher.hit_count):
+            workspace.hits[hit].passage = segment.location | index
+        if first_hit < matcher.hit_count:
+            score = max(score, sum_weights(workspace, 0, token_count))
+        token_work = _TOKEN_WORK * token_count * (1 + program[CONDITION_COUNT])
+        matcher.remaining_work -= _PASSAGE_WORK + token_work
+        index = next_passages[index]
+        if index == first:
+            return score
+
+
+@subroutine
+def _sum_costs(matcher: Struct, program: Array) -> int:
+    condition, found, cost, spelling_cost = PROGRAM_HEADER_SIZE, 0, 0, 0
+    for number in range(program[CONDITION_COUNT]):
+        is_found = matcher.costs[number] != ABSENT
+        if not found & program[condition + WAIVERS]:
+            cost += program[condition + (FOUND_COST if is_found else ABSENT_COST)]
+        spelling_cost += max(matcher.costs[number], 0)
+        found |= is_found << number
+        condition += program[condition + SIZE]
+    return cost + min(spelling_cost, COST_UNIT - 1)
+
+
+@subroutine
+def _compute_key(program: Array, cost: int, score: int, day: int) -> int:
+    if program[ORDER] != BY_SPELLING:
+        cost -= cost % COST_UNIT
+    return (
+        REJECTION_COST - cost << 48
+        | (score if program[ORDER] == BY_SCORE else 0) << 32
+        | day - MIN_DAY
+    )
+
+
+@subroutine
+def offer_document(
+    workspace: Struct, segment: Struct, program: Array, index: int, rows: tuple[int, int]
+) -> int:
+    """Insert the document of passage `index` among the sorted candidates `rows`, if it ranks.
+
+    Return the new end of those rows. Of equal keys, the first offered wins.
+    """
+    matcher, candidates, (start, stop) = workspace.matcher, workspace.candidates, rows
+    first_hit, columns = matcher.hit_count, get_columns(segment)
+    score = _match_document(workspace, segment, program, index)
+    cost, day = _sum_costs(matcher, program), columns.passage_days[index]
+    key, is_full = _compute_key(program, cost, score, day), stop - start == program[CAPACITY]
+    if cost >= REJECTION_COST or (is_full and key <= candidates[stop - 1].key):
+        matcher.hit_count = first_hit
+        return stop
+    row = stop - is_full
+    while row > start and key > candidates[row - 1].key:
+        candidates[row] = candidates[row - 1]
+        row -= 1
+    candidate = candidates[row]
+    candidate.key, candidate.document = key, segment.location | columns.passage_documents[index]
+    candidate.day, candidate.cost, candidate.score = day, cost, score
+    candidate.first_hit, candidate.hit_count = first_hit, matcher.hit_count - first_hit
+    return stop + (not is_full)
+
+
+@subroutine
+def _prefetch_passages(matcher: Struct, segment: Struct, word: int, depth: int) -> int:
+    """Prefetch for the next marked word below `word`, and return it. Depth 1 reads depth 0's."""
+    columns = get_columns(segment)
+    word -= 1
+    while word >= 0 and not matcher.bitmap[word]:
+        word -= 1
+    if word >= 0:
+        index = word * 64 + find_lowest_bit(matcher.bitmap[word])
+        if depth == 0:
+            prefetch_line(get_pointer(columns.forward_offsets, index))
+            prefetch_line(get_pointer(columns.passage_days, index))
+            prefetch_line(get_pointer(columns.next_passages, index))
+        else:
+            for offset in range(0, 192, 64):
+                prefetch_line(get_pointer(columns.forward, columns.forward_offsets[index] + offset))
+    return word
+
+
+@subroutine
+def _search_segment(
+    workspace: Struct, segment: Struct, program: Array, start: int, stop: int
+) -> int:
+    """Offer the marked passages, the latest imported first, and return the new `stop`."""
+    matcher, days = workspace.matcher, get_columns(segment).passage_days
+    near_word = far_word = segment.word_count
+    for _ in range(4):
+        far_word = _prefetch_passages(matcher, segment, far_word, 0)
+    for _ in range(2):
+        near_word = _prefetch_passages(matcher, segment, near_word, 1)
+    for word in range(segment.word_count - 1, -1, -1):
+        if not matcher.bitmap[word]:
+            continue
+        far_word = _prefetch_passages(matcher, segment, far_word, 0)
+        near_word = _prefetch_passages(matcher, segment, near_word, 1)
+        matcher.bitmap[word] &= find_eligible_passages(workspace.query, segment, word)
+        while matcher.bitmap[word] and matcher.remaining_work >= 0:
+            index = word * 64 + find_lowest_bit(matcher.bitmap[word])
+            matcher.bitmap[word] &= matcher.bitmap[word] - 1
+            max_key = _compute_key(program, 0, MAX_SCORE, days[index])
+            if stop - start < program[CAPACITY] or max_key > workspace.candidates[stop - 1].key:
+                stop = offer_document(workspace, segment, program, index, (start, stop))
+    return stop
+
+
+@kernel
+def find_records(
+    batch: Array, query_index: int, programs: Array, segments: Array, workspaces: Array
+) -> int:
+    """Fill `workspace.candidates` for the consecutive `programs`, and return their number.
+
+    A program's CAPACITY becomes the number of its candidates. Its MAX_WORK becomes negative if the
+    search did not finish.
+    """
+    workspace, offset, stop = workspaces[0], 0, 0
+    matcher = workspace.matcher
+    load_query(workspace.query, batch, query_index)
+    matcher.hit_count = 0
+    while offset < len(programs):
+        program, start = get_pointer(programs, offset), stop
+        matcher.remaining_work = program[MAX_WORK]
+        for segment in segments:
+            if is_expired(batch) or matcher.remaining_work < 0:
+                matcher.remaining_work = -1
+                break
+            rarest = bind_program(matcher, segment, program)
+            if rarest != ABSENT:
+                bind_query(workspace.query, segment)
+                mark_candidates(matcher, segment, program, rarest)
+                stop = _search_segment(workspace, segment, program, start, stop)
+        program[CAPACITY], program[MAX_WORK] = stop - start, matcher.remaining_work
+        offset += program[SIZE]
+    return stop

@@ -1,0 +1,170 @@
+"""Collects the best matching records of each subject of a query."""
+
+import time
+from collections.abc import Iterator, Sequence
+from functools import partial
+from typing import NamedTuple
+
+import numpy as np
+
+from fedanswer.common.protocol.grades import MAX_RECORD_COUNT, Grade, Reason
+from fedanswer.common.protocol.query import MAX_PAGE, MAX_SUBJECTS
+from fedanswer.member.index.arrays import get_workspace
+from fedanswer.member.index.kernels import programs
+from fedanswer.member.index.kernels.layout import INDEX_MASK, MAX_CANDIDATES, MAX_PROGRAM_SIZE
+from fedanswer.member.index.kernels.subjects import find_records
+from fedanswer.member.index.records import SIZE_BYTES
+from fedanswer.member.index.search import Search
+from fedanswer.member.index.snapshot import Snapshot
+from fedanswer.member.index.subjects.compiling import CONFLICT_COST, CompiledSubject
+from fedanswer.member.index.subjects.grading import Evidence, Hit, RecordText, grade_record
+from fedanswer.member.names.probes import SOUND_COST
+
+# In units of about a nanosecond. A query that needs more is truncated.
+MAX_SUBJECT_WORK, MAX_QUERY_WORK = 200_000_000, 800_000_000
+MAX_CONFIRMATIONS = MAX_CANDIDATES // MAX_SUBJECTS
+# Beyond these two limits, a subject keeps the records that it has.
+MAX_REORDERING_WORK = 10_000_000
+MAX_DOUBTFUL_REJECTIONS = 24
+
+_COMMON_NAME = Reason.COMMON_NAME.value
+
+
+class TruncationError(Exception):
+    """The deadline or a limit stopped the search before it could tell whether a subject is held."""
+
+
+class Record(NamedTuple):
+    """A document that matches a subject. `score` is the weight of the pattern's terms in it."""
+
+    document: int
+    day: int
+    score: int
+    evidence: Evidence
+
+    @property
+    def is_common_name(self) -> bool:
+        return bool(self.evidence.reasons & _COMMON_NAME)
+
+
+class _Candidate(NamedTuple):
+    """A row of CANDIDATE_DTYPE."""
+
+    key: int
+    document: int
+    day: int
+    cost: int
+    score: int
+    first_hit: int
+    hit_count: int
+
+
+class _Request(NamedTuple):
+    subject: CompiledSubject
+    records: dict[int, Record | None]  # By document. None is a rejected candidate.
+    order: int
+    capacity: int
+
+
+class RecordFinder:
+    """The subject search of one query. Its results do not depend on the page."""
+
+    def __init__(self, search: Search, query_index: int, has_terms: bool, population: int) -> None:
+        self._search, self._query_index = search, query_index
+        self._has_terms, self._population = has_terms, population
+        self._pool_size = MAX_PAGE * search.plans.shape.top_k
+
+    def list_records(self, subjects: Sequence[CompiledSubject]) -> list[list[Record]]:
+        """Return the records of each of `subjects`: enough for all pages, or else all."""
+        requests = first_requests = [
+            _Request(subject, {}, programs.BY_SPELLING, self._pool_size * (1 + subject.reads_text))
+            for subject in subjects
+        ]
+        while requests:
+            requests = [
+                following
+                for request, candidates in self._find_candidates(requests)
+                for following in self._confirm_candidates(request, candidates)
+            ]
+        return [list(filter(None, request.records.values())) for request in first_requests]
+
+    def _find_candidates(
+        self, requests: list[_Request]
+    ) -> Iterator[tuple[_Request, list[_Candidate]]]:
+        max_work = min(MAX_SUBJECT_WORK, MAX_QUERY_WORK // len(requests))
+        encoded = [
+            subject.encode_program(
+                min(capacity, MAX_CONFIRMATIONS),
+                order,
+                max_work if order == programs.BY_SPELLING else MAX_REORDERING_WORK,
+            )
+            for subject, _, order, capacity in requests
+        ]
+        if max(map(len, encoded)) > 8 * MAX_PROGRAM_SIZE:
+            raise TruncationError
+        content, workspace = np.frombuffer(bytearray().join(encoded), np.int64), get_workspace()
+        table, values = self._search.snapshot.table, content.data
+        count = find_records(self._search.batch, self._query_index, content, table, workspace)
+        rows, offset = workspace["candidates"][0, :count].tolist() if count else [], 0
+        for request in requests:
+            if values[offset + programs.MAX_WORK] < 0 and request.order == programs.BY_SPELLING:
+                raise TruncationError
+            if count := values[offset + programs.CAPACITY]:
+                yield request, list(map(_Candidate._make, rows[:count]))
+                del rows[:count]
+            offset += values[offset + programs.SIZE]
+
+    def _confirm_candidates(
+        self, request: _Request, candidates: list[_Candidate]
+    ) -> list[_Request]:
+        """Add the confirmed `candidates` to the request's records, and return further requests."""
+        records, is_finished = self._grade_candidates(request, candidates)
+        is_complete = len(candidates) < min(request.capacity, MAX_CONFIRMATIONS)
+        if request.order != programs.BY_SPELLING or (is_complete and not is_finished):
+            return []
+        if not is_finished and request.capacity < MAX_CONFIRMATIONS:
+            return [request._replace(capacity=MAX_CONFIRMATIONS)]
+        if not (is_finished or records):
+            raise TruncationError
+        # Records remain, and the newest or the most relevant may be among them.
+        orders = []
+        if request.subject.has_name and any(r.evidence.grade == Grade.MATCH for r in records):
+            orders.append(programs.BY_DATE)
+        if self._has_terms and not all(record.is_common_name for record in records):
+            orders.append(programs.BY_SCORE)
+        return [request._replace(order=order, capacity=MAX_RECORD_COUNT) for order in orders]
+
+    def _grade_candidates(
+        self, request: _Request, candidates: list[_Candidate]
+    ) -> tuple[list[Record], bool]:
+        """Return the records among the first `candidates`, and whether later ones are needless."""
+        records, common_count, rejection_count = [], 0, 0
+        all_hits, snapshot = get_workspace()["hits"][0], self._search.snapshot
+        for _, document, day, cost, score, first_hit, hit_count in candidates:
+            if document not in request.records:
+                if time.monotonic() > self._search.deadline:
+                    raise TruncationError
+                hits = list(map(Hit._make, all_hits[first_hit : first_hit + hit_count].tolist()))
+                text = RecordText(partial(_read_text, snapshot, document))
+                evidence = grade_record(request.subject, hits, text, self._population)
+                request.records[document] = evidence and Record(
+                    document, day, score + evidence.hits[0].score, evidence
+                )
+            if record := request.records[document]:
+                records.append(record)
+                common_count += record.is_common_name
+            else:
+                rejection_count += cost >= CONFLICT_COST or cost % programs.COST_UNIT >= SOUND_COST
+            if (
+                len(records) >= self._pool_size
+                or common_count >= MAX_RECORD_COUNT
+                or rejection_count >= MAX_DOUBTFUL_REJECTIONS
+            ):
+                return records, True
+        return records, False
+
+
+def _read_text(snapshot: Snapshot, document: int) -> tuple[memoryview, int]:
+    [record] = snapshot.views[document >> 32].segment.read_records([document & INDEX_MASK])
+    offset = SIZE_BYTES + int.from_bytes(record[:SIZE_BYTES], "little")
+    return record[offset:], offset

@@ -1,0 +1,161 @@
+"""What the names of people and of organizations share: aligning their words with a text's."""
+
+import unicodedata
+from abc import ABC, abstractmethod
+from collections.abc import Iterator, Sequence
+from functools import cached_property
+from typing import NamedTuple
+
+from fedanswer.common.protocol.grades import Reason
+from fedanswer.member.names.frequencies import get_frequencies
+from fedanswer.member.names.keys import WORD, get_spelling_key
+from fedanswer.member.names.variants import EXACT, MINOR
+
+MAX_JOINED_WORDS = 4
+MAX_SKIPPED_WORDS = 4
+
+
+class Word(NamedTuple):
+    """A word of a text. `separator` is the text between the previous word and this one."""
+
+    key: str
+    text: str
+    start: int
+    separator: str
+
+    @property
+    def is_ordinary(self) -> bool:
+        return get_frequencies(self.key).is_ordinary
+
+
+class Link(NamedTuple):
+    """Consecutive words of the name, the consecutive words of a text for them, and the cost."""
+
+    asked: range
+    found: range
+    cost: int
+
+
+class Mention(NamedTuple):
+    """A name in a text. `share` is the share of people whose names match at least as well."""
+
+    cost: int
+    share: float
+    reasons: int
+    start: int
+    end: int
+
+
+def split_words(text: str) -> list[Word]:
+    """Return the words of `text` that have a spelling key."""
+    words, end = [], 0
+    for match in WORD.finditer(text):
+        if key := get_spelling_key(word := match[0]):
+            start = match.start()
+            words.append(Word(key, word, start, text[end:start]))
+            end = start + len(word)
+    return words
+
+
+def split_name(name: str) -> list[Word]:
+    """Return the words of a name as it was typed."""
+    return split_words(unicodedata.normalize("NFKC", name))
+
+
+def get_reasons(is_variant: bool, is_incomplete: bool) -> int:
+    """Return the `Reason` flags of a mention."""
+    return Reason.VARIANT_SPELLING * is_variant + Reason.INCOMPLETE_NAME * is_incomplete
+
+
+def get_span(words: Sequence[Word]) -> tuple[int, int]:
+    """Return the range of characters from the first to the last of `words`."""
+    return words[0].start, words[-1].start + len(words[-1].text)
+
+
+class Name(ABC):
+    """An asked name. `keys` are its words, and `core` the indexes of those that identify it."""
+
+    def __init__(self, words: Sequence[Word], optional_keys: frozenset[str]) -> None:
+        self.text = " ".join(word.text for word in words)
+        self.keys = keys = [word.key for word in words]
+        self.core = [index for index, key in enumerate(keys) if key not in optional_keys]
+        if len(self.core) < 2:
+            self.core = list(range(len(keys)))
+        self._costs: dict[str, list[tuple[int, int]]] = {}
+
+    @cached_property
+    def joined_keys(self) -> dict[str, range]:
+        """The words that each key spans, for one word and for several without spaces."""
+        return {
+            "".join(self.keys[start:stop]): range(start, stop)
+            for start in range(len(self.keys))
+            for stop in range(start + 1, min(start + MAX_JOINED_WORDS, len(self.keys)) + 1)
+        }
+
+    @abstractmethod
+    def list_synonyms(self, index: int) -> dict[str, int]:
+        """Return the cost of each key that stands for word `index` without being spelled alike."""
+
+    @abstractmethod
+    def allows_misspelling(self, index: int) -> bool:
+        """Return whether word `index` can match with a typing error or another transliteration."""
+
+    @abstractmethod
+    def compare_word(self, index: int, key: str) -> int | None:
+        """Return the cost of the different `key` in the role of word `index`, or None."""
+
+    @abstractmethod
+    def list_required_groups(self, indexes: list[int]) -> tuple[list[int], list[int]]:
+        """Return two subsets of `indexes`, the rarer first. A mention has a word of each."""
+
+    @abstractmethod
+    def evaluate_links(self, words: Sequence[Word], links: Sequence[Link]) -> Mention | None:
+        """Return the mention that `links` describe, unless the words around them contradict it."""
+
+    def find_mentions(self, text: str) -> Iterator[Mention]:
+        """Yield each reading of a part of `text` as this name. The least is the best."""
+        words = split_words(text)
+        for start in range(len(words)):
+            links: list[Link] = []
+            position = end = start
+            while position < len(words) and position <= end + MAX_SKIPPED_WORDS * bool(links):
+                if link := self._link_word(words, position, links):
+                    links.append(link)
+                    position = end = link.found.stop
+                    if mention := self.evaluate_links(words, links):
+                        yield mention
+                else:
+                    position += 1
+
+    def _link_word(self, words: Sequence[Word], position: int, links: list[Link]) -> Link | None:
+        """Return the cheapest link from `words[position]` to words that `links` leave free."""
+        used = {index for link in links for index in link.asked} if links else ()
+        word, best = words[position], None
+        if word.key in self.joined_keys or not (word.text.islower() and word.is_ordinary):
+            for cost, index in self._list_costs(word.key):
+                if index not in used:
+                    best = Link(range(index, index + 1), range(position, position + 1), cost)
+                    break
+        if word.key not in self._prefixes or (best and best.cost == EXACT):
+            return best
+        key = ""
+        for stop, following in enumerate(
+            words[position : position + MAX_JOINED_WORDS], position + 1
+        ):
+            key += following.key
+            if (asked := self.joined_keys.get(key)) and not any(index in used for index in asked):
+                return Link(asked, range(position, stop), MINOR)
+        return best
+
+    @cached_property
+    def _prefixes(self) -> set[str]:
+        return {key[: index + 1] for key in self.joined_keys for index in range(len(key))}
+
+    def _list_costs(self, key: str) -> list[tuple[int, int]]:
+        if key not in self._costs:
+            costs = [
+                (EXACT if key == asked else self.compare_word(index, key), index)
+                for index, asked in enumerate(self.keys)
+            ]
+            self._costs[key] = sorted((cost, index) for cost, index in costs if cost is not None)
+        return self._costs[key]

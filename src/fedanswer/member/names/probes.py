@@ -1,0 +1,92 @@
+"""Describes a name by index terms, so that a kernel can find the passages that may mention it."""
+
+from typing import NamedTuple
+
+import numpy as np
+
+from fedanswer.member.names.alignment import Name
+from fedanswer.member.names.keys import (
+    COST_SHIFT,
+    END_SHIFT,
+    MAX_KEY_LENGTH,
+    MAX_PROBE_WORDS,
+    hash_sound,
+    hash_spelling,
+)
+from fedanswer.member.names.people import PersonName
+from fedanswer.member.names.terms import has_spelling_term
+from fedanswer.member.names.variants import (
+    CLOSE,
+    EXACT,
+    LOOSE,
+    MINOR,
+    Terms,
+    get_initial,
+    list_edit_terms,
+    look_up_terms,
+)
+
+SOUND_COST = LOOSE - MINOR
+
+_WHOLE = 1 | 1 << END_SHIFT
+_MAX_BARE_VARIANT_FREQUENCY = 1e-6
+
+
+class NameProbe(NamedTuple):
+    """A candidate has an anchor word, and a partner word near it.
+
+    `word_fields` is the number of words, a bitmap of the anchors, one of the partners, and the
+    initials. Byte i of those is non-zero if any spelling term with that first letter is word i.
+    """
+
+    word_fields: tuple[int, int, int, int]
+    needs_phrase: bool  # Whether a record in lower case lacks the term of one of the words.
+    terms: Terms
+    flags: Terms
+
+
+def create_probe(name: Name) -> NameProbe | None:
+    """Return the probe of `name`, or None if the index has no name term for its words."""
+    indexes = [index for index in name.core if has_spelling_term(name.keys[index])]
+    del indexes[MAX_PROBE_WORDS - 1 : -1]
+    bits = {index: 1 << position for position, index in enumerate(indexes)}
+    initials = [i for i in indexes if len(name.keys[i]) == 1 and isinstance(name, PersonName)]
+    if len(initials) == len(indexes):
+        return None
+    anchors, partners = name.list_required_groups(indexes)
+    if set(anchors) <= set(initials):
+        anchors, partners = partners, anchors
+
+    entries = [
+        (hash_spelling(key), words * _WHOLE | (MINOR if len(span) > 1 else EXACT) << COST_SHIFT)
+        for key, span in name.joined_keys.items()
+        if len(key) <= MAX_KEY_LENGTH and (words := sum(bits.get(index, 0) for index in span))
+    ]
+    edit_terms, edit_flags = [], []
+    for index, bit in bits.items():
+        key = name.keys[index]
+        for synonym, cost in name.list_synonyms(index).items():
+            entries.append((hash_spelling(synonym), bit * _WHOLE | cost << COST_SHIFT))
+        for split in range(1, len(key)):
+            entries.append((hash_spelling(key[:split]), bit | MINOR << COST_SHIFT))
+            if split < len(key) - 1 or len(key) <= 4:
+                entries.append((hash_spelling(key[split:]), bit << END_SHIFT | MINOR << COST_SHIFT))
+        if len(key) > 1 and name.allows_misspelling(index):
+            entries.append((hash_sound(key), bit * _WHOLE | SOUND_COST << COST_SHIFT))
+            terms = list_edit_terms(key)
+            if anchors == partners:  # No second word would narrow down a frequent word's passages.
+                terms = terms[look_up_terms(terms)[:, 2] < _MAX_BARE_VARIANT_FREQUENCY]
+            edit_terms.append(terms)
+            edit_flags.append(np.full(len(terms), bit * _WHOLE | CLOSE << COST_SHIFT, np.uint64))
+    listed_terms, listed_flags = np.array(entries, np.uint64).T
+    return NameProbe(
+        (
+            len(indexes),
+            sum(bits[index] for index in anchors),
+            sum(bits[index] for index in partners),
+            sum(get_initial(name.keys[index]) << 8 * indexes.index(index) for index in initials),
+        ),
+        not all(has_spelling_term(name.keys[index], is_capitalized=False) for index in indexes),
+        np.concatenate((listed_terms, *edit_terms)),
+        np.concatenate((listed_flags, *edit_flags)),
+    )

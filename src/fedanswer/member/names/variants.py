@@ -1,0 +1,112 @@
+"""How one word of a name can differ between a question and a record."""
+
+import re
+from functools import cache, lru_cache
+
+import numpy as np
+from nicknames import NickNamer
+from numpy.typing import NDArray
+from rapidfuzz.distance import OSA
+
+from fedanswer.member.names.frequencies import get_frequencies, load_table
+from fedanswer.member.names.keys import (
+    HASH_MODULUS,
+    INITIAL_MASK,
+    INITIAL_SHIFT,
+    get_sound_key,
+    hash_spelling,
+)
+
+Terms = NDArray[np.uint64]
+
+# A mention's cost is the sum of its differences from the name. From LOOSE on, it is only a lead.
+EXACT, MINOR, CLOSE, LOOSE = 0, 1, 2, 5
+
+MIN_EDITED_LENGTH, MAX_EDITED_LENGTH = 3, 20
+
+_MIN_ESTABLISHED_SHARE = 3e-5
+_LETTERS = np.arange(26, dtype=np.uint64)
+# Row i has what each letter adds to a hash, compared with "a", if i letters follow it.
+_LETTER_HASHES = np.array(
+    [_LETTERS * pow(256, index, HASH_MODULUS) for index in range(MAX_EDITED_LENGTH + 1)]
+)
+_HASH_MASK = np.uint64(2**32 - 1)
+_SILENT_LETTERS = re.compile(r"(.)(?=\1)|(?<=[^cps])h|(?<=[aou])e|c(?=k)|(?<=[^l])e$")
+_EQUIVALENT_LETTERS = str.maketrans("ycz", "iks")
+
+
+@cache
+def load_nicknames() -> NickNamer:
+    """Return the table of English nicknames."""
+    return NickNamer()
+
+
+@lru_cache(maxsize=1024)
+def list_nicknames(key: str) -> dict[str, int]:
+    """Return the cost of each nickname of `key`, formal name, and nickname of the latter."""
+    table = load_nicknames()
+    formal_names = table.canonicals_of(key)
+    siblings = {name for formal in formal_names for name in table.nicknames_of(formal)}
+    costs = {name: LOOSE for name in siblings if OSA.normalized_similarity(key, name) >= 0.5}
+    costs |= dict.fromkeys(formal_names | table.nicknames_of(key), CLOSE)
+    return {name: cost for name, cost in sorted(costs.items()) if name.isalpha() and name != key}
+
+
+def list_edit_terms(key: str) -> Terms:
+    """Return the spelling term of each key one insertion, deletion, change or swap from `key`."""
+    if not MIN_EDITED_LENGTH <= len(key) <= MAX_EDITED_LENGTH:
+        return np.empty(0, np.uint64)
+    splits = [(key[:index], key[index:]) for index in range(len(key))]
+    gaps = [(left, right[skip:]) for left, right in splits for skip in (0, 1)] + [(key, "")]
+    bases = np.array([[hash_spelling(f"{left}a{right}")] for left, right in gaps], np.uint64)
+    hashes = (bases & _HASH_MASK) + _LETTER_HASHES[[len(right) for _, right in gaps]]
+    terms = bases & ~_HASH_MASK | hashes % HASH_MODULUS
+    terms[:2] += _LETTERS << INITIAL_SHIFT
+    keys = [left + right[1:] for left, right in splits]
+    keys += [left + right[1] + right[0] + right[2:] for left, right in splits[:-1]]
+    return np.concatenate((terms.ravel(), np.fromiter(map(hash_spelling, keys), np.uint64)))
+
+
+def look_up_terms(terms: Terms) -> NDArray[np.float32]:
+    """Return one row of `Frequencies` for each of the spelling `terms`."""
+    known_terms, values = map(np.asarray, load_table())
+    indexes = np.searchsorted(known_terms[:-1], terms)
+    rows: NDArray[np.float32] = values.reshape(len(known_terms), -1)[indexes]
+    rows[known_terms[indexes] != terms] = 0
+    return rows
+
+
+@lru_cache(maxsize=1024)
+def sum_variant_shares(key: str, is_given_name: bool) -> float:
+    """Return the share of people who have a close variant of `key` in that role."""
+    nicknames = list_nicknames(key) if is_given_name else ()
+    terms = np.union1d(list_edit_terms(key), np.fromiter(map(hash_spelling, nicknames), np.uint64))
+    return float(look_up_terms(terms[terms != hash_spelling(key)])[:, 1 - is_given_name].sum())
+
+
+def get_initial(key: str) -> int:
+    """Return the bits by which a spelling term shows the first letter of `key`."""
+    return ord(key[0]) & INITIAL_MASK
+
+
+def compare_spellings(asked: str, found: str) -> int | None:
+    """Return the cost of a typing error or transliteration between two different keys, or None."""
+    shorter, longer = sorted((len(asked), len(found)))
+    distance = OSA.distance(asked, found)
+    if longer < MIN_EDITED_LENGTH or 2 * distance > longer or not (asked + found).isalpha():
+        return None
+    if _remove_silent_letters(asked) == _remove_silent_letters(found):
+        return CLOSE
+    is_homophone = get_sound_key(asked) == get_sound_key(found)
+    if distance > 1 + (shorter >= 7) and not is_homophone:
+        return None
+    # "Maria" is more probably another person than an error for "Mario".
+    is_other_name = (
+        min(get_frequencies(asked).name, get_frequencies(found).name) >= _MIN_ESTABLISHED_SHARE
+    )
+    is_close = 3 * distance < longer and (distance == 1 or is_homophone)
+    return CLOSE if is_close and not is_other_name else LOOSE
+
+
+def _remove_silent_letters(key: str) -> str:
+    return _SILENT_LETTERS.sub("", key).translate(_EQUIVALENT_LETTERS)

@@ -1,0 +1,213 @@
+from datetime import UTC, datetime, timedelta
+
+import pytest
+
+from fedanswer.common.protocol.answer import Outcome
+from fedanswer.common.protocol.document import Document
+from fedanswer.common.protocol.grades import Grade, PassageKind, Reason
+from tests.index.support import (
+    add_texts,
+    create_plan,
+    find_ids,
+    get_document_ids,
+    get_text,
+    open_collection,
+    search_plans,
+)
+
+FILLER = "The branch reviewed routine paperwork during the afternoon. "
+FULL_POPULATION = 600_000_000
+
+
+@pytest.fixture
+def collection(tmp_path):
+    with open_collection(tmp_path) as collection:
+        collection.set_population(10_000)
+        yield collection
+
+
+def add_history(collection, texts):
+    """Add one record a day. Its ID is its index."""
+    start = datetime(2025, 1, 1, tzinfo=UTC)
+    collection.add_documents(
+        [
+            Document(str(day), text, created_at=start + timedelta(day))
+            for day, text in enumerate(texts)
+        ]
+    )
+
+
+def search_subjects(collection, *subjects, words="", **options):
+    return search_plans(collection, [create_plan(words, subjects, **options)])
+
+
+def find_grades(collection, subject):
+    reply = search_plans(collection, [create_plan("", [subject])], top_k=20)
+    return dict(
+        zip(get_document_ids(collection, reply), reply["passage_grades"][:, 0], strict=False)
+    )
+
+
+def test_routing_number_qualifies_only_its_own_account(collection):
+    add_texts(
+        collection,
+        equal="Funds went to account 5501288170, routing 123456780.",
+        absent="Funds went to account 5501288170.",
+        sender="Account 7700412265 at routing 021000021 sent the money to account 5501288170.",
+        listed="Routing 123456780 account 5501288170, routing 021000021 account 7700412265.",
+        innocent="Payroll for account 7700412265, routing 123456780.",
+        conflicting="Funds went to account 5501288170, routing 021000021.",
+        fields="Account: 5501288170\nRouting: 021000021",
+        crossed="Account 7700412265, ABA 123456780, paid account 5501288170, ABA 021000021.",
+    )
+    for account in "account:5501288170", "last_four:8170":
+        grades = find_grades(collection, f"{account} & routing_number:123456780")
+        assert grades == dict.fromkeys(["equal", "absent", "sender", "listed"], Grade.MATCH)
+
+
+def test_birth_date_qualifies_only_its_own_person(collection):
+    add_texts(
+        collection,
+        equal="Lena Marchetti, DOB 02/17/1984, opened it.",
+        year="Lena Marchetti, born 1984, opened it.",
+        absent="Lena Marchetti opened it.",
+        victim="The victim, Susan Whitlock (DOB 05/21/1950), paid Lena Marchetti.",
+        near="Lena Marchetti, DOB 02/18/1984, opened it.",
+        namesake="Lena Marchetti, DOB 09/30/1951, opened it.",
+        fields="Name: Lena Marchetti\nAddress: 12 Rose Hill Road\nDOB: 1951-09-30",
+        crossed="Lena Marchetti, DOB 09/30/1951, has a son, Robert Marchetti, DOB 02/17/1984.",
+        stranger="Tunde Oyelaran, DOB 02/17/1984, opened it.",
+    )
+    expected = dict.fromkeys(["equal", "year", "absent", "victim"], Grade.MATCH)
+    grades = find_grades(collection, "name:Lena Marchetti & birth_date:1984-02-17")
+    assert grades == expected | {"near": Grade.POSSIBLE}
+    grades = find_grades(collection, "name:Lena Marchetti & -birth_date:1951")
+    assert grades == expected | {"near": Grade.MATCH}
+
+
+def test_conjunction_and_exclusion_hold_across_the_passages_of_one_record(collection):
+    first, last = "Lena Marchetti opened it.", "Funds went to account 5501288170."
+    add_texts(collection, both=f"{first} {FILLER * 200}{last}", name=first, account=last)
+    reply = search_subjects(collection, "name:Lena Marchetti & account:5501288170")
+    assert get_document_ids(collection, reply) == ["both"]
+    assert reply["subject_parts"][0] == 0b11
+    assert get_text(reply).replace(FILLER, "") == f"{first} … {last}"
+    assert find_ids(collection, "", ["name:Lena Marchetti & -account:5501288170"]) == ["name"]
+    assert find_ids(collection, "", ["account:5501288170 & -name:Lena Marchetti"]) == ["account"]
+    assert len(find_ids(collection, "", ["name:Lena Marchetti & -name:Lana Marchetti"])) == 2
+
+
+@pytest.mark.parametrize(
+    ("subject", "holder", "other"),
+    [
+        ("name:Marchetti & last_four:8170", "Marchetti, acct x8170.", "Oyelaran, acct x8170."),
+        ("ip_range:203.0.113.0/25", "Login from 203.0.113.7.", "Login from 203.0.113.207."),
+        (
+            "prefix:bc1qxy2kgdyg",
+            "Sent to bc1qxy2kgdygjrsqtzq2n0yrf2493p83kkfjhx0wlh.",
+            "Sent to bc1qxy2kgdy7jrsqtzq2n0yrf2493p83kkfjhx0wlh.",
+        ),
+        ("account:5501288170", "Account 5501288170.", "Account 5501288171."),
+        ("address:900 County Road 48", "At 900 County Road 48.", "At 900 County Road 12."),
+        ("address:9 Canal Row", "At 9 Canal Row.", "At 77 Canal Row."),
+    ],
+)
+def test_identifier_matches_only_its_holder(collection, subject, holder, other):
+    add_texts(collection, holder=holder, other=other)
+    assert find_grades(collection, subject) == {"holder": Grade.MATCH}
+
+
+def test_rarity_decides_the_grade_and_whether_a_name_is_quoted(collection):
+    add_history(collection, ["James Smith called."] * 40)
+    add_texts(
+        collection,
+        rare="Tunde Oyelaran called.",
+        shared="Lena Marchetti called.",
+        dated="Karen Watkins, DOB 02/17/1984, called.",
+        undated="Karen Watkins called.",
+    )
+    collection.set_population(FULL_POPULATION)
+    assert find_grades(collection, "name:Tunde Oyelaran") == {"rare": Grade.MATCH}
+    assert find_grades(collection, "name:Karen Watkins & birth_date:1984-02-17") == {
+        "dated": Grade.MATCH
+    }
+    reply = search_subjects(collection, "name:Lena Marchetti")
+    assert (reply["subject_grades"][0], get_text(reply)) == (
+        Grade.POSSIBLE,
+        "Lena Marchetti called.",
+    )
+    for name, record_count in ("James Smith", 10), ("L. Marchetti", 1):
+        reply = search_subjects(collection, f"name:{name}")
+        assert reply["subject_grades"][0] == Grade.POSSIBLE
+        assert reply["subject_reasons"][0] & Reason.COMMON_NAME
+        assert reply["subject_record_counts"][0] == record_count
+        assert reply["kinds"][0].tolist() == [PassageKind.COMMON_NAME, 0, 0]
+        assert not reply["texts"].any()
+
+
+def test_newer_namesakes_do_not_displace_the_subject(collection):
+    texts = ["James Smith, DOB 09/30/1951, called.", "James Smith called."] * 700
+    add_history(collection, ["Jim Smith, DOB 02/17/1984, called.", *texts])
+    collection.set_population(FULL_POPULATION // 10)
+    assert find_ids(collection, "", ["name:James Smith & birth_date:1984-02-17"]) == ["0"]
+
+
+def test_unconfirmed_candidates_never_read_as_no_match(collection):
+    add_history(collection, ["Login from 203.0.113.7.", *["Login from 203.0.113.207."] * 500])
+    assert find_ids(collection, "", ["ip_range:203.0.113.0/25"]) == ["0"]
+    add_history(collection, ["Login from 203.0.113.7.", *["Login from 203.0.113.207."] * 2000])
+    assert search_subjects(collection, "ip_range:203.0.113.0/25")["outcomes"] == Outcome.TRUNCATED
+
+
+@pytest.mark.parametrize("record_count", [6, 200])
+def test_newest_and_most_relevant_records_are_cited(collection, record_count):
+    texts = [
+        "Account 5501288170 is still open.",
+        *["Account 5501288170 paid."] * (record_count - 2),
+    ]
+    add_history(collection, [*texts, "Account 5501288170 was closed for cause."])
+    reply = search_subjects(collection, "account:5501288170", words="open")
+    assert get_document_ids(collection, reply) == [
+        str(record_count - 1),
+        str(record_count - 2),
+        "0",
+    ]
+    assert reply["record_counts"][0] == reply["subject_record_counts"][0] == min(record_count, 10)
+
+
+def test_newest_record_is_cited_in_a_variant_spelling(collection):
+    add_history(collection, [*["Tunde Oyelaran paid."] * 200, "Tunde Oyeleran was arrested."])
+    assert find_ids(collection, "", ["name:Tunde Oyelaran"], top_k=3) == ["200", "199", "198"]
+
+
+def test_top_passages_cover_subjects_and_grades_cover_the_rest(collection):
+    add_history(collection, ["The heron left.", "The otter left.", *["The falcon mule paid."] * 20])
+    plan = create_plan("mule", ["falcon", "heron", *["zebra"] * 61, "otter"])
+    assert get_document_ids(collection, search_plans(collection, [plan])) == ["21", "1", "0"]
+    reply = search_plans(collection, [plan], top_k=1)
+    assert reply["subject_grades"].nonzero()[0].tolist() == [0, 1, 63]
+    assert reply["passage_grades"][0].nonzero()[0].tolist() == [0]
+
+
+def test_pages_list_the_subjects_records_and_then_the_patterns(collection):
+    add_history(collection, ['The wire memo said "blue heron".'] * 4 + ["Wire memo fraud."] * 4)
+    options = {"top_k": 3, "is_ranking_only": False}
+    pages = [
+        find_ids(collection, "wire memo fraud", ["blue heron"], page=page, **options)
+        for page in (1, 2, 3, 4)
+    ]
+    assert pages == [["3", "2", "1"], ["0", "4", "5"], ["6", "7"], []]
+
+
+def test_match_only_silo_gives_no_spelling_and_searches_no_fragment(tmp_path):
+    subjects = ["name:Lena Marchetti", "blue heron", "prefix:550128", "name:Marchetti & -red fox"]
+    with open_collection(tmp_path, is_quoting=False) as collection:
+        collection.set_population(10_000)
+        add_texts(collection, hit='Lena Marcheti wrote "blue heron" on account 5501288170.')
+        reply = search_subjects(collection, *subjects)
+    assert reply["subject_grades"].tolist() == [Grade.MATCH, *[Grade.NOT_SEARCHED] * 3]
+    assert not reply["subject_spellings"].any() and not reply["texts"].any()
+    with open_collection(tmp_path) as collection:
+        reply = search_subjects(collection, *subjects)
+    assert reply["subject_spellings"][0].tobytes().rstrip(b"\0") == b"Lena Marcheti"
+    assert reply["subject_reasons"][0] == Reason.VARIANT_SPELLING
