@@ -14,8 +14,7 @@ install: .venv/.installed
 	$(PIP) --no-deps --no-build-isolation --editable .
 	@# Compiling now takes this work out of the first start of a cluster.
 	$(BIN)/python -m compileall -q src
-	$(BIN)/python -c 'from fedanswer.member.index import types, warm_up; \
-		warm_up.prepare_kernels(types.DEFAULT_ENGINE, has_embeddings=False)'
+	$(BIN)/python -c 'from fedanswer.member.index import warm_up; warm_up.prepare_kernels()'
 	touch $@
 
 demo: install

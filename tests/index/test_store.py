@@ -8,7 +8,6 @@ import time
 import msgspec
 import pytest
 import zstandard
-from fedanswer.member.text.planning import plan_question
 
 from fedanswer.common.protocol.document import Document
 from fedanswer.member.index import building, importing, merging, workers
@@ -16,7 +15,7 @@ from fedanswer.member.index.building import SegmentBuilder
 from fedanswer.member.index.segment import Segment
 from fedanswer.member.index.types import ImportBatch, ImportCounts
 from tests.index import support
-from tests.index.support import find_ids, get_text, open_collection, search_plans
+from tests.index.support import create_plan, find_ids, get_text, open_collection, search_plans
 from tests.support import expect_error, wait_until
 
 
@@ -71,10 +70,9 @@ def test_retraction_is_exact_permanent_and_resolvable(tmp_path):
         assert collection.resolve_references(references) == ["CASE-001", None, None]
 
 
-@pytest.mark.parametrize("engine", ["numba", "tantivy"])
-def test_compaction_removes_retracted_and_replaced_text_and_terms(tmp_path, engine):
+def test_compaction_removes_retracted_and_replaced_text_and_terms(tmp_path):
     canaries = [b"Falcon", b"Heron", support.hash_word("falcon").to_bytes(8, "little")]
-    with open_collection(tmp_path, engine) as collection:
+    with open_collection(tmp_path) as collection:
         others = [Document(f"other{index}", "Wire.") for index in range(20)]
         collection.add_documents([Document("1", "Falcon."), Document("2", "Heron."), *others])
         assert all(canary in read_all_files(tmp_path) for canary in canaries)
@@ -144,7 +142,7 @@ def test_compressed_text_survives_merges_and_rebuilds(collection, monkeypatch):
     collection.add_documents(documents[300:])
     collection.retract_documents(["1", "700"])
     indexes = range(0, 1500, 13)
-    plans = [plan_question(f"item{index}").plan for index in indexes]
+    plans = [create_plan(f"item{index}") for index in indexes]
     for operation in collection.compact, collection.rebuild_index:
         operation()
         reply = search_plans(collection, plans)
@@ -160,7 +158,7 @@ def test_text_is_read_from_a_block_larger_than_the_workspace(collection, monkeyp
         Document("2", "Falcon. " + "Routine work done. " * 40_000),
     ]
     collection.add_documents([*documents, Document("3", "Otter.")])
-    plans = [plan_question(word).plan for word in ("heron", "falcon", "otter")]
+    plans = [create_plan(word) for word in ("heron", "falcon", "otter")]
     reply = search_plans(collection, plans)
     assert [get_text(reply, row)[:15] for row in range(3)] == [
         "Heron.",
@@ -177,7 +175,7 @@ def test_block_that_is_corrupted_while_open_never_gives_altered_text(tmp_path, m
         with path.open("r+b") as file:
             os.pwrite(file.fileno(), b"9", path.read_bytes().index(b"4100."))
         with pytest.raises(zstandard.ZstdError):
-            search_plans(collection, [plan_question("heron").plan])
+            search_plans(collection, [create_plan("heron")])
 
 
 def corrupt_column(directory, name):

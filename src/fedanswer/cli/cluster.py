@@ -12,7 +12,6 @@ from fedanswer.cli.application import create_app
 from fedanswer.cluster.local import LocalCluster
 from fedanswer.cluster.settings import ClusterSettings
 from fedanswer.cluster.status import NodeStatus
-from fedanswer.member.index.types import EngineName
 
 app = create_app("Run a whole consortium on this machine, every node in its own process.")
 
@@ -33,8 +32,9 @@ def start_cluster(
     coordinators: Annotated[int | None, Option(help="Default: 2.")] = None,
     quote_latency_ms: Annotated[float | None, Option(help="Delay of each quote.")] = None,
     evidence_lifetime_s: Annotated[float | None, Option(help="Default: 3 hours.")] = None,
-    engine: Annotated[EngineName | None, Option(help="The silos' retrieval engine.")] = None,
-    embedding_model: Annotated[str | None, Option(help="Turns on hybrid retrieval.")] = None,
+    population: Annotated[
+        int | None, Option(help="People in all silos. Default: from the corpus.")
+    ] = None,
     gateway: Annotated[bool | None, Option(help="Run the web console. Default: yes.")] = None,
     image: Annotated[Path | None, Option(help="Default: build the installed code.")] = None,
 ) -> None:
@@ -48,12 +48,9 @@ def start_cluster(
         "daily_limit": daily_limit,
         "quote_latency_ms": quote_latency_ms,
         "evidence_lifetime_s": evidence_lifetime_s,
-        "engine": engine,
-        "embedding_model": embedding_model,
+        "population": population,
         "gateway": gateway,
     }
-    if embedding_model and Path(embedding_model).is_dir():
-        options["embedding_model"] = str(Path(embedding_model).resolve())
     changes = {name: value for name, value in options.items() if value is not None}
     settings = cluster.topology.settings if cluster.exists else ClusterSettings()
     cluster.up(corpus, msgspec.structs.replace(settings, **changes), image)

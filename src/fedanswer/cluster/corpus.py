@@ -16,6 +16,8 @@ from fedanswer.common.protocol.policy import MemberName
 from fedanswer.member.silo.admin.client import SiloAdmin
 
 MAX_REPORTED_ROWS = 10  # Per source.
+_SAMPLE_BYTES = 1 << 20
+_STORED_BYTES_PER_DOCUMENT = 1500
 
 Reporter = Callable[[str], object]
 
@@ -49,6 +51,17 @@ def list_sources(corpus: Path) -> dict[str, list[Path]]:
     if not sources:
         raise UsageError("empty_corpus", f"corpus={str(corpus)!r} has no files or subdirectories")
     return dict(sorted(sources.items()))
+
+
+def estimate_population(layout: Layout, corpus: Path | None) -> int:
+    """Return one person for each record: a line of `corpus`, or a document that silos store."""
+    line_count = 0
+    for path in filter(Path.is_file, [corpus, *corpus.rglob("*")] if corpus else []):
+        with path.open("rb") as file:
+            sample = file.read(_SAMPLE_BYTES)
+        line_count += sample.count(b"\n") * path.stat().st_size // max(len(sample), 1)
+    stored_bytes = sum(path.stat().st_size for path in layout.volume_directory.rglob("*.segment"))
+    return max(line_count, stored_bytes // _STORED_BYTES_PER_DOCUMENT, 1)
 
 
 def import_corpus(layout: Layout, corpus: Path, report: Reporter) -> None:

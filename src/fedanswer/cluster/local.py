@@ -10,6 +10,8 @@ from itertools import islice
 from pathlib import Path
 from typing import Self
 
+from msgspec.structs import replace
+
 from fedanswer.cluster import corpus as corpora
 from fedanswer.cluster.fork_server import ForkServer
 from fedanswer.cluster.planning import check_settings, plan_topology
@@ -109,6 +111,9 @@ class LocalCluster:
                 corpus = corpus or self._generate_corpus()
                 silo_names = list(corpora.list_sources(corpus))
             check_settings(settings, silo_names, previous)
+            if settings.population is None and not self._is_running():
+                population = corpora.estimate_population(self.layout, corpus)
+                settings = replace(settings, population=population)
             was_running = previous is not None and self._is_running()
             fork_server = stack.enter_context(closing(ForkServer(self.layout)))
             try:

@@ -43,7 +43,7 @@ from fedanswer.platform.config import KEY_FILE, PlatformConfig, ReplicaConfig, c
 
 LIFETIME_S = 10 * 365 * 86_400  # Of the policy, the registrations and the profiles.
 
-_SILO_SETTINGS = ("daily_limit", "engine", "embedding_model")
+_SILO_SETTINGS = ("daily_limit",)
 
 
 def provision_cluster(
@@ -110,11 +110,15 @@ def _create_genesis_policy(layout: Layout, topology: Topology, measurement: str)
     PolicyChain.from_genesis([signed_policy]).write(layout.policy_file)
 
 
-def _get_policy_values(topology: Topology) -> dict[str, int]:
+def _get_policy_values(topology: Topology) -> dict[str, int | None]:
     limit = DEFAULT_MINIMUM_DAILY_LIMIT
     if topology.settings.daily_limit is not None:
         limit = min(limit, topology.settings.daily_limit)
-    return {"quorum": topology.quorum, "minimum_daily_limit": limit}
+    return {
+        "quorum": topology.quorum,
+        "minimum_daily_limit": limit,
+        "population": topology.settings.population,
+    }
 
 
 def _read_silo_configs(layout: Layout, topology: Topology) -> list[SiloConfig]:

@@ -7,7 +7,6 @@ from typing import Annotated, Literal
 import msgspec
 
 from fedanswer.member.governance.changes import compute_default_quorum
-from fedanswer.member.index.types import EngineName
 from fedanswer.platform.attester import DEFAULT_LIFETIME_S
 from fedanswer.platform.config import EvidenceLifetime, QuoteLatency
 
@@ -27,8 +26,7 @@ class ClusterSettings(msgspec.Struct, frozen=True, kw_only=True):
     daily_limit: Annotated[int, msgspec.Meta(ge=0)] | None = None
     quote_latency_ms: QuoteLatency = 0
     evidence_lifetime_s: EvidenceLifetime = DEFAULT_LIFETIME_S
-    engine: EngineName | None = None
-    embedding_model: str | None = None
+    population: Annotated[int, msgspec.Meta(ge=1)] | None = None  # `up` estimates a missing one.
     gateway: bool = True
     concentrates_load: bool | None = None  # See ReplicaConfig.
 

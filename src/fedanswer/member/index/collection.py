@@ -15,7 +15,7 @@ from fedanswer.common.protocol.replies import PlanBatch, Records
 from fedanswer.member.disclosure import DEFAULT_RULES, DisclosureRules
 from fedanswer.member.index.building import SegmentBuilder
 from fedanswer.member.index.importing import Importer
-from fedanswer.member.index.kernels.layout import ABSENT
+from fedanswer.member.index.kernels.layout import ABSENT, Array
 from fedanswer.member.index.merging import Merger
 from fedanswer.member.index.searching import Searcher
 from fedanswer.member.index.store import DocumentStore, report_storage_errors
@@ -82,6 +82,10 @@ class Collection:
     def set_population(self, population: int) -> None:
         """Grade the rarity of names as in a consortium whose records hold `population` people."""
         self._searcher.population = population
+
+    def set_word_table(self, word_table: Array) -> None:
+        """Compare passages with patterns by the vectors of a table from `load_word_table`."""
+        self._searcher.word_table = word_table
 
     def search(
         self, batch: PlanBatch, is_active: NDArray[np.bool_] | bytearray, deadline: float

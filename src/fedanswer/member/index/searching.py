@@ -10,12 +10,14 @@ from fedanswer.common.protocol.policy import DEFAULT_PEOPLE_PER_MEMBER
 from fedanswer.common.protocol.replies import PlanBatch, Records
 from fedanswer.member.index.arrays import get_workspace
 from fedanswer.member.index.kernels.layout import MAX_TOP_K, Array
+from fedanswer.member.index.kernels.patterns import fill_pattern_features
 from fedanswer.member.index.kernels.query import prepare_batch
 from fedanswer.member.index.kernels.reply import fill_passages
 from fedanswer.member.index.kernels.scoring import rank_passages
 from fedanswer.member.index.search import Search
 from fedanswer.member.index.snapshot import Snapshot
 from fedanswer.member.index.subjects.replying import search_subjects
+from fedanswer.member.vectors.table import load_word_table
 
 # Queries times passages: about 5 ms. A batch waits for every thread that it uses, and a hypervisor
 # may stop any of them (journal/silo-latency.md).
@@ -27,6 +29,7 @@ class Searcher:
 
     def __init__(self, is_quoting: bool, thread_count: int) -> None:
         self.population = DEFAULT_PEOPLE_PER_MEMBER
+        self.word_table = load_word_table()
         self._is_quoting, self._helper_count = is_quoting, thread_count - 1
         self._helpers = ThreadPoolExecutor(max(self._helper_count, 1), "search")
 
@@ -45,6 +48,7 @@ class Searcher:
             self._run_on_threads(
                 partial(self._search_subjects, iter(indexes)), search, len(indexes)
             )
+        fill_pattern_features(search.batch, snapshot.table, self.word_table, get_workspace())
         if not fill_passages(search.batch, snapshot.table, self._is_quoting, get_workspace()):
             raise ProtocolError("corrupt_segment", "A block of records fails its checksum.")
         return search.get_reply()

@@ -8,7 +8,6 @@ import msgspec
 from fedanswer.common.errors import UsageError
 from fedanswer.common.protocol.document import Disclosure, DocumentType
 from fedanswer.common.protocol.policy import MemberName
-from fedanswer.member.index.types import EngineName
 
 if TYPE_CHECKING:
     from fedanswer.member.disclosure import DisclosureRules
@@ -90,8 +89,6 @@ class SiloConfig(msgspec.Struct, frozen=True, kw_only=True, forbid_unknown_field
     daily_limit: Limit = DEFAULT_DAILY_LIMIT  # Passages per investigator per UTC day.
     member_daily_limit: Limit | None = None  # Default: MEMBER_LIMIT_FACTOR * daily_limit.
 
-    engine: EngineName | None = None  # Default: the installed version's DEFAULT_ENGINE.
-    embedding_model: str | None = None
     search_thread_count: WorkerCount | None = None  # Default: the available CPUs.
     import_process_count: WorkerCount | None = None  # Default: one per CPU, at most 12.
     max_queued_batches: Annotated[int, msgspec.Meta(ge=1)] = 256

@@ -11,9 +11,9 @@ from fedanswer.common.crypto.symmetric import derive_key
 from fedanswer.common.errors import RefusalError
 from fedanswer.common.logs import log_event, run_service
 from fedanswer.common.network.session import Identity
+from fedanswer.common.protocol.policy import PolicyChain
 from fedanswer.common.replication.client import FencedError
 from fedanswer.member.index.collection import Collection
-from fedanswer.member.index.types import DEFAULT_ENGINE
 from fedanswer.member.silo.admin.server import serve_admin
 from fedanswer.member.silo.config import SiloConfig
 from fedanswer.member.silo.locks import lock_data_directory
@@ -41,17 +41,23 @@ def run_silo(config: SiloConfig) -> None:
         Collection(
             config.collection_directory,
             derive_key(identity.keys.seed, "reference"),
-            config.disclosure.to_mapping(),
-            config.engine or DEFAULT_ENGINE,
-            config.embedding_model,
-            config.search_thread_count or len(os.sched_getaffinity(0)),
+            is_quoting=config.disclosure.mode == "excerpt",
+            excluded_types=config.disclosure.excluded_types,
+            rules=config.disclosure.rules,
+            thread_count=config.search_thread_count or len(os.sched_getaffinity(0)),
         ) as collection,
     ):
+        chain.listeners.append(partial(_apply_policy, chain, collection))
+        _apply_policy(chain, collection)
         try:
             run_service(partial(_serve_silo, config, identity, collection))
         except FencedError as error:  # A distinct exit code, so that no supervisor restarts it.
             raise RefusalError(error.code, error.message) from None
     log_event("silo_stopped")
+
+
+def _apply_policy(chain: PolicyChain, collection: Collection) -> None:
+    collection.set_population(chain.current.get_population())
 
 
 async def _serve_silo(

@@ -75,7 +75,7 @@ class Silo:
             collection,
             self._release_log,
             self.gate,
-            InlineBudget(is_enabled=config.embedding_model is None),
+            InlineBudget(is_enabled=True),
             config.max_queued_batches,
             self._review_quota,
         )

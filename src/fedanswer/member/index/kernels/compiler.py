@@ -23,6 +23,7 @@ from fedanswer.common.protocol import grades, query, replies
 from fedanswer.member.cache import find_cache_root
 from fedanswer.member.names import keys
 from fedanswer.member.text import chunks
+from fedanswer.member.vectors import table
 
 Function = TypeVar("Function", bound=Callable[..., Any])
 
@@ -32,7 +33,9 @@ _OPTIONS: dict[str, Any] = {"error_model": "numpy", "no_cfunc_wrapper": True, "_
 def _find_cache_directory() -> Path:
     paths = sorted(Path(__file__).parent.glob("*.py"))
     # Kernels embed constants of these modules.
-    paths += [Path(str(module.__file__)) for module in (chunks, grades, keys, query, replies)]
+    paths += [
+        Path(str(module.__file__)) for module in (chunks, grades, keys, query, replies, table)
+    ]
     identity = (
         [(str(path), path.stat().st_mtime_ns, path.read_bytes()) for path in paths],
         (sys.version, numba.__version__, os.environ.get("NUMBA_CPU_NAME")),

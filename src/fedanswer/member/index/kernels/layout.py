@@ -8,6 +8,7 @@ from numpy.typing import NDArray
 
 from fedanswer.common.protocol.query import MAX_PAGE, MAX_PATTERN_TERMS
 from fedanswer.member.names.keys import MAX_PROBE_WORDS
+from fedanswer.member.vectors.table import DIMENSION_COUNT
 
 Array = NDArray[Any]
 Struct = Any  # A numpy record, which compiled code passes by address.
@@ -142,6 +143,16 @@ WORKSPACE_DTYPE = _define_struct(
         text_offsets=("i4", MAX_PASSAGE_SENTENCES + 1),
         negations=("i8", MAX_PASSAGE_SENTENCES),  # Bit i: token i of the sentence is negated.
         tokens=("i4", MAX_PASSAGE_TOKENS),
+    ),
+    pattern=_define_struct(
+        term_count="i8",
+        total_rarity="i8",
+        position="i8",  # Of the next word of the passage.
+        terms=("u8", MAX_PATTERN_TERMS),
+        words=("i4", MAX_PATTERN_TERMS),  # Rows of the word table.
+        vector=("i4", DIMENSION_COUNT),
+        sentence_vector=("i4", DIMENSION_COUNT),
+        matches=("i4", (MAX_PASSAGE_SENTENCES, MAX_PATTERN_TERMS)),
     ),
     collector=_define_struct(
         query_index="i8",
