@@ -52,6 +52,8 @@ def consortium(tmp_path, monkeypatch):
         (["--approve-measurement=abc"], "invalid_policy"),
         (["--signature-threshold=1"], "invalid_policy"),
         (["--quorum=0"], "invalid_policy"),
+        (["--population=0"], "invalid_policy"),
+        (["--word-vector-digest=abc"], "invalid_policy"),
         (["--new-storage-key"], "missing_option"),
     ],
 )
@@ -69,6 +71,22 @@ def test_difference_shows_only_what_changes(capsys):
     assert "- member 'c' state: active\n+ member 'c' state: suspended\n" in output
     assert "- quorum: 2\n+ quorum: 1\n" in output
     assert "signing_key" not in output
+
+
+@pytest.mark.parametrize(
+    ("name", "value"),
+    [
+        ("population", 1234),
+        ("word_vector_digest", "ab" * 32),
+        ("investigator_lookup_limit", 0),
+        ("member_lookup_limit", 7),
+        ("silence_margin_ms", 90),
+    ],
+)
+def test_search_setting_appears_in_the_difference(capsys, name, value):
+    capsys.readouterr()
+    invoke_command("policy", "propose", "next", chain=CHAIN_FILE, **{name: value})
+    assert f"+ {name}: {value}\n" in capsys.readouterr().out
 
 
 def test_chain_grows_only_with_a_majority_for_the_same_proposal():

@@ -6,7 +6,6 @@ from typing import Annotated
 
 from cryptography import x509
 from cryptography.hazmat.primitives.serialization import Encoding
-from msgspec.structs import replace
 from typer import Argument, Option
 
 from fedanswer.cli.application import create_app
@@ -46,6 +45,24 @@ JoinRequestsOption = Annotated[list[Path] | None, Option(help="A member's join r
 NamesOption = Annotated[list[str] | None, Option(help="A member's name.")]
 MeasurementsOption = Annotated[list[str] | None, Option(help="From `fedanswer image build`.")]
 RootsOption = Annotated[list[Path] | None, Option(help="A platform's root.pem.")]
+PopulationOption = Annotated[
+    int | None, Option(help="People in all silos' records, which decides how rare a name is.")
+]
+WordVectorOption = Annotated[
+    str | None, Option(help="SHA-256 of the word-vector model, or `none` for exact words only.")
+]
+LookupLimitOption = Annotated[
+    int | None, Option(help="Lookups of masked values at each silo per UTC day.")
+]
+SilenceMarginOption = Annotated[
+    int | None, Option(help="How long after its usual round trip a silent silo is missed.")
+]
+
+
+def _select_values(**options: object) -> dict[str, object]:
+    """Return the Policy fields that `options` set. The value `none` clears a field."""
+    given = {name: value for name, value in options.items() if value is not None}
+    return {name: None if value == "none" else value for name, value in given.items()}
 
 
 def _read_members(paths: list[Path] | None) -> list[Member]:
@@ -92,15 +109,26 @@ def propose_genesis(
     platform_root: Annotated[list[Path], Option(help="A platform's root.pem.")],
     replicas: Annotated[int, Option(help="The number of stores. It cannot change later.")] = 3,
     quorum: QuorumOption = None,
+    population: PopulationOption = None,
+    word_vector_digest: WordVectorOption = None,
+    investigator_lookup_limit: LookupLimitOption = None,
+    member_lookup_limit: LookupLimitOption = None,
+    silence_margin_ms: SilenceMarginOption = None,
     valid_days: ValidDaysOption = 365,
 ) -> None:
     """Propose the first policy. Its digest becomes the service ID."""
     roots = list(map(_read_root, platform_root))
     expiry_s = _compute_expiry(valid_days)
-    policy = create_genesis(_read_members(member), measurement, roots, replicas, expiry_s)
-    _write_proposal(
-        proposal_file, policy if quorum is None else replace(policy, quorum=quorum), None
+    values = _select_values(
+        quorum=quorum,
+        population=population,
+        word_vector_digest=word_vector_digest,
+        investigator_lookup_limit=investigator_lookup_limit,
+        member_lookup_limit=member_lookup_limit,
+        silence_margin_ms=silence_margin_ms,
     )
+    policy = create_genesis(_read_members(member), measurement, roots, replicas, expiry_s, **values)
+    _write_proposal(proposal_file, policy, None)
 
 
 @app.command("propose")
@@ -126,21 +154,31 @@ def propose_changes(
     top_k: int | None = None,
     grace_period_ms: int | None = None,
     max_deadline_ms: int | None = None,
+    population: PopulationOption = None,
+    word_vector_digest: WordVectorOption = None,
+    investigator_lookup_limit: LookupLimitOption = None,
+    member_lookup_limit: LookupLimitOption = None,
+    silence_margin_ms: SilenceMarginOption = None,
     valid_days: ValidDaysOption = 365,
 ) -> None:
     """Propose the next policy. Options that name an item can be repeated."""
     if new_storage_key and not coordinators:
         raise UsageError("missing_option", "--new-storage-key needs --coordinator")
     chain = PolicyChain.read(chain_file)
-    values = {
-        "quorum": quorum,
-        "signature_threshold": signature_threshold,
-        "minimum_daily_limit": minimum_daily_limit,
-        "top_k": top_k,
-        "grace_period_ms": grace_period_ms,
-        "max_deadline_ms": max_deadline_ms,
-        "expires_at_s": _compute_expiry(valid_days),
-    }
+    values = _select_values(
+        quorum=quorum,
+        signature_threshold=signature_threshold,
+        minimum_daily_limit=minimum_daily_limit,
+        top_k=top_k,
+        grace_period_ms=grace_period_ms,
+        max_deadline_ms=max_deadline_ms,
+        population=population,
+        word_vector_digest=word_vector_digest,
+        investigator_lookup_limit=investigator_lookup_limit,
+        member_lookup_limit=member_lookup_limit,
+        silence_margin_ms=silence_margin_ms,
+        expires_at_s=_compute_expiry(valid_days),
+    )
     api = CoordinatorApi(coordinators or ())
     changes = PolicyChanges(
         added_members=_read_members(add_member),
@@ -153,7 +191,7 @@ def propose_changes(
         added_roots=list(map(_read_root, add_platform_root or ())),
         removed_roots=list(map(_read_root, remove_platform_root or ())),
         storage_key=api.create_storage_key() if new_storage_key else None,
-        values={name: value for name, value in values.items() if value is not None},
+        values=values,
     )
     _write_proposal(proposal_file, create_successor(chain, changes), chain_file)
 

@@ -3,7 +3,7 @@
 import math
 from collections.abc import Iterable, Sequence
 from dataclasses import dataclass, field
-from typing import TypeVar
+from typing import Any, TypeVar
 
 from msgspec.structs import replace
 
@@ -25,8 +25,10 @@ def create_genesis(
     platform_roots: Sequence[bytes],
     store_slot_count: int,
     expires_at_s: int,
+    **values: Any,
 ) -> Policy:
-    return Policy(
+    """Return the first policy. `values` sets fields of the Policy by name."""
+    policy = Policy(
         expires_at_s=expires_at_s,
         members=tuple(sorted(members, key=lambda member: member.name)),
         signature_threshold=len(members) // 2 + 1,
@@ -36,11 +38,12 @@ def create_genesis(
         quorum=compute_default_quorum(len(members)),
         minimum_daily_limit=DEFAULT_MINIMUM_DAILY_LIMIT,
     )
+    return replace(policy, **values)
 
 
 @dataclass(frozen=True, kw_only=True)
 class PolicyChanges:
-    """`values` sets integer fields of the Policy by name."""
+    """`values` sets fields of the Policy by name."""
 
     added_members: Sequence[Member] = ()
     updated_members: Sequence[Member] = ()
@@ -52,7 +55,7 @@ class PolicyChanges:
     added_roots: Sequence[bytes] = ()
     removed_roots: Sequence[bytes] = ()
     storage_key: AttestedManifest | None = None
-    values: dict[str, int] = field(default_factory=dict)
+    values: dict[str, Any] = field(default_factory=dict)
 
 
 def _update_items(

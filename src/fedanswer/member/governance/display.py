@@ -33,6 +33,8 @@ def describe_policy(policy: Policy) -> list[str]:
     lines += [line for member in fields.pop("members") for line in _describe_member(member)]
     fields["expires_at"] = _format_time(fields.pop("expires_at_s"))
     fields["previous_digest"] = policy.previous_digest.hex()
+    fields["population"] = policy.population or f"{policy.get_population()} (by member count)"
+    fields["word_vector_digest"] = policy.word_vector_digest or "none (words match only exactly)"
     if manifest := policy.key_manifest:
         fields["storage_key"] = (
             f"epoch {manifest.epoch}, {manifest.threshold} of {len(manifest.shares)} shares, "
