@@ -78,14 +78,14 @@ groups:
         annotations:
           summary: Over 1% of answers take more than 3 s. Check the replicas' CPUs and disks.
 
-      - alert: FedanswerSiloRefusesWidely
+      - alert: FedanswerLimitsRefuseWidely
         expr: >
-          sum by (silo) (max by (silo, address) (rate(fedanswer_aggregator_silo_refusals_total[5m])))
+          sum(max by (address) (rate(fedanswer_aggregator_queries_release_limit_exceeded_total[5m])))
           / scalar(fedanswer:queries:rate5m) > 0.1
         for: 10m
         labels: {severity: critical}
         annotations:
-          summary: "{{ $labels.silo }} refuses over 10% of all queries. Contact or suspend it."
+          summary: Daily limits refuse over 10% of queries. Ask a member which silo its refusals name.
 
       - alert: FedanswerSiloMissed
         expr: >

@@ -13,7 +13,7 @@ from fedanswer.common.protocol.requests import (
     Fetch,
     Request,
 )
-from fedanswer.enclave.aggregator.authentication import Authenticator
+from fedanswer.enclave.aggregator.authentication import REQUEST_KEY_INTERVAL_S, Authenticator
 from fedanswer.member.client.session import RequestSession
 from tests.consortium import MemoryConsortium
 from tests.support import expect_error
@@ -27,6 +27,9 @@ class Scenario(MemoryConsortium):
         self.enclave_keys = PrivateKeys.generate()
         self.authenticator = Authenticator(self.chain, self.enclave_keys, self.revocations)
 
+    def get_request_key(self):
+        return self.authenticator.sign_request_key().body
+
     def create_session(self, credential_changes=None, issuer="bank-0", recipient_keys=None):
         key, now_s = self.client_keys.signing_key, self.now_s
         credential = Credential(
@@ -34,7 +37,7 @@ class Scenario(MemoryConsortium):
         )
         credential = replace(credential, **(credential_changes or {}))
         signed = self.keys[issuer].sign_message("credential", credential)
-        recipient_key = (recipient_keys or self.enclave_keys).encryption_key
+        recipient_key = recipient_keys.encryption_key if recipient_keys else self.get_request_key()
         return RequestSession(self.client_keys, signed, recipient_key, now_s)
 
     def encrypt_request(self, session, **request_changes):
@@ -122,7 +125,7 @@ def test_session_forwarded_by_another_enclave_is_refused():
     scenario, other_keys = Scenario(), PrivateKeys.generate()
     payload = scenario.encrypt_request(scenario.create_session(recipient_keys=other_keys))
     envelope = other_keys.decrypt("session header", payload[:SESSION_HEADER_BYTES])
-    header = encrypt_to_key(scenario.enclave_keys.encryption_key, "session header", envelope)
+    header = encrypt_to_key(scenario.get_request_key(), "session header", envelope)
     request = scenario.authenticator.decrypt_request(header + payload[SESSION_HEADER_BYTES:])
     with expect_error("request_replayed"):
         scenario.authenticator.authenticate(*request, scenario.now_s)
@@ -175,3 +178,33 @@ def test_request_size_does_not_depend_on_the_credential():
     longest_names = {"member": "\U00020000" * 128, "investigator": "\U0001f642" * 128}
     sessions = scenario.create_session(), scenario.create_session(longest_names)
     assert len({len(scenario.encrypt_request(session)) for session in sessions}) == 1
+
+
+def test_recorded_request_is_unreadable_after_two_key_rotations():
+    scenario = Scenario()
+    authenticator = scenario.authenticator
+    payload = scenario.encrypt_request(scenario.create_session())
+    for index in range(2):
+        authenticator.rotate_request_key_if_due(index * REQUEST_KEY_INTERVAL_S)
+    assert authenticator.authenticate(*authenticator.decrypt_request(payload), scenario.now_s)
+    authenticator.rotate_request_key_if_due(2 * REQUEST_KEY_INTERVAL_S)
+    with expect_error("invalid_ciphertext"):
+        authenticator.decrypt_request(payload)
+    with expect_error("invalid_ciphertext"):
+        scenario.enclave_keys.decrypt("session header", payload[:SESSION_HEADER_BYTES])
+    assert scenario.authenticate()
+
+
+@pytest.mark.parametrize("code", ["credential_revoked", "credential_expired", "invalid_credential"])
+def test_request_in_progress_is_subject_to_what_silos_report(code):
+    scenario = Scenario()
+    request = scenario.create_request()
+    scenario.authenticator.authenticate(*request, scenario.now_s)
+    if code == "credential_revoked":
+        scenario.add_revocation(investigator="alice")
+    elif code == "credential_expired":
+        scenario.authenticator.record_confirmed_time(scenario.now_s + 1000)
+    else:
+        scenario.adopt_policy(removed_members=["bank-0"])
+    with expect_error(code):
+        scenario.authenticator.authorize(*request, scenario.now_s)

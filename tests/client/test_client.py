@@ -122,7 +122,7 @@ async def test_standby_aggregators_are_verified_before_a_failover(client):
     await client.ask(QUESTION, investigator="alice")
     routes = client._router._table.routes
     async with asyncio.timeout(60):
-        while len({route.aggregator for route in routes if route._enclave}) < 3:
+        while len({route.aggregator for route in routes if route._verified}) < 3:
             await asyncio.sleep(0.05)
 
 

@@ -21,7 +21,7 @@ def sample_shares(table, now_s):
 def table(monkeypatch):
     monkeypatch.setattr(routing_table, "random", random.Random(0))
     table = RoutingTable()
-    table.routes = [Route(None, None, None, "coordinator", name) for name in "abc"]
+    table.routes = [Route(None, None, "coordinator", name) for name in "abc"]
     return table
 
 

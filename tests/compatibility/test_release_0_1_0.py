@@ -3,6 +3,7 @@
 import json
 import re
 import shutil
+import socket
 import tarfile
 from contextlib import contextmanager
 from pathlib import Path
@@ -84,7 +85,13 @@ def cluster(tmp_path_factory):
 @pytest.mark.parametrize("name", ANSWER_NAMES)
 def test_saved_receipt_verifies_offline(stopped_cluster, name):
     arguments = ("verify", f"expected/{name}.receipt", "--profile", "alice.toml", "--json")
-    assert stopped_cluster.run_command(*arguments) == read_archived_text(f"expected/{name}.answer")
+    profile_file = stopped_cluster.directory / "alice.toml"
+    with socket.socket() as refusing_socket:  # The saved port may now belong to another process.
+        refusing_socket.bind(("127.0.0.1", 0))
+        coordinators = f'coordinators = ["http://127.0.0.1:{refusing_socket.getsockname()[1]}"]'
+        profile_file.write_text(COORDINATORS_PATTERN.sub(coordinators, profile_file.read_text()))
+        output = stopped_cluster.run_command(*arguments)
+    assert output == read_archived_text(f"expected/{name}.answer")
 
 
 def test_saved_answers_are_byte_identical(cluster):

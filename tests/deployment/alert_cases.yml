@@ -1,7 +1,7 @@
 # Cases for `promtool test rules`. Two coordinators export the same enclaves.
 rule_files: [../../deploy/prometheus/alerts.yml]
 tests:
-  - name: A silo that refuses 20% of queries alerts, and one that refuses 8% does not
+  - name: Limits that refuse 20% of queries alert, but not as failures
     interval: 1m
     input_series:
       - {series: 'fedanswer_aggregator_queries_answered_total{address="a"}', values: 0+80x30}
@@ -10,15 +10,12 @@ tests:
       - {series: 'fedanswer_aggregator_queries_overloaded_total{address="a"}', values: 0+0x30}
       - {series: 'fedanswer_aggregator_queries_unavailable_total{address="a"}', values: 0+0x30}
       - {series: 'fedanswer_aggregator_queries_internal_error_total{address="a"}', values: 0+0x30}
-      - {series: 'fedanswer_aggregator_silo_refusals_total{address="a",silo="x",instance="1"}', values: 0+20x30}
-      - {series: 'fedanswer_aggregator_silo_refusals_total{address="a",silo="y",instance="1"}', values: 0+8x30}
-      - {series: 'fedanswer_aggregator_silo_refusals_total{address="a",silo="y",instance="2"}', values: 0+8x30}
     alert_rule_test:
-      - alertname: FedanswerSiloRefusesWidely
+      - alertname: FedanswerLimitsRefuseWidely
         eval_time: 20m
         exp_alerts:
-          - exp_labels: {severity: critical, silo: x}
-            exp_annotations: {summary: x refuses over 10% of all queries. Contact or suspend it.}
+          - exp_labels: {severity: critical}
+            exp_annotations: {summary: Daily limits refuse over 10% of queries. Ask a member which silo its refusals name.}
       - {alertname: FedanswerQueriesFailing, eval_time: 20m, exp_alerts: []}
     promql_expr_test:
       - expr: count(ALERTS{alertname="FedanswerQueriesFailing",alertstate="firing"})

@@ -73,6 +73,9 @@ def create_consortium(deployment):
         deployment.run_section(section)
     with pytest.raises(AssertionError, match="Network is unreachable"):
         deployment.members["third-bank"].run_command(PRINT_METRICS)
+    machine = deployment.members["third-bank"]
+    assert 'https_proxy = "http://10.0.1.1:3128"' in (machine.directory / "alice.toml").read_text()
+    machine.environment["HTTPS_PROXY"] = machine.environment["PROXY"]
 
 
 def add_fourth_member(deployment):
@@ -109,9 +112,9 @@ def remove_second_member(deployment):
     assert wait_for_answers(deployment, remaining_silos)["missed_deadline"] == []
     expect_refusal(deployment.members.pop("second-bank"), "invalid_credential")
     manifest = read_chain(deployment).current.key_manifest
-    assert (manifest.epoch, set(manifest.shares)) == (2, remaining_silos)
+    assert (manifest.epoch, set(manifest.shares)) == (3, remaining_silos)
     logs = [machine.directory / "fedanswer-replica.log" for machine in deployment.replicas]
-    wait_until(lambda: all('"storage_key_recovered", "epoch": 2' in p.read_text() for p in logs))
+    wait_until(lambda: all('"storage_key_recovered", "epoch": 3' in p.read_text() for p in logs))
 
 
 def check_public_files(deployment):

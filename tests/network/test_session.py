@@ -5,10 +5,19 @@ from collections import deque
 import pytest
 from hypothesis import given, settings
 from hypothesis import strategies as st
+from msgspec.structs import replace
 
 from fedanswer.common.crypto.keys import PrivateKeys
 from fedanswer.common.errors import FedanswerError
-from fedanswer.common.network.session import SESSION_LIFETIME_S, Session, SessionKind
+from fedanswer.common.network.session import (
+    SESSION_LIFETIME_S,
+    Offer,
+    Release,
+    Session,
+    SessionKind,
+)
+from fedanswer.common.protocol.encoding import decode_message, encode_message
+from fedanswer.common.protocol.signatures import Signed
 from tests.consortium import MEASUREMENT, OTHER_MEASUREMENT, MemoryConsortium
 from tests.support import expect_error
 
@@ -69,6 +78,33 @@ def test_unapproved_enclave_gets_no_key(options, code):
     assert not pair.frames
     with expect_error("not_established"):
         pair.initiator.send(1, b"passage")
+
+
+def test_boot_key_does_not_decrypt_a_recorded_release():
+    pair = SessionPair()
+    pair.initiator.start_handshake()
+    pair.deliver_frame()
+    ephemeral_keys = pair.responder._ephemeral_keys
+    pair.deliver_all()
+    [body] = [body for _, kind, body in pair.transcript if kind == SessionKind.RELEASE]
+    ciphertext = decode_message(decode_message(body, Signed).body, Release).encrypted_key
+    context = f"session {pair.member.keys.signing_key.hex()}"
+    assert ephemeral_keys.decrypt(context, ciphertext)
+    assert ephemeral_keys not in vars(pair.responder).values()
+    with expect_error("invalid_ciphertext"):
+        pair.enclave.keys.decrypt(context, ciphertext)
+
+
+def test_substituted_ephemeral_key_gets_no_session_key():
+    pair, host_keys = SessionPair(), PrivateKeys.generate()
+    pair.initiator.start_handshake()
+    pair.deliver_frame()
+    _, kind, body = pair.frames.popleft()
+    signed_key = host_keys.sign_bytes("link key", host_keys.encryption_key)
+    offer = replace(decode_message(body, Offer), ephemeral_key=signed_key)
+    with expect_error("invalid_signature"):
+        pair.initiator.receive(kind, encode_message(offer), pair.now_s)
+    assert not pair.frames
 
 
 def test_member_without_its_roster_key_is_rejected():
@@ -169,4 +205,4 @@ def test_corrupted_handshake_fails_cleanly_or_reaches_the_true_peers(step, posit
     with contextlib.suppress(FedanswerError):
         pair.deliver_all()
     peer = pair.initiator.peer
-    assert peer is None or (step < 2 and peer.encryption_key == pair.enclave.keys.encryption_key)
+    assert peer is None or (step < 2 and peer.signing_key == pair.enclave.keys.signing_key)

@@ -109,14 +109,15 @@ def create_mock_enclave(cluster, defect):
     keys, other_keys = PrivateKeys.generate(), PrivateKeys.generate()
     attester = Attester.from_pem(get_key_file(cluster).read_bytes())
     service_id = "0" * 64 if defect == "other_service" else chain.service_id
+    attested_key = (other_keys if defect in ("swapped_key", "replayed") else keys).signing_key
     evidence = (Attester.generate() if defect == "forged" else attester).sign_document(
         "0" * 96 if defect == "debug_mode" else chain.current.measurements[0],
-        (other_keys if defect in ("swapped_key", "replayed") else keys).encryption_key,
-        encode_message(EnclaveClaims(service_id, "aggregator", 2, keys.signing_key)),
+        attested_key,
+        encode_message(EnclaveClaims(service_id, "aggregator", 2, attested_key)),
         time.time() - (86_400 if defect == "expired" else 0),
     )
     if defect == "swapped_key":
-        evidence = evidence.replace(other_keys.encryption_key, keys.encryption_key)
+        evidence = evidence.replace(other_keys.signing_key, keys.signing_key)
     return MockEnclave(keys, chain, evidence)
 
 
@@ -134,6 +135,7 @@ async def test_mock_with_faultless_evidence_is_seen_to_get_keys(cluster):
         ("expired", "outside the document's validity"),
         ("debug_mode", "debug mode"),
         ("swapped_key", "signature is invalid"),
+        ("replayed", "link key signature is invalid"),
         ("other_service", "not of service_id"),
     ],
 )
@@ -142,14 +144,6 @@ async def test_defective_evidence_gets_no_key_and_no_passage(cluster, defect, ex
     await enclave.serve_until(cluster, lambda error: expected_reason in error)
     assert SessionKind.RELEASE not in enclave.frame_kinds
     assert min(enclave.frame_kinds) == SessionKind.HELLO  # Lower kinds are application messages.
-
-
-async def test_key_released_to_replayed_evidence_cannot_be_decrypted(cluster):
-    enclave = create_mock_enclave(cluster, "replayed")
-    await enclave.serve_until(cluster, lambda error: not is_refused_connection(error))
-    assert SessionKind.RELEASE in enclave.frame_kinds
-    assert not enclave.keyed_members
-    assert min(enclave.frame_kinds) == SessionKind.HELLO
 
 
 @pytest.mark.parametrize("pattern", ["fedanswer/enclave/runtime.py", "msgspec/__init__.py"])

@@ -6,6 +6,7 @@ from typing import Annotated
 
 from cryptography import x509
 from cryptography.hazmat.primitives.serialization import Encoding
+from msgspec.structs import replace
 from typer import Argument, Option
 
 from fedanswer.cli.application import create_app
@@ -13,9 +14,11 @@ from fedanswer.cli.silo.options import ConfigPath
 from fedanswer.cli.silo.output import escape_for_terminal
 from fedanswer.common.config import read_config, read_json, write_json
 from fedanswer.common.crypto.keys import PrivateKeys
+from fedanswer.common.crypto.members import decrypt_approval_share
 from fedanswer.common.errors import FedanswerError, UsageError
 from fedanswer.common.protocol.encoding import encode_message
 from fedanswer.common.protocol.policy import Member, Policy, PolicyChain
+from fedanswer.common.protocol.policy_rules import find_key_exposure
 from fedanswer.member.client.directory import CoordinatorApi
 from fedanswer.member.governance.changes import PolicyChanges, create_genesis, create_successor
 from fedanswer.member.governance.display import describe_difference, describe_policy
@@ -45,6 +48,10 @@ JoinRequestsOption = Annotated[list[Path] | None, Option(help="A member's join r
 NamesOption = Annotated[list[str] | None, Option(help="A member's name.")]
 MeasurementsOption = Annotated[list[str] | None, Option(help="From `fedanswer image build`.")]
 RootsOption = Annotated[list[Path] | None, Option(help="A platform's root.pem.")]
+AddressesOption = Annotated[
+    list[str] | None,
+    Option("--store", "--aggregator", help="HOST:PORT of an enclave. Silos connect to no other."),
+]
 PopulationOption = Annotated[
     int | None, Option(help="People in all silos' records, which decides how rare a name is.")
 ]
@@ -91,6 +98,8 @@ def _compute_expiry(valid_days: int) -> int:
 
 def _print_difference(proposal: Proposal, policy: Policy, chain: PolicyChain) -> None:
     print(*describe_difference(chain.current if chain.version else None, policy), sep="\n")
+    if exposure := find_key_exposure(chain, policy):
+        print(f"! The storage key is not rotated, although {exposure}")
     print(f"Proposal digest: {proposal.digest.hex()}")
 
 
@@ -108,6 +117,7 @@ def propose_genesis(
     measurement: Annotated[str, Option(help="From `fedanswer image build`.")],
     platform_root: Annotated[list[Path], Option(help="A platform's root.pem.")],
     replicas: Annotated[int, Option(help="The number of stores. It cannot change later.")] = 3,
+    enclave_addresses: AddressesOption = None,
     quorum: QuorumOption = None,
     population: PopulationOption = None,
     word_vector_digest: WordVectorOption = None,
@@ -120,6 +130,7 @@ def propose_genesis(
     roots = list(map(_read_root, platform_root))
     expiry_s = _compute_expiry(valid_days)
     values = _select_values(
+        enclave_addresses=enclave_addresses or None,
         quorum=quorum,
         population=population,
         word_vector_digest=word_vector_digest,
@@ -147,7 +158,12 @@ def propose_changes(
     new_storage_key: Annotated[
         bool, Option("--new-storage-key", help="Create or rotate it; needs --coordinator.")
     ] = False,
+    defer_rotation: Annotated[
+        bool,
+        Option("--defer-rotation", help="Keep an exposed storage key while no aggregator runs."),
+    ] = False,
     coordinators: CoordinatorsOption = None,
+    enclave_addresses: AddressesOption = None,
     quorum: QuorumOption = None,
     signature_threshold: int | None = None,
     minimum_daily_limit: int | None = None,
@@ -161,11 +177,13 @@ def propose_changes(
     silence_margin_ms: SilenceMarginOption = None,
     valid_days: ValidDaysOption = 365,
 ) -> None:
-    """Propose the next policy. Options that name an item can be repeated."""
-    if new_storage_key and not coordinators:
-        raise UsageError("missing_option", "--new-storage-key needs --coordinator")
+    """Propose the next policy. Options that name an item can be repeated.
+
+    A change that exposes the storage key, such as a revocation or a removal, also rotates it.
+    """
     chain = PolicyChain.read(chain_file)
     values = _select_values(
+        enclave_addresses=enclave_addresses or None,
         quorum=quorum,
         signature_threshold=signature_threshold,
         minimum_daily_limit=minimum_daily_limit,
@@ -179,7 +197,6 @@ def propose_changes(
         silence_margin_ms=silence_margin_ms,
         expires_at_s=_compute_expiry(valid_days),
     )
-    api = CoordinatorApi(coordinators or ())
     changes = PolicyChanges(
         added_members=_read_members(add_member),
         updated_members=_read_members(update_member),
@@ -190,10 +207,17 @@ def propose_changes(
         revoked_measurements=revoke_measurement or (),
         added_roots=list(map(_read_root, add_platform_root or ())),
         removed_roots=list(map(_read_root, remove_platform_root or ())),
-        storage_key=api.create_storage_key() if new_storage_key else None,
         values=values,
     )
-    _write_proposal(proposal_file, create_successor(chain, changes), chain_file)
+    policy = create_successor(chain, changes)
+    exposure = "" if defer_rotation else find_key_exposure(chain, policy)
+    if new_storage_key or exposure:
+        if not coordinators:
+            cause = f"The storage key must be rotated, because {exposure}. " if exposure else ""
+            raise UsageError("missing_option", f"{cause}A new storage key needs --coordinator")
+        storage_key = CoordinatorApi(coordinators).create_storage_key(policy)
+        policy = replace(policy, storage_key=storage_key)
+    _write_proposal(proposal_file, policy, chain_file)
 
 
 @app.command("show")
@@ -232,7 +256,8 @@ def sign_proposal(
     policy = review_proposal(proposal, chain, trust.read_controls().vetoed_measurements)
     keys = PrivateKeys.read(config.key_file)
     find_own_member(chain.current if chain.version else policy, config.member, keys)
-    approval = Approval(config.member, keys.sign_bytes("policy", proposal.digest))
+    share = decrypt_approval_share(policy, config.member, keys)
+    approval = Approval(config.member, keys.sign_bytes("policy", proposal.digest), share)
     record_path = config.trust_directory / f"approval-{policy.version}.json"
     if not supersede and record_path.exists() and read_json(record_path, Approval) != approval:
         raise FedanswerError(
@@ -287,3 +312,6 @@ def check_rollout(
     if unready_count:
         message = f"{unready_count} of {len(entries)} enclaves are not ready"
         raise FedanswerError("unavailable", message)
+    if exposure := find_key_exposure(chain, chain.current):
+        message = f"Propose --new-storage-key: the storage key is exposed, because {exposure}"
+        raise FedanswerError("rotation_due", message)

@@ -14,7 +14,12 @@ from fedanswer.cluster import corpus as corpora
 from fedanswer.cluster.fork_server import ForkServer
 from fedanswer.cluster.planning import check_settings, plan_topology
 from fedanswer.cluster.processes import Supervisor
-from fedanswer.cluster.provisioning import create_storage_key, provision_cluster
+from fedanswer.cluster.provisioning import (
+    create_storage_key,
+    has_exposed_key,
+    provision_cluster,
+    rotate_exposed_key,
+)
 from fedanswer.cluster.settings import ClusterSettings, Layout, Node, Role, Topology
 from fedanswer.cluster.status import ClusterStatus, NodeStatus, fetch_cluster_status
 from fedanswer.common.config import read_json, write_json
@@ -230,6 +235,9 @@ class LocalCluster:
         _retry_while_unavailable(lambda: create_storage_key(self.layout, self.topology))
         self._start_nodes(self._list_nodes("gateway") + silos, fork_server=fork_server)
         self._start_nodes(operator_nodes)
+        if has_exposed_key(self.layout):
+            _retry_while_unavailable(lambda: rotate_exposed_key(self.layout, self.topology))
+            self._start_nodes(replicas)
 
     def _start_nodes(
         self,

@@ -24,6 +24,7 @@ from fedanswer.common.crypto.keys import PrivateKeys
 from fedanswer.common.crypto.members import sign_policy
 from fedanswer.common.protocol.encoding import encode_message
 from fedanswer.common.protocol.policy import Member, PolicyChain
+from fedanswer.common.protocol.policy_rules import find_key_exposure
 from fedanswer.member.client.directory import CoordinatorApi
 from fedanswer.member.client.profile import issue_profile
 from fedanswer.member.gateway.config import write_local_config
@@ -59,6 +60,9 @@ def provision_cluster(
         _append_policy(layout, topology, chain, changes)
     if previous and values != _get_policy_values(previous):
         _append_policy(layout, topology, chain, PolicyChanges(values=values))
+    if (addresses := _list_enclave_addresses(topology)) != chain.current.enclave_addresses:
+        changes = PolicyChanges(values={"enclave_addresses": addresses})
+        _append_policy(layout, topology, chain, changes)
     chain.write(layout.policy_file)
 
     for node in topology.list_nodes():
@@ -71,13 +75,35 @@ def provision_cluster(
 def create_storage_key(layout: Layout, topology: Topology) -> None:
     """Complete genesis, unless that is done. Needs a running aggregator and coordinator."""
     chain = PolicyChain.read(layout.policy_file)
-    coordinators = CoordinatorApi(topology.coordinator_urls)
     if chain.current.storage_key is None:
-        changes = PolicyChanges(storage_key=coordinators.create_storage_key())
-        _append_policy(layout, topology, chain, changes)
-        # Written before any enclave sees it, so that no second key is ever signed for this version.
-        chain.write(layout.policy_file)
-    coordinators.apply_policies(chain.signed_policies)
+        _append_storage_key(layout, topology, chain)
+    CoordinatorApi(topology.coordinator_urls).apply_policies(chain.signed_policies)
+
+
+def has_exposed_key(layout: Layout) -> bool:
+    chain = PolicyChain.read(layout.policy_file)
+    return bool(find_key_exposure(chain, chain.current))
+
+
+def rotate_exposed_key(layout: Layout, topology: Topology) -> None:
+    """Rotate a storage key that revoked code has read. Needs an aggregator that has the key."""
+    chain = PolicyChain.read(layout.policy_file)
+    if find_key_exposure(chain, chain.current):
+        _append_storage_key(layout, topology, chain)
+    CoordinatorApi(topology.coordinator_urls).apply_policies(chain.signed_policies)
+
+
+def _append_storage_key(layout: Layout, topology: Topology, chain: PolicyChain) -> None:
+    draft = create_successor(chain, PolicyChanges())
+    storage_key = CoordinatorApi(topology.coordinator_urls).create_storage_key(draft)
+    _append_policy(layout, topology, chain, PolicyChanges(storage_key=storage_key))
+    # Written before any enclave sees it, so that no second key is ever signed for this version.
+    chain.write(layout.policy_file)
+
+
+def _list_enclave_addresses(topology: Topology) -> tuple[str, ...]:
+    replicas = (node for node in topology.list_nodes() if node.role == "replica")
+    return tuple(address for node in replicas for address in node.addresses)
 
 
 def _create_genesis_policy(layout: Layout, topology: Topology, measurement: str) -> None:
@@ -106,6 +132,7 @@ def _create_genesis_policy(layout: Layout, topology: Topology, measurement: str)
             members.append(read_json(directory / membership.JOIN_REQUEST_NAME, Member))
     policy = create_genesis(members, measurement, roots, len(roots), expires_at_s)
     policy = replace(policy, **_get_policy_values(topology))
+    policy = replace(policy, enclave_addresses=_list_enclave_addresses(topology))
     signed_policy = sign_policy(policy, _read_member_keys(layout, topology))
     PolicyChain.from_genesis([signed_policy]).write(layout.policy_file)
 

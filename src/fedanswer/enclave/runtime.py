@@ -5,7 +5,7 @@ import contextlib
 import socket
 import time
 from collections.abc import Awaitable, Callable, Mapping
-from dataclasses import dataclass
+from dataclasses import dataclass, field
 from functools import partial
 
 import msgspec
@@ -19,6 +19,7 @@ from fedanswer.common.errors import FedanswerError, ProtocolError
 from fedanswer.common.logs import log_error, log_event, run_service
 from fedanswer.common.network.links import Link, LinkHandler, Network
 from fedanswer.common.network.session import Identity
+from fedanswer.common.protocol.connection_pool import ConnectionPool, get_descriptor_limit
 from fedanswer.common.protocol.encoding import decode_message, encode_message
 from fedanswer.common.protocol.host import (
     REQUEST_ID,
@@ -28,12 +29,20 @@ from fedanswer.common.protocol.host import (
     get_request_tag,
 )
 from fedanswer.common.protocol.launch import EnclaveConfig, EnclaveRole
-from fedanswer.common.protocol.policy import PolicyChain, SignedPolicy
+from fedanswer.common.protocol.policy import PolicyChain
+from fedanswer.common.protocol.policy_exchange import MAX_POLICY_MESSAGE_BYTES, answer_exchange
 
 EVIDENCE_CHECK_INTERVAL_S = 0.5
 LISTEN_BACKLOG = 4096
 # Above the largest padded request. A request's size sets its record's, and a batch is saved whole.
 MAX_REQUEST_BYTES = 136 * 1024
+MAX_UNAUTHENTICATED_CONNECTIONS = 32_768
+MAX_LINKS_PER_PEER = 16
+# Only MAX_LARGE_CONNECTIONS unauthenticated connections may buffer more than LARGE_BUFFER_BYTES.
+LARGE_BUFFER_BYTES = 16 * 1024
+MAX_LARGE_CONNECTIONS = 128
+MAX_BUFFER_BYTES = 2 * MAX_POLICY_MESSAGE_BYTES
+_POLICY_KINDS = (HostKind.EXCHANGE_POLICIES, HostKind.CREATE_STORAGE_KEY)
 
 
 @dataclass(slots=True)
@@ -56,6 +65,15 @@ class HostRequest:
 HostHandlers = Mapping[int, Callable[[HostRequest], None]]
 
 
+@dataclass(slots=True)
+class _ListenerState:
+    """What the connections of one listener share."""
+
+    unauthenticated: ConnectionPool
+    large: ConnectionPool = field(default_factory=partial(ConnectionPool, MAX_LARGE_CONNECTIONS))
+    pending_tags: set[bytes] = field(default_factory=set)  # Of the encrypted requests.
+
+
 class _InboundConnection(Link):
     """An accepted connection, which carries an attested session or the host's requests."""
 
@@ -64,38 +82,81 @@ class _InboundConnection(Link):
         network: Network,
         handler: LinkHandler,
         host_handlers: HostHandlers,
-        pending_tags: set[bytes],
+        state: _ListenerState,
     ) -> None:
         super().__init__(network, handler)
         self._host_handlers = host_handlers
-        self._pending_tags = pending_tags  # Of the encrypted requests of all connections.
+        self._state = state
         self._pending_count = 0
+
+    def connection_made(self, transport: asyncio.BaseTransport) -> None:
+        super().connection_made(transport)
+        self._state.unauthenticated.mark_active(self.transport)
+
+    def connection_lost(self, exc: Exception | None) -> None:
+        self._leave_pools()
+        super().connection_lost(exc)
+
+    def data_received(self, data: bytes) -> None:
+        super().data_received(data)
+        self._limit_buffers()
 
     def complete_request(self, request: HostRequest, kind: HostKind, payload: bytes) -> None:
         self._pending_count -= 1
-        self._pending_tags.discard(request.tag)
+        self._state.pending_tags.discard(request.tag)
         self.send_frame(kind, request.request_id + payload)
 
     def handle_tick(self) -> None:
         if self._pending_count:  # A host that waits for a slow response is not idle.
             self._ticks_since_receive = 0
+            self._state.unauthenticated.mark_active(self.transport)
+        self._limit_buffers()
         super().handle_tick()
 
     def handle_frame(self, kind: int, body: memoryview) -> None:
-        if kind not in self._host_handlers:
+        if self._is_established:
             super().handle_frame(kind, body)
+        elif kind in self._host_handlers:
+            self._state.unauthenticated.mark_active(self.transport)
+            self._handle_host_request(kind, body)
+        else:
+            super().handle_frame(kind, body)
+            if self._is_established:
+                self._admit_peer()
+
+    def _admit_peer(self) -> None:
+        self._leave_pools()
+        peers = (link.peer for link in self._network.links if hasattr(link, "peer"))
+        if sum(peer.signing_key == self.peer.signing_key for peer in peers) > MAX_LINKS_PER_PEER:
+            raise ProtocolError("too_many_links", "The peer exceeds MAX_LINKS_PER_PEER")
+
+    def _leave_pools(self) -> None:
+        self._state.unauthenticated.discard(self.transport)
+        self._state.large.discard(self.transport)
+
+    def _limit_buffers(self) -> None:
+        if self._is_established:
             return
+        size = self._parser.incomplete_frame_bytes + self.queued_bytes
+        if size > MAX_BUFFER_BYTES:
+            self.close(ProtocolError("buffer_full", f"size={size} exceeds MAX_BUFFER_BYTES"))
+        elif size > LARGE_BUFFER_BYTES:
+            self._state.large.mark_active(self.transport)
+        else:
+            self._state.large.discard(self.transport)
+
+    def _handle_host_request(self, kind: int, body: memoryview) -> None:
         if len(body) < REQUEST_ID.size:
             raise ProtocolError("malformed_message", "The request has no ID")
         request = HostRequest(self, bytes(body[: REQUEST_ID.size]), bytes(body[REQUEST_ID.size :]))
         if kind == HostKind.ENCRYPTED_REQUEST:
             request.tag = get_request_tag(request.payload)
-            if request.tag in self._pending_tags:
+            if request.tag in self._state.pending_tags:
                 return  # The refusal of a replay would overtake the answer.
-            self._pending_tags.add(request.tag)
+            self._state.pending_tags.add(request.tag)
         self._pending_count += 1
         try:
-            if len(body) > MAX_REQUEST_BYTES and kind != HostKind.EXCHANGE_POLICIES:
+            if len(body) > MAX_REQUEST_BYTES and kind not in _POLICY_KINDS:
                 message = f"size={len(body)} exceeds MAX_REQUEST_BYTES={MAX_REQUEST_BYTES}"
                 raise ProtocolError("message_too_large", message)
             self._host_handlers[kind](request)
@@ -122,7 +183,7 @@ class Enclave:
 
     async def refresh_evidence(self) -> None:
         claims = encode_message(self._claims)
-        evidence = await asyncio.to_thread(request_quote, self.keys.encryption_key, claims)
+        evidence = await asyncio.to_thread(request_quote, self.keys.signing_key, claims)
         document = read_own_document(evidence)
         self.identity.evidence = evidence
         self.measurement = document.measurement
@@ -154,14 +215,16 @@ class Enclave:
             request.send_response(encode_message(status))
 
         def exchange_policies(request: HostRequest) -> None:
-            self.chain.extend(decode_message(request.payload, list[SignedPolicy]))
-            request.send_response(encode_message(self.chain.signed_policies))
+            request.send_response(answer_exchange(self.chain, request.payload))
 
         def find_absent_requests(request: HostRequest) -> None:
             tags = decode_message(request.payload, set[bytes])
-            request.send_response(encode_message(tags - pending_tags))
+            request.send_response(encode_message(tags - state.pending_tags))
 
-        pending_tags: set[bytes] = set()
+        # The other half of the descriptors is for attested links and files.
+        max_size = min(MAX_UNAUTHENTICATED_CONNECTIONS, get_descriptor_limit() // 2)
+        state = _ListenerState(ConnectionPool(max_size))
+        self._pool_ticker = asyncio.create_task(state.unauthenticated.tick_forever())
         handlers: HostHandlers = {
             HostKind.FIND_ABSENT: find_absent_requests,
             HostKind.STATUS: send_status,
@@ -170,7 +233,7 @@ class Enclave:
         }
         family, *_, endpoint = socket.getaddrinfo(*parse_address(self.config.listen_address))[0]
         listener = socket.create_server(endpoint, family=family, backlog=LISTEN_BACKLOG)
-        create_protocol = partial(_InboundConnection, self.network, handler, handlers, pending_tags)
+        create_protocol = partial(_InboundConnection, self.network, handler, handlers, state)
         self._acceptor = asyncio.create_task(_accept_forever(listener, create_protocol))
 
 

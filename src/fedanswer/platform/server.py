@@ -17,10 +17,15 @@ from fedanswer.platform.connection import is_platform_listening
 from fedanswer.platform.isolation import protect_memory
 from fedanswer.platform.monitor import Monitor
 
+MAX_CONNECTIONS = 128
+
 
 class _PlatformServer(socketserver.ForkingMixIn, socketserver.UnixStreamServer):
     socket_type = socket.SOCK_SEQPACKET
     block_on_close = False
+    # Each connection has a process, which exits after REQUEST_TIMEOUT_S without a request.
+    max_children = MAX_CONNECTIONS
+    request_queue_size = MAX_CONNECTIONS
 
     def __init__(self, config: PlatformConfig) -> None:
         self._config = config

@@ -38,17 +38,22 @@ def issue_credential(
         bool, typer.Option("--auditor", help="May fetch all of this member's answers, not ask.")
     ] = False,
     lifetime_days: Annotated[int, typer.Option(min=1, max=3650)] = 365,
+    https_proxy: Annotated[
+        str | None, typer.Option(help="Default: the silo's proxy, without its user and password.")
+    ] = None,
 ) -> None:
     """Write a profile for an investigator, an auditor or a gateway."""
     from fedanswer.common.crypto.keys import PrivateKeys
     from fedanswer.member.client.profile import issue_profile
+    from fedanswer.member.client.proxy import remove_credentials
 
     if (investigator is not None) == any_investigator:
         raise UsageError("invalid_argument", "Pass either --investigator or --any-investigator")
     _check_name(investigator)
     require_new_path(output)
     settings = read_config(config, SiloConfig)
-    chain = TrustDirectory(settings.trust_directory).read_chain(settings.get_service_id())
+    trust = TrustDirectory(settings.trust_directory)
+    chain = trust.read_chain(settings.get_service_id())
     credential = issue_profile(
         output,
         member=settings.member,
@@ -59,9 +64,13 @@ def issue_credential(
         role="auditor" if auditor else "investigator",
         lifetime_s=timedelta(days=lifetime_days).total_seconds(),
         minimum_policy_version=chain.version,
-        https_proxy=settings.https_proxy,
+        https_proxy=https_proxy or remove_credentials(settings.https_proxy or "") or None,
+        vetoed_measurements=trust.read_controls().vetoed_measurements,
     )
     print(f"Wrote {output} with public key {credential.public_key.hex()}")
+    if not https_proxy and "@" in (settings.https_proxy or ""):
+        message = "The profile omits the proxy's password. Its holder sets one in HTTPS_PROXY."
+        typer.echo(message, err=True)
 
 
 def revoke_credential(

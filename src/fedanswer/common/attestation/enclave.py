@@ -14,7 +14,7 @@ from fedanswer.common.protocol.policy import Policy
 
 
 class EnclaveClaims(msgspec.Struct, frozen=True):
-    """The `user_data` of an enclave's evidence. Its `public_key` is the boot's encryption key."""
+    """The `user_data` of an enclave's evidence. `signing_key` signs its ephemeral keys."""
 
     service_id: str
     role: EnclaveRole
@@ -30,7 +30,6 @@ class VerifiedEnclave:
     role: EnclaveRole
     slot: int
     signing_key: bytes
-    encryption_key: bytes
     measurement: str
     root: bytes
     issued_at_s: float
@@ -69,21 +68,17 @@ def verify_enclave(
         raise VerificationError("wrong_service", f"The enclave is not of service_id={service_id}")
     if not 0 <= claims.slot < policy.store_slot_count:
         raise VerificationError("invalid_claims", f"slot={claims.slot} is not in the policy")
-    # 3. The document binds an encryption key.
-    if not document.public_key:
-        raise VerificationError("invalid_claims", "The evidence has no public_key")
     enclave = VerifiedEnclave(
         role=claims.role,
         slot=claims.slot,
         signing_key=claims.signing_key,
-        encryption_key=document.public_key,
         measurement=document.measurement,
         root=document.root,
         issued_at_s=document.issued_at_s,
         expires_at_s=document.expires_at_s,
         evidence=evidence,
     )
-    # 4. The members approved the code, and this member has not vetoed it.
+    # 3. The members approved the code, and this member has not vetoed it.
     enclave.check_approval(policy, vetoed_measurements)
     return enclave
 

@@ -2,12 +2,14 @@
 
     initiator (member or enclave)                responder (enclave)
     HELLO    policy version               ->
-                                          <-     OFFER    evidence, nonce
+                                          <-     OFFER    evidence, signed ephemeral key
     RELEASE  signed HPKE(session key)     ->
                                           <-     CONFIRM  under the new key
 
 A side that has a newer policy sends it before its next message, so both verify against the same
 one. The initiator repeats the exchange inside the session to renew it, with no pause in traffic.
+The session key is encrypted to the ephemeral key, which is dropped after one use, so a later leak
+of a boot key or a member's key decrypts no recorded session.
 """
 
 from collections.abc import Callable
@@ -21,8 +23,9 @@ from fedanswer.common.attestation.enclave import VerifiedEnclave, verify_enclave
 from fedanswer.common.crypto.keys import PrivateKeys, encrypt_to_key
 from fedanswer.common.crypto.symmetric import KEY_BYTES, FrameCipher
 from fedanswer.common.errors import ProtocolError, VerificationError
-from fedanswer.common.protocol.encoding import Buffer, Bytes32, decode_message, encode_message
+from fedanswer.common.protocol.encoding import Buffer, decode_message, encode_message
 from fedanswer.common.protocol.policy import Policy, PolicyChain, SignedPolicy
+from fedanswer.common.protocol.policy_exchange import iterate_pages
 from fedanswer.common.protocol.signatures import Signed, verify_signature
 
 SESSION_LIFETIME_S = 1200.0
@@ -62,17 +65,18 @@ class Identity:
     member: str | None = None
     evidence: bytes = b""
     vetoed_measurements: set[str] = field(default_factory=set)
+    has_current_controls: bool = False  # A silo has applied the vetoes in its ledger.
 
 
 class Hello(msgspec.Struct, frozen=True):
     service_id: str
     policy_version: int
-    protocol_version: Literal[1] = 1
+    protocol_version: Literal[2] = 2
 
 
 class Offer(msgspec.Struct, frozen=True):
     evidence: bytes
-    nonce: Bytes32
+    ephemeral_key: Signed
     policy_version: int
 
 
@@ -81,8 +85,8 @@ class Release(msgspec.Struct, frozen=True):
 
     member: str | None
     evidence: bytes
-    recipient_key: bytes
-    nonce: bytes
+    responder_key: bytes
+    ephemeral_key: bytes
     policy_digest: bytes
     encrypted_key: bytes
 
@@ -109,7 +113,7 @@ class Session:
         self._sender: FrameCipher | None = None
         self._receiver: FrameCipher | None = None
         self._expected_kind = None if is_initiator else SessionKind.HELLO
-        self._nonce = b""
+        self._ephemeral_keys: PrivateKeys | None = None
         self._unconfirmed: tuple[VerifiedEnclave, FrameCipher] | None = None
         self._keyed_at_s = 0.0
         self._lifetime_s = 0.0
@@ -153,9 +157,10 @@ class Session:
         self._send_frame(kind, self._sender.encrypt(kind, payload) if self._sender else payload)
 
     def _send_newer_policies(self, peer_version: int) -> None:
-        if peer_version < self._chain.version:
-            policies = self._chain.signed_policies[max(peer_version, 0) :]
-            self._send_control(SessionKind.POLICIES, policies)
+        for page in iterate_pages(self._chain.signed_policies, peer_version):
+            self._send_control(SessionKind.POLICIES, page)
+            if not (self._is_initiator or self._sender):
+                break  # An unauthenticated peer gets one page for each connection.
 
     def _check_expiry(self, now_s: float) -> None:
         # The absolute value keeps a clock that was set back from extending the session.
@@ -201,25 +206,27 @@ class Session:
         # Another service's initiator still gets the offer, whose evidence tells it what is wrong.
         if hello.service_id == self._chain.service_id:
             self._send_newer_policies(hello.policy_version)
-        self._nonce = self._generate_random(KEY_BYTES)
+        self._ephemeral_keys = PrivateKeys(self._generate_random(KEY_BYTES))
+        signed_key = self._identity.keys.sign_bytes("link key", self._ephemeral_keys.encryption_key)
         self._expected_kind = SessionKind.RELEASE
-        offer = Offer(self._identity.evidence, self._nonce, self._chain.version)
+        offer = Offer(self._identity.evidence, signed_key, self._chain.version)
         self._send_control(SessionKind.OFFER, offer)
 
     def _handle_offer(self, offer: Offer, now_s: float) -> None:
         enclave = self._verify_enclave(offer.evidence, now_s)
+        verify_signature(enclave.signing_key, "link key", offer.ephemeral_key)
         self._check_same_peer(enclave)
         self._send_newer_policies(offer.policy_version)
         session_key = self._generate_random(KEY_BYTES)
         release = Release(
             member=self._identity.member,
             evidence=self._identity.evidence,
-            recipient_key=enclave.encryption_key,
-            nonce=offer.nonce,
+            responder_key=enclave.signing_key,
+            ephemeral_key=offer.ephemeral_key.body,
             policy_digest=self._chain.digests[-1],
             encrypted_key=encrypt_to_key(
-                enclave.encryption_key,
-                _get_key_context(self._identity.keys.signing_key, offer.nonce),
+                offer.ephemeral_key.body,
+                _get_key_context(self._identity.keys.signing_key),
                 session_key,
             ),
         )
@@ -231,8 +238,9 @@ class Session:
 
     def _handle_release(self, signed: Signed, now_s: float) -> None:
         release = decode_message(signed.body, Release)
-        keys = self._identity.keys
-        if (release.recipient_key, release.nonce) != (keys.encryption_key, self._nonce):
+        keys, self._ephemeral_keys = self._ephemeral_keys, None
+        is_own_offer = release.responder_key == self._identity.keys.signing_key
+        if not (keys and is_own_offer and release.ephemeral_key == keys.encryption_key):
             raise VerificationError("stale_release", "The key was released for another offer")
         if release.policy_digest not in self._chain.digests:
             raise VerificationError("unknown_policy", "The initiator's policy is not in the chain")
@@ -243,8 +251,7 @@ class Session:
             peer = _find_member(self._chain.get_unexpired(now_s), release.member)
         verify_signature(peer.signing_key, "release", signed)
         self._check_same_peer(peer)
-        context = _get_key_context(peer.signing_key, self._nonce)
-        session_key = keys.decrypt(context, release.encrypted_key)
+        session_key = keys.decrypt(_get_key_context(peer.signing_key), release.encrypted_key)
         self._receiver = FrameCipher(session_key, "initiator")
         self._sender = FrameCipher(session_key, "responder")
         self._expected_kind = SessionKind.HELLO
@@ -277,6 +284,6 @@ def _find_member(policy: Policy, name: str) -> VerifiedMember:
     return VerifiedMember(name, member.signing_key)
 
 
-def _get_key_context(initiator_key: bytes, nonce: bytes) -> str:
+def _get_key_context(initiator_key: bytes) -> str:
     """Bind the HPKE ciphertext to its sender, so that no other member can sign it as its own."""
-    return f"session {initiator_key.hex()} {nonce.hex()}"
+    return f"session {initiator_key.hex()}"

@@ -1,4 +1,4 @@
-"""Member-signed credentials of investigators and auditors, and their revocations."""
+"""Member-signed credentials of investigators and auditors, revocations, and vetoes."""
 
 from collections.abc import Iterable
 from typing import Annotated, Literal
@@ -7,7 +7,7 @@ import msgspec
 
 from fedanswer.common.errors import ProtocolError, VerificationError
 from fedanswer.common.protocol.encoding import Bytes32, decode_message, encode_message
-from fedanswer.common.protocol.policy import Policy
+from fedanswer.common.protocol.policy import Measurement, Policy
 from fedanswer.common.protocol.signatures import Signed, verify_signature
 
 MAX_REVOCATIONS_PER_MEMBER = 1000  # All members' revocations travel in one frame.
@@ -45,6 +45,15 @@ class Revocation(msgspec.Struct, frozen=True, forbid_unknown_fields=True):
     format_version: Literal[1] = 1
 
 
+class VetoList(msgspec.Struct, frozen=True):
+    """All the code that `member` refuses. A later list replaces an earlier one."""
+
+    member: str
+    issued_at_s: float
+    measurements: frozenset[Measurement]
+    format_version: Literal[1] = 1
+
+
 def verify_member_signature(policy: Policy, name: str, context: str, signed: Signed) -> None:
     """Raise VerificationError unless the member `name` of `policy` signed `signed`."""
     member = policy.members_by_name.get(name)
@@ -62,7 +71,7 @@ class RevocationSet:
 
     def __init__(self) -> None:
         self.signed_revocations: set[Signed] = set()
-        self._counts: dict[str, int] = {}
+        self._counts: dict[bytes, int] = {}  # By signing key, because a new key signs all again.
         self._revoked_at_s: dict[tuple[str, str | bytes | None], float] = {}
 
     def add(self, signed_revocations: Iterable[Signed], policy: Policy) -> list[Signed]:
@@ -76,10 +85,11 @@ class RevocationSet:
                 verify_member_signature(policy, revocation.member, "revocation", signed)
             except (ProtocolError, VerificationError):
                 continue
-            count = self._counts.get(revocation.member, 0)
+            signing_key = policy.members_by_name[revocation.member].signing_key
+            count = self._counts.get(signing_key, 0)
             is_canonical = signed.body == encode_message(revocation)  # This bounds its size.
             if is_canonical and count < MAX_REVOCATIONS_PER_MEMBER:
-                self._counts[revocation.member] = count + 1
+                self._counts[signing_key] = count + 1
                 subject = (revocation.member, revocation.public_key or revocation.investigator)
                 previous_s = self._revoked_at_s.get(subject, 0)
                 self._revoked_at_s[subject] = max(previous_s, revocation.revoked_at_s)
@@ -94,3 +104,22 @@ class RevocationSet:
         if revoked_at_s is None:
             return False
         return credential.investigator is None or credential.issued_at_s <= revoked_at_s
+
+
+class VetoRegistry:
+    """The newest VetoList of each member, which coordinators pass from its silo to its clients."""
+
+    def __init__(self) -> None:
+        self.signed_lists: dict[str, Signed] = {}
+        self._lists: dict[str, VetoList] = {}
+
+    def add_list(self, signed: Signed, policy: Policy) -> None:
+        """Keep `signed` if it is the newest, or raise FedanswerError if it is invalid."""
+        vetoes = decode_message(signed.body, VetoList)
+        known = self._lists.get(vetoes.member)
+        if known is None or vetoes.issued_at_s > known.issued_at_s:
+            verify_member_signature(policy, vetoes.member, "veto list", signed)
+            self._lists[vetoes.member], self.signed_lists[vetoes.member] = vetoes, signed
+
+    def get_measurements(self, member: str) -> frozenset[str]:
+        return self._lists[member].measurements if member in self._lists else frozenset()

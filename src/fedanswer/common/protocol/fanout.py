@@ -25,6 +25,8 @@ class FanoutKind(IntEnum):
     SHARE = 5  # Silo: its decrypted share of the current policy's manifest, if it has one.
     REVOCATIONS = 6  # Either side: list[Signed] that are new to the sender.
     ASKERS = 7  # Aggregator: padded KnownAskers, after the link's first SiloHello with a `boot`.
+    CHALLENGE = 16  # Aggregator: an integer that is greater than the last.
+    CONFIRMATION = 17  # Silo: Confirmation.
 
 
 class SiloHello(msgspec.Struct, frozen=True):
@@ -33,6 +35,14 @@ class SiloHello(msgspec.Struct, frozen=True):
     boot: Boot | None
     analyzer_version: int
     revocations: list[Signed]
+
+
+class Confirmation(msgspec.Struct, frozen=True, array_like=True):
+    """The silo's policy and clock when `challenge` arrived. Its revocations are already sent."""
+
+    challenge: int
+    policy_version: int
+    timestamp_s: float
 
 
 class KnownAskers(msgspec.Struct, frozen=True):

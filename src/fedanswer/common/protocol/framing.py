@@ -20,6 +20,7 @@ class FrameParser:
     def __init__(self) -> None:
         self._chunks: list[Buffer] = []
         self._missing_bytes = 0
+        self.incomplete_frame_bytes = 0  # The full size of the frame that is being received.
 
     def parse_frames(self, chunk: bytes) -> Iterator[tuple[int, memoryview]]:
         """Yield the kind and body of each frame that `chunk` completes."""
@@ -30,6 +31,7 @@ class FrameParser:
                 return
             chunk = b"".join(self._chunks)
             self._chunks.clear()
+            self.incomplete_frame_bytes = 0
         view = memoryview(chunk)
         while view:
             end = FRAME_HEADER.size
@@ -42,6 +44,7 @@ class FrameParser:
             if len(view) < end:
                 self._chunks.append(view)
                 self._missing_bytes = end - len(view)
+                self.incomplete_frame_bytes = end
                 return
             yield kind, view[FRAME_HEADER.size : end]
             view = view[end:]

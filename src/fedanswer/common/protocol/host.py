@@ -12,6 +12,7 @@ import msgspec
 
 from fedanswer.common.protocol.launch import EnclaveRole
 from fedanswer.common.protocol.policy import SignedPolicy
+from fedanswer.common.protocol.signatures import Signed
 
 REQUEST_ID = struct.Struct(">Q")
 
@@ -20,13 +21,14 @@ class HostKind(IntEnum):
     """Frame kinds, with the payloads of the request and of its response."""
 
     STATUS = 224  # Empty; EnclaveStatus.
-    EXCHANGE_POLICIES = 225  # list[SignedPolicy]; the enclave's whole chain.
-    CREATE_STORAGE_KEY = 226  # Empty; AttestedManifest.
+    EXCHANGE_POLICIES = 225  # PolicyPage; PolicyPage.
+    CREATE_STORAGE_KEY = 226  # The proposed Policy; AttestedManifest.
     PING = 227  # Empty; Health.
     ENCRYPTED_REQUEST = 228  # A session header and a Request; a Response. All are encrypted.
     RESPONSE = 229
     ERROR = 230  # In place of RESPONSE: HostError.
     FIND_ABSENT = 231  # Tags of requests; those that the enclave is not processing.
+    GET_VETOES = 232  # A member's name; its signed VetoList or None. A coordinator answers it.
 
 
 def get_request_tag(payload: bytes) -> bytes:
@@ -60,6 +62,7 @@ class EnclaveStatus(msgspec.Struct, frozen=True, kw_only=True):
     silo_metrics: dict[str, dict[str, float]] = {}
     policy_version: int = 0
     evidence: bytes = b""
+    request_key: Signed | None = None  # An aggregator's ephemeral key, signed by its boot key.
 
 
 class DirectoryEntry(msgspec.Struct, frozen=True):
@@ -75,7 +78,7 @@ class DirectoryEntry(msgspec.Struct, frozen=True):
 
 
 class Directory(msgspec.Struct, frozen=True):
-    """An untrusted list of hints. `stores` is ordered by slot."""
+    """An untrusted list of hints. `stores` is ordered by slot, and `policies` is one page."""
 
     aggregators: list[DirectoryEntry]
     stores: list[DirectoryEntry]

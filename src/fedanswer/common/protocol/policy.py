@@ -3,15 +3,17 @@
 from collections.abc import Callable, Iterable
 from functools import cached_property
 from pathlib import Path
-from typing import Annotated, Literal, Self
+from typing import Annotated, Final, Literal, Self
 
 import msgspec
 
 from fedanswer.common.config import read_json, write_json
 from fedanswer.common.errors import VerificationError
 from fedanswer.common.protocol.encoding import Bytes32, compute_digest, decode_message
+from fedanswer.common.protocol.policy_rules import check_policy, check_rule
 from fedanswer.common.protocol.signatures import Signed, verify_signature
 
+POLICY_FORMAT_VERSION: Final = 2
 MAX_TOP_K = 10
 MAX_MEMBERS = 2000
 DEFAULT_PEOPLE_PER_MEMBER = 5_000_000
@@ -19,6 +21,7 @@ DEFAULT_PEOPLE_PER_MEMBER = 5_000_000
 # A name is used as a directory name, a metric label and the first half of MEMBER/INVESTIGATOR.
 MemberName = Annotated[str, msgspec.Meta(pattern=r"\A\w[\w .,&'()+@-]*\Z", max_length=128)]
 Measurement = Annotated[str, msgspec.Meta(pattern=r"\A[0-9a-f]{96}\Z")]
+Address = Annotated[str, msgspec.Meta(pattern=r"\A[\w.:\[\]-]+:\d{1,5}\Z", max_length=260)]
 Timestamp = Annotated[int, msgspec.Meta(ge=0, le=253_402_300_799)]  # Up to the year 9999.
 
 
@@ -39,14 +42,22 @@ class Member(msgspec.Struct, frozen=True, forbid_unknown_fields=True):
 
 
 class KeyShare(msgspec.Struct, frozen=True, array_like=True):
-    """One member's share of the storage key, encrypted to that member."""
+    """One member's share of a key, encrypted to that member."""
 
     ciphertext: bytes
     digest: Bytes32
 
 
 class KeyManifest(msgspec.Struct, frozen=True):
-    """The shares of one epoch's storage key. `previous_keys` is encrypted under that key."""
+    """The shares of one epoch's storage key, made under the policy `policy_digest`.
+
+    `shares` go to the roster `holders_digest` of a proposal that nobody has signed yet. Therefore
+    `previous_keys` is encrypted under both this key and an approval key. The current members hold
+    the `approval_shares` of that one, and publish them with their signatures.
+
+    In a policy of format 1, the last three fields are empty, and `shares` go to the roster of the
+    policy `policy_digest`.
+    """
 
     epoch: int
     threshold: int
@@ -54,6 +65,9 @@ class KeyManifest(msgspec.Struct, frozen=True):
     key_digest: Bytes32
     previous_keys: bytes
     policy_digest: Bytes32
+    previous_key_digest: bytes = b""
+    holders_digest: bytes = b""
+    approval_shares: dict[str, KeyShare] = {}
 
 
 class AttestedManifest(msgspec.Struct, frozen=True):
@@ -66,7 +80,7 @@ class AttestedManifest(msgspec.Struct, frozen=True):
 class Policy(msgspec.Struct, frozen=True, kw_only=True, dict=True, forbid_unknown_fields=True):
     """One version of what the members agreed on."""
 
-    format_version: Literal[1] = 1
+    format_version: Literal[1, 2] = POLICY_FORMAT_VERSION
     version: int = 1
     previous_digest: bytes = b""
     expires_at_s: Timestamp
@@ -74,6 +88,7 @@ class Policy(msgspec.Struct, frozen=True, kw_only=True, dict=True, forbid_unknow
     signature_threshold: int
     measurements: Annotated[tuple[Measurement, ...], msgspec.Meta(min_length=1)]
     platform_roots: Annotated[tuple[bytes, ...], msgspec.Meta(min_length=1)]
+    enclave_addresses: tuple[Address, ...] = ()  # If any is listed, silos connect to no other.
     store_slot_count: Annotated[int, msgspec.Meta(ge=1, le=15)]
     quorum: int
     top_k: Annotated[int, msgspec.Meta(ge=1, le=MAX_TOP_K)] = 3
@@ -117,51 +132,40 @@ class Policy(msgspec.Struct, frozen=True, kw_only=True, dict=True, forbid_unknow
         return decode_message(self.storage_key.signed.body, KeyManifest)
 
 
-class SignedPolicy(msgspec.Struct, frozen=True):
-    """An encoded Policy and members' signatures over its digest, by member name."""
+class SignedPolicy(msgspec.Struct, frozen=True, omit_defaults=True):
+    """An encoded Policy and members' signatures over its digest, by member name.
+
+    `approval_shares` are the signers' decrypted `KeyManifest.approval_shares` of a new storage key.
+    """
 
     body: bytes
     signatures: dict[str, bytes]
+    approval_shares: dict[str, bytes] = {}
 
 
-def _check_rule(condition: bool, message: str) -> None:
-    if not condition:
-        raise VerificationError("invalid_policy", message)
-
-
-def validate_policy(body: bytes, previous: Policy | None) -> Policy:
-    """Decode `body` and check its values, but not its signatures or its hash link."""
+def decode_policy(body: bytes) -> Policy:
     try:
-        policy = msgspec.msgpack.decode(body, type=Policy)
+        return msgspec.msgpack.decode(body, type=Policy)
     except (msgspec.DecodeError, ValueError) as error:
         raise VerificationError("invalid_policy", f"The policy is malformed: {error}") from None
-    count = len(policy.members)
-    _check_rule(len(policy.members_by_name) == count, "Two members have the same name")
-    keys = {member.signing_key for member in policy.members}
-    _check_rule(len(keys) == count, "Two members have the same signing_key")
-    _check_rule(1 <= policy.quorum <= count, f"quorum={policy.quorum} is not in 1..{count}")
-    # Two majorities intersect, so the chain cannot fork unless a member signs both branches.
-    _check_rule(
-        count // 2 < policy.signature_threshold <= count,
-        f"signature_threshold={policy.signature_threshold} is not a majority of {count} members",
+
+
+def verify_signers(signed: SignedPolicy, authority: Policy) -> list[str]:
+    """Return the names of `signature_threshold` members of `authority` who signed `signed`."""
+    threshold, digest = authority.signature_threshold, compute_digest(signed.body)
+    names = [name for name in authority.member_names if name in signed.signatures][:threshold]
+    check_rule(
+        len(names) == threshold,
+        f"signature_count={len(names)} is below signature_threshold={threshold}",
     )
-    expected_version = previous.version + 1 if previous else 1
-    _check_rule(
-        policy.version == expected_version,
-        f"version={policy.version} differs from expected_version={expected_version}",
-    )
-    if previous:
-        _check_rule(
-            policy.store_slot_count == previous.store_slot_count, "store_slot_count cannot change"
-        )
-    old_manifest, manifest = previous.key_manifest if previous else None, policy.key_manifest
-    if manifest != old_manifest:
-        # A manifest that was made under another policy could omit a key that answers depend on.
-        _check_rule(
-            bool(previous and manifest and manifest.policy_digest == policy.previous_digest),
-            "storage_key was not created under the preceding policy",
-        )
-    return policy
+    for name in names:
+        signing_key = authority.members_by_name[name].signing_key
+        verify_signature(signing_key, "policy", Signed(digest, signed.signatures[name]))
+    return names
+
+
+def is_valid_share(shares: dict[str, KeyShare], member: str, share: bytes) -> bool:
+    return member in shares and compute_digest(share) == shares[member].digest
 
 
 class PolicyChain:
@@ -172,13 +176,14 @@ class PolicyChain:
         self.signed_policies: list[SignedPolicy] = []
         self.policies: list[Policy] = []
         self.digests: list[bytes] = []
+        self.approval_shares: list[bytes] = []  # Exactly enough, for the current storage key.
         self.listeners: list[Callable[[], None]] = []
         self.extend(signed_policies)
 
     @classmethod
     def from_genesis(cls, signed_policies: list[SignedPolicy]) -> Self:
         """Return the chain of whichever service the first policy founds."""
-        _check_rule(bool(signed_policies), "The policy chain is empty")
+        check_rule(bool(signed_policies), "The policy chain is empty")
         return cls(compute_digest(signed_policies[0].body).hex(), signed_policies)
 
     @classmethod
@@ -218,7 +223,7 @@ class PolicyChain:
             for signed in signed_policies:
                 digest = compute_digest(signed.body)
                 if digest not in self.digests:
-                    self.policies.append(self._verify_successor(signed, digest))
+                    self.policies.append(self._verify_successor(signed))
                     self.signed_policies.append(signed)
                     self.digests.append(digest)
         finally:
@@ -228,37 +233,31 @@ class PolicyChain:
 
     def validate_successor(self, body: bytes) -> Policy:
         """Decode `body` and check everything about it as the next policy but its signatures."""
-        previous = self.policies[-1] if self.policies else None
-        policy = validate_policy(body, previous)
-        _check_rule(
+        policy = decode_policy(body)
+        check_rule(
+            policy.version == self.version + 1,
+            f"version={policy.version} differs from expected_version={self.version + 1}",
+        )
+        check_rule(
             policy.previous_digest == self.digests[-1]
-            if previous
+            if self.digests
             else compute_digest(body).hex() == self.service_id,
             f"policy_version={policy.version} is not chained from service_id={self.service_id}",
         )
-        if manifest := policy.key_manifest:
-            recipients = self.policies[self.digests.index(manifest.policy_digest)].members
-            holders = {(member.name, member.encryption_key) for member in recipients}
-            count = sum(
-                (member.name, member.encryption_key) in holders for member in policy.members
-            )
-            _check_rule(
-                count >= manifest.threshold,
-                f"Only {count} members would hold a share of a storage key that needs "
-                f"{manifest.threshold}; remove fewer members and then rotate the key",
-            )
+        check_policy(self, policy)
         return policy
 
-    def _verify_successor(self, signed: SignedPolicy, digest: bytes) -> Policy:
+    def _verify_successor(self, signed: SignedPolicy) -> Policy:
         policy = self.validate_successor(signed.body)
-        authority = self.policies[-1] if self.policies else policy
-        signers = [member for member in authority.members if member.name in signed.signatures]
-        _check_rule(
-            len(signers) >= authority.signature_threshold,
-            f"signature_count={len(signers)} is below "
-            f"signature_threshold={authority.signature_threshold}",
-        )
-        for member in signers[: authority.signature_threshold]:
-            signature = signed.signatures[member.name]
-            verify_signature(member.signing_key, "policy", Signed(digest, signature))
+        signers = verify_signers(signed, self.current if self.policies else policy)
+        manifest = policy.key_manifest
+        if manifest and manifest.policy_digest == policy.previous_digest:
+            names = signers if manifest.approval_shares else []
+            shares = [signed.approval_shares.get(name, b"") for name in names]
+            for name, share in zip(names, shares, strict=True):
+                check_rule(
+                    is_valid_share(manifest.approval_shares, name, share),
+                    f"The signature of member={name!r} lacks its share of the approval key",
+                )
+            self.approval_shares = shares
         return policy

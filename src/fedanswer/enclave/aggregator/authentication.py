@@ -1,12 +1,13 @@
 """Sans-IO decryption and authentication of clients' expiring, single-use requests."""
 
 import heapq
+from collections.abc import Callable
 from dataclasses import dataclass
 from functools import lru_cache
 
 from fedanswer.common.crypto.keys import PrivateKeys
 from fedanswer.common.crypto.symmetric import decrypt_record
-from fedanswer.common.errors import ProtocolError, RefusalError, VerificationError
+from fedanswer.common.errors import FedanswerError, ProtocolError, RefusalError, VerificationError
 from fedanswer.common.protocol.credentials import Credential, RevocationSet, verify_member_signature
 from fedanswer.common.protocol.encoding import compute_digest, decode_message, remove_padding
 from fedanswer.common.protocol.policy import PolicyChain
@@ -15,12 +16,17 @@ from fedanswer.common.protocol.requests import (
     SESSION_HEADER_BYTES,
     Ask,
     Envelope,
+    Refusal,
     Request,
+    SavedAnswer,
     SessionGrant,
 )
-from fedanswer.common.protocol.signatures import verify_signature
+from fedanswer.common.protocol.signatures import Signed, verify_signature
+from fedanswer.enclave.aggregator.query import Responder
 
 MAX_CACHED_SESSIONS = 8192
+# A request key is current for one interval and accepted for another. Then it is dropped.
+REQUEST_KEY_INTERVAL_S = 300.0
 
 
 @dataclass(slots=True, repr=False)
@@ -29,11 +35,13 @@ class ClientSession:
 
     envelope: Envelope
     grant: SessionGrant
+    request_key: bytes
     credential: Credential | None = None
+    issuer_key: bytes = b""
 
 
 class Authenticator:
-    """Accepts each request that is addressed to `keys` at most once.
+    """Accepts each request to one of its ephemeral request keys, which `keys` signs, at most once.
 
     Only signatures are cached, until the policy changes. Expiry, revocation and membership are
     checked for every request.
@@ -43,11 +51,29 @@ class Authenticator:
         self._chain = chain
         self._keys = keys
         self._revocations = revocations
+        self._request_keys = [PrivateKeys.generate()]  # The newest is first.
+        self._rotated_at_s: float | None = None
+        self._confirmed_time_s = 0.0
         self._get_session = lru_cache(MAX_CACHED_SESSIONS)(self._decrypt_header)
         self._used_digests: set[bytes] = set()
         self._expiry_heap: list[tuple[float, bytes]] = []
         self._forgotten_until_s = 0.0
         chain.listeners.append(self._get_session.cache_clear)
+
+    def sign_request_key(self) -> Signed:
+        return self._keys.sign_bytes("request key", self._request_keys[0].encryption_key)
+
+    def rotate_request_key_if_due(self, monotonic_s: float) -> None:
+        if self._rotated_at_s is None:
+            self._rotated_at_s = monotonic_s
+        elif monotonic_s - self._rotated_at_s >= REQUEST_KEY_INTERVAL_S:
+            self._rotated_at_s = monotonic_s
+            self._request_keys = [PrivateKeys.generate(), self._request_keys[0]]
+            self._get_session.cache_clear()
+
+    def record_confirmed_time(self, time_s: float) -> None:
+        """Judge expiry no earlier than at `time_s`, which silos checked against their clocks."""
+        self._confirmed_time_s = max(self._confirmed_time_s, time_s)
 
     def decrypt_request(self, payload: bytes) -> tuple[ClientSession, Request]:
         """Return the arguments of `authenticate`, which anyone could have written."""
@@ -62,7 +88,17 @@ class Authenticator:
             credential = session.credential = session.credential or self._verify_session(session)
         except (ProtocolError, VerificationError) as error:
             raise RefusalError("invalid_credential", error.message) from None
-        self._consume_request(session.grant, request, now_s)
+        self._consume_request(session, request, now_s)
+        self.authorize(session, request, now_s)
+        return credential
+
+    def authorize(self, session: ClientSession, request: Request, now_s: float) -> None:
+        """Raise FedanswerError unless the current policy and revocations allow `request`."""
+        now_s = max(now_s, self._confirmed_time_s)
+        credential, policy = session.credential, self._chain.get_unexpired(now_s)
+        member = policy.members_by_name.get(credential.member) if credential else None
+        if not (credential and member and member.signing_key == session.issuer_key):
+            raise RefusalError("invalid_credential", "The credential's issuer is not on the roster")
         if not now_s < credential.expires_at_s:
             raise RefusalError("credential_expired", "The credential has expired")
         if credential.investigator not in (None, request.investigator):
@@ -74,15 +110,18 @@ class Authenticator:
         if isinstance(request.operation, Ask):
             if credential.role == "auditor":
                 raise RefusalError("forbidden", "An auditor's credential cannot ask")
-            if not self._chain.current.members_by_name[credential.member].is_active(now_s):
+            if not member.is_active(now_s):
                 message = f"member={credential.member} is suspended or its registration has lapsed"
                 raise RefusalError("member_inactive", message)
-        return credential
 
     def _decrypt_header(self, header: bytes) -> ClientSession:
-        encoded = remove_padding(self._keys.decrypt("session header", header))
-        envelope = decode_message(encoded, Envelope)
-        return ClientSession(envelope, decode_message(envelope.grant.body, SessionGrant))
+        try:
+            padded = (keys := self._request_keys[0]).decrypt("session header", header)
+        except VerificationError:
+            padded = (keys := self._request_keys[-1]).decrypt("session header", header)
+        envelope = decode_message(remove_padding(padded), Envelope)
+        grant = decode_message(envelope.grant.body, SessionGrant)
+        return ClientSession(envelope, grant, keys.encryption_key)
 
     def _verify_session(self, session: ClientSession) -> Credential:
         signed = session.envelope.credential
@@ -91,9 +130,11 @@ class Authenticator:
         if credential.service_id != self._chain.service_id:
             raise VerificationError("wrong_service", "The credential is for another service")
         verify_signature(credential.public_key, "session grant", session.envelope.grant)
+        session.issuer_key = self._chain.current.members_by_name[credential.member].signing_key
         return credential
 
-    def _consume_request(self, grant: SessionGrant, request: Request, now_s: float) -> None:
+    def _consume_request(self, session: ClientSession, request: Request, now_s: float) -> None:
+        grant = session.grant
         while self._expiry_heap and self._expiry_heap[0][0] < now_s - MAX_CLOCK_SKEW_S:
             self._forgotten_until_s, expired = heapq.heappop(self._expiry_heap)
             self._used_digests.remove(expired)
@@ -106,7 +147,22 @@ class Authenticator:
             raise RefusalError("request_expired", "The request is outside its session's lifetime")
         # A digest, because the key would decrypt a recorded response for as long as it is kept.
         digest = compute_digest(request.response_key)
-        if digest in self._used_digests or grant.recipient_key != self._keys.encryption_key:
+        if digest in self._used_digests or grant.recipient_key != session.request_key:
             raise RefusalError("request_replayed", "The request is used, or for another enclave")
         self._used_digests.add(digest)
         heapq.heappush(self._expiry_heap, (request.issued_at_s, digest))
+
+
+@dataclass(slots=True, repr=False)
+class AuthorizedResponder(Responder):
+    """Repeats `authorize` before an answer leaves, after silos have sent what they know."""
+
+    authorize: Callable[[], None]
+
+    def send_result(self, result: SavedAnswer | Refusal, record_capacity: int = 0) -> None:
+        if not isinstance(result, Refusal):
+            try:
+                self.authorize()
+            except FedanswerError as error:
+                result = Refusal(error.code, error.message)
+        Responder.send_result(self, result, record_capacity)

@@ -17,6 +17,7 @@ from fedanswer.common.protocol.credentials import RevocationSet
 from fedanswer.common.protocol.encoding import decode_message, encode_message
 from fedanswer.common.protocol.fanout import (
     REPLY_HEADER,
+    Confirmation,
     FanoutKind,
     SiloHello,
 )
@@ -26,6 +27,7 @@ from fedanswer.enclave.aggregator.admission import Lane
 from fedanswer.enclave.aggregator.askers import AskerHistory, encode_askers
 from fedanswer.enclave.aggregator.batch import Batch
 from fedanswer.enclave.aggregator.deadline import StallDetector
+from fedanswer.enclave.aggregator.freshness import FreshnessChecker
 from fedanswer.enclave.aggregator.health import Stage
 from fedanswer.enclave.aggregator.key_manager import KeyManager
 from fedanswer.enclave.aggregator.query import Query
@@ -52,10 +54,12 @@ class FanOut:
         chain: PolicyChain,
         key_manager: KeyManager,
         revocations: RevocationSet,
+        freshness: FreshnessChecker,
         handle_quorum: Callable[[], None],
         handle_batch: Callable[[Batch, DeadlineRule], None],
     ) -> None:
         self._revocations = revocations
+        self._freshness = freshness
         self.last_reply_at_s = 0.0
         self.quorum_stage = Stage()
         self.batches: dict[int, Batch] = {}
@@ -125,7 +129,10 @@ class FanOut:
         elif kind == FanoutKind.SILO_HELLO:
             self._handle_hello(session, decode_message(payload, SiloHello))
         elif kind == FanoutKind.SHARE:
-            self._key_manager.add_share(session.member, payload)
+            self._key_manager.handle_share(session.member, payload)
+        elif kind == FanoutKind.CONFIRMATION:
+            confirmation = decode_message(payload, Confirmation)
+            self._freshness.add_confirmation(session.member, link, confirmation)
         elif kind == FanoutKind.REVOCATIONS:
             self._add_revocations(decode_message(payload, list[Signed]))
         else:
@@ -170,6 +177,7 @@ class FanOut:
             self.active_sessions[member] = active
             if active.absence is None:
                 self.connected_members.add(member)
+        self._freshness.set_link(member, active.link if sessions and active.boot else None)
 
     def _add_revocations(self, revocations: list[Signed]) -> None:
         if added := self._revocations.add(revocations, self._chain.current):

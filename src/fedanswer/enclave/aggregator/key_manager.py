@@ -1,115 +1,139 @@
-"""Obtain the storage key from an attested peer or from members' shares, whichever comes first."""
+"""Obtain the storage keys from members' shares or from a peer, and create the next one."""
 
 import asyncio
+import time
+from collections.abc import Callable, Coroutine
+from contextlib import suppress
 from enum import IntEnum
+from typing import Any
 
-from fedanswer.common.errors import FedanswerError
+from fedanswer.common.attestation.enclave import verify_recorded_enclave
+from fedanswer.common.errors import FedanswerError, RefusalError
 from fedanswer.common.logs import log_event
-from fedanswer.common.network.links import Dialer, Link
-from fedanswer.common.protocol.credentials import RevocationSet
-from fedanswer.common.protocol.encoding import compute_digest, decode_message, encode_message
-from fedanswer.common.protocol.policy import AttestedManifest
-from fedanswer.common.protocol.signatures import Signed
-from fedanswer.enclave.aggregator.keyring import (
-    combine_shares,
-    compute_key_digest,
-    create_manifest,
-    unwrap_keys,
-)
+from fedanswer.common.network.links import REJECTED_REDIAL_DELAY_S, Dialer, Link
+from fedanswer.common.network.session import VerifiedMember
+from fedanswer.common.protocol.encoding import decode_message, encode_message
+from fedanswer.common.protocol.policy import AttestedManifest, KeyManifest, Policy, decode_policy
+from fedanswer.common.protocol.policy_rules import compute_holders_digest
+from fedanswer.enclave.aggregator.freshness import FreshnessChecker
+from fedanswer.enclave.aggregator.keyring import Keyring
 from fedanswer.enclave.runtime import Enclave, HostRequest
+
+# Anyone can request a key for any roster, so these bound the size and the rate of that work.
+MAX_ADDED_MEMBERS = 200
+MAX_CREATION_DUTY_CYCLE = 0.05
+CREATION_BURST_S = 0.5
 
 
 class PeerKind(IntEnum):
     """Messages between aggregators."""
 
     KEY_REQUEST = 1
-    KEY = 2
-    REVOCATIONS = 3
+    KEYS = 2
 
 
-class KeyManager:
-    """Holds `keys`, indexed by epoch. It is the LinkHandler of links between aggregators.
+class KeyManager(Keyring):
+    """Runs a Keyring's jobs. It is the LinkHandler of links between aggregators."""
 
-    During a rotation the previous epoch's key stays in use until the new one arrives.
-    """
-
-    def __init__(self, enclave: Enclave, revocations: RevocationSet) -> None:
-        self._revocations = revocations
-        self.keys: list[bytes] = []
+    def __init__(self, enclave: Enclave, freshness: FreshnessChecker) -> None:
+        super().__init__(enclave.chain)
         self._enclave = enclave
-        self._shares: dict[bytes, set[bytes]] = {}
+        self._freshness = freshness
         self._dialers: list[Dialer] = []
         self._tasks: set[asyncio.Task[None]] = set()
-        enclave.chain.listeners.append(self._update_dialers)
+        self._manifests: dict[bytes, bytes] = {}  # Encoded responses, by holders_digest.
+        self._is_creating = False
+        self._next_creation_s = 0.0
+        enclave.chain.listeners += [self._manifests.clear, self._update_dialers]
         self._update_dialers()
 
-    @property
-    def is_key_missing(self) -> bool:
-        manifest = self._enclave.chain.current.key_manifest
-        return manifest is not None and manifest.epoch >= len(self.keys)
-
-    def add_share(self, member: str, share: bytes) -> None:
-        """Keep `share` if the manifest lists its digest, so that no member can corrupt the key."""
-        manifest = self._enclave.chain.current.key_manifest
-        if manifest is None or not self.is_key_missing or member not in manifest.shares:
-            return
-        shares = self._shares.setdefault(manifest.key_digest, set())
-        is_valid = compute_digest(share) == manifest.shares[member].digest
-        if is_valid and len(shares) < manifest.threshold:
-            shares.add(share)
-            if len(shares) == manifest.threshold:
-                future = asyncio.get_running_loop().run_in_executor(None, combine_shares, shares)
-                future.add_done_callback(lambda _: self._accept_key(future.result()))
+    def handle_share(self, member: str, share: bytes) -> None:
+        if job := self.add_share(member, share):
+            self._start_task(self._recover_keys(job))
 
     def handle_create_request(self, request: HostRequest) -> None:
-        if self.is_key_missing:
-            raise FedanswerError("unavailable", "The current storage key is not recovered yet")
-        if self._tasks:
-            raise FedanswerError("overloaded", "A storage key is already being created")
-        task = asyncio.create_task(self._create_key(request))
-        self._tasks.add(task)
-        task.add_done_callback(self._tasks.discard)
+        """Respond with a new key for the roster of the unsigned policy in `request`."""
+        draft = decode_policy(request.payload)
+        self._check_draft(draft)
+        holders_digest = compute_holders_digest(draft.members)
+        if response := self._manifests.get(holders_digest):
+            request.send_response(response)
+            return
+        # The current roster's key is cached, so requests for other rosters cannot starve it.
+        is_limited = holders_digest != compute_holders_digest(self._chain.current.members)
+        wait_s = self._next_creation_s - time.monotonic() if is_limited else 0
+        if self._is_creating or wait_s > 0:
+            message = f"Another storage key was just requested; retry in {max(wait_s, 1):.0f} s"
+            raise FedanswerError("overloaded", message)
+        self._start_task(self._create_key(request, self.prepare_manifest(draft.members)))
+        self._is_creating = True
 
     def handle_open(self, link: Link) -> None:
-        if link.dialed_role:
-            link.send(PeerKind.KEY_REQUEST)
+        link.send(PeerKind.KEY_REQUEST)
 
     def handle_message(self, link: Link, kind: int, payload: bytes) -> None:
-        if kind == PeerKind.KEY_REQUEST and self.keys:
-            # The key alone suffices to serve fetches, so the revocations must precede it.
-            link.send(PeerKind.REVOCATIONS, encode_message(self._revocations.signed_revocations))
-            link.send(PeerKind.KEY, self.keys[-1])
-        elif kind == PeerKind.REVOCATIONS:
-            self._revocations.add(
-                decode_message(payload, list[Signed]), self._enclave.chain.current
-            )
+        if kind == PeerKind.KEY_REQUEST:
+            self._start_task(self._send_keys(link))
         else:
-            self._accept_key(payload)
+            self._install_keys(decode_message(payload, list[bytes]))
             link.close()  # A dialer that still lacks the key connects and asks again.
 
     def handle_close(self, link: Link) -> None:
         """A link between aggregators has no state."""
 
-    async def _create_key(self, request: HostRequest) -> None:
-        chain = self._enclave.chain
-        try:
-            manifest = await asyncio.to_thread(
-                create_manifest, chain.current, chain.digests[-1], self.keys
-            )
-        except FedanswerError as error:
-            request.send_error(error)
-        else:
-            signed = self._enclave.keys.sign_message("manifest", manifest)
-            attested = AttestedManifest(signed, self._enclave.identity.evidence)
-            request.send_response(encode_message(attested))
+    def _check_draft(self, draft: Policy) -> None:
+        chain = self._chain
+        if draft.previous_digest != chain.digests[-1]:
+            message = f"The proposal does not follow this enclave's policy_version={chain.version}"
+            raise FedanswerError("invalid_policy", message)
+        if len(draft.members) > len(chain.current.members) + MAX_ADDED_MEMBERS:
+            message = f"One proposal can add at most {MAX_ADDED_MEMBERS} members"
+            raise FedanswerError("invalid_policy", message)
+        # Members reject a key from an enclave that the proposal revokes.
+        verify_recorded_enclave(self._enclave.identity.evidence, chain.service_id, draft)
 
-    def _accept_key(self, key: bytes) -> None:
-        manifest = self._enclave.chain.current.key_manifest
-        if manifest and self.is_key_missing and compute_key_digest(key) == manifest.key_digest:
-            self.keys = unwrap_keys(manifest, key)
-            self._shares.clear()
+    async def _create_key(self, request: HostRequest, job: Callable[[], KeyManifest]) -> None:
+        started_at_s = time.monotonic()
+        try:
+            manifest = await asyncio.to_thread(job)
+        finally:
+            self._is_creating = False
+        earliest_s = started_at_s - CREATION_BURST_S / MAX_CREATION_DUTY_CYCLE
+        delay_s = (time.monotonic() - started_at_s) / MAX_CREATION_DUTY_CYCLE
+        self._next_creation_s = max(self._next_creation_s, earliest_s) + delay_s
+        signed = self._enclave.keys.sign_message("key manifest", manifest)
+        response = encode_message(AttestedManifest(signed, self._enclave.identity.evidence))
+        if manifest.policy_digest == self._chain.digests[-1]:
+            current_digest = compute_holders_digest(self._chain.current.members)
+            for holders_digest in self._manifests.keys() - {current_digest}:
+                del self._manifests[holders_digest]
+            self._manifests[manifest.holders_digest] = response
+        request.send_response(response)
+
+    async def _send_keys(self, link: Link) -> None:
+        """Send the keys only to this same code, while a quorum of silos accepts it.
+
+        Other code needs the members' shares, which a member that has vetoed it withholds.
+        """
+        peer = link.peer
+        is_same_code = (
+            not isinstance(peer, VerifiedMember) and peer.measurement == self._enclave.measurement
+        )
+        with suppress(RefusalError):
+            if is_same_code and self.keys and not self.is_key_missing:
+                await self._freshness.wait_for_confirmation()
+                link.send(PeerKind.KEYS, encode_message(self.keys))
+                return
+        await asyncio.sleep(REJECTED_REDIAL_DELAY_S)
+        link.close()
+
+    async def _recover_keys(self, job: Callable[[], list[bytes]]) -> None:
+        self._install_keys(await asyncio.to_thread(job))
+
+    def _install_keys(self, keys: list[bytes]) -> None:
+        if self.accept_keys(keys):
             self._update_dialers()
-            log_event("storage_key_recovered", epoch=manifest.epoch)
+            log_event("storage_key_recovered", epoch=len(keys) - 1)
 
     def _update_dialers(self) -> None:
         for dialer in self._dialers:
@@ -117,3 +141,8 @@ class KeyManager:
         addresses = self._enclave.config.aggregator_addresses if self.is_key_missing else []
         network = self._enclave.network
         self._dialers = [network.dial(address, "aggregator", self) for address in addresses]
+
+    def _start_task(self, coroutine: Coroutine[Any, Any, None]) -> None:
+        task = asyncio.create_task(coroutine)
+        self._tasks.add(task)
+        task.add_done_callback(self._tasks.discard)

@@ -18,6 +18,19 @@ RESULT_CODES = (
     "internal_error",
     "rejected",
 )
+# A silo has these outcomes whatever it holds. Others, such as an exceeded limit, follow from hits.
+MISSED_OUTCOMES = [
+    Outcome.TIMEOUT,
+    Outcome.DISCONNECTED,
+    Outcome.MALFORMED_REPLY,
+    Outcome.SUSPENDED,
+    Outcome.RECOVERING,
+    Outcome.PAUSED,
+    Outcome.LIMIT_BELOW_MINIMUM,
+    Outcome.POLICY_MISMATCH,
+    Outcome.ANALYZER_MISMATCH,
+]
+_IS_MISSED = np.isin(np.arange(256), MISSED_OUTCOMES)
 
 
 class Metrics:
@@ -25,7 +38,6 @@ class Metrics:
 
     def __init__(self) -> None:
         self.missed_counts: Counter[str] = Counter()
-        self.refused_counts: Counter[str] = Counter()
         self._result_counts = Counter(dict.fromkeys(RESULT_CODES, 0))
         self._slow_counts = dict.fromkeys(LATENCY_BOUNDS_MS, 0)
         self._batch_count = 0
@@ -40,12 +52,9 @@ class Metrics:
 
     def count_batch(self, names: Sequence[str], outcomes: Outcomes) -> None:
         self._batch_count += 1
-        is_refused = outcomes == Outcome.LIMIT_EXCEEDED
-        is_missed = (outcomes != Outcome.CONTRIBUTED) & (outcomes != Outcome.EXCLUDED) & ~is_refused
-        for counter, mask in ((self.missed_counts, is_missed), (self.refused_counts, is_refused)):
-            counts = mask.sum(axis=1)
-            for silo in np.flatnonzero(counts).tolist():
-                counter[names[silo]] += int(counts[silo])
+        counts = _IS_MISSED[outcomes].sum(axis=1)
+        for silo in np.flatnonzero(counts).tolist():
+            self.missed_counts[names[silo]] += int(counts[silo])
 
     def get_values(self) -> dict[str, float]:
         return {

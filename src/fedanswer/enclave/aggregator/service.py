@@ -33,10 +33,11 @@ from fedanswer.common.protocol.requests import (
 from fedanswer.common.replication.client import StoreClient
 from fedanswer.enclave.aggregator.admission import MAX_WAIT_S
 from fedanswer.enclave.aggregator.archive import fetch_record
-from fedanswer.enclave.aggregator.authentication import Authenticator
+from fedanswer.enclave.aggregator.authentication import Authenticator, AuthorizedResponder
 from fedanswer.enclave.aggregator.batch import Batch
 from fedanswer.enclave.aggregator.completion import BatchCompleter, create_quorum_refusal
 from fedanswer.enclave.aggregator.fanout import FanOut
+from fedanswer.enclave.aggregator.freshness import FreshnessChecker
 from fedanswer.enclave.aggregator.health import Stage, SurgeDetector, TrafficController
 from fedanswer.enclave.aggregator.intake import Intake
 from fedanswer.enclave.aggregator.key_manager import KeyManager
@@ -65,9 +66,15 @@ class Aggregator:
         self._intake = Intake(self._handle_request)
         self._throttle = LongQuestionThrottle()
         revocations = RevocationSet()
-        self._key_manager = KeyManager(enclave, revocations)
+        self._freshness = FreshnessChecker(self._chain)
+        self._key_manager = KeyManager(enclave, self._freshness)
         self._fan_out = FanOut(
-            self._chain, self._key_manager, revocations, self._handle_quorum, self._handle_batch
+            self._chain,
+            self._key_manager,
+            revocations,
+            self._freshness,
+            self._handle_quorum,
+            self._handle_batch,
         )
         self._scheduler = BatchScheduler(
             self._fan_out, self._send_refusal, enclave.config.concentrates_load
@@ -108,6 +115,7 @@ class Aggregator:
                 )
                 self._traffic.update_share(now_s, time.process_time(), is_slow, now_s - due_at_s)
                 self._surge.finish_sample()
+                self._authenticator.rotate_request_key_if_due(now_s)
                 self._find_missing_dependency()
             deadline_s = time.monotonic() + DRAIN_TIMEOUT_S
             while time.monotonic() < deadline_s and (
@@ -132,7 +140,8 @@ class Aggregator:
         self._joined_at_s = min(self._joined_at_s, now_s + window_s)
         if now_s < self._joined_at_s:
             return "the remaining silos"
-        if not self._key_manager.keys:
+        # No new answer is saved under a key that the members have replaced.
+        if not self._key_manager.keys or self._key_manager.is_key_missing:
             return "the storage key"
         return self._store.find_missing_dependency()
 
@@ -143,12 +152,12 @@ class Aggregator:
         return EnclaveStatus(
             state="stopping" if is_stopping else "recovering" if dependency else "ready",
             waiting_for=dependency,
+            request_key=self._authenticator.sign_request_key(),
             metrics=self._metrics.get_values(),
             silo_metrics={
                 "silo_connected": {n: int(n in self._fan_out.connected_members) for n in names},
                 "silo_sessions_total": {n: self._fan_out.session_counts[n] for n in names},
                 "silo_missed_total": {n: self._metrics.missed_counts[n] for n in names},
-                "silo_refusals_total": {n: self._metrics.refused_counts[n] for n in names},
             },
         )
 
@@ -195,7 +204,11 @@ class Aggregator:
             or len(self._tasks) >= MAX_STORE_OPERATIONS
         )
         session, request = self._authenticator.decrypt_request(host_request.payload)
-        responder = Responder(host_request, request.response_key)
+        responder = AuthorizedResponder(
+            host_request,
+            request.response_key,
+            lambda: self._authenticator.authorize(session, request, time.time()),
+        )
         try:
             if self._enclave.stop.is_set() or request.policy_version > self._chain.version:
                 raise RefusalError("unavailable", "The aggregator is stopping or out of date")
@@ -259,6 +272,8 @@ class Aggregator:
     ) -> None:
         if not self._key_manager.keys:
             raise RefusalError("unavailable", "The service is waiting for the storage key")
+        confirmed_time_s = await self._freshness.wait_for_confirmation(credential.member)
+        self._authenticator.record_confirmed_time(confirmed_time_s)
         padded = await fetch_record(self._store, self._key_manager.keys, answer_id)
         encoded = remove_padding(padded)
         record = decode_message(encoded, AnswerRecord)
@@ -289,6 +304,7 @@ class Aggregator:
             if isinstance(completion, Refusal):
                 self._send_refusal(query.responder, completion, capacity)
             else:
+                self._authenticator.record_confirmed_time(batch.timestamp_s)
                 self._metrics.count_answer(now_s - query.received_at_s)
                 self._send_answer(query.responder, *completion, capacity)
 

@@ -142,8 +142,8 @@ class AsyncClient:
     async def _send_request(
         self, operation: Ask | Fetch, investigator: str, route: Route, timeout_s: float
     ) -> Result | Refusal:
-        enclave = await route.verify_aggregator()
-        key, now_s = enclave.encryption_key, time.time()
+        aggregator = await route.verify_aggregator()
+        enclave, key, now_s = aggregator.enclave, aggregator.request_key, time.time()
         session = self._sessions.get(route.aggregator)
         if not (session and session.is_valid(key, now_s)):
             session = RequestSession(self._keys, self._profile.credential, key, now_s)

@@ -1,21 +1,24 @@
 """The coordinators' HTTP API. Nothing that it returns is trusted.
 
-Calls block and use only the standard library, so that a silo does not load an HTTP framework.
+Calls block and use `http.client`, so that a silo does not load an HTTP framework.
 """
 
-from base64 import b64encode
+import ssl
 from collections.abc import Sequence
 from contextlib import closing
 from http.client import HTTPConnection, HTTPException, HTTPSConnection
 from typing import TypeVar
-from urllib.parse import SplitResult, unquote, urlsplit
+from urllib.parse import SplitResult, urlsplit
 
 import msgspec
 
 from fedanswer.common.errors import FedanswerError
 from fedanswer.common.protocol.framing import MAX_FRAME_BYTES
 from fedanswer.common.protocol.host import Directory
-from fedanswer.common.protocol.policy import AttestedManifest, SignedPolicy
+from fedanswer.common.protocol.policy import AttestedManifest, Policy, PolicyChain, SignedPolicy
+from fedanswer.common.protocol.policy_exchange import iterate_pages
+from fedanswer.common.protocol.signatures import Signed
+from fedanswer.member.client.proxy import open_blocking_tunnel
 
 T = TypeVar("T")
 
@@ -27,32 +30,46 @@ class CoordinatorApi:
 
     def __init__(self, urls: Sequence[str], https_proxy: str | None = None) -> None:
         self._urls = urls
-        self._proxy = urlsplit(https_proxy) if https_proxy else None
+        self._proxy = https_proxy
 
     def fetch_directory(self, policy_version: int = 0, timeout_s: float = 2) -> Directory:
-        """Return all enclaves, reachable or not, and the policies after `policy_version`."""
+        """Return all enclaves, reachable or not, and a page of policies after `policy_version`."""
         return self._send_request(
             f"directory?policy_version={policy_version}", None, Directory, timeout_s
         )
 
-    def apply_policies(self, signed_policies: Sequence[SignedPolicy]) -> int:
-        """Deliver policies to the reachable enclaves and return the newest version."""
-        return self._send_request("policies", msgspec.json.encode(signed_policies), int, 30)
+    def update_chain(self, chain: PolicyChain) -> None:
+        """Append the policies that the coordinator has and `chain` lacks."""
+        version = -1
+        while version < chain.version:
+            version = chain.version
+            chain.extend(self.fetch_directory(version).policies)
 
-    def create_storage_key(self) -> AttestedManifest:
-        """Have an aggregator create the next storage key. It is unused until a policy holds it."""
-        return self._send_request("storage-key", b"", AttestedManifest, 300)
+    def apply_policies(self, signed_policies: Sequence[SignedPolicy]) -> int:
+        """Deliver a chain to the reachable enclaves and return the newest version."""
+        version = self._send_request("policies", b"[]", int, 30)
+        # The pages overlap the enclaves' chain by one policy, so that a fork is rejected.
+        for page in iterate_pages(signed_policies, min(version, len(signed_policies)) - 1):
+            version = self._send_request("policies", msgspec.json.encode(page), int, 30)
+        return version
+
+    def create_storage_key(self, draft: Policy) -> AttestedManifest:
+        """Have an aggregator create a key for the roster of `draft`, the unsigned next policy."""
+        return self._send_request("storage-key", msgspec.json.encode(draft), AttestedManifest, 300)
+
+    def publish_vetoes(self, veto_list: Signed) -> None:
+        self._send_request("vetoes", msgspec.json.encode(veto_list), type(None), 2)
 
     def _create_connection(self, url: SplitResult, timeout_s: float) -> HTTPConnection:
         """Unlike urllib, this tunnels plain HTTP too, and follows no coordinator's redirect."""
         connection_type = HTTPSConnection if url.scheme == "https" else HTTPConnection
-        if self._proxy is None:
-            return connection_type(url.netloc, timeout=timeout_s)
-        credentials, _, proxy_address = self._proxy.netloc.rpartition("@")
-        token = b64encode(unquote(credentials).encode()).decode()
-        connection = connection_type(proxy_address, timeout=timeout_s)
-        headers = {"Proxy-Authorization": f"Basic {token}"} if token else {}
-        connection.set_tunnel(url.netloc, headers=headers)
+        connection = connection_type(url.netloc, timeout=timeout_s)
+        if self._proxy:
+            host = connection.host
+            tunnel = open_blocking_tunnel(self._proxy, host, connection.port, timeout_s)
+            if url.scheme == "https":
+                tunnel = ssl.create_default_context().wrap_socket(tunnel, server_hostname=host)
+            connection.sock = tunnel
         return connection
 
     def _send_request(

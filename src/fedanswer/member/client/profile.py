@@ -1,6 +1,7 @@
 """A profile: one self-contained private file that lets its holder use the service."""
 
 import time
+from collections.abc import Collection
 from pathlib import Path
 from typing import Annotated, Literal
 
@@ -8,7 +9,8 @@ import msgspec
 
 from fedanswer.common.config import PRIVATE_MODE, write_config
 from fedanswer.common.crypto.keys import PrivateKeys
-from fedanswer.common.protocol.credentials import Credential, CredentialRole
+from fedanswer.common.errors import VerificationError
+from fedanswer.common.protocol.credentials import Credential, CredentialRole, VetoList
 from fedanswer.common.protocol.encoding import Bytes32
 from fedanswer.common.protocol.signatures import Signed
 
@@ -26,9 +28,23 @@ class Profile(msgspec.Struct, frozen=True, kw_only=True, forbid_unknown_fields=T
     vetoed_measurements: list[str] = []
     private_seed: Bytes32
     credential: Signed
+    veto_list: Signed | None = None  # The member's VetoList when it issued the profile.
+
+    def check_policy_version(self, version: int) -> None:
+        if version < self.minimum_policy_version:
+            raise VerificationError(
+                "policy_outdated",
+                f"policy_version={version} is below "
+                f"minimum_policy_version={self.minimum_policy_version}",
+            )
 
     def __repr__(self) -> str:
         return f"Profile(service_id={self.service_id!r})"
+
+
+def get_chain_path(profile_path: Path, service_id: str) -> Path:
+    """Return the file in which clients of `profile_path` keep the newest policy chain."""
+    return profile_path.absolute().with_name(f".policy-{service_id[:16]}.json")
 
 
 def issue_profile(
@@ -43,6 +59,7 @@ def issue_profile(
     lifetime_s: float = DEFAULT_CREDENTIAL_LIFETIME_S,
     minimum_policy_version: int = 1,
     https_proxy: str | None = None,
+    vetoed_measurements: Collection[str] = (),
 ) -> Credential:
     """Write a new profile to `path`. With no `investigator`, it may act for anyone at `member`."""
     keys = PrivateKeys.generate()
@@ -50,6 +67,7 @@ def issue_profile(
     credential = Credential(
         service_id, member, keys.signing_key, role, investigator, now_s, now_s + lifetime_s
     )
+    vetoes = VetoList(member, now_s, frozenset(vetoed_measurements))
     profile = Profile(
         service_id=service_id,
         coordinators=coordinators,
@@ -57,6 +75,7 @@ def issue_profile(
         minimum_policy_version=minimum_policy_version,
         private_seed=keys.seed,
         credential=member_keys.sign_message("credential", credential),
+        veto_list=member_keys.sign_message("veto list", vetoes) if vetoed_measurements else None,
     )
     write_config(path, profile, PRIVATE_MODE)
     return credential

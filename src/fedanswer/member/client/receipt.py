@@ -7,9 +7,11 @@ import msgspec
 from fedanswer.common.attestation.enclave import VerifiedEnclave, verify_recorded_enclave
 from fedanswer.common.errors import VerificationError
 from fedanswer.common.protocol.answer import Answer
+from fedanswer.common.protocol.encoding import decode_message
 from fedanswer.common.protocol.policy import PolicyChain, SignedPolicy
 from fedanswer.common.protocol.requests import SavedAnswer, encode_receipt_statement, expand_answer
 from fedanswer.common.protocol.signatures import Signed, verify_signature
+from fedanswer.member.client.policy_proof import PolicyProof, select_policies
 
 
 class Receipt(msgspec.Struct, frozen=True, kw_only=True):
@@ -22,14 +24,28 @@ class Receipt(msgspec.Struct, frozen=True, kw_only=True):
     policies: list[SignedPolicy]
 
 
-def verify_receipt(receipt: Receipt, chain: PolicyChain) -> VerifiedEnclave:
+class _PolicyReference(msgspec.Struct):
+    """The field that a record of any format has."""
+
+    policy_version: int
+
+
+def create_receipt(
+    answer: Answer, saved: SavedAnswer, evidence: bytes, chain: PolicyChain
+) -> Receipt:
+    versions = {saved.policy_version, decode_message(saved.record, _PolicyReference).policy_version}
+    policies = select_policies(chain, frozenset(versions))
+    return Receipt(answer=answer, saved=saved, evidence=evidence, policies=policies)
+
+
+def verify_receipt(receipt: Receipt, known_chain: PolicyChain) -> VerifiedEnclave:
     """Return the enclave that signed `receipt`, or raise VerificationError.
 
-    `chain` pins the service and may be empty. Only the policies that it lacks are verified, and
-    they are appended to it.
+    `known_chain` pins the service and may be empty. Only it can show that a platform was removed
+    later, because a forger would omit that policy from the receipt.
     """
     # 1. The members of the pinned service signed the policies.
-    chain.extend(receipt.policies)
+    chain = PolicyProof(known_chain, receipt.policies)
     # 2. They had approved the signer, whose evidence was valid when it was issued.
     saved = receipt.saved
     policy = chain.get_policy(saved.policy_version)
@@ -40,4 +56,12 @@ def verify_receipt(receipt: Receipt, chain: PolicyChain) -> VerifiedEnclave:
     # 4. The readable answer is what the record says.
     if expand_answer(saved, chain) != receipt.answer:
         raise VerificationError("answer_altered", "The answer differs from the signed record")
+    # 5. The platform is still trusted. Its key can sign evidence for any code, with any date.
+    newest = max([chain.current, *known_chain.policies[-1:]], key=lambda each: each.version)
+    if enclave.root not in newest.platform_roots:
+        raise VerificationError(
+            "untrusted_root",
+            f"policy_version={newest.version} no longer trusts the platform that attested this "
+            "receipt; fetch the answer again for a new receipt",
+        )
     return enclave

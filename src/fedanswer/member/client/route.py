@@ -9,20 +9,17 @@ from typing import Any, NamedTuple
 
 import aiohttp
 
-from fedanswer.common.attestation.enclave import VerifiedEnclave, verify_enclave
-from fedanswer.common.errors import FedanswerError, ProtocolError, VerificationError
+from fedanswer.common.errors import FedanswerError, ProtocolError
 from fedanswer.common.protocol.encoding import decode_message, encode_message
 from fedanswer.common.protocol.framing import MAX_FRAME_BYTES
 from fedanswer.common.protocol.host import (
     REQUEST_ID,
-    EnclaveStatus,
     Health,
     HostError,
     HostKind,
     get_request_tag,
 )
-from fedanswer.common.protocol.policy import PolicyChain, SignedPolicy
-from fedanswer.member.client.profile import Profile
+from fedanswer.member.client.verification import AggregatorVerifier, VerifiedAggregator
 
 TICK_INTERVAL_S = 0.05
 # Timeouts count ticks, so a stall of the caller's own event loop does not cause a failover.
@@ -33,7 +30,6 @@ SUSPECT_TICKS = 10
 RECONNECT_TICKS = 200
 RECONNECT_DELAY_S = 0.25
 STANDBY_RETRY_DELAY_S = 5.0
-EVIDENCE_CHECK_INTERVAL_S = 600.0
 SLOW_RESPONSE_S = 0.5
 SHORT_QUEUE_S = 0.3
 LOSS_CHECK_INTERVAL_S = 0.25
@@ -54,8 +50,7 @@ class Route:
     def __init__(
         self,
         session: aiohttp.ClientSession,
-        profile: Profile,
-        chain: PolicyChain,
+        verifier: AggregatorVerifier,
         coordinator: str,
         aggregator: str,
     ) -> None:
@@ -67,8 +62,7 @@ class Route:
         self.lossy_until_s = 0.0
         self.lost_tasks: set[asyncio.Task[Any] | None] = set()  # Their message was dropped.
         self._session = session
-        self._profile = profile
-        self._chain = chain
+        self._verifier = verifier
         self._tasks: dict[str, asyncio.Task[Any]] = {}
         self._websocket: aiohttp.ClientWebSocketResponse[Any] | None = None
         self._first_attempt_done = asyncio.Event()
@@ -80,9 +74,7 @@ class Route:
         self._pinged_at_s = 0.0
         self._is_ping_pending = False
         self._attestation_lock = asyncio.Lock()
-        self._enclave: VerifiedEnclave | None = None
-        self._verified_version = 0
-        self._verified_until_s = 0.0
+        self._verified: VerifiedAggregator | None = None
 
     @property
     def is_alive(self) -> bool:
@@ -98,20 +90,19 @@ class Route:
             task.cancel()
         await asyncio.gather(*tasks, return_exceptions=True)
 
-    async def verify_aggregator(self, minimum_version: int = 0) -> VerifiedEnclave:
+    async def verify_aggregator(self, minimum_version: int = 0) -> VerifiedAggregator:
         """Return the aggregator, verified under the newest policy that either side has."""
-        if enclave := self._get_current_enclave(minimum_version):
-            return enclave
+        if verified := self._get_verified(minimum_version):
+            return verified
         await self._await_first_connection()
         async with self._attestation_lock:
-            self._enclave = (
-                self._get_current_enclave(minimum_version) or await self._verify_evidence()
-            )
-            return self._enclave
+            verified = self._get_verified(minimum_version)
+            self._verified = verified or await self._verifier.verify_aggregator(self.send_request)
+            return self._verified
 
     def prepare_standby(self) -> bool:
         """Start to connect and verify, so that a failover need not. Return whether that was due."""
-        if is_due := "verify" not in self._tasks and not self._get_current_enclave(0):
+        if is_due := "verify" not in self._tasks and not self._get_verified(0):
             self._start_task("verify", self._verify_standby())
         return is_due
 
@@ -202,9 +193,9 @@ class Route:
             self._start_task("reconnect", self._reconnect_forever())
         await self._first_attempt_done.wait()
 
-    def _get_current_enclave(self, minimum_version: int) -> VerifiedEnclave | None:
-        is_current = self._verified_version >= max(minimum_version, self._chain.version)
-        return self._enclave if is_current and time.time() < self._verified_until_s else None
+    def _get_verified(self, minimum_version: int) -> VerifiedAggregator | None:
+        is_current = self._verified and self._verifier.is_current(self._verified, minimum_version)
+        return self._verified if is_current else None
 
     async def _send_ping(self) -> None:
         self._ticks_since_ping, self._is_ping_pending = 0, True
@@ -222,32 +213,6 @@ class Route:
                 await self._websocket.send_bytes(header + payload)
                 return True
         return False
-
-    async def _verify_evidence(self) -> VerifiedEnclave:
-        chain, profile = self._chain, self._profile
-        status = decode_message(await self.send_request(HostKind.STATUS), EnclaveStatus)
-        if status.policy_version != chain.version:
-            newer_policies = encode_message(chain.signed_policies[status.policy_version :])
-            response = await self.send_request(HostKind.EXCHANGE_POLICIES, newer_policies)
-            chain.extend(decode_message(response, list[SignedPolicy]))
-        if chain.version < profile.minimum_policy_version:
-            raise VerificationError(
-                "policy_outdated",
-                f"policy_version={chain.version} is below "
-                f"minimum_policy_version={profile.minimum_policy_version}",
-            )
-        now_s = time.time()
-        policy = chain.get_unexpired(now_s)
-        enclave = verify_enclave(
-            status.evidence, chain.service_id, policy, now_s, profile.vetoed_measurements
-        )
-        if enclave.role != "aggregator":
-            raise VerificationError("wrong_role", f"role={enclave.role} is not aggregator")
-        self._verified_version = chain.version
-        self._verified_until_s = min(
-            enclave.expires_at_s, policy.expires_at_s, now_s + EVIDENCE_CHECK_INTERVAL_S
-        )
-        return enclave
 
     async def _reconnect_forever(self) -> None:
         while True:
@@ -270,7 +235,7 @@ class Route:
                     async for message in websocket:
                         self._handle_response(message.data)
         finally:
-            self._websocket = self._enclave = None
+            self._websocket = self._verified = None
             self._is_disconnected = True
             self._first_attempt_done.set()
             for request in self._pending.values():

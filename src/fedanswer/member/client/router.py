@@ -23,6 +23,7 @@ from fedanswer.member.client.failover import (
 from fedanswer.member.client.profile import Profile
 from fedanswer.member.client.route import TICK_INTERVAL_S, Route
 from fedanswer.member.client.routing_table import RoutingTable
+from fedanswer.member.client.verification import AggregatorVerifier
 from fedanswer.member.client.window import RequestWindow
 
 DIRECTORY_REFRESH_INTERVAL_S = 10.0
@@ -34,8 +35,7 @@ class Router:
     """One Route for each pair of a coordinator and an aggregator, and one timer for them all."""
 
     def __init__(self, profile: Profile, chain: PolicyChain) -> None:
-        self._profile = profile
-        self._chain = chain
+        self._verifier = AggregatorVerifier(profile, chain)
         self._session = aiohttp.ClientSession(
             connector=create_connector(profile.https_proxy),
             timeout=aiohttp.ClientTimeout(total=LATE_DEADLINE_S),
@@ -118,7 +118,7 @@ class Router:
         routes = self._table.routes_by_aggregator
         for address in set(addresses) - routes.keys():
             routes[address] = [
-                Route(self._session, self._profile, self._chain, coordinator, address)
+                Route(self._session, self._verifier, coordinator, address)
                 for coordinator in self._coordinators
             ]
         self._table.routes = [route for address in aggregators for route in routes[address]]

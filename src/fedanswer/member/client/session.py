@@ -1,4 +1,4 @@
-"""Encrypt requests to one aggregator boot, with public-key operations only once per session."""
+"""Encrypt requests to one ephemeral key, with public-key operations only once per session."""
 
 import os
 

@@ -8,7 +8,13 @@ from typing import Any, TypeVar
 from msgspec.structs import replace
 
 from fedanswer.common.errors import UsageError
-from fedanswer.common.protocol.policy import AttestedManifest, Member, Policy, PolicyChain
+from fedanswer.common.protocol.policy import (
+    POLICY_FORMAT_VERSION,
+    AttestedManifest,
+    Member,
+    Policy,
+    PolicyChain,
+)
 
 T = TypeVar("T")
 
@@ -108,6 +114,7 @@ def create_successor(chain: PolicyChain, changes: PolicyChanges) -> Policy:
         )
     return replace(
         old,
+        format_version=POLICY_FORMAT_VERSION,
         version=old.version + 1,
         previous_digest=chain.digests[-1],
         members=members,

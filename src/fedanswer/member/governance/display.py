@@ -30,6 +30,8 @@ def describe_policy(policy: Policy) -> list[str]:
     lines += [
         f"platform_root: {compute_digest(root).hex()}" for root in fields.pop("platform_roots")
     ]
+    addresses = fields.pop("enclave_addresses") or ["any that is public or beside a coordinator"]
+    lines += [f"enclave_address: {address}" for address in addresses]
     lines += [line for member in fields.pop("members") for line in _describe_member(member)]
     fields["expires_at"] = _format_time(fields.pop("expires_at_s"))
     fields["previous_digest"] = policy.previous_digest.hex()

@@ -1,20 +1,28 @@
 """The silo's side of its links to aggregators."""
 
+import itertools
 import math
 import time
 from collections.abc import Callable, Iterable
+from contextlib import suppress
 
 from fedanswer.common.attestation.enclave import VerifiedEnclave
 from fedanswer.common.crypto.members import decrypt_share
-from fedanswer.common.errors import ProtocolError
+from fedanswer.common.errors import FedanswerError, ProtocolError
 from fedanswer.common.logs import log_event
 from fedanswer.common.network.links import Link
 from fedanswer.common.network.session import Identity
 from fedanswer.common.protocol.boot import Boot
-from fedanswer.common.protocol.credentials import RevocationSet
+from fedanswer.common.protocol.credentials import Revocation, RevocationSet
 from fedanswer.common.protocol.encoding import decode_message, encode_message, remove_padding
-from fedanswer.common.protocol.fanout import FanoutKind, KnownAskers, SearchBatch, SiloHello
-from fedanswer.common.protocol.signatures import Signed
+from fedanswer.common.protocol.fanout import (
+    Confirmation,
+    FanoutKind,
+    KnownAskers,
+    SearchBatch,
+    SiloHello,
+)
+from fedanswer.common.protocol.signatures import Signed, verify_signature
 from fedanswer.member.silo.gate import decode_batch
 from fedanswer.member.silo.releasing import Releaser
 from fedanswer.member.text.analysis import ANALYZER_VERSION
@@ -39,11 +47,29 @@ class AggregatorLinks:
         identity.chain.listeners.append(self._repeat_share_releases)
 
     def announce_boot(self, boot: Boot) -> None:
+        """Call this once the ledger's vetoes and revocations are in effect."""
         self.boot = boot
+        self._identity.has_current_controls = True
         for link in self.measurements:
             self._send_hello(link)
+        self._repeat_share_releases()
 
-    def add_revocations(self, revocations: Iterable[Signed]) -> bool:
+    def add_revocations(self, revocations: Iterable[Signed]) -> None:
+        """Put the member's stored `revocations` into effect, those of its earlier keys too."""
+        identity = self._identity
+        entries = (
+            each.members_by_name.get(identity.member or "") for each in identity.chain.policies
+        )
+        earlier_keys = {each.signing_key for each in entries if each} - {identity.keys.signing_key}
+        stored, renewed = list(revocations), []
+        for signed, key in itertools.product(stored, earlier_keys):
+            with suppress(FedanswerError):
+                if decode_message(signed.body, Revocation).member == identity.member:
+                    verify_signature(key, "revocation", signed)
+                    renewed.append(identity.keys.sign_bytes("revocation", signed.body))
+        self._spread_revocations(stored + renewed)
+
+    def _spread_revocations(self, revocations: Iterable[Signed]) -> bool:
         """Send the new and valid `revocations` to every aggregator, and return whether any was."""
         added = self.revocations.add(revocations, self._identity.chain.current)
         for link in self.measurements if added else ():
@@ -65,12 +91,16 @@ class AggregatorLinks:
         elif kind == FanoutKind.ASKERS:
             known = decode_message(remove_padding(payload), KnownAskers)
             self._releaser.quota.add_askers(known.timestamp_s, known.askers)
+        elif kind == FanoutKind.CHALLENGE:
+            version = self._identity.chain.version
+            confirmation = Confirmation(decode_message(payload, int), version, time.time())
+            link.send(FanoutKind.CONFIRMATION, encode_message(confirmation))
         elif kind == FanoutKind.SHARE_REQUEST:
             self._share_requesters.add(link)
             self._release_share(link)
         elif kind != FanoutKind.REVOCATIONS:
             raise ProtocolError("unexpected_frame", f"kind={kind} is not an aggregator's message")
-        elif self.add_revocations(decode_message(payload, list[Signed])):
+        elif self._spread_revocations(decode_message(payload, list[Signed])):
             self._handle_revocations()
 
     def handle_close(self, link: Link) -> None:
@@ -96,7 +126,9 @@ class AggregatorLinks:
                 self._release_share(link)
 
     def _release_share(self, link: Link) -> None:
-        """This needs no ledger, so a cold start has no cycle. A paused silo does it too."""
+        """A paused silo does this too. Before `boot`, a standby's veto may be unknown."""
+        if self.boot is None:
+            return
         identity = self._identity
         if share := decrypt_share(identity.chain.current, identity.member or "", identity.keys):
             log_event("share_released", measurement=self.measurements[link])

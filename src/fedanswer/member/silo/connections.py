@@ -3,19 +3,26 @@
 import asyncio
 import itertools
 import random
+import time
 from collections.abc import Mapping
+from contextlib import suppress
 
 from fedanswer.common.errors import FedanswerError
 from fedanswer.common.network.links import Dialer, Link, LinkHandler, Network
+from fedanswer.common.protocol.credentials import VetoList
 from fedanswer.common.protocol.host import Directory
 from fedanswer.common.protocol.launch import EnclaveRole
 from fedanswer.member.client.directory import CoordinatorApi
+from fedanswer.member.silo.addresses import select_endpoint
 from fedanswer.member.silo.admin.messages import LinkStatus
 from fedanswer.member.silo.config import SiloConfig
 
 POLL_INTERVAL_S = 3.0
 FIRST_POLL_INTERVAL_S = 0.2
 MAX_ENCLAVES = 256
+VETO_CHECK_INTERVAL_S = 0.5
+VETO_REPEAT_INTERVAL_S = 10.0  # A coordinator forgets the list when it restarts.
+REJECTED_ADDRESS_ERROR = "The address is not among the policy's enclave addresses"
 
 
 class _Connection:
@@ -47,33 +54,71 @@ class Connections:
         self, config: SiloConfig, network: Network, handlers: Mapping[EnclaveRole, LinkHandler]
     ) -> None:
         self._apis = [CoordinatorApi([url], config.https_proxy) for url in config.coordinators]
+        self._coordinators = config.coordinators
+        self._rejected: list[tuple[EnclaveRole, str]] = []
         self._network = network
         self._handlers = handlers
         self._connections: dict[tuple[EnclaveRole, str], _Connection] = {}
 
     def get_statuses(self) -> list[LinkStatus]:
-        return [LinkStatus(*key, item.describe_error()) for key, item in self._connections.items()]
+        errors = dict.fromkeys(self._rejected, REJECTED_ADDRESS_ERROR)
+        errors |= {key: item.describe_error() for key, item in self._connections.items()}
+        return [LinkStatus(*key, error) for key, error in errors.items()]
 
     async def poll_coordinators(self) -> None:
+        async with asyncio.TaskGroup() as group:
+            group.create_task(self._poll_directories())
+            for api in self._apis:
+                group.create_task(self._publish_vetoes(api))
+
+    async def _publish_vetoes(self, api: CoordinatorApi) -> None:
+        """Keep this member's signed vetoes where its clients look for them."""
+        identity = self._network.identity
+        while not identity.has_current_controls:
+            await asyncio.sleep(VETO_CHECK_INTERVAL_S)
+        while True:
+            vetoed = frozenset(identity.vetoed_measurements)
+            veto_list = VetoList(identity.member or "", time.time(), vetoed)
+            with suppress(FedanswerError):
+                signed = identity.keys.sign_message("veto list", veto_list)
+                await asyncio.to_thread(api.publish_vetoes, signed)
+            repeat_at_s = time.monotonic() + VETO_REPEAT_INTERVAL_S
+            while vetoed == identity.vetoed_measurements and time.monotonic() < repeat_at_s:
+                await asyncio.sleep(VETO_CHECK_INTERVAL_S)
+
+    async def _poll_directories(self) -> None:
         """Ask each coordinator in turn, so that one that omits enclaves cannot isolate the silo."""
         chain = self._network.identity.chain
         for api in itertools.cycle(random.sample(self._apis, len(self._apis))):
             try:
                 directory = await asyncio.to_thread(api.fetch_directory, chain.version)
-                self._apply_directory(directory)
-                chain.extend(directory.policies)
+                with suppress(FedanswerError):  # Invalid policies must not hide the addresses.
+                    chain.extend(directory.policies)
+                await self._apply_directory(directory)
             except FedanswerError:
                 pass  # The status shows the missing links, and `silo doctor` the cause.
             interval_s = POLL_INTERVAL_S if self._connections else FIRST_POLL_INTERVAL_S
             await asyncio.sleep(interval_s * random.uniform(0.75, 1.25))
 
-    def _apply_directory(self, directory: Directory) -> None:
+    async def _apply_directory(self, directory: Directory) -> None:
         entries = [*directory.stores, *directory.aggregators][:MAX_ENCLAVES]
         listed = [(entry.role, entry.address) for entry in entries]
         for key in self._connections.keys() - listed:
             if not self._connections[key].is_open:
                 self._connections.pop(key).dialer.close()
-        for role, address in listed:
-            if (role, address) not in self._connections:
-                connection = _Connection(self._network, address, role, self._handlers[role])
-                self._connections[role, address] = connection
+        allowed, rejected = self._network.identity.chain.current.enclave_addresses, []
+        for key in listed:
+            role, address = key
+            if (connection := self._connections.get(key)) and connection.is_open:
+                continue
+            endpoint = await asyncio.to_thread(
+                select_endpoint, address, allowed, self._coordinators
+            )
+            if connection and connection.dialer.address != endpoint:
+                self._connections.pop(key).dialer.close()
+            if endpoint is None:
+                rejected.append(key)
+            elif key not in self._connections:
+                handler = self._handlers[role]
+                self._connections[key] = _Connection(self._network, endpoint, role, handler)
+        self._rejected = rejected

@@ -3,6 +3,7 @@
 import asyncio
 import contextlib
 from collections.abc import Iterator
+from functools import partial
 
 from prometheus_client.core import CounterMetricFamily, GaugeMetricFamily, Metric
 from prometheus_client.registry import Collector
@@ -14,6 +15,7 @@ from fedanswer.common.protocol.host import Directory, DirectoryEntry, EnclaveSta
 from fedanswer.common.protocol.host_client import call_enclave, fetch_enclave_status
 from fedanswer.common.protocol.launch import EnclaveRole
 from fedanswer.common.protocol.policy import PolicyChain, SignedPolicy
+from fedanswer.common.protocol.policy_exchange import PolicyPage, exchange_policies, get_page
 from fedanswer.operator.coordinator.config import CoordinatorConfig
 
 POLL_INTERVAL_S = 0.25
@@ -47,19 +49,14 @@ class Monitor(Collector):
         return [entry.address for entry in sorted(entries, key=lambda e: e.state != "ready")]
 
     def build_directory(self, policy_version: int) -> Directory:
-        policies = self.chain.signed_policies[policy_version:] if self.chain else []
+        policies = get_page(self.chain.signed_policies, policy_version) if self.chain else []
         return Directory(self._list_entries("aggregator"), self._list_entries("store"), policies)
 
     async def apply_policies(self, signed_policies: list[SignedPolicy]) -> int:
         """Send `signed_policies` to every enclave. One that accepts them spreads them."""
-        results = await asyncio.gather(
-            *(self._exchange_policies(address, signed_policies) for address in self._roles),
-            return_exceptions=True,
-        )
-        if versions := [result for result in results if isinstance(result, int)]:
-            return max(versions)
-        errors = [result for result in results if isinstance(result, FedanswerError)]
-        raise min(errors, key=lambda error: error.code == "unavailable")
+        chain = self.chain or await self._exchange_with_all()
+        chain.extend(signed_policies)
+        return (await self._exchange_with_all()).version
 
     def collect(self) -> Iterator[Metric]:
         families: dict[str, CounterMetricFamily | GaugeMetricFamily] = {}
@@ -100,21 +97,29 @@ class Monitor(Collector):
             connected_silos=[silo for silo, is_connected in connections.items() if is_connected],
         )
 
-    async def _exchange_policies(self, address: str, additions: list[SignedPolicy]) -> int:
-        known = self.chain.signed_policies if self.chain else []
-        request = encode_message(known + additions)
-        response = await call_enclave(address, HostKind.EXCHANGE_POLICIES, request, timeout_s=10)
-        signed_policies = decode_message(response, list[SignedPolicy])
-        self.chain = self.chain or PolicyChain.from_genesis(signed_policies)
-        self.chain.extend(signed_policies)
-        return self.chain.version
+    async def _exchange_with_all(self) -> PolicyChain:
+        """Return the chain if any enclave responds, and otherwise raise FedanswerError."""
+        exchanges = map(self._exchange_policies, self._roles)
+        results = await asyncio.gather(*exchanges, return_exceptions=True)
+        if self.chain and None in results:
+            return self.chain
+        errors = [result for result in results if isinstance(result, FedanswerError)]
+        raise min(errors, key=lambda error: error.code == "unavailable")
+
+    async def _exchange_policies(self, address: str) -> None:
+        send_page = partial(call_enclave, address, HostKind.EXCHANGE_POLICIES, timeout_s=10)
+        if self.chain is None:
+            page = decode_message(await send_page(encode_message(PolicyPage(0, []))), PolicyPage)
+            self.chain = self.chain or PolicyChain.from_genesis(page.policies)
+        version = self._statuses[address].policy_version or self.chain.version
+        await exchange_policies(self.chain, version, send_page)
 
     async def _poll_enclave(self, address: str) -> None:
         while True:
             status = await fetch_enclave_status(address, POLL_TIMEOUT_S)
             if status.policy_version not in (0, self.chain.version if self.chain else 0):
                 with contextlib.suppress(FedanswerError):
-                    await self._exchange_policies(address, [])
+                    await self._exchange_policies(address)
             if status.state != self._statuses[address].state:
                 log_event("enclave_state_changed", address=address, state=status.state)
             previous_entry = self._entries[address]

@@ -2,32 +2,62 @@
 
 import asyncio
 import contextlib
+import sys
 import time
+from functools import partial
+from typing import cast
 
 import msgspec
 from aiohttp import web
+from aiohttp.typedefs import Handler
 from prometheus_client import CollectorRegistry, Gauge, ProcessCollector
 from prometheus_client.aiohttp import make_aiohttp_handler
 
 from fedanswer.common.config import parse_address
 from fedanswer.common.errors import FedanswerError
 from fedanswer.common.logs import log_event
-from fedanswer.common.protocol.encoding import decode_message
-from fedanswer.common.protocol.framing import MAX_FRAME_BYTES
+from fedanswer.common.protocol.connection_pool import ConnectionPool, get_descriptor_limit
+from fedanswer.common.protocol.credentials import VetoRegistry
+from fedanswer.common.protocol.encoding import decode_message, encode_message
 from fedanswer.common.protocol.host import HostKind
 from fedanswer.common.protocol.host_client import call_enclave
-from fedanswer.common.protocol.policy import AttestedManifest, SignedPolicy
+from fedanswer.common.protocol.policy import AttestedManifest, Policy, SignedPolicy
+from fedanswer.common.protocol.policy_exchange import MAX_POLICY_MESSAGE_BYTES
+from fedanswer.common.protocol.signatures import Signed
 from fedanswer.operator.coordinator.config import CoordinatorConfig
 from fedanswer.operator.coordinator.monitor import Monitor
 from fedanswer.operator.coordinator.relay import Relay
 
 DRAIN_TIMEOUT_S = 3.0
 KEY_CREATION_TIMEOUT_S = 240.0
+MAX_HTTP_CONNECTIONS = 1024  # Beside the relays.
+MAX_CONCURRENT_POSTS = 32
+MAX_VETO_LIST_BYTES = 2**16
+RESERVED_DESCRIPTORS = 128
 
 
 def _respond_with_json(value: object, status: int = 200) -> web.Response:
     body = msgspec.json.encode(value)
     return web.Response(body=body, status=status, content_type="application/json")
+
+
+class _PooledConnection(web.RequestHandler):
+    """aiohttp itself neither limits connections nor times out one that sends no request."""
+
+    def __init__(self, server: web.Server, pool: ConnectionPool) -> None:
+        loop = asyncio.get_running_loop()
+        super().__init__(server, loop=loop, access_log=None)  # type: ignore[arg-type]
+        self._pool = pool
+        self._pooled_transport: asyncio.Transport | None = None
+
+    def connection_made(self, transport: asyncio.BaseTransport) -> None:
+        super().connection_made(transport)
+        self._pooled_transport = self.transport  # aiohttp clears `transport` before it is closed.
+        self._pool.mark_active(self.transport)
+
+    def connection_lost(self, exc: BaseException | None) -> None:
+        self._pool.discard(self._pooled_transport)
+        super().connection_lost(exc)
 
 
 class Coordinator:
@@ -37,18 +67,30 @@ class Coordinator:
         self._config = config
         self._monitor = Monitor(config)
         self._relays: set[Relay] = set()
+        self._vetoes = VetoRegistry()
+        self._post_slots = asyncio.Semaphore(MAX_CONCURRENT_POSTS)
+        # A relay has a second descriptor, for its connection to the aggregator.
+        capacity = (get_descriptor_limit() - RESERVED_DESCRIPTORS) // 2
+        self._pool = ConnectionPool(min(config.max_connections + MAX_HTTP_CONNECTIONS, capacity))
 
     async def serve(self, stop: asyncio.Event) -> None:
-        runner = web.AppRunner(self._create_application(), access_log=None, shutdown_timeout=0.5)
+        runner = web.AppRunner(self._create_application(), shutdown_timeout=0.5)
         await runner.setup()
-        await web.TCPSite(runner, *parse_address(self._config.listen_address), backlog=4096).start()
+        listener = await asyncio.get_running_loop().create_server(
+            partial(_PooledConnection, cast(web.Server, runner.server), self._pool),
+            *parse_address(self._config.listen_address),
+            backlog=4096,
+        )
         log_event("listening", address=self._config.listen_address)
         poller = asyncio.create_task(self._monitor.poll_forever())
+        ticker = asyncio.create_task(self._pool.tick_forever())
         await stop.wait()
         with contextlib.suppress(TimeoutError):
             async with asyncio.timeout(DRAIN_TIMEOUT_S):
                 await asyncio.gather(*(relay.drain() for relay in self._relays))
         poller.cancel()
+        ticker.cancel()
+        listener.close()
         await runner.cleanup()
 
     def _create_application(self) -> web.Application:
@@ -57,7 +99,9 @@ class Coordinator:
         ProcessCollector(registry=registry)
         connections = Gauge("fedanswer_coordinator_connections", "Open relays", registry=registry)
         connections.set_function(lambda: len(self._relays))
-        application = web.Application(client_max_size=MAX_FRAME_BYTES)
+        application = web.Application(
+            client_max_size=MAX_POLICY_MESSAGE_BYTES, middlewares=[self._limit_request]
+        )
         application.add_routes(
             [
                 web.get("/healthz", self._get_health),
@@ -69,15 +113,29 @@ class Coordinator:
                 web.get("/v1/relay", self._open_relay),
                 web.post("/v1/policies", self._apply_policies),
                 web.post("/v1/storage-key", self._create_storage_key),
+                web.post("/v1/vetoes", self._add_veto_list),
             ]
         )
         return application
+
+    @web.middleware
+    async def _limit_request(self, request: web.Request, handler: Handler) -> web.StreamResponse:
+        self._pool.mark_active(request.transport)
+        if request.method != "POST":
+            return await handler(request)
+        if self._post_slots.locked():
+            raise web.HTTPServiceUnavailable(text="MAX_CONCURRENT_POSTS is reached")
+        async with self._post_slots:
+            try:
+                return await handler(request)
+            except (ValueError, FedanswerError) as error:
+                raise web.HTTPBadRequest(text=str(error)) from None
 
     async def _get_health(self, request: web.Request) -> web.Response:
         return _respond_with_json({"state": "ready"})
 
     async def _get_readiness(self, request: web.Request) -> web.Response:
-        aggregators = self._monitor.build_directory(0).aggregators
+        aggregators = self._monitor.build_directory(sys.maxsize).aggregators
         count = sum(entry.state == "ready" for entry in aggregators)
         return _respond_with_json({"ready_aggregator_count": count}, 200 if count else 503)
 
@@ -101,9 +159,12 @@ class Coordinator:
             raise web.HTTPNotFound(text="aggregator is not a configured address")
         if len(self._relays) >= self._config.max_connections:
             raise web.HTTPServiceUnavailable(text="max_connections is reached")
-        websocket = web.WebSocketResponse(compress=False, max_msg_size=MAX_FRAME_BYTES, timeout=1)
+        websocket = web.WebSocketResponse(
+            compress=False, max_msg_size=MAX_POLICY_MESSAGE_BYTES, timeout=1
+        )
         await websocket.prepare(request)
-        relay = Relay(websocket, self._config.max_pending_requests)
+        mark_active = partial(self._pool.mark_active, request.transport)
+        relay = Relay(websocket, self._config.max_pending_requests, self._vetoes, mark_active)
         self._relays.add(relay)
         try:
             await relay.run(address)
@@ -112,20 +173,32 @@ class Coordinator:
         return websocket
 
     async def _apply_policies(self, request: web.Request) -> web.Response:
-        try:
-            signed_policies = msgspec.json.decode(await request.read(), type=list[SignedPolicy])
-            return _respond_with_json(await self._monitor.apply_policies(signed_policies))
-        except (ValueError, FedanswerError) as error:
-            raise web.HTTPBadRequest(text=str(error)) from None
+        signed_policies = msgspec.json.decode(await request.read(), type=list[SignedPolicy])
+        return _respond_with_json(await self._monitor.apply_policies(signed_policies))
+
+    async def _add_veto_list(self, request: web.Request) -> web.Response:
+        body = await request.clone(client_max_size=MAX_VETO_LIST_BYTES).read()
+        if self._monitor.chain is None:
+            raise web.HTTPServiceUnavailable(text="No enclave has supplied the policy yet")
+        self._vetoes.add_list(msgspec.json.decode(body, type=Signed), self._monitor.chain.current)
+        return _respond_with_json(None)
 
     async def _create_storage_key(self, request: web.Request) -> web.Response:
+        draft = encode_message(msgspec.json.decode(await request.read(), type=Policy))
+        self._pool.discard(request.transport)  # KEY_CREATION_TIMEOUT_S applies instead.
+        try:
+            return _respond_with_json(await self._request_manifest(draft))
+        finally:
+            self._pool.mark_active(request.transport)
+
+    async def _request_manifest(self, draft: bytes) -> AttestedManifest:
         failures = []
         for address in self._monitor.list_aggregators():
             try:
                 response = await call_enclave(
-                    address, HostKind.CREATE_STORAGE_KEY, timeout_s=KEY_CREATION_TIMEOUT_S
+                    address, HostKind.CREATE_STORAGE_KEY, draft, KEY_CREATION_TIMEOUT_S
                 )
-                return _respond_with_json(decode_message(response, AttestedManifest))
+                return decode_message(response, AttestedManifest)
             except FedanswerError as error:
                 failures.append(error.message)
-        raise web.HTTPServiceUnavailable(text="; ".join(failures))
+        raise web.HTTPServiceUnavailable(text="; ".join(dict.fromkeys(failures)))
