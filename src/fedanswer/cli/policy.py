@@ -14,9 +14,11 @@ from fedanswer.cli.silo.options import ConfigPath
 from fedanswer.cli.silo.output import escape_for_terminal
 from fedanswer.common.config import read_config, read_json, write_json
 from fedanswer.common.crypto.keys import PrivateKeys
+from fedanswer.common.crypto.members import decrypt_approval_share
 from fedanswer.common.errors import FedanswerError, UsageError
 from fedanswer.common.protocol.encoding import encode_message
 from fedanswer.common.protocol.policy import Member, Policy, PolicyChain
+from fedanswer.common.protocol.policy_rules import find_key_exposure
 from fedanswer.member.client.directory import CoordinatorApi
 from fedanswer.member.governance.changes import PolicyChanges, create_genesis, create_successor
 from fedanswer.member.governance.display import describe_difference, describe_policy
@@ -46,6 +48,28 @@ JoinRequestsOption = Annotated[list[Path] | None, Option(help="A member's join r
 NamesOption = Annotated[list[str] | None, Option(help="A member's name.")]
 MeasurementsOption = Annotated[list[str] | None, Option(help="From `fedanswer image build`.")]
 RootsOption = Annotated[list[Path] | None, Option(help="A platform's root.pem.")]
+AddressesOption = Annotated[
+    list[str] | None,
+    Option("--store", "--aggregator", help="HOST:PORT of an enclave. Silos connect to no other."),
+]
+PopulationOption = Annotated[
+    int | None, Option(help="People in all silos' records, which decides how rare a name is.")
+]
+WordVectorOption = Annotated[
+    str | None, Option(help="SHA-256 of the word-vector model, or `none` for exact words only.")
+]
+LookupLimitOption = Annotated[
+    int | None, Option(help="Lookups of masked values at each silo per UTC day.")
+]
+SilenceMarginOption = Annotated[
+    int | None, Option(help="How long after its usual round trip a silent silo is missed.")
+]
+
+
+def _select_values(**options: object) -> dict[str, object]:
+    """Return the Policy fields that `options` set. The value `none` clears a field."""
+    given = {name: value for name, value in options.items() if value is not None}
+    return {name: None if value == "none" else value for name, value in given.items()}
 
 
 def _read_members(paths: list[Path] | None) -> list[Member]:
@@ -74,6 +98,8 @@ def _compute_expiry(valid_days: int) -> int:
 
 def _print_difference(proposal: Proposal, policy: Policy, chain: PolicyChain) -> None:
     print(*describe_difference(chain.current if chain.version else None, policy), sep="\n")
+    if exposure := find_key_exposure(chain, policy):
+        print(f"! The storage key is not rotated, although {exposure}")
     print(f"Proposal digest: {proposal.digest.hex()}")
 
 
@@ -91,16 +117,29 @@ def propose_genesis(
     measurement: Annotated[str, Option(help="From `fedanswer image build`.")],
     platform_root: Annotated[list[Path], Option(help="A platform's root.pem.")],
     replicas: Annotated[int, Option(help="The number of stores. It cannot change later.")] = 3,
+    enclave_addresses: AddressesOption = None,
     quorum: QuorumOption = None,
+    population: PopulationOption = None,
+    word_vector_digest: WordVectorOption = None,
+    investigator_lookup_limit: LookupLimitOption = None,
+    member_lookup_limit: LookupLimitOption = None,
+    silence_margin_ms: SilenceMarginOption = None,
     valid_days: ValidDaysOption = 365,
 ) -> None:
     """Propose the first policy. Its digest becomes the service ID."""
     roots = list(map(_read_root, platform_root))
     expiry_s = _compute_expiry(valid_days)
-    policy = create_genesis(_read_members(member), measurement, roots, replicas, expiry_s)
-    _write_proposal(
-        proposal_file, policy if quorum is None else replace(policy, quorum=quorum), None
+    values = _select_values(
+        enclave_addresses=enclave_addresses or None,
+        quorum=quorum,
+        population=population,
+        word_vector_digest=word_vector_digest,
+        investigator_lookup_limit=investigator_lookup_limit,
+        member_lookup_limit=member_lookup_limit,
+        silence_margin_ms=silence_margin_ms,
     )
+    policy = create_genesis(_read_members(member), measurement, roots, replicas, expiry_s, **values)
+    _write_proposal(proposal_file, policy, None)
 
 
 @app.command("propose")
@@ -119,29 +158,45 @@ def propose_changes(
     new_storage_key: Annotated[
         bool, Option("--new-storage-key", help="Create or rotate it; needs --coordinator.")
     ] = False,
+    defer_rotation: Annotated[
+        bool,
+        Option("--defer-rotation", help="Keep an exposed storage key while no aggregator runs."),
+    ] = False,
     coordinators: CoordinatorsOption = None,
+    enclave_addresses: AddressesOption = None,
     quorum: QuorumOption = None,
     signature_threshold: int | None = None,
     minimum_daily_limit: int | None = None,
     top_k: int | None = None,
     grace_period_ms: int | None = None,
     max_deadline_ms: int | None = None,
+    population: PopulationOption = None,
+    word_vector_digest: WordVectorOption = None,
+    investigator_lookup_limit: LookupLimitOption = None,
+    member_lookup_limit: LookupLimitOption = None,
+    silence_margin_ms: SilenceMarginOption = None,
     valid_days: ValidDaysOption = 365,
 ) -> None:
-    """Propose the next policy. Options that name an item can be repeated."""
-    if new_storage_key and not coordinators:
-        raise UsageError("missing_option", "--new-storage-key needs --coordinator")
+    """Propose the next policy. Options that name an item can be repeated.
+
+    A change that exposes the storage key, such as a revocation or a removal, also rotates it.
+    """
     chain = PolicyChain.read(chain_file)
-    values = {
-        "quorum": quorum,
-        "signature_threshold": signature_threshold,
-        "minimum_daily_limit": minimum_daily_limit,
-        "top_k": top_k,
-        "grace_period_ms": grace_period_ms,
-        "max_deadline_ms": max_deadline_ms,
-        "expires_at_s": _compute_expiry(valid_days),
-    }
-    api = CoordinatorApi(coordinators or ())
+    values = _select_values(
+        enclave_addresses=enclave_addresses or None,
+        quorum=quorum,
+        signature_threshold=signature_threshold,
+        minimum_daily_limit=minimum_daily_limit,
+        top_k=top_k,
+        grace_period_ms=grace_period_ms,
+        max_deadline_ms=max_deadline_ms,
+        population=population,
+        word_vector_digest=word_vector_digest,
+        investigator_lookup_limit=investigator_lookup_limit,
+        member_lookup_limit=member_lookup_limit,
+        silence_margin_ms=silence_margin_ms,
+        expires_at_s=_compute_expiry(valid_days),
+    )
     changes = PolicyChanges(
         added_members=_read_members(add_member),
         updated_members=_read_members(update_member),
@@ -152,10 +207,17 @@ def propose_changes(
         revoked_measurements=revoke_measurement or (),
         added_roots=list(map(_read_root, add_platform_root or ())),
         removed_roots=list(map(_read_root, remove_platform_root or ())),
-        storage_key=api.create_storage_key() if new_storage_key else None,
-        values={name: value for name, value in values.items() if value is not None},
+        values=values,
     )
-    _write_proposal(proposal_file, create_successor(chain, changes), chain_file)
+    policy = create_successor(chain, changes)
+    exposure = "" if defer_rotation else find_key_exposure(chain, policy)
+    if new_storage_key or exposure:
+        if not coordinators:
+            cause = f"The storage key must be rotated, because {exposure}. " if exposure else ""
+            raise UsageError("missing_option", f"{cause}A new storage key needs --coordinator")
+        storage_key = CoordinatorApi(coordinators).create_storage_key(policy)
+        policy = replace(policy, storage_key=storage_key)
+    _write_proposal(proposal_file, policy, chain_file)
 
 
 @app.command("show")
@@ -194,7 +256,8 @@ def sign_proposal(
     policy = review_proposal(proposal, chain, trust.read_controls().vetoed_measurements)
     keys = PrivateKeys.read(config.key_file)
     find_own_member(chain.current if chain.version else policy, config.member, keys)
-    approval = Approval(config.member, keys.sign_bytes("policy", proposal.digest))
+    share = decrypt_approval_share(policy, config.member, keys)
+    approval = Approval(config.member, keys.sign_bytes("policy", proposal.digest), share)
     record_path = config.trust_directory / f"approval-{policy.version}.json"
     if not supersede and record_path.exists() and read_json(record_path, Approval) != approval:
         raise FedanswerError(
@@ -249,3 +312,6 @@ def check_rollout(
     if unready_count:
         message = f"{unready_count} of {len(entries)} enclaves are not ready"
         raise FedanswerError("unavailable", message)
+    if exposure := find_key_exposure(chain, chain.current):
+        message = f"Propose --new-storage-key: the storage key is exposed, because {exposure}"
+        raise FedanswerError("rotation_due", message)

@@ -3,12 +3,18 @@
 import math
 from collections.abc import Iterable, Sequence
 from dataclasses import dataclass, field
-from typing import TypeVar
+from typing import Any, TypeVar
 
 from msgspec.structs import replace
 
 from fedanswer.common.errors import UsageError
-from fedanswer.common.protocol.policy import AttestedManifest, Member, Policy, PolicyChain
+from fedanswer.common.protocol.policy import (
+    POLICY_FORMAT_VERSION,
+    AttestedManifest,
+    Member,
+    Policy,
+    PolicyChain,
+)
 
 T = TypeVar("T")
 
@@ -25,8 +31,10 @@ def create_genesis(
     platform_roots: Sequence[bytes],
     store_slot_count: int,
     expires_at_s: int,
+    **values: Any,
 ) -> Policy:
-    return Policy(
+    """Return the first policy. `values` sets fields of the Policy by name."""
+    policy = Policy(
         expires_at_s=expires_at_s,
         members=tuple(sorted(members, key=lambda member: member.name)),
         signature_threshold=len(members) // 2 + 1,
@@ -36,11 +44,12 @@ def create_genesis(
         quorum=compute_default_quorum(len(members)),
         minimum_daily_limit=DEFAULT_MINIMUM_DAILY_LIMIT,
     )
+    return replace(policy, **values)
 
 
 @dataclass(frozen=True, kw_only=True)
 class PolicyChanges:
-    """`values` sets integer fields of the Policy by name."""
+    """`values` sets fields of the Policy by name."""
 
     added_members: Sequence[Member] = ()
     updated_members: Sequence[Member] = ()
@@ -52,7 +61,7 @@ class PolicyChanges:
     added_roots: Sequence[bytes] = ()
     removed_roots: Sequence[bytes] = ()
     storage_key: AttestedManifest | None = None
-    values: dict[str, int] = field(default_factory=dict)
+    values: dict[str, Any] = field(default_factory=dict)
 
 
 def _update_items(
@@ -105,6 +114,7 @@ def create_successor(chain: PolicyChain, changes: PolicyChanges) -> Policy:
         )
     return replace(
         old,
+        format_version=POLICY_FORMAT_VERSION,
         version=old.version + 1,
         previous_digest=chain.digests[-1],
         members=members,

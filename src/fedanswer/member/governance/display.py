@@ -30,9 +30,13 @@ def describe_policy(policy: Policy) -> list[str]:
     lines += [
         f"platform_root: {compute_digest(root).hex()}" for root in fields.pop("platform_roots")
     ]
+    addresses = fields.pop("enclave_addresses") or ["any that is public or beside a coordinator"]
+    lines += [f"enclave_address: {address}" for address in addresses]
     lines += [line for member in fields.pop("members") for line in _describe_member(member)]
     fields["expires_at"] = _format_time(fields.pop("expires_at_s"))
     fields["previous_digest"] = policy.previous_digest.hex()
+    fields["population"] = policy.population or f"{policy.get_population()} (by member count)"
+    fields["word_vector_digest"] = policy.word_vector_digest or "none (words match only exactly)"
     if manifest := policy.key_manifest:
         fields["storage_key"] = (
             f"epoch {manifest.epoch}, {manifest.threshold} of {len(manifest.shares)} shares, "
