@@ -1,3 +1,5 @@
+import random
+import string
 from itertools import product
 
 import pytest
@@ -63,7 +65,7 @@ def test_each_form_matches_each_other_form(forms):
     missed = [
         (asked, document.format(held))
         for held, document, asked in product(forms, DOCUMENTS, forms)
-        if not is_match("identifier", asked, document.format(held))
+        if not is_match("identifier", normalize_text(asked), document.format(held))
     ]
     assert missed == []
 
@@ -150,3 +152,56 @@ def test_mobile_number_without_a_plus_sign_matches_its_national_form():
     assert is_match("identifier", "447700900123", "It was 07700 900123.")
     assert not is_match("identifier", "917700900123", "It was 447700900123.")
     assert not is_match("identifier", "+33 7700900123", "It was +44-7700900123.")
+
+
+# In a layout, "#" is a digit, "N" a digit from 2, "A" a letter and "H" a hexadecimal digit.
+LAYOUTS = [
+    ("account", "acct ", ["N#######", "N###-####", "N### ####", "00N#######"]),
+    ("account", "account no. ", ["N########", "N##-###-###", "N## ### ###"]),
+    ("account", "", ["N###########", "N###-####-####", "N### #### ####", "N#-#######-###"]),
+    ("phone", "", ["N##N######", "(N##) N##-####", "N##.N##.####", "+1 N## N## ####"]),
+    ("identifier", "", ["+44 N# #### ####", "0N# #### ####", "+44N#########"]),
+    ("identifier", "", ["GB##AAAA##############", "GB## AAAA #### #### #### ##"]),
+    ("identifier", "IBAN ", ["DE####################", "DE## #### #### #### #### ##"]),
+    ("identifier", "", ["0x" + "H" * 40, "H" * 40]),
+    (
+        "identifier",
+        "device ",
+        ["HHHHHHHH-HHHH-4HHH-HHHH-HHHHHHHHHHH#", "H" * 12 + "4" + "H" * 18 + "#"],
+    ),
+    (
+        "identifier",
+        "",
+        ["H#:HH:HH:HH:HH:HH", "H#-HH-HH-HH-HH-HH", "H#HH.HHHH.HHHH", "H#HHHHHHHHHH"],
+    ),
+    ("identifier", "ref ", ["AA-####-AA", "AA####AA", "AA #### AA", "AA/####/AA"]),
+    ("identifier", "", ["AAA-2026-#####", "AAA2026#####", "AAA 2026 #####"]),
+]
+ALPHABETS = {
+    "#": string.digits,
+    "N": "23456789",
+    "A": string.ascii_uppercase,
+    "H": "0123456789abcdef",
+}
+
+
+@pytest.mark.parametrize(("kind", "label", "layouts"), LAYOUTS, ids=[row[2][0] for row in LAYOUTS])
+def test_random_identifier_matches_only_itself(kind, label, layouts, case_count=1000):
+    generator = random.Random(0)
+    missed, confused = [], []
+
+    def render(characters):
+        remaining = iter(characters)
+        return "".join(next(remaining) if c in ALPHABETS else c for c in generator.choice(layouts))
+
+    for _ in range(case_count):
+        characters = [generator.choice(ALPHABETS[c]) for c in layouts[0] if c in ALPHABETS]
+        text = generator.choice(DOCUMENTS).format(label + render(characters))
+        if not is_match(kind, asked := render(characters), text):
+            missed.append((asked, text))
+        index = generator.choice([index for index, c in enumerate(characters) if c.isdigit()])
+        characters[index] = generator.choice(string.digits.replace(characters[index], ""))
+        if is_match(kind, asked := render(characters), text):
+            confused.append((asked, text))
+    assert confused == []
+    assert len(missed) <= case_count // 1000, missed

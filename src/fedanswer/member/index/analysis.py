@@ -17,10 +17,9 @@ from fedanswer.member.index.arrays import compute_offsets
 from fedanswer.member.index.chunk_table import ChunkTable
 from fedanswer.member.index.kernels import analysis as kernels
 from fedanswer.member.index.kernels.layout import Array
-from fedanswer.member.text.chunks import COMPOUND_HEAD, COMPOUND_TAIL
+from fedanswer.member.text.chunks import COMPOUND_HEAD, COMPOUND_TAIL, list_span_keys
 from fedanswer.member.text.lexicon import COMPOUNDS
 from fedanswer.member.text.terms import get_masked_key, get_masked_last_four_key, hash_key
-from fedanswer.member.text.values import find_indexed_values
 from fedanswer.member.text.words import compact_text, stem_word
 
 # An index that was built with another version is rebuilt from its documents.
@@ -135,13 +134,12 @@ def analyze_documents(
 
 
 def _add_value_keys(text: _BatchText, chunks: kernels.Chunks, document_offsets: Array) -> None:
-    spans = np.empty((len(chunks.flags), 2), np.int64)
-    spans = spans[: kernels.find_value_spans(chunks.flags, document_offsets, spans)]
-    starts = text.list_character_offsets(chunks.starts[spans[:, 0]])
-    ends = text.list_character_offsets(chunks.ends[spans[:, 1]])
-    for start, end in zip(starts, ends, strict=True):
-        for value in find_indexed_values(text.searchable[start:end]):
-            text.add_keys(start + value.start, value.keys)
+    spans = np.empty((len(chunks.flags), 3), np.int64)
+    spans = spans[: kernels.find_value_spans(chunks, document_offsets, spans)]
+    starts, ends = map(text.list_character_offsets, spans.T[:2])
+    for start, end, flags in zip(starts, ends, spans[:, 2].tolist(), strict=True):
+        for offset, keys in list_span_keys(text.searchable[start:end], flags):
+            text.add_keys(start + offset, keys)
 
 
 def _add_compound_keys(text: _BatchText, chunks: kernels.Chunks) -> None:
@@ -157,8 +155,7 @@ def _add_compound_keys(text: _BatchText, chunks: kernels.Chunks) -> None:
 
 def _collect_terms(sources: kernels.TermSources, offsets: Array) -> tuple[Array, Array, Array]:
     """Return the terms of the sentences at `offsets`, their offsets, and their negations."""
-    term_count = np.diff(sources.entry_offsets[::2])[sources.entries].sum()
-    terms = np.empty(term_count + len(sources.value_terms), np.uint64)
+    terms = np.empty(kernels.count_terms(sources), np.uint64)
     term_offsets, negations = np.zeros_like(offsets), np.zeros_like(offsets[1:])
     kernels.write_terms(sources, offsets, terms, term_offsets, negations)
     return terms[: term_offsets[-1]], term_offsets, negations

@@ -7,23 +7,34 @@ select the few spans in which values are then looked for, and the scope of each 
 import re
 from collections import defaultdict
 from collections.abc import Iterable
+from functools import lru_cache
 
+from fedanswer.member.names.frequencies import get_frequencies
 from fedanswer.member.text import lexicon
 from fedanswer.member.text.addresses import STREET_TYPES
 from fedanswer.member.text.amounts import CURRENCY_WORDS, SCALE_EXPONENTS
 from fedanswer.member.text.dates import MONTHS
 from fedanswer.member.text.dictation import DICTATION_WORDS, NUMBER_WORDS
+from fedanswer.member.text.identifiers import list_code_keys, list_partial_keys
 from fedanswer.member.text.internet import MAIL_PROVIDERS
 from fedanswer.member.text.terms import hash_key
-from fedanswer.member.text.values import LABELS, LETTER_GROUP_PATTERN, find_indexed_values
+from fedanswer.member.text.values import (
+    LABELS,
+    LETTER_GROUP_PATTERN,
+    scan_addresses,
+    scan_dictations,
+    scan_spelled_addresses,
+    scan_written_values,
+)
 from fedanswer.member.text.words import fold_text, split_words, stem_word
 
-# A chunk with more digits than this and no letter has no words, and is not cached.
+# A chunk with more digits than this and no character from "@" on has no words, and is not cached.
 MAX_WORD_DIGITS = 4
 
 # Flags are integers, because compiled code reads them. The low bits hold the chunk's *reach*: it
 # may belong to a value, or label one, that is at most this many chunks away.
 REACH = 0xF
+MAX_REACH = 6
 VALUE = 1 << 4  # It may be a value by itself.
 CODE = 1 << 5  # It is a code whose terms are cached, and it needs a scan only beside LETTERS.
 LETTERS = 1 << 6  # It may be a group of a spaced code.
@@ -37,9 +48,17 @@ RULE = 1 << 13  # With OUT, a dismissal.
 OUT = 1 << 14
 COMPOUND_HEAD = 1 << 15
 COMPOUND_TAIL = 1 << 16
-CLAUSE_END = 1 << 17  # Set for each occurrence, from its final punctuation.
+STREET = 1 << 17
+DICTATION = 1 << 18
+CLAUSE_END = 1 << 19  # Set for each occurrence, from its final punctuation.
 
-_NUMBER = re.compile(rf"(?:[^a-zA-Z\d]*+\d){{{MAX_WORD_DIGITS + 1}}}[^a-zA-Z]*")
+_MAX_CACHED_SPAN_LENGTH = 64
+_MAX_GROUP_FREQUENCY = 3e-5  # A more frequent word does not start or end a spaced code.
+_INNER_PUNCTUATION = "()[]{}-/&%\"'"
+_NUMBER = re.compile(rf"(?:[!-/:-?]*+[0-9]){{{MAX_WORD_DIGITS + 1}}}[!-?]*")
+_PLAIN_VALUE = re.compile(
+    r"(\d{8,}|\d{3}-\d{3}-\d{4})|\W?\$([1-9]\d{0,2}(?:,\d{3})*|\d+)(?:\.(\d\d))?\W?", re.ASCII
+)
 _CODE = re.compile(r"[a-z]{1,2}\d[a-z\d]{4,}(?<!\d{7})")
 _VALUE = re.compile(r"\d|[@$]\w|\w\.[^\W\d]{2}")
 _SEPARATOR = re.compile(rf"[\[({{](?:\.|dot|@|at)[\])}}]|^@$|^(?:{'|'.join(MAIL_PROVIDERS)})\.\w")
@@ -49,12 +68,12 @@ _JOINED_WORDS = re.compile(r"(?<![^\W_])[^\W\d_]++(?:[-._&/][^\W\d_]++)++(?!\d)"
 
 def _build_word_flags() -> dict[str, int]:
     classes: list[tuple[Iterable[str], int]] = [
-        (NUMBER_WORDS, VALUE | 1),
+        (NUMBER_WORDS, VALUE),
         (["hundred", "thousand"], VALUE | 2),
+        (DICTATION_WORDS, DICTATION | 1),
         ([*CURRENCY_WORDS, *SCALE_EXPONENTS], 1),
-        ([*MONTHS, *DICTATION_WORDS], 2),
-        ([*LABELS, "last", "post", "po", "ac"], 5),
-        ([*STREET_TYPES, "box"], 6),
+        ([*MONTHS, *LABELS, "ac", "digits", "last", "number", "po", "post", "then"], 2),
+        ([*STREET_TYPES, "box"], STREET | MAX_REACH),
         (["dot"], VALUE | SEPARATOR),
         (lexicon.FUNCTION_WORDS, FUNCTION_WORD),
         (lexicon.CLAUSE_OPENERS, CLAUSE_OPENER),
@@ -83,7 +102,7 @@ _LISTED_WORDS = frozenset([*_WORD_FLAGS, *lexicon.ABBREVIATIONS, *lexicon.COMPOU
 
 def list_word_terms(chunk: str) -> list[int]:
     """Return the terms of the words of `chunk` in order, with abbreviations also spelled out."""
-    if chunk.isascii() and _NUMBER.fullmatch(chunk):
+    if _NUMBER.fullmatch(chunk):
         return []
     return [
         hash_key(stem_word(form))
@@ -93,6 +112,10 @@ def list_word_terms(chunk: str) -> list[int]:
     ]
 
 
+def _is_frequent_word(word: str) -> bool:
+    return word.isascii() and get_frequencies(word).word > _MAX_GROUP_FREQUENCY
+
+
 def analyze_chunk(chunk: str) -> tuple[int, list[int], list[int]]:
     """Return the flags of `chunk`, the terms of its words, and its auxiliary terms."""
     folded = fold_text(chunk)
@@ -100,7 +123,8 @@ def analyze_chunk(chunk: str) -> tuple[int, list[int], list[int]]:
         return 0, [hash_key(stem_word(folded))], []
     words = split_words(chunk)
     joined_words = ["".join(split_words(text)) for text in _JOINED_WORDS.findall(folded)]
-    flags = 0 if words else 1  # Punctuation may separate the groups of a number.
+    # Punctuation may separate the groups of a number, and a symbol may start or end a value.
+    flags = 0 if words else LETTERS | bool(chunk.strip(_INNER_PUNCTUATION))
     for word in words + joined_words:
         flags = _merge_flags(flags, _WORD_FLAGS.get(word, 0))
     if len(words) > 1:  # "card-not-present"
@@ -109,15 +133,47 @@ def analyze_chunk(chunk: str) -> tuple[int, list[int], list[int]]:
     keys = list(map(stem_word, joined_words + parts))
     if _CODE.fullmatch(folded):
         flags |= CODE
-        keys += {key: None for value in find_indexed_values(chunk) for key in value.keys}
+        keys += {key: None for value in scan_written_values(chunk) for key in value.keys}
     elif _SEPARATOR.search(folded):
         flags |= VALUE | SEPARATOR
     elif _VALUE.search(chunk):
         flags |= VALUE
     elif _LETTERS.search(chunk):
         is_spelled = len(chunk) == 1 and chunk != "I"  # "K as in kilo, Q as in queen"
-        flags = _merge_flags(flags, LETTERS | (4 if is_spelled else 1))
+        is_word = not chunk.isupper() and all(map(_is_frequent_word, words))
+        reach = 4 if is_spelled and chunk != "a" else 0 if is_word or chunk == "I" else 1
+        flags = _merge_flags(flags, LETTERS | reach | DICTATION * (reach > 1))
     if flags & (VALUE | CODE):
         flags = _merge_flags(flags, 1)
     word_terms = list_word_terms(chunk)
     return flags, word_terms, [term for term in map(hash_key, keys) if term not in word_terms]
+
+
+def list_span_keys(text: str, flags: int) -> list[tuple[int, list[str]]]:
+    """Return the offset and keys of every value that `text` may hold, overlapping ones included.
+
+    `flags` is the union of its chunks' flags, and shows which scans can find nothing.
+    """
+    if match := _PLAIN_VALUE.fullmatch(text):  # Most spans. A scan takes five times as long.
+        if match[1]:
+            digits = text.replace("-", "")
+            return [(0, list_code_keys(digits) + list_partial_keys(digits))]
+        return [
+            (0, [f"amount:{match[2].replace(',', '')}.{match[3] or ''}".rstrip("0").rstrip(".")])
+        ]
+    return (_scan_cached_span if len(text) < _MAX_CACHED_SPAN_LENGTH else _scan_span)(text, flags)
+
+
+def _scan_span(text: str, flags: int) -> list[tuple[int, list[str]]]:
+    values = scan_written_values(text)
+    if flags & STREET:
+        values += scan_addresses(text, is_strict=False)
+    if flags & (DICTATION | CLAUSE_END):
+        values += scan_dictations(text, is_strict=False)
+    if flags & SEPARATOR:
+        values += scan_spelled_addresses(text)
+    return [(value.start, value.keys) for value in values]
+
+
+# Dates, counts and round amounts recur.
+_scan_cached_span = lru_cache(maxsize=1 << 14)(_scan_span)

@@ -14,7 +14,7 @@ from fedanswer.member.text.terms import MAX_AMOUNT_DIGITS, MIN_AMOUNT_DIGITS
 MAX_GROUP_LENGTH = 5  # A longer group may be an identifier by itself.
 MIN_WHOLE_LENGTH = 7  # From this length, a number is complete without the groups beside it.
 MAX_IDENTIFIER_LENGTH = 128
-PREFIX_LENGTHS = (4, 6)
+PREFIX_LENGTHS = _SHORT_PREFIX, _LONG_PREFIX = 4, 6
 # A range is indexed if it has few blocks, or if it omits few at each end of its run.
 _MAX_RANGE_BLOCKS = 4
 _MAX_OMITTED_BLOCKS = 2
@@ -22,7 +22,7 @@ _MAX_OMITTED_BLOCKS = 2
 _GROUP = re.compile(r"([^a-z\d]*)([a-z\d]+)")
 _NUMBER_WITH_AFFIXES = re.compile(r"[a-z]*(\d{7,})(?:[a-z]*|(?:x|ext)\d{1,5})")
 _BARE_AMOUNT = re.compile(
-    rf"(?<!\S)(?!0)(?:\d{{{MIN_AMOUNT_DIGITS},{MAX_AMOUNT_DIGITS}}}|\d\d? \d{{3}})(?!\S)"
+    rf"(?<![^\s(])(?!0)(?:\d{{{MIN_AMOUNT_DIGITS},{MAX_AMOUNT_DIGITS}}}|\d\d? \d{{3}})(?![^\s)])"
 )
 _PUNCTUATION = ("-", ".", "_")
 
@@ -63,10 +63,10 @@ def list_partial_keys(code: str) -> list[str]:
     """Return the keys of the prefixes and last four digits of `code`, which may start with "+"."""
     if len(code) <= MAX_GROUP_LENGTH:
         return []
-    keys = [
-        f"prefix:{form[:size]}" for form in list_prefixed_forms(code) for size in PREFIX_LENGTHS
-    ]
-    if code[-4:].isdigit():
+    keys = []
+    for form in list_prefixed_forms(code):
+        keys += (f"prefix:{form[:_SHORT_PREFIX]}", f"prefix:{form[:_LONG_PREFIX]}")
+    if code[-1 - MAX_GROUP_LENGTH :].isdigit():
         keys.append(f"last_four:{code[-4:]}")
     return keys
 

@@ -34,7 +34,7 @@ _OCTET = r"(?:25[0-5]|2[0-4]\d|[01]?\d\d?)"
 _IPV4 = rf"(?<!\+){_OCTET}(?:\.{_OCTET}){{3}}(?![a-z\d]|\.[a-f]?\d)"
 _HOST_END = r"(?![a-z\d@]|-\w|\.(?-i:[a-z\d]|[A-Z]{2}))"
 
-EMAIL_PATTERN = rf"[{_LETTERS}\d][{_LETTERS}\w.%+'-]{{0,63}}+@(?:{_HOST}|[a-z]{{2,24}}+)"
+EMAIL_PATTERN = rf"[{_LETTERS}\d](?:[{_LETTERS}\w.%+']|-(?!-)){{0,63}}+@(?:{_HOST}|[a-z]{{2,24}}+)"
 URL_PATTERN = rf"""(?:
       [a-z]{{3,5}}://(?:[\w.:%-]{{1,64}}@)?(?:{_HOST}|{_IPV4})
     | (?={_LABEL}\.\w)(?:(?:www\.{_HOST}|{_BARE_HOST}){_HOST_END}|(?:{_HOST}|{_IPV4})(?=/[a-z]))

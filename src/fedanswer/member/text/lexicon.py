@@ -12,7 +12,8 @@ def parse_groups(text: str) -> dict[str, str]:
 
 
 def _parse_expansions(text: str) -> dict[str, tuple[str, ...]]:
-    return {group[0]: tuple(group[1:]) for group in map(str.split, text.split(","))}
+    groups = list(map(str.split, text.split(",")))
+    return {group[0] + ending: tuple(group[1:]) for group in groups for ending in ("", "s")}
 
 
 # Never indexed.

@@ -181,8 +181,16 @@ def _create_address_lookup(text: str) -> _Lookup:
     address = next(find_addresses(text), None)
     if address is None:
         return _create_phrase_lookup(text.partition(",")[0] if re.match(r"[^,]*\d", text) else text)
-    phrases = _hash_keys([f"address:{address.street}"])
-    return phrases, lambda sentence: any(map(address.agrees_with, find_addresses(sentence)))
+
+    def check(sentence: str) -> bool:
+        # None is found if the address continues in the next sentence, as "900 Co. Rd. 48" does.
+        found = [other for other in find_addresses(sentence) if other.street == address.street]
+        number = address.street.partition(" ")[0]
+        return (
+            any(map(address.agrees_with, found)) if found else number in split_words(sentence)[-4:]
+        )
+
+    return _hash_keys([f"address:{address.street}"]), check
 
 
 def _create_prefix_lookup(text: str) -> _Lookup:

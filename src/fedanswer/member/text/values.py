@@ -87,7 +87,7 @@ _TOKEN = re.compile(
     | (?=\D)(?:
           (?P<last_four>{_LAST_FOUR})
         | (?P<label>{_LABEL})
-        | (?P<handle>[@$][a-z]\w{{2,40}}+(?!\.\w)))
+        | (?P<handle>(?:[@$][a-z]\w{{2,40}}+|[a-z]{{2,24}}+(?:_[a-z]{{2,24}}+){{1,4}}\b)(?![-.]\w)))
     | (?P<code>(?:\(?\+\ ?\(?|\((?=\d{{2,5}}\)))?
         (?:[a-z]{{1,24}}+[-._]){{0,6}}+[a-z]*+\d[a-z\d]*+(?:[-._](?!(?<=\.)(?-i:[A-Z][a-z]{{2}}))[a-z\d]++){{0,40}}+)
     | (?P<letters>(?<!\w'){LETTER_GROUP_PATTERN})
@@ -125,27 +125,28 @@ def get_marker_key(kind: str) -> str:
 def find_values(text: str) -> list[Value]:
     """Return the values of `text` in order. Of those that overlap, the first and longest counts."""
     values: list[Value] = []
-    candidates = [*_scan_written_values(text), *_scan_worded_values(text, is_strict=True)]
+    candidates = [
+        *scan_written_values(text),
+        *scan_addresses(text),
+        *scan_dictations(text),
+        *scan_spelled_addresses(text),
+    ]
     for value in sorted(candidates, key=lambda value: (value.start, -value.end)):
         if not values or value.start >= values[-1].end:
             values.append(value)
     return values
 
 
-def find_indexed_values(text: str) -> list[Value]:
-    """Return every value that `text` may hold, overlapping ones included, in no order."""
-    values = _scan_written_values(text)
-    if " " in text or "[" in text or not text[-2:-1].isdigit():
-        values += _scan_worded_values(text, is_strict=False)
-    return values
-
-
-def _scan_worded_values(text: str, is_strict: bool) -> Iterator[Value]:
-    """Yield addresses and dictated values, without those that may be prose if `is_strict`."""
+def scan_addresses(text: str, is_strict: bool = True) -> Iterator[Value]:
+    """Yield street addresses, without those that may be prose if `is_strict`."""
     for address in find_addresses(text):
         if not (is_strict and address.is_ambiguous):
             keys = [f"address:{address.street}"]
             yield Value(address.start, address.end, "address", [address.street], keys)
+
+
+def scan_dictations(text: str, is_strict: bool = True) -> Iterator[Value]:
+    """Yield dictated amounts and identifiers, without those that may be lists if `is_strict`."""
     for match in find_dictations(text):
         if quantity := parse_quantity(match[0]):
             yield Value(*match.span(), "amount", [str(quantity)], [f"amount:{quantity}"])
@@ -159,14 +160,19 @@ def _scan_worded_values(text: str, is_strict: bool) -> Iterator[Value]:
                 key for form in forms[: 3 if len(code) > 8 else 1] for key in list_code_keys(form)
             ]
             yield Value(*match.span(), "identifier", [code], keys + list_partial_keys(code))
+
+
+def scan_spelled_addresses(text: str) -> Iterator[Value]:
+    """Yield the e-mail addresses, URLs and IP addresses that are defanged or spelled out."""
     if internet.SPELLED_SEPARATOR.search(text):
         for match in internet.SPELLED_ADDRESS.finditer(text):
-            for value in _scan_written_values(internet.join_spelled_address(match[0])):
+            for value in scan_written_values(internet.join_spelled_address(match[0])):
                 if value.kind in ("email", "url", "ip"):
                     yield Value(*match.span(), value.kind, value.readings, value.keys)
 
 
-def _scan_written_values(text: str, url_depth: int = 0) -> list[Value]:
+def scan_written_values(text: str, url_depth: int = 0) -> list[Value]:
+    """Return the other values of `text` in order. `url_depth` counts the URLs around it."""
     values: list[Value] = []
     run: list[re.Match[str]] = []
     labels: dict[int, ValueKind] = {}  # By the offset of the labelled value.
@@ -216,7 +222,7 @@ def _read_token(token: re.Match[str], label: ValueKind | None, url_depth: int) -
             urls = dict.fromkeys([reading, internet.normalize_url(text)])
             keys = [f"internet:{scope}" for url in urls for scope in internet.list_url_scopes(url)]
             if url_depth < _MAX_URL_DEPTH:
-                for value in _scan_written_values(internet.get_embedded_text(text), url_depth + 1):
+                for value in scan_written_values(internet.get_embedded_text(text), url_depth + 1):
                     keys += value.keys
         case "ip":
             try:
@@ -263,16 +269,13 @@ def _read_run(run: list[re.Match[str]], labels: dict[int, ValueKind]) -> list[Va
         return [value, *(_read_run(run[1:], labels) if run[1:] else ())]
     if label == "last_four" and len(first[0]) == 4 and first[0].isdigit():
         return [_read_last_four(first, label), *(_read_run(run[1:], labels) if run[1:] else ())]
-    if len(run) == 1:
-        if first.lastgroup == "letters":
-            return []
-        value = _read_identifier(first, first, labels)
-        is_number = first.lastgroup == "number"
-        value.keys += list_code_keys(first[0]) if is_number else list_run_keys(first[0].lower())
-        return [value]
-    values = [_read_identifier(part[0], part[-1], labels) for part in _split_run(run) if part]
-    if values:
-        values[0].keys += list_run_keys(first.string[first.start() : run[-1].end()].lower())
+    if len(run) > 1:
+        values = [_read_identifier(part[0], part[-1], labels) for part in _split_run(run) if part]
+    else:
+        values = [] if first.lastgroup == "letters" else [_read_identifier(first, first, labels)]
+    if values and (len(run) > 1 or first.lastgroup != "number"):
+        keys = list_run_keys(first.string[first.start() : run[-1].end()].lower())
+        values[0].keys += [key for key in keys if key not in values[0].keys]
     return values
 
 
@@ -284,8 +287,10 @@ def _read_identifier(
     code = text if text.isdigit() else compact_text(text)
     kind = labels.get(start, "identifier")
     if kind == "routing_number" and code.isdigit() and len(code) in (8, 9):
-        return Value(start, end, kind, (code.zfill(9),), [get_marker_key(kind)])
-    keys = [] if first is last else list_code_keys(code, "+" in text)
+        return Value(
+            start, end, kind, (code.zfill(9),), [get_marker_key(kind), *list_code_keys(code)]
+        )
+    keys = list_code_keys(code, "+" in text)
     if "+" in text:
         kind, code = "phone", f"+{code}"
     elif kind not in ("account", "phone") or len(code) < 4:

@@ -43,7 +43,8 @@ def fold_text(text: str) -> str:
 
 def compact_text(text: str) -> str:
     """Return the folded letters and digits of `text`."""
-    return _SEPARATOR.sub("", fold_text(text))
+    folded = fold_text(text)
+    return folded if folded.isalnum() else _SEPARATOR.sub("", folded)
 
 
 def split_words(text: str) -> list[str]:

@@ -11,7 +11,7 @@ MAX_SENTENCE_BYTES = 500
 NEGATION_SCOPE_CHUNKS = 14
 _MAX_CHUNK_BYTES = 400
 _SEPARATOR_REACH = 8
-_MAX_REACH = 6
+_MAX_EDGE_GROUPS = 2
 
 
 class Chunks(NamedTuple):
@@ -44,7 +44,7 @@ def split_chunks(text: Array, seed: int, sentence_offsets: Array, chunks: Chunks
                 position += 1
                 state = (state ^ byte) * 0x2545F4914F6CDD1D
                 state ^= state >> 32 & 0xFFFFFFFF
-                has_letter |= byte >= 0x80 or ord("a") <= byte | 0x20 <= ord("z")
+                has_letter |= byte >= ord("@")
                 digit_count += ord("0") <= byte <= ord("9")
                 if byte > ord("?") or not _is_final_punctuation(byte):
                     end, digest = position, state
@@ -82,9 +82,9 @@ def intern_chunks(entries: Array, slots: Array, hashes: Array, count: int, first
 
 
 @kernel
-def find_value_spans(flags: Array, document_offsets: Array, spans: Array) -> int:
-    """Write the first and last chunk of each span that may hold values, and return their count."""
-    count = 0
+def find_value_spans(chunks: Chunks, document_offsets: Array, spans: Array) -> int:
+    """Write each span that may hold values as its start, end and flags. Return their count."""
+    flags, count = chunks.flags, 0
     for document in range(len(document_offsets) - 1):
         start, stop = document_offsets[document], document_offsets[document + 1]
         first, last = -2, -2
@@ -98,21 +98,36 @@ def find_value_spans(flags: Array, document_offsets: Array, spans: Array) -> int
             margin = _SEPARATOR_REACH if flags[index] & flag.SEPARATOR else 0
             bound = max(start, last)
             left = _extend_span(flags, max(index - margin, bound), bound, -1)
-            if left > last + 1:
+            # A frequent word can be an inner group, as in "gb82 west 1234".
+            is_bridged = left == last + 2 and last >= 0 and flags[last + 1] & flag.LETTERS != 0
+            if left > last + 1 and not is_bridged:
                 first, count = left, count + 1
             if index + margin > last:
                 last = _extend_span(flags, min(index + margin, stop - 1), stop - 1, 1)
             spans[count - 1, 0], spans[count - 1, 1] = first, last
+    for row in range(count):
+        first, last = spans[row, 0], spans[row, 1]
+        spans[row, 0], spans[row, 1] = chunks.starts[first], chunks.ends[last]
+        spans[row, 2] = flags[last] & ~flag.CLAUSE_END
+        for index in range(first, last):
+            spans[row, 2] |= flags[index]
     return count
 
 
 @subroutine
 def _extend_span(flags: Array, edge: int, bound: int, step: int) -> int:
     """Move `edge` toward `bound`, over every chunk whose reach includes it."""
-    distance = 1
-    while distance <= min(_MAX_REACH, (bound - edge) * step):
-        if flags[edge + step * distance] & flag.REACH >= distance:
+    distance, group_count = 1, 0
+    while distance <= min(flag.MAX_REACH, (bound - edge) * step):
+        current = flags[edge + step * distance]
+        reach = current & flag.REACH
+        if current & flag.STREET and step < 0:  # Only "Box" precedes its number.
+            reach = 1
+        if reach == 1 and current & flag.LETTERS and group_count >= _MAX_EDGE_GROUPS:
+            reach = 0
+        if reach >= distance:
             edge, distance = edge + step * distance, 0
+            group_count = group_count + 1 if current & flag.LETTERS else 0
         distance += 1
     return edge
 
@@ -202,6 +217,15 @@ class TermSources(NamedTuple):
     entry_terms: Array
     value_offsets: Array
     value_terms: Array
+
+
+@kernel
+def count_terms(sources: TermSources) -> int:
+    """Return the capacity that `write_terms` needs."""
+    count = len(sources.value_terms)
+    for entry in sources.entries:
+        count += sources.entry_offsets[2 * entry + 2] - sources.entry_offsets[2 * entry]
+    return count
 
 
 @kernel
