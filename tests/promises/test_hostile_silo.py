@@ -22,7 +22,6 @@ from fedanswer.common.protocol.search import get_plans_dtype
 from fedanswer.enclave.aggregator.deadline import STALL_THRESHOLD
 from fedanswer.member.silo.config import SiloConfig
 from fedanswer.member.silo.gate import decode_batch
-from fedanswer.member.text.analysis import ANALYZER_VERSION
 from tests.index.support import open_collection
 from tests.support import expect_error
 
@@ -57,7 +56,7 @@ class MockSilo:
 
     def handle_open(self, link):
         self.link = link
-        link.send(FanoutKind.SILO_HELLO, encode_message(SiloHello(self.boot, ANALYZER_VERSION, [])))
+        link.send(FanoutKind.SILO_HELLO, encode_message(SiloHello(self.boot, [])))
 
     def handle_message(self, link, kind, payload):
         if kind == FanoutKind.ASKERS:

@@ -9,8 +9,9 @@ from fedanswer.common.errors import VerificationError
 from fedanswer.common.protocol.answer import Answer
 from fedanswer.common.protocol.encoding import decode_message
 from fedanswer.common.protocol.policy import PolicyChain, SignedPolicy
-from fedanswer.common.protocol.requests import SavedAnswer, encode_receipt_statement, expand_answer
+from fedanswer.common.protocol.requests import SavedAnswer, encode_receipt_statement
 from fedanswer.common.protocol.signatures import Signed, verify_signature
+from fedanswer.member.answers.expansion import expand_answer
 from fedanswer.member.client.policy_proof import PolicyProof, select_policies
 
 

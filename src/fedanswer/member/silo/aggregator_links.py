@@ -25,7 +25,6 @@ from fedanswer.common.protocol.fanout import (
 from fedanswer.common.protocol.signatures import Signed, verify_signature
 from fedanswer.member.silo.gate import decode_batch
 from fedanswer.member.silo.releasing import Releaser
-from fedanswer.member.text.analysis import ANALYZER_VERSION
 
 MAX_CLOCK_DRIFT_PER_BATCH_S = 50e-6
 
@@ -116,7 +115,7 @@ class AggregatorLinks:
         self._releaser.record_duration("arrival", age_s - previous_s)
 
     def _send_hello(self, link: Link) -> None:
-        hello = SiloHello(self.boot, ANALYZER_VERSION, list(self.revocations.signed_revocations))
+        hello = SiloHello(self.boot, list(self.revocations.signed_revocations))
         link.send(FanoutKind.SILO_HELLO, encode_message(hello))
 
     def _repeat_share_releases(self) -> None:
