@@ -5,7 +5,7 @@ import re
 from operator import attrgetter
 
 from fedanswer.common.protocol.answer import Answer
-from fedanswer.member.text.synonyms import hash_ranking_key
+from fedanswer.member.text.terms import hash_word
 from fedanswer.workload.history import AnswerSummary
 from fedanswer.workload.questions import Question
 from fedanswer.workload.vocabulary import FUNCTION_WORDS
@@ -20,11 +20,11 @@ def compute_digest(answer: Answer) -> str:
 
 
 def _has_any_word(text: str, words: set[str]) -> bool:
-    """Return whether `text` contains one of `words`, or a synonym of one."""
+    """Return whether `text` contains one of `words`, or another form of one."""
     if any(map(text.__contains__, words)):
         return True
-    terms = set(map(hash_ranking_key, words))
-    return not terms.isdisjoint(map(hash_ranking_key, _WORD.findall(text)))
+    terms = set(map(hash_word, words))
+    return not terms.isdisjoint(map(hash_word, _WORD.findall(text)))
 
 
 def find_defect(question: Question, answer: Answer) -> str | None:
