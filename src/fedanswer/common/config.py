@@ -42,15 +42,20 @@ def write_file(path: Path, content: bytes, mode: int = PUBLIC_MODE) -> None:
 
 
 def read_config(path: Path, config_type: type[T]) -> T:
-    """Read a TOML file. Its `Path` fields are relative to the file's directory."""
+    """Read a TOML file. Its `Path` fields are relative to the file's directory.
+
+    The file may be read-only, so each read drops the `removed_keys` of `config_type`, which an
+    earlier release wrote.
+    """
 
     def resolve_path(_: type, value: Any) -> Path:
         return path.absolute().parent.joinpath(value)
 
     try:
-        return msgspec.toml.decode(
-            path.read_text("utf-8-sig"), type=config_type, dec_hook=resolve_path
-        )
+        table = msgspec.toml.decode(path.read_text("utf-8-sig"))
+        for key in getattr(config_type, "removed_keys", ()):
+            table.pop(key, None)
+        return msgspec.convert(table, config_type, dec_hook=resolve_path)
     except (OSError, UnicodeDecodeError, msgspec.DecodeError) as error:
         raise UsageError("invalid_config", f"Cannot read {path}: {error}") from None
 

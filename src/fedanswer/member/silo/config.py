@@ -1,7 +1,7 @@
 """The silo's TOML configuration."""
 
 from pathlib import Path
-from typing import TYPE_CHECKING, Annotated, Literal
+from typing import TYPE_CHECKING, Annotated, ClassVar, Literal
 
 import msgspec
 
@@ -73,6 +73,8 @@ class SiloConfig(msgspec.Struct, frozen=True, kw_only=True, forbid_unknown_field
     `data_directory` may come back old or empty without breaking a promise. `trust_directory` holds
     the policies, revocations, vetoes and pause flag, and belongs with `key_file`.
     """
+
+    removed_keys: ClassVar = ("engine", "embedding_model")
 
     format_version: Literal[1] = 1
     member: MemberName
