@@ -1,7 +1,7 @@
 import pytest
 
-from fedanswer.member.gateway.details import find_highlights
-from fedanswer.member.text.planning import plan_question
+from fedanswer.member.gateway.highlights import find_highlights
+from fedanswer.member.query import parse_question
 
 
 @pytest.mark.parametrize(
@@ -18,5 +18,5 @@ from fedanswer.member.text.planning import plan_question
     ],
 )
 def test_highlights_follow_the_analyzer(question, excerpt, expected):
-    spans = find_highlights(excerpt, plan_question(question).plan)
+    spans = find_highlights(excerpt, parse_question(question))
     assert [excerpt[start:end] for start, end in spans] == expected
