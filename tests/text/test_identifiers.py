@@ -19,11 +19,13 @@ EQUIVALENT_FORMS = [
     "+33 6 12 34 56 78 | 06 12 34 56 78 | 06.12.34.56.78 | +33612345678 | +33.6.12.34.56.78",
     "+234 803 123 4567 | 0803 123 4567 | +2348031234567",
     "GB82 WEST 1234 5698 7654 32 | GB82WEST12345698765432 | gb82 west 1234 5698 7654 32"
+    " | IBANGB82WEST12345698765432"
     " | GB82-WEST-1234-5698-7654-32 | IBAN:GB82WEST12345698765432 | GB 82 WEST 123456 98765432",
     "DE89 3704 0044 0532 0130 00 | DE89370400440532013000 | DE89 37040044 0532013000",
     "MT84 MALT 0110 0001 2345 MTLC AST0 01S | mt84malt011000012345mtlcast001s"
     " | mt84 malt 0110 0001 2345 mtlc ast0 01s",
     "483920174455 | 4839-2017-4455 | 4839 2017 4455 | #483920174455 | ACCT-4839-2017-4455"
+    " | ACCT483920174455"
     " | 000483920174455 | 483.920.174.455 | 4839/2017/4455 | acct#483920174455 | 4839_2017_4455",
     "4111111111111111 | 4111 1111 1111 1111 | 4111-1111-1111-1111 | 4111.1111.1111.1111",
     "123-45-6789 | 123456789 | 123 45 6789 | 12-3456789"
@@ -145,6 +147,23 @@ def test_listed_identifiers_are_separate(identifiers, separator):
 @pytest.mark.parametrize("dash", ["\u2014", "--"])
 def test_identifier_between_em_dashes_is_found(value, dash):
     assert is_match("identifier", value, f"The payee{dash}{value}{dash}never replied.")
+
+
+@pytest.mark.parametrize(
+    ("text", "expected"),
+    [
+        ("AB1234 CD5678", ["AB1234", "CD5678"]),
+        ("+65 9345 5573\nZWD/9989/JH/69", ["+65 9345 5573", "ZWD/9989/JH/69"]),
+        ("4839 2017 4455 2nd request", ["4839 2017 4455", "2nd"]),
+        ("4839 2017 4455 - 5 payments", ["4839 2017 4455", "5"]),
+        ("415 555 0134 212 555 0177", ["415 555 0134", "212 555 0177"]),
+        ("DEPOSITS OF OVER 1000", ["1000"]),
+        ("HSBC 48392017 USD", ["48392017"]),
+        ("1681s-2 ( A ) ( 1 )", ["1681s-2", "1"]),
+    ],
+)
+def test_span_excludes_its_neighbors(text, expected):
+    assert list_spans(text) == expected
 
 
 def test_mobile_number_without_a_plus_sign_matches_its_national_form():

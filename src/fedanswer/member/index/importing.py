@@ -3,6 +3,7 @@
 from collections import deque
 from collections.abc import Callable, Iterable, Iterator
 from concurrent.futures import Executor, Future, ThreadPoolExecutor
+from contextlib import ExitStack
 from itertools import compress
 
 import msgspec
@@ -14,6 +15,9 @@ from fedanswer.member.index.segment import Segment
 from fedanswer.member.index.store import DocumentStore, ImportPlan, report_storage_errors
 from fedanswer.member.index.types import ImportBatch, ImportCounts
 from fedanswer.member.index.workers import WorkerPool, build_segments
+
+# A larger document can hold the GIL long enough to delay searches, so a worker analyzes it.
+MAX_IN_PROCESS_DOCUMENT_BYTES = 64 << 10
 
 
 class Importer:
@@ -67,7 +71,15 @@ class Importer:
         record_bytes = plan.snapshot.record_bytes + 2 * sum(map(len, encoded))
         is_compressed = record_bytes > COMPRESSION_THRESHOLD_BYTES
         references = plan.references[plan.is_changed]
-        return build_segments(self._store.builder, encoded, references, is_compressed, executor)
+        with ExitStack() as stack:
+            if (
+                executor is None
+                and max(map(len, encoded), default=0) > MAX_IN_PROCESS_DOCUMENT_BYTES
+            ):
+                executor = stack.enter_context(self._workers.acquire_executor(1))
+            yield from build_segments(
+                self._store.builder, encoded, references, is_compressed, executor
+            )
 
 
 def _validate_documents(batch: ImportBatch) -> list[Document]:

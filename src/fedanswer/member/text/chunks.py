@@ -9,7 +9,6 @@ from collections import defaultdict
 from collections.abc import Iterable
 from functools import lru_cache
 
-from fedanswer.member.names.frequencies import get_frequencies
 from fedanswer.member.text import lexicon
 from fedanswer.member.text.addresses import STREET_TYPES
 from fedanswer.member.text.amounts import CURRENCY_WORDS, SCALE_EXPONENTS
@@ -17,6 +16,7 @@ from fedanswer.member.text.dates import MONTHS
 from fedanswer.member.text.dictation import DICTATION_WORDS, NUMBER_WORDS
 from fedanswer.member.text.identifiers import list_code_keys, list_partial_keys
 from fedanswer.member.text.internet import MAIL_PROVIDERS
+from fedanswer.member.text.runs import is_frequent_word
 from fedanswer.member.text.terms import hash_key
 from fedanswer.member.text.values import (
     LABELS,
@@ -53,7 +53,6 @@ DICTATION = 1 << 18
 CLAUSE_END = 1 << 19  # Set for each occurrence, from its final punctuation.
 
 _MAX_CACHED_SPAN_LENGTH = 64
-_MAX_GROUP_FREQUENCY = 3e-5  # A more frequent word does not start or end a spaced code.
 _INNER_PUNCTUATION = "()[]{}-/&%\"'"
 _NUMBER = re.compile(rf"(?:[!-/:-?]*+[0-9]){{{MAX_WORD_DIGITS + 1}}}[!-?]*")
 _PLAIN_VALUE = re.compile(
@@ -112,15 +111,13 @@ def list_word_terms(chunk: str) -> list[int]:
     ]
 
 
-def _is_frequent_word(word: str) -> bool:
-    return word.isascii() and get_frequencies(word).word > _MAX_GROUP_FREQUENCY
-
-
 def analyze_chunk(chunk: str) -> tuple[int, list[int], list[int]]:
     """Return the flags of `chunk`, the terms of its words, and its auxiliary terms."""
     folded = fold_text(chunk)
     if len(chunk) > 5 and chunk.isascii() and chunk.isalpha() and folded not in _LISTED_WORDS:
         return 0, [hash_key(stem_word(folded))], []
+    if _NUMBER.fullmatch(chunk):
+        return VALUE | 1, [], []
     words = split_words(chunk)
     joined_words = ["".join(split_words(text)) for text in _JOINED_WORDS.findall(folded)]
     # Punctuation may separate the groups of a number, and a symbol may start or end a value.
@@ -140,7 +137,7 @@ def analyze_chunk(chunk: str) -> tuple[int, list[int], list[int]]:
         flags |= VALUE
     elif _LETTERS.search(chunk):
         is_spelled = len(chunk) == 1 and chunk != "I"  # "K as in kilo, Q as in queen"
-        is_word = not chunk.isupper() and all(map(_is_frequent_word, words))
+        is_word = not chunk.isupper() and all(map(is_frequent_word, words))
         reach = 4 if is_spelled and chunk != "a" else 0 if is_word or chunk == "I" else 1
         flags = _merge_flags(flags, LETTERS | reach | DICTATION * (reach > 1))
     if flags & (VALUE | CODE):

@@ -24,6 +24,7 @@ _NUMBER_WITH_AFFIXES = re.compile(r"[a-z]*(\d{7,})(?:[a-z]*|(?:x|ext)\d{1,5})")
 _BARE_AMOUNT = re.compile(
     rf"(?<![^\s(])(?!0)(?:\d{{{MIN_AMOUNT_DIGITS},{MAX_AMOUNT_DIGITS}}}|\d\d? \d{{3}})(?![^\s)])"
 )
+_SECOND_LINE = re.compile(r"(\d{3})\)?[-. ](\d{3})[-.]\d{4}/(\d{4})\b")  # "415-555-0188/0134"
 _PUNCTUATION = ("-", ".", "_")
 
 
@@ -122,6 +123,6 @@ def list_run_keys(run: str) -> list[str]:
                 keys += list_code_keys(code) if first == last else [code]
     if not is_long_number:
         keys += [f"amount:{number.replace(' ', '')}" for number in _BARE_AMOUNT.findall(run)]
-    if sizes[-4:] == [3, 3, 4, 4] and groups[-1][0] == "/":  # Two lines: "415-555-0188/0134".
-        keys += list_code_keys(groups[-4][1] + groups[-3][1] + groups[-1][1])
+    for *exchange, line in _SECOND_LINE.findall(run) if "/" in run else ():
+        keys += list_code_keys("".join(exchange) + line)
     return keys

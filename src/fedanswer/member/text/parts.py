@@ -111,6 +111,8 @@ def _create_identifier_lookup(kind: str, text: str) -> _Lookup:
             phrases += _create_phrase_lookup(text)[0]
         return phrases, _create_spelling_check(text)
     value = max(values, key=lambda value: value.end - value.start)
+    if value.kind == "address":
+        return _create_address_lookup(text)
     keys = _list_searched_keys(kind, value, text)
     is_whole = (
         not compact_text(text[value.end :])

@@ -18,13 +18,13 @@ from fedanswer.member.text.dates import DATE_PATTERN, LATEST_BIRTH_YEAR, parse_d
 from fedanswer.member.text.dictation import find_dictations, parse_quantity, transcribe_groups
 from fedanswer.member.text.identifiers import (
     MAX_GROUP_LENGTH,
-    MIN_WHOLE_LENGTH,
     get_identifier_key,
     list_code_keys,
     list_partial_keys,
     list_run_keys,
 )
 from fedanswer.member.text.lexicon import FUNCTION_WORDS, STOP_WORDS, parse_groups, parse_words
+from fedanswer.member.text.runs import Run, split_run
 from fedanswer.member.text.words import compact_text, fold_text, join_alternatives
 
 ValueKind = Literal[
@@ -64,7 +64,7 @@ _LABEL = rf"""
     (?P<label_word>{join_alternatives(LABELS)}|d\.o\.b|a/c|r/t|(?-i:b)(?=\.)|last[ -]?(?:four|4\b))
     (?:[\s.\#:]{{1,3}}{join_alternatives(LABEL_LINKS)}\b){{0,3}}+
     (?:[-.\#:=(]{{0,3}}\s[-\s.\#:=]{{0,3}}|[.\#:=]{{1,3}}
-      |[-_/]?(?=\d[\d-]{{5}}|[a-z]{{2}}\d\d\w{{11}}))
+      |(?:[-_/]|(?<=acct|iban))(?=\d[\d-]{{5}}|[a-z]{{2}}\d\d\w{{11}}))
     (?=[+(*.\u2022]{{0,16}}[a-z]{{0,12}}[-\ ]?[\dx*])"""
 _LAST_FOUR = r"""(?<!\d\ )(?<!\d\.\.\.\ )
     (?:(?:[x*\u2022]{2,16}+[-\ ]?){1,4}|x-?|\*|\.\.\.)\d{4}(?![a-z\d*]|[-\ ]\d{3}|-[a-z])"""
@@ -76,7 +76,7 @@ LETTER_GROUP_PATTERN = (
     r"(?![\w'\u00c0-\u052f])"
 )
 _TOKEN = re.compile(
-    rf"""(?=\S)(?<![a-z\d\u00c0-\u052f])(?:
+    rf"""(?=\S)(?:(?<![a-z\d\u00c0-\u052f])|(?<=acct|iban))(?:
       (?P<number>\d{{8,}}+(?![^\s.,;]|\S\S))
     | (?=[^\s@.:]{{1,64}}+[@.:]\S)(?:
           (?P<email>{internet.EMAIL_PATTERN})
@@ -95,8 +95,6 @@ _TOKEN = re.compile(
     re.IGNORECASE | re.VERBOSE | re.ASCII,
 )
 _GROUP_SEPARATOR = re.compile(r"(?: ?\))?\s{0,4}[-/:#|*~\\\u2022]?\s{0,4}(?:\( ?)?| \. ")
-_IBAN_START = re.compile(r"[a-z]{2} ?\d\d(?: |$)", re.IGNORECASE)
-_CODE_LETTERS = re.compile(r"[A-Z]+|(?i:[^aeiouy]{2,})")
 _LABEL_SPELLINGS: dict[str, ValueKind] = {"b": "birth_date", "ac": "account"}
 
 
@@ -126,8 +124,8 @@ def find_values(text: str) -> list[Value]:
     """Return the values of `text` in order. Of those that overlap, the first and longest counts."""
     values: list[Value] = []
     candidates = [
-        *scan_written_values(text),
         *scan_addresses(text),
+        *scan_written_values(text),
         *scan_dictations(text),
         *scan_spelled_addresses(text),
     ]
@@ -174,7 +172,7 @@ def scan_spelled_addresses(text: str) -> Iterator[Value]:
 def scan_written_values(text: str, url_depth: int = 0) -> list[Value]:
     """Return the other values of `text` in order. `url_depth` counts the URLs around it."""
     values: list[Value] = []
-    run: list[re.Match[str]] = []
+    run: Run = []
     labels: dict[int, ValueKind] = {}  # By the offset of the labelled value.
     for token in _TOKEN.finditer(text):
         kind, start = token.lastgroup, token.start()
@@ -261,7 +259,7 @@ def _read_last_four(token: re.Match[str], label: ValueKind | None) -> Value:
     return Value(*token.span(), "last_four", (digits,), keys)
 
 
-def _read_run(run: list[re.Match[str]], labels: dict[int, ValueKind]) -> list[Value]:
+def _read_run(run: Run, labels: dict[int, ValueKind]) -> list[Value]:
     """Return the likeliest identifiers of `run`. The first has the keys of all other readings."""
     first = run[0]
     label = labels.get(first.start())
@@ -270,7 +268,7 @@ def _read_run(run: list[re.Match[str]], labels: dict[int, ValueKind]) -> list[Va
     if label == "last_four" and len(first[0]) == 4 and first[0].isdigit():
         return [_read_last_four(first, label), *(_read_run(run[1:], labels) if run[1:] else ())]
     if len(run) > 1:
-        values = [_read_identifier(part[0], part[-1], labels) for part in _split_run(run) if part]
+        values = [_read_identifier(part[0], part[-1], labels) for part in split_run(run)]
     else:
         values = [] if first.lastgroup == "letters" else [_read_identifier(first, first, labels)]
     if values and (len(run) > 1 or first.lastgroup != "number"):
@@ -299,47 +297,3 @@ def _read_identifier(
     if kind == "account" and len(code) <= MAX_GROUP_LENGTH:  # "acct 8170"
         keys.append(f"last_four:{code[-4:]}")
     return Value(start, end, kind, (code,), keys)
-
-
-def _split_run(run: list[re.Match[str]]) -> Iterator[list[re.Match[str]]]:
-    """Divide `run` between identifiers that are each complete, as in a list."""
-    sizes = [0 if token.lastgroup == "letters" else len(compact_text(token[0])) for token in run]
-    text, first, size = run[0].string, 0, 0
-    previous_size, is_iban = 0, False
-    for index, token in enumerate(run):
-        if size >= MIN_WHOLE_LENGTH and sizes[index] and not (is_iban and size < 18):
-            is_whole = previous_size >= MIN_WHOLE_LENGTH
-            if is_whole and sizes[index] < MIN_WHOLE_LENGTH:
-                is_boundary = token[0].lstrip("(").isdigit()
-            elif sizes[index] >= MIN_WHOLE_LENGTH:
-                is_boundary = is_whole or (size >= 9 and not token[0].islower())
-            else:  # Numbers that are grouped alike: "415 555 0134 212 555 0177".
-                layout = sizes[first:index]
-                is_complete = size >= (9 if len(set(layout)) > 1 else 12) and not is_iban
-                is_boundary = is_complete and sizes[index : 2 * index - first] == layout
-            if is_boundary:
-                yield _trim_words(run[first:index])
-                first, size, is_iban = index, 0, False
-        is_iban = is_iban or (size == 0 and bool(_IBAN_START.match(text, token.start())))
-        size += sizes[index]
-        previous_size = sizes[index] or previous_size
-    yield _trim_words(run[first:])
-
-
-def _trim_words(tokens: list[re.Match[str]]) -> list[re.Match[str]]:
-    """Return `tokens` without the letter groups at either end that are likelier to be words."""
-    indexes = [index for index, token in enumerate(tokens) if token.lastgroup != "letters"]
-    if not indexes:
-        return []
-    first, last, text = indexes[0], indexes[-1], tokens[0].string
-    core = compact_text(text[tokens[first].start() : tokens[last].end()])
-    is_complete = len(core) >= MIN_WHOLE_LENGTH and (core.isdigit() or first == last)
-    if first and (not is_complete or _IBAN_START.match(text, tokens[first - 1].start())):
-        first -= _is_code_group(tokens[first - 1][0])
-    if last + 1 < len(tokens) and not is_complete:
-        last += _is_code_group(tokens[last + 1][0])
-    return tokens[first : last + 1]
-
-
-def _is_code_group(letters: str) -> bool:
-    return bool(_CODE_LETTERS.fullmatch(letters)) and letters.lower() not in STOP_WORDS
