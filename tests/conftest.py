@@ -16,6 +16,19 @@ def image_file(tmp_path_factory):
     path.unlink()
 
 
+@pytest.fixture(scope="session")
+def hub_word_table():
+    """The table of the default word vectors. The test is skipped if they cannot be downloaded."""
+    from fedanswer.common.errors import FedanswerError
+    from fedanswer.member.vectors.model import HUB_DIGEST
+    from fedanswer.member.vectors.table import load_word_table
+
+    try:
+        return load_word_table(HUB_DIGEST)
+    except FedanswerError as error:
+        pytest.skip(error.message)
+
+
 @contextmanager
 def open_cluster_factory(tmp_path_factory, image_file):
     from fedanswer.cluster.local import LocalCluster

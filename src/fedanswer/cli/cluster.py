@@ -35,6 +35,8 @@ def start_cluster(
     population: Annotated[
         int | None, Option(help="People in all silos. Default: from the corpus.")
     ] = None,
+    word_vectors: Annotated[bool | None, Option(help="Match related words. Default: yes.")] = None,
+    word_vector_directory: Annotated[Path | None, Option(help="Default: download them.")] = None,
     gateway: Annotated[bool | None, Option(help="Run the web console. Default: yes.")] = None,
     image: Annotated[Path | None, Option(help="Default: build the installed code.")] = None,
 ) -> None:
@@ -49,6 +51,8 @@ def start_cluster(
         "quote_latency_ms": quote_latency_ms,
         "evidence_lifetime_s": evidence_lifetime_s,
         "population": population,
+        "word_vectors": word_vectors,
+        "word_vector_directory": word_vector_directory and str(word_vector_directory.resolve()),
         "gateway": gateway,
     }
     changes = {name: value for name, value in options.items() if value is not None}

@@ -28,6 +28,8 @@ from fedanswer.common.config import read_json, write_json
 from fedanswer.common.directories import lock_directory
 from fedanswer.common.errors import FedanswerError, UsageError
 from fedanswer.member.gateway.config import get_console_url
+from fedanswer.member.vectors.model import HUB_DIGEST
+from fedanswer.member.vectors.table import load_word_table
 from fedanswer.platform.builder import build_image
 from fedanswer.platform.image import measure_archive
 
@@ -127,6 +129,8 @@ class LocalCluster:
                     topology = previous
                 else:
                     topology = stack.enter_context(plan_topology(settings, silo_names, previous))
+                    digest = self._prepare_word_vectors(settings)
+                    topology = replace(topology, word_vector_digest=digest)
                 corpus = self._record_pending_corpus(corpus)
                 write_json(self.layout.topology_file, previous or topology)
                 provision_cluster(self.layout, topology, measurement, previous)
@@ -169,6 +173,20 @@ class LocalCluster:
         """Crash `name` with SIGKILL, and return when its processes are gone."""
         self.signal_node(name, signal.SIGKILL)
         self.stop_node(name)
+
+    def _prepare_word_vectors(self, settings: ClusterSettings) -> str | None:
+        """Return the digest that the policy pins, once the silos' table of it is cached."""
+        if not settings.word_vectors:
+            return None
+        directory = settings.word_vector_directory
+        try:
+            load_word_table(HUB_DIGEST, Path(directory) if directory else None)
+        except FedanswerError as error:
+            if directory:
+                raise
+            self._report(f"{error.message}\nStarting without them, so words match only exactly.")
+            return None
+        return HUB_DIGEST
 
     def _find_node(self, name: str) -> Node:
         for node in self.topology.list_nodes():

@@ -44,7 +44,7 @@ from fedanswer.platform.config import KEY_FILE, PlatformConfig, ReplicaConfig, c
 
 LIFETIME_S = 10 * 365 * 86_400  # Of the policy, the registrations and the profiles.
 
-_SILO_SETTINGS = ("daily_limit",)
+_SILO_SETTINGS = ("daily_limit", "word_vector_directory")
 
 
 def provision_cluster(
@@ -137,7 +137,7 @@ def _create_genesis_policy(layout: Layout, topology: Topology, measurement: str)
     PolicyChain.from_genesis([signed_policy]).write(layout.policy_file)
 
 
-def _get_policy_values(topology: Topology) -> dict[str, int | None]:
+def _get_policy_values(topology: Topology) -> dict[str, int | str | None]:
     limit = DEFAULT_MINIMUM_DAILY_LIMIT
     if topology.settings.daily_limit is not None:
         limit = min(limit, topology.settings.daily_limit)
@@ -145,6 +145,7 @@ def _get_policy_values(topology: Topology) -> dict[str, int | None]:
         "quorum": topology.quorum,
         "minimum_daily_limit": limit,
         "population": topology.settings.population,
+        "word_vector_digest": topology.word_vector_digest,
     }
 
 

@@ -27,6 +27,8 @@ class ClusterSettings(msgspec.Struct, frozen=True, kw_only=True):
     quote_latency_ms: QuoteLatency = 0
     evidence_lifetime_s: EvidenceLifetime = DEFAULT_LIFETIME_S
     population: Annotated[int, msgspec.Meta(ge=1)] | None = None  # `up` estimates a missing one.
+    word_vectors: bool = True  # If their model can be read.
+    word_vector_directory: str | None = None
     gateway: bool = True
     concentrates_load: bool | None = None  # See ReplicaConfig.
 
@@ -41,6 +43,7 @@ class Topology(msgspec.Struct, frozen=True, kw_only=True):
     aggregator_addresses: list[list[str]]
     coordinator_addresses: list[str]
     gateway_address: str | None = None
+    word_vector_digest: str | None = None
     concentrates_load: bool = False
 
     @property

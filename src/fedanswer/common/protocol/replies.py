@@ -22,6 +22,7 @@ MAX_EXCERPT_BYTES = 704
 SUBJECT_EXCERPT_BYTES = 512  # The share of each passage in the text slot of a plan with subjects.
 SPELLING_BYTES = 48
 RARITY_SCALE = 16
+MAX_PHRASE_DISTANCE = 2  # Between the `term_positions` of two words of one phrase.
 
 Records = NDArray[Any]
 

@@ -91,6 +91,7 @@ class SiloConfig(msgspec.Struct, frozen=True, kw_only=True, forbid_unknown_field
     daily_limit: Limit = DEFAULT_DAILY_LIMIT  # Passages per investigator per UTC day.
     member_daily_limit: Limit | None = None  # Default: MEMBER_LIMIT_FACTOR * daily_limit.
 
+    word_vector_directory: Path | None = None  # Default: download the model from its hub.
     search_thread_count: WorkerCount | None = None  # Default: the available CPUs.
     import_process_count: WorkerCount | None = None  # Default: one per CPU, at most 12.
     max_queued_batches: Annotated[int, msgspec.Meta(ge=1)] = 256

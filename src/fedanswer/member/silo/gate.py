@@ -35,6 +35,7 @@ class Gate:
     def __init__(self, chain: PolicyChain, lowest_limit: int, monotonic_s: float) -> None:
         self.is_paused = False
         self.is_recovering = True
+        self.word_vector_digest: str | None = None  # Of the model that searches use.
         self.clock_difference_s = 0.0  # Between this machine and the latest batch.
         self._chain = chain
         self._lowest_limit = lowest_limit
@@ -46,6 +47,10 @@ class Gate:
     @property
     def is_limit_below_minimum(self) -> bool:
         return self._lowest_limit < self._chain.current.minimum_daily_limit
+
+    @property
+    def lacks_word_vectors(self) -> bool:
+        return self.word_vector_digest != self._chain.current.word_vector_digest
 
     def handle_tick(self, monotonic_s: float) -> None:
         """Call this every TICK_INTERVAL_S, so that a longer gap reveals a pause of the process."""
@@ -69,7 +74,7 @@ class Gate:
         """Return the outcome of all queries of a batch that must not be searched."""
         if self.is_paused:
             return Outcome.PAUSED
-        if self.is_recovering:
+        if self.is_recovering or self.lacks_word_vectors:
             return Outcome.RECOVERING
         self.clock_difference_s = now_s - batch.timestamp_s
         if not abs(self.clock_difference_s) <= MAX_CLOCK_DIFFERENCE_S:

@@ -19,6 +19,7 @@ from fedanswer.member.silo.config import SiloConfig
 from fedanswer.member.silo.locks import lock_data_directory
 from fedanswer.member.silo.service import Silo
 from fedanswer.member.silo.trust import TrustDirectory
+from fedanswer.member.silo.word_vectors import follow_word_vectors
 
 MAX_RETAINED_HEAP_BYTES = 2 * 2**20  # Per thread.
 _M_TRIM_THRESHOLD, _M_MMAP_THRESHOLD = -1, -3
@@ -66,6 +67,10 @@ async def _serve_silo(
     silo = Silo(config, identity, collection)
     async with AsyncExitStack() as resources:
         resources.callback(silo.close)
+        loader = follow_word_vectors(
+            identity.chain, config.word_vector_directory, collection, silo.gate
+        )
+        resources.callback(asyncio.create_task(loader).cancel)
         if config.monitoring_address:
             from fedanswer.member.silo.monitoring import (
                 serve_monitoring,  # Loads prometheus_client.

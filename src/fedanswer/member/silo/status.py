@@ -23,6 +23,8 @@ def get_state(silo: Silo) -> tuple[SiloState, str]:
         names = ", ".join(map(str, missing[:MAX_NAMED_IMPORTS]))
         suffix = " and others" if len(missing) > MAX_NAMED_IMPORTS else ""
         return "recovering", f"the missing import of {names}{suffix}"
+    if silo.gate.lacks_word_vectors:
+        return "recovering", "the policy's word vectors, from their hub or word_vector_directory"
     if silo.gate.is_paused:
         return "paused", "`fedanswer silo resume`"
     if silo.gate.is_limit_below_minimum:

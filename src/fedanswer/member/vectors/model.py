@@ -20,8 +20,11 @@ class ModelFiles(NamedTuple):
 
 
 def _download_file(name: str) -> Path:
-    from huggingface_hub import hf_hub_download
+    from huggingface_hub import file_exists, hf_hub_download, try_to_load_from_cache
 
+    if not try_to_load_from_cache(HUB_MODEL, name, revision=HUB_REVISION):
+        # Without a network this raises at once, where the download would retry for 23 s.
+        file_exists(HUB_MODEL, name, revision=HUB_REVISION)
     return Path(hf_hub_download(HUB_MODEL, name, revision=HUB_REVISION))
 
 

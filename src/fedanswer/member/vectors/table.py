@@ -15,6 +15,7 @@ import msgspec
 import numpy as np
 from numpy.typing import NDArray
 
+from fedanswer.common.errors import FedanswerError
 from fedanswer.member.cache import map_cached_file
 from fedanswer.member.vectors.model import read_model
 
@@ -52,7 +53,11 @@ def load_word_table(digest: str | None = None, directory: Path | None = None) ->
         # A child process frees the memory of the tokenizer and the word list when it exits.
         command = [sys.executable, "-P", "-m", "fedanswer.member.vectors.building"]
         files = msgspec.msgpack.encode(read_model(digest, directory) if digest else None)
-        return subprocess.check_output(command, input=files)
+        result = subprocess.run(command, input=files, stdout=subprocess.PIPE)
+        if result.returncode:
+            message = f"Building the word table failed with exit_code={result.returncode}"
+            raise FedanswerError("word_vectors_unavailable", message)
+        return result.stdout
 
     sources = [(Path(__file__).parents[1] / f"{name}.py").read_bytes() for name in _SOURCES.split()]
     identity = repr((digest, sources, version("wordfreq"), version("pystemmer"))).encode()

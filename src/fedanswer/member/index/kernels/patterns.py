@@ -7,6 +7,7 @@ import math
 
 import numpy as np
 
+from fedanswer.common.protocol.replies import MAX_PHRASE_DISTANCE
 from fedanswer.member.index.kernels.compiler import kernel, subroutine
 from fedanswer.member.index.kernels.dictionary import find_term_slot
 from fedanswer.member.index.kernels.forward import count_tokens, decode_passage
@@ -16,8 +17,9 @@ from fedanswer.member.vectors.table import DIMENSION_COUNT, SLOT_COUNT, UNLISTED
 
 WINDOW_RADIUS = 2  # Sentences on each side of the best one.
 EQUAL_SIMILARITY = 255
-# A word match is `similarity << _SIMILARITY_SHIFT | is_affirmed * _AFFIRMED | position`.
-_SIMILARITY_SHIFT, _AFFIRMED = 9, 1 << 8
+# A word match packs, in descending priority: the similarity, the number of its sides on which
+# another term is near, whether it is affirmed, and its position.
+_SIMILARITY_SHIFT, _NEIGHBOR, _AFFIRMED = 11, 1 << 9, 1 << 8
 
 
 @subroutine
@@ -85,6 +87,7 @@ def _match_sentence(
         matches[column] = 0
     pattern.sentence_vector[:] = 0
     covered_rarity, total_rarity, negated_terms = 0, 0, 0
+    previous_column, previous_match = ABSENT, 0
     first_token = passage.token_offsets[sentence]
     for offset in range(passage.token_offsets[sentence + 1] - first_token):
         term = term_hashes[passage.tokens[first_token + offset]]
@@ -94,15 +97,20 @@ def _match_sentence(
         details = (1 - is_negated) * _AFFIRMED | pattern.position & 255
         for column in range(pattern.term_count):
             if term == pattern.terms[column]:
-                similarity = EQUAL_SIMILARITY
+                match = EQUAL_SIMILARITY << _SIMILARITY_SHIFT | details
                 frequencies[column] = min(frequencies[column] + 1, 255)
                 negated_terms |= is_negated << column
+                if previous_match and 0 < (match - previous_match) & 255 <= MAX_PHRASE_DISTANCE:
+                    match, previous_match = match + _NEIGHBOR, previous_match + _NEIGHBOR
+                    matches[previous_column] = max(matches[previous_column], previous_match)
+                previous_column, previous_match = column, match
             elif has_vector:
                 similarity = _compare_words(table, word, pattern.words[column])
+                match = similarity << _SIMILARITY_SHIFT | details
             else:
                 continue
-            matches[column] = max(matches[column], similarity << _SIMILARITY_SHIFT | details)
-            best_similarity = max(best_similarity, similarity)
+            matches[column] = max(matches[column], match)
+            best_similarity = max(best_similarity, match >> _SIMILARITY_SHIFT)
         if has_vector:
             _add_vector(get_pointer(pattern.sentence_vector, 0), table, word)
         # Function words, and the terms of names and identifiers, count only if they are asked for.
