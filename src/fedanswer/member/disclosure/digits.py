@@ -11,7 +11,6 @@ NUMBER_WORDS = {word: str(value) for value, word in enumerate(f"{_UNITS} {_TEENS
 }
 _REPEAT_COUNTS = {"double": 2, "triple": 3, "treble": 3}
 
-_WRITTEN_GROUP = re.compile("[0-9][0-9]*")
 _GROUP = re.compile(
     rf"""(?:\b(?P<repeat>{"|".join(_REPEAT_COUNTS)})[ -])?
     (?: (?P<written>[0-9]+)
@@ -29,11 +28,6 @@ class DigitGroup(NamedTuple):
     start: int
     end: int
     digits: str
-
-
-def find_written_groups(text: str) -> list[DigitGroup]:
-    """Return the runs of ASCII digits in `text`."""
-    return [DigitGroup(*match.span(), match[0]) for match in _WRITTEN_GROUP.finditer(text)]
 
 
 def find_digit_groups(text: str) -> list[DigitGroup]:

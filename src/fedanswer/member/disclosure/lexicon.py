@@ -7,7 +7,9 @@ from importlib.resources import files
 from itertools import product
 from typing import Any
 
-from ahocorasick_rs import BytesAhoCorasick
+from ahocorasick_rs import BytesAhoCorasick, Implementation
+
+Phrase = tuple[str, int, int]  # Category, start and end.
 
 _FOLDING_TABLE = bytes(
     ord(chr(code).lower()) if code < 128 and chr(code).isalnum() else 32 for code in range(256)
@@ -26,7 +28,7 @@ def fold_text(text: str) -> bytes:
 
 def expand_phrases(source: str) -> Iterator[str]:
     """Yield the comma-separated phrases of `source`. "a|b_c d" stands for "a d" and "b c d"."""
-    for entry in filter(str.strip, re.split(",", source)):
+    for entry in filter(str.strip, source.split(",")):
         choices = [word.split("|") for word in re.sub(r"\s+\|", "|", entry).split()]
         for words in product(*choices):
             yield " ".join(words).replace("_", " ")
@@ -42,10 +44,11 @@ class Lexicon:
             for phrase in expand_phrases(source)
         ]
         self._categories = [category for category, _ in entries]
-        self._automaton = BytesAhoCorasick([pattern for _, pattern in entries])
+        patterns = [pattern for _, pattern in entries]
+        self._automaton = BytesAhoCorasick(patterns, implementation=Implementation.DFA)
 
-    def find_phrases(self, folded: bytes) -> list[tuple[str, int, int]]:
-        """Return the (category, start, end) of all phrases, even overlapping ones, by `end`."""
+    def find_phrases(self, folded: bytes) -> list[Phrase]:
+        """Return all phrases, even overlapping ones, in the order of their ends."""
         matches = self._automaton.find_matches_as_indexes(b" %b " % folded, overlapping=True)
         categories = self._categories
         return [(categories[index], start, end - 2) for index, start, end in matches]

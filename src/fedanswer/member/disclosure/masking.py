@@ -2,17 +2,34 @@
 
 import re
 from collections.abc import Iterator
+from itertools import pairwise
 
-from fedanswer.member.disclosure.digits import NUMBER_WORDS, find_digit_groups, find_written_groups
-from fedanswer.member.disclosure.lexicon import Lexicon, fold_text, read_data
-from fedanswer.member.disclosure.numbers import LABEL_DISTANCES, Label, find_number_masks
+from fedanswer.member.disclosure.chains import (
+    LABEL_DISTANCES,
+    MAX_INTERRUPTION_LENGTH,
+    build_chains,
+    find_unformatted_groups,
+)
+from fedanswer.member.disclosure.digits import NUMBER_WORDS, DigitGroup, find_digit_groups
+from fedanswer.member.disclosure.lexicon import Lexicon, Phrase, fold_text, read_data
+from fedanswer.member.disclosure.numbers import find_number_masks
 from fedanswer.member.disclosure.rules import DisclosureRules
-from fedanswer.member.disclosure.shapes import Mask, MaskRule, canonicalize_value
+from fedanswer.member.disclosure.shapes import (
+    CARD_LENGTHS,
+    FOREIGN_TAX_ID,
+    TAX_ID_LENGTH,
+    Mask,
+    MaskRule,
+    canonicalize_value,
+)
 
-MIN_DICTATED_WORDS = 2
+MAX_DICTATION_GAP = len(", uh, double ")
 MIN_DOCUMENT_NUMBER_DIGITS = 5
 
-_LEXICON = Lexicon(read_data("masks.toml") | {"number_word": ",".join(NUMBER_WORDS)})
+_PHRASES = read_data("masks.toml")
+_LABELS = Lexicon({category: _PHRASES[category] for category in LABEL_DISTANCES})
+# What can cause a mask in a text without a long number. The other labels are in most texts.
+_TRIGGERS = Lexicon(_PHRASES | {"card": "", "public": "", "number_word": ",".join(NUMBER_WORDS)})
 # A label may touch its number, as in "SSN536228174".
 _ATTACHED_NUMBER = re.compile(rb"[0-9](?<=[a-z][0-9])(?=[0-9][0-9])")
 
@@ -22,7 +39,7 @@ _COPULA = r"(?: [\w']+){0,5}?(?: (?:is|was|are|were|(?:changed|reset|set) to):? 
 _PREDICATE = (
     r"(?!(?-i:[a-z]+(?:ed|ly)|reset|stolen|given|taken|sent|set|known|written|forgotten|weak|wrong"
     r"|(?:in)?correct|(?:in)?valid|not|never|no|also|then|still|being|the|an?|in|on|to|too|that"
-    r"|what|I|s?he|they|it|we|you)\b(?![\d@#$%*_]))"
+    r"|unsuccessful|what|I|s?he|they|it|we|you)\b(?![\d@#$%*_]))"
 )
 _QUOTED = r"""[\w ]{0,16}[ :=(,]{1,3}["'](?P<quoted>[^"\n]{1,120}?)["'](?!\w)"""
 _CLAUSE = (
@@ -63,16 +80,26 @@ _CONDITION_END = re.compile(r"\w*(?:'s)?(?: (?:disease|disorder|syndrome))?", re
 def find_masks(text: str, rules: DisclosureRules) -> list[Mask]:
     """Return the disjoint masks of normalized `text`, in order."""
     folded = fold_text(text)
-    groups = find_written_groups(text)
-    if any(text[group.start - 1].isalpha() for group in groups):
+    groups = find_unformatted_groups(text)
+    masks = []
+    if [start for start, _, _ in groups if text[start - 1].isalpha()]:
         folded = _ATTACHED_NUMBER.sub(b" ", folded)
-    phrases = _remove_nested_phrases(_LEXICON.find_phrases(folded))
-    masks = list(_find_word_masks(text, folded, phrases))
-    labels = [phrase for phrase in phrases if phrase[0] in LABEL_DISTANCES]
-    if sum([phrase[0] == "number_word" for phrase in phrases]) >= MIN_DICTATED_WORDS:
-        groups = find_digit_groups(text)
-    if groups:
-        masks[:0] = find_number_masks(text, groups, labels)
+    for start, end, _ in groups:
+        if text[start - 2 : start].isupper() or (text[end : end + 1] == "." and end - start <= 3):
+            match = FOREIGN_TAX_ID.search(text, max(0, start - 6), start + 20)
+            masks += (
+                [Mask(*match.span(), "tax_id", value=canonicalize_value(match[0]))] if match else []
+            )
+    has_label = False
+    if triggers := _TRIGGERS.find_phrases(folded):
+        masks += _find_word_masks(text, folded, _remove_nested_phrases(triggers))
+        has_label = any(category in LABEL_DISTANCES for category, _, _ in triggers)
+        if dictated := _find_dictated_groups(text, triggers):
+            groups = sorted({group.end: group for group in groups + dictated}.values())
+    if groups and (has_label or _has_long_number(groups)):
+        labels = _remove_nested_phrases(_LABELS.find_phrases(folded))
+        chains = build_chains(text, groups, labels)
+        masks[:0] = [mask for chain in chains for mask in find_number_masks(text, chain)]
     for pattern in rules.mask_expressions:
         masks += [
             Mask(*match.span(), "member_rule") for match in pattern.finditer(text) if match[0]
@@ -80,9 +107,29 @@ def find_masks(text: str, rules: DisclosureRules) -> list[Mask]:
     return _merge_masks(masks) if masks else masks
 
 
-def _remove_nested_phrases(phrases: list[Label]) -> list[Label]:
+def _find_dictated_groups(text: str, triggers: list[Phrase]) -> list[DigitGroup]:
+    """Return the groups that are words, unless each of them stands alone, as in ordinary prose."""
+    words = [phrase for phrase in triggers if phrase[0] == "number_word"]
+    if all(second[1] - first[2] > MAX_DICTATION_GAP for first, second in pairwise(words)):
+        return []
+    return [group for group in find_digit_groups(text) if text[group.start].isalpha()]
+
+
+def _has_long_number(groups: list[DigitGroup]) -> bool:
+    """Return whether nearby `groups` have enough digits for a card or a tax ID."""
+    digit_count = previous_end = 0
+    for start, end, digits in groups:
+        is_first = digit_count == 0 or start - previous_end > MAX_INTERRUPTION_LENGTH
+        digit_count, previous_end = len(digits) + (0 if is_first else digit_count), end
+        is_between = is_first and TAX_ID_LENGTH < digit_count < CARD_LENGTHS.start
+        if digit_count >= TAX_ID_LENGTH and not is_between:
+            return True
+    return False
+
+
+def _remove_nested_phrases(phrases: list[Phrase]) -> list[Phrase]:
     """Keep "zip code" and not "code"."""
-    kept: list[Label] = []
+    kept: list[Phrase] = []
     for phrase in phrases:
         while kept and phrase[1] <= kept[-1][1] and phrase[1:] != kept[-1][1:]:
             kept.pop()
@@ -91,7 +138,7 @@ def _remove_nested_phrases(phrases: list[Label]) -> list[Label]:
     return kept
 
 
-def _find_word_masks(text: str, folded: bytes, phrases: list[Label]) -> Iterator[Mask]:
+def _find_word_masks(text: str, folded: bytes, phrases: list[Phrase]) -> Iterator[Mask]:
     for category, start, end in phrases:
         if category == "health_condition" and (match := _CONDITION_END.match(text, end)):
             yield Mask(folded.rfind(b" ", 0, start) + 1, match.end(), "health_condition")

@@ -78,13 +78,14 @@ def normalize_text(text: str) -> str:
         extractor.feed(_LITERAL_BRACKET.sub("&lt;", text.replace("&", "&amp;")))
         extractor.close()
         text = "".join(extractor.pieces)
-    if "\\" in text or "**" in text:
+    if "\\" in text or "*" in text:
         text = _ESCAPED_WHITESPACE.sub(lambda m: "\n" if m[1] else " " if m[2] else m[0], text)
         text = _MARKDOWN.sub(lambda match: match[1] or match[2], text)
     if not text.isascii():
         text = _normalize_unicode(text)
-    text = text.replace("_x000D_", "")  # A carriage return in a spreadsheet export.
-    if text.count(": ") > 1:
+    if "_" in text:
+        text = text.replace("_x000D_", "")  # A carriage return in a spreadsheet export.
+    if ":" in text and text.count(": ") > 1:
         text = _remove_repeated_speakers(text)
     if "  " in text or not text.isprintable() or text.startswith(">"):
         return _unwrap_lines(text)

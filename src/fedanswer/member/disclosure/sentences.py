@@ -1,36 +1,42 @@
 """The sentence rule that disclosure, indexing and excerpts share."""
 
 import re
+from collections.abc import Sequence
+from functools import lru_cache
+from itertools import groupby
 
-_BOUNDARY = re.compile(r"""[.!?\n\u3002](?:(?<=[\n\u3002])\s?|["')\]]{0,3}\s)""")
-# An initial, dotted letters such as "U.S.", or a word whose period rarely ends a sentence.
-_ABBREVIATION = re.compile(
-    r"(?<![\w'/@-])(?:[a-z]|mrs?|ms|dr|prof|st|mt|ft|det|sgt|lt|ofc|atty|asst|vs|approx|acct|susp"
-    r"|cust|dept|attn|ste|apt|soc)\Z",
-    re.IGNORECASE,
+# After one of these or an initial, a period does not end a sentence.
+_ABBREVIATIONS = """mr mrs ms dr prof st mt ft det sgt lt ofc atty asst vs approx acct susp subp
+cont reg cust dept attn ste apt soc"""
+# After one of these or an ellipsis, it does so only before a capital letter.
+_FINAL_ABBREVIATIONS = """inc ltd llc corp co jr sr no nos ref ext exp tel etc ave rd blvd sec act
+rpt jan feb mar apr jun jul aug sep sept oct nov dec"""
+
+
+def _create_lookbehinds(words: str) -> str:
+    """Return assertions that the preceding text is none of `words` and a period."""
+    groups = groupby(sorted(words.split(), key=len), len)
+    return "".join(rf"(?<!\b(?i:{'|'.join(group)})\.)" for _, group in groups)
+
+
+_BOUNDARY = re.compile(
+    rf"""[.!?\n\u3002](?:
+      (?<=[a-z]{{4}}[a-wyz]\.)\s  # The common case: a word that is longer than an abbreviation.
+    | (?<=[\n\u3002])\s? | \n | ["')\]]{{1,3}}\s
+    | (?<!(?<![\w'/@-])[A-Za-z]\.){_create_lookbehinds(_ABBREVIATIONS)}
+      (?:\ (?=[A-Z]) | (?<!\.\.){_create_lookbehinds(_FINAL_ABBREVIATIONS)}\ )
+    )""",
+    re.VERBOSE,
 )
-# These end a sentence only before a capital letter.
-_FINAL_ABBREVIATION = re.compile(
-    r"(?:\b(?:inc|ltd|llc|corp|co|jr|sr|no|nos|ref|ext|exp|tel|etc|ave|rd|blvd|sec|act|rpt|jan|feb"
-    r"|mar|apr|jun|jul|aug|sept?|oct|nov|dec)|\.)\Z",
-    re.IGNORECASE,
-)
-_MAX_ABBREVIATION_LENGTH = 6
 
 
-def split_sentences(text: str) -> list[tuple[int, int]]:
+@lru_cache(maxsize=1)  # The analyzer splits the text that disclosure has just split.
+def split_sentences(text: str) -> Sequence[tuple[int, int]]:
     """Return the (start, end) of each sentence of normalized `text`, without whitespace."""
     spans, start = [], 0
     for match in _BOUNDARY.finditer(text):
-        offset, next_start = match.span()
-        if match[0] == ". ":
-            word_start = max(0, offset - _MAX_ABBREVIATION_LENGTH)
-            if _ABBREVIATION.search(text, word_start, offset) or (
-                not text[next_start : next_start + 1].isupper()
-                and _FINAL_ABBREVIATION.search(text, word_start, offset)
-            ):
-                continue
-        end = offset + len(match[0].rstrip())
+        next_start = match.end()
+        end = next_start - (text[next_start - 1] != "\u3002")
         if end > start:
             spans.append((start, end))
         start = next_start
