@@ -157,7 +157,7 @@ def test_any_text_has_disjoint_values_and_valid_phrases(kind, text):
 def test_direct_span_analysis_equals_the_scan():
     generator = random.Random(0)
     layouts = ["########", "###########", "00###########", "###-###-####", "$#,###.##", "($#0)"]
-    for layout in layouts * 500:
+    for layout in [*layouts, "Acct #########"] * 500:
         text = "".join(generator.choice("00123456789") if c == "#" else c for c in layout)
         [(_, keys)], [value] = list_span_keys(text, 0), find_values(text)
         assert set(keys) == set(value.keys), text

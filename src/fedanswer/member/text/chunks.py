@@ -50,13 +50,17 @@ COMPOUND_HEAD = 1 << 15
 COMPOUND_TAIL = 1 << 16
 STREET = 1 << 17
 DICTATION = 1 << 18
-CLAUSE_END = 1 << 19  # Set for each occurrence, from its final punctuation.
+LETTER = 1 << 19  # With AS, a dictated letter: "K as in kilo", "Q for queen".
+AS = 1 << 20
+CLAUSE_END = 1 << 21  # Set for each occurrence, from its final punctuation.
 
 _MAX_CACHED_SPAN_LENGTH = 64
 _INNER_PUNCTUATION = "()[]{}-/&%\"'"
 _NUMBER = re.compile(rf"(?:[!-/:-?]*+[0-9]){{{MAX_WORD_DIGITS + 1}}}[!-?]*")
 _PLAIN_VALUE = re.compile(
-    r"(\d{8,}|\d{3}-\d{3}-\d{4})|\W?\$([1-9]\d{0,2}(?:,\d{3})*|\d+)(?:\.(\d\d))?\W?", re.ASCII
+    r"(?:(?i:account|acct) )?#?(\d{8,}|\d{3}-\d{3}-\d{4})"
+    r"|\W?\$([1-9]\d{0,2}(?:,\d{3})*|\d+)(?:\.(\d\d))?\W?",
+    re.ASCII,
 )
 _CODE = re.compile(r"[a-z]{1,2}\d[a-z\d]{4,}(?<!\d{7})")
 _VALUE = re.compile(r"\d|[@$]\w|\w\.[^\W\d]{2}")
@@ -81,6 +85,7 @@ def _build_word_flags() -> dict[str, int]:
         (lexicon.FINDINGS, FINDING),
         (["ruled", "rules"], RULE),
         (["out"], OUT),
+        (["as", "for"], AS | DICTATION),
         ([head for head, _ in lexicon.COMPOUNDS.values()], COMPOUND_HEAD),
         ([tail for _, tail in lexicon.COMPOUNDS.values()], COMPOUND_TAIL),
     ]
@@ -136,10 +141,8 @@ def analyze_chunk(chunk: str) -> tuple[int, list[int], list[int]]:
     elif _VALUE.search(chunk):
         flags |= VALUE
     elif _LETTERS.search(chunk):
-        is_spelled = len(chunk) == 1 and chunk != "I"  # "K as in kilo, Q as in queen"
-        is_word = not chunk.isupper() and all(map(is_frequent_word, words))
-        reach = 4 if is_spelled and chunk != "a" else 0 if is_word or chunk == "I" else 1
-        flags = _merge_flags(flags, LETTERS | reach | DICTATION * (reach > 1))
+        is_word = chunk == "I" or (not chunk.isupper() and all(map(is_frequent_word, words)))
+        flags = _merge_flags(flags, LETTERS | LETTER * (len(chunk) == 1) | (not is_word))
     if flags & (VALUE | CODE):
         flags = _merge_flags(flags, 1)
     word_terms = list_word_terms(chunk)
@@ -153,7 +156,7 @@ def list_span_keys(text: str, flags: int) -> list[tuple[int, list[str]]]:
     """
     if match := _PLAIN_VALUE.fullmatch(text):  # Most spans. A scan takes five times as long.
         if match[1]:
-            digits = text.replace("-", "")
+            digits = match[1].replace("-", "")
             return [(0, list_code_keys(digits) + list_partial_keys(digits))]
         return [
             (0, [f"amount:{match[2].replace(',', '')}.{match[3] or ''}".rstrip("0").rstrip(".")])

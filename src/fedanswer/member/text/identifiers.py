@@ -42,8 +42,10 @@ def get_identifier_key(code: str) -> str:
 
 def list_prefixed_forms(code: str) -> list[str]:
     """Return the forms of a compact `code`, with any plus sign, that a prefix is compared with."""
+    if code[0] not in "+01":
+        return [code]
     digits = code.removeprefix("+")
-    number = split_country_code(digits, digits != code) if len(code) > 10 else None
+    number = split_country_code(digits, has_plus=digits != code)
     return [digits, number[1]] if number else [normalize_code(digits)]
 
 
@@ -64,7 +66,7 @@ def list_partial_keys(code: str) -> list[str]:
     """Return the keys of the prefixes and last four digits of `code`, which may start with "+"."""
     if len(code) <= MAX_GROUP_LENGTH:
         return []
-    keys = []
+    keys: list[str] = []
     for form in list_prefixed_forms(code):
         keys += (f"prefix:{form[:_SHORT_PREFIX]}", f"prefix:{form[:_LONG_PREFIX]}")
     if code[-1 - MAX_GROUP_LENGTH :].isdigit():

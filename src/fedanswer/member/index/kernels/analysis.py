@@ -11,6 +11,7 @@ MAX_SENTENCE_BYTES = 500
 NEGATION_SCOPE_CHUNKS = 14
 _MAX_CHUNK_BYTES = 400
 _SEPARATOR_REACH = 8
+_SPELLING_LENGTH = 4  # "K as in kilo"
 _MAX_EDGE_GROUPS = 2
 
 
@@ -119,14 +120,18 @@ def _extend_span(flags: Array, edge: int, bound: int, step: int) -> int:
     """Move `edge` toward `bound`, over every chunk whose reach includes it."""
     distance, group_count = 1, 0
     while distance <= min(flag.MAX_REACH, (bound - edge) * step):
-        current = flags[edge + step * distance]
-        reach = current & flag.REACH
+        index = edge + step * distance
+        current, reach = flags[index], flags[index] & flag.REACH
+        if current & flag.LETTER and index < max(edge, bound) and flags[index + 1] & flag.AS:
+            reach = _SPELLING_LENGTH
+            if step > 0:
+                index = min(index + _SPELLING_LENGTH - 1, bound)
         if current & flag.STREET and step < 0:  # Only "Box" precedes its number.
             reach = 1
         if reach == 1 and current & flag.LETTERS and group_count >= _MAX_EDGE_GROUPS:
             reach = 0
         if reach >= distance:
-            edge, distance = edge + step * distance, 0
+            edge, distance = index, 0
             group_count = group_count + 1 if current & flag.LETTERS else 0
         distance += 1
     return edge

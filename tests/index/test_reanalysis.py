@@ -1,0 +1,46 @@
+"""Stored documents follow the current analyzer and disclosure rules before any search."""
+
+import pytest
+
+from fedanswer.member.disclosure import DisclosureRules
+from fedanswer.member.index import analysis, building, importing
+from tests.index.support import (
+    add_texts,
+    create_plan,
+    find_ids,
+    get_text,
+    open_collection,
+    search_plans,
+)
+
+TEXT = "Account 48392017 is a mule. Project Heron watches it."
+
+
+@pytest.mark.parametrize("version_name", ["ANALYZER_VERSION", "NAME_TERMS_VERSION"])
+def test_index_of_an_earlier_analyzer_is_rebuilt(tmp_path, monkeypatch, version_name):
+    with monkeypatch.context() as patch:
+        patch.setattr(building, version_name, getattr(building, version_name) - 1)
+        patch.setattr(analysis, "list_span_keys", lambda text, flags: [])
+        with open_collection(tmp_path) as collection:
+            add_texts(collection, note=TEXT)
+            assert find_ids(collection, subjects=["account:48392017"]) == []
+    with open_collection(tmp_path) as collection:
+        assert find_ids(collection, subjects=["account:48392017"]) == ["note"]
+
+
+def test_changed_disclosure_rules_apply_to_stored_documents(tmp_path):
+    with open_collection(tmp_path) as collection:
+        add_texts(collection, note=TEXT)
+    with open_collection(tmp_path, rules=DisclosureRules(("project heron",))) as collection:
+        assert find_ids(collection, "heron") == []
+        assert get_text(search_plans(collection, [create_plan("mule")])) == TEXT[:27]
+    with open_collection(tmp_path) as collection:
+        assert find_ids(collection, "heron") == ["note"]
+
+
+def test_large_document_is_not_analyzed_in_the_searching_process(tmp_path, monkeypatch):
+    numbers = range(48_392_017, 48_392_017 + importing.MAX_IN_PROCESS_DOCUMENT_BYTES // 8)
+    with open_collection(tmp_path) as collection:
+        monkeypatch.delattr(building, "analyze_documents")
+        add_texts(collection, table=" ".join(f"acct {number}" for number in numbers))
+        assert find_ids(collection, subjects=[f"account:{numbers[-1]}"]) == ["table"]
