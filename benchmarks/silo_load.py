@@ -18,6 +18,8 @@ from random import Random
 
 import numpy as np
 import uvloop
+from fedanswer.common.protocol.search import get_reply_dtype
+from fedanswer.member.text.planning import plan_question
 
 from benchmarks.reply_timing import REPLICA, create_identity
 from benchmarks.retrieval.common import (
@@ -36,8 +38,6 @@ from fedanswer.common.network.links import Link, Network
 from fedanswer.common.protocol.answer import Outcome
 from fedanswer.common.protocol.encoding import encode_message
 from fedanswer.common.protocol.fanout import REPLY_HEADER, FanoutKind, SearchBatch
-from fedanswer.common.protocol.search import get_reply_dtype
-from fedanswer.member.text.planning import plan_question
 from fedanswer.workload.corpus import count_chunks
 from fedanswer.workload.questions import INVESTIGATOR_COUNT, sample_zipf
 

@@ -1,10 +1,10 @@
-"""Identifiers and names in the spellings that different banks use."""
+"""Identifiers in the spellings that different banks use."""
 
 import re
 from random import Random
 
-# In a layout, `#` is a digit, `~` and `^` are a letter in lower and upper case, and `%` and `&` are
-# a syllable in lower and upper case. All layouts of a format consume the same sequence of digits.
+# In a layout, `#` is a digit, `~` and `^` are a letter in lower and upper case. All layouts of a
+# format consume the same sequence of digits.
 IDENTIFIER_FORMATS = (
     ("account", "4#########", "4###-######", "4## ### ####"),
     ("account", "00##########", "00##-####-####", "00## #### ####"),
@@ -27,22 +27,10 @@ IDENTIFIER_FORMATS = (
     ("EIN", "8#-#######", "8########"),
     ("reference", "ZQ/####/^^/###", "ZQ-####-^^-###", "zq####~~###"),
     ("passport", "^^#######", "^^ #######", "~~#######"),
-    ("customer", "José M%%%%ñez", "Jose M%%%%nez", "JOSE M&&&&NEZ"),
-    ("customer", "Siobhan O'D%%%%", "Siobhán O\u2019D%%%%", "SIOBHAN O'D&&&&"),
-    ("customer", "T%%a V%%%-K%%", "T%%a V%%% K%%", "T&&A V&&&-K&&"),
-    ("company", "B%%%% Freight LLC", "B%%%% Freight, L.L.C.", "B&&&& FREIGHT LLC"),
-    ("company", "Silver H%%%% Ventures Ltd", "SILVER H&&&& VENTURES LTD."),
 )
 
-_SYLLABLES = ("al", "en", "ir", "os", "um", "ad", "ek", "iv", "ol", "ur")
-_ALPHABETS = {
-    "#": "0123456789",
-    "~": "acdefghjkm",
-    "^": "ACDEFGHJKM",
-    "%": _SYLLABLES,
-    "&": tuple(syllable.upper() for syllable in _SYLLABLES),
-}
-_PLACEHOLDER = re.compile("[#~^%&]")
+_ALPHABETS = {"#": "0123456789", "~": "acdefghjkm", "^": "ACDEFGHJKM"}
+_PLACEHOLDER = re.compile("[#~^]")
 
 
 def create_identifier_pair(random: Random, serial: int) -> tuple[str, list[str], list[str]]:

@@ -7,12 +7,12 @@ from pathlib import Path
 from typing import NamedTuple
 
 import numpy as np
+from fedanswer.common.protocol.search import BatchShape, Plan, Records, pack_plans
+from fedanswer.member.text.planning import plan_question
 
 from fedanswer.common.protocol.answer import Outcome
-from fedanswer.common.protocol.search import BatchShape, Plan, Records, pack_plans
 from fedanswer.member.index.building import DOCUMENT_TYPES
 from fedanswer.member.index.collection import Collection
-from fedanswer.member.text.planning import plan_question
 from fedanswer.workload.corpus import Consortium
 from fedanswer.workload.questions import DEFAULT_MIX, generate_questions
 

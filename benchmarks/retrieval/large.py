@@ -13,6 +13,7 @@ from pathlib import Path
 
 import msgspec
 import numpy as np
+from fedanswer.common.protocol.search import MAX_IDENTIFIERS, TERM_CAPACITIES, Plan
 
 from benchmarks.retrieval.common import (
     CONSORTIUM,
@@ -24,7 +25,6 @@ from benchmarks.retrieval.common import (
     pack_batches,
     print_result,
 )
-from fedanswer.common.protocol.search import MAX_IDENTIFIERS, TERM_CAPACITIES, Plan
 from fedanswer.member.index.types import ImportBatch
 from fedanswer.member.text.terms import hash_word
 from fedanswer.workload.corpus import Consortium, count_chunks

@@ -13,6 +13,7 @@ from functools import partial
 from pathlib import Path
 
 import numpy as np
+from fedanswer.common.protocol.search import Plan
 
 from benchmarks.retrieval.common import (
     CONSORTIUM,
@@ -24,7 +25,6 @@ from benchmarks.retrieval.common import (
     print_result,
 )
 from fedanswer.common.protocol.document import Document
-from fedanswer.common.protocol.search import Plan
 from fedanswer.member.text.terms import hash_word
 from fedanswer.workload.vocabulary import format_pseudoword
 

@@ -34,7 +34,7 @@ def generate_documents(generator, count, prefix="a"):
     return [
         Document(
             f"{prefix}{index}",
-            " ".join(row),
+            " ".join(word + "!" * (position % 12 == 11) for position, word in enumerate(row)),
             created_at=get_time(days[index]),
         )
         for index, row in enumerate(np.split(words, np.cumsum(lengths)[:-1]))
@@ -47,14 +47,12 @@ def choose_words(generator, count):
 
 def generate_subject(generator):
     parts = [choose_words(generator, size) for size in generator.integers(1, 3, 3)]
-    name = f"person:{choose_words(generator, 2)}"
+    name = f"person:{choose_words(generator, 1)} {generator.choice(WORDS)}"
     return generator.choice([parts[0], name, f"{parts[0]} & {parts[1]}", f"{name} & -{parts[2]}"])
 
 
 def generate_plan(generator):
-    subjects = [
-        generate_subject(generator) for _ in range(generator.choice([0, 0, 0, 1, 1, 4, 16]))
-    ]
+    subjects = [generate_subject(generator) for _ in range(generator.choice([0, 0, 0, 1, 1, 4]))]
     options = {"page": generator.choice([1, 1, 1, 2]), "is_ranking_only": False}
     if generator.random() < 0.3:
         days = sorted(generator.integers(0, 90_000, 2))

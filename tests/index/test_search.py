@@ -127,7 +127,7 @@ def test_date_filter_includes_its_bounds_in_utc_and_omits_undated_documents(coll
 
 
 def test_changed_disclosure_applies_to_stored_documents(tmp_path):
-    replies = {}
+    replies, plans = {}, [create_plan("paid", ["identifier:falcon"])]
     modes = {
         "match_only": {"is_quoting": False},
         "exclude": {"excluded_types": frozenset({"sar"})},
@@ -137,10 +137,11 @@ def test_changed_disclosure_applies_to_stored_documents(tmp_path):
         with open_collection(tmp_path, **options) as collection:
             if not replies:
                 collection.add_documents([Document("1", "The falcon paid.", type="sar")])
-            replies[disclosure] = search_plans(collection, [create_plan("paid", ["identifier:falcon"])])
+            replies[disclosure] = search_plans(collection, plans)
     assert replies["match_only"]["kinds"][0, 0] == PassageKind.MATCH_ONLY
     assert not replies["match_only"]["texts"].any()
-    assert replies["exclude"].tobytes().strip(b"\0") == bytes([Outcome.CONTRIBUTED])
+    with open_collection(tmp_path / "empty") as collection:
+        assert replies["exclude"] == search_plans(collection, plans)
     assert get_text(replies["excerpt"]) == "The falcon paid."
 
 

@@ -7,14 +7,13 @@ import time
 
 import msgspec
 import pytest
-import zstandard
 
 from fedanswer.common.protocol.document import Document
 from fedanswer.member.index import building, importing, merging, workers
 from fedanswer.member.index.building import SegmentBuilder
 from fedanswer.member.index.segment import Segment
 from fedanswer.member.index.types import ImportBatch, ImportCounts
-from tests.index import support
+from fedanswer.member.text.terms import hash_word
 from tests.index.support import create_plan, find_ids, get_text, open_collection, search_plans
 from tests.support import expect_error, wait_until
 
@@ -71,7 +70,7 @@ def test_retraction_is_exact_permanent_and_resolvable(tmp_path):
 
 
 def test_compaction_removes_retracted_and_replaced_text_and_terms(tmp_path):
-    canaries = [b"Falcon", b"Heron", support.hash_word("falcon").to_bytes(8, "little")]
+    canaries = [b"Falcon", b"Heron", hash_word("falcon").to_bytes(8, "little")]
     with open_collection(tmp_path) as collection:
         others = [Document(f"other{index}", "Wire.") for index in range(20)]
         collection.add_documents([Document("1", "Falcon."), Document("2", "Heron."), *others])
@@ -174,7 +173,7 @@ def test_block_that_is_corrupted_while_open_never_gives_altered_text(tmp_path, m
         [path] = tmp_path.glob("segments/*")
         with path.open("r+b") as file:
             os.pwrite(file.fileno(), b"9", path.read_bytes().index(b"4100."))
-        with pytest.raises(zstandard.ZstdError):
+        with expect_error("corrupt_segment"):
             search_plans(collection, [create_plan("heron")])
 
 

@@ -208,6 +208,7 @@ def test_match_only_silo_gives_no_spelling_and_searches_no_fragment(tmp_path):
     assert reply["subject_grades"].tolist() == [Grade.MATCH, *[Grade.NOT_SEARCHED] * 3]
     assert not reply["subject_spellings"].any() and not reply["texts"].any()
     with open_collection(tmp_path) as collection:
+        collection.set_population(10_000)
         reply = search_subjects(collection, *subjects)
     assert reply["subject_spellings"][0].tobytes().rstrip(b"\0") == b"Lena Marcheti"
     assert reply["subject_reasons"][0] == Reason.VARIANT_SPELLING

@@ -25,6 +25,7 @@ _FIELD_LABELS = frozenset({"name", "surname", "first", "last", "middle", "given"
 _IGNORED_KEYS = PARTICLES | TITLES | GENERATIONS | _FIELD_LABELS
 
 _MIN_BARE_MISSPELLED_LENGTH = 7
+_MIN_NAME_SHARE = 2e-5
 _INITIAL_SHARE = 0.07
 # The census omits rare names and predates many frequent ones, which written English reveals.
 _MIN_GIVEN_NAME_SHARE, _MIN_SURNAME_SHARE = 1e-5, 2e-7
@@ -53,7 +54,7 @@ class PersonName(Name):
         self._surnames = self.core[-1:]
         for index in reversed(self.core[1:-1]):
             given_name, surname, _ = get_frequencies(self.keys[index])
-            is_surname = index >= len(words) - comma if comma else surname >= given_name
+            is_surname = index >= len(words) - comma if comma else surname * 10 >= given_name
             if len(self.keys[index]) > 1 and is_surname:
                 self._surnames.append(index)
         self._whole_word_count = sum(len(self.keys[index]) > 1 for index in self.core)
@@ -75,7 +76,7 @@ class PersonName(Name):
         if index not in self.core or key in TITLES:
             return None
         if len(asked) == 1:
-            return self._get_initial_cost(index) if key[0] == asked and _can_be_name(key) else None
+            return self._get_initial_cost(index) if key[0] == asked and can_be_name(key) else None
         cost = compare_spellings(asked, key) if self.allows_misspelling(index) else None
         return cost if cost == CLOSE else self.list_synonyms(index).get(key, cost)
 
@@ -163,11 +164,11 @@ class PersonName(Name):
         is_conflict = (lacks_middle and inner) or (
             (lacks_first or lacks_last) and (before or inner or after)
         )
-        if is_conflict and len(self.core) - len(missing) < 3:
+        if is_conflict:
             return None
         return (
-            LOOSE * bool(is_conflict or lacks_first or before or (lacks_middle and after))
-            + CLOSE * bool(lacks_last or after)
+            LOOSE * bool(lacks_first or lacks_last or before or (lacks_middle and after))
+            + (CLOSE + MINOR) * bool(after)
             + MINOR * bool(lacks_middle or inner)
         )
 
@@ -194,10 +195,11 @@ def is_given_name(key: str) -> bool:
     return frequencies.given_name > frequencies.surname and not frequencies.is_ordinary
 
 
-def _can_be_name(key: str) -> bool:
+def can_be_name(key: str) -> bool:
+    """Return whether `key` is an initial, a frequent name or not an ordinary word."""
     frequencies = get_frequencies(key)
     return key.isalpha() and (
-        len(key) == 1 or frequencies.name >= 5e-5 or not frequencies.is_ordinary
+        len(key) == 1 or frequencies.name >= _MIN_NAME_SHARE or not frequencies.is_ordinary
     )
 
 
@@ -212,8 +214,12 @@ def _has_same_case(word: Word, other: Word) -> bool:
 
 
 def _is_prose(words: Sequence[Word], links: Sequence[Link]) -> bool:
-    """Return whether a linked word is in its ordinary sense, as in "banks will" or "a Smith"."""
+    """Return whether a linked word is in its ordinary sense: "banks will", "a Smith"."""
     span = words[links[0].found.start : links[-1].found.stop]
+    if span[0].text.islower() != span[-1].text.islower() and any(
+        link.cost >= LOOSE and words[link.found[0]].text.islower() for link in links
+    ):
+        return True
     linked = [words[link.found[0]] for link in links if len(link.found) == 1]
     if not any(
         word.text.islower()
@@ -241,9 +247,9 @@ def _list_inner_names(words: Sequence[Word], links: Sequence[Link]) -> list[Word
         for word in between:
             if word.key in _IGNORED_KEYS - TITLES:
                 continue
-            if word.text.islower() and not (last.text.islower() and _can_be_name(word.key)):
+            if word.text.islower() and not (last.text.islower() and can_be_name(word.key)):
                 return None
-            if (not word.text.istitle() and not _can_be_name(word.key)) or word.key in TITLES:
+            if (not word.text.istitle() and not can_be_name(word.key)) or word.key in TITLES:
                 return None
             if not word.separator.endswith(('"', "'", "(", "\u201c", "\u2018")):  # A nickname.
                 inner.append(word)
@@ -268,11 +274,12 @@ def _list_adjacent_names(
         frequencies = get_frequencies(word.key)
         if len(word.key) == 1:
             is_name = word.text.isupper() and word.key not in "ai"
-        elif word.text.istitle():
-            is_name = _can_be_name(word.key) and (includes_unlisted or frequencies.name > 0)
+        elif word.text.istitle() or (includes_unlisted and word.text.isupper()):
+            is_name = can_be_name(word.key) and (includes_unlisted or frequencies.name > 0)
         else:
             is_name = frequencies.name > 0 and not frequencies.is_ordinary
         is_name = is_name and _has_same_case(word, edge) and word.key not in _IGNORED_KEYS
+        is_name = is_name or (separator == "-" and includes_unlisted and word.key.isalpha())
         if not is_adjacent or not (is_name or word.key in PARTICLES):
             break
         names.append(word)

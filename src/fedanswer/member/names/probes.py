@@ -29,7 +29,7 @@ from fedanswer.member.names.variants import (
 SOUND_COST = LOOSE - MINOR
 
 _WHOLE = 1 | 1 << END_SHIFT
-_MAX_BARE_VARIANT_FREQUENCY = 1e-6
+_MAX_BARE_VARIANT_FREQUENCY = 3e-6
 
 
 class NameProbe(NamedTuple):

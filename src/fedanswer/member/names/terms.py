@@ -40,7 +40,7 @@ def has_sound_term(key: str, is_capitalized: bool = True) -> bool:
     frequencies = get_frequencies(key)
     if frequencies.is_ordinary:
         return is_capitalized and len(key) > 3 and frequencies.word < _MAX_TRANSLITERATED_FREQUENCY
-    return len(key) > 2 and (is_capitalized or frequencies.name > 0 or not frequencies.word)
+    return len(key) > 2 and (is_capitalized or frequencies.name > 0)
 
 
 @lru_cache(maxsize=1 << 13)

@@ -98,12 +98,14 @@ def compare_spellings(asked: str, found: str) -> int | None:
     if _remove_silent_letters(asked) == _remove_silent_letters(found):
         return CLOSE
     is_homophone = get_sound_key(asked) == get_sound_key(found)
-    if distance > 1 + (shorter >= 7) and not is_homophone:
+    if distance > max(1, 2 * longer // 5 if is_homophone else (shorter + 1) // 4):
         return None
     # "Maria" is more probably another person than an error for "Mario".
     is_other_name = (
         min(get_frequencies(asked).name, get_frequencies(found).name) >= _MIN_ESTABLISHED_SHARE
     )
+    if is_other_name and distance > 1:
+        return None
     is_close = 3 * distance < longer and (distance == 1 or is_homophone)
     return CLOSE if is_close and not is_other_name else LOOSE
 
