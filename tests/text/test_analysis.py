@@ -35,8 +35,8 @@ def has_word(text, word):
 
 
 def test_offsets_stay_exact_after_non_ascii_text_and_masking():
-    batch = analyze_text("José 🙂 used 4111 1111 1111 1111. It was a mule. 王 paid $250.")
-    expected = ["José 🙂 used **** **** **** 1111. ", "It was a mule. ", "王 paid $250.\n"]
+    batch = analyze_text("José 🙂 used 4111\u20141111 1111 1111. It was a mule. 王 paid $250.")
+    expected = ["José 🙂 used ****\u2014**** **** 1111. ", "It was a mule. ", "王 paid $250.\n"]
     assert get_sentences(batch) == expected
     sentence_terms = get_sentence_terms(batch)
     assert [hash_word("Mules") in terms for terms in sentence_terms] == [False, True, False]

@@ -26,6 +26,8 @@ from fedanswer.member.text.words import compact_text, stem_word
 ANALYZER_VERSION = 9
 PASSAGE_WORDS = 400
 
+# A mask can keep a non-ASCII separator, which must stay so that byte offsets do not shift.
+_BLANKS = dict.fromkeys(range(0x80), "%")
 _CHUNK_TABLE = ChunkTable()
 
 
@@ -71,10 +73,13 @@ class _BatchText:
         self._continued_ends = self._continuations - np.arange(len(self._continuations))
 
     def _remove_masks(self, document: Disclosed, offset: int) -> str:
-        """Index masked values, and blank their ASCII masks, whose digits must yield no term."""
+        """Index masked values, and blank their masks, whose digits must yield no term."""
         pieces, previous_end = [], 0
         for start, end, kind, value in document.masked_values:
-            pieces += [document.text[previous_end:start], "%" * (end - start)]
+            pieces += [
+                document.text[previous_end:start],
+                document.text[start:end].translate(_BLANKS),
+            ]
             previous_end = end
             self.add_keys(offset + start, [get_masked_key(value)])
             if kind == "card":
