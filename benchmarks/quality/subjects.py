@@ -150,7 +150,7 @@ def build_namesakes(options: Options) -> Dataset:
 
 
 def build_public_subjects(options: Options) -> Dataset:
-    """Real spellings of people and companies. A hash of the asked name chooses each case's split."""
+    """Real spellings of people and companies. A hash of the asked name chooses the split."""
     builder = _Builder("subjects", options, silo_count=16)
     for line in (options.data_directory / "subjects" / "cases.jsonl").read_text().splitlines():
         row = json.loads(line)

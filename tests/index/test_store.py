@@ -14,6 +14,7 @@ from fedanswer.member.index.building import SegmentBuilder
 from fedanswer.member.index.segment import Segment
 from fedanswer.member.index.types import ImportBatch, ImportCounts
 from fedanswer.member.text.terms import hash_word
+from tests.index import support
 from tests.index.support import create_plan, find_ids, get_text, open_collection, search_plans
 from tests.support import expect_error, wait_until
 

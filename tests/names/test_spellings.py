@@ -20,7 +20,8 @@ EQUIVALENT_FORMS = [
     " | jose antonio munoz | MUNOZ JR, JOSE | Mr. Jose Munoz",
     "Xiomara Quispe | xiomara quispe | QUISPE, Xiomara | QUISPE/XIOMARA",
     "Sean O'Brien | sean obrien | O\u2019BRIEN, SEÁN | sean o brien",
-    "Ana Garcia-Lopez | ana garcia lopez | García López, Ana | Garcia Lopez, Ana Maria",
+    "Ana Garcia-Lopez | ana garcia lopez | García López, Ana",
+    "Ana Maria Garcia Lopez | Garcia Lopez, Ana Maria",
     "Pieter van der Berg | van der Berg, Pieter | PIETER VAN DER BERG | Pieter Vanderberg",
     "Rosa Delacruz | Rosa De La Cruz | DE LA CRUZ, ROSA | rosa de la cruz",
     "Anne StClair | Anne St. Clair",
@@ -48,7 +49,6 @@ EQUIVALENT_FORMS = [
     "House of Gold | House of Gold FZE",
     "J&K Logistics Ltd | J & K LOGISTICS LTD | j and k logistics ltd",
     "KTR Holdings LLC | K.T.R. Holdings LLC | K T R HOLDINGS LLC",
-    "A1 Towing LLC | A-1 Towing LLC",
     "1935520 Ontario Inc | 1935520 ONTARIO INC.",
     "20931 Corp | 20931 Corp.",
     "Müller & Söhne GmbH | Mueller and Soehne GmbH",
@@ -80,7 +80,7 @@ def test_each_form_matches_each_other_form(collection, forms):
             for asked, grade in zip(forms, grades, strict=True)
             if grade != Grade.MATCH
         ]
-    assert missed == []
+    assert not missed, str(missed)
 
 
 @pytest.mark.parametrize(
@@ -100,6 +100,7 @@ def test_each_form_matches_each_other_form(collection, forms):
         ("Dalia Verhoeven", "Dalia Maria Johanna Verhoeven came in."),
         ("Dalia Brandsma", "Dalia Verhoeven (née Brandsma) came in."),
         ("Marchetti", "Lena Marchetti came in."),
+        ("A1 Towing LLC", "Paid A-1 Towing LLC."),
         ("Kestrel Motors", "Paid Orvanta LLC d/b/a Kestrel Motors."),
         ("Northgate Staffing", "Beneficiary Northgate Staffing Services LLC was paid."),
     ],

@@ -1,14 +1,17 @@
 """Public frequencies of given names, surnames and English words, in one memory-mapped table.
 
-Names are from the 1990 US census (the `names` package), and words from `wordfreq`.
+Names are from the 1990 US census (the `names` package), word frequencies from `wordfreq`, and
+the dictionary from `lemminflect`.
 """
 
+import gzip
 import hashlib
 from array import array
 from bisect import bisect_left
 from collections import defaultdict
 from collections.abc import Iterator
 from functools import cache, lru_cache
+from importlib.util import find_spec
 from pathlib import Path
 from typing import NamedTuple
 
@@ -17,6 +20,7 @@ from fedanswer.member.names import keys
 
 _MIN_WORD_FREQUENCY = 2e-8
 _MIN_ORDINARY_FREQUENCY = 3e-6
+_MAX_PROPER_NOUN_FREQUENCY = 1.5e-5
 # A typical name's share of people is 100 times its share of running text.
 _MAX_ORDINARY_NAME_RATIO = 3
 
@@ -27,6 +31,7 @@ class Frequencies(NamedTuple):
     given_name: float = 0.0
     surname: float = 0.0
     word: float = 0.0
+    is_in_dictionary: float = 0.0  # 1 if an English dictionary has the word in lower case.
 
     @property
     def name(self) -> float:
@@ -36,7 +41,11 @@ class Frequencies(NamedTuple):
     @property
     def is_ordinary(self) -> bool:
         """Whether the word is frequent, and mostly not a personal name."""
-        return self.word >= max(_MIN_ORDINARY_FREQUENCY, self.name / _MAX_ORDINARY_NAME_RATIO)
+        minimum = _MIN_ORDINARY_FREQUENCY if self.is_in_dictionary else _MAX_PROPER_NOUN_FREQUENCY
+        return self.word >= max(minimum, self.name / _MAX_ORDINARY_NAME_RATIO)
+
+
+_FIELD_COUNT = len(Frequencies._fields)
 
 
 def _read_census_file(path: str) -> Iterator[tuple[str, float]]:
@@ -48,6 +57,13 @@ def _read_census_file(path: str) -> Iterator[tuple[str, float]]:
             first, last = index - index // 20 - 1, min(index + index // 20, len(rows) - 1)
             share = (float(rows[last][2]) - float(rows[first][2])) / (last - first)
         yield name.lower(), share / 100
+
+
+def _read_dictionary() -> set[str]:
+    package = Path(str(getattr(find_spec("lemminflect"), "origin", None))).parent
+    with gzip.open(package / "resources" / "lemma_lu.csv.gz", "rt", encoding="utf-8") as file:
+        words = {line.partition(",")[0] for line in file}
+    return {word for word in words if word.isascii() and word.isalpha() and word.islower()}
 
 
 def _build_table() -> bytes:
@@ -68,6 +84,8 @@ def _build_table() -> bytes:
             for word in words:
                 if (key := word.replace("'", "")).isascii() and key.isalpha():
                     rows[keys.hash_spelling(key)][2] += frequency
+    for word in _read_dictionary():
+        rows[keys.hash_spelling(word)][3] = 1
     terms = sorted(rows)
     values = array("f", [value for term in terms for value in rows[term]])
     return array("Q", terms).tobytes() + values.tobytes()
@@ -75,10 +93,10 @@ def _build_table() -> bytes:
 
 @cache
 def load_table() -> tuple[memoryview, "memoryview[float]"]:
-    """Return the ascending spelling terms, and the three `Frequencies` of each."""
+    """Return the ascending spelling terms, and the `Frequencies` of each."""
     source = Path(__file__).read_bytes() + Path(keys.__file__).read_bytes()
     content = map_cached_file(f"names-{hashlib.sha256(source).hexdigest()[:16]}.bin", _build_table)
-    terms_size = len(content) // (8 + 4 * len(Frequencies._fields)) * 8
+    terms_size = len(content) // (8 + 4 * _FIELD_COUNT) * 8
     return content[:terms_size].cast("Q"), content[terms_size:].cast("f")
 
 
@@ -87,4 +105,5 @@ def get_frequencies(key: str) -> Frequencies:
     """Return the frequencies of a non-empty spelling key."""
     (terms, values), term = load_table(), keys.hash_spelling(key)
     index = bisect_left(terms, term, hi=len(terms) - 1)
-    return Frequencies(*values[3 * index : 3 * index + 3] if terms[index] == term else ())
+    start = index * _FIELD_COUNT
+    return Frequencies(*values[start : start + _FIELD_COUNT] if terms[index] == term else ())

@@ -22,6 +22,8 @@ HASH_MODULUS = 3_518_319_173  # A prime that is far from every power of 256.
 # words that it can end, and then its cost. Different terms start and end a word that is split.
 MAX_PROBE_WORDS = 8
 END_SHIFT, COST_SHIFT = MAX_PROBE_WORDS, 2 * MAX_PROBE_WORDS
+# Of a candidate that has only a word's sound, or lacks the first or last word.
+DOUBTFUL_COST = 4
 
 # Articles, prepositions and patronymic prefixes, which records omit, join or separate.
 PARTICLES = frozenset(
@@ -30,6 +32,7 @@ PARTICLES = frozenset(
     )
 ) | {"mac", "mc", "san", "st", "ten", "ter", "van", "vom", "von", "y"}
 
+_SOUND_TERM_LENGTH = 4
 _POSSESSIVE = re.compile(r"(?<=\w\w)'s$")
 _NON_ALPHANUMERIC = re.compile(r"[^a-z0-9]+")
 # Spellings that romanizations use for one consonant. Other letters go through _CONSONANTS.
@@ -76,5 +79,5 @@ def hash_spelling(key: str) -> int:
 
 
 def hash_sound(key: str) -> int:
-    """Return the term of the sound key of a spelling key."""
-    return NAME_TERM_BITS | hash_letters(get_sound_key(key))
+    """Return the term of the start of the sound key of a spelling key."""
+    return NAME_TERM_BITS | hash_letters(get_sound_key(key)[:_SOUND_TERM_LENGTH])

@@ -125,7 +125,7 @@ class OrganizationName(Name):
             for word in words[start:stop]
         ):
             return None
-        before = _count_leading_words(words, start)
+        before = _count_leading_words(words, start, is_doubtful=missing_count > 0)
         after, legal_count = _count_trailing_words(words, stop)
         extra_count = before + len(inner) + after
         if missing_count and extra_count and len(linked) < 2 + missing_count:
@@ -155,14 +155,14 @@ class OrganizationName(Name):
         )
 
 
-def _count_leading_words(words: Sequence[Word], start: int) -> int:
-    """An ordinary or listed word before a name is usually its role, such as "Beneficiary"."""
+def _count_leading_words(words: Sequence[Word], start: int, is_doubtful: bool) -> int:
+    """An English word before a whole name is usually its role, such as "Beneficiary"."""
     if not start or not _ADJACENT.fullmatch(words[start].separator):
         return 0
     word = words[start - 1]
     frequencies = get_frequencies(word.key)
     is_name = not frequencies.word or (frequencies.name > 0 and not frequencies.is_ordinary)
-    return int(word.text.istitle() and word.key.isalpha() and is_name)
+    return int(word.text.istitle() and word.key.isalpha() and (is_name or is_doubtful))
 
 
 def _count_trailing_words(words: Sequence[Word], stop: int) -> tuple[int, int]:

@@ -22,7 +22,7 @@ GENERATIONS = frozenset({"jr", "sr", "ii", "iii", "iv"})
 _DEGREES = frozenset({"esq", "phd", "md", "cpa", "dds"})
 # The labels of a form's fields, as in "Last name: Munoz, First name: Jose".
 _FIELD_LABELS = frozenset({"name", "surname", "first", "last", "middle", "given", "family"})
-_IGNORED_KEYS = PARTICLES | TITLES | GENERATIONS | _FIELD_LABELS
+_IGNORED_KEYS = PARTICLES | TITLES | GENERATIONS | _FIELD_LABELS | {"nee"}
 
 _MIN_BARE_MISSPELLED_LENGTH = 7
 _MIN_NAME_SHARE = 2e-5
@@ -34,7 +34,7 @@ _SHARE_PER_WORD_FREQUENCY, _MAX_INFERRED_SHARE = 40, 3e-4
 _ADJACENT = re.compile(r"[ \xa0]{1,2}|[-\u2010\u2011]")
 _AFTER_INITIAL = re.compile(r"\. ?")
 _SEPARATES_NAMES = re.compile(r"[;:!?&+]|\.\s")
-_INVERTS_NAME = re.compile(r"[,/|\t]")
+_INVERTS_NAME = re.compile(r"[,/|\n]")
 
 
 class PersonName(Name):
@@ -53,8 +53,8 @@ class PersonName(Name):
             self.core.append(len(self.keys) - 1)
         self._surnames = self.core[-1:]
         for index in reversed(self.core[1:-1]):
-            given_name, surname, _ = get_frequencies(self.keys[index])
-            is_surname = index >= len(words) - comma if comma else surname * 10 >= given_name
+            given_name, surname, *_ = get_frequencies(self.keys[index])
+            is_surname = index >= len(words) - comma if comma else surname > 0 or not given_name
             if len(self.keys[index]) > 1 and is_surname:
                 self._surnames.append(index)
         self._whole_word_count = sum(len(self.keys[index]) > 1 for index in self.core)
@@ -96,13 +96,21 @@ class PersonName(Name):
             return None
         missing = [index for index in self.core if index not in linked]
         initials = [link for link in links if self._is_initial(words, link)]
-        is_inverted = linked[0] > linked[-1]
-        is_doubtful = bool(missing or is_inverted) or any(link.cost > MINOR for link in links)
+        is_divided = any(_INVERTS_NAME.search(word.separator) for word in words[start + 1 : stop])
+        is_inverted = is_divided or linked[0] > linked[-1]
+        is_doubtful = bool(missing or is_inverted or initials) or any(
+            link.cost > MINOR for link in links
+        )
         before = _list_adjacent_names(words, start, -1, is_doubtful)
         after = _list_adjacent_names(words, stop - 1, 1, is_doubtful)
         cost = order_cost + sum(link.cost for link in links)
         if len(self.core) > 1:
-            omission_cost = self._get_omission_cost(missing, before, inner, after, is_inverted)
+            # "Paolo L. Marchetti" is no "L. Marchetti", nor "Ana Lopez, Jose Ruiz" a "Jose Lopez".
+            is_list = is_inverted and before and (after or is_given_name(before[-1].key))
+            if is_list or (before and links[0] in initials):
+                return None
+            middle, last = (after, inner) if is_divided else (inner, after)
+            omission_cost = self._get_omission_cost(missing, before, middle, last)
             if omission_cost is None:
                 return None
             cost += omission_cost
@@ -142,8 +150,10 @@ class PersonName(Name):
             if not _INVERTS_NAME.search(separators):
                 is_rotation = right.asked[0] <= self.core[0] and left.asked[-1] in self._surnames
                 cost += is_inversion * (CLOSE if is_rotation else LOOSE)
-            elif "," in separators and not is_inversion:
-                cost += LOOSE  # The question may have the surname first.
+            elif not is_inversion:  # The question may have the surname first.
+                if any(word.key not in _IGNORED_KEYS for word in between[:-1]):
+                    return None
+                cost += CLOSE
         return cost
 
     def _get_omission_cost(
@@ -152,15 +162,10 @@ class PersonName(Name):
         before: list[Word],
         inner: list[Word],
         after: list[Word],
-        is_inverted: bool,
     ) -> int | None:
         """Return the cost of words that only one side has, or None if they are in conflict."""
         lacks_first, lacks_last = self.core[0] in missing, self.core[-1] in missing
         lacks_middle = len(missing) > lacks_first + lacks_last
-        if is_inverted:
-            if before and (after or is_given_name(before[-1].key)):  # "Ana Lopez, Jose Ruiz"
-                return None
-            inner, after = after, inner
         is_conflict = (lacks_middle and inner) or (
             (lacks_first or lacks_last) and (before or inner or after)
         )
@@ -196,11 +201,10 @@ def is_given_name(key: str) -> bool:
 
 
 def can_be_name(key: str) -> bool:
-    """Return whether `key` is an initial, a frequent name or not an ordinary word."""
+    """Return whether `key` is an initial, a frequent name or not an English word."""
     frequencies = get_frequencies(key)
-    return key.isalpha() and (
-        len(key) == 1 or frequencies.name >= _MIN_NAME_SHARE or not frequencies.is_ordinary
-    )
+    is_word = frequencies.is_ordinary or (frequencies.is_in_dictionary and not frequencies.name)
+    return key.isalpha() and (len(key) == 1 or frequencies.name >= _MIN_NAME_SHARE or not is_word)
 
 
 def _is_abbreviation(word: Word) -> bool:
@@ -261,7 +265,7 @@ def _list_adjacent_names(
 ) -> list[Word]:
     """Return the names that continue `words[position]` in the direction of `step`.
 
-    An unlisted word can be jargon such as "Payee", so it counts only against a doubtful mention.
+    An unlisted word can be jargon such as "Bene", so it counts only against a doubtful mention.
     """
     names: list[Word] = []
     edge = words[position]
@@ -274,7 +278,9 @@ def _list_adjacent_names(
         frequencies = get_frequencies(word.key)
         if len(word.key) == 1:
             is_name = word.text.isupper() and word.key not in "ai"
-        elif word.text.istitle() or (includes_unlisted and word.text.isupper()):
+        elif word.text.istitle() or (
+            includes_unlisted and word.text.isupper() and len(word.key) > 4
+        ):
             is_name = can_be_name(word.key) and (includes_unlisted or frequencies.name > 0)
         else:
             is_name = frequencies.name > 0 and not frequencies.is_ordinary

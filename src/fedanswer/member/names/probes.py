@@ -7,6 +7,7 @@ import numpy as np
 from fedanswer.member.names.alignment import Name
 from fedanswer.member.names.keys import (
     COST_SHIFT,
+    DOUBTFUL_COST,
     END_SHIFT,
     MAX_KEY_LENGTH,
     MAX_PROBE_WORDS,
@@ -18,15 +19,12 @@ from fedanswer.member.names.terms import has_spelling_term
 from fedanswer.member.names.variants import (
     CLOSE,
     EXACT,
-    LOOSE,
     MINOR,
     Terms,
     get_initial,
     list_edit_terms,
     look_up_terms,
 )
-
-SOUND_COST = LOOSE - MINOR
 
 _WHOLE = 1 | 1 << END_SHIFT
 _MAX_BARE_VARIANT_FREQUENCY = 3e-6
@@ -72,7 +70,7 @@ def create_probe(name: Name) -> NameProbe | None:
             if split < len(key) - 1 or len(key) <= 4:
                 entries.append((hash_spelling(key[split:]), bit << END_SHIFT | MINOR << COST_SHIFT))
         if len(key) > 1 and name.allows_misspelling(index):
-            entries.append((hash_sound(key), bit * _WHOLE | SOUND_COST << COST_SHIFT))
+            entries.append((hash_sound(key), bit * _WHOLE | DOUBTFUL_COST << COST_SHIFT))
             terms = list_edit_terms(key)
             if anchors == partners:  # No second word would narrow down a frequent word's passages.
                 terms = terms[look_up_terms(terms)[:, 2] < _MAX_BARE_VARIANT_FREQUENCY]

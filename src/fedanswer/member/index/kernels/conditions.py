@@ -26,7 +26,13 @@ from fedanswer.member.index.kernels.programs import (
     SIZE,
     WORD_COUNT,
 )
-from fedanswer.member.names.keys import COST_SHIFT, END_SHIFT, INITIAL_MASK, INITIAL_SHIFT
+from fedanswer.member.names.keys import (
+    COST_SHIFT,
+    DOUBTFUL_COST,
+    END_SHIFT,
+    INITIAL_MASK,
+    INITIAL_SHIFT,
+)
 
 _MAX_NAME_DISTANCE = 96  # In tokens, which include the other terms of an adjacent sentence.
 _MAX_FURTHER_WORDS = 3  # Possible names between the words of a name.
@@ -188,7 +194,8 @@ def _match_anchor(
     for word in range(program[condition + WORD_COUNT]):
         word_cost = max(matcher.half_costs[word], matcher.half_costs[END_SHIFT + word])
         words |= (word_cost < COST_UNIT) << word
-        cost += word_cost if word_cost < COST_UNIT else 2
+        is_middle = 0 < word < program[condition + WORD_COUNT] - 1
+        cost += word_cost if word_cost < COST_UNIT else 1 if is_middle else DOUBTFUL_COST
     if words & program[condition + ANCHOR_WORDS] and words & program[condition + PARTNER_WORDS]:
         passage = workspace.passage
         _add_hit(

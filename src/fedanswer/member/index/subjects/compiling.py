@@ -16,7 +16,7 @@ from fedanswer.member.index.kernels.programs import (
 )
 from fedanswer.member.index.subjects.qualifiers import list_near_dates
 from fedanswer.member.names.alignment import Name
-from fedanswer.member.names.parsing import parse_name
+from fedanswer.member.names.parsing import has_exact_script, parse_name
 from fedanswer.member.names.probes import NameProbe, create_probe
 from fedanswer.member.text.parts import (
     QUALIFIER_MARKERS,
@@ -88,6 +88,13 @@ class CompiledSubject:
                     self._add_condition(
                         Condition(Role.HINT, part), number_phrases, 0, REJECTION_COST
                     )
+        elif part.kind in NAME_KINDS and has_exact_script(part.value):
+            joined = "".join(part.value.split())
+            condition = Condition(
+                role, part, part_bit, None, lambda text: joined in text.replace(" ", "")
+            )
+            forms = {part.value, *(f"{joined[:size]} {joined[size:]}" for size in range(4))}
+            phrases = [phrase for form in forms for phrase in list_phrases(Part("phrase", form))]
         else:
             searched = Part("phrase", part.value) if part.kind in NAME_KINDS else part
             condition = Condition(role, part, part_bit, None, get_text_check(searched))

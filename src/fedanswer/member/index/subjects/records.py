@@ -18,7 +18,7 @@ from fedanswer.member.index.search import Search
 from fedanswer.member.index.snapshot import Snapshot
 from fedanswer.member.index.subjects.compiling import CONFLICT_COST, CompiledSubject
 from fedanswer.member.index.subjects.grading import Evidence, Hit, RecordText, grade_record
-from fedanswer.member.names.probes import SOUND_COST
+from fedanswer.member.names.keys import DOUBTFUL_COST
 
 # In units of about a nanosecond. A query that needs more is truncated.
 MAX_SUBJECT_WORK, MAX_QUERY_WORK = 200_000_000, 800_000_000
@@ -154,7 +154,9 @@ class RecordFinder:
                 records.append(record)
                 common_count += record.is_common_name
             else:
-                rejection_count += cost >= CONFLICT_COST or cost % programs.COST_UNIT >= SOUND_COST
+                rejection_count += (
+                    cost >= CONFLICT_COST or cost % programs.COST_UNIT >= DOUBTFUL_COST
+                )
             if (
                 len(records) >= self._pool_size
                 or common_count >= MAX_RECORD_COUNT
