@@ -18,8 +18,6 @@ from random import Random
 
 import numpy as np
 import uvloop
-from fedanswer.common.protocol.search import get_reply_dtype
-from fedanswer.member.text.planning import plan_question
 
 from benchmarks.reply_timing import REPLICA, create_identity
 from benchmarks.retrieval.common import (
@@ -38,6 +36,9 @@ from fedanswer.common.network.links import Link, Network
 from fedanswer.common.protocol.answer import Outcome
 from fedanswer.common.protocol.encoding import encode_message
 from fedanswer.common.protocol.fanout import REPLY_HEADER, FanoutKind, SearchBatch
+from fedanswer.common.protocol.plans import create_plan
+from fedanswer.common.protocol.replies import get_reply_dtype
+from fedanswer.member.query import parse_question
 from fedanswer.workload.corpus import count_chunks
 from fedanswer.workload.questions import INVESTIGATOR_COUNT, sample_zipf
 
@@ -86,7 +87,7 @@ class Probe:
             payload = encode_message(
                 SearchBatch(len(self._sent), timestamp_s=time.time(), **message)
             )
-            self._sent.append((scheduled_s, get_reply_dtype(batch.shape), np.array(wrong)))
+            self._sent.append((scheduled_s, get_reply_dtype(batch.plans.shape), np.array(wrong)))
             for link in self.links:
                 link.send(FanoutKind.BATCH, payload)
             self.pending_count += len(self.links)
@@ -99,11 +100,10 @@ class Probe:
         return {
             "policy_version": self._policy_version,
             "timeout_s": 2.5,
-            "shape": batch.shape,
-            "plans": batch.plans.tobytes(),
+            "top_k": batch.plans.shape.top_k,
+            "plans": batch.plans.plans,
             "askers": [f"bank-{rank % 12:03}/investigator-{rank}" for rank in ranks],
             "purposes": ["fraud"] * len(ranks),
-            "keywords": [query.plan.keywords for query in batch.queries],
             "padding": bytes(PADDING_BYTES_PER_QUERY * len(ranks)),
         }
 
@@ -127,7 +127,10 @@ def create_queries(options: argparse.Namespace, count: int) -> list[Query]:
     if options.question_file is None:
         return generate_queries(count, options.seed)
     with options.question_file.open() as lines:
-        return [Query(plan_question(line).plan, has_match=True) for line in islice(lines, count)]
+        return [
+            Query(create_plan(parse_question(line)), has_match=True)
+            for line in islice(lines, count)
+        ]
 
 
 async def print_measurements(cluster: LocalCluster, options: argparse.Namespace) -> None:

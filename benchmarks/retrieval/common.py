@@ -7,12 +7,12 @@ from pathlib import Path
 from typing import NamedTuple
 
 import numpy as np
-from fedanswer.common.protocol.search import BatchShape, Plan, Records, pack_plans
-from fedanswer.member.text.planning import plan_question
 
 from fedanswer.common.protocol.answer import Outcome
-from fedanswer.member.index.building import DOCUMENT_TYPES
+from fedanswer.common.protocol.plans import Plan, create_plan
+from fedanswer.common.protocol.replies import PlanBatch, Records
 from fedanswer.member.index.collection import Collection
+from fedanswer.member.query import parse_question
 from fedanswer.workload.corpus import Consortium
 from fedanswer.workload.questions import DEFAULT_MIX, generate_questions
 
@@ -29,23 +29,23 @@ class Query(NamedTuple):
 
 class Batch(NamedTuple):
     queries: Sequence[Query]
-    shape: BatchShape
-    plans: Records
+    plans: PlanBatch
     is_active: np.ndarray
 
 
-def open_collection(directory: Path, engine: str, thread_count: int = 1) -> Collection:
-    disclosures = dict.fromkeys(DOCUMENT_TYPES, "excerpt")
-    return Collection(directory, bytes(32), disclosures, engine, thread_count=thread_count)
+def open_collection(directory: Path, thread_count: int = 1) -> Collection:
+    return Collection(directory, bytes(32), thread_count=thread_count)
 
 
 def generate_queries(count: int, seed: int, mix: Mapping = DEFAULT_MIX) -> list[Query]:
     """Return queries of distinct questions."""
     queries = []
     for question in islice(generate_questions(CONSORTIUM, seed, is_skewed=False, mix=mix), count):
-        plan = plan_question(question.text).plan
+        plan = create_plan(parse_question(question.text))
         is_expected = CONSORTIUM.silo_names[SILO_INDEX] in question.expected_silos
-        is_known = is_expected or (question.is_exact and bool(plan.identifiers))
+        is_known = is_expected or (
+            question.is_exact and bool(plan.subjects) and (plan.is_ranking_only or not plan.terms)
+        )
         queries.append(Query(plan, is_expected if is_known else None))
     return queries
 
@@ -53,7 +53,7 @@ def generate_queries(count: int, seed: int, mix: Mapping = DEFAULT_MIX) -> list[
 def pack_batches(queries: Sequence[Query], batch_size: int, top_k: int = 3) -> list[Batch]:
     groups = [queries[start : start + batch_size] for start in range(0, len(queries), batch_size)]
     return [
-        Batch(group, *pack_plans([query.plan for query in group], top_k), np.ones(len(group), bool))
+        Batch(group, PlanBatch([query.plan for query in group], top_k), np.ones(len(group), bool))
         for group in groups
     ]
 

@@ -9,11 +9,11 @@ import resource
 import threading
 import time
 from concurrent.futures import ThreadPoolExecutor
+from datetime import date
 from pathlib import Path
 
 import msgspec
 import numpy as np
-from fedanswer.common.protocol.search import MAX_IDENTIFIERS, TERM_CAPACITIES, Plan
 
 from benchmarks.retrieval.common import (
     CONSORTIUM,
@@ -25,8 +25,9 @@ from benchmarks.retrieval.common import (
     pack_batches,
     print_result,
 )
+from fedanswer.common.protocol.plans import Plan, SubjectPlan
+from fedanswer.common.protocol.query import MAX_PATTERN_TERMS, MAX_SUBJECTS, Part
 from fedanswer.member.index.types import ImportBatch
-from fedanswer.member.text.terms import hash_word
 from fedanswer.workload.corpus import Consortium, count_chunks
 from fedanswer.workload.vocabulary import DOMAIN_WORDS, format_pseudoword
 
@@ -49,7 +50,7 @@ def run_import(arguments: argparse.Namespace) -> None:
         ImportBatch(CONSORTIUM.generate_chunk(SILO_INDEX, count, index))
         for index in range(count_chunks(count))
     )
-    with open_collection(arguments.directory, arguments.engine) as collection:
+    with open_collection(arguments.directory) as collection:
         start, start_cpu_s = time.monotonic(), measure_cpu_s()
         counts = np.sum(list(collection.import_batches(batches, arguments.cores)), axis=0)
         elapsed_s = time.monotonic() - start
@@ -66,16 +67,12 @@ def run_import(arguments: argparse.Namespace) -> None:
 def create_costly_queries() -> dict[str, list[Query]]:
     """Return the largest allowed plans, from the corpus's most frequent words."""
     words = [*DOMAIN_WORDS, *map(format_pseudoword, range(1000))]
-    terms = tuple(dict.fromkeys(map(hash_word, words)))[: TERM_CAPACITIES[-1]]
-    count = 2 * MAX_IDENTIFIERS
-
-    def pair_terms(names: tuple[int, ...]) -> tuple:
-        return tuple((pair,) for pair in zip(names[::2], names[1::2], strict=True))
-
+    pairs = [" ".join(words[index : index + 2]) for index in range(0, len(words) - 1, 2)]
+    phrases = tuple(SubjectPlan((Part("phrase", pair),)) for pair in pairs)
     return {
-        "512 terms": [Query(Plan(terms))] * 3,
-        "64 names": [Query(Plan(terms[:-count], pair_terms(terms[-count:])))] * 3,
-        "64 frequent phrases": [Query(Plan(terms[count:], pair_terms(terms[:count])))] * 3,
+        "32 frequent terms": [Query(Plan(terms=tuple(words[:MAX_PATTERN_TERMS])))] * 3,
+        "64 rare phrases": [Query(Plan(phrases[-MAX_SUBJECTS:]))] * 3,
+        "64 frequent phrases": [Query(Plan(phrases[:MAX_SUBJECTS]))] * 3,
     }
 
 
@@ -85,10 +82,12 @@ def run_cost(arguments: argparse.Namespace) -> None:
     for kind in ("identifier", "pattern", "topic", "narrative"):
         groups[kind] = generate_queries(count, seed, {kind: 1})
     groups["topic in one week"] = [
-        Query(msgspec.structs.replace(query.plan, first_day=20_000, last_day=20_006))
+        Query(
+            msgspec.structs.replace(query.plan, since=date(2024, 10, 4), until=date(2024, 10, 10))
+        )
         for query in groups["topic"]
     ]
-    with open_collection(arguments.directory, arguments.engine) as collection:
+    with open_collection(arguments.directory) as collection:
         for kind, queries in (groups | create_costly_queries()).items():
             costs_ms, failure_count = [], 0
             for batch in pack_batches(queries, 1):
@@ -141,7 +140,7 @@ def run_load(arguments: argparse.Namespace) -> None:
         return 1000 * (time.monotonic() - scheduled_time), count_failures(batch, reply)
 
     with (
-        open_collection(arguments.directory, arguments.engine, arguments.cores) as collection,
+        open_collection(arguments.directory, arguments.cores) as collection,
         ThreadPoolExecutor(arguments.cores + 1) as executor,
     ):
         writer = executor.submit(write_continuously, collection, arguments, stopped)
@@ -172,7 +171,6 @@ def main() -> None:
     parser = argparse.ArgumentParser(description=__doc__)
     parser.add_argument("command", choices=commands)
     parser.add_argument("directory", type=Path)
-    parser.add_argument("--engine", default="numba")
     parser.add_argument("--documents", type=int, default=2_000_000)
     parser.add_argument("--cores", type=int, default=4)
     parser.add_argument("--queries", type=int, default=200, help="Of each kind, for `cost`.")

@@ -13,7 +13,6 @@ from functools import partial
 from pathlib import Path
 
 import numpy as np
-from fedanswer.common.protocol.search import Plan
 
 from benchmarks.retrieval.common import (
     CONSORTIUM,
@@ -25,7 +24,7 @@ from benchmarks.retrieval.common import (
     print_result,
 )
 from fedanswer.common.protocol.document import Document
-from fedanswer.member.text.terms import hash_word
+from fedanswer.common.protocol.plans import Plan
 from fedanswer.workload.vocabulary import format_pseudoword
 
 VOCABULARY_SIZE = 50_000
@@ -34,7 +33,7 @@ EVICTION_BYTES = 4 << 20
 
 
 def build_collection(arguments: argparse.Namespace, index: int) -> None:
-    with open_collection(arguments.directory / str(index), arguments.engine) as collection:
+    with open_collection(arguments.directory / str(index)) as collection:
         if collection.passage_count:
             return
         if arguments.fraud:
@@ -51,7 +50,6 @@ def build_collection(arguments: argparse.Namespace, index: int) -> None:
 def main() -> None:
     parser = argparse.ArgumentParser(description=__doc__)
     parser.add_argument("directory", type=Path)
-    parser.add_argument("--engine", default="numba")
     parser.add_argument("--collections", type=int, default=120)
     parser.add_argument("--documents", type=int, default=10_000)
     parser.add_argument("--queries", type=int, default=256)
@@ -62,7 +60,7 @@ def main() -> None:
         list(executor.map(partial(build_collection, arguments), range(arguments.collections)))
     with ExitStack() as stack:
         collections = [
-            stack.enter_context(open_collection(arguments.directory / str(index), arguments.engine))
+            stack.enter_context(open_collection(arguments.directory / str(index)))
             for index in range(arguments.collections)
         ]
         for batch_size in (1, 8, 16, 64):
@@ -75,8 +73,8 @@ def measure_searches(collections: list, arguments: argparse.Namespace, batch_siz
         queries = [Query(query.plan) for query in generate_queries(count, batch_size)]
     else:
         ranks = (100 * 100 ** np.random.default_rng(batch_size).random((count, 4))).astype(int)
-        terms = [{hash_word(format_pseudoword(rank)) for rank in row} for row in ranks.tolist()]
-        queries = [Query(Plan(tuple(row)), has_match=True) for row in terms]
+        terms = [{format_pseudoword(rank) for rank in row} for row in ranks.tolist()]
+        queries = [Query(Plan(terms=tuple(sorted(row))), has_match=True) for row in terms]
     elapsed_s, failure_count, eviction_buffer = 0.0, 0, np.zeros(EVICTION_BYTES, np.uint8)
     for batch in pack_batches(queries, batch_size, arguments.top_k):
         for collection in collections:

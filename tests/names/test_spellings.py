@@ -44,7 +44,7 @@ EQUIVALENT_FORMS = [
     "Smith & Sons Ltd | Smith and Sons Limited | smith & sons ltd",
     "Quick Cash Inc. | quick cash inc | QUICK CASH, INCORPORATED",
     "Global Mfg Intl Corp | Global Manufacturing International",
-    "Swift Corp | Swift Corporation | swift corp",
+    "Swift Corp | Swift Corporation | SWIFT CORP.",
     "Société Générale de Négoce SA | societe generale de negoce sa",
     "House of Gold | House of Gold FZE",
     "J&K Logistics Ltd | J & K LOGISTICS LTD | j and k logistics ltd",
