@@ -70,7 +70,8 @@ class ScriptedGroup:
     def open_ledger(self, boot_key, slots, unix_time_s=0, fenced_slots=None):
         writer = Writer(len(self.slots), boot_key, MEMBER.member)
         self.deliver_operation(writer, MEMBER, writer.create_fence_read(), slots)
-        read = writer.create_ledger_read(b"ledger key", unix_time_s)
+        writer.start_boot(b"ledger key", unix_time_s)
+        read = writer.create_ledger_read()
         return writer, self.deliver_operation(writer, MEMBER, read, fenced_slots or slots)
 
     def append_entry(self, writer, slots):
@@ -125,7 +126,7 @@ def test_fenced_boot_gets_no_acknowledgment_for_an_entry_that_repair_copied():
     old_writer, _ = group.open_ledger(b"old", [0, 2])
     append = group.append_entry(old_writer, [2])
     _, read = group.open_ledger(b"new", [0, 1])
-    assert read.is_complete and read.get_ledger().entries == []
+    assert read.is_complete and read.get_records() == []
     group.synchronize_store(0)
     assert isinstance(group.deliver_operation(old_writer, MEMBER, append, [0]).error, FencedError)
 
@@ -147,7 +148,7 @@ def test_store_with_a_corrupt_ledger_entry_recovers_before_it_votes():
     assert not read.is_complete
     group.synchronize_store(0)
     assert group.deliver_operation(writer, MEMBER, read, [0]).is_complete
-    assert [entry.payload for entry in read.get_ledger().entries] == [b"entry"]
+    assert [payload for _, payload in read.get_records()] == [b"entry"]
 
 
 def test_scrub_reports_a_record_that_was_rewritten_with_a_valid_checksum():
@@ -174,7 +175,7 @@ def test_altered_disk_cannot_hide_a_ledger_entry(forgery):
     writer, read = group.open_ledger(b"new", [0, 2])
     assert not read.is_complete
     assert group.deliver_operation(writer, MEMBER, read, [1]).is_complete
-    assert [entry.entry_index for entry in read.get_ledger().entries] == [0, 1]
+    assert [key.record_index for key, _ in read.get_records()] == [0, 1]
 
 
 def test_catch_up_limits_the_disk_reads_of_one_batch():

@@ -1,30 +1,25 @@
-import asyncio
-import os
-from contextlib import closing, suppress
-from unittest import mock
+from contextlib import suppress
 
-import pytest
 from hypothesis import given, settings
 from hypothesis import strategies as st
 
 from fedanswer.common.crypto.symmetric import encrypt_record
-from fedanswer.common.errors import ProtocolError, RefusalError
-from fedanswer.common.protocol.boot import Boot
-from fedanswer.common.replication.client import MAX_PAYLOAD_BYTES, LedgerEntry, OpenedLedger
-from fedanswer.member.silo.durable_ledger import DurableLedger
+from fedanswer.common.errors import ProtocolError
+from fedanswer.common.replication.client import MAX_PAYLOAD_BYTES
 from fedanswer.member.silo.ledger import (
     AccountRecord,
+    Control,
     Dismissal,
     Import,
     LedgerState,
+    LogAnchor,
+    Manifest,
     Reservation,
     Retraction,
     decode_entry,
     encode_entry,
-    merge_entries,
     split_entry,
 )
-from tests.support import expect_error
 
 KEY = bytes(32)
 
@@ -36,6 +31,11 @@ entries = st.one_of(
     st.builds(Retraction, st.tuples(st.text())),
     st.builds(Import, tokens, st.text(), st.integers(1, 9), tokens, tokens),
     st.builds(Dismissal, st.tuples(tokens)),
+    st.builds(Control, st.just("pause"), st.integers(0, 2), st.booleans()),
+    st.builds(LogAnchor, st.just("file"), st.integers(0, 2), tokens, st.just(1.0), st.just(2.0)),
+    st.builds(
+        Manifest, tokens, st.tuples(st.tuples(st.just(0), tokens, st.just(9), st.booleans()))
+    ),
 )
 
 
@@ -45,12 +45,12 @@ def test_merge_ignores_order_and_duplicates(items, generator):
     shuffled = generator.sample(items * 2, 2 * len(items))
     expected = LedgerState(items)
     merged = LedgerState(decode_entry(encode_entry(entry)) for entry in shuffled)
-    partitioned = LedgerState(merge_entries(shuffled, partition_count=3))
-    assert partitioned.get_entries(Reservation) == merged.get_entries(Reservation)
-    assert len(list(partitioned)) == len(list(merged))
-    assert merged.retracted_ids == partitioned.retracted_ids == expected.retracted_ids
-    assert len(list(merged)) == len(list(expected))
-    assert all(entry in expected for entry in merged if not isinstance(entry, Retraction))
+    assert (merged.retracted_ids, merged.segments) == (expected.retracted_ids, expected.segments)
+    for entry_type in (Reservation, Import, Dismissal, Control, LogAnchor):
+        actual, expected_entries = merged.get_entries(entry_type), expected.get_entries(entry_type)
+        assert len(actual) == len(expected_entries)
+        assert all(entry in expected_entries for entry in actual)
+    assert not any(map(LedgerState(merged).apply_entry, items))
 
 
 @settings(deadline=None)
@@ -59,7 +59,7 @@ def test_damaged_entry_raises_only_protocol_error(entry, offset, noise):
     payload = bytearray(encode_entry(entry))
     payload[offset : offset + len(noise)] = noise
     with suppress(ProtocolError):
-        assert LedgerState().apply_entry(decode_entry(bytes(payload)))
+        LedgerState().apply_entry(decode_entry(bytes(payload)))
 
 
 def test_largest_entries_fit_the_store():
@@ -71,87 +71,9 @@ def test_largest_entries_fit_the_store():
 
 
 def test_partly_stored_final_counts_free_no_other_account():
-    records = {f"a/{index}": AccountRecord(9, 1, 1) for index in range(2000)}
-    parts = split_entry(Reservation(KEY, 1, 50, 50, records, len(records)))
+    records = {f"a/{index}": AccountRecord(9, 1, 1) for index in range(8000)}
+    parts = list(split_entry(Reservation(KEY, 1, 50, 50, records, len(records))))
     [partial], [complete] = LedgerState(parts[:-1]), LedgerState(parts)
-    assert partial.get_record("a/1999").reserved_count == 50
-    assert complete.get_record("a/1999").reserved_count == 1
+    assert partial.get_record("a/7999").reserved_count == 50
+    assert complete.get_record("a/7999").reserved_count == 1
     assert complete.get_record("a/unseen").reserved_count == 0
-
-
-class MemoryStore:
-    def __init__(self):
-        self.payloads = []
-        self.is_available = True
-
-    async def open_ledger(self, key):
-        boot = Boot(1, b"")
-        return OpenedLedger(boot, [LedgerEntry(boot, *item) for item in enumerate(self.payloads)])
-
-    async def append_ledger(self, payloads, timeout_s):
-        if not self.is_available:
-            raise RefusalError("unavailable", "No majority")
-        self.payloads.extend(payloads)
-
-    async def checkpoint_ledger(self, payloads):
-        self.payloads = list(payloads)
-
-
-async def boot_ledger(directory, store, appended=(), key=KEY):
-    with closing(DurableLedger(directory, key, store)) as ledger:
-        _, state = await ledger.recover_state()
-        await ledger.append_entries(appended)
-    return list(state)
-
-
-async def test_each_copy_repairs_the_other(tmp_path):
-    store, retraction = MemoryStore(), Retraction(("CASE-SECRET",))
-    with closing(DurableLedger(tmp_path / "first", KEY, store)) as ledger:
-        await ledger.recover_state()
-        store.is_available = False
-        with pytest.raises(RefusalError):
-            await ledger.append_entries([retraction])
-    store.is_available = True
-    assert await boot_ledger(tmp_path / "first", store) == [retraction]
-    assert await boot_ledger(tmp_path / "second", store) == [retraction]
-    assert await boot_ledger(tmp_path / "second", MemoryStore()) == [retraction]
-    assert b"CASE-SECRET" not in b"".join(store.payloads)
-
-
-async def test_checkpoint_drops_superseded_top_ups_and_keeps_concurrent_appends(tmp_path):
-    store = MemoryStore()
-    top_ups = [Reservation(KEY, 1, 5, 5, {"a/x": AccountRecord(n, n, n + 5)}) for n in range(2000)]
-    with closing(DurableLedger(tmp_path / "first", KEY, store)) as ledger:
-        await ledger.recover_state()
-        await ledger.append_entries(top_ups)
-        checkpoint = asyncio.create_task(ledger.checkpoint_if_due())
-        for index in range(50):
-            await ledger.append_entries([Retraction((str(index),))])
-        await checkpoint
-    assert len(store.payloads) <= 51
-    for directory, copy in ((tmp_path / "empty", store), (tmp_path / "first", MemoryStore())):
-        reservation, retraction = await boot_ledger(directory, copy)
-        assert (reservation, len(retraction.document_ids)) == (top_ups[-1], 50)
-
-
-@pytest.mark.parametrize("fault", [None, "failed write", "damaged file"])
-async def test_checkpoint_keeps_entries_that_have_left_memory(tmp_path, fault):
-    store = MemoryStore()
-    with closing(DurableLedger(tmp_path / "first", KEY, store)) as ledger:
-        await ledger.recover_state()
-        with mock.patch("os.pwrite", side_effect=OSError if fault == "failed write" else os.pwrite):
-            await ledger.append_entries([Retraction(("early",))])
-        await ledger.checkpoint_if_due()
-        await ledger.append_entries([Retraction(("late",))] * 2000)
-        for path in (tmp_path / "first").iterdir() if fault == "damaged file" else ():
-            path.write_bytes(b"")
-        await ledger.checkpoint_if_due()
-    assert len(store.payloads) == (2001 if fault == "damaged file" else 1)
-    [retraction] = await boot_ledger(tmp_path / "empty", store)
-    assert sorted(retraction.document_ids) == ["early", "late"]
-
-
-async def test_unreadable_ledger_is_never_taken_for_an_empty_one(tmp_path):
-    await boot_ledger(tmp_path / "first", store := MemoryStore(), [Retraction(("1",))])
-    with expect_error("wrong_ledger_key"):
-        await boot_ledger(tmp_path / "second", store, key=bytes(range(32)))

@@ -4,14 +4,9 @@ from contextlib import suppress
 
 from fedanswer.common.errors import RefusalError
 from fedanswer.common.replication.streams import decode_locator
-from fedanswer.member.silo.ledger import (
-    LedgerState,
-    Reservation,
-    Retraction,
-    decode_entry,
-    encode_entry,
-)
+from fedanswer.member.silo.ledger import Reservation
 from fedanswer.member.silo.quota import Quota, get_day
+from verification.simulation.ledger_process import LedgerProcess, MemoryDisk
 from verification.simulation.world import ClientProcess
 
 DAILY_LIMIT = 40
@@ -40,29 +35,25 @@ class Aggregator(ClientProcess):
                     self.world.counters["saved_answers"] += 1
 
 
-class Silo(ClientProcess):
+class Silo(LedgerProcess):
     def __init__(self, world, member):
-        super().__init__(world, member)
+        super().__init__(world, member, MemoryDisk())
         self.start_task(self._run_boot())
 
     def _run_boot(self):
-        yield self.writer.create_fence_read()
-        read = self.writer.create_ledger_read(b"ledger key", self.unix_time_s)
-        yield read
-        self._boot, entries = read.get_ledger()
-        self._state = LedgerState(decode_entry(entry.payload) for entry in entries)
-        replayed_state = LedgerState(self._state)
+        yield from self.run_steps(self.session.recover_ledger(self.unix_time_s))
+        self._boot, replayed_state = self.writer.boot, self.read_whole_state()
         self.world.checker.record_opened_ledger(self.sender.member, self._boot, replayed_state)
         self._quota = Quota(
             self._boot.key,
-            self._state.get_entries(Reservation),
+            replayed_state.get_entries(Reservation),
             investigator_limit=DAILY_LIMIT,
             member_limit=10 * DAILY_LIMIT,
             top_k=TOP_K,
             now_s=self.unix_time_s,
         )
-        tasks = [self._top_up_quota, self._retract_documents, *[self._release_passages] * 3]
-        for create_task in tasks:
+        tasks = [self._top_up_quota, self._retract_documents, self._write_checkpoints]
+        for create_task in tasks + [self._release_passages] * 3:
             self.start_task(create_task())
         yield self.world.random.uniform(1, 20)
         yield from self._append_entries(self._quota.close())
@@ -70,22 +61,16 @@ class Silo(ClientProcess):
         self.is_alive = False
 
     def _append_entries(self, entries):
-        for entry in entries:
-            self._state.apply_entry(entry)
-        yield from self.writer.create_appends([encode_entry(entry) for entry in entries])
+        yield from self.run_steps(self.session.append_entries(entries))
         for entry in entries:
             self.world.checker.record_acknowledged_entry(self.sender.member, self._boot, entry)
             self.world.counters["ledger_entries"] += 1
 
     def _top_up_quota(self):
         while True:
-            top_up = self._quota.create_top_up()
-            while top_up:
-                with suppress(RefusalError):
-                    yield from self._append_entries(top_up.entries)
-                    self._quota.commit_top_up(top_up)
-                    break
-                yield 0.1
+            if top_up := self._quota.create_top_up():
+                yield from self._append_entries(top_up.entries)
+                self._quota.commit_top_up(top_up)
             yield 0.05
 
     def _release_passages(self):
@@ -110,13 +95,12 @@ class Silo(ClientProcess):
                 self.world.checker.record_release(account, passage_count, DAILY_LIMIT)
 
     def _retract_documents(self):
-        random = self.world.random
         while True:
-            yield random.uniform(0, 1)
-            with suppress(RefusalError):
-                yield from self._append_entries([Retraction((random.randbytes(8).hex(),))])
-                if random.random() < 0.1:
-                    marker = self.writer.create_checkpoint_marker(self.writer.next_index)
-                    yield from self.writer.create_appends(sorted(map(encode_entry, self._state)))
-                    yield marker
-                    self.world.counters["checkpoints"] += 1
+            yield self.world.random.uniform(0, 1)
+            yield from self._append_entries([self.draw_retraction()])
+
+    def _write_checkpoints(self):
+        while True:
+            yield self.world.random.uniform(0, 5)
+            yield from self.run_steps(self.session.write_checkpoint())
+            self.world.counters["checkpoints"] += 1

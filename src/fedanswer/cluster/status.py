@@ -24,7 +24,7 @@ State = Literal["stopped", "paused", "starting", "recovering", "connecting", "re
 
 
 class NodeStatus(msgspec.Struct):
-    """`is_blocked` means that a recovering node waits for stopped peers or a missing import."""
+    """`is_blocked` means that a recovering node waits for stopped peers or an administrator."""
 
     name: str
     role: Role
@@ -96,7 +96,8 @@ def _probe_node(layout: Layout, node: Node) -> _Report:
         silo = SiloAdmin.from_config(layout.get_config_file(node), PROBE_TIMEOUT_S).get_status()
         addresses = {link.address for link in silo.links if not link.error}
         state: State = "starting" if silo.state == "stopping" else silo.state
-        return _Report(state, silo.waiting_for, bool(silo.missing_imports), addresses)
+        is_blocked = bool(silo.missing_imports or silo.ledger_error or silo.is_disk_full)
+        return _Report(state, silo.waiting_for, is_blocked, addresses)
     if node.role == "coordinator":
         coordinator = CoordinatorApi([f"http://{node.addresses[0]}"])
         directory = coordinator.fetch_directory(policy_version=2**31, timeout_s=PROBE_TIMEOUT_S)

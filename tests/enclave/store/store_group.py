@@ -20,9 +20,28 @@ from fedanswer.common.protocol.host_client import fetch_enclave_status
 from fedanswer.common.protocol.launch import EnclaveConfig
 from fedanswer.common.protocol.policy import Member, Policy, PolicyChain, SignedPolicy
 from fedanswer.common.replication.client import StoreClient
+from fedanswer.common.replication.streams import FIRST_KEY
 from fedanswer.platform.attester import Attester
 
 MEASUREMENT = "ab" * 48
+
+
+class LedgerClient(StoreClient):
+    """Adds the ledger operations of a silo, on raw payloads."""
+
+    async def open_ledger(self, ledger_key, timeout_s=60):
+        """Fence earlier boots, and return the payloads from the last checkpoint on, by key."""
+        deadline_s, start, payloads = time.monotonic() + timeout_s, FIRST_KEY, {}
+        await self.run_operation(self.writer.create_fence_read(), deadline_s)
+        self.writer.start_boot(ledger_key, time.time())
+        while start:
+            await self.run_operation(read := self.writer.create_ledger_read(start), deadline_s)
+            payloads.update(read.get_records())
+            start = read.get_next_start()
+        return payloads
+
+    async def append_ledger(self, payloads, timeout_s=5):
+        await self.append_records(payloads, timeout_s)
 
 
 class StoreGroup:
@@ -118,7 +137,7 @@ class StoreGroup:
         """Return the client of a new silo boot of `member`, or of a new aggregator."""
         network = self.create_network(member)
         boot_key = os.urandom(32) if member else network.identity.keys.signing_key
-        client = StoreClient(self.slot_count, boot_key, member)
+        client = LedgerClient(self.slot_count, boot_key, member)
         for index in indexes or range(self.slot_count):
             network.dial(self.addresses[index], "store", client)
         return client

@@ -5,6 +5,7 @@ import os
 import resource
 import shutil
 import signal
+import time
 from contextlib import suppress
 
 import pytest
@@ -12,7 +13,8 @@ import pytest
 from fedanswer.common.errors import ProtocolError, RefusalError, VerificationError
 from fedanswer.common.protocol.boot import Boot
 from fedanswer.common.replication import messages
-from fedanswer.common.replication.client import MAX_PAYLOAD_BYTES, FencedError
+from fedanswer.common.replication.client import MAX_PAYLOAD_BYTES
+from fedanswer.common.replication.operations import FencedError
 from tests.enclave.store.store_group import StoreGroup
 
 TIMEOUT_S = 60
@@ -39,7 +41,7 @@ async def assert_store_holds(group, index, expected_records):
 
 async def read_ledger(group, member):
     ledger = await group.connect_client(member).open_ledger(LEDGER_KEY)
-    return [entry.payload for entry in ledger.entries]
+    return list(ledger.values())
 
 
 @pytest.mark.parametrize("slot_count", [3, 5])
@@ -122,26 +124,24 @@ async def test_original_of_a_clone_recovers_again_before_it_votes(tmp_path, slot
         group.kill_store(clone)
         os.kill(group.pids[0], signal.SIGCONT)
         standby = group.connect_client("bank-a", [0, *range(half + 1, slot_count)])
-        assert [entry.payload for entry in (await standby.open_ledger(LEDGER_KEY)).entries] == [
-            b"retraction"
-        ]
+        assert list((await standby.open_ledger(LEDGER_KEY)).values()) == [b"retraction"]
 
 
 async def test_standby_fences_predecessor_and_aggregators_learn_of_it(group):
     first, second = group.connect_client("bank-a"), group.connect_client("bank-a")
     aggregator = group.connect_client()
-    first_boot = (await first.open_ledger(LEDGER_KEY)).boot
+    await first.open_ledger(LEDGER_KEY)
+    first_boot, stream = first.writer.boot, first.writer.stream
     await first.append_ledger([b"one", b"two"], TIMEOUT_S)
     assert (await aggregator.append_records([b"x"], TIMEOUT_S)).silo_boots == {"bank-a": first_boot}
     ledger = await second.open_ledger(LEDGER_KEY)
-    assert ledger.boot > first_boot
-    assert ledger.entries == [(first_boot, 0, b"one"), (first_boot, 1, b"two")]
-    await second.check_fence(TIMEOUT_S)
-    with pytest.raises(FencedError):
-        await first.check_fence(TIMEOUT_S)
+    assert second.writer.boot > first_boot
+    assert ledger == {(stream, 0): b"one", (stream, 1): b"two"}
     with pytest.raises(FencedError):
         await first.append_ledger([b"three"], TIMEOUT_S)
-    assert (await aggregator.append_records([b"y"], TIMEOUT_S)).silo_boots["bank-a"] == ledger.boot
+    assert (await aggregator.append_records([b"y"], TIMEOUT_S)).silo_boots[
+        "bank-a"
+    ] == second.writer.boot
     assert await read_ledger(group, "bank-b") == []
     with pytest.raises(VerificationError, match="another key_file"):
         await group.connect_client("bank-a").open_ledger(b"another key")
@@ -153,9 +153,11 @@ async def test_ledger_of_many_pages_is_replayed_until_a_checkpoint_replaces_it(g
     payloads = [b"%d" % index for index in range(10_000)] + [bytes(MAX_PAYLOAD_BYTES)] * 6
     await silo.append_ledger(payloads, TIMEOUT_S)
     silo = group.connect_client("bank-a")
-    assert [entry.payload for entry in (await silo.open_ledger(LEDGER_KEY)).entries] == payloads
+    assert list((await silo.open_ledger(LEDGER_KEY)).values()) == payloads
+    await silo.append_ledger([b"state"], TIMEOUT_S)
     await asyncio.gather(
-        silo.checkpoint_ledger([b"state"]), silo.append_ledger([b"concurrent"], TIMEOUT_S)
+        silo.run_operation(silo.writer.create_checkpoint_marker(0), time.monotonic() + TIMEOUT_S),
+        silo.append_ledger([b"concurrent"], TIMEOUT_S),
     )
     assert await read_ledger(group, "bank-a") == [b"state", b"concurrent"]
 

@@ -19,6 +19,7 @@ _COMMANDS: dict[str, Callable[..., None]] = {
     "init": lifecycle.initialize_member,
     "join": lifecycle.join_consortium,
     "renew": lifecycle.renew_registration,
+    "rotate-key": lifecycle.rotate_key,
     "run": lifecycle.run_in_foreground,
     "status": diagnostics.print_status,
     "doctor": diagnostics.diagnose_silo,

@@ -1,5 +1,6 @@
 """Show what the silo is doing, what is wrong with it, and whom it trusts."""
 
+from datetime import UTC, datetime
 from pathlib import Path
 from typing import Annotated
 
@@ -34,6 +35,7 @@ def print_status(config: ConfigPath, as_json: JsonFlag = False) -> None:
             "retracted": f"{status.retracted_count:,}",
             "daily limit": f"{status.daily_limit:,} passages per investigator",
             "policy version": status.policy_version,
+            "registered until": datetime.fromtimestamp(status.registered_until_s, UTC).date(),
             "vetoed": ", ".join(status.vetoed_measurements),
             **{f"{link.role} {link.address}": link.error or "verified" for link in status.links},
         }

@@ -109,6 +109,19 @@ def renew_registration(
     print(f"Send {output} to the operator, for `fedanswer policy propose --update-member`.")
 
 
+def rotate_key(
+    config: ConfigPath, output: Annotated[Path, typer.Option(help="The new public join request.")]
+) -> None:
+    """Create new keys that keep the ledger and references. The silo uses them once approved."""
+    from fedanswer.member.silo.key_rotation import create_next_keys, get_next_key_file
+
+    settings = read_config(config, SiloConfig)
+    write_public_file(output, member := create_next_keys(settings))
+    print(f"Created {get_next_key_file(settings)} with signing key {member.signing_key.hex()}.")
+    print("Copy it to your key backup and to each standby.")
+    print(f"Send {output} to the operator, for `fedanswer policy propose --update-member`.")
+
+
 def run_in_foreground(
     config: ConfigPath,
     data_directory: Annotated[

@@ -34,8 +34,19 @@ def compact_documents(config: ConfigPath) -> None:
     print("Compacted.")
 
 
-def accept_loss(config: ConfigPath) -> None:
+def accept_loss(
+    config: ConfigPath,
+    ledger: Annotated[
+        bool,
+        typer.Option("--ledger", help="Accept lost retractions, charges and controls instead."),
+    ] = False,
+) -> None:
     """Serve without the missing imports that `status` names. They can still be imported later."""
+    if ledger:
+        cause = SiloAdmin.from_config(config).accept_ledger_loss()
+        advice = "The silo is paused. Repeat your retractions, then run `fedanswer silo resume`."
+        print(f"Accepted the incomplete ledger. {advice}" if cause else "The ledger is complete.")
+        return
     lost_imports = SiloAdmin.from_config(config).accept_loss()
     print(
         "\n".join(f"Accepted the loss of {item}" for item in lost_imports) or "Nothing is missing."

@@ -18,7 +18,7 @@ from fedanswer.cli.silo.output import (
 from fedanswer.common.config import read_config
 from fedanswer.member.silo.admin.client import SiloAdmin
 from fedanswer.member.silo.config import SiloConfig
-from fedanswer.member.silo.release_log import Release, read_releases
+from fedanswer.member.silo.release_log import Release
 
 Day = Annotated[datetime | None, typer.Option(formats=["%Y-%m-%d"], help="A UTC day, included.")]
 
@@ -40,15 +40,26 @@ def export_release_log(
     file_format: Annotated[Literal["csv", "jsonl"], typer.Option("--format")] = "csv",
     since: Day = None,
     until: Day = None,
-    reference: Annotated[str | None, typer.Option(help="Only releases of this document.")] = None,
+    document: Annotated[
+        str | None,
+        typer.Option("--document", "--reference", help="Only this document, by ID or reference."),
+    ] = None,
+    archive: Annotated[
+        list[Path] | None,
+        typer.Option(exists=True, file_okay=False, help="Holds archived log files. Repeatable."),
+    ] = None,
 ) -> None:
-    """Export who asked, why, and which references left. The silo may be stopped."""
+    """Export who asked, when, why, and which references left. The silo may be stopped.
+
+    Exits with 1 if a record of those days is missing or damaged, or the document is unknown.
+    """
+    from fedanswer.member.silo.release_report import report_releases
+
     start_s = since.replace(tzinfo=UTC).timestamp() if since else -math.inf
     end_s = until.replace(tzinfo=UTC).timestamp() if until else math.inf
-    directory = read_config(config, SiloConfig).release_log_directory
-    releases = read_releases(directory, start_s, end_s + timedelta(days=1).total_seconds())
-    if reference:
-        releases = (release for release in releases if reference.lower() in release.references)
+    end_s += timedelta(days=1).total_seconds()
+    settings = read_config(config, SiloConfig)
+    releases = report_releases(settings, start_s, end_s, document, archive or ())
     with open_output(output) as file:
         if file_format == "jsonl":
             file.writelines(msgspec.json.encode(release).decode() + "\n" for release in releases)

@@ -2,7 +2,7 @@
 
 import os
 from pathlib import Path
-from typing import Literal, Self
+from typing import Literal, Self, get_args
 
 import msgspec
 from cryptography.exceptions import InvalidTag
@@ -18,17 +18,21 @@ from fedanswer.common.protocol.signatures import Signed, bind_context
 
 HPKE_SUITE = hpke.Suite(hpke.KEM.X25519, hpke.KDF.HKDF_SHA256, hpke.AEAD.AES_256_GCM)
 
+DataKeyContext = Literal["ledger", "reference"]
+
 
 class _KeyFile(msgspec.Struct):
     private_seed: Bytes32
     format_version: Literal[1] = 1
+    retained_keys: dict[str, Bytes32] = {}
 
 
 class PrivateKeys:
     """An Ed25519 and an X25519 key derived from `seed`. The `*_key` attributes are public."""
 
-    def __init__(self, seed: bytes) -> None:
+    def __init__(self, seed: bytes, retained_keys: dict[str, bytes] | None = None) -> None:
         self.seed = seed
+        self._retained_keys = retained_keys or {}
         self._signer = Ed25519PrivateKey.from_private_bytes(derive_key(seed, "signing"))
         self._decryptor = X25519PrivateKey.from_private_bytes(derive_key(seed, "encryption"))
         self.signing_key = self._signer.public_key().public_bytes_raw()
@@ -40,10 +44,20 @@ class PrivateKeys:
 
     @classmethod
     def read(cls, path: Path) -> Self:
-        return cls(read_json(path, _KeyFile).private_seed)
+        key_file = read_json(path, _KeyFile)
+        return cls(key_file.private_seed, key_file.retained_keys)
 
     def write(self, path: Path) -> None:
-        write_json(path, _KeyFile(self.seed), PRIVATE_MODE)
+        write_json(path, _KeyFile(self.seed, retained_keys=self._retained_keys), PRIVATE_MODE)
+
+    def derive_data_key(self, context: DataKeyContext) -> bytes:
+        """Return a key of stored data, which is the same for every successor of these keys."""
+        return self._retained_keys.get(context) or derive_key(self.seed, context)
+
+    def generate_successor(self) -> Self:
+        """Return new keys that have the same data keys, and do not reveal `seed`."""
+        data_keys = {context: self.derive_data_key(context) for context in get_args(DataKeyContext)}
+        return type(self)(os.urandom(KEY_BYTES), data_keys)
 
     def sign_bytes(self, context: str, body: bytes) -> Signed:
         return Signed(body, self._signer.sign(bind_context(context, body)))

@@ -10,12 +10,7 @@ from fedanswer.common.network.links import Link
 from fedanswer.common.protocol.boot import Boot
 from fedanswer.common.protocol.encoding import decode_message
 from fedanswer.common.replication import messages
-from fedanswer.common.replication.operations import (
-    FencedError,
-    LedgerEntry,
-    OpenedLedger,
-    Operation,
-)
+from fedanswer.common.replication.operations import Operation
 from fedanswer.common.replication.streams import LOCATOR_SIZE, MAX_PAYLOAD_BYTES
 from fedanswer.common.replication.writer import Writer
 
@@ -23,9 +18,6 @@ __all__ = [
     "LOCATOR_SIZE",
     "MAX_PAYLOAD_BYTES",
     "AppendResult",
-    "FencedError",
-    "LedgerEntry",
-    "OpenedLedger",
     "StoreClient",
 ]
 
@@ -53,7 +45,7 @@ class StoreClient:
     """
 
     def __init__(self, slot_count: int, boot_key: bytes, member: str | None = None) -> None:
-        self._writer = Writer(slot_count, boot_key, member)
+        self.writer = Writer(slot_count, boot_key, member)
         self._slots: dict[Link, int] = {}
         self._pending: dict[int, tuple[Operation, asyncio.Event]] = {}
         self._pending_bytes = 0
@@ -73,11 +65,11 @@ class StoreClient:
 
     @property
     def is_majority_connected(self) -> bool:
-        return len(self.connected_slots) >= messages.get_majority(self._writer.slot_count)
+        return len(self.connected_slots) >= messages.get_majority(self.writer.slot_count)
 
     def find_missing_dependency(self) -> str:
         """Return what prevents saving answers, or an empty string."""
-        slots, majority = self.connected_slots, messages.get_majority(self._writer.slot_count)
+        slots, majority = self.connected_slots, messages.get_majority(self.writer.slot_count)
         if len(slots) < majority:
             return "a majority of stores"
         is_writable = sum(self._has_free_space.get(slot, True) for slot in slots) >= majority
@@ -87,51 +79,17 @@ class StoreClient:
         self, payloads: Sequence[bytes], timeout_s: float = 2.0
     ) -> AppendResult:
         """Return once every payload is durable on a majority."""
-        locators = self._writer.get_next_locators(len(payloads))
+        locators = self.writer.get_next_locators(len(payloads))
         await self._append_payloads(payloads, timeout_s)
-        return AppendResult(locators, self._writer.fences)
+        return AppendResult(locators, self.writer.fences)
 
     async def read_record(
         self, locator: bytes, is_valid: Callable[[bytes], bool], timeout_s: float = 2.0
     ) -> bytes:
         """Return the first copy of a record that `is_valid` accepts."""
-        read = self._writer.create_answer_read(locator, is_valid)
-        await self._run_operation(read, time.monotonic() + timeout_s)
+        read = self.writer.create_answer_read(locator, is_valid)
+        await self.run_operation(read, time.monotonic() + timeout_s)
         return read.payload
-
-    async def open_ledger(self, ledger_key: bytes, timeout_s: float = 60.0) -> OpenedLedger:
-        """Fence this member's earlier boots, and return their entries since the last checkpoint.
-
-        Every acknowledged entry is included. An unacknowledged one may appear at any later boot.
-        Raises FencedError if a concurrent boot takes over, and VerificationError if no majority
-        has entries that the member's secret `ledger_key` authenticates.
-        """
-        deadline_s = time.monotonic() + timeout_s
-        try:
-            return await self._fence_and_read(ledger_key, deadline_s)
-        except FencedError:  # A dead predecessor's fence may have reached only a minority.
-            return await self._fence_and_read(ledger_key, deadline_s)
-
-    async def append_ledger(self, payloads: Sequence[bytes], timeout_s: float = 5.0) -> None:
-        """Return once every payload is durable on a majority. Raises FencedError."""
-        await self._append_payloads(payloads, timeout_s)
-
-    async def check_fence(self, timeout_s: float = 2.0) -> None:
-        """Raise FencedError if a later boot has opened this ledger. Writes nothing."""
-        await self._run_operation(self._writer.create_fence_read(), time.monotonic() + timeout_s)
-        fence = max(self._writer.fences.values())
-        if fence > self._writer.boot:
-            raise FencedError(fence)
-
-    async def checkpoint_ledger(self, payloads: Sequence[bytes], timeout_s: float = 60.0) -> None:
-        """Replace all entries replayed or appended before this call with `payloads`.
-
-        After an interruption, a later boot may get the old entries and some of `payloads`.
-        """
-        deadline_s = time.monotonic() + timeout_s
-        marker = self._writer.create_checkpoint_marker(self._writer.next_index)
-        await self._append_payloads(payloads, timeout_s)
-        await self._run_operation(marker, deadline_s)
 
     def close(self) -> None:
         """Fail every pending call. The links belong to their dialers."""
@@ -155,10 +113,10 @@ class StoreClient:
             self._has_free_space[slot] = decode_message(payload, bool)
             return
         sender = messages.Sender("store", slot=slot)
-        reply = messages.decode_store_message(payload, sender, self._writer.slot_count)
+        reply = messages.decode_store_message(payload, sender, self.writer.slot_count)
         if not isinstance(reply, messages.Reply):
             raise ProtocolError("unexpected_frame", f"{type(reply).__name__} is not a reply")
-        self._writer.observe_reply(slot, reply)
+        self.writer.observe_reply(slot, reply)
         if reply.request_id in self._pending:
             operation, completed = self._pending[reply.request_id]
             operation.handle_reply(slot, reply, time.monotonic())
@@ -170,12 +128,6 @@ class StoreClient:
         self._slots.pop(link, None)
         self._silent_ticks.pop(link, None)
 
-    async def _fence_and_read(self, ledger_key: bytes, deadline_s: float) -> OpenedLedger:
-        await self._run_operation(self._writer.create_fence_read(), deadline_s)
-        read = self._writer.create_ledger_read(ledger_key, time.time())
-        await self._run_operation(read, deadline_s)
-        return read.get_ledger()
-
     async def _append_payloads(self, payloads: Sequence[bytes], timeout_s: float) -> None:
         if self._pending_bytes > MAX_PENDING_BYTES:
             raise RefusalError("overloaded", f"Appends exceed {MAX_PENDING_BYTES=}")
@@ -183,12 +135,13 @@ class StoreClient:
         byte_count = sum(map(len, payloads))
         self._pending_bytes += byte_count
         try:
-            for append in self._writer.create_appends(payloads):
-                await self._run_operation(append, deadline_s)
+            for append in self.writer.create_appends(payloads):
+                await self.run_operation(append, deadline_s)
         finally:
             self._pending_bytes -= byte_count
 
-    async def _run_operation(self, operation: Operation, deadline_s: float) -> None:
+    async def run_operation(self, operation: Operation, deadline_s: float) -> None:
+        """Complete an operation of `writer` by the monotonic `deadline_s`, or raise its error."""
         if len(self._pending) >= MAX_PENDING_OPERATIONS:
             raise RefusalError("overloaded", f"Store requests exceed {MAX_PENDING_OPERATIONS=}")
         completed = asyncio.Event()

@@ -16,6 +16,7 @@ from fedanswer.common.replication.streams import (
     Record,
     RecordKey,
     Tag,
+    get_ledger_prefix,
     get_ledger_stream,
 )
 
@@ -97,6 +98,14 @@ class FenceAndRead(_Message, frozen=True, tag=5):
     start: RecordKey
 
 
+class ListLedger(_Message, frozen=True, tag=20):
+    pass
+
+
+class ReadLedger(_Message, frozen=True, tag=21):
+    extents: list[Extent]
+
+
 class Cursor(NamedTuple):
     """A point in the change history of the store process that has `boot_key`."""
 
@@ -117,11 +126,15 @@ class CopyRecords(_Message, frozen=True, tag=7):
 
 
 class Acknowledgment(_Message, frozen=True, tag=8):
-    """For an aggregator, `fences` has those that changed; for ReadFence, the member's own."""
+    """For an aggregator, `fences` has those that changed; for ReadFence, the member's own.
+
+    For ListLedger, `extents` has the member's records, in order.
+    """
 
     vector: Vector
     fences: dict[str, Boot] = {}
     head_version: int = 0
+    extents: list[Extent] = []
 
 
 class LedgerPage(_Message, frozen=True, tag=9):
@@ -157,15 +170,14 @@ class Refused(_Message, frozen=True, tag=13):
     reason: RefusalReason
 
 
-Request = (
-    AppendAnswers | AppendLedger | ReadAnswer | ReadFence | FenceAndRead | ListChanges | CopyRecords
-)
+LedgerRequest = AppendLedger | ReadFence | FenceAndRead | ListLedger | ReadLedger
+Request = AppendAnswers | ReadAnswer | LedgerRequest | ListChanges | CopyRecords
 Reply = Acknowledgment | LedgerPage | Changes | Records | Fenced | Refused
 Message = Request | Reply
 
 _MESSAGES_BY_ROLE = {
     "aggregator": AppendAnswers | ReadAnswer,
-    "member": AppendLedger | ReadFence | FenceAndRead,
+    "member": LedgerRequest,
     "store": ListChanges | CopyRecords | Reply,
 }
 
@@ -192,6 +204,10 @@ def decode_store_message(payload: Buffer, sender: Sender, slot_count: int) -> Me
         raise ProtocolError("malformed_message", f"An index exceeds INDEX_BITS={INDEX_BITS}")
     if isinstance(message, AppendLedger | FenceAndRead):
         get_ledger_stream(sender.member, message.boot)
+    if isinstance(message, ReadLedger):
+        prefix = get_ledger_prefix(sender.member)
+        if not all(extent.stream.startswith(prefix) for extent in message.extents):
+            raise ProtocolError("wrong_role", "A member may read only its own ledger")
     return message
 
 

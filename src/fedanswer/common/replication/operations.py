@@ -2,18 +2,15 @@
 
 import hmac
 from collections.abc import Callable
-from typing import NamedTuple
 
 from fedanswer.common.errors import FedanswerError, RefusalError, VerificationError
 from fedanswer.common.protocol.boot import Boot
 from fedanswer.common.replication import messages
 from fedanswer.common.replication.messages import NO_BOOT, Reply, Request, Vector
 from fedanswer.common.replication.streams import (
-    FIRST_KEY,
     TAG_BYTES,
     RecordKey,
     compute_ledger_tag,
-    get_ledger_boot,
 )
 
 RETRANSMIT_INTERVAL_S = 1.0
@@ -29,22 +26,12 @@ class FencedError(FedanswerError):
         super().__init__("fenced", f"A later silo boot with counter={fence.counter} has taken over")
 
 
-class LedgerEntry(NamedTuple):
-    boot: Boot
-    entry_index: int
-    payload: bytes
-
-
-class OpenedLedger(NamedTuple):
-    boot: Boot
-    entries: list[LedgerEntry]
-
-
 class Operation:
     """Sends a request to every slot until `is_complete`. `error` is then None on success."""
 
     def __init__(self, request: Request, slot_count: int) -> None:
         self.request = request
+        self.retransmit_interval_s = RETRANSMIT_INTERVAL_S
         self.is_complete = False
         self.error: FedanswerError | None = None
         self.refusals: dict[int, messages.RefusalReason] = {}
@@ -56,7 +43,7 @@ class Operation:
         if self.is_complete:
             return []
         slots = [slot for slot, send_at_s in self._send_at_s.items() if send_at_s <= now_s]
-        self._send_at_s |= dict.fromkeys(slots, now_s + RETRANSMIT_INTERVAL_S)
+        self._send_at_s |= dict.fromkeys(slots, now_s + self.retransmit_interval_s)
         return [(slot, self._get_request(slot)) for slot in slots]
 
     def handle_reconnection(self, slot: int) -> None:
@@ -114,8 +101,8 @@ class QuorumOperation(Operation):
     def __init__(self, request: Request, slot_count: int) -> None:
         super().__init__(request, slot_count)
         self._majority = messages.get_majority(slot_count)
-        self._vector: Vector = (NO_BOOT,) * slot_count
-        self._voters: dict[int, Boot] = {}
+        self.vector: Vector = (NO_BOOT,) * slot_count
+        self.voters: dict[int, Boot] = {}
 
     def _process_reply(self, slot: int, reply: Reply) -> None:
         if isinstance(reply, messages.Acknowledgment):
@@ -129,65 +116,56 @@ class QuorumOperation(Operation):
 
     def _count_vote(self, slot: int, vector: Vector) -> None:
         del self._send_at_s[slot]
-        self._voters[slot] = vector[slot]
-        self._vector = messages.merge_vectors(self._vector, vector)
+        self.voters[slot] = vector[slot]
+        self.vector = messages.merge_vectors(self.vector, vector)
         self._discard_superseded_votes()
-        self.is_complete = len(self._voters) >= self._majority
+        self.is_complete = len(self.voters) >= self._majority
 
     def _discard_superseded_votes(self) -> None:
-        for slot, incarnation in list(self._voters.items()):
-            if incarnation < self._vector[slot]:
-                del self._voters[slot]
+        for slot, incarnation in list(self.voters.items()):
+            if incarnation < self.vector[slot]:
+                del self.voters[slot]
                 self._send_at_s[slot] = _IMMEDIATELY
 
 
 class LedgerRead(QuorumOperation):
-    """Fences earlier boots. A store votes once one of its incarnations has sent every page.
+    """Fences earlier boots, and reads one page from `request.start` or a later checkpoint.
 
     Store disks are not authenticated. A store that serves an entry or a checkpoint with an invalid
     tag may have lost an authentic entry to it, so that store does not vote.
     """
 
-    def __init__(self, request_id: int, slot_count: int, boot: Boot, ledger_key: bytes) -> None:
-        super().__init__(messages.FenceAndRead(request_id, boot, FIRST_KEY), slot_count)
-        self.boot = boot
-        self._progress: dict[int, tuple[Boot | None, RecordKey]] = {}
-        self._replay_from = FIRST_KEY
+    def __init__(self, request: messages.FenceAndRead, slot_count: int, ledger_key: bytes) -> None:
+        super().__init__(request, slot_count)
+        self._start = request.start
+        self._page_ends: list[RecordKey] = []
         self._entries: dict[RecordKey, bytes] = {}
         self._ledger_key = ledger_key
         self._rejected_slot_count = 0
 
-    def get_ledger(self) -> OpenedLedger:
-        entries = [
-            LedgerEntry(get_ledger_boot(key.stream), key.record_index, payload[:-TAG_BYTES])
+    def get_records(self) -> list[tuple[RecordKey, bytes]]:
+        """Return the payloads before `get_next_start`, which include every acknowledged one."""
+        end = self.get_next_start()
+        return [
+            (key, payload[:-TAG_BYTES])
             for key, payload in sorted(self._entries.items())
-            if key >= self._replay_from
+            if self._start <= key and (end is None or key < end)
         ]
-        return OpenedLedger(self.boot, entries)
 
-    def _get_request(self, slot: int) -> Request:
-        _, start = self._progress.get(slot, (None, FIRST_KEY))
-        return messages.FenceAndRead(self.request.request_id, self.boot, start)
+    def get_next_start(self) -> RecordKey | None:
+        """Return the start of the next page, or None after the last one."""
+        return max(min(self._page_ends), self._start) if self._page_ends else None
 
     def _process_reply(self, slot: int, reply: Reply) -> None:
         if not isinstance(reply, messages.LedgerPage):
             super()._process_reply(slot, reply)
-            return
-        incarnation, start = self._progress.get(slot, (None, FIRST_KEY))
-        if reply.start != start:
-            return
-        if not self._is_authentic(reply):
+        elif not self._is_authentic(reply):
             self._reject_slot(slot)
-            return
-        self._entries.update((record.key, record.payload) for record in reply.records)
-        self._replay_from = max(self._replay_from, reply.checkpoint.start)
-        self._progress.pop(slot, None)
-        self._send_at_s[slot] = _IMMEDIATELY
-        if incarnation not in (None, reply.vector[slot]):
-            return  # The store restarted between pages, so read it again from the first one.
-        if reply.next_start:
-            self._progress[slot] = reply.vector[slot], reply.next_start
         else:
+            self._entries.update((record.key, record.payload) for record in reply.records)
+            self._start = max(self._start, reply.checkpoint.start)
+            if reply.next_start:
+                self._page_ends.append(reply.next_start)
             self._count_vote(slot, reply.vector)
 
     def _is_authentic(self, page: messages.LedgerPage) -> bool:
@@ -207,5 +185,5 @@ class LedgerRead(QuorumOperation):
         del self._send_at_s[slot]
         self._rejected_slot_count += 1
         if self._slot_count - self._rejected_slot_count < self._majority:
-            message = "The ledger was written with another key_file, or store disks were altered"
+            message = "its entries were written with another key_file, or store disks were altered"
             self.is_complete, self.error = True, VerificationError("wrong_ledger_key", message)

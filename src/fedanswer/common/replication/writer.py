@@ -23,10 +23,10 @@ class Writer:
         self._member = member
         self._ledger_key = b""
         self.boot = NO_BOOT
-        self._stream = streams.get_answer_stream(boot_key)
+        self.stream = streams.get_answer_stream(boot_key)
         self._previous_digest = streams.FIRST_PREVIOUS_DIGEST
         self._head_versions: dict[int, tuple[bytes, int]] = {}
-        self._request_ids = count()
+        self.create_request_id = count().__next__
 
     def observe_reply(self, slot: int, reply: Reply) -> None:
         """Merge the fences in `reply`. Call it before the reply's operation sees it."""
@@ -39,7 +39,7 @@ class Writer:
 
     def get_next_locators(self, record_count: int) -> list[bytes]:
         indexes = range(self.next_index, self.next_index + record_count)
-        return [streams.encode_locator(self._stream, index) for index in indexes]
+        return [streams.encode_locator(self.stream, index) for index in indexes]
 
     def create_appends(self, payloads: Sequence[bytes]) -> list[QuorumOperation]:
         """Assign the next indexes to `payloads`, and split them into bounded requests."""
@@ -52,32 +52,35 @@ class Writer:
 
     def create_checkpoint_marker(self, checkpoint_index: int) -> QuorumOperation:
         """Move the start of replay. Every entry of the checkpoint must be acknowledged already."""
-        start = streams.RecordKey(self._stream, checkpoint_index)
+        start = streams.RecordKey(self.stream, checkpoint_index)
         checkpoint = messages.Checkpoint(start, self._compute_tag(checkpoint_index, None))
-        request = messages.AppendLedger(next(self._request_ids), 0, [], self.boot, checkpoint)
+        request = messages.AppendLedger(self.create_request_id(), 0, [], self.boot, checkpoint)
         return QuorumOperation(request, self.slot_count)
 
     def create_answer_read(self, locator: bytes, is_valid: Callable[[bytes], bool]) -> AnswerRead:
-        request = messages.ReadAnswer(next(self._request_ids), locator)
+        request = messages.ReadAnswer(self.create_request_id(), locator)
         return AnswerRead(request, self.slot_count, is_valid)
 
     def create_fence_read(self) -> QuorumOperation:
-        return QuorumOperation(messages.ReadFence(next(self._request_ids)), self.slot_count)
+        return QuorumOperation(messages.ReadFence(self.create_request_id()), self.slot_count)
 
-    def create_ledger_read(self, ledger_key: bytes, unix_time_s: float) -> LedgerRead:
-        """Choose a boot above the fences that a completed `create_fence_read` has reported.
+    def start_boot(self, ledger_key: bytes, unix_time_s: float, known_boot: Boot = NO_BOOT) -> None:
+        """Choose a boot above `known_boot` and the fences of a completed `create_fence_read`.
 
         Safety does not depend on the clock. It orders this boot after a dead predecessor whose
         fence reached only a minority, which would otherwise fence this boot once it is repaired.
         """
-        fence = max(self.fences.values(), default=NO_BOOT)
+        fence = max([known_boot, *self.fences.values()])
         self.boot = Boot(max(fence.counter + 1, int(unix_time_s * 1000)), self._boot_key)
-        self._stream = streams.get_ledger_stream(self._member or "", self.boot)
+        self.stream = streams.get_ledger_stream(self._member or "", self.boot)
         self._ledger_key = ledger_key
-        return LedgerRead(next(self._request_ids), self.slot_count, self.boot, ledger_key)
+
+    def create_ledger_read(self, start: streams.RecordKey = streams.FIRST_KEY) -> LedgerRead:
+        request = messages.FenceAndRead(self.create_request_id(), self.boot, start)
+        return LedgerRead(request, self.slot_count, self._ledger_key)
 
     def _compute_tag(self, index: int, payload: bytes | None) -> bytes:
-        key = streams.RecordKey(self._stream, index)
+        key = streams.RecordKey(self.stream, index)
         return streams.compute_ledger_tag(self._ledger_key, key, payload)
 
     def _merge_fence(self, member: str, fence: Boot) -> None:
@@ -90,7 +93,7 @@ class Writer:
                 payload += self._compute_tag(index, payload)
             entries.append((self._previous_digest, payload))
             self._previous_digest = streams.compute_chain_digest(self._previous_digest, payload)
-        fields = next(self._request_ids), self.next_index, entries
+        fields = self.create_request_id(), self.next_index, entries
         self.next_index += len(entries)
         if self._member:
             return QuorumOperation(messages.AppendLedger(*fields, self.boot), self.slot_count)

@@ -7,6 +7,7 @@ acknowledgment carries every incarnation whose listing preceded the acknowledged
 
 from collections import Counter
 from collections.abc import Iterable, Iterator, Sequence
+from itertools import islice
 from typing import NamedTuple
 
 from fedanswer.common.protocol.boot import Boot
@@ -188,7 +189,7 @@ class Replica:
             case messages.ReadAnswer():
                 record = self._read_record(streams.decode_locator(message.locator))
                 return messages.Records(request_id, [record] if record else [])
-            case messages.CopyRecords():
+            case messages.CopyRecords() | messages.ReadLedger():
                 return messages.Records(request_id, self._read_page(message.extents)[0])
             case _ if isinstance(message, Reply):
                 return None
@@ -209,6 +210,11 @@ class Replica:
             case messages.FenceAndRead():
                 fenced = self._check_fence(sender.member, message)
                 return fenced or self._read_ledger(sender.member, message)
+            case messages.ListLedger():
+                prefix = streams.get_ledger_prefix(sender.member)
+                extents = storage.inventory.iterate_extents(prefix, streams.FIRST_KEY)
+                listed = list(islice(extents, MAX_LEDGER_EXTENTS))
+                return messages.Acknowledgment(request_id, storage.vector, extents=listed)
             case _:
                 fences = {sender.member: storage.get_head(sender.member).fence}
                 return messages.Acknowledgment(request_id, storage.vector, fences)

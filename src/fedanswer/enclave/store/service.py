@@ -41,6 +41,8 @@ _MIN_REPLY_BYTES = 2**10
 _REPLY_BYTES = {
     messages.ReadAnswer: 2**15,
     messages.FenceAndRead: 2**20,
+    messages.ListLedger: 2**20,
+    messages.ReadLedger: 2**20,
     messages.CopyRecords: messages.MAX_REPLY_BYTES,
 }
 _COUNTER_NAMES = (

@@ -5,7 +5,6 @@ import time
 from collections.abc import Iterator, Sequence
 from contextlib import closing
 from dataclasses import dataclass, field
-from itertools import chain
 from pathlib import Path
 
 import numpy as np
@@ -16,7 +15,7 @@ from fedanswer.member.index.kernels.layout import Array
 
 CATALOG_NAME = "catalog.sqlite"
 _FORMAT_VERSION = 1
-_LOOKUP_SIZE = 999
+_MIGRATED_ROW_COUNT = 500_000
 
 _SCHEMA = """
 PRAGMA locking_mode = EXCLUSIVE;
@@ -32,9 +31,6 @@ CREATE TABLE IF NOT EXISTS deletions (
     deleted_at REAL NOT NULL
 );
 CREATE INDEX IF NOT EXISTS deletions_by_segment ON deletions (segment);
-CREATE TABLE IF NOT EXISTS retractions (
-    reference BLOB PRIMARY KEY, document_id TEXT NOT NULL, was_stored INTEGER NOT NULL
-) WITHOUT ROWID;
 CREATE TABLE IF NOT EXISTS import_tokens (token BLOB PRIMARY KEY) WITHOUT ROWID;
 COMMIT;
 """
@@ -48,7 +44,6 @@ class Commit:
     added_segments: list[str] = field(default_factory=list)
     removed_segments: Sequence[str] = ()
     deletions: dict[str, Array] = field(default_factory=dict)
-    retractions: Sequence[tuple[bytes, str, bool]] = ()
     import_token: bytes | None = None
 
 
@@ -66,8 +61,6 @@ class Catalog:
         except BaseException:
             self._connection.close()
             raise
-        query = "SELECT count(*) FROM retractions"
-        self.retracted_count: int = self._connection.execute(query).fetchone()[0]
 
     def _check_header(self, path: Path, key_check: bytes) -> None:
         header = self._connection.execute("SELECT * FROM header").fetchone()
@@ -93,20 +86,13 @@ class Catalog:
         """Return the token of every committed import."""
         return {token for (token,) in self._connection.execute("SELECT token FROM import_tokens")}
 
-    def read_retracted_ids(self) -> Iterator[str]:
-        """Yield the ID of every retracted document."""
-        return chain.from_iterable(self._connection.execute("SELECT document_id FROM retractions"))
-
-    def find_retractions(self, references: Sequence[bytes]) -> dict[bytes, tuple[str, bool]]:
-        """Return the document ID of each retracted reference, and whether it was ever stored."""
-        found = {}
-        references = sorted(references)  # Reads each page of the table at most once.
-        for start in range(0, len(references) if self.retracted_count else 0, _LOOKUP_SIZE):
-            group = references[start : start + _LOOKUP_SIZE]
-            query = f"SELECT * FROM retractions WHERE reference IN ({','.join('?' * len(group))})"
-            for reference, document_id, was_stored in self._connection.execute(query, group):
-                found[reference] = document_id, bool(was_stored)
-        return found
+    def pop_retractions(self) -> Iterator[list[tuple[bytes, str, bool]]]:
+        """Yield version 0.1's rows of reference, ID and `was_stored`, and then delete them."""
+        if self._connection.execute("PRAGMA table_info(retractions)").fetchall():
+            cursor = self._connection.execute("SELECT * FROM retractions")
+            while rows := cursor.fetchmany(_MIGRATED_ROW_COUNT):
+                yield rows
+            self._connection.executescript("DROP TABLE retractions; VACUUM;")
 
     def write_commit(self, commit: Commit) -> None:
         """Apply all of `commit` durably, or none of it."""
@@ -120,9 +106,7 @@ class Catalog:
             execute("DELETE FROM segments WHERE name = ?", zip(commit.removed_segments))
             execute("INSERT INTO segments (name) VALUES (?)", zip(commit.added_segments))
             execute("INSERT INTO deletions VALUES (?, ?, ?)", deletions)
-            execute("INSERT INTO retractions VALUES (?, ?, ?)", sorted(commit.retractions))
             execute("INSERT OR IGNORE INTO import_tokens VALUES (?)", tokens)
-        self.retracted_count += len(commit.retractions)
 
     def write_backup(self, output_directory: Path) -> None:
         """Copy the catalog into `output_directory`."""

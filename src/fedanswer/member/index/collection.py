@@ -156,9 +156,17 @@ class Collection:
         return self._store.retract_documents(document_ids)
 
     @report_storage_errors()
-    def replay_retractions(self, document_ids: set[str]) -> None:
-        """Retract `document_ids`, most of which are expected to be retracted already."""
-        self._store.retract_documents(list(self._store.find_unretracted(document_ids)))
+    def replay_retractions(self, document_ids: Sequence[str], tokens: Sequence[bytes]) -> None:
+        """Retract `document_ids`, and record the `tokens` of the ledger segments that hold them."""
+        self._store.retract_documents(document_ids, tokens)
+
+    def get_retraction_tokens(self) -> set[bytes]:
+        """Return the tokens of the replayed segments whose retractions are intact."""
+        return self._store.retractions.get_tokens()
+
+    def find_retracted(self, document_ids: Sequence[str]) -> list[str]:
+        """Return those of `document_ids` that are retracted."""
+        return self._store.find_retracted(document_ids)
 
     def get_reference(self, document_id: str) -> bytes:
         """Return the opaque reference of `document_id`, which depends only on `reference_key`."""

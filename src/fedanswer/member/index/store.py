@@ -4,12 +4,12 @@ Writers build segment files with no lock held. Under the lock they write one cat
 and then publish a new snapshot, so a search never sees what a crash could undo.
 """
 
-import hashlib
 import sqlite3
 import tempfile
 import threading
 from collections.abc import Iterable, Iterator, Sequence
 from contextlib import contextmanager
+from itertools import compress
 from pathlib import Path
 from typing import NamedTuple, cast
 
@@ -27,6 +27,13 @@ from fedanswer.member.index.building import (
 from fedanswer.member.index.catalog import CATALOG_NAME, Catalog, Commit
 from fedanswer.member.index.kernels.layout import ABSENT, INDEX_MASK, Array
 from fedanswer.member.index.records import get_encoded_document
+from fedanswer.member.index.references import create_reference_function
+from fedanswer.member.index.retractions import (
+    NEVER_STORED,
+    NOT_RETRACTED,
+    WAS_STORED,
+    RetractionSet,
+)
 from fedanswer.member.index.segment import Segment
 from fedanswer.member.index.snapshot import SegmentView, Snapshot
 from fedanswer.member.index.types import CollectionStatistics, ImportCounts
@@ -68,13 +75,14 @@ class DocumentStore:
         self.retraction_version = 0
         self.changed = threading.Event()
         self._lock = threading.Lock()
-        self._hasher = hashlib.blake2s(key=reference_key, digest_size=REFERENCE_BYTES)
+        self.get_reference = create_reference_function(reference_key)
         if not (directory / CATALOG_NAME).exists() and any(builder.directory.glob("*")):
             message = f"{directory} has segments but no {CATALOG_NAME}. Restore it, or empty it."
             raise FedanswerError("missing_catalog", message)
         self._catalog = Catalog(directory, key_check=self.get_reference(""))
         try:
             builder.directory.mkdir(exist_ok=True)
+            self.retractions = RetractionSet(directory / "retractions")
             sync_directory(directory)
             sync_directory(directory.parent)
             views = [
@@ -88,12 +96,8 @@ class DocumentStore:
         names = {path.name.partition(".")[0] for path in builder.directory.iterdir()}
         for name in names - {view.segment.name for view in views}:
             builder.remove_segment(name)  # A crash left it before its commit or after its merge.
-
-    def get_reference(self, document_id: str) -> bytes:
-        """Return the keyed hash of `document_id`."""
-        hasher = self._hasher.copy()
-        hasher.update(document_id.encode())
-        return hasher.digest()
+        self._migrate_retractions()
+        self._delete_retracted_documents()
 
     def plan_import(self, documents: Sequence[Document]) -> ImportPlan:
         """Find the `documents` that need analysis. Of those with one ID, the last counts."""
@@ -103,7 +107,7 @@ class DocumentStore:
         references, digests = pack_references(keys), compute_digests(encoded)
         with self._lock:
             snapshot, version = self.snapshot, self.retraction_version
-            is_retracted = self._find_retracted(keys)
+            is_retracted = self.retractions.find_blocked(references)
         locations, stored_digests = snapshot.find_documents(references)
         was_stored = locations != ABSENT
         is_changed = ~is_retracted & ~(was_stored & (stored_digests == digests))
@@ -129,7 +133,7 @@ class DocumentStore:
         with self._lock:
             snapshot, is_retracted = self.snapshot, plan.is_retracted
             if plan.retraction_version != self.retraction_version:
-                is_retracted = self._find_retracted(plan.keys)
+                is_retracted = self.retractions.find_blocked(plan.references)
             locations, digests = snapshot.find_documents(plan.references, older=plan.snapshot)
             found = snapshot.find_documents(plan.references[plan.was_stored])
             locations[plan.was_stored], digests[plan.was_stored] = found
@@ -149,26 +153,29 @@ class DocumentStore:
             retracted_count=int(is_retracted.sum()),
         )
 
-    def retract_documents(self, document_ids: Sequence[str]) -> list[str]:
+    def retract_documents(
+        self, document_ids: Sequence[str], tokens: Sequence[bytes] = ()
+    ) -> list[str]:
         """Delete documents, block their later import, and return the IDs that were never stored."""
-        ids = {self.get_reference(document_id): document_id for document_id in document_ids}
+        ids = list(dict.fromkeys(document_ids))
+        references = pack_references(map(self.get_reference, ids))
         with self._lock:
-            retractions = self._catalog.find_retractions(list(ids))
-            keys = [key for key in ids if key not in retractions]
-            if keys:
-                locations, _ = self.snapshot.find_documents(pack_references(keys))
-                for key, was_stored in zip(keys, (locations != ABSENT).tolist(), strict=True):
-                    retractions[key] = ids[key], was_stored
-                deletions = _group_locations(self.snapshot, locations[locations != ABSENT])
-                rows = [(key, *retractions[key]) for key in keys]
-                self._apply_commit(Commit(deletions=deletions, retractions=rows), [], np.empty(0))
-                self.retraction_version += 1
-        return [document_id for key, document_id in ids.items() if not retractions[key][1]]
+            locations, _ = self.snapshot.find_documents(references)
+            states = self.retractions.find_states(references)
+            is_new = states == NOT_RETRACTED
+            states[is_new] = np.where(locations[is_new] == ABSENT, NEVER_STORED, WAS_STORED)
+            if tokens or is_new.any():
+                new_ids = list(compress(ids, is_new.tolist()))
+                self.retractions.add_retractions(
+                    references[is_new], new_ids, states[is_new], tokens
+                )
+            self._delete_documents(locations)
+        return list(compress(ids, (states == NEVER_STORED).tolist()))
 
-    def find_unretracted(self, document_ids: set[str]) -> set[str]:
-        """Return the `document_ids` that are not retracted, by one scan of all that are."""
-        with self._lock:
-            return document_ids.difference(self._catalog.read_retracted_ids())
+    def find_retracted(self, document_ids: Sequence[str]) -> list[str]:
+        """Return those of `document_ids` that are retracted."""
+        references = pack_references(map(self.get_reference, document_ids))
+        return list(compress(document_ids, self.retractions.find_states(references).tolist()))
 
     def replace_segments(self, sources: Sequence[SegmentView], outputs: Sequence[Segment]) -> None:
         """Replace `sources` by `outputs`, which hold their live documents in the same order.
@@ -197,10 +204,10 @@ class DocumentStore:
     def resolve_references(self, references: Sequence[bytes]) -> list[str | None]:
         """Return the document ID of each live or retracted reference, or None."""
         keys = [key for key in references if len(key) == REFERENCE_BYTES]
-        with self._lock:
-            snapshot, retractions = self.snapshot, self._catalog.find_retractions(keys)
-        ids = {key: document_id for key, (document_id, _) in retractions.items()}
-        locations, _ = snapshot.find_documents(pack_references(keys))
+        snapshot, packed = self.snapshot, pack_references(keys)
+        retracted = self.retractions.find_ids(packed)
+        ids = {self.get_reference(document_id): document_id for document_id in retracted}
+        locations, _ = snapshot.find_documents(packed)
         for key, location in zip(keys, locations.tolist(), strict=True):
             if location != ABSENT:
                 segment = snapshot.views[location >> 32].segment
@@ -219,7 +226,7 @@ class DocumentStore:
         return CollectionStatistics(
             document_count=sum(view.document_count for view in views),
             passage_count=sum(view.passage_count for view in views),
-            retracted_count=self._catalog.retracted_count,
+            retracted_count=len(self.retractions),
             segment_count=len(views),
             disk_bytes=sum(len(view.segment.content) for view in views),
         )
@@ -236,6 +243,7 @@ class DocumentStore:
             with self._lock:
                 snapshot = self.snapshot
                 self._catalog.write_backup(Path(name))
+            self.retractions.write_backup(Path(name, self.retractions.directory.name))
             for view in snapshot.views:
                 path = Path(name, self.builder.directory.name, view.segment.path.name)
                 write_file(path, cast(bytes, view.segment.content), PRIVATE_MODE)
@@ -248,9 +256,30 @@ class DocumentStore:
         with self._lock:
             self._catalog.close()
 
-    def _find_retracted(self, keys: Sequence[bytes]) -> Array:
-        retractions = self._catalog.find_retractions(keys)
-        return np.fromiter(map(retractions.__contains__, keys), np.bool_)
+    def _migrate_retractions(self) -> None:
+        """Move the rows of version 0.1 out of the catalog. The ledger replaces a damaged one."""
+        for rows in self._catalog.pop_retractions():
+            rows = [row for row in rows if row[0] == self.get_reference(row[1])]
+            references = pack_references(key for key, _, _ in rows)
+            is_new = self.retractions.find_states(references) == NOT_RETRACTED
+            rows = list(compress(rows, is_new.tolist()))
+            states = np.where([was_stored for _, _, was_stored in rows], WAS_STORED, NEVER_STORED)
+            self.retractions.add_retractions(references[is_new], [row[1] for row in rows], states)
+
+    def _delete_retracted_documents(self) -> None:
+        """Check every live document, because a crash or damage can have lost its deletion."""
+        live = [v.segment.columns.references.reshape(-1, 3)[v.is_live] for v in self.snapshot.views]
+        references = np.concatenate([pack_references([]), *live])
+        del live
+        retracted = references[self.retractions.find_retracted_indexes(references)]
+        self._delete_documents(self.snapshot.find_documents(retracted)[0])
+
+    def _delete_documents(self, locations: Array) -> None:
+        try:
+            if deletions := _group_locations(self.snapshot, locations[locations != ABSENT]):
+                self._apply_commit(Commit(deletions=deletions), [], np.empty(0))
+        finally:
+            self.retraction_version += 1
 
     def _apply_commit(self, commit: Commit, segments: Sequence[Segment], is_live: Array) -> None:
         """Commit and publish. `is_live` has one element for each document of the new `segments`."""

@@ -4,21 +4,24 @@ A restored silo is one with an old disk: the stores' ledger supplies the later r
 charges, and names the later imports.
 """
 
+import fcntl
 import hashlib
 import os
 import shutil
 import tempfile
 from collections.abc import Iterator
-from contextlib import contextmanager
+from contextlib import contextmanager, suppress
 from datetime import UTC, datetime
 from pathlib import Path
 from typing import TYPE_CHECKING, Literal
 
 import msgspec
 
-from fedanswer.common.config import read_json, sync_directory, write_json
+from fedanswer.common.config import read_json, sync_directory, write_file, write_json
+from fedanswer.common.directories import lock_directory
 from fedanswer.common.errors import FedanswerError, UsageError
 from fedanswer.member.silo.config import SiloConfig
+from fedanswer.member.silo.ledger_files import HEAD_DIRECTORY_NAME, SEGMENT_SUFFIX, LedgerFiles
 from fedanswer.member.silo.locks import lock_data_directory
 from fedanswer.member.silo.record_log import list_log_files, parse_records
 
@@ -26,6 +29,8 @@ if TYPE_CHECKING:
     from fedanswer.member.index.collection import Collection
 
 MANIFEST_NAME = "backup.json"
+STAGING_PREFIX = ".incomplete-"
+BACKUP_PARENT_NAME = "last-backup-parent"  # Holds the path in which the last backup was staged.
 
 
 class BackupManifest(msgspec.Struct, frozen=True):
@@ -48,9 +53,28 @@ def _compute_digests(directory: Path) -> dict[str, str]:
     return digests
 
 
+def _remove_abandoned_directories(parent: Path) -> None:
+    """Remove the staging directories whose process was killed, and so released their lock."""
+    for path in list(parent.glob(f"{STAGING_PREFIX}*/content")):
+        with suppress(OSError), lock_directory(path.parent, fcntl.LOCK_EX | fcntl.LOCK_NB):
+            shutil.rmtree(path.parent)
+
+
+def remove_abandoned_copies(config: SiloConfig) -> None:
+    """Remove the unencrypted documents that a killed backup or restore has left."""
+    _remove_abandoned_directories(config.data_directory)
+    with suppress(OSError, ValueError):
+        parent = (config.data_directory / BACKUP_PARENT_NAME).read_bytes()
+        _remove_abandoned_directories(Path(os.fsdecode(parent)))
+
+
 @contextmanager
 def _stage_directory(parent: Path) -> Iterator[Path]:
-    with tempfile.TemporaryDirectory(dir=parent, prefix=".incomplete-") as name:
+    _remove_abandoned_directories(parent)
+    with (
+        tempfile.TemporaryDirectory(dir=parent, prefix=STAGING_PREFIX) as name,
+        lock_directory(Path(name)),
+    ):
         staged = Path(name, "content")
         staged.mkdir(mode=0o700)
         yield staged
@@ -65,7 +89,9 @@ def _sync_tree(directory: Path) -> None:
             os.close(descriptor)
 
 
-def write_backup(config: SiloConfig, collection: "Collection", output_directory: Path) -> None:
+def write_backup(
+    config: SiloConfig, collection: "Collection", ledger: LedgerFiles, output_directory: Path
+) -> None:
     """Create `output_directory` atomically. The silo keeps serving meanwhile."""
     if output_directory.exists() and any(output_directory.iterdir()):
         raise UsageError("already_exists", f"output_directory={output_directory} is not empty")
@@ -73,10 +99,12 @@ def write_backup(config: SiloConfig, collection: "Collection", output_directory:
         message = f"output_directory={output_directory} is inside the data directory"
         raise UsageError("invalid_argument", message)
     output_directory.parent.mkdir(parents=True, exist_ok=True)
+    with suppress(OSError):  # A full data disk must not prevent a backup.
+        write_file(config.data_directory / BACKUP_PARENT_NAME, bytes(output_directory.parent))
     with _stage_directory(output_directory.parent) as staged:
         collection.write_backup(staged / config.collection_directory.name)
-        for directory in (config.ledger_directory, config.release_log_directory):
-            shutil.copytree(directory, staged / directory.name)
+        ledger.write_backup(staged / config.ledger_directory.name)
+        shutil.copytree(config.release_log_directory, staged / config.release_log_directory.name)
         identity = (config.member, config.get_service_id())
         manifest = BackupManifest(*identity, datetime.now(UTC), _compute_digests(staged))
         write_json(staged / MANIFEST_NAME, manifest)
@@ -101,18 +129,25 @@ def restore_backup(config: SiloConfig, backup_directory: Path) -> Path | None:
             message = f"{min(differences)[0]!r} in {backup_directory} differs from {MANIFEST_NAME}"
             raise FedanswerError("corrupt_backup", message)
         _sync_tree(staged)
-        for directory in (config.ledger_directory, config.release_log_directory):
-            directory.mkdir(mode=0o700, exist_ok=True)
-            for path in list_log_files(staged / directory.name):
-                if _count_records(path) > _count_records(directory / path.name):
-                    path.replace(directory / path.name)
-            sync_directory(directory)
+        head_directory = config.ledger_directory / HEAD_DIRECTORY_NAME
+        for directory in (config.ledger_directory, head_directory, config.release_log_directory):
+            _add_log_files(staged / directory.relative_to(data_directory), directory)
         if config.collection_directory.exists():
             previous_directory = Path(tempfile.mkdtemp(dir=data_directory, prefix="replaced-"))
             config.collection_directory.replace(previous_directory)
         (staged / config.collection_directory.name).replace(config.collection_directory)
     sync_directory(data_directory)
     return previous_directory
+
+
+def _add_log_files(source: Path, destination: Path) -> None:
+    destination.mkdir(mode=0o700, exist_ok=True)
+    for path in source.glob(f"*{SEGMENT_SUFFIX}"):
+        path.replace(destination / path.name)
+    for path in list_log_files(source):
+        if _count_records(path) > _count_records(destination / path.name):
+            path.replace(destination / path.name)
+    sync_directory(destination)
 
 
 def _count_records(path: Path) -> int:

@@ -4,6 +4,7 @@ import shutil
 import stat
 import time
 from collections.abc import Callable, Iterator
+from datetime import UTC, datetime
 from functools import partial
 
 import msgspec
@@ -19,6 +20,7 @@ from fedanswer.member.silo.membership import read_membership
 
 MIN_FREE_BYTES = 256 * 2**20
 STATUS_TIMEOUT_S = 5.0
+REGISTRATION_WARNING_S = 30 * 86_400
 
 Problems = Iterator[tuple[str, str]]  # Each with its fix.
 
@@ -46,6 +48,9 @@ def _check_membership(config: SiloConfig) -> Problems:
             "The member is suspended, or its registration has lapsed",
             "Ask the operator to reinstate it, or run `fedanswer silo renew`",
         )
+    elif member.registered_until_s - time.time() < REGISTRATION_WARNING_S:
+        end = datetime.fromtimestamp(member.registered_until_s, UTC)
+        yield f"The registration lapses on {end:%Y-%m-%d}", "Run `fedanswer silo renew`"
     if min(config.daily_limit, config.get_member_limit()) < policy.minimum_daily_limit:
         yield (
             "A limit is below the policy's minimum, so every answer lists this silo as missed",
@@ -94,7 +99,14 @@ def _check_process(config: SiloConfig) -> Problems:
         yield f"The latest batch failed: {status.batch_error}", "See `batch_failed` in the log"
     for missing in status.missing_imports:
         yield f"{missing} is missing", "Import it again, or run `fedanswer silo accept-loss`"
-    if status.state != "ready" and not status.missing_imports:
+    if status.ledger_error:
+        yield (
+            f"The ledger is incomplete: {status.ledger_error}",
+            "Have the operator restore the stores' current disks, or start the silo with its "
+            "latest data_directory and its original key_file. If those are lost, run "
+            "`fedanswer silo accept-loss --ledger`",
+        )
+    if status.state != "ready" and not (status.missing_imports or status.ledger_error):
         yield f"The silo is {status.state}", f"It waits for {status.waiting_for or 'nothing'}"
 
 

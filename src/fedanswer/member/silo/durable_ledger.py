@@ -1,177 +1,205 @@
-"""The ledger's two copies: a local log and a stream in the store, under the member's key."""
+"""Executes the steps of a LedgerSession on asyncio, with the real stores and disk."""
 
 import asyncio
-import struct
-from collections.abc import Iterable, Iterator
+import time
+from collections.abc import AsyncIterator, Iterable
+from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
+from typing import Any, TypeVar, cast
 
-from fedanswer.common.crypto.symmetric import SALT_BYTES, decrypt_record, encrypt_record
-from fedanswer.common.errors import RefusalError, VerificationError
+from fedanswer.common.crypto.keys import PrivateKeys
+from fedanswer.common.errors import FedanswerError, RefusalError
 from fedanswer.common.logs import log_error, log_event
 from fedanswer.common.protocol.boot import Boot
 from fedanswer.common.replication.client import StoreClient
-from fedanswer.member.silo.ledger import (
-    Entry,
-    LedgerState,
-    decode_entry,
-    encode_entry,
-    merge_entries,
-    split_entry,
+from fedanswer.common.replication.operations import Operation
+from fedanswer.member.silo.ledger import Entry, LedgerState, Segment, split_by_size
+from fedanswer.member.silo.ledger_files import LedgerFiles, create_codec
+from fedanswer.member.silo.ledger_migration import read_unmigrated_entries
+from fedanswer.member.silo.ledger_session import (
+    Condition,
+    DiskCall,
+    IncompleteLedgerError,
+    LedgerSession,
+    Step,
+    Steps,
 )
-from fedanswer.member.silo.record_log import RecordLog, list_log_files, parse_records
+from fedanswer.member.silo.quota import RETAINED_DAY_COUNT, get_day
+from fedanswer.member.silo.record_log import list_log_files
+from fedanswer.member.silo.trust import TrustDirectory
 
 APPEND_TIMEOUT_S = 15.0
-UPLOAD_TIMEOUT_S = 120.0
-RETRY_DELAY_S = 0.2
-MIN_CHECKPOINT_BYTES = 256 * 1024
-PARTITION_BYTES = 2**20
+OPERATION_TIMEOUT_S = 120.0
+READ_TIMEOUT_S = 15.0
+INCOMPLETE_RETRY_DELAY_S = 2.0
+MAX_PENDING_APPENDS = 1024
+READ_GROUP_BYTES = 8 * 2**20
+DISK_THREAD_COUNT = 32
+
+T = TypeVar("T")
 
 
 class DurableLedger:
     """Every method that reaches the stores raises FencedError once a later boot has taken over.
 
-    The whole ledger is `_payloads` and the local log's payloads that start with `_evicted_salts`.
+    `incomplete_cause` says why confirmed entries cannot be found, and is otherwise empty.
     """
 
-    def __init__(self, directory: Path, key: bytes, store: StoreClient) -> None:
-        self._key = key
+    def __init__(
+        self, directory: Path, trust: TrustDirectory, keys: PrivateKeys, store: StoreClient
+    ) -> None:
+        self.codec = create_codec(keys)
+        self.files = LedgerFiles(directory, trust)
+        self.session = LedgerSession(
+            store.writer, keys.derive_data_key("ledger"), self.codec, self.files, READ_TIMEOUT_S
+        )
+        self.recovered = asyncio.Event()
+        self.incomplete_cause = ""
+        self._directory = directory
         self._store = store
-        self._earlier_files = list_log_files(directory)
-        self._log = RecordLog(directory)
-        self._recovered = asyncio.Event()
-        self._payloads: list[bytes] = []
-        self._logged_salts: set[bytes] = set()  # Of the `_payloads` that the local log holds.
-        self._evicted_salts = bytearray()  # Small objects would each keep a freed arena resident.
-        self._merged_size = 0  # Of the ledger after the last merge.
-        self._stored_size = 0  # Of what the next boot would replay.
+        self._executor = ThreadPoolExecutor(DISK_THREAD_COUNT, "ledger")
+        self._progressed = asyncio.Event()
+        self._appends: set[asyncio.Task[None]] = set()
 
-    async def recover_state(self) -> tuple[Boot, LedgerState]:
-        """Fence all earlier boots, and make both copies hold their union. Waits for the stores."""
+    async def recover_state(self) -> Boot:
+        """Fence all earlier boots, and wait until `session.state` has every confirmed entry."""
         while True:
             try:
-                return await self._recover_once()
-            except RefusalError as error:
-                log_error("ledger_recovery_delayed", error)
-                await asyncio.sleep(RETRY_DELAY_S)
+                await self._run_steps(self.session.recover_ledger(time.time()))
+                break
+            except IncompleteLedgerError as error:
+                self._report_incomplete(error)
+                await asyncio.sleep(INCOMPLETE_RETRY_DELAY_S)
+        self.incomplete_cause = ""
+        if paths := list_log_files(self._directory):
+            await self._migrate_log(paths)
+        self.recovered.set()
+        return self._store.writer.boot
 
     async def append_entries(
         self, entries: Iterable[Entry], timeout_s: float = APPEND_TIMEOUT_S
     ) -> None:
-        """Return once a fresh majority of stores holds `entries`, or raise RefusalError."""
-        payloads = self._add_payloads(entries)
-        local_write = asyncio.get_running_loop().run_in_executor(None, self._write_log, payloads)
+        """Return once a fresh majority of stores holds `entries`.
+
+        Raises RefusalError if the stores confirm nothing for `timeout_s`. The append may then still
+        complete later.
+        """
+        if len(self._appends) >= MAX_PENDING_APPENDS:
+            raise RefusalError("overloaded", f"Ledger appends exceed {MAX_PENDING_APPENDS=}")
         try:
-            async with asyncio.timeout(timeout_s):
-                await self._recovered.wait()
-                await self._store.append_ledger(payloads, 2 * timeout_s)
+            await asyncio.wait_for(self.recovered.wait(), timeout_s)
+            task = asyncio.create_task(self._run_steps(self.session.append_entries(entries)))
+            self._appends.add(task)
+            task.add_done_callback(self._appends.discard)
+            while not task.done():
+                confirmed_count = self.session.confirmed_count
+                await asyncio.wait([task], timeout=timeout_s)
+                if not task.done() and confirmed_count == self.session.confirmed_count:
+                    raise TimeoutError
+            task.result()
         except TimeoutError:
             message = f"No majority of stores confirmed the change within timeout_s={timeout_s}"
             raise RefusalError("unavailable", f"{message}; repeat the command") from None
-        finally:
-            await asyncio.shield(local_write)
 
-    async def checkpoint_if_due(self) -> None:
-        """Replace both copies by their merge once they have doubled, which bounds the replay."""
-        if self._stored_size <= max(2 * self._merged_size, MIN_CHECKPOINT_BYTES):
-            self._evict_logged_payloads()
-            return
-        replaced_files = await asyncio.to_thread(self._log.start_new_file)
-        evicted = await asyncio.to_thread(self._read_evicted_payloads, replaced_files)
-        if len(evicted) * SALT_BYTES < len(self._evicted_salts):  # Keep the stores' complete copy.
-            log_event("local_ledger_damaged")
-            self._merged_size = self._stored_size
-            return
-        payloads = list(self._payloads)
-        merged = await asyncio.to_thread(self._merge_payloads, [*evicted, *payloads])
-        self._logged_salts, self._evicted_salts = set(), bytearray()
-        self._payloads[: len(payloads)] = merged  # Entries appended meanwhile follow them.
-        payloads = list(self._payloads)
-        await self._store.checkpoint_ledger(payloads)
-        self._merged_size = self._stored_size = sum(map(len, self._payloads))
-        await asyncio.to_thread(self._replace_files, replaced_files, payloads)
+    async def maintain_copies(self) -> None:
+        """Check the fence, and repair the stores or write a checkpoint if either is due."""
+        session = self.session
+        counts = session.checkpoint_count, session.repair_count
+        session.state.discard_old_reservations(get_day(time.time()), RETAINED_DAY_COUNT)
+        try:
+            await self._run_steps(session.maintain_ledger())
+        except IncompleteLedgerError as error:
+            return self._report_incomplete(error)
+        self.incomplete_cause = ""
+        if session.checkpoint_count > counts[0]:
+            is_repair = session.repair_count > counts[1]
+            segment_count = len(session.state.segments)
+            log_event("ledger_checkpointed", segment_count=segment_count, is_repair=is_repair)
+        return None
+
+    async def read_segments(self, segments: Iterable[Segment]) -> AsyncIterator[dict[bytes, bytes]]:
+        """Yield groups of payloads by digest. A damaged local copy is replaced from a store."""
+        for group in split_by_size(sorted(segments), lambda item: item.size, READ_GROUP_BYTES):
+            yield await self._run_steps(self.session.read_segments(group))
+
+    async def scrub_segments(self) -> None:
+        """Replace each damaged local segment, while the stores still have it."""
+        async for _ in self.read_segments(self.session.state.segments.values()):
+            pass
+
+    async def read_history(self) -> LedgerState:
+        """Return a copy of the state that also has the imports and anchors of all segments."""
+        state = LedgerState(self.session.state)
+
+        def apply_payloads(payloads: Iterable[bytes]) -> None:
+            for payload in payloads:
+                state.apply_entry(self.codec.decode_entry(payload))
+
+        bundles = [segment for segment in state.segments.values() if not segment.is_retraction]
+        async for payloads in self.read_segments(bundles):
+            await asyncio.to_thread(apply_payloads, payloads.values())
+        return state
 
     def close(self) -> None:
-        self._log.close()
+        for task in self._appends:
+            task.cancel()
+        self._executor.shutdown()
+        self.files.close()
 
-    async def _recover_once(self) -> tuple[Boot, LedgerState]:
-        opened = await self._store.open_ledger(self._key)
-        stored_payloads = [entry.payload for entry in opened.entries]
-        state, local_only_payloads = await asyncio.to_thread(self._merge_copies, stored_payloads)
-        await self._store.append_ledger(local_only_payloads, UPLOAD_TIMEOUT_S)
-        payloads = await asyncio.to_thread(self._encrypt_entries, state)
-        self._payloads += payloads
-        self._merged_size = sum(map(len, payloads))
-        self._stored_size += sum(map(len, stored_payloads + local_only_payloads))
-        self._recovered.set()
-        await asyncio.to_thread(self._replace_files, self._earlier_files, payloads)
-        return opened.boot, state
+    def _report_incomplete(self, error: IncompleteLedgerError) -> None:
+        if self.incomplete_cause != error.message:
+            log_event("ledger_incomplete", cause=error.message)
+        self.incomplete_cause = error.message
 
-    def _merge_copies(self, stored_payloads: list[bytes]) -> tuple[LedgerState, list[bytes]]:
-        """Return the union of both copies, and the payloads that the stores lack."""
-        state = LedgerState(self._decrypt_entries(stored_payloads))
-        local_only = LedgerState(
-            entry
-            for path in self._earlier_files
-            for entry in self._decrypt_entries(parse_records(path.read_bytes()))
-            if state.apply_entry(entry)
-        )
-        return state, self._encrypt_entries(local_only)
+    async def _migrate_log(self, paths: list[Path]) -> None:
+        groups = (self.files.read_segments([d]) for d in list(self.session.state.segments))
+        known = (self.codec.decode_entry(payload) for group in groups for payload in group.values())
+        entries = read_unmigrated_entries(paths, self.codec, known)
+        state = await asyncio.to_thread(LedgerState, entries)
+        for entry in state:
+            self.session.state.apply_entry(entry)
+        await self._run_steps(self.session.write_checkpoint())
+        for path in paths:
+            path.unlink()
 
-    def _evict_logged_payloads(self) -> None:
-        payloads, self._payloads = self._payloads, []
-        for payload in payloads:
-            if (salt := payload[:SALT_BYTES]) in self._logged_salts:
-                self._logged_salts.remove(salt)
-                self._evicted_salts += salt
-            else:
-                self._payloads.append(payload)
+    async def _run_steps(self, steps: Steps[T]) -> T:
+        result, error = None, None
+        while True:
+            try:
+                step = steps.throw(error) if error else steps.send(result)
+            except StopIteration as stop:
+                return cast(T, stop.value)
+            finally:
+                self._progressed.set()
+                self._progressed.clear()
+            try:
+                result, error = await self._run_step(step), None
+            except FedanswerError as failure:
+                result, error = None, failure
 
-    def _read_evicted_payloads(self, paths: list[Path]) -> set[bytes]:
-        salts = {
-            salt for (salt,) in struct.iter_unpack(f"{SALT_BYTES}s", bytes(self._evicted_salts))
-        }
-        payloads = (payload for path in paths for payload in parse_records(path.read_bytes()))
-        try:
-            return {p for p in payloads if p and p[:SALT_BYTES] in salts}
-        except OSError:
-            return set()
-
-    def _merge_payloads(self, payloads: list[bytes]) -> list[bytes]:
-        partition_count = 1 + sum(map(len, payloads)) // PARTITION_BYTES
-        return self._encrypt_entries(
-            merge_entries(self._decrypt_entries(payloads), partition_count)
-        )
-
-    def _add_payloads(self, entries: Iterable[Entry]) -> list[bytes]:
-        payloads = self._encrypt_entries(entries)
-        self._payloads += payloads
-        self._stored_size += sum(map(len, payloads))
-        return payloads
-
-    def _replace_files(self, paths: list[Path], payloads: list[bytes]) -> None:
-        if self._write_log(payloads):
-            for path in paths:
-                path.unlink(missing_ok=True)
-
-    def _write_log(self, payloads: list[bytes]) -> bool:
-        """Return whether the write succeeded. The stores' copy alone keeps every promise."""
-        try:
-            self._log.append_records(payloads)
-        except OSError as error:
-            log_error("local_ledger_write_failed", error)
-            return False
-        self._logged_salts.update([payload[:SALT_BYTES] for payload in payloads])
-        return True
-
-    def _encrypt_entries(self, entries: Iterable[Entry]) -> list[bytes]:
-        parts = (part for entry in entries for part in split_entry(entry))
-        return [encrypt_record(self._key, "ledger", encode_entry(part)) for part in parts]
-
-    def _decrypt_entries(self, payloads: Iterable[bytes | None]) -> Iterator[Entry]:
-        """Raise if an intact payload is unreadable, because it could hold a retraction."""
-        try:
-            for payload in filter(None, payloads):
-                yield decode_entry(decrypt_record(self._key, "ledger", payload))
-        except VerificationError:
-            message = "The ledger was written with another key_file; restore the original one"
-            raise VerificationError("wrong_ledger_key", message) from None
+    async def _run_step(self, step: Step) -> Any:
+        match step:
+            case Operation():
+                await self._store.run_operation(step, time.monotonic() + OPERATION_TIMEOUT_S)
+            case DiskCall(function):
+                try:
+                    return await asyncio.shield(
+                        asyncio.wrap_future(self._executor.submit(function))
+                    )
+                except OSError as error:
+                    log_error("ledger_mark_write_failed", error)
+                    message = f"trust_directory cannot be written: {error.strerror}"
+                    raise RefusalError("unavailable", message) from None
+            case Condition(predicate):
+                while not predicate():
+                    await self._progressed.wait()
+            case list():
+                tasks = [asyncio.create_task(self._run_steps(steps)) for steps in step]
+                try:
+                    await asyncio.gather(*tasks)
+                finally:
+                    for task in tasks:
+                        task.cancel()
+            case _:
+                await asyncio.sleep(step)
+        return None

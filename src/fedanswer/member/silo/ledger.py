@@ -4,8 +4,9 @@ Merging is commutative and idempotent, so the local copy and the stores' copies 
 any order, with duplicates.
 """
 
-from collections.abc import Iterable, Iterator
-from typing import Literal, NamedTuple, TypeVar
+from collections import defaultdict
+from collections.abc import Callable, Iterable, Iterator
+from typing import Any, Literal, NamedTuple, TypeVar
 
 import msgspec
 
@@ -15,12 +16,17 @@ from fedanswer.common.protocol.encoding import (
     encode_message,
     remove_padding,
 )
+from fedanswer.common.protocol.signatures import Signed
+from fedanswer.common.replication.streams import RecordKey
 
 PADDING_STEP_BYTES = 256
-MAX_ENTRY_ITEMS = 900  # An ID or account name has up to 1,025 bytes, and a payload up to 1 MiB.
+# Three copies occupy a 100 Mbit/s link for 31 ms, which is what a retraction can wait behind them.
+TARGET_ENTRY_BYTES = 128 * 1024
 MAX_INTEGER = 2**64 - 1
+UNKNOWN_SEQUENCE = (0, 0)
 
 T = TypeVar("T")
+Budget = Literal["passages", "lookups"]
 
 
 class AccountRecord(NamedTuple):
@@ -31,8 +37,11 @@ class AccountRecord(NamedTuple):
     reserved_count: int
 
 
+_LARGEST_RECORD = AccountRecord(MAX_INTEGER, MAX_INTEGER, MAX_INTEGER)
+
+
 class Reservation(msgspec.Struct, array_like=True, tag=1):
-    """Upper bounds on the passages that the boot `boot_key` releases on `day`.
+    """Upper bounds on what the boot `boot_key` charges to `budget` on `day`.
 
     An account is MEMBER/INVESTIGATOR or MEMBER. One that no entry of the boot lists has its opening
     block. A clean stop lists the exact counts of all `final_account_count` accounts, possibly in
@@ -45,6 +54,7 @@ class Reservation(msgspec.Struct, array_like=True, tag=1):
     member_block: int
     accounts: dict[str, AccountRecord]
     final_account_count: int | None = None
+    budget: Budget = "passages"
 
     def get_record(self, account: str) -> AccountRecord:
         block = self.investigator_block if "/" in account else self.member_block
@@ -58,11 +68,13 @@ class Retraction(msgspec.Struct, frozen=True, array_like=True, tag=2):
     document_ids: tuple[str, ...]
 
 
-class Import(msgspec.Struct, frozen=True, array_like=True, tag=3):
+class Import(msgspec.Struct, frozen=True, array_like=True, tag=3, order=True):
     """A batch of documents that the document store committed together with `token`.
 
     `digest` covers the fingerprints of all documents. `fingerprints` holds all of them for a small
     batch, and otherwise only the first. `document_count` is 0 for a batch that changed nothing.
+    Of two versions of a document, the one in the batch with the greater `sequence` is current.
+    A lost batch that was imported again is stored under `repetition_tokens` instead.
     """
 
     token: bytes
@@ -70,15 +82,82 @@ class Import(msgspec.Struct, frozen=True, array_like=True, tag=3):
     document_count: int
     digest: bytes
     fingerprints: bytes
+    sequence: tuple[int, int] = UNKNOWN_SEQUENCE
+    repetition_tokens: tuple[bytes, ...] = ()
 
 
-class Dismissal(msgspec.Struct, frozen=True, array_like=True, tag=4):
+class Dismissal(msgspec.Struct, frozen=True, array_like=True, tag=4, order=True):
     """Imports that are no longer required: they were imported again, or accepted as lost."""
 
     tokens: tuple[bytes, ...]
 
 
-Entry = Reservation | Retraction | Import | Dismissal
+class LogAnchor(msgspec.Struct, frozen=True, array_like=True, tag=5, order=True):
+    """The hash chain over the first `record_count` records of a release log file.
+
+    Their timestamps lie between `start_s` and `end_s`.
+    """
+
+    file_name: str
+    record_count: int
+    digest: bytes
+    start_s: float
+    end_s: float
+
+
+BundledEntry = Import | Dismissal | LogAnchor
+
+
+class Bundle(msgspec.Struct, frozen=True, array_like=True, tag=6):
+    """Permanent entries that a checkpoint has packed together."""
+
+    entries: tuple[BundledEntry, ...]
+
+
+class Control(msgspec.Struct, frozen=True, array_like=True, tag=7, order=True):
+    """The pause flag, or the veto of the measurement `name`. The greatest `version` wins."""
+
+    name: str
+    version: int
+    is_set: bool
+
+
+class SignedRevocation(msgspec.Struct, frozen=True, array_like=True, tag=8):
+    """A revocation that this member issued."""
+
+    signed: Signed
+
+
+class Segment(NamedTuple):
+    """A large Retraction or Bundle, which checkpoints refer to and never copy."""
+
+    stream: bytes
+    record_index: int
+    digest: bytes
+    size: int
+    is_retraction: bool
+
+    @property
+    def key(self) -> RecordKey:
+        return RecordKey(self.stream, self.record_index)
+
+
+class Manifest(msgspec.Struct, frozen=True, array_like=True, tag=9):
+    """Segments of one stream. Each of `rows` holds the remaining fields of a Segment."""
+
+    stream: bytes
+    rows: tuple[tuple[int, bytes, int, bool], ...]
+
+
+class Checkpoint(msgspec.Struct, frozen=True, array_like=True, tag=10):
+    """The records from `start_index` up to this one restate `record_counts` of each stream."""
+
+    start_index: int
+    record_counts: dict[bytes, int]
+
+
+_KeyedEntry = BundledEntry | Control | SignedRevocation
+Entry = Reservation | Retraction | Bundle | Manifest | Checkpoint | _KeyedEntry
 
 
 class _Envelope(msgspec.Struct, array_like=True):
@@ -86,28 +165,48 @@ class _Envelope(msgspec.Struct, array_like=True):
     entry: Entry
 
 
-def _split_items(items: tuple[T, ...]) -> Iterator[tuple[T, ...]]:
-    for start in range(0, len(items) or 1, MAX_ENTRY_ITEMS):
-        yield items[start : start + MAX_ENTRY_ITEMS]
+def split_by_size(
+    items: Iterable[T], get_size: Callable[[T], int], target_size: int = TARGET_ENTRY_BYTES
+) -> Iterator[tuple[T, ...]]:
+    """Yield consecutive groups of `items`. Each ends with the item that reaches `target_size`."""
+    group, size = [], 0
+    for item in items:
+        group.append(item)
+        size += get_size(item)
+        if size >= target_size:
+            yield tuple(group)
+            group, size = [], 0
+    if group:
+        yield tuple(group)
 
 
-def split_entry(entry: Entry) -> list[Entry]:
-    """Return entries that each fit one payload of the store, and together equal `entry`."""
-    if isinstance(entry, Reservation):
-        parts = _split_items(tuple(entry.accounts.items()))
-        return [msgspec.structs.replace(entry, accounts=dict(part)) for part in parts]
-    if isinstance(entry, Retraction):
-        return [Retraction(part) for part in _split_items(entry.document_ids)]
-    if isinstance(entry, Dismissal):
-        return [Dismissal(part) for part in _split_items(entry.tokens)]
-    return [entry]
+def _get_encoded_size(value: object) -> int:
+    return len(encode_message(value))
+
+
+def split_entry(entry: Entry) -> Iterator[Entry]:
+    """Yield entries that each fit one payload of the store, and together equal `entry`."""
+    match entry:
+        case Reservation(accounts=accounts) if accounts:
+            for names in split_by_size(accounts, lambda n: _get_encoded_size((n, _LARGEST_RECORD))):
+                yield msgspec.structs.replace(entry, accounts={n: accounts[n] for n in names})
+        case Retraction(document_ids):
+            yield from map(Retraction, split_by_size(document_ids, _get_encoded_size))
+        case Dismissal(tokens):
+            yield from map(Dismissal, split_by_size(tokens, _get_encoded_size))
+        case Bundle(entries):
+            yield from map(Bundle, split_by_size(entries, _get_encoded_size))
+        case Manifest(stream, rows):
+            yield from (Manifest(stream, part) for part in split_by_size(rows, _get_encoded_size))
+        case _:
+            yield entry
 
 
 def encode_entry(entry: Entry) -> bytes:
     """Encode and pad `entry`. A reservation's size depends on its account names only."""
     content = largest = encode_message(_Envelope(1, entry))
     if isinstance(entry, Reservation):
-        accounts = dict.fromkeys(entry.accounts, AccountRecord(*[MAX_INTEGER] * 3))
+        accounts = dict.fromkeys(entry.accounts, _LARGEST_RECORD)
         largest = encode_message(_Envelope(1, msgspec.structs.replace(entry, accounts=accounts)))
     return add_padding(content, len(largest) + -len(largest) % PADDING_STEP_BYTES)
 
@@ -117,30 +216,59 @@ def decode_entry(payload: bytes) -> Entry:
     return decode_message(remove_padding(payload), _Envelope).entry
 
 
+def _get_merge_key(entry: _KeyedEntry) -> tuple[type, object]:
+    """Entries of one type with the same first field are versions of each other."""
+    return type(entry), msgspec.structs.astuple(entry)[0]
+
+
 class LedgerState:
-    """The merge of a set of entries."""
+    """The merge of a set of entries, without the content of `segments`, which is by digest."""
 
     def __init__(self, entries: Iterable[Entry] = ()) -> None:
-        self._reservations: dict[tuple[bytes, int], Reservation] = {}
-        self._immutable_entries: set[Import | Dismissal] = set()
+        self._reservations: dict[tuple[bytes, int, str], Reservation] = {}
+        self._keyed_entries: dict[tuple[type, object], _KeyedEntry] = {}
         self.retracted_ids: set[str] = set()
+        self.segments: dict[bytes, Segment] = {}
         for entry in entries:
             self.apply_entry(entry)
 
     def apply_entry(self, entry: Entry) -> bool:
         """Merge `entry`, and return whether it changed the state."""
-        if isinstance(entry, Reservation):
-            return self._apply_reservation(entry)
+        match entry:
+            case Reservation():
+                return self._apply_reservation(entry)
+            case Retraction(document_ids):
+                previous_count = len(self.retracted_ids)
+                self.retracted_ids.update(document_ids)
+                return len(self.retracted_ids) > previous_count
+            case Bundle(entries):
+                return sum(map(self.apply_entry, entries)) > 0
+            case Manifest(stream, rows):
+                segments = (Segment(stream, *row) for row in rows)
+                return sum(_merge_greatest(self.segments, s.digest, s) for s in segments) > 0
+            case Checkpoint():
+                return False
+        return _merge_greatest(self._keyed_entries, _get_merge_key(entry), entry)
+
+    def discard_entry(self, entry: Entry) -> None:
+        """Free the memory of a Retraction or Bundle that has become a segment."""
         if isinstance(entry, Retraction):
-            previous_count = len(self.retracted_ids)
-            self.retracted_ids.update(entry.document_ids)
-            return len(self.retracted_ids) > previous_count
-        is_new = entry not in self._immutable_entries
-        self._immutable_entries.add(entry)
-        return is_new
+            self.retracted_ids.difference_update(entry.document_ids)
+        elif isinstance(entry, Bundle):
+            for item in entry.entries:
+                if self._keyed_entries.get(key := _get_merge_key(item)) == item:
+                    del self._keyed_entries[key]
+
+    def discard_old_reservations(self, today: int, retained_day_count: int) -> None:
+        """Of the days before `today` that have reservations, keep the last `retained_day_count`."""
+        earlier_days = sorted({e.day for e in self._reservations.values() if e.day < today})
+        old_days = set(earlier_days[:-retained_day_count])
+        self._reservations = {k: e for k, e in self._reservations.items() if e.day not in old_days}
 
     def get_entries(self, entry_type: type[T]) -> list[T]:
-        return [entry for entry in self if isinstance(entry, entry_type)]
+        """Return the reservations, or the entries of a type that has versions."""
+        entries = (*self._reservations.values(), *self._keyed_entries.values())
+        return [entry for entry in entries if isinstance(entry, entry_type)]
 
     def get_required_imports(self) -> list[Import]:
         """Return the imports that the document store must hold."""
@@ -148,14 +276,22 @@ class LedgerState:
         return [entry for entry in self.get_entries(Import) if entry.token not in dismissed]
 
     def __iter__(self) -> Iterator[Entry]:
-        """Yield entries whose merge is this state."""
+        """Yield entries whose merge is this state, with all permanent ones combined."""
         yield from self._reservations.values()
-        yield from self._immutable_entries
-        if self.retracted_ids:  # A single retraction is mostly padding, so they are combined.
-            yield Retraction(tuple(self.retracted_ids))
+        keyed = self._keyed_entries.values()
+        yield from (entry for entry in keyed if not isinstance(entry, BundledEntry))
+        if bundled := tuple(entry for entry in keyed if isinstance(entry, BundledEntry)):
+            yield Bundle(bundled)
+        if self.retracted_ids:
+            yield Retraction(tuple(sorted(self.retracted_ids)))
+        rows_by_stream = defaultdict(list)
+        for segment in self.segments.values():
+            rows_by_stream[segment.stream].append(segment[1:])
+        for stream, rows in rows_by_stream.items():
+            yield Manifest(stream, tuple(rows))
 
     def _apply_reservation(self, entry: Reservation) -> bool:
-        key = (entry.boot_key, entry.day)
+        key = (entry.boot_key, entry.day, entry.budget)
         merged = self._reservations.get(key)
         if merged is None:
             self._reservations[key] = msgspec.structs.replace(entry, accounts=dict(entry.accounts))
@@ -172,18 +308,8 @@ class LedgerState:
         return bool(newer)
 
 
-def merge_entries(entries: Iterable[Entry], partition_count: int) -> Iterator[Entry]:
-    """Yield the merge of `entries`, with only one partition of the retracted IDs decoded at a time.
-
-    Millions of strings would hold the GIL while their set grows, and leave the heap fragmented.
-    """
-    state, partitions = LedgerState(), [bytearray() for _ in range(partition_count)]
-    for entry in entries:
-        if isinstance(entry, Retraction):
-            for item in entry.document_ids:
-                partitions[hash(item) % partition_count] += msgspec.json.encode(item) + b"\n"
-        else:
-            state.apply_entry(entry)
-    yield from state
-    for lines in filter(None, partitions):
-        yield Retraction(tuple(set(msgspec.json.Decoder(str).decode_lines(lines))))
+def _merge_greatest(values: dict[T, Any], key: T, value: Any) -> bool:
+    is_greater = key not in values or (value != values[key] and value > values[key])
+    if is_greater:
+        values[key] = value
+    return is_greater

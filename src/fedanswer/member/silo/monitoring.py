@@ -1,13 +1,14 @@
 """/healthz and /metrics. No value depends on a query's content or on its matches."""
 
 import asyncio
+import io
 import socket
 from collections.abc import Iterator
 from contextlib import AbstractAsyncContextManager
 from http import HTTPStatus
 from http.server import BaseHTTPRequestHandler
 from itertools import accumulate
-from typing import Any, cast, get_args
+from typing import Any, get_args
 
 from prometheus_client import CONTENT_TYPE_LATEST, ProcessCollector, generate_latest
 from prometheus_client.core import (
@@ -25,6 +26,7 @@ from fedanswer.member.silo.status import get_state, get_status
 from fedanswer.member.silo.threaded_server import serve_connections
 
 PREFIX = "fedanswer_silo"
+MAX_REQUEST_BYTES = 16 * 1024
 BATCH_RESULTS = (
     "searched",
     "expired",
@@ -48,6 +50,8 @@ class _SiloCollector:
             "documents": ("Searchable documents", status.document_count),
             "retracted_documents": ("Retracted document IDs", status.retracted_count),
             "missing_imports": ("Sources that must be imported again", len(status.missing_imports)),
+            "ledger_incomplete": ("1 if confirmed entries are lost", bool(status.ledger_error)),
+            "registration_end_timestamp_seconds": ("When it lapses", status.registered_until_s),
             "index_bytes": ("Size of the documents and their index", status.disk_bytes),
             "policy_version": ("Newest verified policy", status.policy_version),
             "aggregator_links": ("Verified aggregators", len(silo.aggregators.measurements)),
@@ -86,11 +90,25 @@ async def _create_response(silo: Silo, path: str) -> tuple[HTTPStatus, str]:
     return HTTPStatus.NOT_FOUND, "The paths are /healthz and /metrics.\n"
 
 
+async def _receive_request(connection: socket.socket) -> bytes:
+    """Return an HTTP request up to the empty line after its headers."""
+    request = b""
+    while b"\n\n" not in request.replace(b"\r", b""):
+        chunk = await asyncio.get_running_loop().sock_recv(connection, MAX_REQUEST_BYTES)
+        request += chunk
+        if not chunk or len(request) > MAX_REQUEST_BYTES:
+            raise ConnectionAbortedError(f"No complete request within {MAX_REQUEST_BYTES=}")
+    return request
+
+
 def serve_monitoring(silo: Silo, address: str) -> AbstractAsyncContextManager[None]:
     loop = asyncio.get_running_loop()
 
     class Handler(BaseHTTPRequestHandler):
-        timeout = 10
+        def __init__(self, connection: socket.socket, request: bytes) -> None:
+            self.rfile = io.BytesIO(request)
+            with connection.makefile("wb") as self.wfile:
+                self.handle_one_request()
 
         def do_GET(self) -> None:
             response = _create_response(silo, self.path.partition("?")[0])
@@ -106,4 +124,4 @@ def serve_monitoring(silo: Silo, address: str) -> AbstractAsyncContextManager[No
     host, port = parse_address(address)
     family = socket.AF_INET6 if ":" in host else socket.AF_INET
     listener = socket.create_server((host, port), family=family)
-    return serve_connections(listener, lambda connection: Handler(connection, "", cast(Any, None)))
+    return serve_connections(listener, _receive_request, Handler)

@@ -7,15 +7,16 @@ from contextlib import AsyncExitStack
 from functools import partial
 
 from fedanswer.common.crypto.keys import PrivateKeys
-from fedanswer.common.crypto.symmetric import derive_key
 from fedanswer.common.errors import RefusalError
 from fedanswer.common.logs import log_event, run_service
 from fedanswer.common.network.session import Identity
-from fedanswer.common.replication.client import FencedError
+from fedanswer.common.replication.operations import FencedError
 from fedanswer.member.index.collection import Collection
 from fedanswer.member.index.types import DEFAULT_ENGINE
 from fedanswer.member.silo.admin.server import serve_admin
+from fedanswer.member.silo.backup import remove_abandoned_copies
 from fedanswer.member.silo.config import SiloConfig
+from fedanswer.member.silo.key_rotation import activate_next_keys
 from fedanswer.member.silo.locks import lock_data_directory
 from fedanswer.member.silo.service import Silo
 from fedanswer.member.silo.trust import TrustDirectory
@@ -35,18 +36,20 @@ def run_silo(config: SiloConfig) -> None:
     """Serve until SIGTERM or SIGINT. Raises RefusalError if a standby takes over."""
     _limit_retained_heap()
     chain = TrustDirectory(config.trust_directory).read_chain(config.get_service_id())
-    identity = Identity(PrivateKeys.read(config.key_file), chain, config.member)
+    keys = activate_next_keys(config, chain.current) or PrivateKeys.read(config.key_file)
+    identity = Identity(keys, chain, config.member)
     with (
         lock_data_directory(config.data_directory),
         Collection(
             config.collection_directory,
-            derive_key(identity.keys.seed, "reference"),
+            identity.keys.derive_data_key("reference"),
             config.disclosure.to_mapping(),
             config.engine or DEFAULT_ENGINE,
             config.embedding_model,
             config.search_thread_count or len(os.sched_getaffinity(0)),
         ) as collection,
     ):
+        remove_abandoned_copies(config)
         try:
             run_service(partial(_serve_silo, config, identity, collection))
         except FencedError as error:  # A distinct exit code, so that no supervisor restarts it.

@@ -58,20 +58,21 @@ class RecordLog:
     def __init__(self, directory: Path) -> None:
         directory.mkdir(mode=0o700, exist_ok=True)
         sync_directory(directory.parent)
+        self.write_error: OSError | None = None  # Of the latest write.
         self._directory = directory
         self._lock = threading.Lock()
-        self._pending: deque[tuple[bytes, list[OSError | None]]] = deque()
+        self._pending: deque[tuple[list[bytes], list[OSError | None]]] = deque()
         self._buffer = mmap.mmap(-1, EXTENSION_BYTES)  # Page-aligned, as direct I/O requires.
         self._descriptor = NO_DESCRIPTOR
         self._tail = b""  # The records' last, partial block, which the next write repeats.
         self._tail_offset = self._file_size = 0
+        self._file_name = ""
         self._is_closed = False
 
     def append_records(self, payloads: Iterable[bytes]) -> None:
         """Return once the non-empty `payloads` are durable. The log is usable after an OSError."""
-        content = b"".join([HEADER.pack(MAGIC, len(p), zlib.crc32(p)) + p for p in payloads])
         result: list[OSError | None] = []
-        self._pending.append((content, result))
+        self._pending.append((list(payloads), result))
         with self._lock:
             if not result:
                 self._write_pending()
@@ -91,15 +92,19 @@ class RecordLog:
 
     def _write_pending(self) -> None:
         group = [self._pending.popleft() for _ in range(len(self._pending))]
-        failure = None
         try:
-            if self._descriptor == NO_DESCRIPTOR or self._tail_offset > MAX_FILE_BYTES:
-                self._open_file()
-            self._write_content(b"".join([self._tail, *[content for content, _ in group]]))
+            self._write_payloads([payload for payloads, _ in group for payload in payloads])
+            self.write_error = None
         except OSError as error:
-            failure = error
+            self.write_error, self._file_size = error, 0  # The next write must extend the file.
         for _, result in group:
-            result.append(failure)
+            result.append(self.write_error)
+
+    def _write_payloads(self, payloads: list[bytes]) -> None:
+        if self._descriptor == NO_DESCRIPTOR or self._tail_offset > MAX_FILE_BYTES:
+            self._open_file()
+        records = [HEADER.pack(MAGIC, len(p), zlib.crc32(p)) + p for p in payloads]
+        self._write_content(b"".join([self._tail, *records]))
 
     def _write_content(self, content: bytes) -> None:
         size = len(content) + -len(content) % BLOCK_BYTES
@@ -126,7 +131,7 @@ class RecordLog:
         with suppress(OSError):  # O_DSYNC alone is as durable, where O_DIRECT is not supported.
             fcntl.fcntl(descriptor, fcntl.F_SETFL, os.O_DIRECT)
         sync_directory(self._directory)
-        self._descriptor = descriptor
+        self._descriptor, self._file_name = descriptor, path.name
 
     def _close_file(self) -> None:
         if self._descriptor != NO_DESCRIPTOR:

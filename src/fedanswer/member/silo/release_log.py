@@ -1,6 +1,6 @@
 """The member's record of who asked, why, which references left, and to which measurement."""
 
-from collections.abc import Iterator
+from collections.abc import Iterable, Iterator
 from datetime import UTC, datetime
 from pathlib import Path
 from typing import Literal
@@ -10,7 +10,9 @@ import msgspec
 from fedanswer.common.errors import ProtocolError
 from fedanswer.common.protocol.answer import Outcome
 from fedanswer.common.protocol.encoding import decode_message
+from fedanswer.member.silo.ledger import LogAnchor
 from fedanswer.member.silo.record_log import list_log_files, parse_records
+from fedanswer.member.silo.release_chain import create_empty_anchor, extend_anchor
 
 
 class ReleaseRecord(msgspec.Struct, frozen=True, array_like=True, gc=False):
@@ -40,17 +42,34 @@ class Release(msgspec.Struct, frozen=True, gc=False):
     policy_version: int
 
 
-def read_releases(directory: Path, start_s: float, end_s: float) -> Iterator[Release]:
-    """Yield every intact release in the half-open interval, then raise if any record is damaged."""
-    damaged_names = set()
-    for path in list_log_files(directory):
-        for payload in parse_records(path.read_bytes()):
-            if payload is None:
-                damaged_names.add(path.name)
-            elif start_s <= (record := decode_message(payload, ReleaseRecord)).timestamp_s < end_s:
+def read_releases(
+    directory: Path,
+    start_s: float,
+    end_s: float,
+    anchors: Iterable[LogAnchor] = (),
+    archive_directories: Iterable[Path] = (),
+) -> Iterator[Release]:
+    """Yield every intact release in the half-open interval, then raise if any can be missing."""
+    directories = (*archive_directories, directory)
+    paths = {path.name: path for each in directories for path in list_log_files(each)}
+    expected = {a.file_name: a for a in sorted(anchors) if a.start_s < end_s and start_s <= a.end_s}
+    problems = dict.fromkeys(expected.keys() - paths.keys(), "is missing")
+    for name, path in sorted(paths.items()):
+        payloads = list(parse_records(path.read_bytes()))
+        intact, empty_anchor = list(filter(None, payloads)), create_empty_anchor(name)
+        anchor = expected.get(name, empty_anchor)
+        if len(intact) < anchor.record_count:
+            problems[name] = f"has {len(intact)} of record_count={anchor.record_count} records"
+        elif None in payloads:
+            problems[name] = "has damaged records"
+        elif extend_anchor(empty_anchor, intact[: anchor.record_count]) != anchor:
+            problems[name] = "was altered"
+        for payload in intact:
+            if start_s <= (record := decode_message(payload, ReleaseRecord)).timestamp_s < end_s:
                 yield from _expand_record(record)
-    if damaged_names:
-        message = f"Damaged records were skipped in {', '.join(sorted(damaged_names))}"
+    if problems:
+        listed = "; ".join(f"{name} {problem}" for name, problem in sorted(problems.items()))
+        message = f"The report is incomplete: {listed}. Restore them from a backup or an archive"
         raise ProtocolError("corrupt_release_log", message)
 
 

@@ -4,37 +4,44 @@ import asyncio
 import math
 import os
 import time
-from collections.abc import Iterable
+from collections.abc import Awaitable, Callable, Iterable
 from contextlib import suppress
 from functools import partial
 
-from fedanswer.common.crypto.symmetric import KEY_BYTES, derive_key
-from fedanswer.common.errors import RefusalError
+from fedanswer.common.crypto.symmetric import KEY_BYTES
+from fedanswer.common.errors import FedanswerError, RefusalError
 from fedanswer.common.logs import log_error, log_event
 from fedanswer.common.network.links import Network, OpenTunnel
 from fedanswer.common.network.session import Identity
 from fedanswer.common.replication.client import StoreClient
+from fedanswer.common.replication.operations import FencedError
 from fedanswer.member.index.collection import Collection
 from fedanswer.member.silo.aggregator_links import AggregatorLinks
 from fedanswer.member.silo.config import SiloConfig
 from fedanswer.member.silo.connections import Connections
-from fedanswer.member.silo.durable_ledger import RETRY_DELAY_S, DurableLedger
+from fedanswer.member.silo.durable_ledger import DurableLedger
 from fedanswer.member.silo.gate import TICK_INTERVAL_S, Gate
 from fedanswer.member.silo.imports import ImportTracker
 from fedanswer.member.silo.inline_budget import InlineBudget
-from fedanswer.member.silo.ledger import LedgerState, Reservation, Retraction
+from fedanswer.member.silo.key_rotation import activate_next_keys
+from fedanswer.member.silo.ledger import LogAnchor, Reservation, Retraction
+from fedanswer.member.silo.ledger_controls import merge_controls
 from fedanswer.member.silo.quota import Quota
-from fedanswer.member.silo.record_log import RecordLog
+from fedanswer.member.silo.release_chain import ChainedLog
 from fedanswer.member.silo.release_log import read_last_records
 from fedanswer.member.silo.releasing import Releaser
+from fedanswer.member.silo.retraction_replay import RetractionReplayer
 from fedanswer.member.silo.trust import TrustDirectory
 
-FENCE_CHECK_INTERVAL_S = 3.0
+MAINTENANCE_INTERVAL_S = 3.0
+SCRUB_INTERVAL_S = 6 * 3600.0
+TOP_UP_RETRY_DELAY_S = 1.0
 NEW_ACCOUNT_INTERVAL_S = 3.0
 NEW_ACCOUNT_BURST_COUNT = 10
 MAX_NEW_ACCOUNT_LAG_S = 30.0
 TRUST_RETRY_DELAY_S = 5.0
 FINAL_APPEND_TIMEOUT_S = 2.0
+LOCAL_APPEND_TIMEOUT_S = 0.1
 
 
 def _create_tunnel_opener(https_proxy: str | None) -> OpenTunnel | None:
@@ -62,18 +69,20 @@ class Silo:
         self._accounts_added = asyncio.Event()
         self._trust_changed = asyncio.Event()
         self._trust = TrustDirectory(config.trust_directory)
-        self._release_log = RecordLog(config.release_log_directory)
+        self.release_log = ChainedLog(config.release_log_directory)
+        self._stored_anchors: set[LogAnchor] = set()
+        self._controls_lock = asyncio.Lock()
         self.store = StoreClient(
             chain.current.store_slot_count, os.urandom(KEY_BYTES), config.member
         )
-        ledger_key = derive_key(identity.keys.seed, "ledger")
-        self.ledger = DurableLedger(config.ledger_directory, ledger_key, self.store)
+        self.ledger = DurableLedger(config.ledger_directory, self._trust, identity.keys, self.store)
+        self._replayer = RetractionReplayer(self.ledger, collection)
         self.gate = Gate(
             chain, min(config.daily_limit, config.get_member_limit()), time.monotonic()
         )
         self.releaser = Releaser(
             collection,
-            self._release_log,
+            self.release_log,
             self.gate,
             InlineBudget(is_enabled=config.embedding_model is None),
             config.max_queued_batches,
@@ -88,14 +97,18 @@ class Silo:
 
     async def serve_until(self, stop: asyncio.Event) -> None:
         """Serve until `stop` is set. Raises FencedError if a standby takes over."""
-        await self.reload_controls()
+        self._apply_controls()
         coroutines = (
             stop.wait(),
             self.connections.poll_coordinators(),
             self._recover_and_top_up(),
             self._record_new_accounts(),
             self._store_trust_changes(),
-            self._maintain_ledger(),
+            # A superseded silo gets no batches, so no append would tell it to exit.
+            self._repeat_task(self.ledger.maintain_copies),
+            self._repeat_task(self._replayer.apply_segments),
+            self._repeat_task(self._maintain_release_log),
+            self._repeat_task(self.ledger.scrub_segments, SCRUB_INTERVAL_S),
             self._tick_gate(),
         )
         tasks: list[asyncio.Task[object]] = [asyncio.create_task(item) for item in coroutines]
@@ -113,7 +126,7 @@ class Silo:
         """Call this after the last administration request, which may still need the ledger."""
         self.store.close()
         self._network.close()
-        self._release_log.close()
+        self.release_log.close()
         self.ledger.close()
 
     async def commit_retraction(self, document_ids: Iterable[str]) -> None:
@@ -122,21 +135,54 @@ class Silo:
         await self.releaser.wait_for_releases()
 
     async def reload_controls(self) -> None:
-        """Return when the stored pause flag, vetoes and revocations are in effect."""
-        controls = self._trust.read_controls()
-        self.gate.is_paused = controls.is_paused
-        self.identity.vetoed_measurements = controls.vetoed_measurements
-        self._network.review_links()
-        self.aggregators.add_revocations(controls.revocations)
+        """Return when the pause flag, vetoes and revocations are in effect and in the ledger.
+
+        Raises RefusalError if they are only in effect. A recovering silo appends them later.
+        """
+        is_ledger_open = self.ledger.recovered.is_set()
+        self._apply_controls(defers_vetoes=is_ledger_open)
         await self.releaser.wait_for_releases()
+        if is_ledger_open:
+            async with self._controls_lock:
+                try:
+                    with self._trust.edit_controls() as controls:
+                        state = self.ledger.session.state
+                        entries = merge_controls(controls, state, self.config.member)
+                    await self.ledger.append_entries(entries)
+                finally:
+                    self._apply_controls()
+
+    async def read_log_anchors(self) -> list[LogAnchor]:
+        state = await self.ledger.read_history()
+        return [*state.get_entries(LogAnchor), *self.release_log.get_anchors()]
 
     def review_gate(self) -> None:
         is_ready = self.recovered.is_set() and self.imports.is_complete and not self.is_stopping
         self.gate.is_recovering = not is_ready
 
+    def _apply_controls(self, defers_vetoes: bool = False) -> None:
+        """A new veto may close the store links. While it is deferred, it acts as a pause."""
+        controls = self._trust.read_controls()
+        vetoes = controls.vetoed_measurements
+        deferred = vetoes - self.identity.vetoed_measurements if defers_vetoes else set()
+        self.gate.is_paused = controls.is_paused or bool(deferred)
+        self.identity.vetoed_measurements = vetoes - deferred
+        self._network.review_links()
+        self.aggregators.add_revocations(controls.revocations)
+
     async def _recover_and_top_up(self) -> None:
-        boot, state = await self.ledger.recover_state()
-        self.imports = await asyncio.to_thread(self._replay_ledger, state)
+        recovery = asyncio.create_task(self.ledger.recover_state())
+        try:
+            await self._replayer.follow_download(recovery)
+        finally:
+            recovery.cancel()
+        boot = recovery.result()
+        await self._replayer.apply_head()
+        await self._replayer.apply_segments()
+        state = await self.ledger.read_history()
+        self.release_log.skip_anchored_files(state.get_entries(LogAnchor))
+        stored_tokens = await asyncio.to_thread(self.collection.get_import_tokens)
+        self.imports = ImportTracker(state.get_required_imports(), stored_tokens, boot.counter)
         self.releaser.quota = Quota(
             boot.key,
             state.get_entries(Reservation),
@@ -145,9 +191,11 @@ class Silo:
             top_k=self.identity.chain.current.top_k,
             now_s=time.time(),
         )
-        del state  # It holds every retracted ID.
+        del state  # It holds every import.
         await asyncio.to_thread(self._restore_last_askers)
         await self._commit_top_up()
+        with suppress(RefusalError):  # The append continues in the background.
+            await self.reload_controls()
         self.recovered.set()
         self.review_gate()
         self.aggregators.announce_boot(boot)
@@ -155,10 +203,6 @@ class Silo:
         while await self._top_up_due.wait():
             self._top_up_due.clear()
             await self._commit_top_up()
-
-    def _replay_ledger(self, state: LedgerState) -> ImportTracker:
-        self.collection.replay_retractions(state.retracted_ids)
-        return ImportTracker(state.get_required_imports(), self.collection.get_import_tokens())
 
     def _restore_last_askers(self) -> None:
         """A crash can precede the append of new names, but never their release records."""
@@ -172,7 +216,7 @@ class Silo:
                 await self.ledger.append_entries(top_up.entries)
             except RefusalError as error:
                 log_error("top_up_delayed", error)
-                await asyncio.sleep(RETRY_DELAY_S)
+                await asyncio.sleep(TOP_UP_RETRY_DELAY_S)
             else:
                 self.releaser.quota.commit_top_up(top_up)
                 self.releaser.resume_reserved_jobs()
@@ -208,19 +252,37 @@ class Silo:
             try:
                 await asyncio.to_thread(self._trust.write_chain, self.identity.chain)
                 await asyncio.to_thread(self._trust.add_revocations, revocations)
+                if keys := activate_next_keys(self.config, self.identity.chain.current):
+                    self.identity.keys = keys
+                    self._apply_controls()
             except OSError as error:
                 log_error("trust_write_failed", error)
                 self._trust_changed.set()
                 await asyncio.sleep(TRUST_RETRY_DELAY_S)
 
-    async def _maintain_ledger(self) -> None:
-        """A superseded silo gets no batches, so no append would tell it to exit."""
+    async def _repeat_task(
+        self, run_task: Callable[[], Awaitable[None]], interval_s: float = MAINTENANCE_INTERVAL_S
+    ) -> None:
         await self.recovered.wait()
+        await asyncio.sleep(MAINTENANCE_INTERVAL_S)
         while True:
-            await asyncio.sleep(FENCE_CHECK_INTERVAL_S)
-            with suppress(RefusalError):
-                await self.store.check_fence()
-                await self.ledger.checkpoint_if_due()
+            try:
+                await run_task()
+            except FencedError:
+                raise
+            except (FedanswerError, OSError) as error:
+                log_error("maintenance_failed", error, task=run_task.__name__)
+            await asyncio.sleep(interval_s)
+
+    async def _maintain_release_log(self) -> None:
+        """Anchor new records, and find out whether a log that failed can be written again."""
+        await asyncio.to_thread(self.release_log.anchor_earlier_file)
+        anchors = self.release_log.get_anchors()
+        if anchors != self._stored_anchors:
+            await self.ledger.append_entries(anchors - self._stored_anchors)
+            self._stored_anchors = anchors
+        if self.release_log.write_error:
+            await asyncio.to_thread(self.release_log.append_records, [])
 
     async def _tick_gate(self) -> None:
         while True:
@@ -233,8 +295,15 @@ class Silo:
         self.review_gate()
         await self.releaser.close()
         if hasattr(self.releaser, "quota"):
-            timeout_s = FINAL_APPEND_TIMEOUT_S if self.store.is_majority_connected else 0
+            timeout_s = (
+                FINAL_APPEND_TIMEOUT_S
+                if self.store.is_majority_connected
+                else LOCAL_APPEND_TIMEOUT_S
+            )
+            anchors = self.release_log.get_anchors() - self._stored_anchors
             try:
-                await self.ledger.append_entries(self.releaser.quota.close(), timeout_s)
+                await self.ledger.append_entries(
+                    [*anchors, *self.releaser.quota.close()], timeout_s
+                )
             except RefusalError as error:  # The next boot uploads the local copy.
                 log_error("final_counts_not_replicated", error)

@@ -1,18 +1,35 @@
 """What a silo reports about itself."""
 
 import os
+import shutil
 
 from fedanswer.member.silo.admin.messages import SiloState, SiloStatus
+from fedanswer.member.silo.record_log import EXTENSION_BYTES
 from fedanswer.member.silo.service import Silo
 
 MAX_NAMED_IMPORTS = 5
+MIN_FREE_BYTES = 2 * EXTENSION_BYTES
+
+
+def _is_disk_full(silo: Silo) -> bool:
+    """A release needs room in the release log, and a top-up in the trust directory."""
+    directories = (silo.config.release_log_directory, silo.config.trust_directory)
+    return any(
+        shutil.disk_usage(each).free < MIN_FREE_BYTES for each in directories if each.exists()
+    )
 
 
 def get_state(silo: Silo) -> tuple[SiloState, str]:
     """Return the state and what keeps it from being `ready`."""
     if silo.is_stopping:
         return "stopping", ""
+    if _is_disk_full(silo):
+        return "recovering", "free disk space"
+    if error := silo.release_log.write_error:
+        return "recovering", f"a release log that it can write ({error.strerror})"
     if not silo.recovered.is_set():
+        if cause := silo.ledger.incomplete_cause:
+            return "recovering", f"its complete ledger: {cause}"
         if not silo.connections.get_statuses():
             return "recovering", "a coordinator"
         if not silo.store.is_majority_connected:
@@ -20,7 +37,7 @@ def get_state(silo: Silo) -> tuple[SiloState, str]:
             return "recovering", f"a majority of stores (connected_slots={slots})"
         return "recovering", "its ledger from the stores"
     if missing := silo.imports.get_missing_imports():
-        names = ", ".join(map(str, missing[:MAX_NAMED_IMPORTS]))
+        names = ", then ".join(map(str, missing[:MAX_NAMED_IMPORTS]))
         suffix = " and others" if len(missing) > MAX_NAMED_IMPORTS else ""
         return "recovering", f"the missing import of {names}{suffix}"
     if silo.gate.is_paused:
@@ -38,14 +55,18 @@ async def get_status(silo: Silo) -> SiloStatus:
     statistics = silo.collection.get_statistics()
     state, waiting_for = get_state(silo)
     boot, error = silo.aggregators.boot, silo.releaser.last_error
+    member = silo.identity.chain.current.members_by_name.get(silo.config.member)
     return SiloStatus(
         member=silo.config.member,
         pid=os.getpid(),
         state=state,
         waiting_for=waiting_for,
         missing_imports=silo.imports.get_missing_imports(),
+        ledger_error=silo.ledger.incomplete_cause,
+        is_disk_full=_is_disk_full(silo),
         boot_counter=boot.counter if boot else None,
         policy_version=silo.identity.chain.version,
+        registered_until_s=member.registered_until_s if member else 0,
         daily_limit=silo.config.daily_limit,
         document_count=statistics.document_count,
         passage_count=statistics.passage_count,

@@ -1,37 +1,117 @@
-"""The member's trust decisions, kept outside the data directory so that no old disk undoes them.
+"""What a silo must remember even if its data directory and the stores are both rolled back.
 
-Commands change these files directly and then tell the silo, so they also work while it is stopped.
+Commands change the controls here and then tell the silo, so they also work while it is stopped. The
+silo merges them with those in its ledger, which a standby shares.
 """
 
-from collections.abc import Iterator
+import threading
+import time
+import zlib
+from collections.abc import Iterable, Iterator
 from contextlib import AbstractContextManager, contextmanager
 from pathlib import Path
-from typing import Literal
+from typing import Literal, TypeVar
 
 import msgspec
 
 from fedanswer.common.config import read_json, write_json
 from fedanswer.common.directories import lock_directory
+from fedanswer.common.errors import FedanswerError, UsageError
 from fedanswer.common.protocol.policy import Measurement, PolicyChain, SignedPolicy
 from fedanswer.common.protocol.signatures import Signed
+from fedanswer.common.replication.streams import FIRST_KEY, RecordKey
+from fedanswer.member.silo.ledger import Control
+
+PAUSE = "pause"  # The name of this Control. Every other is named after a measurement.
 
 
-class Controls(msgspec.Struct, forbid_unknown_fields=True):
-    """`revocations` holds those of all members."""
+class _CheckedFile(msgspec.Struct, kw_only=True, forbid_unknown_fields=True):
+    """Version 1 had no `checksum`."""
 
-    format_version: Literal[1] = 1
+    format_version: Literal[1, 2] = 2
+    checksum: int | None = None
+
+    def compute_checksum(self) -> int:
+        fields = msgspec.structs.astuple(msgspec.structs.replace(self, checksum=None))
+        encode = msgspec.json.encode
+        return zlib.crc32(
+            encode([sorted(map(encode, f)) if isinstance(f, set) else f for f in fields])
+        )
+
+
+FileType = TypeVar("FileType", bound=_CheckedFile)
+
+
+class _LedgerMark(_CheckedFile):
+    """The key after the last ledger record that this machine has reported as durable."""
+
+    end: RecordKey
+
+
+class Controls(_CheckedFile):
+    """`revocations` holds those of all members. `versions` is by the name of each Control."""
+
     is_paused: bool = False
     vetoed_measurements: set[Measurement] = set()
     revocations: set[Signed] = set()
+    versions: dict[str, int] = {}
+
+    def change_control(self, name: str, is_set: bool) -> None:
+        """The clock orders this change after those of other machines that are not known here."""
+        version = max(time.time_ns(), self.versions.get(name, 0) + 1)
+        self.merge_entries([Control(name, version, is_set)])
+
+    def merge_entries(self, entries: Iterable[Control]) -> None:
+        for entry in entries:
+            if entry > self._get_entry(entry.name):
+                self.versions[entry.name] = entry.version
+                if entry.name == PAUSE:
+                    self.is_paused = entry.is_set
+                elif entry.is_set:
+                    self.vetoed_measurements.add(entry.name)
+                else:
+                    self.vetoed_measurements.discard(entry.name)
+
+    def list_entries(self) -> list[Control]:
+        return list(
+            map(self._get_entry, sorted({PAUSE, *self.versions, *self.vetoed_measurements}))
+        )
+
+    def _get_entry(self, name: str) -> Control:
+        is_set = self.is_paused if name == PAUSE else name in self.vetoed_measurements
+        return Control(name, self.versions.get(name, 0), is_set)
+
+
+def _read_checked_file(path: Path, file_type: type[FileType]) -> FileType | None:
+    if not path.exists():
+        return None
+    try:
+        value = read_json(path, file_type)
+        if value.checksum == (value.compute_checksum() if value.format_version > 1 else None):
+            return value
+        cause = f"{path} differs from its checksum"
+    except UsageError as error:
+        cause = error.message
+    remedy = "Restore the file, or delete it to have the silo take its content from the ledger"
+    raise FedanswerError("corrupt_trust_file", f"{cause}. {remedy}")
+
+
+def _write_checked_file(path: Path, value: _CheckedFile) -> None:
+    value.format_version = 2
+    value.checksum = value.compute_checksum()
+    write_json(path, value)
 
 
 class TrustDirectory:
-    """Reads and writes the policy chain and the controls. Safe across threads and processes."""
+    """Holds the policy chain, controls and ledger mark. Safe across threads and processes."""
 
     def __init__(self, directory: Path) -> None:
         self._directory = directory
         self._chain_path = directory / "policy.json"
         self._controls_path = directory / "controls.json"
+        self._mark_path = directory / "ledger-mark.json"
+        self._mark_lock = threading.Lock()
+        self._requested_mark = FIRST_KEY
 
     def read_chain(self, service_id: str) -> PolicyChain:
         return PolicyChain.read(self._chain_path, service_id)
@@ -47,9 +127,7 @@ class TrustDirectory:
                 chain.write(self._chain_path)
 
     def read_controls(self) -> Controls:
-        if not self._controls_path.exists():
-            return Controls()
-        return read_json(self._controls_path, Controls)
+        return _read_checked_file(self._controls_path, Controls) or Controls()
 
     @contextmanager
     def edit_controls(self) -> Iterator[Controls]:
@@ -57,12 +135,24 @@ class TrustDirectory:
         with self._lock_files():
             controls = self.read_controls()
             yield controls
-            write_json(self._controls_path, controls)
+            if controls.checksum != controls.compute_checksum():
+                _write_checked_file(self._controls_path, controls)
 
     def add_revocations(self, revocations: set[Signed]) -> None:
-        if not revocations <= self.read_controls().revocations:
-            with self.edit_controls() as controls:
-                controls.revocations |= revocations
+        with self.edit_controls() as controls:
+            controls.revocations |= revocations
+
+    def read_mark(self) -> RecordKey | None:
+        mark = _read_checked_file(self._mark_path, _LedgerMark)
+        return mark.end if mark else None
+
+    def write_mark(self, mark: RecordKey) -> None:
+        """Raise the high-water mark to at least `mark`. Concurrent calls share one write."""
+        with self._mark_lock:
+            self._requested_mark = max(self._requested_mark, mark)
+        with self._lock_files():
+            if (self.read_mark() or FIRST_KEY) < mark:
+                _write_checked_file(self._mark_path, _LedgerMark(self._requested_mark))
 
     def _lock_files(self) -> AbstractContextManager[int]:
         self._directory.mkdir(mode=0o700, parents=True, exist_ok=True)

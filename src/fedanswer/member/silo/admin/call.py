@@ -1,14 +1,15 @@
 """The client's side of one request."""
 
-import select
 import socket
 from collections.abc import Iterator
 from contextlib import contextmanager, suppress
 from typing import Any, TypeVar
 
+from fedanswer.common.crypto.keys import PrivateKeys
 from fedanswer.common.directories import shorten_socket_path
 from fedanswer.common.errors import FedanswerError
 from fedanswer.common.protocol.encoding import decode_message
+from fedanswer.member.silo.admin.authentication import authenticate_to_silo
 from fedanswer.member.silo.admin.messages import Request, Response
 from fedanswer.member.silo.admin.transport import receive_frame, send_frame
 from fedanswer.member.silo.config import SiloConfig
@@ -29,17 +30,16 @@ class Call:
 
     def __init__(self, connection: socket.socket) -> None:
         self._connection = connection
-        self._poller = select.poll()
-        self._poller.register(connection, select.POLLIN)
 
-    @property
-    def has_result(self) -> bool:
-        return bool(self._poller.poll(0))
+    def disconnect(self) -> None:
+        """End the request, and interrupt a `receive_result` on another thread."""
+        with suppress(OSError):
+            self._connection.shutdown(socket.SHUT_RDWR)
 
     @_report_socket_errors()
     def send_message(self, message: object) -> None:
         """If the silo has closed the connection, the next `receive_result` says why."""
-        with suppress(BrokenPipeError):
+        with suppress(ConnectionError):
             send_frame(self._connection, message)
 
     @_report_socket_errors()
@@ -62,6 +62,7 @@ def open_call(config: SiloConfig, command: Any, timeout_s: float | None) -> Iter
             except (FileNotFoundError, ConnectionRefusedError):
                 message = f"No silo of member={config.member!r} runs; start `fedanswer silo run`"
                 raise FedanswerError("silo_not_running", message) from None
+            authenticate_to_silo(connection, PrivateKeys.read(config.key_file))
         call = Call(connection)
         call.send_message(Request(command))
         yield call

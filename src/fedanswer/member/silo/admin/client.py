@@ -12,7 +12,9 @@ from collections.abc import (
 )
 from concurrent.futures import ThreadPoolExecutor
 from functools import partial
+from itertools import takewhile
 from pathlib import Path
+from queue import SimpleQueue
 from typing import TYPE_CHECKING, Any, Self, TypeVar, cast
 
 import msgspec
@@ -31,7 +33,8 @@ from fedanswer.member.silo.admin.call import open_call
 from fedanswer.member.silo.admin.feed import Feed
 from fedanswer.member.silo.admin.messages import MissingImport, RetractionResult, SiloStatus
 from fedanswer.member.silo.config import SiloConfig
-from fedanswer.member.silo.trust import TrustDirectory
+from fedanswer.member.silo.ledger import LogAnchor
+from fedanswer.member.silo.trust import PAUSE, TrustDirectory
 
 if TYPE_CHECKING:
     from fedanswer.importers import ImportOptions, RejectedRow
@@ -94,12 +97,14 @@ class SiloAdmin:
         *,
         source: str = DEFAULT_SOURCE,
         process_count: int | None = None,
+        report_blocked: Callable[[str], object] = lambda document_id: None,
     ) -> ImportCounts:
         """Insert or replace `documents` by ID, and return when they are durable and searchable.
 
         `source` names the import if a disk fault loses it. An invalid document raises
         FedanswerError, and earlier batches may be imported. To resume after any failure, repeat the
-        call: unchanged documents are not analyzed again.
+        call: unchanged documents are not analyzed again. `report_blocked` receives the ID of each
+        document that is skipped because it is retracted.
         """
         from fedanswer.importers import parse_document  # Other calls start faster without it.
 
@@ -110,7 +115,7 @@ class SiloAdmin:
                 except FedanswerError as error:
                     raise FedanswerError(error.code, f"documents[{index}]: {error}") from None
 
-        return self._send_documents(parse_documents(), source, process_count)
+        return self._send_documents(parse_documents(), source, process_count, report_blocked)
 
     def import_files(
         self,
@@ -120,6 +125,7 @@ class SiloAdmin:
         report_rejection: Callable[["RejectedRow"], object],
         report_progress: Callable[[int], object] = lambda byte_count: None,
         process_count: int | None = None,
+        report_blocked: Callable[[str], object] = lambda document_id: None,
     ) -> ImportCounts:
         """Import the valid rows of files and directories, as `import_documents` does."""
         from fedanswer.importers import ImportOptions, read_documents
@@ -132,7 +138,7 @@ class SiloAdmin:
                     report_rejection(row)
 
         source = ", ".join(str(Path(path).absolute()) for path in paths)
-        return self._send_documents(select_documents(), source, process_count)
+        return self._send_documents(select_documents(), source, process_count, report_blocked)
 
     def retract_documents(self, document_ids: Iterable[str]) -> RetractionResult:
         """Retract permanently. No query that starts after this returns cites these documents."""
@@ -163,6 +169,20 @@ class SiloAdmin:
         """Serve without the imports that the data directory lacks, and return them."""
         return self._send_command(messages.AcceptLoss(), list[MissingImport])
 
+    def accept_ledger_loss(self) -> str:
+        """Continue with an incomplete ledger, and return the cause, or "" if it is complete.
+
+        The silo is then paused, so that lost retractions can be repeated before it serves.
+        """
+        if not self.get_status().ledger_error:
+            return ""
+        self.set_paused(True)
+        return self._send_command(messages.AcceptLedgerLoss(), str)
+
+    def get_log_anchors(self) -> list[LogAnchor]:
+        """Return what each file of the release log must hold."""
+        return self._send_command(messages.GetLogAnchors(), list[LogAnchor])
+
     def compact_documents(self) -> None:
         """Remove the text of retracted and replaced documents from the disk."""
         self._send_command(messages.Compact(), type(None), has_timeout=False)
@@ -175,23 +195,20 @@ class SiloAdmin:
     def set_paused(self, is_paused: bool) -> None:
         """Stop or resume all releases. Answers list a paused silo as missed."""
         with self._trust.edit_controls() as controls:
-            controls.is_paused = is_paused
+            controls.change_control(PAUSE, is_paused)
         self._reload_controls()
 
     def set_veto(self, measurement: str, is_vetoed: bool = True) -> None:
         """Refuse, or accept again, enclaves with `measurement`, whatever the policy approves."""
-        measurements = set(_convert_strings("measurement", [measurement.lower()], Measurement))
+        [name] = _convert_strings("measurement", [measurement.lower()], Measurement)
         with self._trust.edit_controls() as controls:
-            if is_vetoed:
-                controls.vetoed_measurements |= measurements
-            else:
-                controls.vetoed_measurements -= measurements
+            controls.change_control(name, is_vetoed)
         self._reload_controls()
 
     def add_revocation(self, revocation: Signed) -> int:
         """Store a member-signed Revocation, and return how many aggregators it was sent to."""
         with self._trust.edit_controls() as controls:
-            stored = (decode_message(each.body, Revocation) for each in controls.revocations)
+            stored = {decode_message(each.body, Revocation) for each in controls.revocations}
             if sum(each.member == self.member for each in stored) >= MAX_REVOCATIONS_PER_MEMBER:
                 message = (
                     f"Nothing was revoked: this member has reached {MAX_REVOCATIONS_PER_MEMBER=}"
@@ -201,19 +218,42 @@ class SiloAdmin:
         return self._reload_controls()
 
     def _send_documents(
-        self, documents: Iterable[Document], source: str, process_count: int | None
+        self,
+        documents: Iterable[Document],
+        source: str,
+        process_count: int | None,
+        report_blocked: Callable[[str], object],
     ) -> ImportCounts:
         source = source.encode(errors="replace").decode()[: messages.MAX_SOURCE_LENGTH]
-        results = [ImportCounts()]
-        with open_call(self.config, messages.StartImport(source, process_count), None) as call:
-            for batch in create_batches(documents):
-                call.send_message(batch)
-                while call.has_result:
-                    results.append(call.receive_result(ImportCounts))
-            call.send_message(None)
-            while counts := call.receive_result(cast(Any, ImportCounts | None)):
-                results.append(counts)
-        return ImportCounts(*map(sum, zip(*results, strict=True)))
+        totals = [ImportCounts()]
+        results: SimpleQueue[messages.BatchResult] = SimpleQueue()
+
+        def receive_results() -> None:
+            """A result can exceed the socket's buffer, so it is read while a batch is sent."""
+            while result := call.receive_result(cast(Any, messages.BatchResult | None)):
+                results.put(result)
+
+        def report_results() -> None:
+            while not results.empty():
+                totals.append((result := results.get()).counts)
+                for document_id in result.blocked_ids:
+                    report_blocked(document_id)
+
+        with (
+            open_call(self.config, messages.StartImport(source, process_count), None) as call,
+            ThreadPoolExecutor(1, "import-results") as executor,
+        ):
+            receiver = executor.submit(receive_results)
+            try:
+                for batch in takewhile(lambda _: not receiver.done(), create_batches(documents)):
+                    call.send_message(batch)
+                    report_results()
+                call.send_message(None)
+                receiver.result()
+            finally:
+                call.disconnect()
+        report_results()
+        return ImportCounts(*map(sum, zip(*totals, strict=True)))
 
     def _reload_controls(self) -> int:
         try:

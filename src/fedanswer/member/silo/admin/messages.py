@@ -1,6 +1,6 @@
 """Requests and results of the administration API.
 
-A connection carries one request. Every response frame is a `Response`.
+A connection carries one request, after `authentication`. Every response frame is a `Response`.
 """
 
 from typing import Annotated, Literal
@@ -9,6 +9,7 @@ import msgspec
 
 from fedanswer.common.protocol.document import MAX_DOCUMENT_ID_LENGTH
 from fedanswer.common.protocol.launch import EnclaveRole
+from fedanswer.member.index.types import ImportCounts
 
 FINGERPRINT_BYTES = 8
 MAX_BATCH_DOCUMENTS = 10_000
@@ -35,6 +36,10 @@ class GetMetrics(Command, frozen=True):
     """The Prometheus text exposition, as str."""
 
 
+class GetLogAnchors(Command, frozen=True):
+    """list[LogAnchor]."""
+
+
 class ReloadControls(Command, frozen=True):
     """The number of linked aggregators, once the trust directory's controls are in effect."""
 
@@ -55,7 +60,7 @@ class StartImport(Command, frozen=True):
     """None, once the ledger holds all batches.
 
     The client follows this with DocumentBatch frames, and None after the last. The silo sends
-    ImportCounts for each batch that it has committed.
+    a BatchResult for each batch that it has committed.
     """
 
     source: Annotated[str, msgspec.Meta(max_length=MAX_SOURCE_LENGTH)]
@@ -64,6 +69,10 @@ class StartImport(Command, frozen=True):
 
 class AcceptLoss(Command, frozen=True):
     """list[MissingImport]: the imports that are no longer required."""
+
+
+class AcceptLedgerLoss(Command, frozen=True):
+    """Why the ledger was incomplete, as str, or an empty one if it was not."""
 
 
 class Compact(Command, frozen=True):
@@ -81,15 +90,17 @@ class Request(msgspec.Struct, frozen=True):
         GetStatus
         | GetUsage
         | GetMetrics
+        | GetLogAnchors
         | ReloadControls
         | Retract
         | Resolve
         | StartImport
         | AcceptLoss
+        | AcceptLedgerLoss
         | Compact
         | Backup
     )
-    protocol_version: Literal[1] = 1
+    protocol_version: Literal[2] = 2
 
 
 class Response(msgspec.Struct, frozen=True):
@@ -101,10 +112,11 @@ class Response(msgspec.Struct, frozen=True):
 
 
 class DocumentBatch(msgspec.Struct, frozen=True):
-    """`documents` is an encoded list[Document], with FINGERPRINT_BYTES of `fingerprints` each."""
+    """`documents` is an encoded list[Document]. The others have FINGERPRINT_BYTES for each."""
 
     documents: bytes
     fingerprints: Annotated[bytes, msgspec.Meta(min_length=FINGERPRINT_BYTES)]
+    id_digests: bytes
 
     def __repr__(self) -> str:
         return f"DocumentBatch(document_count={self.document_count})"
@@ -112,6 +124,13 @@ class DocumentBatch(msgspec.Struct, frozen=True):
     @property
     def document_count(self) -> int:
         return len(self.fingerprints) // FINGERPRINT_BYTES
+
+
+class BatchResult(msgspec.Struct, frozen=True):
+    """`blocked_ids` were not imported, because they are retracted."""
+
+    counts: ImportCounts
+    blocked_ids: list[str]
 
 
 class RetractionResult(msgspec.Struct, frozen=True):
@@ -147,8 +166,11 @@ class SiloStatus(msgspec.Struct, frozen=True, kw_only=True):
     state: SiloState
     waiting_for: str
     missing_imports: list[MissingImport]
+    ledger_error: str  # Why confirmed ledger entries cannot be found, if so.
+    is_disk_full: bool
     boot_counter: int | None  # None until the silo has fenced its predecessors.
     policy_version: int
+    registered_until_s: int  # 0 if the member is not on the roster.
     daily_limit: int
     document_count: int
     passage_count: int

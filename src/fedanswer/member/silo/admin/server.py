@@ -4,11 +4,12 @@ import asyncio
 import os
 import secrets
 import socket
+import threading
 import time
 from collections import deque
-from collections.abc import Coroutine, Iterator, Sequence
+from collections.abc import Coroutine, Iterator
 from concurrent.futures import Future
-from contextlib import AbstractAsyncContextManager, suppress
+from contextlib import AbstractAsyncContextManager, contextmanager, suppress
 from itertools import chain, islice
 from pathlib import Path
 from typing import Any, TypeVar, cast
@@ -20,13 +21,14 @@ from fedanswer.common.protocol.document import Document
 from fedanswer.common.protocol.encoding import decode_message, encode_message
 from fedanswer.member.index.types import ImportBatch, ImportCounts
 from fedanswer.member.silo.admin import messages
+from fedanswer.member.silo.admin.authentication import authenticate_client
 from fedanswer.member.silo.admin.transport import receive_frame, send_frame
 from fedanswer.member.silo.backup import write_backup
 from fedanswer.member.silo.durable_ledger import APPEND_TIMEOUT_S
 from fedanswer.member.silo.ledger import Entry, Import
 from fedanswer.member.silo.service import Silo
 from fedanswer.member.silo.status import get_state, get_status
-from fedanswer.member.silo.threaded_server import serve_connections
+from fedanswer.member.silo.threaded_server import THREAD_COUNT, serve_connections
 
 T = TypeVar("T")
 
@@ -34,6 +36,8 @@ T = TypeVar("T")
 MAX_IN_PROCESS_IMPORT_BYTES = 2 * 2**20
 MAX_DEFAULT_PROCESS_COUNT = 12  # One client cannot parse documents faster than they analyze.
 TOKEN_BYTES = 16
+MAX_LONG_REQUESTS = THREAD_COUNT * 3 // 4  # The other threads stay free for retractions.
+IMPORT_IDLE_TIMEOUT_S = 3600.0  # A client may wait for a slow source between batches.
 
 
 def serve_admin(silo: Silo) -> AbstractAsyncContextManager[None]:
@@ -47,8 +51,11 @@ def serve_admin(silo: Silo) -> AbstractAsyncContextManager[None]:
     temporary_path.chmod(PRIVATE_MODE)
     listener.listen(socket.SOMAXCONN)
     temporary_path.replace(path)
+    long_requests = threading.Semaphore(MAX_LONG_REQUESTS)
     return serve_connections(
-        listener, lambda peer: _RequestHandler(silo, loop, peer).handle_request()
+        listener,
+        lambda peer: authenticate_client(peer, silo.identity.keys),
+        lambda peer, _: _RequestHandler(silo, loop, peer, long_requests).handle_request(),
     )
 
 
@@ -61,12 +68,17 @@ def _decode_reference(reference: str) -> bytes:
 
 class _RequestHandler:
     def __init__(
-        self, silo: Silo, loop: asyncio.AbstractEventLoop, connection: socket.socket
+        self,
+        silo: Silo,
+        loop: asyncio.AbstractEventLoop,
+        connection: socket.socket,
+        long_requests: threading.Semaphore,
     ) -> None:
         self._silo = silo
         self._loop = loop
         self._connection = connection
-        self._uncommitted: deque[tuple[bytes, bytes]] = deque()  # Tokens and fingerprints.
+        self._long_requests = long_requests
+        self._uncommitted: deque[tuple[bytes, messages.DocumentBatch]] = deque()  # With tokens.
         self._tokens: set[bytes] = set()
         self._input_error: Exception | None = None
 
@@ -85,6 +97,16 @@ class _RequestHandler:
     def _run_on_loop(self, coroutine: Coroutine[Any, Any, T]) -> T:
         return asyncio.run_coroutine_threadsafe(coroutine, self._loop).result()
 
+    @contextmanager
+    def _admit_long_request(self) -> Iterator[None]:
+        if not self._long_requests.acquire(blocking=False):
+            message = f"Concurrent imports, compactions and backups exceed {MAX_LONG_REQUESTS=}"
+            raise RefusalError("overloaded", message)
+        try:
+            yield
+        finally:
+            self._long_requests.release()
+
     def _execute_command(self, command: messages.Command) -> object:
         silo, collection = self._silo, self._silo.collection
         match command:
@@ -99,6 +121,9 @@ class _RequestHandler:
                 )
 
                 return self._run_on_loop(format_metrics(silo))
+            case messages.GetLogAnchors():
+                self._run_on_loop(self._wait_for_recovery())
+                return self._run_on_loop(silo.read_log_anchors())
             case messages.Retract(document_ids):
                 unknown_ids = collection.retract_documents(document_ids)
                 self._run_on_loop(silo.commit_retraction(document_ids))
@@ -108,15 +133,21 @@ class _RequestHandler:
                 return collection.resolve_references(list(map(_decode_reference, references)))
             case messages.AcceptLoss():
                 return self._run_on_loop(self._accept_loss())
+            case messages.AcceptLedgerLoss():
+                return self._run_on_loop(self._accept_ledger_loss())
             case messages.ReloadControls():
-                self._run_on_loop(silo.reload_controls())
+                self._run_on_loop(self._reload_controls())
                 return len(silo.aggregators.measurements)
             case messages.StartImport():
-                self._import_documents(command)
+                with self._admit_long_request():
+                    self._import_documents(command)
             case messages.Compact():
-                collection.compact()
+                with self._admit_long_request():
+                    collection.compact()
             case messages.Backup(output_directory):
-                write_backup(silo.config, collection, Path(os.fsdecode(output_directory)))
+                with self._admit_long_request():
+                    path = Path(os.fsdecode(output_directory))
+                    write_backup(silo.config, collection, silo.ledger.files, path)
         return None
 
     async def _wait_for_recovery(self) -> None:
@@ -135,32 +166,60 @@ class _RequestHandler:
         self._silo.review_gate()
         return missing
 
-    async def _append_import(self, entries: Sequence[Entry]) -> None:
-        self._silo.review_gate()
-        await self._silo.ledger.append_entries(entries)
+    async def _accept_ledger_loss(self) -> str:
+        ledger = self._silo.ledger
+        if cause := ledger.incomplete_cause:
+            ledger.session.is_loss_accepted = True
+            await self._wait_for_recovery()
+        return cause
+
+    async def _reload_controls(self) -> None:
+        try:
+            await self._silo.reload_controls()
+        except RefusalError as error:
+            message = f"The change is in effect here, but a standby would not know it. {error}"
+            raise RefusalError(error.code, message) from None
 
     def _import_documents(self, command: messages.StartImport) -> None:
-        """A batch enters the ledger only after its commit, so a crash leaves none missing."""
         self._run_on_loop(self._wait_for_recovery())
-        imports = self._silo.imports
+        self._connection.settimeout(IMPORT_IDLE_TIMEOUT_S)
+        try:
+            self._record_batches(command)
+        finally:
+            self._run_on_loop(self._finish_import())
+        if self._input_error:
+            raise self._input_error
+
+    async def _finish_import(self) -> None:
+        self._silo.imports.finish_import()
+        self._silo.review_gate()
+
+    def _record_batches(self, command: messages.StartImport) -> None:
+        """A batch enters the ledger only after its commit, so a crash leaves none missing."""
+        imports, ledger = self._silo.imports, self._silo.ledger
         append: Future[None] | None = None
         for counts in self._commit_batches(command):
-            token, fingerprints = self._uncommitted.popleft()
+            token, batch = self._uncommitted.popleft()
             is_unchanged = counts.added_count == counts.updated_count == 0
             if is_unchanged and imports.is_ledger_current(self._tokens):
                 entries: list[Entry] = [Import(token, command.source, 0, b"", b"")]
             else:
-                entries = imports.record_batch(token, command.source, fingerprints)
+                entries = imports.record_batch(
+                    token, command.source, batch.fingerprints, batch.id_digests
+                )
             if append:  # A dismissal must not precede the batches that justify it.
                 append.result()
-            append = asyncio.run_coroutine_threadsafe(self._append_import(entries), self._loop)
+            append = asyncio.run_coroutine_threadsafe(ledger.append_entries(entries), self._loop)
+            blocked_ids = self._find_blocked_ids(batch) if counts.retracted_count else []
             with suppress(ConnectionError):
-                self._send_result(counts)
+                self._send_result(messages.BatchResult(counts, blocked_ids))
         if append:
             append.result()
         imports.confirm_tokens(self._tokens)
-        if self._input_error:
-            raise self._input_error
+
+    def _find_blocked_ids(self, batch: messages.DocumentBatch) -> list[str]:
+        ids = dict.fromkeys(item.id for item in decode_message(batch.documents, list[Document]))
+        return self._silo.collection.find_retracted(list(ids))
 
     def _commit_batches(self, command: messages.StartImport) -> Iterator[ImportCounts]:
         batches = self._receive_batches()
@@ -187,7 +246,7 @@ class _RequestHandler:
                 token = secrets.token_bytes(TOKEN_BYTES)
                 self._tokens.add(token)
                 self._silo.imports.add_token(token)
-                self._uncommitted.append((token, batch.fingerprints))
+                self._uncommitted.append((token, batch))
                 yield ImportBatch(batch.documents, token)
-        except (ConnectionError, FedanswerError) as error:
+        except (ConnectionError, TimeoutError, FedanswerError) as error:
             self._input_error = error

@@ -22,12 +22,12 @@ def send_frame(connection: socket.socket, message: object) -> None:
 
 def receive_frame(connection: socket.socket) -> bytearray:
     """Return the next frame's payload, or raise ConnectionError if the peer has closed."""
-    size = int.from_bytes(_receive_bytes(connection, LENGTH_BYTES))
+    size = int.from_bytes(receive_bytes(connection, LENGTH_BYTES))
     _check_frame_size(size)
-    return _receive_bytes(connection, size)
+    return receive_bytes(connection, size)
 
 
-def _receive_bytes(connection: socket.socket, size: int) -> bytearray:
+def receive_bytes(connection: socket.socket, size: int) -> bytearray:
     buffer = bytearray(size)
     remainder = memoryview(buffer)
     while remainder:

@@ -1,0 +1,223 @@
+"""The retracted documents, as immutable runs that are sorted by reference.
+
+The set is derived from the ledger. A run holds consecutive commits, with the tokens of the ledger
+segments that they applied. A damaged run is deleted with all later ones, so what remains is an
+earlier state, whose tokens say what to apply again.
+"""
+
+import mmap
+import zlib
+from collections.abc import Iterator, Sequence
+from pathlib import Path
+from typing import Literal, NamedTuple
+
+import msgspec
+import numpy as np
+
+from fedanswer.common.config import PRIVATE_MODE, sync_directory, write_file
+from fedanswer.common.errors import ProtocolError
+from fedanswer.common.logs import log_event
+from fedanswer.common.protocol.encoding import decode_message, encode_message
+from fedanswer.member.index.kernels.layout import Array
+
+MAX_MERGED_RUN_BYTES = 64 * 2**20  # Bounds the memory and the duration of one commit.
+MIN_SYNCED_RUN_BYTES = 256 * 1024  # If a power loss takes a smaller run, the ledger replaces it.
+NOT_RETRACTED, NEVER_STORED, WAS_STORED = range(3)
+
+_FIELD_BYTES = 4
+_COLUMN_TYPES = ("<u8", "<u4", "<u4", "<u4", "<u2", "u1", "u1")
+
+
+class _Columns(NamedTuple):
+    prefixes: Array  # The first 8 bytes of each reference, ascending.
+    suffixes: Array
+    parities: Array
+    id_offsets: Array
+    id_lengths: Array
+    states: Array
+    id_bytes: Array  # UTF-8, in commit order.
+
+
+class _Footer(msgspec.Struct):
+    row_count: int
+    tokens: list[bytes]
+    format_version: Literal[1] = 1
+
+
+def _split_references(references: Array) -> tuple[Array, Array]:
+    return references[:, :2].copy().view("<u8")[:, 0], references[:, 2]
+
+
+def _compute_parities(prefixes: Array, suffixes: Array) -> Array:
+    parities: Array = (prefixes ^ (prefixes >> 32)).astype("<u4") ^ suffixes
+    return parities
+
+
+def _encode_run(parts: Sequence[_Columns], tokens: list[bytes]) -> bytes:
+    """Return the merge of `parts`: columns, footer, the footer's size, and a CRC-32 of all."""
+    bases = np.cumsum([0, *(len(part.id_bytes) for part in parts[:-1])])
+    merged = _Columns(*map(np.concatenate, zip(*parts, strict=True)))
+    id_offsets = merged.id_offsets + np.repeat(bases, [len(part.prefixes) for part in parts])
+    *row_columns, id_bytes = merged._replace(id_offsets=id_offsets)
+    order = np.argsort(merged.prefixes)
+    columns = [*(column[order] for column in row_columns), id_bytes]
+    footer = encode_message(_Footer(len(order), tokens))
+    encoded = [c.astype(t, copy=False).data for c, t in zip(columns, _COLUMN_TYPES, strict=True)]
+    content = b"".join([*encoded, footer, len(footer).to_bytes(_FIELD_BYTES)])
+    return content + zlib.crc32(content).to_bytes(_FIELD_BYTES)
+
+
+class _Run:
+    """The mapped file of the commits from `start` up to but excluding `end`."""
+
+    def __init__(self, path: Path) -> None:
+        self.path = path
+        self.start, self.end = map(int, path.stem.split("-"))
+        with path.open("rb") as file:
+            self.content = memoryview(mmap.mmap(file.fileno(), 0, prot=mmap.PROT_READ))
+        self.verify_checksum()
+        body = self.content[: -2 * _FIELD_BYTES]
+        footer_size = int.from_bytes(self.content[len(body) : -_FIELD_BYTES])
+        footer, body = decode_message(body[-footer_size:], _Footer), body[:-footer_size]
+        columns = []
+        for dtype in _COLUMN_TYPES[:-1]:
+            columns.append(np.frombuffer(body, dtype, footer.row_count))
+            body = body[columns[-1].nbytes :]
+        self.tokens, self.columns = footer.tokens, _Columns(*columns, np.frombuffer(body, "u1"))  # type: ignore[call-arg]
+
+    def verify_checksum(self) -> None:
+        checksum = zlib.crc32(self.content[:-_FIELD_BYTES])
+        self._require_intact(checksum == int.from_bytes(self.content[-_FIELD_BYTES:]))
+
+    def verify_neighbors(self, prefixes: Array) -> None:
+        """A binary search is right if the two rows that enclose its result are intact."""
+        columns = self.columns
+        rows = np.searchsorted(columns.prefixes, prefixes)
+        rows = np.concatenate([rows - 1, rows]).clip(0, len(columns.prefixes) - 1)
+        parities = _compute_parities(columns.prefixes[rows], columns.suffixes[rows])
+        self._require_intact(np.array_equal(parities, columns.parities[rows]))
+
+    def find_rows(self, prefixes: Array, suffixes: Array) -> tuple[Array, Array]:
+        """Return the indexes of the references that this run holds, and their rows."""
+        columns = self.columns
+        rows = np.searchsorted(columns.prefixes, prefixes)
+        indexes = np.flatnonzero(columns.prefixes.take(rows, mode="clip") == prefixes)
+        rows, suffixes = rows[indexes], suffixes[indexes]
+        last_rows = np.searchsorted(columns.prefixes, prefixes[indexes], "right") - 1
+        while (is_collision := (columns.suffixes[rows] != suffixes) & (rows < last_rows)).any():
+            rows += is_collision
+        is_found = columns.suffixes[rows] == suffixes
+        return indexes[is_found], rows[is_found]
+
+    def _require_intact(self, is_intact: bool) -> None:
+        if not is_intact:
+            message = f"{self.path} is damaged; restart the silo to rebuild it from the ledger"
+            raise ProtocolError("corrupt_retractions", message)
+
+
+class RetractionSet:
+    """References are rows of three uint32. One thread may add while others read."""
+
+    def __init__(self, directory: Path) -> None:
+        self.directory = directory
+        directory.mkdir(mode=0o700, exist_ok=True)
+        intact = []
+        for path in directory.glob("*.run"):
+            try:
+                intact.append(_Run(path))
+            except (ProtocolError, ValueError):  # An empty file cannot be mapped.
+                log_event("retraction_run_damaged", file=path.name)
+        self._runs: list[_Run] = []
+        # A crash can leave the inputs of a merge beside its output.
+        for run in sorted(intact, key=lambda run: (run.start, -run.end)):
+            if run.start == self._commit_count:
+                self._runs.append(run)
+        for path in set(directory.iterdir()) - {run.path for run in self._runs}:
+            path.unlink()
+        sync_directory(directory)
+
+    def __len__(self) -> int:
+        return sum(len(run.columns.prefixes) for run in self._runs)
+
+    @property
+    def _commit_count(self) -> int:
+        return self._runs[-1].end if self._runs else 0
+
+    def get_tokens(self) -> set[bytes]:
+        return {token for run in self._runs for token in run.tokens}
+
+    def find_states(self, references: Array) -> Array:
+        """Return NOT_RETRACTED, NEVER_STORED or WAS_STORED for each of `references`."""
+        prefixes, suffixes = _split_references(references)
+        order, states = np.argsort(prefixes), np.zeros(len(references), np.uint8)
+        prefixes, suffixes = prefixes[order], suffixes[order]
+        for run in self._list_nonempty_runs():
+            indexes, rows = run.find_rows(prefixes, suffixes)
+            states[order[indexes]] = run.columns.states[rows].clip(NEVER_STORED, WAS_STORED)
+        return states
+
+    def find_retracted_indexes(self, references: Array) -> Array:
+        """Return the indexes of the retracted `references`, which may outnumber the set."""
+        prefixes = _split_references(references)[0]
+        ascending, shared = np.sort(prefixes), [prefixes[:0]]
+        for run in self._runs if len(prefixes) else ():
+            retracted = run.columns.prefixes
+            nearest = ascending.take(np.searchsorted(ascending, retracted), mode="clip")
+            shared.append(retracted[nearest == retracted])
+        indexes = np.flatnonzero(np.isin(prefixes, np.concatenate(shared)))
+        return indexes[self.find_states(references[indexes]).astype(np.bool_)]
+
+    def find_blocked(self, references: Array) -> Array:
+        """Return whether each of `references` is retracted, or raise if damage could hide one."""
+        prefixes = np.sort(_split_references(references)[0])
+        for run in self._list_nonempty_runs():
+            run.verify_neighbors(prefixes)
+        return self.find_states(references).astype(np.bool_)
+
+    def find_ids(self, references: Array) -> Iterator[str]:
+        """Yield the document ID of each retracted one of `references`."""
+        for run in self._list_nonempty_runs():
+            columns = run.columns
+            for row in run.find_rows(*_split_references(references))[1]:
+                encoded = columns.id_bytes[columns.id_offsets[row] :][: columns.id_lengths[row]]
+                yield encoded.tobytes().decode(errors="replace")
+
+    def add_retractions(
+        self,
+        references: Array,
+        document_ids: Sequence[str],
+        states: Array,
+        tokens: Sequence[bytes] = (),
+    ) -> None:
+        """Commit distinct `references` that are not in the set, together with `tokens`."""
+        prefixes, suffixes = _split_references(references)
+        encoded = list(map(str.encode, document_ids))
+        lengths = np.fromiter(map(len, encoded), np.int64, len(encoded))
+        id_bytes = np.frombuffer(b"".join(encoded), np.uint8)
+        parities, offsets = _compute_parities(prefixes, suffixes), lengths.cumsum() - lengths
+        added = _Columns(prefixes, suffixes, parities, offsets, lengths, states, id_bytes)
+        kept, size = list(self._runs), sum(column.nbytes for column in added) + mmap.PAGESIZE
+        while kept and len(kept[-1].content) <= min(2 * size, MAX_MERGED_RUN_BYTES - size):
+            size += len(kept.pop().content)
+        merged, end = self._runs[len(kept) :], self._commit_count + 1
+        for run in merged:
+            run.verify_checksum()
+        path = self.directory / f"{merged[0].start if merged else end - 1}-{end}.run"
+        all_tokens = [*(token for run in merged for token in run.tokens), *tokens]
+        content = _encode_run([*(run.columns for run in merged), added], all_tokens)
+        if len(content) < MIN_SYNCED_RUN_BYTES:
+            path.touch(PRIVATE_MODE)
+            path.write_bytes(content)
+        else:
+            write_file(path, content, PRIVATE_MODE)
+        self._runs = [*kept, _Run(path)]
+        for run in merged:
+            run.path.unlink()
+
+    def write_backup(self, output_directory: Path) -> None:
+        for run in self._runs:
+            run.verify_checksum()
+            write_file(output_directory / run.path.name, bytes(run.content), PRIVATE_MODE)
+
+    def _list_nonempty_runs(self) -> list[_Run]:
+        return [run for run in self._runs if len(run.columns.prefixes)]

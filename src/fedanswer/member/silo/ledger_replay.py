@@ -1,0 +1,80 @@
+"""Rebuild a ledger from its records, and know how much of its history that covers. Sans-IO.
+
+A boot writes one stream, which starts with a checkpoint. It confirms a record only after all
+earlier ones, so one count for each stream says which confirmed records a copy holds.
+"""
+
+from collections.abc import Callable
+from typing import NamedTuple
+
+import msgspec
+
+from fedanswer.common.protocol.encoding import compute_digest
+from fedanswer.common.replication.streams import Extent, RecordKey, get_ledger_boot
+from fedanswer.member.silo.ledger import (
+    UNKNOWN_SEQUENCE,
+    Bundle,
+    Checkpoint,
+    Entry,
+    Import,
+    LedgerState,
+    Manifest,
+    Retraction,
+)
+
+MIN_SEGMENT_BYTES = 4096  # A smaller entry is packed with others at the next checkpoint.
+SEGMENT_DIGEST_BYTES = 16
+MAX_COUNTED_STREAMS = 1000
+
+
+class Codec(NamedTuple):
+    """Converts between entries and the payloads that disks and stores hold."""
+
+    encode_entry: Callable[[Entry], bytes]
+    decode_entry: Callable[[bytes], Entry]
+
+
+def compute_segment_digest(payload: bytes) -> bytes:
+    return compute_digest(payload)[:SEGMENT_DIGEST_BYTES]
+
+
+def describe_segment(key: RecordKey, entry: Entry, payload: bytes) -> Manifest | None:
+    """Return the entry that refers to the record `key`, if that record is a segment."""
+    if len(payload) < MIN_SEGMENT_BYTES or not isinstance(entry, Retraction | Bundle):
+        return None
+    digest, is_retraction = compute_segment_digest(payload), isinstance(entry, Retraction)
+    return Manifest(key.stream, ((key.record_index, digest, len(payload), is_retraction),))
+
+
+class Replay:
+    """`state` includes the first `record_counts[stream]` records of each stream."""
+
+    def __init__(self) -> None:
+        self.state = LedgerState()
+        self.record_counts: dict[bytes, int] = {}
+        self._consecutive = Extent(b"", 0, 0)  # The latest records that had no gap.
+
+    def apply_record(self, key: RecordKey, entry: Entry) -> None:
+        """Merge one record. Pass the records of each copy in the order of their keys."""
+        stream, index = key
+        if isinstance(entry, Import) and entry.sequence == UNKNOWN_SEQUENCE:  # Of version 0.1.
+            sequence = get_ledger_boot(stream).counter, index
+            entry = msgspec.structs.replace(entry, sequence=sequence)
+        self.state.apply_entry(entry)
+        is_consecutive = key == (self._consecutive.stream, self._consecutive.end)
+        start = self._consecutive.start if is_consecutive else index
+        self._consecutive = Extent(stream, start, index + 1)
+        if isinstance(entry, Checkpoint) and start <= entry.start_index:
+            counts = [*self.record_counts.items(), *entry.record_counts.items(), key]
+            greatest_counts = dict(sorted(counts))
+            self.record_counts = dict(list(greatest_counts.items())[-MAX_COUNTED_STREAMS:])
+        if self.record_counts.get(stream) == index:
+            self.record_counts[stream] += 1
+
+    def has_reached(self, mark: RecordKey | None) -> bool:
+        """Return whether `state` includes every record that was confirmed before `mark`."""
+        if mark is None:
+            return True
+        counts = self.record_counts
+        is_forgotten = len(counts) == MAX_COUNTED_STREAMS and mark.stream < min(counts)
+        return is_forgotten or counts.get(mark.stream, 0) >= mark.record_index

@@ -1,0 +1,316 @@
+"""One boot's use of the ledger: recovery, appends, checkpoints and repair. Sans-IO.
+
+The ledger is a head and segments. The head is the last checkpoint and the records after it, and
+every boot reads it from a majority of stores. Segments hold the history. Each is uploaded once, and
+downloaded only by a silo that lacks it (journal/silo-ledger.md).
+
+The methods are generators of steps, which `DurableLedger` and the simulation execute.
+"""
+
+from collections.abc import Callable, Generator, Iterable, Iterator, Mapping, Sequence
+from copy import deepcopy
+from functools import partial
+from itertools import chain
+from typing import Any, NamedTuple, Protocol, TypeVar, Union
+
+from fedanswer.common.errors import FedanswerError, RefusalError, VerificationError
+from fedanswer.common.replication.messages import NO_BOOT, Vector
+from fedanswer.common.replication.operations import FencedError, Operation
+from fedanswer.common.replication.streams import FIRST_KEY, RecordKey, get_ledger_boot
+from fedanswer.common.replication.writer import Writer
+from fedanswer.member.silo.ledger import (
+    Checkpoint,
+    Entry,
+    LedgerState,
+    Segment,
+    split_by_size,
+    split_entry,
+)
+from fedanswer.member.silo.ledger_reads import LedgerListing, SegmentRead
+from fedanswer.member.silo.ledger_replay import (
+    Codec,
+    Replay,
+    compute_segment_digest,
+    describe_segment,
+)
+
+RETRY_DELAY_S = 0.2
+MIN_CHECKPOINT_BYTES = 256 * 1024
+# Together these exceed the bandwidth-delay product of 1 Gbit/s at 25 ms.
+DOWNLOAD_BYTES = 2**20
+DOWNLOAD_CONCURRENCY = 3
+
+T = TypeVar("T")
+OperationType = TypeVar("OperationType", bound=Operation)
+
+
+class DiskCall(NamedTuple):
+    """A step whose result is that of the blocking `function`."""
+
+    function: Callable[[], object]
+
+
+class Condition(NamedTuple):
+    """A step that ends once other steps have made `predicate` true."""
+
+    predicate: Callable[[], bool]
+
+
+# A float is a delay in seconds, and the items of a list run concurrently.
+Step = Union[Operation, DiskCall, Condition, float, list["Steps[Any]"]]  # noqa: UP007
+Steps = Generator[Step, Any, T]
+
+
+class LedgerDisk(Protocol):
+    """The local copy, and the high-water mark. Only `write_mark` raises OSError."""
+
+    def read_log(self) -> list[tuple[RecordKey, bytes]]:
+        """Return the intact records of the log, ordered by key."""
+
+    def append_log(self, records: Sequence[tuple[RecordKey, bytes]]) -> None: ...
+
+    def start_checkpoint(self) -> None:
+        """Separate the records that `finish_checkpoint` deletes from all later ones."""
+
+    def finish_checkpoint(self) -> None:
+        """Delete the records before `start_checkpoint`, unless a write has failed since."""
+
+    def list_segments(self) -> set[bytes]:
+        """Return the digests of the stored segments."""
+
+    def read_segments(self, digests: Iterable[bytes]) -> dict[bytes, bytes]:
+        """Return the payloads of the intact ones of `digests`."""
+
+    def write_segments(self, payloads: Mapping[bytes, bytes]) -> None: ...
+
+    def read_mark(self) -> RecordKey | None: ...
+
+    def write_mark(self, mark: RecordKey) -> None:
+        """Durably raise the mark to at least `mark`."""
+
+
+class IncompleteLedgerError(FedanswerError):
+    """Neither the stores nor the local copy can supply a confirmed entry."""
+
+    def __init__(self, cause: str) -> None:
+        super().__init__("incomplete_ledger", cause)
+
+
+class LedgerSession:
+    """Steps wait for the stores indefinitely, and raise FencedError once a later boot takes over.
+
+    Run `recover_ledger` first. After it, any steps may be concurrent with one `maintain_ledger`.
+    A bulk read is repeated only after `read_timeout_s`, because its reply may fill a slow link.
+    """
+
+    def __init__(
+        self, writer: Writer, key: bytes, codec: Codec, disk: LedgerDisk, read_timeout_s: float
+    ) -> None:
+        self.confirmed_count = 0  # A majority holds this many leading records of this boot.
+        self.checkpoint_count = 0
+        self.repair_count = 0
+        self.is_loss_accepted = False
+        self._writer = writer
+        self._key = key
+        self._codec = codec
+        self._disk = disk
+        self._read_timeout_s = read_timeout_s
+        self._replay = Replay()
+        self._fenced_error: FencedError | None = None
+        self._head_index = self._head_bytes = self._checkpoint_bytes = 0
+        self._audited_vector: Vector = ()
+        self._download_slot = 0
+
+    @property
+    def state(self) -> LedgerState:
+        return self._replay.state
+
+    def recover_ledger(self, unix_time_s: float) -> Steps[None]:
+        """Fence earlier boots, and make both copies hold their union.
+
+        Raises IncompleteLedgerError unless `is_loss_accepted`, and can then be repeated.
+        """
+        mark = yield DiskCall(self._disk.read_mark)
+        for key, payload in (yield DiskCall(self._disk.read_log)):
+            self._replay.apply_record(key, self._codec.decode_entry(payload))
+        if self._writer.boot != NO_BOOT:
+            yield from self._read_head()
+        else:
+            try:
+                yield from self._start_boot(mark, unix_time_s)
+            except FencedError:  # A dead predecessor's fence may have reached only a minority.
+                yield from self._start_boot(mark, unix_time_s)
+        if not self._replay.has_reached(mark):
+            self._report_loss("the stores and data_directory are older than the high-water mark")
+        listing = yield from self._list_records()
+        local_digests = yield DiskCall(self._disk.list_segments)
+        segments = sorted(self.state.segments.values())
+        missing = (segment for segment in segments if segment.digest not in local_digests)
+        groups = split_by_size(missing, lambda segment: segment.size, DOWNLOAD_BYTES)
+        yield [self._download_groups(groups) for _ in range(DOWNLOAD_CONCURRENCY)]
+        # An unconfirmed segment may be on a minority, and no checkpoint may depend on that.
+        unsafe = [s for s in segments if listing.count_copies(s.key) < len(listing.voters)]
+        for segment in unsafe:  # No record is written until nothing can fail.
+            yield from self.read_segments([segment])
+        yield from self._upload_segments(unsafe)
+        yield from self.write_checkpoint()
+        self._audited_vector, self.is_loss_accepted = listing.vector, False
+
+    def append_entries(self, entries: Iterable[Entry]) -> Steps[None]:
+        """End once the stores and the mark have `entries`, and all that `state` has now."""
+        record_count = self._writer.next_index
+        yield from self._append_parts(chain.from_iterable(map(split_entry, entries)))
+        yield from self._wait_for_confirmation(record_count)
+        mark = RecordKey(self._writer.stream, self.confirmed_count)
+        yield DiskCall(partial(self._disk.write_mark, mark))
+
+    def maintain_ledger(self) -> Steps[None]:
+        """Check the fence, refill stores that lost records, and replace a head that has doubled."""
+        fence_read = yield from self._run_operation(self._writer.create_fence_read())
+        if (fence := max(self._writer.fences.values())) > self._writer.boot:
+            raise FencedError(fence)
+        if fence_read.vector != self._audited_vector:  # A store has restarted.
+            yield from self._repair_stores()
+        if self._head_bytes > max(2 * self._checkpoint_bytes, MIN_CHECKPOINT_BYTES):
+            yield from self.write_checkpoint()
+
+    def write_checkpoint(self) -> Steps[None]:
+        """Restate `state`, and start the head there. Appends continue meanwhile."""
+        yield DiskCall(self._disk.start_checkpoint)
+        start, self._head_bytes = self._writer.next_index, 0
+        parts = [part for entry in self.state for part in split_entry(entry)]
+        yield from self._wait_for_confirmation(start)  # `parts` refer to earlier segments.
+        self._checkpoint_bytes = yield from self._append_parts(parts)
+        yield from self._append_parts([Checkpoint(start, dict(self._replay.record_counts))])
+        yield from self._run_operation(self._writer.create_checkpoint_marker(start))
+        self._head_index = start
+        yield DiskCall(self._disk.finish_checkpoint)
+        self.checkpoint_count += 1
+
+    def read_segments(self, segments: Sequence[Segment]) -> Steps[dict[bytes, bytes]]:
+        """Return the payloads of `segments` by digest, and restore the local copies of them."""
+        own_indexes = [item.record_index for item in segments if item.stream == self._writer.stream]
+        yield from self._wait_for_confirmation(max(own_indexes, default=-1) + 1)
+        digests = [segment.digest for segment in segments]
+        payloads: dict[bytes, bytes] = yield DiskCall(partial(self._disk.read_segments, digests))
+        if missing := [segment for segment in segments if segment.digest not in payloads]:
+            request_id, slot_count = self._writer.create_request_id(), self._writer.slot_count
+            read = SegmentRead(request_id, slot_count, missing, self._download_slot)
+            read = yield from self._run_bulk_read(read)
+            self._download_slot = read.slot
+            yield DiskCall(partial(self._disk.write_segments, read.payloads))
+            payloads |= read.payloads
+        for digest in set(digests) - payloads.keys():
+            self._report_loss("neither the stores nor data_directory hold one of its segments")
+            self.state.segments.pop(digest, None)
+        return payloads
+
+    def _report_loss(self, cause: str) -> None:
+        if not self.is_loss_accepted:
+            raise IncompleteLedgerError(cause)
+
+    def _start_boot(self, mark: RecordKey | None, unix_time_s: float) -> Steps[None]:
+        yield from self._run_operation(self._writer.create_fence_read())
+        marked_boot = get_ledger_boot(mark.stream) if mark else NO_BOOT
+        self._writer.start_boot(self._key, unix_time_s, marked_boot)
+        yield from self._read_head()
+
+    def _read_head(self) -> Steps[None]:
+        start: RecordKey | None = FIRST_KEY
+        while start:
+            try:
+                read = yield from self._run_bulk_read(self._writer.create_ledger_read(start))
+            except VerificationError as error:
+                return self._report_loss(error.message)
+            segments = {}
+            for key, payload in read.get_records():
+                entry = self._codec.decode_entry(payload)
+                if manifest := describe_segment(key, entry, payload):
+                    segments[compute_segment_digest(payload)] = payload
+                self._replay.apply_record(key, manifest or entry)
+            yield DiskCall(partial(self._disk.write_segments, segments))
+            start = read.get_next_start()
+        return None
+
+    def _list_records(self) -> Steps[LedgerListing]:
+        listing = LedgerListing(self._writer.create_request_id(), self._writer.slot_count)
+        listing = yield from self._run_operation(listing)
+        self._download_slot = next(iter(listing.voters))  # It replied first.
+        return listing
+
+    def _download_groups(self, groups: Iterator[Sequence[Segment]]) -> Steps[None]:
+        for group in groups:
+            yield from self.read_segments(group)
+
+    def _repair_stores(self) -> Steps[None]:
+        """Every majority holds each confirmed record, unless the stores were rolled back."""
+        end = RecordKey(self._writer.stream, self.confirmed_count)
+        segments = [segment for segment in self.state.segments.values() if segment.key < end]
+        listing = yield from self._list_records()
+        lost = [segment for segment in segments if not listing.count_copies(segment.key)]
+        head = (RecordKey(end.stream, index) for index in range(self._head_index, end.record_index))
+        if lost or not all(map(listing.count_copies, head)):
+            yield from self._upload_segments(lost)
+            yield from self.write_checkpoint()
+            self.repair_count += 1
+        self._audited_vector = listing.vector
+
+    def _upload_segments(self, segments: Iterable[Segment]) -> Steps[None]:
+        for group in split_by_size(segments, lambda segment: segment.size):
+            if payloads := (yield from self.read_segments(group)):
+                records = [(self._codec.decode_entry(each), each) for each in payloads.values()]
+                yield from self._append_records(records)
+
+    def _append_parts(self, parts: Iterable[Entry]) -> Steps[int]:
+        """Return the size of `parts`. One group is in flight, so other appends pass between."""
+        records, size = ((part, self._codec.encode_entry(part)) for part in parts), 0
+        for group in split_by_size(records, lambda record: len(record[1])):
+            size += yield from self._append_records(group)
+        return size
+
+    def _append_records(self, records: Sequence[tuple[Entry, bytes]]) -> Steps[int]:
+        start, payloads = self._writer.next_index, [payload for _, payload in records]
+        appends = self._writer.create_appends(payloads)
+        log_records, segments, size = [], {}, sum(map(len, payloads))
+        for index, (entry, payload) in enumerate(records, start):
+            key = RecordKey(self._writer.stream, index)
+            if manifest := describe_segment(key, entry, payload):
+                self.state.discard_entry(entry)
+                segments[compute_segment_digest(payload)] = payload
+                entry, payload = manifest, self._codec.encode_entry(manifest)
+            self._replay.apply_record(key, entry)
+            log_records.append((key, payload))
+        self._head_bytes += size
+        try:
+            yield [self._write_locally(segments, log_records), *map(self._run_operation, appends)]
+        except FencedError as error:
+            self._fenced_error = error
+        yield from self._wait_for_confirmation(start)
+        self.confirmed_count = start + len(records)
+        return size
+
+    def _write_locally(
+        self, segments: dict[bytes, bytes], records: list[tuple[RecordKey, bytes]]
+    ) -> Steps[None]:
+        if segments:
+            yield DiskCall(partial(self._disk.write_segments, segments))
+        yield DiskCall(partial(self._disk.append_log, records))
+
+    def _wait_for_confirmation(self, record_count: int) -> Steps[None]:
+        yield Condition(lambda: self.confirmed_count >= record_count or bool(self._fenced_error))
+        if self._fenced_error:
+            raise self._fenced_error
+
+    def _run_bulk_read(self, operation: OperationType) -> Steps[OperationType]:
+        operation.retransmit_interval_s = self._read_timeout_s
+        return self._run_operation(operation)
+
+    def _run_operation(self, operation: OperationType) -> Steps[OperationType]:
+        """Return a copy of `operation` that succeeded. A repeated append keeps its indexes."""
+        while True:
+            attempt = deepcopy(operation, {id(operation.request): operation.request})
+            try:
+                yield attempt
+                return attempt
+            except RefusalError:
+                yield RETRY_DELAY_S

@@ -1,0 +1,71 @@
+"""The hash chain over each file of the release log, and its anchors in the ledger.
+
+A file alone cannot show that its last records, or other files, are gone. An anchor can.
+"""
+
+import hashlib
+import math
+from collections.abc import Iterable
+from pathlib import Path
+
+import msgspec
+
+from fedanswer.common.protocol.encoding import decode_message
+from fedanswer.member.silo.ledger import LogAnchor
+from fedanswer.member.silo.record_log import RecordLog, list_log_files, parse_records
+
+
+class _RecordHeader(msgspec.Struct, array_like=True, gc=False):
+    format_version: int
+    timestamp_s: float
+
+
+def create_empty_anchor(file_name: str) -> LogAnchor:
+    return LogAnchor(file_name, 0, b"", math.inf, -math.inf)
+
+
+def extend_anchor(anchor: LogAnchor, payloads: Iterable[bytes]) -> LogAnchor:
+    """Return the anchor of the file after the encoded release records `payloads` were appended."""
+    file_name, record_count, digest, start_s, end_s = msgspec.structs.astuple(anchor)
+    for payload in payloads:
+        timestamp_s = decode_message(payload, _RecordHeader).timestamp_s
+        record_count, digest = record_count + 1, hashlib.sha256(digest + payload).digest()
+        start_s, end_s = min(start_s, timestamp_s), max(end_s, timestamp_s)
+    return LogAnchor(file_name, record_count, digest, start_s, end_s)
+
+
+class ChainedLog(RecordLog):
+    """A RecordLog of release records that tracks the anchor of each file."""
+
+    def __init__(self, directory: Path) -> None:
+        super().__init__(directory)
+        self._earlier_files = {p: create_empty_anchor(p.name) for p in list_log_files(directory)}
+        self._anchors: dict[str, LogAnchor] = {}
+
+    def get_anchors(self) -> set[LogAnchor]:
+        """Return the current anchors of the files that this boot has written or read."""
+        return set(self._anchors.copy().values())
+
+    def skip_anchored_files(self, anchors: Iterable[LogAnchor]) -> None:
+        """A crash, or version 0.1, leaves records beyond the newest of the ledger's `anchors`."""
+        known = {self._directory / anchor.file_name: anchor for anchor in sorted(anchors)}
+        complete_paths = set(list(known)[:-1])
+        self._earlier_files = {
+            path: known.get(path, anchor)
+            for path, anchor in self._earlier_files.items()
+            if path not in complete_paths
+        }
+
+    def anchor_earlier_file(self) -> None:
+        """Have `get_anchors` include one more earlier file, unless it contradicts its anchor."""
+        if self._earlier_files:
+            path, anchor = self._earlier_files.popitem()
+            payloads = list(filter(None, parse_records(path.read_bytes())))
+            empty_anchor, count = create_empty_anchor(path.name), anchor.record_count
+            if extend_anchor(empty_anchor, payloads[:count]) == anchor:
+                self._anchors[path.name] = extend_anchor(anchor, payloads[count:])
+
+    def _write_payloads(self, payloads: list[bytes]) -> None:
+        super()._write_payloads(payloads)
+        anchor = self._anchors.get(self._file_name) or create_empty_anchor(self._file_name)
+        self._anchors[self._file_name] = extend_anchor(anchor, payloads)

@@ -1,0 +1,76 @@
+"""Read the release log for a report, verified against the ledger. The silo may be stopped."""
+
+import math
+from collections.abc import Iterable, Iterator
+from contextlib import suppress
+from pathlib import Path
+
+from fedanswer.common.crypto.keys import PrivateKeys
+from fedanswer.common.errors import FedanswerError
+from fedanswer.member.index.references import create_reference_function
+from fedanswer.member.silo.admin.client import SiloAdmin
+from fedanswer.member.silo.config import SiloConfig
+from fedanswer.member.silo.ledger import LogAnchor
+from fedanswer.member.silo.ledger_files import LedgerReader, create_codec
+from fedanswer.member.silo.ledger_replay import Replay
+from fedanswer.member.silo.release_log import Release, read_releases
+from fedanswer.member.silo.trust import TrustDirectory
+
+
+def _read_anchors(config: SiloConfig) -> list[LogAnchor] | None:
+    """Ask the silo, or else read the local ledger. Return None if that is incomplete."""
+    with suppress(FedanswerError):
+        return SiloAdmin(config).get_log_anchors()
+    reader = LedgerReader(config.ledger_directory, TrustDirectory(config.trust_directory))
+    codec, replay = create_codec(PrivateKeys.read(config.key_file)), Replay()
+    for key, payload in reader.read_log():
+        replay.apply_record(key, codec.decode_entry(payload))
+    digests = [item.digest for item in replay.state.segments.values() if not item.is_retraction]
+    payloads = reader.read_segments(digests)
+    for payload in payloads.values():
+        replay.state.apply_entry(codec.decode_entry(payload))
+    is_complete = len(payloads) == len(digests) and replay.has_reached(reader.read_mark())
+    return replay.state.get_entries(LogAnchor) if is_complete else None
+
+
+def _require_known_document(config: SiloConfig, document: str, references: set[str]) -> None:
+    """An empty report must mean that nobody received the document, and not a mistyped name."""
+    try:
+        if any(SiloAdmin(config).find_document_ids(list(references))):
+            return
+        cause = f"is neither a document ID nor a reference of member={config.member!r}"
+    except FedanswerError:
+        releases = read_releases(config.release_log_directory, -math.inf, math.inf)
+        if any(references.intersection(release.references) for release in releases):
+            return
+        cause = "is in no release. Start the silo to learn whether that document exists"
+    raise FedanswerError("not_found", f"{document!r} {cause}")
+
+
+def report_releases(
+    config: SiloConfig,
+    start_s: float,
+    end_s: float,
+    document: str | None = None,
+    archive_directories: Iterable[Path] = (),
+) -> Iterator[Release]:
+    """Yield the releases in the half-open interval, then raise if the report may be incomplete.
+
+    `document`, an ID or a reference, selects the releases of that document.
+    """
+    references = set()
+    if document is not None:
+        key = PrivateKeys.read(config.key_file).derive_data_key("reference")
+        document = document.encode(errors="replace").decode()
+        references = {document.lower(), create_reference_function(key)(document).hex()}
+    anchors, is_empty = _read_anchors(config), True
+    directory = config.release_log_directory
+    for release in read_releases(directory, start_s, end_s, anchors or (), archive_directories):
+        if document is None or references.intersection(release.references):
+            is_empty = False
+            yield release
+    if anchors is None:
+        message = "The local ledger is incomplete, so rows may be missing. Start the silo"
+        raise FedanswerError("unverified_release_log", message)
+    if is_empty and document is not None:
+        _require_known_document(config, document, references)

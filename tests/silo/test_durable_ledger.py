@@ -1,0 +1,261 @@
+"""The ledger on real files, with three stores in this process."""
+
+import asyncio
+import os
+import random
+import shutil
+from contextlib import asynccontextmanager, closing
+from unittest import mock
+
+import pytest
+
+from fedanswer.common.crypto.keys import PrivateKeys
+from fedanswer.common.errors import FedanswerError, RefusalError
+from fedanswer.common.replication.messages import encode_store_message
+from fedanswer.common.replication.writer import Writer
+from fedanswer.member.silo import durable_ledger
+from fedanswer.member.silo.durable_ledger import DurableLedger
+from fedanswer.member.silo.ledger import AccountRecord, Reservation, Retraction
+from fedanswer.member.silo.ledger_files import create_codec
+from fedanswer.member.silo.record_log import RecordLog
+from fedanswer.member.silo.trust import PAUSE, TrustDirectory
+from tests.replication.test_replica import MEMBER, ScriptedGroup
+from tests.silo.damage import damage_file
+
+KEYS = PrivateKeys(bytes(32))
+TOP_UPS = [Reservation(b"", 1, 5, 5, {"a/x": AccountRecord(n, n, n + 5)}) for n in range(2000)]
+
+
+class Stores(ScriptedGroup):
+    def __init__(self):
+        self.is_available = True
+        self.transferred_bytes = 0
+        super().__init__(3)
+
+    def wipe_all(self):
+        for slot in self.slots:
+            self.wipe_store(slot)
+        for slot in [*self.slots] * 2:
+            self.synchronize_store(slot)
+
+    def _call_store(self, slot, sender, request):
+        reply = super()._call_store(slot, sender, request)
+        self.transferred_bytes += sum(len(encode_store_message(m)) for m in (request, reply))
+        return reply
+
+
+class StoreConnection:
+    def __init__(self, stores):
+        self.writer = Writer(3, os.urandom(8), MEMBER.member)
+        self._stores = stores
+
+    async def run_operation(self, operation, deadline_s):
+        await asyncio.sleep(0)
+        for _ in range(3 * self._stores.is_available):
+            self._stores.deliver_operation(self.writer, MEMBER, operation, self._stores.slots)
+        operation.fail_as_unavailable()
+        if operation.error:
+            raise operation.error
+
+
+@pytest.fixture
+def stores():
+    return Stores()
+
+
+@pytest.fixture
+def boot_ledger(tmp_path, stores, monkeypatch):
+    """Yields a ledger that has recovered, or that has found itself incomplete."""
+    monkeypatch.setattr(durable_ledger, "INCOMPLETE_RETRY_DELAY_S", 0.05)
+
+    @asynccontextmanager
+    async def boot(disk="first", keys=KEYS):
+        trust = TrustDirectory(tmp_path / "trust")
+        with closing(
+            DurableLedger(tmp_path / disk, trust, keys, StoreConnection(stores))
+        ) as ledger:
+            recovery = asyncio.create_task(ledger.recover_state())
+            while not (recovery.done() or ledger.incomplete_cause):
+                await asyncio.wait([recovery], timeout=0.01)
+            if recovery.done():
+                recovery.result()
+            yield ledger
+            recovery.cancel()
+
+    return boot
+
+
+@pytest.fixture
+def read_retractions(boot_ledger):
+    async def read(*arguments):
+        async with boot_ledger(*arguments) as ledger:
+            if ledger.incomplete_cause:
+                return ledger.incomplete_cause
+            document_ids = set(ledger.session.state.retracted_ids)
+            async for payloads in ledger.read_segments(ledger.session.state.segments.values()):
+                for payload in payloads.values():
+                    document_ids.update(ledger.codec.decode_entry(payload).document_ids)
+            return document_ids
+
+    return read
+
+
+async def retract_documents(ledger, *id_counts):
+    entries = [Retraction(tuple(os.urandom(18).hex() for _ in range(n))) for n in id_counts]
+    await ledger.append_entries(entries)
+    return {document_id for entry in entries for document_id in entry.document_ids}
+
+
+async def test_each_copy_repairs_the_other(boot_ledger, read_retractions, stores):
+    async with boot_ledger() as ledger:
+        expected = await retract_documents(ledger, 10_000) | {"CASE-SECRET"}
+        stores.is_available = False
+        with pytest.raises(RefusalError):
+            await ledger.append_entries([Retraction(("CASE-SECRET",))], timeout_s=0.1)
+    stores.is_available = True
+    assert await read_retractions("first") == expected
+    assert await read_retractions("second") == expected
+    stores.wipe_all()
+    assert await read_retractions("second") == expected
+    assert await read_retractions("third") == expected
+    assert b"CASE-SECRET" not in b"".join(stores.logs[0].frames)
+
+
+async def test_checkpoint_drops_superseded_top_ups_and_keeps_concurrent_appends(
+    boot_ledger, read_retractions, stores
+):
+    async with boot_ledger() as ledger:
+        await ledger.append_entries(TOP_UPS)
+        checkpoint, expected = asyncio.create_task(ledger.maintain_copies()), set()
+        for _ in range(50):
+            expected |= await retract_documents(ledger, 1)
+        await checkpoint
+    stores.transferred_bytes = 0
+    assert await read_retractions("empty") == expected
+    assert stores.transferred_bytes < 100_000
+    stores.wipe_all()
+    async with boot_ledger() as ledger:
+        assert ledger.session.state.get_entries(Reservation) == TOP_UPS[-1:]
+        assert ledger.session.state.retracted_ids == expected
+
+
+@pytest.mark.parametrize("fault", [None, "failed write", "damaged files"])
+async def test_checkpoint_keeps_entries_that_have_left_memory(
+    boot_ledger, read_retractions, tmp_path, fault
+):
+    async with boot_ledger() as ledger:
+        error = OSError if fault == "failed write" else None
+        with (
+            mock.patch("os.pwrite", side_effect=error or os.pwrite),
+            mock.patch("os.fsync", side_effect=error),
+        ):
+            entry = Retraction(tuple(map(str, range(2000))))
+            with mock.patch.object(ledger.files, "write_mark"):
+                await ledger.append_entries([entry, Retraction(("early",))])
+        expected = await retract_documents(ledger, *[1] * 2000) | {"early", *entry.document_ids}
+        for path in (tmp_path / "first").rglob("*.*") if fault == "damaged files" else ():
+            path.write_bytes(b"")
+        await ledger.maintain_copies()
+        assert not ledger.session.state.retracted_ids
+    assert await read_retractions("empty") == expected
+
+
+async def test_history_is_transferred_only_to_a_silo_that_lacks_it_and_only_once(
+    boot_ledger, read_retractions, stores, tmp_path
+):
+    async with boot_ledger() as ledger:
+        expected = await retract_documents(ledger, 100_000)
+        stores.transferred_bytes = 0
+        await ledger.maintain_copies()
+        assert ledger.session.checkpoint_count == 2
+    assert await read_retractions() == expected
+    assert stores.transferred_bytes < 50_000
+
+    lost_paths = list((tmp_path / "first").glob("*.segment"))[::2]
+    lost_bytes = sum(path.stat().st_size for path in lost_paths)
+    for path in lost_paths:
+        path.unlink()
+    assert await read_retractions() == expected
+    assert lost_bytes < stores.transferred_bytes < lost_bytes + 100_000
+
+
+@pytest.mark.parametrize("disk", ["empty", "old"])
+async def test_rollback_of_both_copies_is_refused_until_accepted(
+    boot_ledger, stores, tmp_path, disk
+):
+    async with boot_ledger() as ledger:
+        shutil.copytree(tmp_path / "first", tmp_path / "old")
+        await retract_documents(ledger, 1)
+        stores.wipe_all()
+        await retract_documents(ledger, 1)  # The stores have the last record, and not the first.
+    async with boot_ledger(disk) as ledger:
+        assert "high-water mark" in ledger.incomplete_cause
+        assert not ledger.recovered.is_set()
+        ledger.session.is_loss_accepted = True
+        await retract_documents(ledger, 1)
+    async with boot_ledger("standby") as ledger:
+        assert ledger.recovered.is_set()
+
+
+async def test_running_silo_refills_emptied_stores(boot_ledger, read_retractions, stores):
+    async with boot_ledger() as ledger:
+        expected = await retract_documents(ledger, 1, 10_000)
+        stores.wipe_all()
+        await ledger.maintain_copies()
+    assert await read_retractions("empty") == expected
+
+
+async def test_unreadable_ledger_is_never_taken_for_an_empty_one(boot_ledger, read_retractions):
+    async with boot_ledger() as ledger:
+        expected = await retract_documents(ledger, 1)
+    assert await read_retractions("second", KEYS.generate_successor()) == expected
+    async with boot_ledger("third", other_keys := PrivateKeys.generate()) as ledger:
+        assert "another key_file" in ledger.incomplete_cause
+        ledger.session.is_loss_accepted = True
+        expected = await retract_documents(ledger, 1)
+    assert await read_retractions("fourth", other_keys) == expected
+
+
+async def test_entries_that_only_a_log_of_version_0_1_holds_are_uploaded(
+    read_retractions, tmp_path
+):
+    with closing(RecordLog(tmp_path / "first")) as log:
+        log.append_records([create_codec(KEYS).encode_entry(Retraction(("1", "2")))])
+    assert await read_retractions("first") == await read_retractions("empty") == {"1", "2"}
+    assert not list((tmp_path / "first").glob("*.records"))
+
+
+@pytest.mark.parametrize("are_stores_empty", [False, True])
+@pytest.mark.parametrize("seed", range(100))
+async def test_damaged_ledger_file_is_repaired_or_named(
+    boot_ledger, read_retractions, stores, tmp_path, seed, are_stores_empty
+):
+    async with boot_ledger() as ledger:
+        expected = await retract_documents(ledger, 1, 200, 1, 1)
+    generator = random.Random(seed)
+    pattern = generator.choice(["*.segment", "*.records"])
+    damage_file(next((tmp_path / "first").rglob(pattern)), generator)
+    if are_stores_empty:
+        stores.wipe_all()
+        assert "data_directory" in await read_retractions()
+    else:
+        assert await read_retractions() == expected
+        stores.wipe_all()
+        assert await read_retractions() == expected
+
+
+@pytest.mark.parametrize("name", ["controls.json", "ledger-mark.json"])
+def test_damaged_trust_file_is_named(tmp_path, name):
+    trust = TrustDirectory(tmp_path)
+    trust.write_mark((b"stream", 1234))
+    with trust.edit_controls() as controls:
+        controls.change_control(PAUSE, True)
+        controls.change_control("a" * 96, True)
+    expected, content = (trust.read_mark(), trust.read_controls()), (tmp_path / name).read_bytes()
+    for seed in range(300):
+        (tmp_path / name).write_bytes(content)
+        damage_file(tmp_path / name, random.Random(seed))
+        try:
+            assert (trust.read_mark(), trust.read_controls()) == expected
+        except FedanswerError as error:
+            assert (error.code, name in error.message) == ("corrupt_trust_file", True)
