@@ -43,9 +43,18 @@ class KeyManager(Keyring):
         self._tasks: set[asyncio.Task[None]] = set()
         self._manifests: dict[bytes, bytes] = {}  # Encoded responses, by holders_digest.
         self._is_creating = False
+        self._recovery_count = 0
         self._next_creation_s = 0.0
         enclave.chain.listeners += [self._manifests.clear, self._update_dialers]
         self._update_dialers()
+
+    @property
+    def can_save(self) -> bool:
+        """A replaced key is used only while its successor is computed from complete shares.
+
+        The host can withhold shares, and would otherwise keep an exposed key in use.
+        """
+        return bool(self.keys) and (not self.is_key_missing or self._recovery_count > 0)
 
     def handle_share(self, member: str, share: bytes) -> None:
         if job := self.add_share(member, share):
@@ -128,7 +137,11 @@ class KeyManager(Keyring):
         link.close()
 
     async def _recover_keys(self, job: Callable[[], list[bytes]]) -> None:
-        self._install_keys(await asyncio.to_thread(job))
+        self._recovery_count += 1
+        try:
+            self._install_keys(await asyncio.to_thread(job))
+        finally:
+            self._recovery_count -= 1
 
     def _install_keys(self, keys: list[bytes]) -> None:
         if self.accept_keys(keys):

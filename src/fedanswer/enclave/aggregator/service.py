@@ -140,8 +140,7 @@ class Aggregator:
         self._joined_at_s = min(self._joined_at_s, now_s + window_s)
         if now_s < self._joined_at_s:
             return "the remaining silos"
-        # No new answer is saved under a key that the members have replaced.
-        if not self._key_manager.keys or self._key_manager.is_key_missing:
+        if not self._key_manager.can_save:
             return "the storage key"
         return self._store.find_missing_dependency()
 
