@@ -12,7 +12,7 @@ from fedanswer.common.protocol.policy import PolicyChain
 from fedanswer.member.client.directory import CoordinatorApi
 from fedanswer.member.governance.changes import PolicyChanges, create_successor
 from fedanswer.member.governance.proposals import Proposal
-from tests.governance.commands import invoke_command
+from tests.governance.commands import apply_proposal, invoke_command
 from tests.support import expect_error, wait_until
 
 EVIDENCE_LIFETIME_S = 15
@@ -30,20 +30,6 @@ def cluster(start_module_cluster):
 def ask_question(cluster, silo):
     with Client.from_profile(cluster.get_profile_path(silo)) as client:
         return client.ask(QUESTION, investigator="alice", wait_for_all=True)
-
-
-def apply_proposal(cluster, proposal_file):
-    chain_file, [url] = cluster.layout.policy_file, cluster.topology.coordinator_urls
-    signature_files = [proposal_file.with_name(silo) for silo in SILOS]
-    config_files = [cluster.get_silo_config_path(silo) for silo in SILOS]
-    for config_file, signature_file in zip(config_files, signature_files, strict=True):
-        invoke_command("policy", "sign", proposal_file, config=config_file, output=signature_file)
-    invoke_command(
-        "policy", "apply", proposal_file, *signature_files, chain=chain_file, coordinator=url
-    )
-    version = PolicyChain.read(chain_file).version
-    silos = list(map(SiloAdmin.from_config, config_files))
-    wait_until(lambda: all(silo.get_status().policy_version == version for silo in silos))
 
 
 def apply_changes(cluster, proposal_file, **changes):

@@ -30,8 +30,8 @@ from fedanswer.common.protocol.requests import (
     expand_answer,
 )
 from fedanswer.member.client.failover import ResponseLostError, Result
-from fedanswer.member.client.profile import Profile
-from fedanswer.member.client.receipt import Receipt
+from fedanswer.member.client.profile import Profile, get_chain_path
+from fedanswer.member.client.receipt import create_receipt
 from fedanswer.member.client.route import Route
 from fedanswer.member.client.router import Router
 from fedanswer.member.client.session import RequestSession
@@ -61,7 +61,7 @@ class AsyncClient:
         """Read a profile. The newest policy is kept beside it, so that it cannot be rolled back."""
         path = Path(profile_path)
         profile = read_config(path, Profile)
-        chain_path = path.absolute().with_name(f".policy-{profile.service_id[:16]}.json")
+        chain_path = get_chain_path(path, profile.service_id)
         exists = chain_path.exists()
         service_id = profile.service_id
         chain = PolicyChain.read(chain_path, service_id) if exists else PolicyChain(service_id)
@@ -125,8 +125,7 @@ class AsyncClient:
     def encode_receipt(self, answer: Answer) -> bytes:
         """Return the JSON receipt that came with `answer`, for `fedanswer verify`."""
         saved, evidence = vars(answer)["_result"]
-        policies = self._chain.signed_policies
-        receipt = Receipt(answer=answer, saved=saved, evidence=evidence, policies=policies)
+        receipt = create_receipt(answer, saved, evidence, self._chain)
         return msgspec.json.format(msgspec.json.encode(receipt))
 
     async def _request_answer(self, operation: Ask | Fetch, investigator: str | None) -> Answer:

@@ -1,0 +1,91 @@
+import time
+
+import msgspec
+import pytest
+from msgspec.structs import replace
+
+from fedanswer import Client
+from fedanswer.common.attestation.enclave import EnclaveClaims
+from fedanswer.common.config import write_json
+from fedanswer.common.crypto.keys import PrivateKeys
+from fedanswer.common.protocol.encoding import encode_message
+from fedanswer.common.protocol.policy import PolicyChain
+from fedanswer.common.protocol.requests import encode_receipt_statement
+from fedanswer.member.client.policy_proof import PolicyProof, select_policies
+from fedanswer.member.client.receipt import Receipt
+from fedanswer.platform.attester import Attester
+from fedanswer.platform.config import KEY_FILE
+from tests.consortium import MemoryConsortium
+from tests.governance.commands import apply_proposal, invoke_command
+from tests.support import expect_error, run_command
+
+
+def test_receipt_that_a_removed_platform_attested_is_invalid(start_cluster, tmp_path):
+    corpus = {"bank-a": [{"id": "1", "text": "Account 7730019284 is a mule's."}]}
+    cluster = start_cluster(corpus, replica_count=1, coordinator_count=1)
+    chain_file, profile_file = cluster.layout.policy_file, cluster.get_profile_path("bank-a")
+    receipt_file, root_file = tmp_path / "receipt.json", tmp_path / "platform/root.pem"
+
+    def change_policy(**options):
+        [url] = cluster.topology.coordinator_urls
+        invoke_command(
+            "policy", "propose", tmp_path / "next", chain=chain_file, coordinator=url, **options
+        )
+        apply_proposal(cluster, tmp_path / "next")
+
+    invoke_command("platform", "init", root_file.parent)
+    change_policy(add_platform_root=root_file)
+    with Client.from_profile(profile_file) as client:
+        answer = client.ask("7730019284", investigator="alice")
+        receipt = msgspec.json.decode(client.encode_receipt(answer), type=Receipt)
+    assert len(receipt.policies) == 2 < answer.audit.policy_version
+    keys, saved, service_id = PrivateKeys.generate(), receipt.saved, answer.audit.service_id
+    claims = encode_message(EnclaveClaims(service_id, "aggregator", 0, keys.signing_key))
+    attester = Attester.from_pem((root_file.parent / KEY_FILE).read_bytes())
+    evidence = attester.sign_document(
+        answer.audit.measurement, keys.signing_key, claims, time.time()
+    )
+    signed = keys.sign_bytes("receipt", encode_receipt_statement(saved.answer_id, saved.record))
+    write_json(
+        receipt_file,
+        replace(receipt, evidence=evidence, saved=replace(saved, signature=signed.signature)),
+    )
+    assert "Valid receipt" in run_command("verify", receipt_file, "--profile", profile_file).stdout
+
+    change_policy(remove_platform_root=root_file)
+    for options in (
+        ("--profile", profile_file),
+        ("--service-id", service_id, "--chain", chain_file),
+    ):
+        result = run_command("verify", receipt_file, *options)
+        assert (result.returncode, "untrusted_root" in result.stderr) == (1, True)
+    assert "Unconfirmed" in run_command("verify", receipt_file, "--service-id", service_id).stdout
+
+
+@pytest.fixture(scope="module")
+def consortium():
+    """Version 11 of 21 grows the roster from 3 members to 9."""
+    consortium = MemoryConsortium()
+    newcomers = [consortium.create_member(f"new-{index}") for index in range(6)]
+    for version in range(2, 22):
+        signers = {each.name: consortium.keys[each.name] for each in newcomers if version > 11}
+        consortium.adopt_policy(signers=signers, added_members=newcomers if version == 11 else ())
+    return consortium
+
+
+def test_proof_needs_exactly_the_roster_changes(consortium):
+    chain, empty_chain = consortium.chain, PolicyChain(consortium.chain.service_id)
+    policies = select_policies(chain, frozenset([21]))
+    assert policies == chain.signed_policies[::10]
+    assert PolicyProof(empty_chain, policies).get_policy(21) == chain.current
+    for incomplete in (policies[1:], policies[::2], policies[::-1]):
+        with expect_error("invalid_policy"):
+            PolicyProof(empty_chain, incomplete)
+
+
+@pytest.mark.parametrize("version", [15, 22, 1000])
+def test_founders_cannot_overrule_the_known_chain(consortium, version):
+    founders = {name: consortium.keys[name] for name in consortium.chain.get_policy(1).member_names}
+    forged = consortium.sign_successor(founders, {"version": version})
+    with expect_error("invalid_policy"):
+        PolicyProof(consortium.chain, [consortium.chain.signed_policies[0], forged])
