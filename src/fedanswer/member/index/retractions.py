@@ -102,6 +102,8 @@ class _Run:
         columns = self.columns
         rows = np.searchsorted(columns.prefixes, prefixes)
         indexes = np.flatnonzero(columns.prefixes.take(rows, mode="clip") == prefixes)
+        if not len(indexes):
+            return indexes, indexes
         rows, suffixes = rows[indexes], suffixes[indexes]
         last_rows = np.searchsorted(columns.prefixes, prefixes[indexes], "right") - 1
         while (is_collision := (columns.suffixes[rows] != suffixes) & (rows < last_rows)).any():

@@ -4,7 +4,7 @@ import asyncio
 import math
 import os
 import time
-from collections.abc import Awaitable, Callable, Iterable
+from collections.abc import Awaitable, Callable
 from contextlib import suppress
 from functools import partial
 
@@ -30,6 +30,7 @@ from fedanswer.member.silo.quota import Quota
 from fedanswer.member.silo.release_chain import ChainedLog
 from fedanswer.member.silo.release_log import read_last_records
 from fedanswer.member.silo.releasing import Releaser
+from fedanswer.member.silo.retraction_groups import RetractionGroups
 from fedanswer.member.silo.retraction_replay import RetractionReplayer
 from fedanswer.member.silo.trust import TrustDirectory
 
@@ -76,6 +77,7 @@ class Silo:
             chain.current.store_slot_count, os.urandom(KEY_BYTES), config.member
         )
         self.ledger = DurableLedger(config.ledger_directory, self._trust, identity.keys, self.store)
+        self._retraction_groups = RetractionGroups(self.ledger, collection)
         self._replayer = RetractionReplayer(self.ledger, collection)
         self.gate = Gate(
             chain, min(config.daily_limit, config.get_member_limit()), time.monotonic()
@@ -129,10 +131,11 @@ class Silo:
         self.release_log.close()
         self.ledger.close()
 
-    async def commit_retraction(self, document_ids: Iterable[str]) -> None:
-        """Return when documents that `collection` has retracted can never be released again."""
-        await self.ledger.append_entries([Retraction(tuple(document_ids))])
+    async def retract_documents(self, document_ids: list[str]) -> list[str]:
+        """Return the IDs that were never stored, once no such document can be released again."""
+        unknown_ids = await self._retraction_groups.retract_documents(document_ids)
         await self.releaser.wait_for_releases()
+        return unknown_ids
 
     async def reload_controls(self) -> None:
         """Return when the pause flag, vetoes and revocations are in effect and in the ledger.

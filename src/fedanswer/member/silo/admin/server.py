@@ -125,8 +125,7 @@ class _RequestHandler:
                 self._run_on_loop(self._wait_for_recovery())
                 return self._run_on_loop(silo.read_log_anchors())
             case messages.Retract(document_ids):
-                unknown_ids = collection.retract_documents(document_ids)
-                self._run_on_loop(silo.commit_retraction(document_ids))
+                unknown_ids = self._run_on_loop(silo.retract_documents(document_ids))
                 references = [collection.get_reference(item).hex() for item in document_ids]
                 return messages.RetractionResult(unknown_ids, references)
             case messages.Resolve(references):
