@@ -111,6 +111,19 @@ groups:
         annotations:
           summary: "{{ $labels.instance }} is paused or recovering. Run `fedanswer silo status`."
 
+      - alert: FedanswerLedgerIncomplete
+        expr: fedanswer_silo_ledger_incomplete == 1
+        for: 1m
+        labels: {severity: critical}
+        annotations:
+          summary: "The stores lost entries of {{ $labels.instance }}. Run `fedanswer silo doctor`."
+
+      - alert: FedanswerRegistrationLapsing
+        expr: fedanswer_silo_registration_end_timestamp_seconds - time() < 30 * 86400
+        labels: {severity: warning}
+        annotations:
+          summary: The registration lapses within 30 days. Run `fedanswer silo renew`.
+
       - alert: FedanswerSiloDisconnected
         expr: fedanswer_silo_aggregator_links == 0 or fedanswer_silo_store_links == 0
         for: 5m

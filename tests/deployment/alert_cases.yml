@@ -49,3 +49,15 @@ tests:
         exp_alerts:
           - exp_labels: {severity: warning, address: a}
             exp_annotations: {summary: "The disk of a is 80% used, or fills within a week. Enlarge it."}
+
+  - name: A registration alerts from 30 days before its end
+    interval: 1m
+    input_series:
+      - {series: fedanswer_silo_registration_end_timestamp_seconds, values: 2592300+0x10}
+    alert_rule_test:
+      - {alertname: FedanswerRegistrationLapsing, eval_time: 4m, exp_alerts: []}
+      - alertname: FedanswerRegistrationLapsing
+        eval_time: 6m
+        exp_alerts:
+          - exp_labels: {severity: warning}
+            exp_annotations: {summary: The registration lapses within 30 days. Run `fedanswer silo renew`.}

@@ -10,7 +10,12 @@ from fedanswer.common.protocol.boot import Boot
 from fedanswer.common.replication import messages
 from fedanswer.common.replication.client import StoreClient
 from fedanswer.common.replication.messages import Sender, decode_store_message, encode_store_message
-from fedanswer.common.replication.streams import Extent, RecordKey, get_ledger_stream
+from fedanswer.common.replication.streams import (
+    Extent,
+    RecordKey,
+    get_ledger_prefix,
+    get_ledger_stream,
+)
 from fedanswer.enclave.store.replica import Replica
 from fedanswer.enclave.store.storage import Storage
 from verification.simulation.memory_log import MemoryLog
@@ -76,6 +81,7 @@ def test_no_client_payload_crashes_a_store_or_reaches_another_ledger(payloads):
         (MEMBER, messages.Records(0, []), "wrong_role"),
         (MEMBER, messages.AppendLedger(0, 0, [], Boot(-1, b"")), "malformed_message"),
         (MEMBER, messages.AppendLedger(0, 0, [], BOOT, OVERSIZED), "malformed_message"),
+        (MEMBER, messages.ReadLedger(0, [Extent(get_ledger_prefix("other"), 0, 1)]), "wrong_role"),
         (MEMBER, messages.FenceAndRead(0, BOOT, OVERSIZED.start), "malformed_message"),
         (Sender("store", slot=1), messages.Acknowledgment(0, (BOOT,)), "malformed_message"),
     ],

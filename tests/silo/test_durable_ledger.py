@@ -19,6 +19,7 @@ from fedanswer.member.silo.ledger import AccountRecord, Reservation, Retraction
 from fedanswer.member.silo.ledger_files import create_codec
 from fedanswer.member.silo.record_log import RecordLog
 from fedanswer.member.silo.trust import PAUSE, TrustDirectory
+from tests.consortium import MemoryConsortium
 from tests.replication.test_replica import MEMBER, ScriptedGroup
 from tests.silo.damage import damage_file
 
@@ -244,18 +245,23 @@ async def test_damaged_ledger_file_is_repaired_or_named(
         assert await read_retractions() == expected
 
 
-@pytest.mark.parametrize("name", ["controls.json", "ledger-mark.json"])
+@pytest.mark.parametrize("name", ["controls.json", "ledger-mark.json", "policy.json"])
 def test_damaged_trust_file_is_named(tmp_path, name):
     trust = TrustDirectory(tmp_path)
+    trust.write_chain(chain := MemoryConsortium().chain)
     trust.write_mark((b"stream", 1234))
     with trust.edit_controls() as controls:
         controls.change_control(PAUSE, True)
         controls.change_control("a" * 96, True)
-    expected, content = (trust.read_mark(), trust.read_controls()), (tmp_path / name).read_bytes()
+
+    def read_files():
+        return trust.read_mark(), trust.read_controls(), trust.read_chain(chain.service_id).digests
+
+    expected, content = read_files(), (tmp_path / name).read_bytes()
     for seed in range(300):
         (tmp_path / name).write_bytes(content)
         damage_file(tmp_path / name, random.Random(seed))
         try:
-            assert (trust.read_mark(), trust.read_controls()) == expected
+            assert read_files() == expected
         except FedanswerError as error:
-            assert (error.code, name in error.message) == ("corrupt_trust_file", True)
+            assert name in error.message

@@ -8,15 +8,18 @@ import socket
 from concurrent.futures import ThreadPoolExecutor
 from contextlib import ExitStack, suppress
 from pathlib import Path
+from unittest import mock
 
 import pytest
 from msgspec.structs import replace
+from prometheus_client.utils import floatToGoString
 
 from fedanswer import Client, SiloAdmin
 from fedanswer.common.crypto.keys import PrivateKeys
 from fedanswer.common.directories import shorten_socket_path
 from fedanswer.member.silo.admin import messages
 from fedanswer.member.silo.admin.transport import send_frame
+from fedanswer.member.silo.doctor import run_checks
 from fedanswer.member.silo.threaded_server import MAX_WAITING_CONNECTIONS
 from fedanswer.member.silo.trust import TrustDirectory
 from tests.governance.commands import invoke_command
@@ -231,6 +234,16 @@ def test_rolled_back_stores_and_disk_undo_no_retraction(cluster, tmp_path):
     alder.retract_documents(["CASE-0"])
     alder.set_paused(False)
     wait_until(lambda: find_cited_ids(cluster, "alder") == ["CASE-1"])
+
+
+def test_doctor_and_metrics_warn_before_the_registration_lapses(cluster):
+    admin = open_admin(cluster, "alder")
+    end_s = admin.get_status().registered_until_s
+    assert f"registration_end_timestamp_seconds {floatToGoString(end_s)}" in admin.get_metrics()
+    for day_count, expected_warning in ((31, False), (2, True)):
+        with mock.patch("time.time", return_value=end_s - day_count * 86_400):
+            finding = next(each for each in run_checks(admin.config) if each.check == "membership")
+        assert ("silo renew" in finding.fix) == expected_warning
 
 
 def test_new_member_key_keeps_retractions_and_references(cluster, tmp_path):

@@ -14,6 +14,7 @@ from fedanswer.common.errors import FedanswerError
 from fedanswer.member.client.directory import CoordinatorApi
 from fedanswer.member.silo.admin.client import SiloAdmin
 from fedanswer.member.silo.config import SiloConfig
+from fedanswer.member.silo.connections import REJECTED_ADDRESS_ERROR
 from fedanswer.member.silo.gate import MAX_CLOCK_DIFFERENCE_S
 from fedanswer.member.silo.inspection import inspect_enclaves
 from fedanswer.member.silo.membership import read_membership
@@ -88,7 +89,10 @@ def _check_attestation(config: SiloConfig) -> Problems:
 def _check_process(config: SiloConfig) -> Problems:
     status = SiloAdmin(config, STATUS_TIMEOUT_S).get_status()
     for link in status.links:
-        if link.error:
+        if link.error == REJECTED_ADDRESS_ERROR:
+            fix = f"Have the operator propose it with `fedanswer policy propose --{link.role}`"
+            yield f"{link.error}: {link.address}", fix
+        elif link.error:
             yield (
                 f"No link to the {link.role} at {link.address}: {link.error}",
                 "Allow outbound TCP to it, or set https_proxy. If it is down, tell the operator",

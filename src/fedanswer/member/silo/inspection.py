@@ -27,7 +27,7 @@ class EvidenceReport(msgspec.Struct):
     service_id: str = ""
     role: str = ""
     slot: int | None = None
-    encryption_key: str = ""
+    public_key: str = ""
     issued_at: datetime | None = None
     expires_at: datetime | None = None
 
@@ -40,7 +40,7 @@ def inspect_evidence(
         document = verify_document(evidence, chain.current.platform_roots, now_s)
         report.measurement = document.measurement
         report.platform = x509.load_der_x509_certificate(document.root).subject.rfc4514_string()
-        report.encryption_key = document.public_key.hex()
+        report.public_key = document.public_key.hex()
         report.issued_at = datetime.fromtimestamp(int(document.issued_at_s), UTC)
         report.expires_at = datetime.fromtimestamp(int(document.expires_at_s), UTC)
         claims = decode_message(document.user_data, EnclaveClaims)

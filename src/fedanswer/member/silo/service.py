@@ -24,7 +24,7 @@ from fedanswer.member.silo.gate import TICK_INTERVAL_S, Gate
 from fedanswer.member.silo.imports import ImportTracker
 from fedanswer.member.silo.inline_budget import InlineBudget
 from fedanswer.member.silo.key_rotation import activate_next_keys
-from fedanswer.member.silo.ledger import LogAnchor, Reservation, Retraction
+from fedanswer.member.silo.ledger import LogAnchor, Reservation
 from fedanswer.member.silo.ledger_controls import merge_controls
 from fedanswer.member.silo.quota import Quota
 from fedanswer.member.silo.release_chain import ChainedLog

@@ -16,7 +16,7 @@ import msgspec
 
 from fedanswer.common.config import read_json, write_json
 from fedanswer.common.directories import lock_directory
-from fedanswer.common.errors import FedanswerError, UsageError
+from fedanswer.common.errors import FedanswerError, ProtocolError, UsageError, VerificationError
 from fedanswer.common.protocol.policy import Measurement, PolicyChain, SignedPolicy
 from fedanswer.common.protocol.signatures import Signed
 from fedanswer.common.replication.streams import FIRST_KEY, RecordKey
@@ -114,7 +114,11 @@ class TrustDirectory:
         self._requested_mark = FIRST_KEY
 
     def read_chain(self, service_id: str) -> PolicyChain:
-        return PolicyChain.read(self._chain_path, service_id)
+        try:
+            return PolicyChain.read(self._chain_path, service_id)
+        except (ProtocolError, VerificationError) as error:
+            message = f"{self._chain_path}: {error}. Delete it, and repeat `fedanswer silo join`"
+            raise VerificationError(error.code, message) from None
 
     def read_unverified_policies(self) -> list[SignedPolicy]:
         return read_json(self._chain_path, list[SignedPolicy])

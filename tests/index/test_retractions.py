@@ -1,0 +1,81 @@
+import random
+import shutil
+
+import numpy as np
+import pytest
+
+from fedanswer.common.errors import ProtocolError
+from fedanswer.common.protocol.document import Document
+from fedanswer.member.index.retractions import WAS_STORED, RetractionSet
+from tests.index.support import open_collection
+from tests.silo.damage import damage_file
+
+COMMIT_SIZES = (3000, 600, 100, 0, 1)
+
+
+def write_commits(directory, value_count=2**32):
+    """Return a set, and the references of each token. A low `value_count` repeats prefixes."""
+    references = np.random.default_rng(0).integers(value_count, size=(sum(COMMIT_SIZES), 3))
+    references[:, 2] = np.arange(len(references))
+    parts = np.split(references.astype("<u4"), np.cumsum(COMMIT_SIZES)[:-1])
+    commits, retractions = (
+        {bytes([i]): part for i, part in enumerate(parts)},
+        RetractionSet(directory),
+    )
+    for token, part in commits.items():
+        document_ids = [f"Cas n° {suffix}" for suffix in part[:, 2]]
+        retractions.add_retractions(part, document_ids, np.full(len(part), WAS_STORED), [token])
+    return retractions, commits
+
+
+@pytest.mark.parametrize("value_count", [10, 2**32])
+def test_lookups_are_exact_after_merges_and_a_restart(tmp_path, value_count):
+    _, commits = write_commits(tmp_path, value_count)
+    retractions, references = RetractionSet(tmp_path), np.concatenate(list(commits.values()))
+    queried = np.concatenate([references, references + np.array([0, 0, 10_000], "<u4")])
+    expected_indexes = list(range(len(references)))
+    assert np.flatnonzero(retractions.find_blocked(queried)).tolist() == expected_indexes
+    assert retractions.find_retracted_indexes(queried).tolist() == expected_indexes
+    assert set(retractions.find_ids(queried)) == {f"Cas n° {index}" for index in expected_indexes}
+    assert retractions.get_tokens() == set(commits)
+
+
+def test_damage_loses_no_retraction_without_its_token(tmp_path):
+    _, commits = write_commits(tmp_path / "intact")
+    for seed in range(200):
+        directory = shutil.copytree(tmp_path / "intact", tmp_path / "damaged")
+        generator = random.Random(seed)
+        damage_file(generator.choice(sorted(directory.iterdir())), generator)
+        retractions = RetractionSet(directory)
+        assert retractions.get_tokens() < set(commits)
+        for token in retractions.get_tokens():
+            assert retractions.find_blocked(commits[token]).all()
+        shutil.rmtree(directory)
+
+
+def test_bit_flip_in_an_open_set_unblocks_no_import(tmp_path):
+    retractions, commits = write_commits(tmp_path)
+    references, generator = np.concatenate(list(commits.values())), random.Random(0)
+    path, error_count = min(tmp_path.iterdir()), 0
+    content = np.memmap(path, np.uint8)
+    for _ in range(200):
+        offset, mask = generator.randrange(len(content)), 1 << generator.randrange(8)
+        content[offset] ^= mask
+        try:
+            assert retractions.find_blocked(references).all()
+        except ProtocolError as error:
+            error_count += path.name in error.message
+        content[offset] ^= mask
+    assert error_count
+
+
+def test_document_whose_deletion_the_catalog_lost_is_deleted_again(tmp_path):
+    directory = tmp_path / "current"
+    with open_collection(directory) as collection:
+        collection.add_documents([Document(str(index), "A mule.") for index in range(100)])
+    shutil.copytree(directory, tmp_path / "old", ignore=shutil.ignore_patterns("retractions"))
+    with open_collection(directory) as collection:
+        collection.retract_documents(["1"])
+    shutil.copytree(tmp_path / "old", directory, dirs_exist_ok=True)
+    with open_collection(directory) as collection:
+        assert collection.get_statistics().document_count == 99
