@@ -1,96 +1,127 @@
-"""The product's planner, indexes and answerer in one process, for tuning."""
+"""The product's parser, indexes and enclave code in one process, for tests and fitting."""
 
+import math
 import tempfile
-import time
 from collections.abc import Sequence
 from pathlib import Path
-from typing import NamedTuple, get_args
+from typing import NamedTuple
 
 import numpy as np
 
 from benchmarks.quality.cases import CitedDocument, Dataset, Observation
-from fedanswer.common.protocol.document import Document, DocumentType
-from fedanswer.common.protocol.findings import expand_findings
-from fedanswer.common.protocol.search import BatchShape, Records, get_reply_dtype, pack_plans
+from fedanswer.common.errors import RefusalError, UsageError
+from fedanswer.common.protocol.document import Document
+from fedanswer.common.protocol.findings import Findings, decompress_details
+from fedanswer.common.protocol.grades import Grade
+from fedanswer.common.protocol.plans import create_plan
+from fedanswer.common.protocol.query import Query, validate_query
+from fedanswer.common.protocol.replies import PlanBatch, Records, get_reply_dtype
 from fedanswer.enclave.answering.compose import compose_findings
 from fedanswer.member.index.collection import Collection
-from fedanswer.member.text.planning import PlannedQuestion, plan_question
+from fedanswer.member.query import parse_question
+from fedanswer.member.vectors.model import HUB_DIGEST
+from fedanswer.member.vectors.table import load_word_table
 
 TOP_K = 3
-SEARCH_TIMEOUT_S = 600
 
 
 class SearchedBatch(NamedTuple):
-    """Planned questions and all silos' replies to them."""
+    """Queries, and all silos' replies to them."""
 
-    questions: list[PlannedQuestion]
-    shape: BatchShape
-    plans: Records
+    queries: list[Query]
+    plans: PlanBatch
     replies: Records
+    has_word_vectors: bool = False
+
+    def compose_findings(self) -> list[Findings]:
+        return compose_findings(*self[:3], self.replies["outcomes"], self.has_word_vectors)
 
 
 class SearchResults(NamedTuple):
-    """All batches, and the document ID of each hexadecimal reference."""
+    """All batches, and the document ID of each reference."""
 
     batches: list[SearchedBatch]
-    document_ids: dict[str, str]
+    document_ids: dict[bytes, str]
+
+
+def read_question(question: str | Query) -> Query:
+    """Return the query that the SDK would send, or raise its refusal."""
+    query = parse_question(question) if isinstance(question, str) else question
+    validate_query(query)
+    return query
+
+
+def read_questions(dataset: Dataset) -> list[Query | str]:
+    """Return each case's query, or the code with which it is refused."""
+    results: list[Query | str] = []
+    for case in dataset.cases:
+        try:
+            results.append(read_question(case.question))
+        except (RefusalError, UsageError) as error:
+            results.append(error.code)
+    return results
 
 
 def search_silos(
     silos: Sequence[Sequence[Document]],
-    texts: Sequence[str],
-    embedding_model: str | None = None,
+    questions: Sequence[str | Query],
+    has_word_vectors: bool = False,
     batch_size: int = 16,
-    top_k: int = TOP_K,
+    population: int | None = None,
 ) -> SearchResults:
-    """Index each of `silos` in turn, and search it for every question of `texts`."""
+    """Index each of `silos` in turn, and search it for all `questions`."""
     batches, document_ids = [], {}
-    for start in range(0, len(texts), batch_size):
-        questions = [plan_question(text) for text in texts[start : start + batch_size]]
-        shape, plans = pack_plans([question.plan for question in questions], top_k)
-        replies = np.zeros(len(silos), get_reply_dtype(shape))
-        batches.append(SearchedBatch(questions, shape, plans, replies))
-    disclosures = dict.fromkeys(get_args(DocumentType), "excerpt")
+    for start in range(0, len(questions), batch_size):
+        queries = list(map(read_question, questions[start : start + batch_size]))
+        plans = PlanBatch(list(map(create_plan, queries)), TOP_K)
+        replies = np.zeros(len(silos), get_reply_dtype(plans.shape))
+        batches.append(SearchedBatch(queries, plans, replies, has_word_vectors))
     for index, documents in enumerate(silos):
         with (
             tempfile.TemporaryDirectory() as directory,
-            Collection(
-                Path(directory), index.to_bytes(32), disclosures, embedding_model=embedding_model
-            ) as collection,
+            Collection(Path(directory), index.to_bytes(32)) as collection,
         ):
+            collection.set_population(population or max(sum(map(len, silos)), 1))
+            collection.set_word_table(load_word_table(HUB_DIGEST if has_word_vectors else None))
             collection.add_documents(documents)
-            for questions, shape, plans, replies in batches:
-                replies[index] = collection.search(
-                    shape,
-                    plans,
-                    np.ones(shape.query_count, bool),
-                    time.monotonic() + SEARCH_TIMEOUT_S,
-                    [question.plan.keywords for question in questions],
-                )
-            document_ids |= {collection.get_reference(item.id).hex(): item.id for item in documents}
+            for queries, plans, replies, _ in batches:
+                replies[index] = collection.search(plans, np.ones(len(queries), bool), math.inf)
+            document_ids |= {collection.get_reference(item.id): item.id for item in documents}
     return SearchResults(batches, document_ids)
 
 
-def observe_answers(results: SearchResults, silo_names: list[str]) -> list[Observation]:
-    """Return what a client of the first silo sees for each question."""
-    silo_indexes = {name: index for index, name in enumerate(silo_names)}
+def observe_answers(results: SearchResults) -> list[Observation]:
+    """Return what a client sees for each query."""
     observations = []
     for batch in results.batches:
-        askers = [0] * batch.shape.query_count
-        for findings in compose_findings(*batch, batch.replies["outcomes"], silo_names, askers):
-            _, matches, citations = expand_findings(findings, silo_names, silo_names)
-            cited_documents = [
+        for query, findings in zip(batch.queries, batch.compose_findings(), strict=True):
+            bits = np.unpackbits(np.frombuffer(findings.grades, np.uint8), bitorder="little")
+            grades = bits.reshape(-1, 2)[: len(batch.replies)] @ [1, 2]
+            matching_silos, listed_silos = (
+                frozenset(np.flatnonzero(grades >= grade).tolist())
+                for grade in (Grade.MATCH, Grade.POSSIBLE)
+            )
+            details = decompress_details(findings)
+            excerpts = dict(enumerate(details.excerpts))  # Only its first citation quotes a text.
+            citations = [
                 CitedDocument(
-                    silo_indexes[item.silo], results.document_ids[item.reference], item.excerpt
+                    item.silo,
+                    results.document_ids[item.reference],
+                    excerpts.pop(item.excerpt, None),
                 )
-                for item in citations
+                for item in details.citations
             ]
-            matching_silos = frozenset(silo_indexes[match.silo] for match in matches)
-            observations.append(Observation(matching_silos, cited_documents))
+            observations.append(Observation(matching_silos, listed_silos, citations, query))
     return observations
 
 
-def evaluate_in_process(dataset: Dataset, embedding_model: str | None) -> list[Observation]:
+def evaluate_in_process(dataset: Dataset, *, has_word_vectors: bool) -> list[Observation]:
     """Return the observation of each case of `dataset`."""
-    texts = [case.question for case in dataset.cases]
-    return observe_answers(search_silos(dataset.silos, texts, embedding_model), dataset.silo_names)
+    items = read_questions(dataset)
+    queries = [item for item in items if isinstance(item, Query)]
+    results = search_silos(dataset.silos, queries, has_word_vectors, population=dataset.population)
+    observations = iter(observe_answers(results))
+    return [
+        next(observations) if isinstance(item, Query) else Observation(refusal_code=item)
+        for item in items
+    ]

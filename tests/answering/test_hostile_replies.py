@@ -3,18 +3,24 @@ import pytest
 from hypothesis import given, settings
 from hypothesis import strategies as st
 
-from fedanswer.common.protocol.search import BatchShape, get_reply_dtype
+from fedanswer.common.protocol.replies import BatchShape, get_reply_dtype
 from fedanswer.enclave.answering.statistics import sum_robustly
-from tests.answering.support import ROUTINE_NOTE, compose_answers, search_texts
+from tests.answering.support import (
+    ROUTINE_NOTE,
+    compose_answers,
+    get_grades,
+    get_matching_silos,
+    search_texts,
+)
 
 HOSTILE_INDEX = 4
-FIELD_NAMES = get_reply_dtype(BatchShape(1, 16, 3)).names
+FIELD_NAMES = sorted({*get_reply_dtype(BatchShape(1, 1, 1, 1, 1)).names} - {"outcomes"})
 
 pytestmark = pytest.mark.filterwarnings("error::RuntimeWarning")
 
 
 @pytest.fixture(scope="module")
-def batch():
+def batch(has_word_vectors):
     records = [
         "A courier delivered the statement.",
         "An elderly customer gave a courier cash for her grandson's bail. She phoned 4417238890.",
@@ -27,6 +33,7 @@ def batch():
         "Who has seen elderly people give a courier cash for a grandson's bail?",
         "Who has seen 4417238890 or jo@x.example?",
         "Who has seen a courier selling asteroid mining shares?",
+        has_word_vectors=has_word_vectors,
     )
 
 
@@ -44,13 +51,13 @@ def test_one_reply_changes_no_other_members_match(batch, corruptions):
         dtype, offset = replies.dtype.fields[name]
         reply_bytes[offset : offset + dtype.itemsize] = np.resize(list(pattern), dtype.itemsize)
     replies.flags.writeable = False
-    answers = compose_answers(batch._replace(replies=replies), batch.replies["outcomes"])
-    honest_silos = [answer.silos - {f"bank-{HOSTILE_INDEX}"} for answer in answers]
-    assert honest_silos == [{"bank-1", "bank-2", "bank-3"}, {"bank-1", "bank-3"}, set()]
+    answers = compose_answers(batch._replace(replies=replies))
+    honest_silos = [get_matching_silos(answer) - {HOSTILE_INDEX} for answer in answers]
+    assert honest_silos == [{1, 2, 3}, {1, 3}, set()]
     assert all(
         set(match.identifiers) == {"4417238890"}
         for match in answers[1].matches
-        if match.silo in honest_silos[1]
+        if match.silo != f"bank-{HOSTILE_INDEX}"
     )
 
 
@@ -64,14 +71,13 @@ def test_arbitrary_replies_cite_only_silos_that_contributed(batch, seed, max_byt
     generator, dtype = np.random.default_rng(seed), batch.replies.dtype
     replies = generator.integers(0, max_byte + 1, silo_count * dtype.itemsize, np.uint8).view(dtype)
     replies["kinds"] %= 4
-    outcomes = generator.integers(0, 3, replies["outcomes"].shape, np.uint8)
-    answers = compose_answers(batch._replace(replies=replies), outcomes)
+    replies["outcomes"] = outcomes = generator.integers(0, 3, replies["outcomes"].shape, np.uint8)
+    answers = compose_answers(batch._replace(replies=replies))
     for answer, query_outcomes in zip(answers, outcomes.T, strict=True):
-        assert answer.silos <= {f"bank-{index}" for index in np.flatnonzero(query_outcomes == 1)}
+        assert get_grades(answer).keys() <= set(np.flatnonzero(query_outcomes == 1))
 
 
 @given(st.lists(st.integers(0, 10**5), min_size=1, max_size=120), st.integers(0, 2**64))
 def test_one_silo_adds_no_more_than_the_largest_honest_silo(honest_values, hostile_value):
-    trimmed_total, total = sum_robustly(np.array([*honest_values, hostile_value], np.float32))
+    total = sum_robustly(np.array([*honest_values, hostile_value], np.float32))
     assert abs(total - sum(honest_values)) <= max(honest_values) + 1
-    assert sum(honest_values) - max(honest_values) <= trimmed_total <= sum(honest_values)

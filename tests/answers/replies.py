@@ -21,6 +21,27 @@ def get_chain(silo_count):
     return MemoryConsortium(silo_count).chain
 
 
+def save_findings(query, findings, outcomes, page=1):
+    subject_capacity = get_subject_capacity(len(query.subjects))
+    capacity = get_findings_capacity(len(outcomes), subject_capacity)
+    assert len(encode_message(findings)) <= capacity
+    record = AnswerRecord(
+        member="bank-0",
+        investigator="alice",
+        purpose="fraud investigation",
+        case_reference="",
+        asked_at_s=0,
+        policy_version=1,
+        measurement="",
+        deadline_rule="all_replied",
+        outcomes=outcomes.tobytes(),
+        query=query,
+        page=page,
+        findings=findings,
+    )
+    return SavedAnswer("id", encode_message(record), b"", 1)
+
+
 class Replies:
     """The replies of `silo_count` silos to one query of bank-0."""
 
@@ -53,24 +74,7 @@ class Replies:
 
     def save_answer(self):
         (findings,) = compose_findings([self.query], self.batch, self.records, self.outcomes)
-        subject_capacity = get_subject_capacity(len(self.query.subjects))
-        capacity = get_findings_capacity(len(self.records), subject_capacity)
-        assert len(encode_message(findings)) <= capacity
-        record = AnswerRecord(
-            member="bank-0",
-            investigator="alice",
-            purpose="fraud investigation",
-            case_reference="",
-            asked_at_s=0,
-            policy_version=1,
-            measurement="",
-            deadline_rule="all_replied",
-            outcomes=self.outcomes.tobytes(),
-            query=self.query,
-            page=self.page,
-            findings=findings,
-        )
-        return SavedAnswer("id", encode_message(record), b"", 1)
+        return save_findings(self.query, findings, self.outcomes, self.page)
 
     def compose_answer(self):
         answer = expand_answer(self.save_answer(), get_chain(len(self.records)))

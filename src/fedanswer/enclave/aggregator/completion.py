@@ -126,7 +126,13 @@ class BatchCompleter:
         """
         batch, policy = self._batch, self._batch.policy
         queries = [query.ask.query for query in batch.queries]
-        findings = compose_findings(queries, batch.plans, batch.replies, self.outcomes)
+        findings = compose_findings(
+            queries,
+            batch.plans,
+            batch.replies,
+            self.outcomes,
+            policy.word_vector_digest is not None,
+        )
         records = {index: self._encode_record(index, findings[index]) for index in indexes}
         padded = [add_padding(records[i], self.capacities[i]) for i in indexes]
         answer_ids, boots = await save_records(store, keys, padded)

@@ -33,7 +33,11 @@ _GRADE_SHIFTS = np.arange(2, dtype=np.uint8)
 
 
 def compose_findings(
-    queries: Sequence[Query], batch: PlanBatch, replies: Records, outcomes: NDArray[np.uint8]
+    queries: Sequence[Query],
+    batch: PlanBatch,
+    replies: Records,
+    outcomes: NDArray[np.uint8],
+    has_word_vectors: bool = False,
 ) -> list[Findings]:
     """Return the findings of each query, whatever bytes `replies` holds, without modifying it.
 
@@ -41,7 +45,7 @@ def compose_findings(
     CONTRIBUTED are used. A query's findings do not depend on the rest of its batch.
     """
     is_contributed = outcomes == Outcome.CONTRIBUTED.value
-    patterns = grade_patterns(queries, batch, replies, is_contributed)
+    patterns = grade_patterns(queries, batch, replies, is_contributed, has_word_vectors)
     return [
         _QueryComposer(batch, replies, index, is_contributed[:, index], patterns).compose_findings()
         for index in range(len(queries))

@@ -1,17 +1,28 @@
-"""The pattern decision."""
+"""The pattern decision: the grade of each released passage (docs/quality.md)."""
 
-from collections.abc import Sequence
+from collections import defaultdict
+from collections.abc import Iterator, Sequence
 from typing import NamedTuple
 
 import numpy as np
 from numpy.typing import NDArray
 
+from fedanswer.common.protocol.grades import Grade
 from fedanswer.common.protocol.query import Query
 from fedanswer.common.protocol.replies import PlanBatch, Records
-from fedanswer.enclave.answering.statistics import Floats, combine_statistics
+from fedanswer.enclave.answering.features import RELATED_SIMILARITY, PassageGroup
+from fedanswer.enclave.answering.model import Model, load_model, stack_inputs
+from fedanswer.enclave.answering.statistics import Floats
 
-MIN_POSSIBLE_COVERAGE = 0.5
-MIN_MATCH_COVERAGE = 0.75
+# A passage contradicts the pattern if the terms that only it negates have this share of the weight
+# that it holds, or if it negates none of the question's negated terms, and they have that share.
+MIN_NEGATED_SHARE, MIN_AFFIRMED_SHARE = 0.45, 0.2
+# It also does if any one sentence negates this share, whatever the other sentences affirm.
+MIN_DENIED_SHARE = 0.8
+BM25_SCORE_WEIGHT = 20
+GROUP_WIDTH_STEP = 8
+
+_POSSIBLE, _MATCH = np.uint8(Grade.POSSIBLE), np.uint8(Grade.MATCH)
 
 
 class PatternGrades(NamedTuple):
@@ -23,21 +34,72 @@ class PatternGrades(NamedTuple):
 
 
 def grade_patterns(
-    queries: Sequence[Query], batch: PlanBatch, replies: Records, is_contributed: NDArray[np.bool_]
+    queries: Sequence[Query],
+    batch: PlanBatch,
+    replies: Records,
+    is_contributed: NDArray[np.bool_],
+    has_word_vectors: bool = False,
 ) -> PatternGrades:
-    """Grade each passage by its share of the pattern's IDF."""
-    shape = replies["kinds"].shape
-    result = PatternGrades(np.zeros(shape, "u1"), np.zeros(shape, "f4"), np.zeros(shape, "u4"))
-    for index, plan in enumerate(batch.plans):
-        if plan.terms:
-            terms = np.arange(len(plan.terms))
-            columns = batch.term_offsets[index] + terms
-            statistics = combine_statistics(replies, columns[:, None], is_contributed[:, [index]])
-            frequencies = statistics.passage_frequencies[:, 0]
-            weights = np.log1p((statistics.passage_counts + 30) / (frequencies + 0.5))
-            is_held = replies["term_frequencies"][:, :, columns] > 0
-            result.scores[:, index] = scores = is_held @ weights / weights.sum()
-            is_match = scores >= MIN_MATCH_COVERAGE
-            result.grades[:, index] = 2 * (scores >= MIN_POSSIBLE_COVERAGE) + is_match
-            result.missing_terms[:, index] = ~is_held @ (1 << terms)
-    return result
+    """Grade the passages of the `is_contributed[silo, query]` cells, whatever bytes they hold."""
+    silo_count, _, top_k = shape = replies["kinds"].shape
+    results = PatternGrades(np.zeros(shape, "u1"), np.zeros(shape, "f4"), np.zeros(shape, "u4"))
+    model = load_model(has_word_vectors)
+    for group, term_bits in group_passages(queries, batch, replies, is_contributed):
+        negated_terms = [
+            sum(
+                1 << batch.plans[index].terms.index(term)
+                for term in {*queries[index].negated_terms}
+            )
+            for index in group.query_indexes
+        ]
+        arrays = _grade_group(group, term_bits, np.array(negated_terms, np.uint32), model)
+        for name, values in arrays._asdict().items():
+            cells = values.reshape(-1, silo_count, top_k).swapaxes(0, 1)
+            getattr(results, name)[:, group.query_indexes] = cells
+    return results
+
+
+def group_passages(
+    queries: Sequence[Query], batch: PlanBatch, replies: Records, is_contributed: NDArray[np.bool_]
+) -> Iterator[tuple[PassageGroup, NDArray[np.uint32]]]:
+    """Yield groups of patterns, and the bit of each [query, term] in the bitmaps of a reply.
+
+    A pattern's padding depends only on its own length, so its batch cannot change a rounding.
+    """
+    ranks_by_width: dict[int, dict[int, list[int]]] = defaultdict(dict)
+    for index, (query, plan) in enumerate(zip(queries, batch.plans, strict=True)):
+        if ranks := list(map(plan.terms.index, query.pattern.split())):
+            ranks += [-1] * (-len(ranks) % GROUP_WIDTH_STEP)
+            ranks_by_width[len(ranks)][index] = ranks
+    for ranks_by_query in ranks_by_width.values():
+        indexes, rows = list(ranks_by_query), np.array(list(ranks_by_query.values()))
+        columns = np.where(rows >= 0, rows + np.take(batch.term_offsets, indexes)[:, None], -1)
+        term_bits = (rows >= 0).astype(np.uint32) << np.abs(rows).astype(np.uint32)
+        yield PassageGroup(replies, indexes, columns, is_contributed), term_bits
+
+
+def _grade_group(
+    group: PassageGroup,
+    term_bits: NDArray[np.uint32],
+    negated_terms: NDArray[np.uint32],
+    model: Model,
+) -> PatternGrades:
+    """Return arrays of [query, passage]."""
+    features = group.compute_features()
+    match_odds, possible_odds = model.compute_log_odds(stack_inputs(features)).swapaxes(0, 1)
+    is_held = (group.term_similarities >= RELATED_SIMILARITY) | (group.term_frequencies > 0)
+    missing_terms = np.bitwise_or.reduce(~is_held * term_bits[..., None], axis=1)
+    # Whatever the statistics, all the words are a lead, and the same words in order are a match.
+    is_complete = ((group.term_frequencies > 0) | (term_bits == 0)[..., None]).all(axis=1)
+    is_match = (match_odds >= 0) | (features.coverage * features.phrase_coverage > 0.999)
+    is_listed = (is_match | is_complete | (possible_odds >= 0)) & (features.coverage > 0)
+    grades = is_listed * _POSSIBLE
+    queries, passages = cells = (is_match & is_listed).nonzero()
+    weights, bits = group.weights[queries] * is_held[queries, :, passages], term_bits[queries]
+    weights /= weights.sum(axis=1, keepdims=True) + 1e-9
+    asked = negated_terms[queries]
+    negated, denied = (group.read_slots(name)[cells] for name in ("negated_terms", "denied_terms"))
+    shares = ((np.stack([asked, negated, denied])[..., None] & bits > 0) * weights).sum(axis=2)
+    is_contradicted = (shares.T >= [MIN_AFFIRMED_SHARE, MIN_NEGATED_SHARE, MIN_DENIED_SHARE]).any(1)
+    grades[cells] = np.where(is_contradicted & (asked & (negated | denied) == 0), _POSSIBLE, _MATCH)
+    return PatternGrades(grades, possible_odds + BM25_SCORE_WEIGHT * features.bm25, missing_terms)

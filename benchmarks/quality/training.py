@@ -1,0 +1,90 @@
+"""Projected gradient descent (Adam) for the monotone pattern model."""
+
+from typing import NamedTuple
+
+import numpy as np
+
+from fedanswer.enclave.answering.features import Features
+from fedanswer.enclave.answering.model import OUTPUT_COUNT, Model
+
+HIDDEN_UNIT_COUNT = 8
+STEP_COUNT = 8000
+BATCH_SIZE = 2048
+LEARNING_RATE = 0.03
+WEIGHT_DECAY = 1e-4
+
+_DECREASING = ("missing_run", "missing_phrase", "missing_part", "length")
+_UNCONSTRAINED = "literalness pattern_weight term_count unknown_share familiarity passage_count"
+# The sign of each feature's effect on both outputs, or 0 if it may have either.
+FEATURE_SIGNS = Features(
+    *(
+        -1 if name in _DECREASING else name not in _UNCONSTRAINED.split()
+        for name in Features._fields
+    )
+)
+
+
+class Examples(NamedTuple):
+    """Pairs of a question and a member. A member's log-odds are those of its best passage."""
+
+    inputs: np.ndarray  # [example, slot, input]
+    is_covered: np.ndarray  # [example, slot]: the passage has a word that is close to some term.
+    labels: np.ndarray  # [example]
+    weights: np.ndarray  # [example, output]
+
+
+def _compute_gradients(model: Model, examples: Examples) -> Model:
+    """Return the gradients of the weighted logistic loss."""
+    inputs = examples.inputs.reshape(-1, examples.inputs.shape[2])
+    log_odds = model.compute_log_odds(inputs.T).reshape(OUTPUT_COUNT, *examples.is_covered.shape)
+    slots = np.where(examples.is_covered, log_odds, -np.inf).argmax(axis=2, keepdims=True)
+    probabilities = (1 + np.tanh(np.take_along_axis(log_odds, slots, axis=2) / 2)) / 2
+    errors = np.zeros_like(log_odds)
+    residuals = (probabilities - examples.labels[:, None]) * examples.weights.T[..., None]
+    np.put_along_axis(errors, slots, residuals, axis=2)
+    errors = errors.reshape(OUTPUT_COUNT, -1)
+    activations = np.tanh(inputs @ model.hidden.T)
+    hidden_errors = errors.T @ model.outputs[:, inputs.shape[1] :] * (1 - activations**2)
+    return Model(hidden_errors.T @ inputs, np.hstack([errors @ inputs, errors @ activations]))
+
+
+def train_model(examples: Examples, seed: int = 0) -> Model:
+    """Return a model whose parameters have FEATURE_SIGNS."""
+    generator, totals = np.random.default_rng(seed), examples.weights.sum(axis=1)
+    batches = generator.choice(len(totals), (STEP_COUNT, BATCH_SIZE), p=totals / totals.sum())
+    sample = examples.inputs[batches[:50].ravel(), 0, 1:]
+    standardization = np.diag([1, *(1 / (sample.std(axis=0) + 0.01))]).astype(np.float32)
+    standardization[1:, 0] = -sample.mean(axis=0) * standardization.diagonal()[1:]
+    examples = examples._replace(
+        inputs=examples.inputs @ standardization.T,
+        weights=(examples.weights / totals[:, None] / BATCH_SIZE).astype(np.float32),
+    )
+    signs = Model(
+        np.float32([0, *FEATURE_SIGNS]), np.float32([0, *FEATURE_SIGNS, *[1] * HIDDEN_UNIT_COUNT])
+    )
+    hidden = generator.normal(0.1 * signs.hidden, 0.2, (HIDDEN_UNIT_COUNT, len(signs.hidden)))
+    model = Model(hidden.astype(np.float32), np.tile(0.1 * signs.outputs, (OUTPUT_COUNT, 1)))
+    moments = [np.zeros((2, *matrix.shape)) for matrix in model]
+    for step, rows in enumerate(batches):
+        gradients = _compute_gradients(model, Examples(*(column[rows] for column in examples)))
+        for matrix, gradient, sign, moment in zip(model, gradients, signs, moments, strict=True):
+            gradient[:, 1:] += WEIGHT_DECAY * matrix[:, 1:]
+            moment[0] += 0.1 * (gradient - moment[0])
+            moment[1] += 0.01 * (gradient**2 - moment[1])
+            matrix -= (
+                LEARNING_RATE * (1 - step / STEP_COUNT) * moment[0] / (moment[1] ** 0.5 + 1e-8)
+            )
+            matrix[matrix * sign < 0] = 0
+    for matrix in model:
+        matrix[:, : len(standardization)] @= standardization
+    return model
+
+
+def format_model(model: Model) -> str:
+    """Return the table that `load_model` reads."""
+    names = ["bias", *Features._fields, *(f"unit_{index}" for index in range(len(model.hidden)))]
+    table = np.vstack([model.outputs, np.pad(model.hidden, [(0, 0), (0, len(model.hidden))])]).T
+    return "\n".join(
+        f"{name:18}" + "".join(f"{value:z8.3f}" for value in row)
+        for name, row in zip(names, table, strict=True)
+    )

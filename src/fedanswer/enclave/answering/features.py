@@ -1,0 +1,186 @@
+"""The pattern model's inputs (journal/pattern-decision.md).
+
+Given the term statistics, another silo's passages enter only `corroboration`, which they can only
+raise. The model is monotone in it, so no passage can demote another member's.
+"""
+
+from collections.abc import Sequence
+from typing import Generic, NamedTuple, TypeVar
+
+import numpy as np
+from numpy.typing import NDArray
+
+from fedanswer.common.protocol.replies import MAX_PHRASE_DISTANCE, Records
+from fedanswer.enclave.answering.statistics import Floats, combine_statistics
+
+Value = TypeVar("Value")
+
+# This many passages of general English give words their weights in a tiny consortium.
+PRIOR_PASSAGE_COUNT = 300
+# The model is fitted to consortia of up to this size. A larger one is graded by its terms' rates.
+MAX_FITTED_PASSAGE_COUNT = 60_000
+TYPICAL_IDF = 6
+UNRELATED_SIMILARITY = 0.35
+RELATED_SIMILARITY = 0.55
+SYNONYM_SIMILARITY = 0.8
+BM25_K1, BM25_B = 1.2, 0.75
+
+
+class Features(NamedTuple, Generic[Value]):
+    """Arrays that broadcast to [query, passage]. A term's weight grows with its rarity."""
+
+    similarity: Value  # The cosine of the pattern and the best sentence.
+    sentence_coverage: Value  # The share of that sentence that is close to some term.
+    coverage: Value  # The share of the weight that close words cover.
+    literal_coverage: Value  # The same for equal words and synonyms.
+    covered_weight: Value
+    covered_rarity: Value  # The same by rarity in general English alone.
+    covered_run: Value  # The weight of the best run of consecutive terms.
+    phrase_weight: Value  # Of consecutive terms that are also close together in the passage.
+    phrase_coverage: Value  # The same, as a share of all consecutive terms' weight.
+    corroboration: Value  # The weight of its terms that occur mostly together with other terms.
+    concentration: Value  # Of the terms in its silo.
+    bm25: Value
+    missing_run: Value  # The weight of the worst run of consecutive terms.
+    missing_phrase: Value  # Of consecutive terms that it lacks, and other passages hold.
+    missing_part: Value  # The same, if it repeats the pattern's other phrases literally.
+    length: Value
+    literalness: Value  # The share of its covered weight that is in phrases.
+    pattern_weight: Value
+    term_count: Value
+    unknown_share: Value  # Of the weight, in terms that no silo holds.
+    familiarity: Value  # How much more frequent the terms are here than in general English.
+    passage_count: Value
+
+
+class PassageGroup:
+    """The released passages of `query_indexes`. A passage's index is `silo * top_k + slot`.
+
+    `columns[query, term]` lists reply columns in the question's order, and is padded with -1.
+    """
+
+    def __init__(
+        self,
+        replies: Records,
+        query_indexes: Sequence[int],
+        columns: NDArray[np.intp],
+        is_contributed: NDArray[np.bool_],
+    ) -> None:
+        self._replies, self.query_indexes, self._columns = replies, query_indexes, columns
+        self._top_k = replies["kinds"].shape[2]
+        is_contributed = is_contributed.T[query_indexes]
+        self.is_released = is_contributed.repeat(self._top_k, 1) & (self.read_slots("kinds") > 0)
+        self.statistics = statistics = combine_statistics(replies, columns, is_contributed)
+        self._is_term = columns >= 0
+        prior_frequencies = PRIOR_PASSAGE_COUNT / np.expm1(statistics.rarities)
+        rates = statistics.frequencies + prior_frequencies
+        rates /= statistics.passage_counts + PRIOR_PASSAGE_COUNT
+        self._idfs = np.log1p(1 / (rates + 1 / MAX_FITTED_PASSAGE_COUNT)) * self._is_term
+        self.weights = self._idfs * statistics.rarities / TYPICAL_IDF**2
+        # [query, term, passage]
+        self.term_frequencies = self._read_terms("term_frequencies").astype(np.float32)
+        self.term_similarities = self._read_terms("term_similarities").astype(np.float32)
+        self.term_similarities *= self.is_released[:, None] / np.float32(255)
+
+    def read_slots(self, name: str) -> Records:
+        """Return the reply column `name` of [silo, query, slot] as [query, passage]."""
+        cells: Records = self._replies[name].transpose(1, 0, 2)[self.query_indexes]
+        return cells.reshape(len(cells), -1)
+
+    def _read_terms(self, name: str) -> NDArray[np.uint8]:
+        cells: Records = self._replies[name].transpose(2, 0, 1)[self._columns]
+        return cells.reshape(*self._columns.shape, -1)
+
+    def compute_features(self) -> Features[Floats]:
+        statistics, weights, similarities = self.statistics, self.weights, self.term_similarities
+        total_weights = weights.sum(axis=1, keepdims=True)
+        term_counts = self._is_term.sum(axis=1, keepdims=True, dtype=np.float32)
+        shares = weights / total_weights
+        closeness = np.maximum(similarities - UNRELATED_SIMILARITY, 0)
+        closeness *= 1 / (1 - UNRELATED_SIMILARITY)
+        is_literal = (similarities > SYNONYM_SIMILARITY).astype(np.float32)
+        covered_weights = sum_terms(weights, closeness)
+        literal_weights = sum_terms(weights, is_literal)
+        covered_runs, missing_runs = self._weigh_runs()
+        pair_weights = np.minimum(weights[:, 1:], weights[:, :-1])
+        phrase_weights = sum_terms(pair_weights, self._find_phrases(closeness))
+        literalness = phrase_weights / (covered_weights + 0.5)
+        missing_phrases = self._weigh_missing_phrases(closeness)
+        concentrations = sum_terms(shares, np.log(statistics.concentrations).clip(0, 2))
+        lengths = self.read_slots("lengths").astype(np.float32)
+        return Features(
+            similarity=self.read_slots("similarities") / np.float32(255),
+            sentence_coverage=self.read_slots("sentence_coverages") / np.float32(255),
+            coverage=covered_weights / total_weights,
+            literal_coverage=literal_weights / total_weights,
+            covered_weight=np.log1p(covered_weights),
+            covered_rarity=np.log1p(
+                sum_terms(statistics.rarities * self._is_term / TYPICAL_IDF, closeness)
+            ),
+            covered_run=np.log1p(covered_runs),
+            phrase_weight=np.log1p(phrase_weights),
+            phrase_coverage=(phrase_weights + 1e-3) / (pair_weights.sum(1, keepdims=True) + 1e-3),
+            corroboration=np.log1p(self._weigh_corroboration(is_literal, literal_weights)),
+            concentration=concentrations.repeat(self._top_k, axis=1),
+            bm25=self._compute_bm25(lengths),
+            missing_run=np.log1p(missing_runs * (term_counts / total_weights)),
+            missing_phrase=missing_phrases,
+            missing_part=missing_phrases * literalness,
+            length=np.log1p(lengths),
+            literalness=literalness,
+            pattern_weight=np.log(total_weights),
+            term_count=np.log(term_counts),
+            unknown_share=(shares / (1 + statistics.frequencies)).sum(axis=1, keepdims=True),
+            familiarity=(shares * (statistics.rarities - self._idfs)).sum(axis=1, keepdims=True),
+            passage_count=np.log(statistics.passage_counts.clip(30, MAX_FITTED_PASSAGE_COUNT)),
+        )
+
+    def _weigh_runs(self) -> tuple[Floats, Floats]:
+        """Return the largest sum, and the negated smallest, over runs of consecutive terms."""
+        gains = self.term_similarities - RELATED_SIMILARITY
+        gains *= self.weights[..., None]
+        total, lowest, highest, best, worst = np.zeros((5, *self.is_released.shape), np.float32)
+        for gain in gains.swapaxes(0, 1):
+            total += gain
+            np.maximum(best, total - np.minimum(lowest, total, out=lowest), out=best)
+            np.maximum(worst, np.maximum(highest, total, out=highest) - total, out=worst)
+        return best, worst
+
+    def _find_phrases(self, closeness: Floats) -> Floats:
+        """Return the closeness of each pair of consecutive terms, or 0 if its words are apart."""
+        positions = self._read_terms("term_positions").view(np.int8)
+        distances = np.abs(positions[:, 1:] - positions[:, :-1])
+        is_near = (distances > 0) & (distances <= MAX_PHRASE_DISTANCE)
+        phrases: Floats = np.minimum(closeness[:, 1:], closeness[:, :-1]) * is_near
+        return phrases
+
+    def _weigh_missing_phrases(self, closeness: Floats) -> Floats:
+        """A paraphrase lacks scattered words. Another scheme lacks a phrase that occurs elsewhere.
+
+        The words of such a phrase have similar frequencies.
+        """
+        left, right = self.statistics.frequencies[:, :-1], self.statistics.frequencies[:, 1:]
+        weights = np.minimum(self.weights[:, 1:], self.weights[:, :-1])
+        weights *= np.minimum(left, right) / (np.maximum(left, right) + 3)
+        absences = 1 - np.maximum(closeness[:, 1:], closeness[:, :-1])
+        return np.sqrt(sum_terms(weights**2, absences**2))
+
+    def _weigh_corroboration(self, is_literal: Floats, literal_weights: Floats) -> Floats:
+        """Weigh each term by the share of its passages that are released with other terms."""
+        supports = np.minimum(literal_weights[:, None] - self.weights[..., None], 2)
+        supports *= is_literal
+        counts = np.vecdot(supports, supports) / 4
+        shares = np.minimum(counts / (self.statistics.frequencies + 2), 1)
+        return sum_terms(self.weights * shares, is_literal)
+
+    def _compute_bm25(self, lengths: Floats) -> Floats:
+        """Return each passage's BM25 score as a share of the maximum."""
+        saturations = BM25_K1 * (1 - BM25_B + BM25_B * lengths / self.statistics.mean_lengths)
+        impacts = self.term_frequencies / (self.term_frequencies + saturations[:, None])
+        return sum_terms(self._idfs / self._idfs.sum(axis=1, keepdims=True), impacts)
+
+
+def sum_terms(weights: Floats, values: Floats) -> Floats:
+    """Return the sum over terms of `weights[query, term] * values[query, term, :]`."""
+    total: Floats = (weights[:, None] @ values)[:, 0]
+    return total
