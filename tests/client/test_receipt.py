@@ -11,7 +11,7 @@ from fedanswer.common.crypto.keys import PrivateKeys
 from fedanswer.common.protocol.encoding import encode_message
 from fedanswer.common.protocol.policy import PolicyChain
 from fedanswer.common.protocol.requests import encode_receipt_statement
-from fedanswer.member.client.policy_proof import PolicyProof, select_policies
+from fedanswer.member.client.policy_proof import CachedChain, PolicyProof, select_policies
 from fedanswer.member.client.receipt import Receipt
 from fedanswer.platform.attester import Attester
 from fedanswer.platform.config import KEY_FILE
@@ -89,3 +89,17 @@ def test_founders_cannot_overrule_the_known_chain(consortium, version):
     forged = consortium.sign_successor(founders, {"version": version})
     with expect_error("invalid_policy"):
         PolicyProof(consortium.chain, [consortium.chain.signed_policies[0], forged])
+
+
+def test_cache_admits_no_unsigned_policy(consortium):
+    service_id, policies = consortium.chain.service_id, consortium.chain.signed_policies
+    forged = consortium.sign_successor(dict.fromkeys(consortium.keys, PrivateKeys.generate()))
+    chain = CachedChain(service_id, policies)
+    assert chain.digests == consortium.chain.digests
+    with expect_error("invalid_signature"):
+        chain.extend([forged])
+    with expect_error("invalid_signature"):
+        CachedChain(service_id, [*policies, forged])
+    altered = replace(policies[4], body=encode_message(replace(chain.get_policy(5), quorum=1)))
+    with expect_error("invalid_policy"):
+        CachedChain(service_id, [*policies[:4], altered, *policies[5:]])

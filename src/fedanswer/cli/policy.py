@@ -213,8 +213,13 @@ def propose_changes(
     exposure = "" if defer_rotation else find_key_exposure(chain, policy)
     if new_storage_key or exposure:
         if not coordinators:
-            cause = f"The storage key must be rotated, because {exposure}. " if exposure else ""
-            raise UsageError("missing_option", f"{cause}A new storage key needs --coordinator")
+            message = "A new storage key needs --coordinator"
+            if exposure:
+                message += (
+                    f". The key must be rotated, because {exposure}. "
+                    "If no approved aggregator runs, pass --defer-rotation"
+                )
+            raise UsageError("missing_option", message)
         storage_key = CoordinatorApi(coordinators).create_storage_key(policy)
         policy = replace(policy, storage_key=storage_key)
     _write_proposal(proposal_file, policy, chain_file)

@@ -64,6 +64,8 @@ def verify_receipt_file(
             "pass --chain, or --profile while a coordinator is reachable.",
             err=True,
         )
+    if chain.version and enclave.measurement not in chain.current.measurements:
+        typer.echo(f"Policy version {chain.version} does not list the code that signed.", err=True)
     if as_json:
         typer.echo(receipt.answer.to_json())
     else:

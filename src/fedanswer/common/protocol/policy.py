@@ -150,18 +150,22 @@ def decode_policy(body: bytes) -> Policy:
         raise VerificationError("invalid_policy", f"The policy is malformed: {error}") from None
 
 
-def verify_signers(signed: SignedPolicy, authority: Policy) -> list[str]:
-    """Return the names of `signature_threshold` members of `authority` who signed `signed`."""
-    threshold, digest = authority.signature_threshold, compute_digest(signed.body)
+def _select_signers(signed: SignedPolicy, authority: Policy) -> list[str]:
+    threshold = authority.signature_threshold
     names = [name for name in authority.member_names if name in signed.signatures][:threshold]
     check_rule(
         len(names) == threshold,
         f"signature_count={len(names)} is below signature_threshold={threshold}",
     )
-    for name in names:
+    return names
+
+
+def verify_signatures(signed: SignedPolicy, authority: Policy) -> None:
+    """Raise VerificationError unless the threshold of the members of `authority` signed."""
+    digest = compute_digest(signed.body)
+    for name in _select_signers(signed, authority):
         signing_key = authority.members_by_name[name].signing_key
         verify_signature(signing_key, "policy", Signed(digest, signed.signatures[name]))
-    return names
 
 
 def is_valid_share(shares: dict[str, KeyShare], member: str, share: bytes) -> bool:
@@ -247,12 +251,16 @@ class PolicyChain:
         check_policy(self, policy)
         return policy
 
+    def _verify_signatures(self, signed: SignedPolicy, authority: Policy) -> None:
+        verify_signatures(signed, authority)
+
     def _verify_successor(self, signed: SignedPolicy) -> Policy:
         policy = self.validate_successor(signed.body)
-        signers = verify_signers(signed, self.current if self.policies else policy)
+        authority = self.current if self.policies else policy
+        self._verify_signatures(signed, authority)
         manifest = policy.key_manifest
         if manifest and manifest.policy_digest == policy.previous_digest:
-            names = signers if manifest.approval_shares else []
+            names = _select_signers(signed, authority) if manifest.approval_shares else []
             shares = [signed.approval_shares.get(name, b"") for name in names]
             for name, share in zip(names, shares, strict=True):
                 check_rule(

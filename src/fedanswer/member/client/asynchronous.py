@@ -11,7 +11,7 @@ from typing import Any, Self, TypeVar
 
 import msgspec
 
-from fedanswer.common.config import read_config
+from fedanswer.common.config import read_config, read_json
 from fedanswer.common.crypto.keys import PrivateKeys
 from fedanswer.common.crypto.symmetric import KEY_BYTES, decrypt_record
 from fedanswer.common.errors import FedanswerError, RefusalError
@@ -19,7 +19,7 @@ from fedanswer.common.protocol.answer import Answer
 from fedanswer.common.protocol.credentials import Credential, InvestigatorName
 from fedanswer.common.protocol.encoding import decode_message, encode_message, remove_padding
 from fedanswer.common.protocol.host import HostKind
-from fedanswer.common.protocol.policy import PolicyChain
+from fedanswer.common.protocol.policy import PolicyChain, SignedPolicy
 from fedanswer.common.protocol.requests import (
     DEFAULT_PURPOSE,
     Ask,
@@ -30,6 +30,7 @@ from fedanswer.common.protocol.requests import (
     expand_answer,
 )
 from fedanswer.member.client.failover import ResponseLostError, Result
+from fedanswer.member.client.policy_proof import CachedChain
 from fedanswer.member.client.profile import Profile, get_chain_path
 from fedanswer.member.client.receipt import create_receipt
 from fedanswer.member.client.route import Route
@@ -62,9 +63,8 @@ class AsyncClient:
         path = Path(profile_path)
         profile = read_config(path, Profile)
         chain_path = get_chain_path(path, profile.service_id)
-        exists = chain_path.exists()
-        service_id = profile.service_id
-        chain = PolicyChain.read(chain_path, service_id) if exists else PolicyChain(service_id)
+        cached_policies = read_json(chain_path, list[SignedPolicy]) if chain_path.exists() else []
+        chain = CachedChain(profile.service_id, cached_policies)
 
         def save_chain() -> None:
             # On a read-only mount, the profile's minimum_policy_version bounds a rollback.

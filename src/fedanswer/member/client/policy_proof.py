@@ -14,7 +14,7 @@ from fedanswer.common.protocol.policy import (
     PolicyChain,
     SignedPolicy,
     decode_policy,
-    verify_signers,
+    verify_signatures,
 )
 from fedanswer.common.protocol.policy_rules import check_rule
 
@@ -57,7 +57,7 @@ class PolicyProof(PolicyChain):
             ):  # No former roster may extend it.
                 authority, authority_digest = known_chain.current, known_chain.digests[-1]
             if (authority_digest, digest) not in _verified_steps:
-                verify_signers(signed, authority)
+                verify_signatures(signed, authority)
                 if len(_verified_steps) < MAX_VERIFIED_STEPS:
                     _verified_steps.add((authority_digest, digest))
             self._by_version[policy.version], authority_digest = policy, digest
@@ -70,3 +70,21 @@ class PolicyProof(PolicyChain):
         if version not in self._by_version:
             raise VerificationError("unknown_policy", f"policy_version={version} is not proven")
         return self._by_version[version]
+
+
+class CachedChain(PolicyChain):
+    """A chain that starts from `cached_policies`, which a client verified before it stored them.
+
+    The last of them commits to all others by digest, so its proof authenticates the whole cache.
+    """
+
+    def __init__(self, service_id: str, cached_policies: list[SignedPolicy]) -> None:
+        self._is_loaded = False
+        super().__init__(service_id, cached_policies)
+        self._is_loaded = True
+        if self.version:
+            PolicyProof(PolicyChain(service_id), select_policies(self, frozenset([self.version])))
+
+    def _verify_signatures(self, signed: SignedPolicy, authority: Policy) -> None:
+        if self._is_loaded:
+            super()._verify_signatures(signed, authority)
