@@ -3,7 +3,7 @@
 import hashlib
 from collections.abc import Callable
 
-from fedanswer.common.protocol.search import REFERENCE_BYTES
+from fedanswer.common.protocol.grades import REFERENCE_BYTES
 
 
 def create_reference_function(reference_key: bytes) -> Callable[[str], bytes]:
