@@ -3,6 +3,7 @@
 import asyncio
 import sqlite3
 from collections import Counter
+from datetime import date
 from functools import partial
 
 import msgspec
@@ -12,7 +13,8 @@ from fedanswer.common.errors import FedanswerError
 from fedanswer.common.logs import log_error
 from fedanswer.common.protocol.answer import Answer
 from fedanswer.common.protocol.policy import PolicyChain
-from fedanswer.common.protocol.requests import Ask
+from fedanswer.common.protocol.query import Query
+from fedanswer.common.protocol.requests import DEFAULT_PURPOSE
 from fedanswer.member.client.asynchronous import AsyncClient
 from fedanswer.member.client.receipt import Receipt
 from fedanswer.member.gateway.details import AnswerDetails, compute_details
@@ -24,6 +26,19 @@ from fedanswer.member.gateway.sign_in import SignIn
 
 MAX_CONCURRENT_REQUESTS_PER_PERSON = 128
 BODY_TIMEOUT_S = 30
+
+
+class Ask(msgspec.Struct, frozen=True, forbid_unknown_fields=True):
+    """A question, as text or as a typed query. Silos learn `purpose` but not `case_reference`."""
+
+    question: str | Query
+    purpose: str = DEFAULT_PURPOSE
+    case_reference: str = ""
+    since: date | None = None
+    until: date | None = None
+    page: int = 1
+    wait_for_all: bool = False
+    exclude_silos: frozenset[str] = frozenset()
 
 
 class Api:
