@@ -10,6 +10,9 @@ have the current ones. Rejected designs are runnable under [experiments/](experi
 | | [link-handshake](link-handshake.md) | One attested handshake for every link, with one quote per boot |
 | | [client-session](client-session.md) | Public-key operations once per session, with no handshake |
 | | [storage-key-and-revocation](storage-key-and-revocation.md) | Where the key manifest and revoked investigators are stored |
+| | [key-succession](key-succession.md) | Binding a storage key to its predecessor, and sharing it with a roster that is not yet signed |
+| | [freshness](freshness.md) | Trusting no host's clock for revocations, vetoes and policies |
+| | [untrusted-requests](untrusted-requests.md) | Listener bounds, addresses from a coordinator, and long policy chains |
 | Scale | [separate-machines](separate-machines.md) | Bottlenecks at 2,000 queries a second and 1,000 members, and faults on real machines |
 | | [load-distribution](load-distribution.md) | Filling one aggregator, or spreading queries over all |
 | Store | [store-recovery](store-recovery.md) | Recovery from empty, old and cloned disks, and silo fencing |

@@ -31,3 +31,10 @@ there is no session to establish, lose or resume, and a one-off command costs wh
 
 Signing one Merkle root per batch, and not each receipt, was considered too. Signing is 3% of the aggregator's time, which does not
 pay for a second receipt format.
+
+## Ephemeral request keys
+
+A header that is encrypted to the boot key stays readable for the whole boot. A key for each session would need the handshake and
+the state that this design avoids. So an aggregator has one signed request key for all clients, in the status that they already fetch.
+It is replaced after 300 s and dropped after 600 s, together with the cached sessions. Clients verify again every 60 s, down from 600,
+so none holds a dropped key.

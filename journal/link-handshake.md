@@ -36,3 +36,9 @@ and the side that is behind asks.
 - With announce-then-ask, a share request overtook the policy that contained the share, and genesis hung.
 - Timeouts count timer ticks and not seconds. With seconds, a resumed process would close all its links before
   reading the heartbeats that wait in its sockets.
+
+## Ephemeral keys
+
+The session key was first encrypted to the attested boot key, so one later dump of that key opened every link recorded since the
+boot (RFC 9180, 9.7.4). The offer's nonce is now an ephemeral public key that the boot key signs. It needs no further message or quote,
+and a boot has no encryption key at all. Replayed evidence now fails before any key is sent.

@@ -45,3 +45,6 @@ quorum at every change, so it accepts them for 3 s. The first check of that wind
 in progress could still release to a suspended member; it ignored a replaced signing key, which revokes that member's
 investigators; and each change reopened the window for every older version. Each version now has its own window, and the check
 is repeated on the event loop directly before the reply is sent.
+
+Two claims above were wrong. A manifest could still omit the current key ([key-succession](key-succession.md)), and a fetch needed
+no quorum of silos ([freshness](freshness.md)).

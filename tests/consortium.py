@@ -48,7 +48,7 @@ class MemoryConsortium:
         keyring = Keyring(self.chain)
         for name in names or self.chain.current.member_names:
             share = decrypt_share(self.chain.current, name, self.keys[name])
-            if job := keyring.add_share(name, share):
+            if share and (job := keyring.add_share(name, share)):
                 keyring.accept_keys(job())
         return keyring
 
