@@ -21,6 +21,7 @@ def test_seed_determines_every_message():
     [
         ("no-incarnation-vectors", "durability|ledger"),
         ("no-catch-up", "durability|ledger"),
+        ("no-verification", "content|durability"),
         ("no-fencing", "ledger|limit"),
         ("no-reservations", "limit"),
     ],

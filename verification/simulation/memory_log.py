@@ -6,7 +6,7 @@ from dataclasses import dataclass, field
 
 @dataclass
 class MemoryLog:
-    """Implements `replication.storage.Log`. A corrupt frame is None."""
+    """Implements `storage.Log`. A corrupt frame is None."""
 
     frames: list = field(default_factory=list)
     snapshot: tuple[int, bytes] | None = None

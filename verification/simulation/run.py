@@ -32,6 +32,7 @@ MUTATIONS = {
     "no-incarnation-vectors": (QuorumOperation, "_discard_superseded_votes", lambda *_: None),
     "single-pass-cold-start": (Synchronizer, "_discard_coverage", _discard_only_changed_coverage),
     "no-catch-up": (Synchronizer, "is_caught_up", lambda *_: True),
+    "no-verification": (replica.Replica, "scrub_records", lambda *_: iter(())),
     "no-fencing": (replica.Replica, "_check_fence", lambda *_: None),
     "no-reservations": (Quota, "is_reserved", lambda *_: True),
 }
@@ -46,6 +47,7 @@ def run_simulation(seed, mutation=None):
         if world.random.random() < 0.5:  # Small limits make listings and reads span many pages.
             stack.enter_context(patch.object(messages, "MAX_REPLY_BYTES", 4000))
             stack.enter_context(patch.object(replica, "MAX_LISTED_EXTENTS", 3))
+            stack.enter_context(patch.object(replica, "VERIFIED_RECORDS_PER_BATCH", 100))
         injector = FaultInjector(world)
         mean_gap_s = world.random.choice([0.15, 0.4, 1.0])
         while world.now_s < FAULT_PERIOD_S:

@@ -115,8 +115,6 @@ class StoreProcess(Process):
         self.log = log
         storage = Storage(log, world.slot_count, SNAPSHOT_INTERVAL_BYTES)
         self.replica = Replica(slot, self.sender.boot_key, storage)
-        if None in log.frames:
-            list(self.replica.scrub_records())
         world.stores.append(self)
 
     def process_messages(self, inbox):

@@ -25,9 +25,17 @@ def sync_directory(directory: Path) -> None:
         os.close(descriptor)
 
 
+def create_directory(directory: Path, mode: int = 0o777) -> None:
+    """Create `directory` and its missing parents, so that they survive a power loss."""
+    if not directory.is_dir():
+        create_directory(directory.parent)
+        directory.mkdir(mode, exist_ok=True)
+        sync_directory(directory.parent)
+
+
 def write_file(path: Path, content: bytes, mode: int = PUBLIC_MODE) -> None:
     """Replace `path`, so that after a power loss it holds the old or the new content."""
-    path.parent.mkdir(parents=True, exist_ok=True)
+    create_directory(path.parent)
     descriptor, name = tempfile.mkstemp(dir=path.parent, prefix=f".{path.name}.")
     try:
         with os.fdopen(descriptor, "wb") as file:

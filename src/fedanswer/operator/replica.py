@@ -1,6 +1,5 @@
 """The operator's side of a launch. The enclaves run for as long as this process does."""
 
-import os
 import signal
 import socket
 import sys
@@ -15,7 +14,7 @@ from fedanswer.common.protocol.launch import EnclaveConfig, EnclaveRole
 from fedanswer.common.protocol.policy import SignedPolicy
 from fedanswer.platform.config import ReplicaConfig
 from fedanswer.platform.connection import connect_to_platform
-from fedanswer.platform.isolation import confine_operator_process
+from fedanswer.platform.isolation import confine_operator_process, create_memory_file
 from fedanswer.platform.messages import (
     MAX_MESSAGE_BYTES,
     LaunchRequest,
@@ -44,9 +43,8 @@ def launch_replica(connection: socket.socket, config: ReplicaConfig) -> LaunchRe
                 data_directory="." if role == "store" else "",
                 concentrates_load=config.concentrates_load,
             )
-            descriptors.append(os.memfd_create("config"))
-            files.callback(os.close, descriptors[-1])
-            os.write(descriptors[-1], encode_message(enclave_config))
+            config_file = files.enter_context(create_memory_file(encode_message(enclave_config)))
+            descriptors.append(config_file.fileno())
         request = encode_message(LaunchRequest(roles, config.volume))
         socket.send_fds(connection, [request], descriptors)
     response = decode_message(connection.recv(MAX_MESSAGE_BYTES), LaunchResponse)

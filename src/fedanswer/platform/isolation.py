@@ -12,6 +12,7 @@ import sys
 from collections.abc import Iterable
 from contextlib import suppress
 from pathlib import Path
+from typing import BinaryIO
 
 from fedanswer.common.directories import get_descriptor_path
 from fedanswer.common.errors import FedanswerError
@@ -24,6 +25,7 @@ _LIBRARY_PATHS = ("/etc/ld.so.cache", "/etc/mime.types", "/lib", "/lib64", "/usr
 
 _PR_SET_PDEATHSIG, _PR_SET_DUMPABLE, _PR_SET_NO_NEW_PRIVS = 1, 4, 38
 _CAPABILITY_VERSION_3 = 0x20080522
+_MFD_CLOEXEC = 1
 
 _LANDLOCK_CREATE_RULESET, _LANDLOCK_ADD_RULE, _LANDLOCK_RESTRICT_SELF = 444, 445, 446
 _EXECUTE, _WRITE_FILE, _READ_FILE, _READ_DIRECTORY = 1, 2, 4, 8
@@ -45,6 +47,14 @@ def exit_with_parent(parent_pid: int) -> None:
     _call_libc("prctl", _PR_SET_PDEATHSIG, signal.SIGKILL, 0, 0, 0)
     if os.getppid() != parent_pid:
         sys.exit(1)
+
+
+def create_memory_file(content: bytes) -> BinaryIO:
+    """Return an anonymous file. Python lacks `os.memfd_create` if built against an old glibc."""
+    file = os.fdopen(_call_libc("memfd_create", b"fedanswer", _MFD_CLOEXEC), "wb")
+    file.write(content)
+    file.flush()
+    return file
 
 
 def confine_process(readable_paths: Iterable[str | Path], data_directory: Path | None) -> None:

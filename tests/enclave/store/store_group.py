@@ -22,6 +22,7 @@ from fedanswer.common.protocol.policy import Member, Policy, PolicyChain, Signed
 from fedanswer.common.replication.client import StoreClient
 from fedanswer.common.replication.streams import FIRST_KEY
 from fedanswer.platform.attester import Attester
+from fedanswer.platform.isolation import create_memory_file
 
 MEASUREMENT = "ab" * 48
 
@@ -83,8 +84,7 @@ class StoreGroup:
             data_directory=str(self.get_directory(index)),
         )
         platform_end, enclave_end = socket.socketpair(type=socket.SOCK_SEQPACKET)
-        with enclave_end, os.fdopen(os.memfd_create("config"), "wb", 0) as config_file:
-            config_file.write(encode_message(config))
+        with enclave_end, create_memory_file(encode_message(config)) as config_file:
             self.pids[index] = os.posix_spawn(
                 sys.executable,
                 [sys.executable, "-m", "fedanswer.enclave.store"],

@@ -127,6 +127,36 @@ def test_transient_read_error_loses_no_record(tmp_path):
     assert read_records(tmp_path, RECORDS) == RECORDS
 
 
+def test_restart_after_a_failed_sync_does_not_trust_the_page_cache(tmp_path):
+    write_records(tmp_path, RECORDS[:1])
+    with open_storage(tmp_path) as storage:
+        failure = OSError(errno.EIO, "The pages are now clean, but not on the disk")
+        with patch.object(os, "fdatasync", side_effect=failure), pytest.raises(OSError):
+            storage.commit_records(RECORDS[1:2])
+    unsynced_file = max(tmp_path.iterdir())
+
+    def evict_pages(descriptor, _offset, _length, advice):
+        is_unsynced = os.path.samestat(os.fstat(descriptor), unsynced_file.stat())
+        if advice == os.POSIX_FADV_DONTNEED and is_unsynced:
+            unsynced_file.write_bytes(bytes(unsynced_file.stat().st_size))
+
+    with patch.object(os, "posix_fadvise", evict_pages), open_storage(tmp_path) as storage:
+        assert [record.key in storage.inventory for record in RECORDS[:2]] == [True, False]
+
+
+@pytest.mark.parametrize("records", [[], RECORDS], ids=["log", "snapshot"])
+def test_volume_of_another_service_is_refused(tmp_path, records):
+    with open_storage(tmp_path) as storage:
+        storage.bind_service("first")
+        storage.merge_vector((Boot(1, b"key"),) * 3)
+        storage.commit_records([])
+    write_records(tmp_path, records)
+    with open_storage(tmp_path) as storage:
+        with pytest.raises(ProtocolError, match="service_id=first"):
+            storage.bind_service("second")
+        storage.bind_service("first")
+
+
 def test_commit_to_a_deleted_segment_fails(tmp_path):
     with open_storage(tmp_path) as storage:
         storage.commit_records(RECORDS[:1])

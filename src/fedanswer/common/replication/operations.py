@@ -92,7 +92,11 @@ class AnswerRead(Operation):
         if reply.records and self._is_valid(reply.records[0].payload):
             self.is_complete, self.payload = True, reply.records[0].payload
         elif not self._send_at_s:
-            self.fail_as_unavailable()
+            message = (
+                "The answer was saved, but no store can supply it. Their disks were emptied, "
+                "rolled back or damaged. Tell the operator"
+            )
+            self.is_complete, self.error = True, RefusalError("unavailable", message)
 
 
 class QuorumOperation(Operation):

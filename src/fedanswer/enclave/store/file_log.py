@@ -55,7 +55,7 @@ def _read_body(descriptor: int, offset: int, max_bytes: int = _MAX_BODY_BYTES) -
 
 
 class FileLog:
-    """Implements `replication.storage.Log`. `directory` is never resolved to an absolute path."""
+    """Implements `storage.Log`. `directory` is never resolved to an absolute path."""
 
     def __init__(self, directory: Path, segment_bytes: int = SEGMENT_BYTES) -> None:
         self._directory = directory
@@ -167,8 +167,10 @@ class FileLog:
 
     def _scan_segment(self, number: int, offset: int) -> Iterator[tuple[int, Buffer]]:
         descriptor = self._open_segment(number)
-        # The previous process may have crashed between its write and its sync.
+        # The previous process may have crashed before its sync. If that sync failed instead, the
+        # page cache holds frames that the disk lacks.
         os.fdatasync(descriptor)
+        os.posix_fadvise(descriptor, 0, 0, os.POSIX_FADV_DONTNEED)
         while 0 <= offset < self._sizes[number]:
             body = _read_body(descriptor, offset)
             if body is None:

@@ -31,6 +31,7 @@ MAX_LEDGER_EXTENTS = 65_536
 MIN_REJOIN_DELAY_S = 0.25
 MAX_REJOIN_DELAY_S = 8.0
 DISK_RETRY_DELAY_S = 0.5
+VERIFIED_RECORDS_PER_BATCH = 512
 
 
 class BatchOutput(NamedTuple):
@@ -41,12 +42,16 @@ class BatchOutput(NamedTuple):
 
 
 class Replica:
-    """Votes only while `is_operational`, which never holds at boot, whatever is on the disk."""
+    """Votes only while `is_operational`, which never holds at boot, whatever is on the disk.
+
+    `is_verified` means that this boot has read every record. `is_repairing` means that one was
+    corrupt, and the peers' copies have not been collected yet.
+    """
 
     def __init__(self, slot: int, boot_key: bytes, storage: Storage) -> None:
         self.slot = slot
         self.storage = storage
-        self.is_operational = False
+        self.is_operational = self.is_verified = self.is_repairing = False
         self.disk_error: OSError | None = None
         self.counters = Counter[str]()
         self.synchronizer = Synchronizer(slot, storage)
@@ -54,7 +59,13 @@ class Replica:
         self._rejoin_at_s: float | None = None
         self._rejoin_delay_s = 0.0
         self._synchronize_at_s = float("-inf")
+        self._boot_scrub = self.scrub_records()
         self._start_incarnation()
+
+    @property
+    def is_ready(self) -> bool:
+        """Whether this slot no longer counts as damaged."""
+        return self.is_operational and not self.is_repairing
 
     @property
     def is_superseded(self) -> bool:
@@ -71,10 +82,14 @@ class Replica:
             rejection or self._create_reply(sender, message, is_durable)
             for rejection, (sender, message) in zip(rejections, batch, strict=True)
         ]
+        if not self.is_verified:
+            sizes = list(islice(self._boot_scrub, VERIFIED_RECORDS_PER_BATCH))
+            self.is_verified = len(sizes) < VERIFIED_RECORDS_PER_BATCH
         if self.is_superseded or now_s < self._synchronize_at_s:
             return BatchOutput(replies, [])
         requests = self.synchronizer.create_requests(now_s)
-        self.is_operational = self.is_operational or self.synchronizer.is_caught_up()
+        if self.is_verified and self.synchronizer.is_caught_up():
+            self.is_operational, self.is_repairing = True, False
         return BatchOutput(replies, requests)
 
     def scrub_records(self) -> Iterator[int]:
@@ -267,6 +282,7 @@ class Replica:
         record = self.storage.read_record(key)
         if was_listed and record is None:
             self.counters["corrupt_records_total"] += 1
+            self.is_repairing = True
             self.synchronizer.reset_cursors()
             # A ledger read trusts that an operational store omits nothing. A fetch does not.
             if streams.is_ledger_stream(key.stream) and self.is_operational:

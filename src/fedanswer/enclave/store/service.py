@@ -73,7 +73,7 @@ class StoreService:
         self._wakeup = asyncio.Event()
         self._timer: asyncio.TimerHandle | None = None
         self._scrubber: Iterator[object] = replica.scrub_records()
-        self._scrub_at_s = 0.0
+        self._scrub_at_s = time.monotonic() + SCRUB_PASS_INTERVAL_S
         self._waiting_for = self._describe_wait()
 
     def handle_open(self, link: Link) -> None:
@@ -111,7 +111,7 @@ class StoreService:
         if disk.free < max(LOW_DISK_SHARE * size_bytes, RESERVED_DISK_BYTES):
             shortage = f"more disk space ({disk.free >> 20:,} of {size_bytes >> 20:,} MiB free)"
         return EnclaveStatus(
-            state="ready" if self._replica.is_operational else "recovering",
+            state="ready" if self._replica.is_ready else "recovering",
             waiting_for=" and ".join(filter(None, (self._waiting_for, shortage))),
             metrics={
                 **{name: self._replica.counters[name] for name in _COUNTER_NAMES},
@@ -123,7 +123,7 @@ class StoreService:
 
     async def process_batches(self, stop: asyncio.Event) -> None:
         while not stop.is_set():
-            self._schedule_batch(TICK_INTERVAL_S)
+            self._schedule_batch(TICK_INTERVAL_S if self._replica.is_verified else 0)
             await self._wakeup.wait()
             self._wakeup.clear()
             queue, self._queue = self._queue, []
@@ -174,8 +174,10 @@ class StoreService:
         replica = self._replica
         if replica.disk_error:
             return f"a writable disk (errno={replica.disk_error.errno})"
-        if replica.is_operational:
+        if replica.is_ready:
             return ""
+        if not replica.is_verified:
+            return "the verification of its disk"
         if replica.is_superseded:
             return f"another store process of replica-{replica.slot} to stop"
         slots = replica.synchronizer.list_uncovered_slots()
@@ -199,6 +201,7 @@ async def serve_store(enclave: Enclave) -> None:
     log = FileLog(data_directory)
     try:
         storage = await asyncio.to_thread(Storage, log, enclave.chain.current.store_slot_count)
+        storage.bind_service(enclave.chain.service_id)
         service = StoreService(
             Replica(config.slot, enclave.keys.signing_key, storage), data_directory
         )

@@ -53,7 +53,11 @@ class Log(Protocol):
         """Yield the snapshot if it is intact, then each intact frame that it does not cover."""
 
 
-class _Metadata(msgspec.Struct, array_like=True, tag=1):
+class _Owner(msgspec.Struct, array_like=True, kw_only=True):
+    service_id: str = ""  # Encoded after a subclass's fields. Version 0.1 wrote none.
+
+
+class _Metadata(_Owner, tag=1):
     vector: Vector
     heads: dict[str, LedgerHead]
 
@@ -92,6 +96,7 @@ class Storage:
         self.inventory = Inventory()
         self.head_history = ChangeHistory[str]()
         self._log = log
+        self._service_id = ""
         self._heads: dict[str, LedgerHead] = {}
         self._roots: dict[bytes, int] = {}
         self._recent_positions: dict[bytes, dict[int, int]] = {}  # Not yet in the trees.
@@ -102,6 +107,12 @@ class Storage:
             self._replay_frame(position, body)
         self._durable_vector = self.vector
         self._durable_head_version = self.head_history.version
+
+    def bind_service(self, service_id: str) -> None:
+        """Raise if the log is another service's. The boot's first commit stores `service_id`."""
+        if self._service_id not in ("", service_id):
+            raise ProtocolError("wrong_service", f"The volume has service_id={self._service_id}")
+        self._service_id = service_id
 
     def get_head(self, member: str) -> LedgerHead:
         return self._heads.get(member, LedgerHead())
@@ -124,7 +135,7 @@ class Storage:
         """Make `records`, the vector and the heads durable with one sync, or raise OSError."""
         heads = self.get_changed_heads(self._durable_head_version)
         if heads or self.vector != self._durable_vector:
-            self._stage_frame(_Metadata(self.vector, heads))
+            self._stage_frame(_Metadata(self.vector, heads, service_id=self._service_id))
         staged = [(record, self._stage_frame(record)) for record in records]
         self._log.sync_frames()
         self._durable_vector = self.vector
@@ -165,9 +176,8 @@ class Storage:
         for stream in roots:
             del self._recent_positions[stream]
         extents = list(self.committed.iterate_extents(b"", FIRST_KEY))
-        body = encode_message(
-            _Snapshot(self.vector, self._heads, self._roots, extents, self._recent_positions)
-        )
+        fields = self.vector, self._heads, self._roots, extents, self._recent_positions
+        body = encode_message(_Snapshot(*fields, service_id=self._service_id))
         self._log.write_snapshot(body)
         self._bytes_until_snapshot = max(
             self._snapshot_interval_bytes, SNAPSHOT_AMORTIZATION * len(body)
@@ -223,6 +233,7 @@ class Storage:
             if len(frame.vector) != len(self.vector):
                 message = f"The log has {len(frame.vector)} slots, not {len(self.vector)}"
                 raise ProtocolError("wrong_slot_count", message)
+            self._service_id = frame.service_id or self._service_id
             self.merge_vector(frame.vector)
             for member, head in frame.heads.items():
                 self.merge_head(member, head)
