@@ -19,6 +19,7 @@ from fedanswer.workload.corpus import Consortium
 from fedanswer.workload.load import Load
 from fedanswer.workload.population import populate_silos
 from fedanswer.workload.promises import Contract
+from fedanswer.workload.questions import create_mix
 
 ASKING_MEMBER_COUNT = 12
 LOGGED_ERROR = re.compile(r'"event": .*"location": "[^"]*"')
@@ -39,7 +40,8 @@ def create_parser(description: str | None) -> argparse.ArgumentParser:
     parser.add_argument("--document-count", type=int, default=10_000, help="per silo")
     parser.add_argument("--replica-count", type=int, default=3, help="enclave replicas")
     parser.add_argument("--aggregator-count", type=int, default=1, help="per replica")
-    parser.add_argument("--engine", help="retrieval engine, instead of the silos' default")
+    parser.add_argument("--text-file", type=Path, help="real narratives, for long documents")
+    parser.add_argument("--narrative-percent", type=float, default=10, help="of the questions")
     parser.add_argument("--rate", type=float, default=400, help="queries per second")
     parser.add_argument("--seed", type=int, default=0, help="of corpora and questions")
     return parser
@@ -76,9 +78,10 @@ def start_generated_cluster(
     options: argparse.Namespace, **settings: object
 ) -> Iterator[LocalCluster]:
     """Yield a cluster that holds the corpora that `options` describe."""
-    consortium = Consortium(options.seed, options.silo_count)
-    for name in ("replica_count", "aggregator_count", "engine"):
+    consortium = Consortium(options.seed, options.silo_count, options.text_file)
+    for name in ("replica_count", "aggregator_count"):
         settings.setdefault(name, getattr(options, name))
+    settings.setdefault("population", options.silo_count * options.document_count)
     with tempfile.TemporaryDirectory() as corpus_directory:
         for name in consortium.silo_names:
             Path(corpus_directory, f"{name}.jsonl").touch()
@@ -92,10 +95,11 @@ def create_load(cluster: LocalCluster, options: argparse.Namespace, duration_s: 
     """Return the standard mix of questions, with 50,000 retractions a day at every silo."""
     names = cluster.silo_names
     return Load(
-        Consortium(options.seed, options.silo_count),
+        Consortium(options.seed, options.silo_count, options.text_file),
         duration_s,
         profile_paths=[cluster.get_profile_path(name) for name in names[:ASKING_MEMBER_COUNT]],
         queries_per_s=options.rate,
+        mix=create_mix(options.narrative_percent),
         silo_config_paths=[cluster.get_silo_config_path(name) for name in names],
     )
 

@@ -136,7 +136,6 @@ def main() -> None:
     )
     parser.add_argument("harness_directory")
     parser.add_argument("--aggregator-count", type=int, default=1, help="per replica")
-    parser.add_argument("--engine", help="retrieval engine, instead of the silos' default")
     options, sys.argv[1:] = parser.parse_known_args()
     settings = vars(options)
     sys.dont_write_bytecode = True  # The harness's directory stays unchanged.

@@ -18,6 +18,7 @@ from fedanswer.workload.load import Load, run_load
 from fedanswer.workload.operations import fetch_all_answers
 from fedanswer.workload.population import populate_silos
 from fedanswer.workload.promises import Contract, check_history
+from fedanswer.workload.questions import DEFAULT_MIX, create_mix
 from fedanswer.workload.report import summarize_history
 
 MAX_PRINTED_VIOLATIONS = 10
@@ -26,6 +27,10 @@ app = create_app("Generate corpora and load, and check recorded histories.")
 
 Seed = Annotated[int, typer.Option(help="Seed of the corpora; the same in every command.")]
 SiloCount = Annotated[int, typer.Option(help="Number of silos, named bank-000, bank-001, ...")]
+TextFile = Annotated[
+    Path | None,
+    typer.Option(exists=True, help="Real narratives, for long documents and pasted questions."),
+]
 Profiles = Annotated[
     list[Path],
     typer.Option("--profile", exists=True, default_factory=list, help="Ask as this member."),
@@ -40,16 +45,17 @@ SiloConfigs = Annotated[
 def generate_corpora(
     *,
     silo_count: SiloCount,
-    document_count: Annotated[int, typer.Option(min=0, help="Documents per silo.")] = 10_000,
+    document_count: Annotated[int, typer.Option(min=0, help="Mean documents per silo.")] = 10_000,
     output_directory: Annotated[Path | None, typer.Option(help="Write SILO.jsonl here.")] = None,
     config_paths: SiloConfigs,
     process_count: Annotated[int, typer.Option(min=1, help="Generator processes.")] = 1,
+    text_file: TextFile = None,
     seed: Seed = 0,
 ) -> None:
     """Write all corpora to files, or stream one into the silo of each --config."""
     if bool(output_directory) == bool(config_paths):
         raise UsageError("invalid_argument", "expected either --output-directory or --config")
-    consortium = Consortium(seed, silo_count)
+    consortium = Consortium(seed, silo_count, text_file)
     if output_directory:
         consortium.write_corpus(output_directory, document_count)
     else:
@@ -77,6 +83,8 @@ def generate_load(
         str | None,
         typer.Option(help="The coordinator whose clock all generators use; by default the first."),
     ] = None,
+    narrative_percent: Annotated[float, typer.Option(min=0, max=100)] = DEFAULT_MIX["narrative"],
+    text_file: TextFile = None,
     seed: Seed = 0,
 ) -> None:
     """Ask as each --profile and retract at each --config, and add the events to a history."""
@@ -88,7 +96,7 @@ def generate_load(
     ]
     clock_url = clock_url or next((url for each in configs for url in each.coordinators), None)
     load = Load(
-        Consortium(seed, silo_count),
+        Consortium(seed, silo_count, text_file),
         duration_s,
         profile_paths=profile_paths,
         queries_per_s=rate,
@@ -96,6 +104,7 @@ def generate_load(
         retractions_per_s=retractions_per_day / 86_400,
         investigator_count=investigator_count,
         is_skewed=is_skewed,
+        mix=create_mix(narrative_percent),
         stream_seed=stream_seed,
         clock_url=clock_url and clock_url.rstrip("/"),
         https_proxy=configs[0].https_proxy if configs else None,

@@ -17,6 +17,7 @@ import numpy as np
 from fedanswer.common.errors import UsageError
 from fedanswer.common.protocol.document import Document, DocumentType
 from fedanswer.workload.background import generate_texts
+from fedanswer.workload.real_text import extend_texts
 from fedanswer.workload.subjects import create_identifier, create_pattern
 from fedanswer.workload.vocabulary import format_pseudoword
 
@@ -24,6 +25,7 @@ CHUNK_DOCUMENT_COUNT = 5000
 MAX_SILO_COUNT = 2000
 MAX_RING_SIZE = 100
 RINGS_PER_SILO = 32
+SIZE_RATIO = 10
 RETRACTABLE_ACCOUNT_COUNT = 8
 
 _TYPES: list[DocumentType] = ["case_note", "call_transcript", "sar"]
@@ -38,10 +40,14 @@ _IDENTIFIER_STATEMENTS = (
 
 @dataclass(frozen=True)
 class Consortium:
-    """Generated members. Even-numbered rings share an identifier, odd-numbered ones a pattern."""
+    """Generated members. Even-numbered rings share an identifier, odd-numbered ones a pattern.
+
+    With the real narratives of `text_file`, documents are long and silos differ tenfold in size.
+    """
 
     seed: int
     silo_count: int
+    text_file: Path | None = None
 
     def __post_init__(self) -> None:
         if self.seed < 0 or not 1 <= self.silo_count <= MAX_SILO_COUNT:
@@ -65,6 +71,19 @@ class Consortium:
             for _ in range(RINGS_PER_SILO * self.silo_count)
         )
         return [frozenset(random.sample(self.silo_names, size)) for size in sizes]
+
+    @cached_property
+    def ring_indexes_by_label(self) -> dict[str, list[int]]:
+        """The rings that share each kind of identifier."""
+        indexes: dict[str, list[int]] = {}
+        for index in range(0, len(self.rings), 2):
+            indexes.setdefault(create_identifier(self.seed, index).label, []).append(index)
+        return indexes
+
+    def count_documents(self, silo_index: int, mean_count: int) -> int:
+        """Return the size of one silo, given the mean size of all."""
+        weights = np.geomspace(1, SIZE_RATIO if self.text_file else 1, self.silo_count)
+        return round(mean_count * float(weights[silo_index] / weights.mean()))
 
     def get_silo_index(self, silo_name: str) -> int:
         """Return the index of `silo_name`, or raise UsageError."""
@@ -111,6 +130,8 @@ class Consortium:
 
         generator = np.random.default_rng([self.seed, silo_index, chunk_index])
         texts = generate_texts(generator, len(positions))
+        if self.text_file:
+            texts = extend_texts(generator, texts, self.text_file)
         types = generator.choice(len(_TYPES), len(positions), p=_TYPE_SHARES).tolist()
         days = generator.integers(0, len(_DATES), len(positions)).tolist()
         documents = [
@@ -132,7 +153,7 @@ class Consortium:
     def write_corpus(self, output_directory: Path, document_count: int) -> None:
         """Write `SILO.jsonl` for every silo, as `fedanswer cluster up --corpus` expects."""
         for index, name in enumerate(self.silo_names):
-            documents = self.generate_documents(index, document_count)
+            documents = self.generate_documents(index, self.count_documents(index, document_count))
             write_documents(output_directory / f"{name}.jsonl", documents)
 
     def _create_fixed_documents(self, silo_index: int) -> list[Document]:

@@ -27,6 +27,15 @@ def _has_any_word(text: str, words: set[str]) -> bool:
     return not terms.isdisjoint(map(hash_word, _WORD.findall(text)))
 
 
+def _list_asserted_silos(answer: Answer) -> set[str]:
+    """Return the matching members, except the leads that a similar name or pattern gives."""
+    return {
+        match.silo
+        for match in answer.matches
+        if not match.is_partial or any(not subject.reasons for subject in match.subjects or ())
+    }
+
+
 def find_defect(question: Question, answer: Answer) -> str | None:
     """Return why `answer` is a wrong answer to `question`, or None if it is right."""
     matched_silos = {match.silo for match in answer.matches}
@@ -34,7 +43,7 @@ def find_defect(question: Question, answer: Answer) -> str | None:
         return "different_question"
     if question.expected_silos.intersection(answer.contributed) - matched_silos:
         return "missing_member"
-    if question.is_exact and matched_silos - question.expected_silos:
+    if question.is_exact and _list_asserted_silos(answer) - question.expected_silos:
         return "unexpected_member"
     markers = sorted((number, match.silo) for match in answer.matches for number in match.citations)
     if markers != [(citation.number, citation.silo) for citation in answer.citations]:
@@ -67,6 +76,6 @@ def summarize_answer(question: Question, answer: Answer) -> AnswerSummary:
         references=[citation.reference for citation in citations] if has_identifier else [],
         expected_match_count=len(expected_silos),
         found_match_count=len(expected_silos & matched_silos),
-        extra_match_count=len(matched_silos - expected_silos) if has_truth else 0,
+        extra_match_count=len(_list_asserted_silos(answer) - expected_silos) if has_truth else 0,
         defect=find_defect(question, answer),
     )

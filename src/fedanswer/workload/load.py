@@ -167,8 +167,10 @@ class _Worker:
     async def _connect_client(self, stack: AsyncExitStack, profile_path: Path) -> AsyncClient:
         client = await stack.enter_async_context(AsyncClient.from_profile(profile_path))
         # A client verifies evidence before its first request, which is not part of the load.
-        question = create_question(self.load.consortium, "absent_identifier", 0)
-        await operations.ask_question(client, "warm-up", question)
+        # Each kind of question loads its tables on first use.
+        for kind in ("absent_identifier", "narrative"):
+            question = create_question(self.load.consortium, kind, 0)
+            await operations.ask_question(client, "warm-up", question)
         return client
 
     async def _send_questions(self, clients: Sequence[AsyncClient]) -> None:

@@ -5,12 +5,15 @@ from random import Random
 from typing import Literal, NamedTuple
 
 from fedanswer.workload.corpus import Consortium
+from fedanswer.workload.real_text import load_real_text
 from fedanswer.workload.subjects import create_identifier, create_pattern, sample_domain_words
 from fedanswer.workload.vocabulary import FUNCTION_WORDS, format_pseudoword
 
 QuestionKind = Literal[
     "identifier",
     "absent_identifier",
+    "identifier_list",
+    "variant_name",
     "canary",
     "retractable",
     "pattern",
@@ -19,9 +22,11 @@ QuestionKind = Literal[
     "narrative",
 ]
 
-# 20% identifiers, 70% questions of 4 to 8 terms, and 10% narratives of about 50 terms.
+# 20% identifiers and names, 70% questions of 4 to 8 terms, and 10% narratives of about 50 terms.
 DEFAULT_MIX: Mapping[QuestionKind, float] = {
-    "identifier": 14,
+    "identifier": 10,
+    "identifier_list": 2,
+    "variant_name": 2,
     "absent_identifier": 3,
     "canary": 1,
     "retractable": 2,
@@ -51,14 +56,21 @@ _PATTERN_QUESTIONS = (
 class Question(NamedTuple):
     """A question and its truth.
 
-    A right answer names every contributing silo of `expected_silos`. If `is_exact`, it names no
-    other; otherwise background documents may match too.
+    A right answer names every contributing silo of `expected_silos`. If `is_exact`, it asserts
+    no other; otherwise background documents may match too.
     """
 
     kind: QuestionKind
     text: str
     expected_silos: frozenset[str] = frozenset()
     is_exact: bool = False
+
+
+def create_mix(narrative_percent: float) -> Mapping[QuestionKind, float]:
+    """Return DEFAULT_MIX with another share of narratives."""
+    scale = (100 - narrative_percent) / (100 - DEFAULT_MIX["narrative"])
+    mix = {kind: scale * share for kind, share in DEFAULT_MIX.items()}
+    return mix | {"narrative": narrative_percent}
 
 
 def sample_zipf(random: Random, count: int) -> int:
@@ -79,6 +91,20 @@ def create_question(consortium: Consortium, kind: QuestionKind, serial: int) -> 
                 *sample_domain_words(random, 2), label=label, value=random.choice(spellings)
             )
             return Question(kind, text, members, is_exact=True)
+        case "identifier_list":
+            indexes = consortium.ring_indexes_by_label["account"]
+            indexes = random.sample(indexes, min(len(indexes), random.randint(2, 12)))
+            values = [create_identifier(consortium.seed, i).spellings[0] for i in indexes]
+            members = frozenset().union(*(consortium.rings[i] for i in indexes))
+            return Question(kind, f"Who has seen accounts {', '.join(values)}?", members, True)
+        case "variant_name":
+            index = random.choice(consortium.ring_indexes_by_label["customer"])
+            given_name, surname = create_identifier(consortium.seed, index).spellings[1].split()
+            mistyped = surname[:3] + surname[4] + surname[3] + surname[5:]
+            variants = [f"{given_name[0]}. {surname}", f"{given_name} {mistyped}"]
+            return Question(
+                kind, f"Who has seen {random.choice(variants)}?", consortium.rings[index]
+            )
         case "canary":
             index = serial % consortium.silo_count
             text = f"Who has seen account {consortium.get_canary_account(index)}"
@@ -96,7 +122,10 @@ def create_question(consortium: Consortium, kind: QuestionKind, serial: int) -> 
             text = f"Who has seen a {' '.join(words[:2])} with {' '.join(words[2:])}?"
             return Question(kind, text)
         case "narrative":
-            sentences = [_create_sentence(random) for _ in range(6)]
+            if consortium.text_file:
+                sentences = [random.choice(load_real_text(consortium.text_file).narratives)]
+            else:
+                sentences = [_create_sentence(random) for _ in range(6)]
             statement = create_pattern(consortium.seed, ring_index).format_statement(random)
             sentences.insert(random.randrange(len(sentences)), statement)
             return Question(kind, " ".join(sentences), members)
