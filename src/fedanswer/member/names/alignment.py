@@ -3,8 +3,10 @@
 import unicodedata
 from abc import ABC, abstractmethod
 from collections.abc import Iterator, Sequence
-from functools import cached_property
+from functools import cached_property, lru_cache
 from typing import NamedTuple
+
+import msgspec
 
 from fedanswer.common.protocol.grades import Reason
 from fedanswer.member.names.frequencies import get_frequencies
@@ -15,13 +17,14 @@ MAX_JOINED_WORDS = 4
 MAX_SKIPPED_WORDS = 4
 
 
-class Word(NamedTuple):
+class Word(msgspec.Struct, frozen=True, gc=False):
     """A word of a text. `separator` is the text between the previous word and this one."""
 
     key: str
     text: str
     start: int
     separator: str
+    is_prose: bool  # It is an ordinary word in lower case.
 
     @property
     def is_ordinary(self) -> bool:
@@ -46,13 +49,20 @@ class Mention(NamedTuple):
     end: int
 
 
+@lru_cache(maxsize=1 << 13)
+def _describe_word(word: str) -> tuple[str, bool]:
+    key = get_spelling_key(word)
+    return key, bool(key) and word.islower() and get_frequencies(key).is_ordinary
+
+
 def split_words(text: str) -> list[Word]:
     """Return the words of `text` that have a spelling key."""
     words, end = [], 0
     for match in WORD.finditer(text):
-        if key := get_spelling_key(word := match[0]):
+        key, is_prose = _describe_word(word := match[0])
+        if key:
             start = match.start()
-            words.append(Word(key, word, start, text[end:start]))
+            words.append(Word(key, word, start, text[end:start], is_prose))
             end = start + len(word)
     return words
 
@@ -115,7 +125,9 @@ class Name(ABC):
     def find_mentions(self, text: str) -> Iterator[Mention]:
         """Yield each reading of a part of `text` as this name. The least is the best."""
         words = split_words(text)
-        for start in range(len(words)):
+        for start, word in enumerate(words):
+            if word.is_prose and word.key not in self._prefixes:
+                continue
             links: list[Link] = []
             position = end = start
             while position < len(words) and position <= end + MAX_SKIPPED_WORDS * bool(links):
@@ -131,7 +143,7 @@ class Name(ABC):
         """Return the cheapest link from `words[position]` to words that `links` leave free."""
         used = {index for link in links for index in link.asked} if links else ()
         word, best = words[position], None
-        if word.key in self.joined_keys or not (word.text.islower() and word.is_ordinary):
+        if word.key in self.joined_keys or not word.is_prose:
             for cost, index in self._list_costs(word.key):
                 if index not in used:
                     best = Link(range(index, index + 1), range(position, position + 1), cost)

@@ -18,10 +18,10 @@ INITIAL_MASK = 31
 NAME_TERM_BITS = 1 << 63 | 1 << 32
 HASH_MODULUS = 3_518_319_173  # A prime that is far from every power of 256.
 
-# The flags of a term in a name's probe: a bit for each word that it can start, the same for the
-# words that it can end, and then its cost. Different terms start and end a word that is split.
+# The flags of a term in a name's probe: a bit for each word whose minor part it can be, the same
+# for major parts, and then its cost. A term is both parts of a word that the record does not split.
 MAX_PROBE_WORDS = 8
-END_SHIFT, COST_SHIFT = MAX_PROBE_WORDS, 2 * MAX_PROBE_WORDS
+MAJOR_SHIFT, COST_SHIFT = MAX_PROBE_WORDS, 2 * MAX_PROBE_WORDS
 # Of a candidate that has only a word's sound, or lacks the first or last word.
 DOUBTFUL_COST = 4
 

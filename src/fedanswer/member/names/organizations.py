@@ -121,8 +121,7 @@ class OrganizationName(Name):
         is_reordered = any(right.asked[0] < left.asked[0] for left, right in pairwise(links))
         missing_count = len(self.core) - len(linked)
         if (inner or is_reordered or missing_count) and any(
-            word.text.islower() and word.is_ordinary and word.key not in _CONNECTORS
-            for word in words[start:stop]
+            word.is_prose and word.key not in _CONNECTORS for word in words[start:stop]
         ):
             return None
         before = _count_leading_words(words, start, is_doubtful=missing_count > 0)

@@ -1,16 +1,20 @@
 """Describes a name by index terms, so that a kernel can find the passages that may mention it."""
 
+import re
+from collections.abc import Iterator
 from typing import NamedTuple
 
 import numpy as np
 
 from fedanswer.member.names.alignment import Name
+from fedanswer.member.names.frequencies import get_frequencies
 from fedanswer.member.names.keys import (
     COST_SHIFT,
     DOUBTFUL_COST,
-    END_SHIFT,
+    MAJOR_SHIFT,
     MAX_KEY_LENGTH,
     MAX_PROBE_WORDS,
+    PARTICLES,
     hash_sound,
     hash_spelling,
 )
@@ -26,8 +30,10 @@ from fedanswer.member.names.variants import (
     look_up_terms,
 )
 
-_WHOLE = 1 | 1 << END_SHIFT
+_WHOLE = 1 | 1 << MAJOR_SHIFT
 _MAX_BARE_VARIANT_FREQUENCY = 3e-6
+_MAX_ACRONYM_LENGTH = 4
+_PARTICLES = re.compile(f"({'|'.join(sorted(PARTICLES, key=len, reverse=True))}){{2}}(?=...)")
 
 
 class NameProbe(NamedTuple):
@@ -43,12 +49,26 @@ class NameProbe(NamedTuple):
     flags: Terms
 
 
+def _list_splits(key: str, is_person: bool) -> Iterator[tuple[str, str]]:
+    """Yield two parts of each way to write `key` with spaces. The second selects the passages."""
+    for size in range(1, len(key) - 1):
+        minor, major = sorted((key[:size], key[size:]), key=len)
+        if len(minor) > 2 and get_frequencies(minor).word < get_frequencies(major).word:
+            minor, major = major, minor
+        yield minor, major
+    if match := _PARTICLES.match(key):  # "van der Berg"
+        yield match[1], key[match.end() :]
+    if not is_person and 1 < len(key) <= _MAX_ACRONYM_LENGTH:  # "K.T.R."
+        yield key[0], key[-1]
+
+
 def create_probe(name: Name) -> NameProbe | None:
     """Return the probe of `name`, or None if the index has no name term for its words."""
     indexes = [index for index in name.core if has_spelling_term(name.keys[index])]
     del indexes[MAX_PROBE_WORDS - 1 : -1]
     bits = {index: 1 << position for position, index in enumerate(indexes)}
-    initials = [i for i in indexes if len(name.keys[i]) == 1 and isinstance(name, PersonName)]
+    is_person = isinstance(name, PersonName)
+    initials = [i for i in indexes if len(name.keys[i]) == 1 and is_person]
     if len(initials) == len(indexes):
         return None
     anchors, partners = name.list_required_groups(indexes)
@@ -65,10 +85,9 @@ def create_probe(name: Name) -> NameProbe | None:
         key = name.keys[index]
         for synonym, cost in name.list_synonyms(index).items():
             entries.append((hash_spelling(synonym), bit * _WHOLE | cost << COST_SHIFT))
-        for split in range(1, len(key)):
-            entries.append((hash_spelling(key[:split]), bit | MINOR << COST_SHIFT))
-            if split < len(key) - 1 or len(key) <= 4:
-                entries.append((hash_spelling(key[split:]), bit << END_SHIFT | MINOR << COST_SHIFT))
+        for minor, major in _list_splits(key, is_person):
+            entries.append((hash_spelling(minor), bit | MINOR << COST_SHIFT))
+            entries.append((hash_spelling(major), bit << MAJOR_SHIFT | MINOR << COST_SHIFT))
         if len(key) > 1 and name.allows_misspelling(index):
             entries.append((hash_sound(key), bit * _WHOLE | DOUBTFUL_COST << COST_SHIFT))
             terms = list_edit_terms(key)

@@ -21,7 +21,7 @@ from fedanswer.member.index.kernels.programs import (
     WORD_COUNT,
 )
 from fedanswer.member.index.kernels.query import find_term
-from fedanswer.member.names.keys import END_SHIFT, INITIAL_MASK
+from fedanswer.member.names.keys import INITIAL_MASK, MAJOR_SHIFT
 
 _PREFETCH_DISTANCE = 16
 
@@ -58,7 +58,7 @@ def bind_condition(
             if term != ABSENT:
                 bucket = term & NAME_BUCKET_COUNT - 1
                 matcher.next_entries[entry], first_entries[bucket] = first_entries[bucket], entry
-                if program[entry + entry_count] >> END_SHIFT & program[condition + ANCHOR_WORDS]:
+                if program[entry + entry_count] >> MAJOR_SHIFT & program[condition + ANCHOR_WORDS]:
                     count += frequencies[term]
     start, stop = get_phrase_offset(program, condition), condition + program[condition + SIZE]
     _look_up_terms(matcher, segment, program, start, stop)
@@ -111,13 +111,13 @@ def _intersect_union(matcher: Struct, segment: Struct) -> None:
 def _intersect_words(
     matcher: Struct, segment: Struct, program: Array, condition: int, words: int
 ) -> None:
-    """Keep the passages that have a term that ends one of `words`, unless one is an initial."""
+    """Keep the passages that have the major part of one of `words`, unless one is an initial."""
     for word in range(program[condition + WORD_COUNT]):
         if words >> word & 1 and program[condition + INITIALS] >> 8 * word & INITIAL_MASK:
             return
     start, entry_count = condition + CONDITION_HEADER_SIZE, program[condition + ENTRY_COUNT]
     for entry in range(start, start + entry_count):
-        if program[entry + entry_count] >> END_SHIFT & words:
+        if program[entry + entry_count] >> MAJOR_SHIFT & words:
             _add_term(segment, get_pointer(matcher.union, 0), matcher.term_indexes[entry])
     _intersect_union(matcher, segment)
 

@@ -29,9 +29,9 @@ from fedanswer.member.index.kernels.programs import (
 from fedanswer.member.names.keys import (
     COST_SHIFT,
     DOUBTFUL_COST,
-    END_SHIFT,
     INITIAL_MASK,
     INITIAL_SHIFT,
+    MAJOR_SHIFT,
 )
 
 _MAX_NAME_DISTANCE = 96  # In tokens, which include the other terms of an adjacent sentence.
@@ -159,14 +159,18 @@ def _apply_neighbours(
         is_inside = (
             passage.token_offsets[sentence] <= position < passage.token_offsets[sentence + 1]
         )
-        penalty = max(distance - word_count + 1, 0) + 2 * (not is_inside) << COST_SHIFT
+        penalty = max(distance - word_count + 1, 0) + (not is_inside) << COST_SHIFT
+        # The farther a word is, the closer its spelling must be.
+        max_cost = DOUBTFUL_COST - 1 if is_inside else 0
+        max_cost = COST_UNIT if is_inside and distance <= word_count else max_cost
         entry = _find_entry(matcher, first_entries[term & NAME_BUCKET_COUNT - 1], term)
         while entry != ABSENT:
-            if _apply_flags(matcher, program[entry + program[condition + ENTRY_COUNT]] + penalty):
+            flags = program[entry + program[condition + ENTRY_COUNT]]
+            if flags >> COST_SHIFT <= max_cost and _apply_flags(matcher, flags + penalty):
                 farthest = position
             entry = _find_entry(matcher, matcher.next_entries[entry], term)
-        for word in range(word_count if initial and initials else 0):
-            flags = (1 | 1 << END_SHIFT) << word | penalty
+        for word in range(word_count if initial and initials and max_cost == COST_UNIT else 0):
+            flags = (1 | 1 << MAJOR_SHIFT) << word | penalty
             if initials >> 8 * word & INITIAL_MASK == initial and _apply_flags(matcher, flags):
                 farthest = position
     return farthest
@@ -192,7 +196,7 @@ def _match_anchor(
     last = _apply_neighbours(workspace, hashes, program, target, anchor, 1)
     words = cost = 0
     for word in range(program[condition + WORD_COUNT]):
-        word_cost = max(matcher.half_costs[word], matcher.half_costs[END_SHIFT + word])
+        word_cost = max(matcher.half_costs[word], matcher.half_costs[MAJOR_SHIFT + word])
         words |= (word_cost < COST_UNIT) << word
         is_middle = 0 < word < program[condition + WORD_COUNT] - 1
         cost += word_cost if word_cost < COST_UNIT else 1 if is_middle else DOUBTFUL_COST
@@ -214,7 +218,7 @@ def match_name(
         entry = first_entries[tokens[position] & NAME_BUCKET_COUNT - 1]
         while entry != ABSENT:
             flags = program[entry + program[condition + ENTRY_COUNT]]
-            is_anchor = flags >> END_SHIFT & program[condition + ANCHOR_WORDS]
+            is_anchor = flags >> MAJOR_SHIFT & program[condition + ANCHOR_WORDS]
             if is_anchor and matcher.term_indexes[entry] == tokens[position]:
                 hashes = get_columns(segment).term_hashes
                 _match_anchor(workspace, hashes, program, (condition, number), position, flags)

@@ -176,7 +176,7 @@ WORKSPACE_DTYPE = _define_struct(
         hit_count="i8",
         costs=("i4", MAX_CONDITIONS),  # Of each condition's best hit in the record, or ABSENT.
         hit_counts=("i4", MAX_CONDITIONS),
-        half_costs=("i4", 2 * MAX_PROBE_WORDS),  # Of the start and the end of each word of a name.
+        half_costs=("i4", 2 * MAX_PROBE_WORDS),  # Of the two parts of each word of a name.
         # These two have an element for each value of the subject's program.
         term_indexes=("i4", MAX_PROGRAM_SIZE),
         next_entries=("i4", MAX_PROGRAM_SIZE),

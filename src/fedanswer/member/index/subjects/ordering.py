@@ -38,7 +38,7 @@ def order_documents(subject_records: Sequence[Sequence[Record]], count: int) -> 
         if not records:
             continue
         best = find_best_record(records)
-        cited = [record for record in records if not record.is_common_name] or [best]
+        cited = [best] if best.is_common_name else records
         top_records = [record for record in cited if get_rank(record) == get_rank(best)]
         essential.update((best.document, max(top_records, key=lambda record: record.day).document))
         for record in cited:

@@ -75,7 +75,10 @@ class RecordFinder:
         self._pool_size = MAX_PAGE * search.plans.shape.top_k
 
     def list_records(self, subjects: Sequence[CompiledSubject]) -> list[list[Record]]:
-        """Return the records of each of `subjects`: enough for all pages, or else all."""
+        """Return the records of each of `subjects`: enough for all pages, or else all.
+
+        A subject has records of a common name only if it has no others.
+        """
         requests = first_requests = [
             _Request(subject, {}, programs.BY_SPELLING, self._pool_size * (1 + subject.reads_text))
             for subject in subjects
@@ -86,7 +89,8 @@ class RecordFinder:
                 for request, candidates in self._find_candidates(requests)
                 for following in self._confirm_candidates(request, candidates)
             ]
-        return [list(filter(None, request.records.values())) for request in first_requests]
+        found = [list(filter(None, request.records.values())) for request in first_requests]
+        return [[r for r in records if not r.is_common_name] or records for records in found]
 
     def _find_candidates(
         self, requests: list[_Request]
@@ -138,9 +142,16 @@ class RecordFinder:
         self, request: _Request, candidates: list[_Candidate]
     ) -> tuple[list[Record], bool]:
         """Return the records among the first `candidates`, and whether later ones are needless."""
-        records, common_count, rejection_count = [], 0, 0
+        records: list[Record] = []
+        rejection_count, previous_cost = 0, 0
         all_hits, snapshot = get_workspace()["hits"][0], self._search.snapshot
         for _, document, day, cost, score, first_hit, hit_count in candidates:
+            # A common name is only counted, and only among the closest spellings.
+            if request.order == programs.BY_SPELLING and records and records[-1].is_common_name:
+                is_counting = records[0].is_common_name and len(records) < MAX_RECORD_COUNT
+                if cost > previous_cost or not is_counting:
+                    return records, True
+            previous_cost = cost
             if document not in request.records:
                 if time.monotonic() > self._search.deadline:
                     raise TruncationError
@@ -152,16 +163,11 @@ class RecordFinder:
                 )
             if record := request.records[document]:
                 records.append(record)
-                common_count += record.is_common_name
             else:
                 rejection_count += (
                     cost >= CONFLICT_COST or cost % programs.COST_UNIT >= DOUBTFUL_COST
                 )
-            if (
-                len(records) >= self._pool_size
-                or common_count >= MAX_RECORD_COUNT
-                or rejection_count >= MAX_DOUBTFUL_REJECTIONS
-            ):
+            if len(records) >= self._pool_size or rejection_count >= MAX_DOUBTFUL_REJECTIONS:
                 return records, True
         return records, False
 
