@@ -87,7 +87,7 @@ def test_pruned_replies_equal_exhaustive_replies(tmp_path, monkeypatch):
 def test_ranking_is_within_quantization_error_of_bm25(tmp_path):
     generator = np.random.default_rng(1)
     documents = [item for item in generate_documents(generator, 3000) if len(item.text) < 500]
-    counts = {item.id: Counter(item.text.split()) for item in documents}
+    counts = {item.id: Counter(item.text.replace("!", "").split()) for item in documents}
     frequencies = Counter(word for counter in counts.values() for word in counter)
     mean_length = np.mean([counter.total() for counter in counts.values()])
 

@@ -44,6 +44,12 @@ class Frequencies(NamedTuple):
         minimum = _MIN_ORDINARY_FREQUENCY if self.is_in_dictionary else _MAX_PROPER_NOUN_FREQUENCY
         return self.word >= max(minimum, self.name / _MAX_ORDINARY_NAME_RATIO)
 
+    @property
+    def is_word(self) -> bool:
+        """Whether the word is ordinary, or is in the dictionary and is mostly not a name."""
+        is_rare_name = self.name <= self.word * _MAX_ORDINARY_NAME_RATIO
+        return self.is_ordinary or bool(self.is_in_dictionary and is_rare_name)
+
 
 _FIELD_COUNT = len(Frequencies._fields)
 

@@ -203,8 +203,9 @@ def is_given_name(key: str) -> bool:
 def can_be_name(key: str) -> bool:
     """Return whether `key` is an initial, a frequent name or not an English word."""
     frequencies = get_frequencies(key)
-    is_word = frequencies.is_ordinary or (frequencies.is_in_dictionary and not frequencies.name)
-    return key.isalpha() and (len(key) == 1 or frequencies.name >= _MIN_NAME_SHARE or not is_word)
+    return key.isalpha() and (
+        len(key) == 1 or frequencies.name >= _MIN_NAME_SHARE or not frequencies.is_word
+    )
 
 
 def _is_abbreviation(word: Word) -> bool:

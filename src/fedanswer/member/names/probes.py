@@ -15,6 +15,7 @@ from fedanswer.member.names.keys import (
     MAX_KEY_LENGTH,
     MAX_PROBE_WORDS,
     PARTICLES,
+    RARE_ONLY_FLAG,
     hash_sound,
     hash_spelling,
 )
@@ -31,7 +32,7 @@ from fedanswer.member.names.variants import (
 )
 
 _WHOLE = 1 | 1 << MAJOR_SHIFT
-_MAX_BARE_VARIANT_FREQUENCY = 3e-6
+_MIN_NAME_RATIO = 30  # Of a frequent name's share of people to its share of running text.
 _MAX_ACRONYM_LENGTH = 4
 _PARTICLES = re.compile(f"({'|'.join(sorted(PARTICLES, key=len, reverse=True))}){{2}}(?=...)")
 
@@ -87,14 +88,22 @@ def create_probe(name: Name) -> NameProbe | None:
             entries.append((hash_spelling(synonym), bit * _WHOLE | cost << COST_SHIFT))
         for minor, major in _list_splits(key, is_person):
             entries.append((hash_spelling(minor), bit | MINOR << COST_SHIFT))
-            entries.append((hash_spelling(major), bit << MAJOR_SHIFT | MINOR << COST_SHIFT))
+            flags = bit << MAJOR_SHIFT | RARE_ONLY_FLAG * (
+                not get_frequencies(major).name or (len(minor) < 3 and minor not in PARTICLES)
+            )
+            entries.append((hash_spelling(major), flags | MINOR << COST_SHIFT))
         if len(key) > 1 and name.allows_misspelling(index):
-            entries.append((hash_sound(key), bit * _WHOLE | DOUBTFUL_COST << COST_SHIFT))
+            entries.append(
+                (hash_sound(key), bit * _WHOLE | RARE_ONLY_FLAG | DOUBTFUL_COST << COST_SHIFT)
+            )
             terms = list_edit_terms(key)
-            if anchors == partners:  # No second word would narrow down a frequent word's passages.
-                terms = terms[look_up_terms(terms)[:, 2] < _MAX_BARE_VARIANT_FREQUENCY]
+            frequencies = look_up_terms(terms)
+            is_name = frequencies[:, 0] + frequencies[:, 1] > _MIN_NAME_RATIO * frequencies[:, 2]
+            flags = bit * _WHOLE | CLOSE << COST_SHIFT
             edit_terms.append(terms)
-            edit_flags.append(np.full(len(terms), bit * _WHOLE | CLOSE << COST_SHIFT, np.uint64))
+            edit_flags.append(
+                np.where(is_name, np.uint64(flags), np.uint64(flags | RARE_ONLY_FLAG))
+            )
     listed_terms, listed_flags = np.array(entries, np.uint64).T
     return NameProbe(
         (
@@ -103,7 +112,7 @@ def create_probe(name: Name) -> NameProbe | None:
             sum(bits[index] for index in partners),
             sum(get_initial(name.keys[index]) << 8 * indexes.index(index) for index in initials),
         ),
-        not all(has_spelling_term(name.keys[index], is_capitalized=False) for index in indexes),
+        not all(has_spelling_term(name.keys[index], index in initials) for index in indexes),
         np.concatenate((listed_terms, *edit_terms)),
         np.concatenate((listed_flags, *edit_flags)),
     )

@@ -13,11 +13,10 @@ from fedanswer.member.names.keys import (
 )
 
 # An index that was built with another version must be rebuilt.
-NAME_TERMS_VERSION = 1
+NAME_TERMS_VERSION = 2
 
 _MIN_CAPITALIZED_SHARE, _MIN_LOWER_CASE_SHARE = 5e-6, 5e-5
 _MIN_FUNCTION_WORD_FREQUENCY = 1e-3
-_MAX_TRANSLITERATED_FREQUENCY = 2e-5
 
 
 def has_spelling_term(key: str, is_capitalized: bool = True) -> bool:
@@ -38,9 +37,7 @@ def has_spelling_term(key: str, is_capitalized: bool = True) -> bool:
 def has_sound_term(key: str, is_capitalized: bool = True) -> bool:
     """Return whether a word that has a spelling term is also indexed by its sound."""
     frequencies = get_frequencies(key)
-    if frequencies.is_ordinary:
-        return is_capitalized and len(key) > 3 and frequencies.word < _MAX_TRANSLITERATED_FREQUENCY
-    return len(key) > 2 and (is_capitalized or frequencies.name > 0)
+    return len(key) > 2 and not frequencies.is_word and (is_capitalized or frequencies.name > 0)
 
 
 @lru_cache(maxsize=1 << 13)
@@ -54,5 +51,5 @@ def _list_word_terms(word: str) -> tuple[int, ...]:
 
 
 def list_name_terms(text: str) -> list[int]:
-    """Return the name terms of `text` in order. A sound term follows its word's spelling term."""
+    """Return the name terms of one chunk in order. A sound term follows its spelling term."""
     return [term for word in WORD.findall(text) for term in _list_word_terms(word)]

@@ -12,17 +12,23 @@ from fedanswer.member.index.kernels.layout import (
     Struct,
 )
 from fedanswer.member.index.kernels.programs import (
+    ABSENT_COST,
     ANCHOR_WORDS,
+    CONDITION_COUNT,
     CONDITION_HEADER_SIZE,
     ENTRY_COUNT,
+    FOUND_COST,
     INITIALS,
     PARTNER_WORDS,
+    PROGRAM_HEADER_SIZE,
+    REJECTION_COST,
     SIZE,
     WORD_COUNT,
 )
 from fedanswer.member.index.kernels.query import find_term
-from fedanswer.member.names.keys import INITIAL_MASK, MAJOR_SHIFT
+from fedanswer.member.names.keys import INITIAL_MASK, MAJOR_SHIFT, RARE_ONLY_FLAG
 
+MAX_RARE_PASSAGES = 1000  # Of one segment.
 _PREFETCH_DISTANCE = 16
 
 
@@ -55,7 +61,10 @@ def bind_condition(
             first_entries[bucket] = ABSENT
         for entry in range(start, start + entry_count):
             term = matcher.term_indexes[entry]
-            if term != ABSENT:
+            is_rare_only = program[entry + entry_count] & RARE_ONLY_FLAG
+            if term != ABSENT and is_rare_only and frequencies[term] > MAX_RARE_PASSAGES:
+                matcher.term_indexes[entry] = ABSENT
+            elif term != ABSENT:
                 bucket = term & NAME_BUCKET_COUNT - 1
                 matcher.next_entries[entry], first_entries[bucket] = first_entries[bucket], entry
                 if program[entry + entry_count] >> MAJOR_SHIFT & program[condition + ANCHOR_WORDS]:
@@ -120,6 +129,23 @@ def _intersect_words(
         if program[entry + entry_count] >> MAJOR_SHIFT & words:
             _add_term(segment, get_pointer(matcher.union, 0), matcher.term_indexes[entry])
     _intersect_union(matcher, segment)
+
+
+@subroutine
+def mark_hints(matcher: Struct, segment: Struct, program: Array) -> int:
+    """Fill `matcher.hints`, and return the least cost of a record that has no such passage."""
+    hints, condition, min_cost = get_pointer(matcher.hints, 0), PROGRAM_HEADER_SIZE, 0
+    is_cleared = False
+    for _ in range(program[CONDITION_COUNT]):
+        stop = condition + program[condition + SIZE]
+        if program[condition + FOUND_COST] <= program[condition + ABSENT_COST] < REJECTION_COST:
+            if not is_cleared:
+                _fill_bitmap(segment, hints, 0)
+            is_cleared, min_cost = True, min_cost + program[condition + ABSENT_COST]
+            for offset in range(get_phrase_offset(program, condition), stop):
+                _add_term(segment, hints, matcher.term_indexes[offset])
+        condition = stop
+    return min_cost
 
 
 @subroutine

@@ -32,6 +32,7 @@ from fedanswer.member.names.keys import (
     INITIAL_MASK,
     INITIAL_SHIFT,
     MAJOR_SHIFT,
+    PART_COUNT,
 )
 
 _MAX_NAME_DISTANCE = 96  # In tokens, which include the other terms of an adjacent sentence.
@@ -117,11 +118,11 @@ def _find_entry(matcher: Struct, entry: int, term: int) -> int:
 
 @subroutine
 def _apply_flags(matcher: Struct, flags: int) -> bool:
-    """Lower the costs of the word halves in `flags`, and return whether one fell."""
+    """Lower the costs of the word parts in `flags`, and return whether one fell."""
     is_lowered, cost = False, flags >> COST_SHIFT
-    for half in range(COST_SHIFT):
-        if flags >> half & 1 and cost < matcher.half_costs[half]:
-            matcher.half_costs[half], is_lowered = cost, True
+    for part in range(PART_COUNT):
+        if flags >> part & 1 and cost < matcher.part_costs[part]:
+            matcher.part_costs[part], is_lowered = cost, True
     return is_lowered
 
 
@@ -187,8 +188,8 @@ def _match_anchor(
 ) -> None:
     """Add a hit if the term at `anchor`, which has `flags`, and those near it can be the name."""
     matcher, (condition, number) = workspace.matcher, target
-    for half in range(COST_SHIFT):
-        matcher.half_costs[half] = COST_UNIT
+    for part in range(PART_COUNT):
+        matcher.part_costs[part] = COST_UNIT
     _apply_flags(matcher, flags)
     if not np.int64(hashes[workspace.passage.tokens[anchor]]) >> INITIAL_SHIFT & INITIAL_MASK:
         anchor = max(anchor - 1, 0)
@@ -196,7 +197,7 @@ def _match_anchor(
     last = _apply_neighbours(workspace, hashes, program, target, anchor, 1)
     words = cost = 0
     for word in range(program[condition + WORD_COUNT]):
-        word_cost = max(matcher.half_costs[word], matcher.half_costs[MAJOR_SHIFT + word])
+        word_cost = max(matcher.part_costs[word], matcher.part_costs[MAJOR_SHIFT + word])
         words |= (word_cost < COST_UNIT) << word
         is_middle = 0 < word < program[condition + WORD_COUNT] - 1
         cost += word_cost if word_cost < COST_UNIT else 1 if is_middle else DOUBTFUL_COST

@@ -7,7 +7,7 @@ import zstandard
 from numpy.typing import NDArray
 
 from fedanswer.common.protocol.query import MAX_PAGE, MAX_PATTERN_TERMS
-from fedanswer.member.names.keys import MAX_PROBE_WORDS
+from fedanswer.member.names.keys import PART_COUNT
 from fedanswer.member.vectors.table import DIMENSION_COUNT
 
 Array = NDArray[Any]
@@ -176,12 +176,13 @@ WORKSPACE_DTYPE = _define_struct(
         hit_count="i8",
         costs=("i4", MAX_CONDITIONS),  # Of each condition's best hit in the record, or ABSENT.
         hit_counts=("i4", MAX_CONDITIONS),
-        half_costs=("i4", 2 * MAX_PROBE_WORDS),  # Of the two parts of each word of a name.
+        part_costs=("i4", PART_COUNT),  # Of the two parts of each word of a name.
         # These two have an element for each value of the subject's program.
         term_indexes=("i4", MAX_PROGRAM_SIZE),
         next_entries=("i4", MAX_PROGRAM_SIZE),
         first_entries=("i4", MAX_CONDITIONS * NAME_BUCKET_COUNT),  # Hash chains by term index.
         bitmap=("i8", _SEGMENT_WORDS),  # The passages that remain to be checked.
+        hints=("i8", _SEGMENT_WORDS),  # Those in which an optional condition can lower the cost.
         intersection=("i8", _SEGMENT_WORDS),
         union=("i8", _SEGMENT_WORDS),  # Zero between uses.
     ),

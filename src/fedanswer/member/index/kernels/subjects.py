@@ -4,7 +4,7 @@ In each segment, the rarest required condition gives the passages to check. Ever
 evaluated on all passages of such a passage's document, so a conjunction holds within one record.
 """
 
-from fedanswer.member.index.kernels.candidates import bind_condition, mark_candidates
+from fedanswer.member.index.kernels.candidates import bind_condition, mark_candidates, mark_hints
 from fedanswer.member.index.kernels.compiler import kernel, subroutine
 from fedanswer.member.index.kernels.conditions import match_name, match_phrases, sum_weights
 from fedanswer.member.index.kernels.forward import count_tokens, decode_passage
@@ -34,7 +34,7 @@ from fedanswer.member.index.kernels.programs import (
 from fedanswer.member.index.kernels.query import bind_query, load_query
 from fedanswer.member.index.kernels.scoring import find_eligible_passages, is_expired
 
-_PASSAGE_WORK = 150
+_PASSAGE_WORK = 500
 _TOKEN_WORK = 1  # To decode a token, and again for each condition.
 
 
@@ -74,6 +74,9 @@ def _match_document(workspace: Struct, segment: Struct, program: Array, index: i
                 match_name(workspace, segment, program, condition, number)
             if matcher.hit_count == hit_count:
                 match_phrases(workspace, program, condition, number)
+            is_required = program[condition + ABSENT_COST] >= REJECTION_COST
+            if is_required and matcher.costs[number] == ABSENT and next_passages[index] == first:
+                break
             condition += program[condition + SIZE]
         for hit in range(first_hit, matcher.hit_count):
             workspace.hits[hit].passage = segment.location | index
@@ -162,6 +165,10 @@ def _search_segment(
 ) -> int:
     """Offer the marked passages, the latest imported first, and return the new `stop`."""
     matcher, days = workspace.matcher, get_columns(segment).passage_days
+    next_passages, min_cost = (
+        get_columns(segment).next_passages,
+        mark_hints(matcher, segment, program),
+    )
     near_word = far_word = segment.word_count
     for _ in range(4):
         far_word = _prefetch_passages(matcher, segment, far_word, 0)
@@ -176,7 +183,8 @@ def _search_segment(
         while matcher.bitmap[word] and matcher.remaining_work >= 0:
             index = word * 64 + find_lowest_bit(matcher.bitmap[word])
             matcher.bitmap[word] &= matcher.bitmap[word] - 1
-            max_key = _compute_key(program, 0, MAX_SCORE, days[index])
+            is_hinted = matcher.hints[word] >> (index & 63) & 1 or next_passages[index] != index
+            max_key = _compute_key(program, 0 if is_hinted else min_cost, MAX_SCORE, days[index])
             if stop - start < program[CAPACITY] or max_key > workspace.candidates[stop - 1].key:
                 stop = offer_document(workspace, segment, program, index, (start, stop))
     return stop

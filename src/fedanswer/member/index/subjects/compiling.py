@@ -83,6 +83,7 @@ class CompiledSubject:
             condition = Condition(role, part, part_bit, name)
             # Ordinary words in lower case have no name terms.
             phrases = list_phrases(Part("phrase", name.text)) if probe.needs_phrase else []
+            phrases = [phrase for phrase in phrases if len(phrase) >= min(len(name.core), 2)]
             for number in [key for key in name.keys if not key.isalpha()][: part_bit > 0]:
                 if number_phrases := list_phrases(Part("phrase", number)):
                     self._add_condition(

@@ -25,7 +25,7 @@ MAX_SUBJECT_WORK, MAX_QUERY_WORK = 200_000_000, 800_000_000
 MAX_CONFIRMATIONS = MAX_CANDIDATES // MAX_SUBJECTS
 # Beyond these two limits, a subject keeps the records that it has.
 MAX_REORDERING_WORK = 10_000_000
-MAX_DOUBTFUL_REJECTIONS = 24
+MAX_DOUBTFUL_REJECTIONS = 12
 
 _COMMON_NAME = Reason.COMMON_NAME.value
 
@@ -130,12 +130,12 @@ class RecordFinder:
             return [request._replace(capacity=MAX_CONFIRMATIONS)]
         if not (is_finished or records):
             raise TruncationError
+        if len(records) < self._pool_size:
+            return []
         # Records remain, and the newest or the most relevant may be among them.
-        orders = []
-        if request.subject.has_name and any(r.evidence.grade == Grade.MATCH for r in records):
+        orders = [programs.BY_SCORE] * self._has_terms
+        if request.subject.has_name and records[-1].evidence.grade == Grade.MATCH:
             orders.append(programs.BY_DATE)
-        if self._has_terms and not all(record.is_common_name for record in records):
-            orders.append(programs.BY_SCORE)
         return [request._replace(order=order, capacity=MAX_RECORD_COUNT) for order in orders]
 
     def _grade_candidates(
