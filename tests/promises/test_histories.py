@@ -1,6 +1,7 @@
 """P2 to P5 on histories of real processes.
 
-The deliberate violations are real too: a rollback of every disk at once is outside the promises.
+The deliberate violations are real too: a rollback of every disk at once, together with the loss of
+the silos' high-water marks, is outside the promises.
 """
 
 import asyncio
@@ -152,6 +153,11 @@ async def test_checker_detects_a_rollback_of_every_disk(cluster, client, admin, 
     cluster.down()
     for name, old_disk in old_disks.items():
         replace_disk(cluster, name, old_disk)
+    cluster.up(image_file=image_file)
+    assert "high-water mark" in cluster.get_node(OWNER).waiting_for
+    cluster.down()
+    for path in cluster.directory.glob("members/*/trust/ledger-mark.json"):
+        path.unlink()
     cluster.up(image_file=image_file)
 
     history += await ask_owner(client, "auditor", create_question(CONSORTIUM, "retractable", 1))

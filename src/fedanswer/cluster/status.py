@@ -54,6 +54,7 @@ class _Report:
     # A replica's ready enclaves, or those that a silo or a coordinator can use.
     enclave_addresses: set[str] = field(default_factory=set)
     unconnected_silos: set[str] = field(default_factory=set)
+    lacks_ledger: bool = False  # Such a silo releases no key share, like a stopped one.
 
 
 def fetch_cluster_status(layout: Layout, topology: Topology) -> ClusterStatus:
@@ -97,7 +98,9 @@ def _probe_node(layout: Layout, node: Node) -> _Report:
         addresses = {link.address for link in silo.links if not link.error}
         state: State = "starting" if silo.state == "stopping" else silo.state
         is_blocked = bool(silo.missing_imports or silo.ledger_error or silo.is_disk_full)
-        return _Report(state, silo.waiting_for, is_blocked, addresses)
+        return _Report(
+            state, silo.waiting_for, is_blocked, addresses, lacks_ledger=bool(silo.ledger_error)
+        )
     if node.role == "coordinator":
         coordinator = CoordinatorApi([f"http://{node.addresses[0]}"])
         directory = coordinator.fetch_directory(policy_version=2**31, timeout_s=PROBE_TIMEOUT_S)
@@ -146,6 +149,7 @@ def _mark_blocked_nodes(reports: dict[Node, _Report], topology: Topology) -> Non
     stores = set(topology.store_addresses)
     ready_stores = stores & {each for replica in replicas for each in replica.enclave_addresses}
     stopped_silos = [node.name for node in stopped if node.role == "silo"]
+    stopped_silos += [node.name for node, report in reports.items() if report.lacks_ledger]
     silo_count = len(topology.silo_names)
     for node, report in reports.items():
         names = []
