@@ -111,8 +111,8 @@ groups:
         annotations:
           summary: "{{ $labels.instance }} is paused or recovering. Run `fedanswer silo status`."
 
-      - alert: FedanswerLedgerIncomplete
-        expr: fedanswer_silo_ledger_incomplete == 1
+      - alert: FedanswerStoresLostRecords
+        expr: fedanswer_silo_store_loss == 1
         for: 1m
         labels: {severity: critical}
         annotations:

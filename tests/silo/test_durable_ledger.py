@@ -67,7 +67,7 @@ def stores():
 @pytest.fixture
 def boot_ledger(tmp_path, stores, monkeypatch):
     """Yields a ledger that has recovered, or that has found itself incomplete."""
-    monkeypatch.setattr(durable_ledger, "INCOMPLETE_RETRY_DELAY_S", 0.05)
+    monkeypatch.setattr(durable_ledger, "RECOVERY_RETRY_DELAY_S", 0.05)
 
     @asynccontextmanager
     async def boot(disk="first", keys=KEYS):

@@ -228,6 +228,9 @@ def test_rolled_back_stores_and_disk_undo_no_retraction(cluster, tmp_path):
     shutil.rmtree(birch.config.ledger_directory)
     cluster.start_node("birch")
     assert find_cited_ids(cluster, "birch") == ["CASE-1"]
+    assert "saved answers" in run_silo_command(cluster, "birch", "doctor", exit_code=1).stdout
+    assert not birch.accept_ledger_loss()
+    run_silo_command(cluster, "birch", "doctor")
 
     run_silo_command(cluster, "alder", "accept-loss", "--ledger")
     assert alder.get_status().state == "paused"

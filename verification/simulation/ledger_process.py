@@ -20,6 +20,7 @@ class MemoryDisk:
     segments: dict = field(default_factory=dict)
     mark: RecordKey | None = None
     replaced_count: int = 0
+    has_store_loss: bool = False
 
     def read_log(self):
         return sorted(self.log)
@@ -47,6 +48,9 @@ class MemoryDisk:
 
     def write_mark(self, mark):
         self.mark = max(self.mark or FIRST_KEY, mark)
+
+    def record_store_loss(self):
+        self.has_store_loss = True
 
 
 class LedgerProcess(ClientProcess):

@@ -95,6 +95,8 @@ class MachineSilo(LedgerProcess):
             repair_count = session.repair_count
             yield from self.run_steps(session.maintain_ledger())
             self.world.counters["store_repairs"] += session.repair_count - repair_count
+            if self.disk.has_store_loss and not self.world.counters["store_rollbacks"]:
+                raise InvariantError("false alarm: a silo reports a loss on intact stores")
             if self.world.random.random() < 0.3:
                 yield from self.run_steps(session.write_checkpoint())
 

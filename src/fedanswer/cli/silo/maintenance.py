@@ -38,14 +38,14 @@ def accept_loss(
     config: ConfigPath,
     ledger: Annotated[
         bool,
-        typer.Option("--ledger", help="Accept lost retractions, charges and controls instead."),
+        typer.Option("--ledger", help="Instead, accept that the stores lost records."),
     ] = False,
 ) -> None:
     """Serve without the missing imports that `status` names. They can still be imported later."""
     if ledger:
-        cause = SiloAdmin.from_config(config).accept_ledger_loss()
+        is_paused = SiloAdmin.from_config(config).accept_ledger_loss()
         advice = "The silo is paused. Repeat your retractions, then run `fedanswer silo resume`."
-        print(f"Accepted the incomplete ledger. {advice}" if cause else "The ledger is complete.")
+        print(f"Accepted. {advice if is_paused else 'The ledger is complete.'}")
         return
     lost_imports = SiloAdmin.from_config(config).accept_loss()
     print(

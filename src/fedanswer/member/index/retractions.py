@@ -14,7 +14,7 @@ from typing import Literal, NamedTuple
 import msgspec
 import numpy as np
 
-from fedanswer.common.config import PRIVATE_MODE, sync_directory, write_file
+from fedanswer.common.config import PRIVATE_MODE, create_directory, sync_directory, write_file
 from fedanswer.common.errors import ProtocolError
 from fedanswer.common.logs import log_event
 from fedanswer.common.protocol.encoding import decode_message, encode_message
@@ -122,7 +122,7 @@ class RetractionSet:
 
     def __init__(self, directory: Path) -> None:
         self.directory = directory
-        directory.mkdir(mode=0o700, exist_ok=True)
+        create_directory(directory, 0o700)
         intact = []
         for path in directory.glob("*.run"):
             try:

@@ -17,7 +17,13 @@ from typing import TYPE_CHECKING, Literal
 
 import msgspec
 
-from fedanswer.common.config import read_json, sync_directory, write_file, write_json
+from fedanswer.common.config import (
+    create_directory,
+    read_json,
+    sync_directory,
+    write_file,
+    write_json,
+)
 from fedanswer.common.directories import lock_directory
 from fedanswer.common.errors import FedanswerError, UsageError
 from fedanswer.member.silo.config import SiloConfig
@@ -98,7 +104,7 @@ def write_backup(
     if output_directory.resolve().is_relative_to(config.data_directory.resolve()):
         message = f"output_directory={output_directory} is inside the data directory"
         raise UsageError("invalid_argument", message)
-    output_directory.parent.mkdir(parents=True, exist_ok=True)
+    create_directory(output_directory.parent)
     with suppress(OSError):  # A full data disk must not prevent a backup.
         write_file(config.data_directory / BACKUP_PARENT_NAME, bytes(output_directory.parent))
     with _stage_directory(output_directory.parent) as staged:
@@ -141,7 +147,7 @@ def restore_backup(config: SiloConfig, backup_directory: Path) -> Path | None:
 
 
 def _add_log_files(source: Path, destination: Path) -> None:
-    destination.mkdir(mode=0o700, exist_ok=True)
+    create_directory(destination, 0o700)
     for path in source.glob(f"*{SEGMENT_SUFFIX}"):
         path.replace(destination / path.name)
     for path in list_log_files(source):

@@ -110,6 +110,13 @@ def _check_process(config: SiloConfig) -> Problems:
             "latest data_directory and its original key_file. If those are lost, run "
             "`fedanswer silo accept-loss --ledger`",
         )
+    elif status.has_store_loss:
+        yield (
+            "The stores lost confirmed records. The silo restored its ledger, but saved answers "
+            "may be gone",
+            "Tell the operator and the other members. Then run `fedanswer silo accept-loss "
+            "--ledger`",
+        )
     if status.state != "ready" and not (status.missing_imports or status.ledger_error):
         yield f"The silo is {status.state}", f"It waits for {status.waiting_for or 'nothing'}"
 

@@ -31,7 +31,7 @@ from fedanswer.member.silo.trust import TrustDirectory
 APPEND_TIMEOUT_S = 15.0
 OPERATION_TIMEOUT_S = 120.0
 READ_TIMEOUT_S = 15.0
-INCOMPLETE_RETRY_DELAY_S = 2.0
+RECOVERY_RETRY_DELAY_S = 2.0
 MAX_PENDING_APPENDS = 1024
 READ_GROUP_BYTES = 8 * 2**20
 DISK_THREAD_COUNT = 32
@@ -69,7 +69,9 @@ class DurableLedger:
                 break
             except IncompleteLedgerError as error:
                 self._report_incomplete(error)
-                await asyncio.sleep(INCOMPLETE_RETRY_DELAY_S)
+            except RefusalError as error:
+                log_error("ledger_recovery_delayed", error)
+            await asyncio.sleep(RECOVERY_RETRY_DELAY_S)
         self.incomplete_cause = ""
         if paths := list_log_files(self._directory):
             await self._migrate_log(paths)
@@ -187,7 +189,7 @@ class DurableLedger:
                         asyncio.wrap_future(self._executor.submit(function))
                     )
                 except OSError as error:
-                    log_error("ledger_mark_write_failed", error)
+                    log_error("trust_write_failed", error)
                     message = f"trust_directory cannot be written: {error.strerror}"
                     raise RefusalError("unavailable", message) from None
             case Condition(predicate):

@@ -6,7 +6,7 @@ from collections.abc import Iterable, Iterator, Mapping, Sequence
 from contextlib import contextmanager, suppress
 from pathlib import Path
 
-from fedanswer.common.config import PRIVATE_MODE, write_file
+from fedanswer.common.config import PRIVATE_MODE, create_directory, write_file
 from fedanswer.common.crypto.keys import PrivateKeys
 from fedanswer.common.crypto.symmetric import decrypt_record, encrypt_record
 from fedanswer.common.errors import VerificationError
@@ -74,8 +74,8 @@ class LedgerFiles(LedgerReader):
 
     def __init__(self, directory: Path, trust: TrustDirectory) -> None:
         super().__init__(directory, trust)
-        directory.mkdir(mode=0o700, exist_ok=True)
-        self.write_mark = trust.write_mark
+        create_directory(directory, 0o700)
+        self.write_mark, self.record_store_loss = trust.write_mark, trust.record_store_loss
         self._log = RecordLog(self._head_directory)
         self._replaced_files: list[Path] = []
         self._deletion_lock = threading.Lock()

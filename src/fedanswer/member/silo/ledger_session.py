@@ -62,7 +62,7 @@ Steps = Generator[Step, Any, T]
 
 
 class LedgerDisk(Protocol):
-    """The local copy, and the high-water mark. Only `write_mark` raises OSError."""
+    """The local copy, and the high-water mark. Only the last two methods raise OSError."""
 
     def read_log(self) -> list[tuple[RecordKey, bytes]]:
         """Return the intact records of the log, ordered by key."""
@@ -87,6 +87,9 @@ class LedgerDisk(Protocol):
 
     def write_mark(self, mark: RecordKey) -> None:
         """Durably raise the mark to at least `mark`."""
+
+    def record_store_loss(self) -> None:
+        """Durably note that a majority of stores lost confirmed records."""
 
 
 class IncompleteLedgerError(FedanswerError):
@@ -143,6 +146,8 @@ class LedgerSession:
         if not self._replay.has_reached(mark):
             self._report_loss("the stores and data_directory are older than the high-water mark")
         listing = yield from self._list_records()
+        if mark and not listing.count_copies(RecordKey(mark.stream, mark.record_index - 1)):
+            yield DiskCall(self._disk.record_store_loss)
         local_digests = yield DiskCall(self._disk.list_segments)
         segments = sorted(self.state.segments.values())
         missing = (segment for segment in segments if segment.digest not in local_digests)
@@ -250,6 +255,7 @@ class LedgerSession:
         lost = [segment for segment in segments if not listing.count_copies(segment.key)]
         head = (RecordKey(end.stream, index) for index in range(self._head_index, end.record_index))
         if lost or not all(map(listing.count_copies, head)):
+            yield DiskCall(self._disk.record_store_loss)
             yield from self._upload_segments(lost)
             yield from self.write_checkpoint()
             self.repair_count += 1

@@ -5,6 +5,7 @@ from collections.abc import Iterator
 from contextlib import ExitStack, contextmanager
 from pathlib import Path
 
+from fedanswer.common.config import create_directory
 from fedanswer.common.directories import lock_directory
 from fedanswer.common.errors import FedanswerError
 
@@ -12,7 +13,7 @@ from fedanswer.common.errors import FedanswerError
 @contextmanager
 def lock_data_directory(directory: Path) -> Iterator[None]:
     """Lock `directory` and make it private, or raise FedanswerError if a silo uses it."""
-    directory.mkdir(parents=True, exist_ok=True)
+    create_directory(directory)
     with ExitStack() as stack:
         try:
             stack.enter_context(lock_directory(directory, fcntl.LOCK_EX | fcntl.LOCK_NB))

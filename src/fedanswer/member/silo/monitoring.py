@@ -46,11 +46,12 @@ class _SiloCollector:
 
     def collect(self) -> Iterator[Metric]:
         silo, status = self._silo, self._status
+        has_store_loss = status.has_store_loss or bool(status.ledger_error)
         gauges = {
             "documents": ("Searchable documents", status.document_count),
             "retracted_documents": ("Retracted document IDs", status.retracted_count),
             "missing_imports": ("Sources that must be imported again", len(status.missing_imports)),
-            "ledger_incomplete": ("1 if confirmed entries are lost", bool(status.ledger_error)),
+            "store_loss": ("1 if the stores lost confirmed records", has_store_loss),
             "registration_end_timestamp_seconds": ("When it lapses", status.registered_until_s),
             "index_bytes": ("Size of the documents and their index", status.disk_bytes),
             "policy_version": ("Newest verified policy", status.policy_version),

@@ -18,7 +18,7 @@ from contextlib import suppress
 from datetime import UTC, datetime
 from pathlib import Path
 
-from fedanswer.common.config import PRIVATE_MODE, sync_directory
+from fedanswer.common.config import PRIVATE_MODE, create_directory, sync_directory
 
 HEADER = struct.Struct("<4sII")  # MAGIC, payload size, CRC-32 of the payload.
 MAGIC = b"\xc1FA1"  # The last byte is the format version. 0xC1 occurs in no UTF-8 text.
@@ -56,8 +56,7 @@ class RecordLog:
     """The writer of a log. Thread-safe; concurrent appends share one write."""
 
     def __init__(self, directory: Path) -> None:
-        directory.mkdir(mode=0o700, exist_ok=True)
-        sync_directory(directory.parent)
+        create_directory(directory, 0o700)
         self.write_error: OSError | None = None  # Of the latest write.
         self._directory = directory
         self._lock = threading.Lock()

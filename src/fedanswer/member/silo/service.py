@@ -69,14 +69,14 @@ class Silo:
         self._top_up_due = asyncio.Event()
         self._accounts_added = asyncio.Event()
         self._trust_changed = asyncio.Event()
-        self._trust = TrustDirectory(config.trust_directory)
+        self.trust = TrustDirectory(config.trust_directory)
         self.release_log = ChainedLog(config.release_log_directory)
         self._stored_anchors: set[LogAnchor] = set()
         self._controls_lock = asyncio.Lock()
         self.store = StoreClient(
             chain.current.store_slot_count, os.urandom(KEY_BYTES), config.member
         )
-        self.ledger = DurableLedger(config.ledger_directory, self._trust, identity.keys, self.store)
+        self.ledger = DurableLedger(config.ledger_directory, self.trust, identity.keys, self.store)
         self._retraction_groups = RetractionGroups(self.ledger, collection)
         self._replayer = RetractionReplayer(self.ledger, collection)
         self.gate = Gate(
@@ -148,7 +148,7 @@ class Silo:
         if is_ledger_open:
             async with self._controls_lock:
                 try:
-                    with self._trust.edit_controls() as controls:
+                    with self.trust.edit_controls() as controls:
                         state = self.ledger.session.state
                         entries = merge_controls(controls, state, self.config.member)
                     await self.ledger.append_entries(entries)
@@ -165,7 +165,7 @@ class Silo:
 
     def _apply_controls(self, defers_vetoes: bool = False) -> None:
         """A new veto may close the store links. While it is deferred, it acts as a pause."""
-        controls = self._trust.read_controls()
+        controls = self.trust.read_controls()
         vetoes = controls.vetoed_measurements
         deferred = vetoes - self.identity.vetoed_measurements if defers_vetoes else set()
         self.gate.is_paused = controls.is_paused or bool(deferred)
@@ -253,8 +253,8 @@ class Silo:
             self._trust_changed.clear()
             revocations = set(self.aggregators.revocations.signed_revocations)
             try:
-                await asyncio.to_thread(self._trust.write_chain, self.identity.chain)
-                await asyncio.to_thread(self._trust.add_revocations, revocations)
+                await asyncio.to_thread(self.trust.write_chain, self.identity.chain)
+                await asyncio.to_thread(self.trust.add_revocations, revocations)
                 if keys := activate_next_keys(self.config, self.identity.chain.current):
                     self.identity.keys = keys
                     self._apply_controls()

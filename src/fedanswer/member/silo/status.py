@@ -65,6 +65,7 @@ async def get_status(silo: Silo) -> SiloStatus:
         waiting_for=waiting_for,
         missing_imports=silo.imports.get_missing_imports(),
         ledger_error=silo.ledger.incomplete_cause,
+        has_store_loss=silo.trust.has_store_loss,
         is_disk_full=_is_disk_full(silo),
         boot_counter=boot.counter if boot else None,
         policy_version=silo.identity.chain.version,

@@ -14,7 +14,7 @@ from typing import Literal, TypeVar
 
 import msgspec
 
-from fedanswer.common.config import read_json, write_json
+from fedanswer.common.config import create_directory, read_json, write_file, write_json
 from fedanswer.common.directories import lock_directory
 from fedanswer.common.errors import FedanswerError, ProtocolError, UsageError, VerificationError
 from fedanswer.common.protocol.policy import Measurement, PolicyChain, SignedPolicy
@@ -110,6 +110,7 @@ class TrustDirectory:
         self._chain_path = directory / "policy.json"
         self._controls_path = directory / "controls.json"
         self._mark_path = directory / "ledger-mark.json"
+        self._store_loss_path = directory / "store-loss"
         self._mark_lock = threading.Lock()
         self._requested_mark = FIRST_KEY
 
@@ -158,6 +159,17 @@ class TrustDirectory:
             if (self.read_mark() or FIRST_KEY) < mark:
                 _write_checked_file(self._mark_path, _LedgerMark(self._requested_mark))
 
+    @property
+    def has_store_loss(self) -> bool:
+        """Whether the stores lost confirmed records, and no administrator has accepted that."""
+        return self._store_loss_path.exists()
+
+    def record_store_loss(self) -> None:
+        write_file(self._store_loss_path, b"")
+
+    def accept_store_loss(self) -> None:
+        self._store_loss_path.unlink(missing_ok=True)
+
     def _lock_files(self) -> AbstractContextManager[int]:
-        self._directory.mkdir(mode=0o700, parents=True, exist_ok=True)
+        create_directory(self._directory, 0o700)
         return lock_directory(self._directory)

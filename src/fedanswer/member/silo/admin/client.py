@@ -169,15 +169,16 @@ class SiloAdmin:
         """Serve without the imports that the data directory lacks, and return them."""
         return self._send_command(messages.AcceptLoss(), list[MissingImport])
 
-    def accept_ledger_loss(self) -> str:
-        """Continue with an incomplete ledger, and return the cause, or "" if it is complete.
+    def accept_ledger_loss(self) -> bool:
+        """Accept that the stores lost records, and return whether the ledger stays incomplete.
 
         The silo is then paused, so that lost retractions can be repeated before it serves.
         """
-        if not self.get_status().ledger_error:
-            return ""
-        self.set_paused(True)
-        return self._send_command(messages.AcceptLedgerLoss(), str)
+        if is_incomplete := bool(self.get_status().ledger_error):
+            self.set_paused(True)
+            self._send_command(messages.AcceptLedgerLoss(), type(None))
+        self._trust.accept_store_loss()
+        return is_incomplete
 
     def get_log_anchors(self) -> list[LogAnchor]:
         """Return what each file of the release log must hold."""

@@ -72,7 +72,7 @@ class AcceptLoss(Command, frozen=True):
 
 
 class AcceptLedgerLoss(Command, frozen=True):
-    """Why the ledger was incomplete, as str, or an empty one if it was not."""
+    """None."""
 
 
 class Compact(Command, frozen=True):
@@ -167,6 +167,7 @@ class SiloStatus(msgspec.Struct, frozen=True, kw_only=True):
     waiting_for: str
     missing_imports: list[MissingImport]
     ledger_error: str  # Why confirmed ledger entries cannot be found, if so.
+    has_store_loss: bool  # The stores lost confirmed records, even if the silo has restored them.
     is_disk_full: bool
     boot_counter: int | None  # None until the silo has fenced its predecessors.
     policy_version: int

@@ -165,12 +165,11 @@ class _RequestHandler:
         self._silo.review_gate()
         return missing
 
-    async def _accept_ledger_loss(self) -> str:
+    async def _accept_ledger_loss(self) -> None:
         ledger = self._silo.ledger
-        if cause := ledger.incomplete_cause:
+        if ledger.incomplete_cause:
             ledger.session.is_loss_accepted = True
             await self._wait_for_recovery()
-        return cause
 
     async def _reload_controls(self) -> None:
         try:
