@@ -21,8 +21,8 @@ shell nominee offshore correspondent remittance instant batch recurring duplicat
 weekend rapid round threshold velocity pattern network cluster linked shared unknown foreign local
 retail wholesale casino gaming jewelry electronics fuel grocery pharmacy travel hotel airline
 rental subscription utility telecom carrier swap token biometric browser proxy location mailbox
-envelope receipt ledger audit compliance sanction watchlist screening referral escalation
-investigator manager agent officer attorney police subpoena affidavit recovery recall freeze
+envelope receipt ledger audit inventory sanction watchlist screening referral escalation
+investigator manager agent officer neighbor police summary affidavit recovery recall freeze
 closure restriction reimbursement loss exposure settlement clearing endorsement payee memo
 """
 # The remaining words of planted patterns. They are ordinary in real text, so they must not be rare.
