@@ -1,14 +1,16 @@
 """Restart, recovery and retraction latency of a silo with a long history, over a slow link.
 
-The history is written without the link. IDs are UUIDs. 20 million need 4.5 GB under TMPDIR.
+The history is written without the link. IDs are random, with a UUID's 36 characters. 20 million
+need 4.5 GB under TMPDIR.
 """
 
 import argparse
+import asyncio
 import json
+import os
 import shutil
 import tempfile
 import time
-import uuid
 from concurrent.futures import ThreadPoolExecutor
 from contextlib import suppress
 from pathlib import Path
@@ -19,18 +21,40 @@ from msgspec.structs import replace
 
 from benchmarks.generated_cluster import handle_termination, start_cluster
 from benchmarks.shaped_link import DOWNLOAD, open_shaped_link
-from fedanswer import FedanswerError, SiloAdmin
+from fedanswer import AsyncClient, FedanswerError, SiloAdmin
 from fedanswer.cluster.processes import Supervisor
 from fedanswer.cluster.settings import Node
 from fedanswer.common.config import write_config
 
 SILO = "bank"
-BULK_ID_COUNT = 100_000
+DAILY_ID_COUNT = 50_000
 POLL_INTERVAL_S = 0.05
 
 
 def print_result(name, **fields):
     print(json.dumps({"name": name, **fields}), flush=True)
+
+
+def generate_ids(count):
+    return os.urandom(18 * count).hex(" ", 18).split()
+
+
+def wait_for_ticks(interval_s, duration_s):
+    for scheduled_s in time.monotonic() + np.arange(0, duration_s, interval_s):
+        time.sleep(max(scheduled_s - time.monotonic(), 0))
+        yield scheduled_s
+
+
+async def open_accounts(cluster, account_count):
+    """Give every checkpoint the reservations of `account_count` investigators."""
+
+    async def ask_questions():
+        for name in names:
+            await client.ask("4155550134", investigator=name)
+
+    names = (f"investigator-{index}@bank.example" for index in range(account_count))
+    async with AsyncClient.from_profile(cluster.get_profile_path(SILO)) as client:
+        await asyncio.gather(*(ask_questions() for _ in range(16)))
 
 
 def measure_start(cluster, admin, link):
@@ -55,24 +79,29 @@ def measure_start(cluster, admin, link):
     }
 
 
-def measure_retractions(cluster, admin, rate, duration_s):
-    """Retract single IDs open-loop. About 750 of them cause a checkpoint."""
+def measure_retractions(cluster, admin, rate, duration_s, bulk_interval_s=None):
+    """Retract single IDs open-loop. A day's 50,000 are added at once every `bulk_interval_s`."""
 
     def count_checkpoints():
         return Path(cluster.get_node(SILO).log_file).read_text().count("ledger_checkpointed")
 
     def retract_document(scheduled_s):
         try:
-            admin.retract_documents([str(uuid.uuid4())])
+            admin.retract_documents(generate_ids(1))
         except FedanswerError:
             return np.inf
         return 1000 * (time.monotonic() - scheduled_s)
 
+    def retract_in_bulk():
+        for _ in wait_for_ticks(bulk_interval_s, duration_s):
+            admin.retract_documents(generate_ids(DAILY_ID_COUNT))
+
     checkpoint_count, futures = count_checkpoints(), []
     with ThreadPoolExecutor(100) as executor:
-        for scheduled_s in time.monotonic() + np.arange(0, duration_s, 1 / rate):
-            time.sleep(max(scheduled_s - time.monotonic(), 0))
+        bulk = executor.submit(retract_in_bulk if bulk_interval_s else lambda: None)
+        for scheduled_s in wait_for_ticks(1 / rate, duration_s):
             futures.append(executor.submit(retract_document, scheduled_s))
+    bulk.result()
     latencies_ms = [future.result() for future in futures]
     p50, p99, maximum = np.percentile(latencies_ms, [50, 99, 100], method="higher").round(1)
     return {
@@ -101,6 +130,8 @@ def measure_history(cluster, admin, link, options):
         print_result("empty", **result, ledger_mb=ledger_bytes // 10**6, link_share=link_share)
         result = measure_retractions(cluster, admin, options.rate, options.duration_s)
         print_result("retraction", **result)
+        result = measure_retractions(cluster, admin, options.rate / 5, 30, bulk_interval_s=10)
+        print_result("retraction beside bulk", **result)
 
 
 def main():
@@ -109,7 +140,8 @@ def main():
     parser.add_argument("--mbit-s", type=float, default=100)
     parser.add_argument("--round-trip-ms", type=float, default=40)
     parser.add_argument("--rate", type=float, default=100, help="single retractions per second")
-    parser.add_argument("--duration-s", type=float, default=30)
+    parser.add_argument("--duration-s", type=float, default=120)
+    parser.add_argument("--account-count", type=int, default=27_000, help="3,000 on each of 9 days")
     parser.add_argument("--repeat-count", type=int, default=3)
     options = parser.parse_args()
     handle_termination()
@@ -117,6 +149,7 @@ def main():
         Path(corpus_directory, f"{SILO}.jsonl").touch()
         with start_cluster(Path(corpus_directory)) as cluster:
             admin = SiloAdmin.from_config(path := cluster.get_silo_config_path(SILO))
+            asyncio.run(open_accounts(cluster, options.account_count))
             addresses = {each for node in cluster.get_status().nodes for each in node.addresses}
             with open_shaped_link(addresses, options.mbit_s, options.round_trip_ms / 1e3) as link:
                 for retraction_count in options.retraction_counts:
@@ -124,7 +157,7 @@ def main():
                     cluster.stop_node(SILO)
                     cluster.start_node(SILO)
                     while admin.get_status().retracted_count < retraction_count:
-                        admin.retract_documents(str(uuid.uuid4()) for _ in range(BULK_ID_COUNT))
+                        admin.retract_documents(generate_ids(DAILY_ID_COUNT))
                     time.sleep(10)  # The silo writes a checkpoint.
                     write_config(path, replace(admin.config, https_proxy=link.url))
                     measure_history(cluster, admin, link, options)

@@ -7,6 +7,7 @@ from fedanswer.member.silo.durable_ledger import DurableLedger
 from fedanswer.member.silo.ledger import Retraction
 
 MAX_GROUPED_REQUEST_IDS = 100  # No other request waits for the upload of a larger one.
+MAX_COMMIT_IDS = 4000  # Other requests pass between the parts of a larger one.
 
 
 class RetractionGroups:
@@ -20,7 +21,7 @@ class RetractionGroups:
 
     async def retract_documents(self, document_ids: list[str]) -> list[str]:
         """Return the IDs that were never stored, once the ledger holds `document_ids`."""
-        if len(document_ids) > MAX_GROUPED_REQUEST_IDS:
+        if not 0 < len(document_ids) <= MAX_GROUPED_REQUEST_IDS:
             unknown_ids = await self._commit_group(document_ids)
         else:
             if self._open_group is None:
@@ -32,9 +33,16 @@ class RetractionGroups:
         return [item for item in dict.fromkeys(document_ids) if item in unknown_ids]
 
     async def _commit_group(self, document_ids: list[str]) -> set[str]:
-        async with self._commit_lock:
-            if self._open_group and self._open_group[0] is document_ids:
-                self._open_group = None
-            unknown_ids = await asyncio.to_thread(self._collection.retract_documents, document_ids)
+        unknown_ids: set[str] = set()
+        committed_count = 0
+        while committed_count < len(document_ids):
+            async with self._commit_lock:
+                if self._open_group and self._open_group[0] is document_ids:
+                    self._open_group = None
+                part = document_ids[committed_count : committed_count + MAX_COMMIT_IDS]
+                unknown_ids.update(
+                    await asyncio.to_thread(self._collection.retract_documents, part)
+                )
+            committed_count += len(part)
         await self._ledger.append_entries([Retraction(tuple(document_ids))])
-        return set(unknown_ids)
+        return unknown_ids

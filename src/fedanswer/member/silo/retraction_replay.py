@@ -37,6 +37,12 @@ class RetractionReplayer:
         async for payloads in self._ledger.read_segments(self._list_unapplied()):
             await asyncio.to_thread(self._apply_payloads, payloads)
 
+    async def record_new_segments(self) -> None:
+        """Apply this boot's own segments, one at a time so that no retraction waits long."""
+        async for payloads in self._ledger.read_segments(self._list_unapplied()):
+            for digest, payload in payloads.items():
+                await asyncio.to_thread(self._apply_payloads, {digest: payload})
+
     def _list_unapplied(self) -> list[Segment]:
         applied = self._collection.get_retraction_tokens()
         segments = self._ledger.session.state.segments.values()

@@ -108,7 +108,7 @@ class Silo:
             self._store_trust_changes(),
             # A superseded silo gets no batches, so no append would tell it to exit.
             self._repeat_task(self.ledger.maintain_copies),
-            self._repeat_task(self._replayer.apply_segments),
+            self._repeat_task(self._replayer.record_new_segments),
             self._repeat_task(self._maintain_release_log),
             self._repeat_task(self.ledger.scrub_segments, SCRUB_INTERVAL_S),
             self._tick_gate(),
