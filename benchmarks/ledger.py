@@ -128,6 +128,7 @@ def measure_history(cluster, admin, link, options):
             raise RuntimeError(f"{result} does not have expected_count={expected_count}")
         link_share = round(ledger_bytes * 8e-6 / options.mbit_s / result["duration_s"], 2)
         print_result("empty", **result, ledger_mb=ledger_bytes // 10**6, link_share=link_share)
+        admin.retract_documents(generate_ids(2 * DAILY_ID_COUNT))  # Makes a checkpoint due.
         result = measure_retractions(cluster, admin, options.rate, options.duration_s)
         print_result("retraction", **result)
         result = measure_retractions(cluster, admin, options.rate / 5, 30, bulk_interval_s=10)
@@ -140,7 +141,7 @@ def main():
     parser.add_argument("--mbit-s", type=float, default=100)
     parser.add_argument("--round-trip-ms", type=float, default=40)
     parser.add_argument("--rate", type=float, default=100, help="single retractions per second")
-    parser.add_argument("--duration-s", type=float, default=120)
+    parser.add_argument("--duration-s", type=float, default=10)
     parser.add_argument("--account-count", type=int, default=27_000, help="3,000 on each of 9 days")
     parser.add_argument("--repeat-count", type=int, default=3)
     options = parser.parse_args()

@@ -150,14 +150,15 @@ async def test_checkpoint_keeps_entries_that_have_left_memory(
             mock.patch("os.pwrite", side_effect=error or os.pwrite),
             mock.patch("os.fsync", side_effect=error),
         ):
-            entry = Retraction(tuple(map(str, range(2000))))
+            entry = Retraction(tuple(map(str, range(30_000))))
             with mock.patch.object(ledger.files, "write_mark"):
                 await ledger.append_entries([entry, Retraction(("early",))])
         expected = await retract_documents(ledger, *[1] * 2000) | {"early", *entry.document_ids}
         for path in (tmp_path / "first").rglob("*.*") if fault == "damaged files" else ():
             path.write_bytes(b"")
         await ledger.maintain_copies()
-        assert not ledger.session.state.retracted_ids
+        assert ledger.session.checkpoint_count == 2
+        assert "0" not in ledger.session.state.retracted_ids
     assert await read_retractions("empty") == expected
 
 
@@ -165,19 +166,20 @@ async def test_history_is_transferred_only_to_a_silo_that_lacks_it_and_only_once
     boot_ledger, read_retractions, stores, tmp_path
 ):
     async with boot_ledger() as ledger:
-        expected = await retract_documents(ledger, 100_000)
+        expected = await retract_documents(ledger, 101_000)
         stores.transferred_bytes = 0
         await ledger.maintain_copies()
         assert ledger.session.checkpoint_count == 2
     assert await read_retractions() == expected
-    assert stores.transferred_bytes < 50_000
+    assert stores.transferred_bytes < 400_000  # The history has 3.8 MB.
+    stores.transferred_bytes = 0
 
     lost_paths = list((tmp_path / "first").glob("*.segment"))[::2]
     lost_bytes = sum(path.stat().st_size for path in lost_paths)
     for path in lost_paths:
         path.unlink()
     assert await read_retractions() == expected
-    assert lost_bytes < stores.transferred_bytes < lost_bytes + 100_000
+    assert lost_bytes < stores.transferred_bytes < lost_bytes + 400_000
 
 
 @pytest.mark.parametrize("disk", ["empty", "old"])
@@ -232,7 +234,7 @@ async def test_damaged_ledger_file_is_repaired_or_named(
     boot_ledger, read_retractions, stores, tmp_path, seed, are_stores_empty
 ):
     async with boot_ledger() as ledger:
-        expected = await retract_documents(ledger, 1, 200, 1, 1)
+        expected = await retract_documents(ledger, 1, 3600, 1, 1)
     generator = random.Random(seed)
     pattern = generator.choice(["*.segment", "*.records"])
     damage_file(next((tmp_path / "first").rglob(pattern)), generator)

@@ -1,15 +1,18 @@
 """A simulated process that runs the silo's LedgerSession, and its disks."""
 
 from dataclasses import dataclass, field
+from unittest.mock import patch
 
 from fedanswer.common.errors import FedanswerError
 from fedanswer.common.replication.streams import FIRST_KEY, RecordKey
+from fedanswer.member.silo import ledger_session
 from fedanswer.member.silo.ledger import LedgerState, Retraction, decode_entry, encode_entry
 from fedanswer.member.silo.ledger_replay import Codec
 from fedanswer.member.silo.ledger_session import Condition, DiskCall, LedgerSession
 from verification.simulation.world import ClientProcess
 
 READ_TIMEOUT_S = 1.0
+SEGMENT_BYTES = 4096  # Far below the product's size, so that short runs have many segments.
 
 
 @dataclass
@@ -76,7 +79,8 @@ class LedgerProcess(ClientProcess):
         result = error = None
         while True:
             try:
-                step = steps.throw(error) if error else steps.send(result)
+                with patch.object(ledger_session, "TARGET_ENTRY_BYTES", SEGMENT_BYTES):
+                    step = steps.throw(error) if error else steps.send(result)
             except StopIteration as stop:
                 return stop.value
             try:

@@ -10,7 +10,12 @@ from typing import NamedTuple
 import msgspec
 
 from fedanswer.common.protocol.encoding import compute_digest
-from fedanswer.common.replication.streams import Extent, RecordKey, get_ledger_boot
+from fedanswer.common.replication.streams import (
+    Extent,
+    RecordKey,
+    get_ledger_boot,
+    is_ledger_segment,
+)
 from fedanswer.member.silo.ledger import (
     UNKNOWN_SEQUENCE,
     Bundle,
@@ -22,7 +27,7 @@ from fedanswer.member.silo.ledger import (
     Retraction,
 )
 
-MIN_SEGMENT_BYTES = 4096  # A smaller entry is packed with others at the next checkpoint.
+MIN_SEGMENT_BYTES = 4096  # Smaller entries of version 0.1 are packed at the next checkpoint.
 SEGMENT_DIGEST_BYTES = 16
 MAX_COUNTED_STREAMS = 1000
 
@@ -40,7 +45,8 @@ def compute_segment_digest(payload: bytes) -> bytes:
 
 def describe_segment(key: RecordKey, entry: Entry, payload: bytes) -> Manifest | None:
     """Return the entry that refers to the record `key`, if that record is a segment."""
-    if len(payload) < MIN_SEGMENT_BYTES or not isinstance(entry, Retraction | Bundle):
+    is_retained = is_ledger_segment(payload) and len(payload) >= MIN_SEGMENT_BYTES
+    if not (is_retained and isinstance(entry, Retraction | Bundle)):
         return None
     digest, is_retraction = compute_segment_digest(payload), isinstance(entry, Retraction)
     return Manifest(key.stream, ((key.record_index, digest, len(payload), is_retraction),))

@@ -16,12 +16,15 @@ from typing import Any, NamedTuple, Protocol, TypeVar, Union
 from fedanswer.common.errors import FedanswerError, RefusalError, VerificationError
 from fedanswer.common.replication.messages import NO_BOOT, Vector
 from fedanswer.common.replication.operations import FencedError, Operation
-from fedanswer.common.replication.streams import FIRST_KEY, RecordKey, get_ledger_boot
+from fedanswer.common.replication.streams import FIRST_KEY, HEAD_PREFIX, RecordKey, get_ledger_boot
 from fedanswer.common.replication.writer import Writer
 from fedanswer.member.silo.ledger import (
+    TARGET_ENTRY_BYTES,
+    Bundle,
     Checkpoint,
     Entry,
     LedgerState,
+    Retraction,
     Segment,
     split_by_size,
     split_entry,
@@ -36,9 +39,9 @@ from fedanswer.member.silo.ledger_replay import (
 
 RETRY_DELAY_S = 0.2
 MIN_CHECKPOINT_BYTES = 256 * 1024
-# Together these exceed the bandwidth-delay product of 1 Gbit/s at 25 ms.
+# The link stays busy while some downloads wait for the disk. A store queues 8 MiB for a member.
 DOWNLOAD_BYTES = 2**20
-DOWNLOAD_CONCURRENCY = 3
+DOWNLOAD_CONCURRENCY = 6
 
 T = TypeVar("T")
 OperationType = TypeVar("OperationType", bound=Operation)
@@ -137,16 +140,17 @@ class LedgerSession:
         for key, payload in (yield DiskCall(self._disk.read_log)):
             self._replay.apply_record(key, self._codec.decode_entry(payload))
         if self._writer.boot != NO_BOOT:
-            yield from self._read_head()
+            stored = yield from self._read_head()
         else:
             try:
-                yield from self._start_boot(mark, unix_time_s)
+                stored = yield from self._start_boot(mark, unix_time_s)
             except FencedError:  # A dead predecessor's fence may have reached only a minority.
-                yield from self._start_boot(mark, unix_time_s)
+                stored = yield from self._start_boot(mark, unix_time_s)
         if not self._replay.has_reached(mark):
             self._report_loss("the stores and data_directory are older than the high-water mark")
         listing = yield from self._list_records()
-        if mark and not listing.count_copies(RecordKey(mark.stream, mark.record_index - 1)):
+        confirmed = [s.key for s in stored.state.segments.values() if mark and s.key < mark]
+        if not (stored.has_reached(mark) and all(map(listing.count_copies, confirmed))):
             yield DiskCall(self._disk.record_store_loss)
         local_digests = yield DiskCall(self._disk.list_segments)
         segments = sorted(self.state.segments.values())
@@ -214,28 +218,34 @@ class LedgerSession:
         if not self.is_loss_accepted:
             raise IncompleteLedgerError(cause)
 
-    def _start_boot(self, mark: RecordKey | None, unix_time_s: float) -> Steps[None]:
+    def _start_boot(self, mark: RecordKey | None, unix_time_s: float) -> Steps[Replay]:
         yield from self._run_operation(self._writer.create_fence_read())
         marked_boot = get_ledger_boot(mark.stream) if mark else NO_BOOT
         self._writer.start_boot(self._key, unix_time_s, marked_boot)
-        yield from self._read_head()
+        return (yield from self._read_head())
 
-    def _read_head(self) -> Steps[None]:
+    def _read_head(self) -> Steps[Replay]:
+        """Merge the stores' head into `state`, and return what the stores alone hold."""
+        stored = Replay()
         start: RecordKey | None = FIRST_KEY
         while start:
             try:
                 read = yield from self._run_bulk_read(self._writer.create_ledger_read(start))
             except VerificationError as error:
-                return self._report_loss(error.message)
+                self._report_loss(error.message)
+                break
             segments = {}
-            for key, payload in read.get_records():
-                entry = self._codec.decode_entry(payload)
-                if manifest := describe_segment(key, entry, payload):
+            for key, stored_payload in read.get_records():
+                entry = self._codec.decode_entry(
+                    payload := stored_payload.removeprefix(HEAD_PREFIX)
+                )
+                if manifest := describe_segment(key, entry, stored_payload):
                     segments[compute_segment_digest(payload)] = payload
-                self._replay.apply_record(key, manifest or entry)
+                for replay in (self._replay, stored):
+                    replay.apply_record(key, manifest or entry)
             yield DiskCall(partial(self._disk.write_segments, segments))
             start = read.get_next_start()
-        return None
+        return stored
 
     def _list_records(self) -> Steps[LedgerListing]:
         listing = LedgerListing(self._writer.create_request_id(), self._writer.slot_count)
@@ -269,10 +279,16 @@ class LedgerSession:
 
     def _append_parts(self, parts: Iterable[Entry]) -> Steps[int]:
         """Return the size of `parts`. One group is in flight, so other appends pass between."""
-        records, size = ((part, self._codec.encode_entry(part)) for part in parts), 0
+        records, size = ((part, self._encode_record(part)) for part in parts), 0
         for group in split_by_size(records, lambda record: len(record[1])):
             size += yield from self._append_records(group)
         return size
+
+    def _encode_record(self, entry: Entry) -> bytes:
+        """Only a full entry becomes a segment. Checkpoints pack the others until they are full."""
+        payload = self._codec.encode_entry(entry)
+        is_segment = isinstance(entry, Retraction | Bundle) and len(payload) >= TARGET_ENTRY_BYTES
+        return payload if is_segment else HEAD_PREFIX + payload
 
     def _append_records(self, records: Sequence[tuple[Entry, bytes]]) -> Steps[int]:
         start, payloads = self._writer.next_index, [payload for _, payload in records]
@@ -285,7 +301,7 @@ class LedgerSession:
                 segments[compute_segment_digest(payload)] = payload
                 entry, payload = manifest, self._codec.encode_entry(manifest)
             self._replay.apply_record(key, entry)
-            log_records.append((key, payload))
+            log_records.append((key, payload.removeprefix(HEAD_PREFIX)))
         self._head_bytes += size
         try:
             yield [self._write_locally(segments, log_records), *map(self._run_operation, appends)]
