@@ -1,39 +1,57 @@
-"""The mutable state of a collection, in SQLite. One transaction is one atomic, durable commit."""
+"""The mutable state of a collection, in SQLite. One transaction is one atomic, durable commit.
+
+SQLite has no checksums, so the header holds the sum of all rows' hashes. The file is read only at
+opening. Afterwards a verified copy in memory serves reads, backups and repair.
+"""
 
 import sqlite3
 import time
-from collections.abc import Iterator, Sequence
-from contextlib import closing
+from collections.abc import Iterable, Iterator, Sequence
+from contextlib import ExitStack, closing
 from dataclasses import dataclass, field
+from itertools import chain
 from pathlib import Path
+from typing import Any
 
+import msgspec
 import numpy as np
+from xxhash import xxh3_64_intdigest
 
 from fedanswer.common.config import PRIVATE_MODE
-from fedanswer.common.errors import ProtocolError, UsageError
+from fedanswer.common.errors import FedanswerError, ProtocolError, UsageError
 from fedanswer.member.index.kernels.layout import Array
+from fedanswer.member.index.segment import DAMAGE_REMEDY
 
 CATALOG_NAME = "catalog.sqlite"
-_FORMAT_VERSION = 1
+_FORMAT_VERSION = 2
 _MIGRATED_ROW_COUNT = 500_000
+_CHECKSUM_MODULUS = 2**62  # The sum of two checksums fits an SQLite integer.
+_DAMAGE_ERROR_NAMES = ("SQLITE_CORRUPT", "SQLITE_NOTADB", "SQLITE_ERROR")
 
-_SCHEMA = """
+_SETTINGS = """
 PRAGMA locking_mode = EXCLUSIVE;
 PRAGMA journal_mode = WAL;
 PRAGMA synchronous = FULL;
-PRAGMA foreign_keys = ON;
 BEGIN EXCLUSIVE;
-CREATE TABLE IF NOT EXISTS header (format_version INTEGER NOT NULL, key_check BLOB NOT NULL);
-CREATE TABLE IF NOT EXISTS segments (position INTEGER PRIMARY KEY, name TEXT NOT NULL UNIQUE);
-CREATE TABLE IF NOT EXISTS deletions (
-    segment TEXT NOT NULL REFERENCES segments (name) ON DELETE CASCADE,
-    documents BLOB NOT NULL,
-    deleted_at REAL NOT NULL
-);
-CREATE INDEX IF NOT EXISTS deletions_by_segment ON deletions (segment);
-CREATE TABLE IF NOT EXISTS import_tokens (token BLOB PRIMARY KEY) WITHOUT ROWID;
 COMMIT;
 """
+_SCHEMA = """
+CREATE TABLE header (
+    format_version INTEGER NOT NULL, key_check BLOB NOT NULL, checksum INTEGER NOT NULL
+);
+CREATE TABLE segments (position INTEGER PRIMARY KEY, name TEXT NOT NULL UNIQUE);
+CREATE TABLE deletions (segment TEXT NOT NULL, documents BLOB NOT NULL, deleted_at REAL NOT NULL);
+CREATE INDEX deletions_by_segment ON deletions (segment);
+CREATE TABLE import_tokens (token BLOB PRIMARY KEY) WITHOUT ROWID;
+"""
+# The statements that read and insert the rows of each table that the checksum covers.
+_TABLES = (
+    ("SELECT name FROM segments ORDER BY position", "INSERT INTO segments (name) VALUES (?)"),
+    ("SELECT * FROM deletions", "INSERT INTO deletions VALUES (?, ?, ?)"),
+    ("SELECT * FROM import_tokens", "INSERT INTO import_tokens VALUES (?)"),
+)
+
+_Row = tuple[Any, ...]
 
 
 @dataclass
@@ -47,73 +65,121 @@ class Commit:
     import_token: bytes | None = None
 
 
+def _compute_checksum(rows: Iterable[_Row]) -> int:
+    return sum(xxh3_64_intdigest(msgspec.msgpack.encode(row)) for row in rows) % _CHECKSUM_MODULUS
+
+
+def _insert_rows(
+    connection: sqlite3.Connection, tables: Sequence[list[_Row]], deleted_rows: Iterable[_Row] = ()
+) -> None:
+    """Insert rows into each of `_TABLES`, and update the checksum for them and `deleted_rows`."""
+    for (_, statement), rows in zip(_TABLES, tables, strict=True):
+        connection.executemany(statement, rows)
+    change = _compute_checksum(chain(*tables)) - _compute_checksum(deleted_rows)
+    arguments = change % _CHECKSUM_MODULUS, _CHECKSUM_MODULUS
+    connection.execute("UPDATE header SET checksum = (checksum + ?) % ?", arguments)
+
+
 class Catalog:
     """One exclusive connection, so a second process cannot open the collection. Not thread-safe."""
 
-    def __init__(self, directory: Path, key_check: bytes) -> None:
-        path = directory / CATALOG_NAME
-        if not path.exists():
-            path.touch(PRIVATE_MODE)
-        self._connection = sqlite3.connect(path, timeout=0, check_same_thread=False)
-        try:
-            self._connection.executescript(_SCHEMA)
-            self._check_header(path, key_check)
-        except BaseException:
-            self._connection.close()
-            raise
+    def __init__(self, directory: Path, key_check: bytes, has_segments: bool) -> None:
+        self._path = directory / CATALOG_NAME
+        if not self._path.exists():
+            self._path.touch(PRIVATE_MODE)
+        with ExitStack() as stack:
+            self._file, self._memory = (
+                stack.enter_context(closing(sqlite3.connect(name, 0, check_same_thread=False)))
+                for name in (str(self._path), ":memory:")
+            )
+            self._memory.executescript(_SCHEMA)
+            header = _FORMAT_VERSION, key_check
+            self._memory.execute("INSERT INTO header VALUES (?, ?, 0)", header)
+            tables = self._read_verified_tables(key_check)
+            if tables is None and has_segments:
+                message = f"{directory} has segments but no {CATALOG_NAME}. {DAMAGE_REMEDY}"
+                raise FedanswerError("missing_catalog", message)
+            with self._memory:
+                _insert_rows(self._memory, tables or [[] for _ in _TABLES])
+            if tables is None:
+                self.rewrite_file()
+            self.close = stack.pop_all().close
 
-    def _check_header(self, path: Path, key_check: bytes) -> None:
-        header = self._connection.execute("SELECT * FROM header").fetchone()
-        if header is None:
-            with self._connection as connection:
-                connection.execute("INSERT INTO header VALUES (?, ?)", (_FORMAT_VERSION, key_check))
-        elif header[0] != _FORMAT_VERSION:
-            message = f"{path} has format_version={header[0]}; expected {_FORMAT_VERSION}."
-            raise ProtocolError("unsupported_version", message)
-        elif header[1] != key_check:
-            message = f"{path} was created with another reference_key, so by another member."
-            raise UsageError("reference_key_mismatch", message)
+    def _read_verified_tables(self, key_check: bytes) -> list[list[_Row]] | None:
+        """Return the rows of `_TABLES`, or None if the file is empty."""
+        try:
+            self._file.executescript(_SETTINGS)
+            if not self._file.execute("SELECT name FROM sqlite_master").fetchall():
+                return None
+            [(version, stored_key_check, *checksum)] = self._file.execute("SELECT * FROM header")
+            if version not in (1, _FORMAT_VERSION):
+                message = f"{self._path} has format_version={version}; expected {_FORMAT_VERSION}."
+                raise ProtocolError("unsupported_version", message)
+            if stored_key_check != key_check:
+                message = f"{self._path} has another member's reference_key, or is damaged."
+                raise UsageError("reference_key_mismatch", message)
+            tables = [self._file.execute(query).fetchall() for query, _ in _TABLES]
+            expected_checksum = _compute_checksum(chain(*tables))
+            if version == 1:
+                self._file.executescript(
+                    "BEGIN; ALTER TABLE header ADD checksum INTEGER; UPDATE header SET "
+                    f"format_version = {_FORMAT_VERSION}, checksum = {expected_checksum}; COMMIT;"
+                )
+            elif checksum != [expected_checksum]:
+                raise ValueError("its rows fail their checksum")
+        except (sqlite3.DatabaseError, ValueError) as error:
+            if getattr(error, "sqlite_errorname", "SQLITE_CORRUPT") not in _DAMAGE_ERROR_NAMES:
+                raise
+            message = f"Cannot read {self._path}: {error}. {DAMAGE_REMEDY}"
+            raise ProtocolError("corrupt_catalog", message) from None
+        return tables
 
     def read_segments(self) -> Iterator[tuple[str, Array, float]]:
         """Yield each segment's name, deleted documents and oldest deletion time, newest first."""
-        for (name,) in self._connection.execute("SELECT name FROM segments ORDER BY position DESC"):
-            query = "SELECT documents, deleted_at FROM deletions WHERE segment = ?"
-            rows = self._connection.execute(query, (name,)).fetchall()
-            documents = np.frombuffer(b"".join(row[0] for row in rows), "<i4")
-            yield name, documents, min((row[1] for row in rows), default=np.inf)
+        for (name,) in self._memory.execute("SELECT name FROM segments ORDER BY position DESC"):
+            rows = self._read_deletions(name)
+            documents = np.frombuffer(b"".join(row[1] for row in rows), "<i4")
+            yield name, documents, min((row[2] for row in rows), default=np.inf)
 
     def read_import_tokens(self) -> set[bytes]:
         """Return the token of every committed import."""
-        return {token for (token,) in self._connection.execute("SELECT token FROM import_tokens")}
+        return {token for (token,) in self._memory.execute("SELECT token FROM import_tokens")}
 
     def pop_retractions(self) -> Iterator[list[tuple[bytes, str, bool]]]:
-        """Yield version 0.1's rows of reference, ID and `was_stored`, and then delete them."""
-        if self._connection.execute("PRAGMA table_info(retractions)").fetchall():
-            cursor = self._connection.execute("SELECT * FROM retractions")
+        """Yield version 1's rows of reference, ID and `was_stored`, and then delete them."""
+        if self._file.execute("PRAGMA table_info(retractions)").fetchall():
+            cursor = self._file.execute("SELECT * FROM retractions")
             while rows := cursor.fetchmany(_MIGRATED_ROW_COUNT):
                 yield rows
-            self._connection.executescript("DROP TABLE retractions; VACUUM;")
+            self._file.executescript("DROP TABLE retractions; VACUUM;")
 
     def write_commit(self, commit: Commit) -> None:
         """Apply all of `commit` durably, or none of it."""
         deletions = [
-            (name, documents.astype("<i4").tobytes(), commit.deleted_at)
+            (name, documents.astype("<i4").tobytes(), float(commit.deleted_at))
             for name, documents in commit.deletions.items()
         ]
-        tokens = [] if commit.import_token is None else [(commit.import_token,)]
-        with self._connection as connection:
-            execute = connection.executemany
-            execute("DELETE FROM segments WHERE name = ?", zip(commit.removed_segments))
-            execute("INSERT INTO segments (name) VALUES (?)", zip(commit.added_segments))
-            execute("INSERT INTO deletions VALUES (?, ?, ?)", deletions)
-            execute("INSERT OR IGNORE INTO import_tokens VALUES (?)", tokens)
+        query = "SELECT ?1 WHERE ?1 NOTNULL AND ?1 NOT IN import_tokens"
+        tokens = self._memory.execute(query, [commit.import_token]).fetchall()
+        removed = list(zip(commit.removed_segments))
+        deleted_rows = list(chain(removed, *map(self._read_deletions, commit.removed_segments)))
+        for connection in (self._file, self._memory):
+            with connection:
+                connection.executemany("DELETE FROM deletions WHERE segment = ?", removed)
+                connection.executemany("DELETE FROM segments WHERE name = ?", removed)
+                tables = list(zip(commit.added_segments)), deletions, tokens
+                _insert_rows(connection, tables, deleted_rows)
+
+    def rewrite_file(self) -> None:
+        """Atomically replace every page of the file, which repairs any damage since opening."""
+        self._memory.backup(self._file)
+        self._file.execute("PRAGMA wal_checkpoint(RESTART)").fetchall()
 
     def write_backup(self, output_directory: Path) -> None:
         """Copy the catalog into `output_directory`."""
         (output_directory / CATALOG_NAME).touch(PRIVATE_MODE)
         with closing(sqlite3.connect(output_directory / CATALOG_NAME)) as target:
-            self._connection.backup(target)
+            self._memory.backup(target)
 
-    def close(self) -> None:
-        """Release the database."""
-        self._connection.close()
+    def _read_deletions(self, name: str) -> list[_Row]:
+        return self._memory.execute("SELECT * FROM deletions WHERE segment = ?", [name]).fetchall()

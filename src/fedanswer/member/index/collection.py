@@ -17,8 +17,14 @@ from fedanswer.member.index.building import SegmentBuilder
 from fedanswer.member.index.importing import Importer
 from fedanswer.member.index.kernels.layout import ABSENT, Array
 from fedanswer.member.index.merging import Merger
+from fedanswer.member.index.scrubbing import Scrubber
 from fedanswer.member.index.searching import Searcher
-from fedanswer.member.index.store import DocumentStore, report_storage_errors
+from fedanswer.member.index.store import (
+    DocumentStore,
+    check_mappings,
+    find_documents,
+    report_storage_errors,
+)
 from fedanswer.member.index.types import CollectionStatistics, ImportBatch, ImportCounts
 from fedanswer.member.index.warm_up import load_indexing_kernels, prepare_kernels
 from fedanswer.member.index.workers import WorkerPool
@@ -47,11 +53,11 @@ class Collection:
         builder = SegmentBuilder(directory.absolute() / "segments", excluded_types, rules)
         with report_storage_errors(), ExitStack() as stack:
             prepare_kernels()
-            directory.mkdir(0o700, parents=True, exist_ok=True)
             enter = stack.enter_context
             self._store = enter(closing(DocumentStore(directory, reference_key, builder)))
             workers = enter(closing(WorkerPool()))
             self._merger = enter(closing(Merger(self._store, workers, thread_count)))
+            self._scrubber = enter(closing(Scrubber(self._store)))
             self._importer = Importer(self._store, workers, self._merger.wait_for_merges)
             self._searcher = enter(closing(Searcher(is_quoting, thread_count)))
             if self.passage_count >= _MIN_PRELOADING_PASSAGES:
@@ -79,6 +85,11 @@ class Collection:
         """A number that increases before a call that retracts a document returns."""
         return self._store.retraction_version
 
+    @property
+    def is_damaged(self) -> bool:
+        """Whether calls raise `corrupt_segment` until the collection is opened again."""
+        return any(view.segment.is_damaged for view in self._store.snapshot.views)
+
     def set_population(self, population: int) -> None:
         """Grade the rarity of names as in a consortium whose records hold `population` people."""
         self._searcher.population = population
@@ -95,7 +106,10 @@ class Collection:
         A query that is unfinished at `deadline`, a value of `time.monotonic()`, is TRUNCATED and
         has no passages.
         """
-        return self._searcher.search_batch(self._store.snapshot, batch, is_active, deadline)
+        check_mappings(snapshot := self._store.snapshot)
+        reply = self._searcher.search_batch(snapshot, batch, is_active, deadline)
+        check_mappings(snapshot)
+        return reply
 
     def remove_retracted(self, batch: PlanBatch, reply: Records) -> None:
         """Search again each query of `reply` that holds a document retracted since its search.
@@ -105,7 +119,7 @@ class Collection:
         while True:
             is_stale = reply["kinds"] != PassageKind.PADDING
             references = reply["references"][is_stale].view("<u4")
-            is_stale[is_stale] = self._store.snapshot.find_documents(references)[0] == ABSENT
+            is_stale[is_stale] = find_documents(self._store.snapshot, references)[0] == ABSENT
             is_active = is_stale.any(axis=1)
             if not is_active.any():
                 return
@@ -174,6 +188,11 @@ class Collection:
     def rebuild_index(self) -> None:
         """Analyze every stored document again. Searches and writes continue meanwhile."""
         self._merger.rebuild_index()
+
+    @report_storage_errors()
+    def scrub_files(self) -> None:
+        """Run the hourly pass now. Raise `corrupt_segment` for damage that it cannot repair."""
+        self._scrubber.scrub_files(is_full_pass=True)
 
     @report_storage_errors()
     def write_backup(self, output_directory: Path) -> None:

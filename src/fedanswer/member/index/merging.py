@@ -180,6 +180,8 @@ class Merger:
             return False
         builder = self._store.builder
         try:
+            for view in sources:  # Kernels do not check the offsets that they read.
+                view.segment.verify_mapping()
             with self._store.stage_segments() as outputs:
                 if inputs := [view for view in sources if view.document_count]:
                     name = builder.merge_segments(Snapshot(inputs), self._should_compress())
@@ -207,6 +209,7 @@ class Merger:
             self._release_claims(names)
 
     def _rebuild_segment(self, view: SegmentView) -> None:
+        view.segment.verify_mapping()
         builder, documents = self._store.builder, np.flatnonzero(view.is_live)
         references = view.segment.columns.references.reshape(-1, 3)[documents]
         encoded = map(get_encoded_document, view.segment.read_records(documents.tolist()))

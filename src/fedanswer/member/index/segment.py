@@ -1,4 +1,4 @@
-"""The immutable, memory-mapped segment file, which holds documents and their index.
+"""The immutable segment file, which holds documents and their index.
 
 Layout: the columns, each aligned to a cache line; a MessagePack footer with their locations and
 checksums; and a trailer with the footer's size and checksum and the format version.
@@ -8,28 +8,33 @@ import mmap
 import os
 import struct
 import threading
+import weakref
 from bisect import bisect_right
 from collections.abc import Iterator, Mapping
 from pathlib import Path
-from typing import BinaryIO
+from typing import BinaryIO, NoReturn
 
 import msgspec
 import numpy as np
 import zstandard
+from xxhash import xxh3_64
 from xxhash import xxh3_64_intdigest as compute_checksum
 
 from fedanswer.common.config import PRIVATE_MODE, sync_directory
 from fedanswer.common.errors import ProtocolError
+from fedanswer.common.logs import log_event
 from fedanswer.member.index.kernels.layout import COLUMN_DTYPES, Array, Columns
 
 SEGMENT_SUFFIX = ".segment"
 STORE_COLUMNS = Columns._fields[: Columns._fields.index("reference_slots")]
+DAMAGE_REMEDY = "Restore a backup, or empty the data directory and import the documents again."
 
 _MAGIC = b"FASEG001"
 _TRAILER = struct.Struct("<QQ8s")
 _ALIGNMENT = 64
 # The release log's writes wait behind all data that one sync flushes (journal/silo-latency.md).
 _SYNC_BYTES = 4 << 20
+_READ_BYTES = 1 << 20
 
 
 class _Footer(msgspec.Struct):
@@ -50,6 +55,14 @@ def _write_paced(file: BinaryIO, content: memoryview) -> None:
         if start:
             os.fdatasync(file.fileno())
         file.write(content[start : start + _SYNC_BYTES])
+
+
+def _compute_range_checksum(descriptor: int, offset: int, size: int) -> int:
+    """Unlike a page fault, `pread` releases the GIL and survives a truncated file."""
+    hasher, end = xxh3_64(), offset + size
+    for start in range(offset, end, _READ_BYTES):
+        hasher.update(os.pread(descriptor, min(_READ_BYTES, end - start), start))
+    return hasher.intdigest()
 
 
 def write_segment(path: Path, columns: Mapping[str, Array], fingerprint: str) -> None:
@@ -74,43 +87,123 @@ class Segment:
 
     `fingerprint` names the analysis that built the index. It is None if an index column is
     corrupt, and then no kernel may read the segment.
+
+    Only small collections have uncompressed segments. Their `content` is a private copy, which
+    damage to the file cannot reach. A compressed segment's `content` maps the file, so its readers
+    call `check_mapping` or `verify_mapping`. Once either has raised, `is_damaged` stays true.
     """
 
     def __init__(self, path: Path) -> None:
         self.path, self.name = path, path.stem
-        self.may_be_committed = False
+        self.may_be_committed = self.is_damaged = False
+        self._verified_ranges: list[tuple[int, int, int]] = []  # Offset, size and checksum.
         try:
-            with path.open("rb") as file:
-                self.content = mmap.mmap(file.fileno(), 0, access=mmap.ACCESS_READ)
-            self.columns, self.fingerprint = self._map_columns()
+            self._descriptor = os.open(path, os.O_RDONLY)
+            weakref.finalize(self, os.close, self._descriptor)
+            self._file_version = self._read_file_version()
+            self.content = memoryview(mmap.mmap(self._descriptor, 0, access=mmap.ACCESS_READ))
+            footer = self._read_footer()
+            self.is_compressed = footer.columns["block_offsets"][1] > 0
+            if not self.is_compressed:
+                memory = mmap.mmap(-1, len(self.content), mmap.MAP_PRIVATE)
+                os.preadv(self._descriptor, [memory], 0)
+                self.content = memoryview(memory).toreadonly()
+            self.columns, self.fingerprint = self._map_columns(footer)
         except (FileNotFoundError, ValueError, struct.error) as error:
-            raise ProtocolError(
-                "corrupt_segment",
-                f"Cannot read {path}: {error}. Restore a backup, or empty the data directory and "
-                "import the documents again.",
-            ) from None
+            message = f"Cannot read {path}: {error}. {DAMAGE_REMEDY}"
+            raise ProtocolError("corrupt_segment", message) from None
         self.document_count = len(self.columns.digests)
         self.passage_count = len(self.columns.passage_documents)
         self.record_bytes = int(self.columns.record_offsets[-1])
-        self.is_compressed = len(self.columns.block_offsets) > 0
 
-    def _map_columns(self) -> tuple[Columns, str | None]:
+    def is_file_modified(self) -> bool:
+        """Return whether a process has written to the file since it was verified."""
+        return self._read_file_version() != self._file_version
+
+    def check_mapping(self) -> None:
+        """Raise if a write to the file may have changed `content`. This costs one system call."""
+        if self.is_damaged or (self.is_compressed and self.is_file_modified()):
+            self._report_damage()
+
+    def verify_mapping(self) -> None:
+        """Raise unless `content` still has its checksums. This reads the whole file."""
+        self.check_mapping()
+        if self.is_compressed and not self._is_file_intact(self._descriptor):
+            self._report_damage()
+
+    def scrub_file(self) -> None:
+        """Restore a damaged file from the private copy, or raise if there is none."""
+        self.verify_mapping()
+        if not self.is_compressed:
+            file_version = self._read_file_version()
+            os.posix_fadvise(self._descriptor, 0, 0, os.POSIX_FADV_DONTNEED)
+            if not self._is_file_intact(self._descriptor):
+                # In place, so that a file that a merge has just removed is not created again.
+                with self.path.open("r+b") as file:
+                    self._write_content(file)
+                log_event("segment_repaired", file=self.path.name)
+            self._file_version = file_version
+
+    def write_copy(self, path: Path) -> None:
+        """Write a durable copy, or raise if it fails its checksums."""
+        self.check_mapping()
+        path.touch(PRIVATE_MODE)
+        with path.open("r+b") as file:
+            self._write_content(file)
+            if not self._is_file_intact(file.fileno()):
+                self._report_damage()
+
+    def _report_damage(self) -> NoReturn:
+        if not self.is_damaged:
+            log_event("segment_damaged", file=self.path.name)
+        self.is_damaged = True
+        message = f"{self.path} changed after its verification. The silo now verifies it again."
+        raise ProtocolError("corrupt_segment", message) from None
+
+    def _read_file_version(self) -> tuple[int, int]:
+        status = os.fstat(self._descriptor)
+        return status.st_size, status.st_mtime_ns
+
+    def _is_file_intact(self, descriptor: int) -> bool:
+        return os.fstat(descriptor).st_size == len(self.content) and all(
+            _compute_range_checksum(descriptor, offset, size) == checksum
+            for offset, size, checksum in self._verified_ranges
+        )
+
+    def _write_content(self, file: BinaryIO) -> None:
+        _write_paced(file, self.content)
+        file.truncate()
+        os.fsync(file.fileno())
+
+    def _read_footer(self) -> _Footer:
         size, checksum, magic = _TRAILER.unpack(self.content[-_TRAILER.size :])
         if magic != _MAGIC:
             raise ValueError(f"the file is truncated, or its format is not {_MAGIC.decode()}")
-        encoded = self.content[-_TRAILER.size - size : -_TRAILER.size]
-        if compute_checksum(encoded) != checksum:
+        tail = self.content[-_TRAILER.size - size :].tobytes()
+        if compute_checksum(tail[:size]) != checksum:
             raise ValueError("the footer fails its checksum")
-        footer = msgspec.msgpack.decode(encoded, type=_Footer)
+        offset = len(self.content) - len(tail)
+        self._verified_ranges.append((offset, len(tail), compute_checksum(tail)))
+        return msgspec.msgpack.decode(tail[:size], type=_Footer)
+
+    def _map_columns(self, footer: _Footer) -> tuple[Columns, str | None]:
         columns, is_index_intact = [], True
         for name, dtype in COLUMN_DTYPES.items():
             offset, count, checksum = footer.columns.get(name, (0, 0, 0))  # Of an older index.
             columns.append(np.frombuffer(self.content, dtype, count, offset))
-            if compute_checksum(columns[-1].data) != checksum:
-                if name in STORE_COLUMNS:
-                    raise ValueError(f"column {name!r} fails its checksum")
+            if compute_checksum(columns[-1].data) == checksum:
+                self._verified_ranges.append((offset, columns[-1].nbytes, checksum))
+            elif name in STORE_COLUMNS:
+                raise ValueError(f"column {name!r} fails its checksum")
+            else:
                 is_index_intact = False
         return Columns(*columns), footer.fingerprint if is_index_intact else None
+
+    def _decompress_block(self, block: int) -> memoryview:
+        try:
+            return memoryview(_zstd.decompressor.decompress(self.get_blocks(block, block + 1)))
+        except zstandard.ZstdError:
+            self._report_damage()
 
     def get_blocks(self, start: int, stop: int) -> memoryview:
         """Return a range of compressed blocks."""
@@ -124,6 +217,6 @@ class Segment:
         for document in documents:
             if self.is_compressed and document >= block_end:
                 block = bisect_right(boundaries, document) - 1
-                data = memoryview(_zstd.decompressor.decompress(self.get_blocks(block, block + 1)))
+                data = self._decompress_block(block)
                 data_offset, block_end = offsets[boundaries[block]], boundaries[block + 1]
             yield data[offsets[document] - data_offset : offsets[document + 1] - data_offset]

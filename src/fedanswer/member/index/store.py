@@ -11,20 +11,22 @@ from collections.abc import Iterable, Iterator, Sequence
 from contextlib import contextmanager
 from itertools import compress
 from pathlib import Path
-from typing import NamedTuple, cast
+from typing import NamedTuple
 
 import msgspec
 import numpy as np
 
-from fedanswer.common.config import PRIVATE_MODE, sync_directory, write_file
+from fedanswer.common.config import create_directory, sync_directory
 from fedanswer.common.errors import FedanswerError, UsageError
+from fedanswer.common.logs import log_error
 from fedanswer.common.protocol.document import Document
 from fedanswer.common.protocol.grades import REFERENCE_BYTES
+from fedanswer.member.index.arrays import compute_offsets
 from fedanswer.member.index.building import (
     SegmentBuilder,
     compute_digests,
 )
-from fedanswer.member.index.catalog import CATALOG_NAME, Catalog, Commit
+from fedanswer.member.index.catalog import Catalog, Commit
 from fedanswer.member.index.kernels.layout import ABSENT, INDEX_MASK, Array
 from fedanswer.member.index.records import get_encoded_document
 from fedanswer.member.index.references import create_reference_function
@@ -62,6 +64,22 @@ def report_storage_errors() -> Iterator[None]:
         raise FedanswerError("storage_failed", f"The document store failed: {error}") from error
 
 
+def check_mappings(snapshot: Snapshot) -> None:
+    """Call this before kernels read `snapshot`, and again before their results are used."""
+    for view in snapshot.views:
+        view.segment.check_mapping()
+
+
+def find_documents(
+    snapshot: Snapshot, references: Array, older: Snapshot | None = None
+) -> tuple[Array, Array]:
+    """Return the result of `Snapshot.find_documents`, or raise if a segment was modified."""
+    check_mappings(snapshot)
+    result = snapshot.find_documents(references, older)
+    check_mappings(snapshot)
+    return result
+
+
 def pack_references(references: Iterable[bytes]) -> Array:
     """Return `references` as rows of three uint32."""
     return np.frombuffer(bytearray().join(references), "<u4").reshape(-1, 3)
@@ -76,15 +94,13 @@ class DocumentStore:
         self.changed = threading.Event()
         self._lock = threading.Lock()
         self.get_reference = create_reference_function(reference_key)
-        if not (directory / CATALOG_NAME).exists() and any(builder.directory.glob("*")):
-            message = f"{directory} has segments but no {CATALOG_NAME}. Restore it, or empty it."
-            raise FedanswerError("missing_catalog", message)
-        self._catalog = Catalog(directory, key_check=self.get_reference(""))
+        create_directory(directory, 0o700)
+        has_segments = any(builder.directory.glob("*"))
+        self._catalog = Catalog(directory, self.get_reference(""), has_segments)
         try:
             builder.directory.mkdir(exist_ok=True)
             self.retractions = RetractionSet(directory / "retractions")
             sync_directory(directory)
-            sync_directory(directory.parent)
             views = [
                 SegmentView(builder.open_segment(name)).delete_documents(documents, deleted_at)
                 for name, documents, deleted_at in self._catalog.read_segments()
@@ -97,6 +113,7 @@ class DocumentStore:
         for name in names - {view.segment.name for view in views}:
             builder.remove_segment(name)  # A crash left it before its commit or after its merge.
         self._migrate_retractions()
+        self.rewrite_catalog()
         self._delete_retracted_documents()
 
     def plan_import(self, documents: Sequence[Document]) -> ImportPlan:
@@ -108,7 +125,7 @@ class DocumentStore:
         with self._lock:
             snapshot, version = self.snapshot, self.retraction_version
             is_retracted = self.retractions.find_blocked(references)
-        locations, stored_digests = snapshot.find_documents(references)
+        locations, stored_digests = find_documents(snapshot, references)
         was_stored = locations != ABSENT
         is_changed = ~is_retracted & ~(was_stored & (stored_digests == digests))
         return ImportPlan(
@@ -134,8 +151,8 @@ class DocumentStore:
             snapshot, is_retracted = self.snapshot, plan.is_retracted
             if plan.retraction_version != self.retraction_version:
                 is_retracted = self.retractions.find_blocked(plan.references)
-            locations, digests = snapshot.find_documents(plan.references, older=plan.snapshot)
-            found = snapshot.find_documents(plan.references[plan.was_stored])
+            locations, digests = find_documents(snapshot, plan.references, older=plan.snapshot)
+            found = find_documents(snapshot, plan.references[plan.was_stored])
             locations[plan.was_stored], digests[plan.was_stored] = found
             is_unchanged, is_written = (
                 ~plan.is_changed & ~is_retracted,
@@ -160,7 +177,7 @@ class DocumentStore:
         ids = list(dict.fromkeys(document_ids))
         references = pack_references(map(self.get_reference, ids))
         with self._lock:
-            locations, _ = self.snapshot.find_documents(references)
+            locations, _ = find_documents(self.snapshot, references)
             states = self.retractions.find_states(references)
             is_new = states == NOT_RETRACTED
             states[is_new] = np.where(locations[is_new] == ABSENT, NEVER_STORED, WAS_STORED)
@@ -182,6 +199,8 @@ class DocumentStore:
 
         Documents that were deleted after `sources` was read stay deleted.
         """
+        for view in sources:  # Otherwise `outputs` would give damaged text a valid checksum.
+            view.segment.verify_mapping()
         with self._lock:
             current = {view.segment: view.is_live for view in self.snapshot.views}
             is_live = np.concatenate([current[view.segment][view.is_live] for view in sources])
@@ -207,7 +226,7 @@ class DocumentStore:
         snapshot, packed = self.snapshot, pack_references(keys)
         retracted = self.retractions.find_ids(packed)
         ids = {self.get_reference(document_id): document_id for document_id in retracted}
-        locations, _ = snapshot.find_documents(packed)
+        locations, _ = find_documents(snapshot, packed)
         for key, location in zip(keys, locations.tolist(), strict=True):
             if location != ABSENT:
                 segment = snapshot.views[location >> 32].segment
@@ -238,21 +257,30 @@ class DocumentStore:
                 "directory_not_empty", f"output_directory={output_directory} has files."
             )
         parent = output_directory.absolute().parent
-        parent.mkdir(parents=True, exist_ok=True)
+        create_directory(parent)
         with tempfile.TemporaryDirectory(dir=parent, prefix=".backup-") as name:
             with self._lock:
                 snapshot = self.snapshot
                 self._catalog.write_backup(Path(name))
             self.retractions.write_backup(Path(name, self.retractions.directory.name))
+            create_directory(segment_directory := Path(name, self.builder.directory.name))
             for view in snapshot.views:
-                path = Path(name, self.builder.directory.name, view.segment.path.name)
-                write_file(path, cast(bytes, view.segment.content), PRIVATE_MODE)
-            sync_directory(Path(name))
+                view.segment.write_copy(segment_directory / view.segment.path.name)
+            sync_directory(segment_directory)
             Path(name).replace(output_directory)
         sync_directory(parent)
 
+    def rewrite_catalog(self) -> None:
+        """Repair the catalog's file from memory. A full disk must not prevent searches."""
+        with self._lock:
+            try:
+                self._catalog.rewrite_file()
+            except sqlite3.Error as error:
+                log_error("catalog_rewrite_failed", error)
+
     def close(self) -> None:
         """Release the catalog."""
+        self.rewrite_catalog()
         with self._lock:
             self._catalog.close()
 
@@ -268,11 +296,16 @@ class DocumentStore:
 
     def _delete_retracted_documents(self) -> None:
         """Check every live document, because a crash or damage can have lost its deletion."""
-        live = [v.segment.columns.references.reshape(-1, 3)[v.is_live] for v in self.snapshot.views]
-        references = np.concatenate([pack_references([]), *live])
-        del live
-        retracted = references[self.retractions.find_retracted_indexes(references)]
-        self._delete_documents(self.snapshot.find_documents(retracted)[0])
+        # `find_documents` would read index columns, which may be corrupt until they are rebuilt.
+        views = self.snapshot.views
+        stored = [view.segment.columns.references.reshape(-1, 3) for view in views]
+        references = np.concatenate([pack_references([]), *stored])
+        is_live = np.concatenate([np.empty(0, np.bool_), *(view.is_live for view in views)])
+        retracted = self.retractions.find_retracted_indexes(references)
+        retracted = retracted[is_live[retracted]]
+        offsets = compute_offsets(list(map(len, stored)))
+        view_indexes = np.searchsorted(offsets, retracted, "right") - 1
+        self._delete_documents(view_indexes << 32 | (retracted - offsets[view_indexes]))
 
     def _delete_documents(self, locations: Array) -> None:
         try:

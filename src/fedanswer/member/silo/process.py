@@ -3,7 +3,7 @@
 import asyncio
 import ctypes
 import os
-from contextlib import AsyncExitStack
+from contextlib import AsyncExitStack, suppress
 from functools import partial
 
 from fedanswer.common.crypto.keys import PrivateKeys
@@ -22,8 +22,13 @@ from fedanswer.member.silo.service import Silo
 from fedanswer.member.silo.trust import TrustDirectory
 from fedanswer.member.silo.word_vectors import follow_word_vectors
 
+DAMAGE_POLL_INTERVAL_S = 1.0
 MAX_RETAINED_HEAP_BYTES = 2 * 2**20  # Per thread.
 _M_TRIM_THRESHOLD, _M_MMAP_THRESHOLD = -1, -3
+
+
+class _DamagedCollectionError(Exception):
+    """Ends a boot. The next one verifies the collection, and rebuilds it or names the damage."""
 
 
 def _limit_retained_heap() -> None:
@@ -36,6 +41,14 @@ def _limit_retained_heap() -> None:
 def run_silo(config: SiloConfig) -> None:
     """Serve until SIGTERM or SIGINT. Raises RefusalError if a standby takes over."""
     _limit_retained_heap()
+    while True:
+        with suppress(_DamagedCollectionError):
+            _run_boot(config)
+            break
+    log_event("silo_stopped")
+
+
+def _run_boot(config: SiloConfig) -> None:
     chain = TrustDirectory(config.trust_directory).read_chain(config.get_service_id())
     keys = activate_next_keys(config, chain.current) or PrivateKeys.read(config.key_file)
     identity = Identity(keys, chain, config.member)
@@ -57,7 +70,6 @@ def run_silo(config: SiloConfig) -> None:
             run_service(partial(_serve_silo, config, identity, collection))
         except FencedError as error:  # A distinct exit code, so that no supervisor restarts it.
             raise RefusalError(error.code, error.message) from None
-    log_event("silo_stopped")
 
 
 def _apply_policy(chain: PolicyChain, collection: Collection) -> None:
@@ -82,4 +94,21 @@ async def _serve_silo(
             await resources.enter_async_context(serve_monitoring(silo, config.monitoring_address))
         await resources.enter_async_context(serve_admin(silo))
         log_event("silo_started", member=config.member)
-        await silo.serve_until(stop)
+        await _serve_until_damaged(silo, stop)
+
+
+async def _serve_until_damaged(silo: Silo, stop: asyncio.Event) -> None:
+    async def wait_for_end() -> None:
+        while not (stop.is_set() or silo.collection.is_damaged):
+            with suppress(TimeoutError):
+                await asyncio.wait_for(stop.wait(), DAMAGE_POLL_INTERVAL_S)
+        boot_ended.set()
+
+    boot_ended = asyncio.Event()
+    waiter = asyncio.create_task(wait_for_end())
+    try:
+        await silo.serve_until(boot_ended)
+    finally:
+        waiter.cancel()
+    if boot_ended.is_set() and not stop.is_set():
+        raise _DamagedCollectionError

@@ -1,0 +1,171 @@
+"""A damaged collection gives exactly the results of the intact one, or an error that names it."""
+
+import os
+import shutil
+from collections import Counter
+from contextlib import nullcontext
+from random import Random
+
+import pytest
+
+from fedanswer.common.errors import FedanswerError
+from fedanswer.common.protocol.document import Document
+from fedanswer.member.index import importing, merging, scrubbing
+from fedanswer.member.index.segment import Segment
+from tests.damage import damage_file, flip_bit, list_nonempty_files
+from tests.index.support import (
+    create_plan,
+    find_ids,
+    get_document_ids,
+    get_text,
+    open_collection,
+    search_plans,
+)
+from tests.support import expect_error, wait_until
+
+IMPORTS = {
+    b"first": [Document(f"D{index}", f"Item{index} received 1,500 dollars.") for index in range(8)],
+    b"second": [Document(f"D{index}", f"Item{index} was cleared.") for index in range(7, 16)],
+}
+RETRACTED_IDS = ["D12"]
+PLANS = [create_plan(f"item{index}") for index in range(16)]
+DAMAGE_CODES = {
+    *("corrupt_segment", "corrupt_catalog", "missing_catalog"),
+    *("reference_key_mismatch", "unsupported_version"),
+}
+
+
+@pytest.fixture(autouse=True)
+def disable_background_merges(monkeypatch):
+    monkeypatch.setattr(merging, "IDLE_DELAY_S", 600)
+
+
+@pytest.fixture(params=[False, True], ids=["in_memory", "mapped"])
+def is_mapped(request, monkeypatch):
+    for module in (importing, merging) if request.param else ():
+        monkeypatch.setattr(module, "COMPRESSION_THRESHOLD_BYTES", -1)
+    return request.param
+
+
+def fill_collection(collection):
+    for token, documents in IMPORTS.items():
+        collection.add_documents(documents, token)
+    collection.retract_documents(RETRACTED_IDS)
+
+
+def assert_expected_results(collection):
+    reply = search_plans(collection, PLANS)
+    texts = {item.id: item.text for documents in IMPORTS.values() for item in documents}
+    assert [
+        (get_document_ids(collection, reply, index), get_text(reply, index))
+        for index in range(len(PLANS))
+    ] == [([], "") if name in RETRACTED_IDS else ([name], text) for name, text in texts.items()]
+
+
+def reopen_collection(directory):
+    """Open `directory` and compare it with the ledger as a silo does. Return the outcome."""
+    try:
+        collection = open_collection(directory)
+    except FedanswerError as error:
+        assert error.code in DAMAGE_CODES and str(directory) in error.message
+        return "named"
+    with collection:
+        collection.replay_retractions(RETRACTED_IDS, [])
+        if collection.get_import_tokens() < set(IMPORTS):
+            return "missing_import"
+        assert collection.get_import_tokens() == set(IMPORTS)
+        assert_expected_results(collection)
+    return "intact"
+
+
+def test_damage_to_a_closed_or_crashed_collection_is_repaired_or_named(tmp_path, is_mapped):
+    with open_collection(tmp_path / "closed") as collection:
+        fill_collection(collection)
+        shutil.copytree(tmp_path / "closed", tmp_path / "crashed")
+    outcomes = Counter()
+    for seed in range(200):
+        random = Random(seed)
+        original = tmp_path / random.choice(["closed", "crashed"])
+        directory = shutil.copytree(original, tmp_path / f"seed-{seed}")
+        damage_file(path := random.choice(list_nonempty_files(directory)), random)
+        outcomes[path.suffix, reopen_collection(directory)] += 1
+    assert {suffix for suffix, _ in outcomes} == {".segment", ".sqlite", ".sqlite-wal", ".run"}
+    assert outcomes[".segment", "intact"] and outcomes[".segment", "named"]
+
+
+def test_damage_to_an_open_collection_is_never_quoted_merged_or_backed_up(tmp_path, is_mapped):
+    outcomes = Counter()
+    for seed in range(60):
+        random, directory = Random(seed), tmp_path / f"seed-{seed}"
+        with open_collection(directory / "data") as collection:
+            fill_collection(collection)
+            paths = [path for path in list_nonempty_files(directory) if path.suffix != ".run"]
+            damage_file(path := random.choice(paths), random)
+            is_repairable = not (is_mapped and path.suffix == ".segment")
+            steps = [
+                (assert_expected_results, collection),
+                (collection.write_backup, directory / "backup"),
+                (random.choice([collection.compact, collection.scrub_files]),),
+            ]
+            for function, *arguments in random.sample(steps, len(steps)):
+                with nullcontext() if is_repairable else expect_error("corrupt_segment"):
+                    function(*arguments)
+        outcomes[path.suffix, outcome := reopen_collection(directory / "data")] += 1
+        if is_repairable:
+            assert outcome == reopen_collection(directory / "backup") == "intact", path
+        else:
+            assert not (directory / "backup").exists()
+    assert {suffix for suffix, _ in outcomes} == {".segment", ".sqlite", ".sqlite-wal"}
+
+
+def flip_column_bit(path, name, offset=0):
+    """Change a column as a decaying disk would, which leaves the modification time."""
+    columns, status = Segment(path).columns, path.stat()
+    flip_bit(path, getattr(columns, name).ctypes.data - columns[0].ctypes.data + offset)
+    os.utime(path, ns=(status.st_atime_ns, status.st_mtime_ns))
+
+
+@pytest.mark.parametrize("is_mapped", [True], indirect=True)
+@pytest.mark.parametrize("operation", ["compact", "rebuild_index", "write_backup", "scrub_files"])
+def test_decay_of_a_mapped_segment_fails_its_copy_or_scrub(tmp_path, is_mapped, operation):
+    with open_collection(tmp_path / "data") as collection:
+        fill_collection(collection)
+        flip_column_bit(next(tmp_path.glob("data/segments/*")), "term_hashes")
+        with expect_error("corrupt_segment"):
+            getattr(collection, operation)(*[tmp_path / "backup"] * (operation == "write_backup"))
+        assert collection.is_damaged
+    assert reopen_collection(tmp_path / "data") == "intact"
+
+
+def test_modified_file_of_a_small_collection_is_restored_in_the_background(tmp_path, monkeypatch):
+    monkeypatch.setattr(scrubbing, "POLL_INTERVAL_S", 0.01)
+    with open_collection(tmp_path) as collection:
+        fill_collection(collection)
+        expected_content = (path := next(tmp_path.glob("segments/*"))).read_bytes()
+        os.truncate(path, 0)
+        wait_until(lambda: path.read_bytes() == expected_content)
+
+
+def test_altered_deletion_never_restores_a_replaced_document(tmp_path):
+    with open_collection(tmp_path) as collection:
+        collection.add_documents(IMPORTS[b"first"])
+        (segment,) = tmp_path.glob("segments/*")
+        collection.add_documents(IMPORTS[b"second"])
+    path, name = tmp_path / "catalog.sqlite", segment.stem.encode()
+    flip_bit(path, path.read_bytes().index(name + (7).to_bytes(4, "little")) + len(name))
+    with expect_error("corrupt_catalog"):
+        open_collection(tmp_path)
+
+
+def test_lost_deletion_is_repeated_although_the_index_is_corrupt(tmp_path):
+    with open_collection(tmp_path) as collection:
+        collection.add_documents(IMPORTS[b"first"])
+    old_catalog = (tmp_path / "catalog.sqlite").read_bytes()
+    with open_collection(tmp_path) as collection:
+        collection.retract_documents(["D2"])
+    (tmp_path / "catalog.sqlite").write_bytes(old_catalog)
+    (path,) = tmp_path.glob("segments/*")
+    slots = Segment(path).columns.reference_slots
+    flip_column_bit(path, "reference_slots", slots.tolist().index(2) * slots.itemsize)
+    with open_collection(tmp_path) as collection:
+        assert find_ids(collection, "item2 item3") == ["D3"]
