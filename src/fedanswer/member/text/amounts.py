@@ -19,7 +19,11 @@ _SUFFIX = rf"(?:\ ?(?:{join_alternatives(CURRENCY_WORDS)}\b|{_SYMBOL})(?!\ ?\d|[
 _GROUPED = (
     r"\d{1,3}(?:[,']\d{2,3}){0,5}[,']\d{3}(?:\.\d{1,8})?|\d{1,3}(?:[. ]\d{3}){1,5},\d\d?(?!\d)"
 )
-_NUMBER = rf"(?:{_GROUPED}|\d{{1,3}}(?:\.\d{{3}}){{2,5}}|\d{{1,15}}(?:\.\d{{1,18}}|,\d\d?)?)"
+_NUMBER = (
+    rf"(?:{_GROUPED}|\d{{1,3}}(?:\.\d{{3}}){{2,5}}"
+    r"|(?<!\$)\d{1,3}(?:\ \d{3}){1,2}(?![-\ ]?\d)"
+    rf"|\d{{1,15}}(?:\.\d{{1,18}}|,\d\d?)?)"
+)
 _END = r"(?![a-z\d]|[-./:]\d|[-.][a-z]{1,4}[-.\d]|-[a-z]{1,2}\b)"  # A code would continue.
 AMOUNT_PATTERN = rf"""(?:
       {_SYMBOL}\ ?{_NUMBER}{_SCALE}?(?![a-z\d]){_SUFFIX}?

@@ -25,10 +25,11 @@ from fedanswer.member.text.values import (
     scan_dictations,
     scan_spelled_addresses,
     scan_written_values,
+    separate_sentences,
 )
 from fedanswer.member.text.words import fold_text, split_words, stem_word
 
-# A chunk with more digits than this and no character from "@" on has no words, and is not cached.
+# A chunk with more digits than this and only characters below "@", except "(", has no words.
 MAX_WORD_DIGITS = 4
 
 # Flags are integers, because compiled code reads them. The low bits hold the chunk's *reach*: it
@@ -56,7 +57,7 @@ CLAUSE_END = 1 << 21  # Set for each occurrence, from its final punctuation.
 
 _MAX_CACHED_SPAN_LENGTH = 64
 _INNER_PUNCTUATION = "()[]{}-/&%\"'"
-_NUMBER = re.compile(rf"(?:[!-/:-?]*+[0-9]){{{MAX_WORD_DIGITS + 1}}}[!-?]*")
+_NUMBER = re.compile(rf"(?:[!-')-/:-?]*+[0-9]){{{MAX_WORD_DIGITS + 1}}}[!-')-?]*")
 _PLAIN_VALUE = re.compile(
     r"(?:(?i:account|acct) )?#?(\d{8,}|\d{3}-\d{3}-\d{4})"
     r"|\W?\$([1-9]\d{0,2}(?:,\d{3})*|\d+)(?:\.(\d\d))?\W?",
@@ -65,7 +66,7 @@ _PLAIN_VALUE = re.compile(
 _CODE = re.compile(r"[a-z]{1,2}\d[a-z\d]{4,}(?<!\d{7})")
 _VALUE = re.compile(r"\d|[@$]\w|\w\.[^\W\d]{2}")
 _SEPARATOR = re.compile(rf"[\[({{](?:\.|dot|@|at)[\])}}]|^@$|^(?:{'|'.join(MAIL_PROVIDERS)})\.\w")
-_LETTERS = re.compile(rf"(?<![\w']){LETTER_GROUP_PATTERN}", re.IGNORECASE | re.ASCII)
+_LETTERS = re.compile(rf"(?<!\w)(?<!\w'){LETTER_GROUP_PATTERN}", re.IGNORECASE | re.ASCII)
 _JOINED_WORDS = re.compile(r"(?<![^\W_])[^\W\d_]++(?:[-._&/][^\W\d_]++)++(?!\d)")
 
 
@@ -141,7 +142,7 @@ def analyze_chunk(chunk: str) -> tuple[int, list[int], list[int]]:
     elif _VALUE.search(chunk):
         flags |= VALUE
     elif _LETTERS.search(chunk):
-        is_word = chunk == "I" or (not chunk.isupper() and all(map(is_frequent_word, words)))
+        is_word = not chunk.isupper() and all(map(is_frequent_word, words))
         flags = _merge_flags(flags, LETTERS | LETTER * (len(chunk) == 1) | (not is_word))
     if flags & (VALUE | CODE):
         flags = _merge_flags(flags, 1)
@@ -165,6 +166,7 @@ def list_span_keys(text: str, flags: int) -> list[tuple[int, list[str]]]:
 
 
 def _scan_span(text: str, flags: int) -> list[tuple[int, list[str]]]:
+    text = separate_sentences(text)
     values = scan_written_values(text)
     if flags & STREET:
         values += scan_addresses(text, is_strict=False)

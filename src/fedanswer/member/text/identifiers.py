@@ -13,6 +13,7 @@ from fedanswer.member.text.terms import MAX_AMOUNT_DIGITS, MIN_AMOUNT_DIGITS
 
 MAX_GROUP_LENGTH = 5  # A longer group may be an identifier by itself.
 MIN_WHOLE_LENGTH = 7  # From this length, a number is complete without the groups beside it.
+MIN_WALLET_LENGTH = 26
 MAX_IDENTIFIER_LENGTH = 128
 PREFIX_LENGTHS = _SHORT_PREFIX, _LONG_PREFIX = 4, 6
 # A range is indexed if it has few blocks, or if it omits few at each end of its run.
@@ -25,6 +26,7 @@ _BARE_AMOUNT = re.compile(
     rf"(?<![^\s(])(?!0)(?:\d{{{MIN_AMOUNT_DIGITS},{MAX_AMOUNT_DIGITS}}}|\d\d? \d{{3}})(?![^\s)])"
 )
 _SECOND_LINE = re.compile(r"(\d{3})\)?[-. ](\d{3})[-.]\d{4}/(\d{4})\b")  # "415-555-0188/0134"
+_YEAR = re.compile(r"20[2-3]\d")
 _PUNCTUATION = ("-", ".", "_")
 
 
@@ -90,8 +92,10 @@ def _split_blocks(groups: list[tuple[str, str]]) -> list[str]:
             is_joined = (
                 is_numeric
                 and len(left) == len(right) < MAX_GROUP_LENGTH
+                and separator not in (": ", " | ", "\n")
+                and not _YEAR.fullmatch(right if is_last else blocks[-1])
                 and previous_separator not in _PUNCTUATION
-                and (len(right) > 1 if is_last else groups[index + 1][0] not in _PUNCTUATION)
+                and (len(right) > 2 if is_last else groups[index + 1][0] not in _PUNCTUATION)
             )
         if is_joined:
             blocks[-1] += right

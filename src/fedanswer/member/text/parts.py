@@ -16,6 +16,7 @@ from fedanswer.member.text import internet
 from fedanswer.member.text.addresses import find_addresses
 from fedanswer.member.text.chunks import list_word_terms
 from fedanswer.member.text.identifiers import (
+    MIN_WALLET_LENGTH,
     MIN_WHOLE_LENGTH,
     PREFIX_LENGTHS,
     get_identifier_key,
@@ -23,6 +24,7 @@ from fedanswer.member.text.identifiers import (
     normalize_code,
 )
 from fedanswer.member.text.phones import list_searched_phone_keys
+from fedanswer.member.text.runs import is_complete_code
 from fedanswer.member.text.terms import (
     MAX_AMOUNT_DIGITS,
     get_masked_key,
@@ -41,7 +43,6 @@ QUALIFIER_MARKERS = {
     kind: hash_key(get_marker_key(kind)) for kind in ("birth_date", "routing_number")
 }
 
-_MIN_WALLET_LENGTH = 26
 _CODE_KINDS = ("identifier", "account", "phone", "routing_number")
 _EXTENSION = re.compile(r"(?<=\d{4}),? ?\(?(?:x|ext|extension)\.? ?\d{1,5}\)?$", re.IGNORECASE)
 _MASK = re.compile(r"\*[-* ]*+(?:\d{4})?")
@@ -65,7 +66,7 @@ def _create_lookup(part: Part) -> _Lookup:
     if is_masked_lookup(part):
         get_key = get_masked_last_four_key if part.kind == "card_last_four" else get_masked_key
         masked_phrases = _hash_keys([get_key(canonicalize_value(part.value))])
-        return masked_phrases + ([] if check else phrases), None
+        return masked_phrases + (phrases[:1] if check else phrases), None
     if check is None:
         return phrases, None
     # A check must not confirm the digits that a masked card shows.
@@ -103,7 +104,7 @@ def _hash_keys(keys: list[str]) -> list[Phrase]:
 def _create_identifier_lookup(kind: str, text: str) -> _Lookup:
     number = _EXTENSION.sub("", text)
     if kind in ("identifier", "phone") and re.fullmatch(r"\d{10,13}", compact_text(number)):
-        text = number
+        text = number.replace(", ", " ")
     code, values = compact_text(text), find_values(text)
     if not values or (values[0].kind == "handle" and code.isalpha()):
         phrases = _hash_keys([stem_word(code), code] if code else [])
@@ -114,18 +115,14 @@ def _create_identifier_lookup(kind: str, text: str) -> _Lookup:
     if value.kind == "address":
         return _create_address_lookup(text)
     keys = _list_searched_keys(kind, value, text)
-    is_whole = (
-        not compact_text(text[value.end :])
-        and (
-            value.kind
-            in ("account", "phone", "routing_number", "email", "url", "ip")  # Or labelled.
-            or not compact_text(text[: value.start])
-        )
-    )
-    if value.kind not in ("email", "url", "ip", "amount") or not is_whole:
-        keys.append(get_identifier_key(code))
-    # Text that is more than one value is found by its longest value, and confirmed by spelling.
-    return _hash_keys(keys), None if is_whole else _create_spelling_check(text)
+    before, after = text[: value.start], text[value.end :]
+    if value.kind in ("email", "url", "ip") or _is_wallet(value):
+        return _hash_keys(keys), None
+    is_labelled = value.kind != "identifier" or is_complete_code(value.readings[0])
+    if (rest := compact_text(before + after)) and not (is_labelled and rest.isalpha()):
+        # Text that is more than one value is found by the longest, and confirmed by spelling.
+        return _hash_keys([get_identifier_key(code), *keys]), _create_spelling_check(text)
+    return _hash_keys(keys if value.kind == "amount" else [get_identifier_key(code), *keys]), None
 
 
 def _list_searched_keys(kind: str, value: Value, text: str) -> list[str]:
@@ -155,7 +152,7 @@ def _list_searched_keys(kind: str, value: Value, text: str) -> list[str]:
 
 
 def _is_wallet(value: Value) -> bool:
-    return value.kind == "identifier" and len(value.readings[0]) >= _MIN_WALLET_LENGTH
+    return value.kind == "identifier" and len(value.readings[0]) >= MIN_WALLET_LENGTH
 
 
 def _create_spelling_check(text: str) -> TextCheck:

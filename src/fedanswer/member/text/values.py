@@ -61,14 +61,16 @@ LABELS = {
 LABEL_LINKS = parse_words("number num nbr no nr date year digits is was are in on of with transit")
 
 _LABEL = rf"""
-    (?P<label_word>{join_alternatives(LABELS)}|d\.o\.b|a/c|r/t|(?-i:b)(?=\.)|last[ -]?(?:four|4\b))
-    (?:[\s.\#:]{{1,3}}{join_alternatives(LABEL_LINKS)}\b){{0,3}}+
+    (?P<label_word>{join_alternatives(LABELS)}|d\.o\.b|a/c|no(?=\.\d)|r/t|(?-i:b)(?=\.)|last[ -]?(?:four|4\b))
+    (?:[\s.\#:]{{1,3}}(?!no\ \d\d\ ){join_alternatives(LABEL_LINKS)}\b){{0,3}}+  # Not Norway's IBAN.
     (?:[-.\#:=(]{{0,3}}\s[-\s.\#:=]{{0,3}}|[.\#:=]{{1,3}}
       |(?:[-_/]|(?<=acct|iban))(?=\d[\d-]{{5}}|[a-z]{{2}}\d\d\w{{11}}))
     (?=[+(*.\u2022]{{0,16}}[a-z]{{0,12}}[-\ ]?[\dx*])"""
 _LAST_FOUR = r"""(?<!\d\ )(?<!\d\.\.\.\ )
     (?:(?:[x*\u2022]{2,16}+[-\ ]?){1,4}|x-?|\*|\.\.\.)\d{4}(?![a-z\d*]|[-\ ]\d{3}|-[a-z])"""
-_SHORT_FUNCTION_WORD = join_alternatives(word for word in FUNCTION_WORDS - {"be"} if len(word) < 5)
+_SHORT_FUNCTION_WORD = join_alternatives(
+    word for word in FUNCTION_WORDS - {"be"} | {"dot"} if len(word) < 5
+)
 _LONG_STOP_WORD = join_alternatives(word for word in STOP_WORDS if len(word) > 2)
 # A group of a spaced code may have only letters: "GB82 WEST 1234", "zx 4471 kq".
 LETTER_GROUP_PATTERN = (
@@ -78,24 +80,29 @@ LETTER_GROUP_PATTERN = (
 _TOKEN = re.compile(
     rf"""(?=\S)(?:(?<![a-z\d\u00c0-\u052f])|(?<=acct|iban))(?:
       (?P<number>\d{{8,}}+(?![^\s.,;]|\S\S))
-    | (?=[^\s@.:]{{1,64}}+[@.:]\S)(?:
+    | (?=[^\s@.:]{{0,64}}+[@.:]\S)(?:
           (?P<email>{internet.EMAIL_PATTERN})
         | (?P<url>{internet.URL_PATTERN})
         | (?P<ip>{internet.IP_PATTERN}))
     | (?P<amount>{AMOUNT_PATTERN})
     | (?P<date>{DATE_PATTERN})
+    | (?P<time>(?<!:)[012]?\d:[0-5]\d(?::[0-5]\d)?+(?![-:]?\w))
     | (?=\D)(?:
           (?P<last_four>{_LAST_FOUR})
         | (?P<label>{_LABEL})
         | (?P<handle>(?:[@$][a-z]\w{{2,40}}+|[a-z]{{2,24}}+(?:_[a-z]{{2,24}}+){{1,4}}\b)(?![-.]\w)))
     | (?P<code>(?:\(?\+\ ?\(?|\((?=\d{{2,5}}\)))?
-        (?:[a-z]{{1,24}}+[-._]){{0,6}}+[a-z]*+\d[a-z\d]*+(?:[-._](?!(?<=\.)(?-i:[A-Z][a-z]{{2}}))[a-z\d]++){{0,40}}+)
+        (?:[a-z]{{1,24}}+[-._]){{0,6}}+[a-z]*+\d[a-z\d]*+(?:[-._][a-z\d]++){{0,40}}+)
     | (?P<letters>(?<!\w'){LETTER_GROUP_PATTERN})
     )""",
     re.IGNORECASE | re.VERBOSE | re.ASCII,
 )
 _GROUP_SEPARATOR = re.compile(r"(?: ?\))?\s{0,4}[-/:#|*~\\\u2022]?\s{0,4}(?:\( ?)?| \. ")
-_LABEL_SPELLINGS: dict[str, ValueKind] = {"b": "birth_date", "ac": "account"}
+_UNSPACED_SENTENCE = re.compile(
+    r"\.(?!Com|Net|Org)(?=[A-Z][a-z]{2,}+(?![\w@/]|[-.]\w| ?[\[(]| at ))"
+)
+_CERTAIN_DICTATION = re.compile(r"[a-z]{2}\b.+[a-z]{2}|\d\D+[a-z]\D+\d|^\d{3}, \d{3}, \d{4}$", re.I)
+_LABEL_SPELLINGS: dict[str, ValueKind] = {"b": "birth_date", "ac": "account", "no": "identifier"}
 
 
 class Value(msgspec.Struct, gc=False):
@@ -120,14 +127,20 @@ def get_marker_key(kind: str) -> str:
     return f"marker:{kind}"
 
 
+def separate_sentences(text: str) -> str:
+    """Replace the period in "account 48392017.Customer denies", so that no value includes it."""
+    return _UNSPACED_SENTENCE.sub(",", text)
+
+
 def find_values(text: str) -> list[Value]:
     """Return the values of `text` in order. Of those that overlap, the first and longest counts."""
     values: list[Value] = []
+    text = separate_sentences(text)
     candidates = [
         *scan_addresses(text),
-        *scan_written_values(text),
         *scan_dictations(text),
         *scan_spelled_addresses(text),
+        *scan_written_values(text),
     ]
     for value in sorted(candidates, key=lambda value: (value.start, -value.end)):
         if not values or value.start >= values[-1].end:
@@ -150,7 +163,7 @@ def scan_dictations(text: str, is_strict: bool = True) -> Iterator[Value]:
             yield Value(*match.span(), "amount", [str(quantity)], [f"amount:{quantity}"])
         groups = transcribe_groups(match[0])
         code = "".join(groups)
-        is_list = is_strict and not any(map(str.isalpha, match[0]))  # "1042, 1043"
+        is_list = is_strict and not _CERTAIN_DICTATION.search(match[0])  # "1042, 1043"
         if len(code) > MAX_GROUP_LENGTH and not code.isalpha() and not is_list:
             # The first or last word may be prose: "oh, four one five ... one moment".
             forms = [code, "".join(groups[1:]), "".join(groups[:-1])]
@@ -188,6 +201,8 @@ def scan_written_values(text: str, url_depth: int = 0) -> list[Value]:
         elif kind == "label":
             word = compact_text(token["label_word"])
             labels[token.end()] = LABELS.get(word) or _LABEL_SPELLINGS.get(word, "last_four")
+        elif kind == "time":
+            continue
         elif value := _read_token(token, labels.get(start), url_depth):
             values.append(value)
         else:
@@ -211,11 +226,13 @@ def _read_token(token: re.Match[str], label: ValueKind | None, url_depth: int) -
         case "last_four":
             return _read_last_four(token, label)
         case "email":
-            reading = fold_text(text)
+            reading = fold_text(text).removeprefix("mailto:")
             keys = [f"internet:{scope}" for scope in internet.list_email_scopes(reading)]
             if (mailbox := reading.partition("@")[0]).isdigit():
                 keys += list_code_keys(mailbox)
         case "url":
+            if not internet.is_url(text):
+                return None
             reading = internet.normalize_url(internet.unwrap_url(text))
             urls = dict.fromkeys([reading, internet.normalize_url(text)])
             keys = [f"internet:{scope}" for url in urls for scope in internet.list_url_scopes(url)]
@@ -270,7 +287,9 @@ def _read_run(run: Run, labels: dict[int, ValueKind]) -> list[Value]:
     if len(run) > 1:
         values = [_read_identifier(part[0], part[-1], labels) for part in split_run(run)]
     else:
-        values = [] if first.lastgroup == "letters" else [_read_identifier(first, first, labels)]
+        values = (
+            [] if compact_text(first[0]).isalpha() else [_read_identifier(first, first, labels)]
+        )
     if values and (len(run) > 1 or first.lastgroup != "number"):
         keys = list_run_keys(first.string[first.start() : run[-1].end()].lower())
         values[0].keys += [key for key in keys if key not in values[0].keys]

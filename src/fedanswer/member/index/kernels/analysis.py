@@ -37,7 +37,7 @@ def split_chunks(text: Array, seed: int, sentence_offsets: Array, chunks: Chunks
         while position < limit:
             start = end = position
             state = digest = seed
-            digit_count, has_letter = 0, False
+            digit_count, has_words = 0, False
             while position < limit and text[position] > ord(" "):
                 byte = text[position]
                 if position - start >= _MAX_CHUNK_BYTES and byte & 0xC0 != 0x80:
@@ -45,13 +45,13 @@ def split_chunks(text: Array, seed: int, sentence_offsets: Array, chunks: Chunks
                 position += 1
                 state = (state ^ byte) * 0x2545F4914F6CDD1D
                 state ^= state >> 32 & 0xFFFFFFFF
-                has_letter |= byte >= ord("@")
+                has_words |= byte >= ord("@") or byte == ord("(")
                 digit_count += ord("0") <= byte <= ord("9")
                 if byte > ord("?") or not _is_final_punctuation(byte):
                     end, digest = position, state
             chunks.starts[count], chunks.ends[count] = start, end
             chunks.flags[count] = flag.CLAUSE_END if end < position else 0
-            is_number = digit_count > flag.MAX_WORD_DIGITS and not has_letter
+            is_number = digit_count > flag.MAX_WORD_DIGITS and not has_words
             chunks.entries[count] = 0 if is_number else digest
             count += 1
             position += position < limit and text[position] <= ord(" ")
@@ -103,6 +103,9 @@ def find_value_spans(chunks: Chunks, document_offsets: Array, spans: Array) -> i
             is_bridged = left == last + 2 and last >= 0 and flags[last + 1] & flag.LETTERS != 0
             if left > last + 1 and not is_bridged:
                 first, count = left, count + 1
+            first = min(first, max(index - margin, start))
+            while count > 1 and spans[count - 2, 1] >= first:
+                first, count = min(first, spans[count - 2, 0]), count - 1
             if index + margin > last:
                 last = _extend_span(flags, min(index + margin, stop - 1), stop - 1, 1)
             spans[count - 1, 0], spans[count - 1, 1] = first, last
