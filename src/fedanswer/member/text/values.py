@@ -61,8 +61,9 @@ LABELS = {
 LABEL_LINKS = parse_words("number num nbr no nr date year digits is was are in on of with transit")
 
 _LABEL = rf"""
-    (?P<label_word>{join_alternatives(LABELS)}|d\.o\.b|a/c|no(?=\.\d)|r/t|(?-i:b)(?=\.)|last[ -]?(?:four|4\b))
-    (?:[\s.\#:]{{1,3}}(?!no\ \d\d\ ){join_alternatives(LABEL_LINKS)}\b){{0,3}}+  # Not Norway's IBAN.
+    (?P<label_word>{join_alternatives(LABELS)}|d\.o\.b|a/c|no(?=\.\d)|r/t
+      |(?-i:b)(?=\.)|last[ -]?(?:four|4\b))
+    (?:[\s.\#:]{{1,3}}(?!no\ \d\d\ ){join_alternatives(LABEL_LINKS)}\b){{0,3}}+  # Not an IBAN.
     (?:[-.\#:=(]{{0,3}}\s[-\s.\#:=]{{0,3}}|[.\#:=]{{1,3}}
       |(?:[-_/]|(?<=acct|iban))(?=\d[\d-]{{5}}|[a-z]{{2}}\d\d\w{{11}}))
     (?=[+(*.\u2022]{{0,16}}[a-z]{{0,12}}[-\ ]?[\dx*])"""
