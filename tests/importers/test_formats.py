@@ -62,9 +62,9 @@ def test_sar_has_subject_identifiers_and_no_filing_details(read_file):
         ("a.csv.gz", "CANARY", "malformed_file"),
         ("a.json", '{"text": CANARY', "malformed_json"),
         ("a.json", '{"Transcript": ["CANARY"]}', "invalid_document"),
-        ("a.txt", "CANARY".encode("utf-16-le"), "invalid_encoding"),
+        ("a.txt", b"CANARY\0", "invalid_encoding"),
         ("a.jsonl", '[\n{"text": "CANARY"}\n]', "malformed_file"),
-        ("a.pdf", "CANARY", "unsupported_format"),
+        ("a.rtf", "CANARY", "unsupported_format"),
     ],
 )
 def test_malformed_file_is_rejected(read_file, name, content, expected_code):

@@ -1,10 +1,12 @@
 import io
+import zipfile
 from datetime import UTC, date, datetime
 
 import openpyxl
 import pytest
 
 from fedanswer.common.protocol.document import Document
+from fedanswer.importers import read_documents
 
 MARCH_14 = datetime(2026, 3, 14, tzinfo=UTC)
 EXPECTED = [Document("007", "José paid, twice.\nSee above.", "sar", None, MARCH_14)]
@@ -18,6 +20,8 @@ ROW = f"007,sar,{TEXT},2026-03-14\n"
     [
         HEADER + ROW,
         "\ufeff" + HEADER + ROW,
+        (HEADER + ROW).encode("utf-16"),
+        pytest.param("unused," * 10_000 + HEADER + "," * 10_000 + ROW, id="wide"),
         (HEADER + ROW).replace("\n", "\r\n"),
         (HEADER + ROW).replace("\n", "\r"),
         "Notes\nExported on 14 March, page 1\n\n" + HEADER + ROW,
@@ -52,8 +56,11 @@ def test_column_map_joins_text_columns_and_ignores_a_column(read_file):
     [
         ("1,CANARY\n", [], "missing_column"),
         ("id,text\n1,CANARY\n", ["title=Heading"], "missing_column"),
-        ("id,notes,narrative\n1,CANARY,CANARY\n", [], "ambiguous_column"),
-        ("id,text\n1,CANARY\n".encode("utf-16"), [], "invalid_encoding"),
+        ("sar_id,call_id,text\n1,CANARY,CANARY\n", [], "ambiguous_column"),
+        ("id,text\0\n1,CANARY\n", [], "invalid_encoding"),
+        ("Ref,Kind,Findings\n1,Note,CANARY\n2,Call,CANARY\n", [], "missing_column"),
+        ("Ref,Channel,Remarks\n1,Phone,CANARY\n2,Text,CANARY\n", [], "missing_column"),
+        ("Case Notes,,\nRef,Analyst,Findings\n1,Roe,CANARY\n", [], "missing_column"),
     ],
 )
 def test_unusable_header_rejects_the_file(read_file, content, columns, expected_code):
@@ -65,6 +72,7 @@ def test_unusable_header_rejects_the_file(read_file, content, columns, expected_
     ("row", "expected_code"),
     [
         (b",sar,CANARY,", "invalid_document"),
+        (b"2.02603E+13,sar,CANARY,", "invalid_document"),
         (b"2,CANARY,text,", "invalid_document"),
         (b"2,sar,text,CANARY", "invalid_date"),
         (b"2,sar,CANARY,01/02/2026", "ambiguous_date"),
@@ -109,6 +117,70 @@ def test_sar_columns_imply_the_sar_type(read_file):
     assert read_file("a.csv", "SAR ID,Narrative\n1,Text\n") == ([Document("1", "Text", "sar")], [])
 
 
+@pytest.mark.parametrize(
+    ("column", "value", "expected_type", "is_restricted"),
+    [
+        ("SAR Number", "31000011112222", "sar", False),
+        ("Report Type", "SAR - Initial", "sar", False),
+        ("Report Type", "Alert", "case_note", False),
+        ("Currency", "SAR", "case_note", False),
+        ("SAR", "N", "case_note", False),
+        ("DoNotShare", "Y", "case_note", True),
+        ("DoNotShare", "see counsel", "case_note", True),
+        ("DoNotShare", "", "case_note", False),
+        ("Restricted", "No", "case_note", False),
+        ("Shareable", "false", "case_note", True),
+        ("Shareable", "Yes", "case_note", False),
+        ("Classification", "Privileged", "case_note", True),
+    ],
+)
+def test_marking_columns(read_file, column, value, expected_type, is_restricted):
+    [document], _ = read_file("a.csv", f"id,{column},Narrative\n1,{value},Cash was split.\n")
+    assert (document.type, document.is_restricted) == (expected_type, is_restricted)
+
+
+def test_tab_delimited_text_file_keeps_its_rows_and_types(read_file):
+    content = 'id\ttype\ttext\r\n1\tnote\t"Security" called.\r\n2\tsar\tCash.\r\n'
+    expected = [Document("1", '"Security" called.'), Document("2", "Cash.", "sar")]
+    assert read_file("a.txt", content) == (expected, [])
+    assert len(read_file("b.txt", "Date\t2026-03-14\nNotes\tShe called.\n")[0]) == 1
+
+
+def test_every_text_column_is_imported_and_only_the_first_decides_the_id(read_file):
+    [alone], _ = read_file("a.csv", "Notes\nClosed.\n")
+    documents, _ = read_file("b.csv", "Summary,Notes\nFunds left.,Closed.\nOnly a summary.,\n")
+    assert [each.text for each in documents] == ["Closed.\n\nFunds left.", "Only a summary."]
+    assert documents[0].id == alone.id
+
+
+@pytest.mark.parametrize(
+    ("column", "expected_code"), [("case_id", "duplicate_id"), ("note_id", None)]
+)
+def test_case_id_replaces_no_record_of_another_file(tmp_path, column, expected_code):
+    (tmp_path / "1.csv").write_text(f"{column},notes\n7,First\n")
+    (tmp_path / "2.jsonl").write_text(f'{{"{column}": "7", "notes": "First"}}')
+    (tmp_path / "3.json").write_text(f'{{"records": [{{"{column}": "7", "notes": "Second"}}]}}')
+    codes = [getattr(row, "code", None) for row in read_documents([tmp_path])]
+    assert codes == [None, None, expected_code]
+
+
+@pytest.mark.parametrize(
+    ("value", "expected"),
+    [
+        ("14-MAR-26 09.30.00.000000 PM", "2026-03-14 21:30"),
+        ("14MAR2026:09:30:00", "2026-03-14 09:30"),
+        ("2026-03-14-09.30.00.000000", "2026-03-14 09:30"),
+        ("3/14/2026 9:30 AM ET", "2026-03-14 13:30"),
+        ("Sat Mar 14 2026 21:30:00 GMT-0500 (Central Daylight Time)", "2026-03-15 02:30"),
+        ("2026-03-14 09:30 UTC+2", "2026-03-14 07:30"),
+        ("NULL", "None"),
+    ],
+)
+def test_database_and_script_dates(read_file, value, expected):
+    [document], _ = read_file("a.csv", f"id,text,created_at\n1,Text,{value}\n")
+    assert str(document.created_at).startswith(expected)
+
+
 def serialize_workbook(workbook):
     workbook.save(buffer := io.BytesIO())
     return buffer.getvalue()
@@ -137,3 +209,38 @@ def test_hidden_sheet_is_reported_and_not_imported(read_file):
     sheet.sheet_state = "hidden"
     documents, [rejection] = read_file("notes.xlsx", serialize_workbook(workbook))
     assert (documents, rejection.code) == ([], "hidden_sheet")
+
+
+def test_workbook_rejects_ids_that_differ_from_their_display_or_repeat_across_sheets(read_file):
+    workbook = openpyxl.Workbook()
+    for row in (
+        ["case_id", "notes"],
+        ["A", "First"],
+        [418, "CANARY"],
+        [20260314123456789, "CANARY"],
+    ):
+        workbook.active.append(row)
+    workbook.active["A3"].number_format = '"FR-"0000'
+    sheet = workbook.create_sheet()
+    for row in (["case_id", "notes"], ["A", "CANARY"]):
+        sheet.append(row)
+    documents, rejections = read_file("notes.xlsx", serialize_workbook(workbook))
+    assert documents == [Document("A", "First")]
+    assert [each.code for each in rejections] == ["invalid_document"] * 2 + ["duplicate_id"]
+
+
+def test_strict_workbook_is_not_read_as_empty(read_file):
+    workbook = openpyxl.Workbook()
+    workbook.active.append(["text"])
+    namespace = (
+        b"schemas.openxmlformats.org/officeDocument/2006",
+        b"purl.oclc.org/ooxml/officeDocument",
+    )
+    with (
+        zipfile.ZipFile(io.BytesIO(serialize_workbook(workbook))) as source,
+        zipfile.ZipFile(buffer := io.BytesIO(), "w") as target,
+    ):
+        for name in source.namelist():
+            target.writestr(name, source.read(name).replace(*namespace))
+    _, [rejection] = read_file("notes.xlsx", buffer.getvalue())
+    assert "Strict" in rejection.cause

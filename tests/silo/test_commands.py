@@ -120,7 +120,9 @@ def test_retracted_text_leaves_the_disk_at_compaction(run, ask, admin, tmp_path)
     admin.import_documents([{"id": "OLD 1", "text": "A zyzzyva called 3125550122."}])
     assert is_on_disk()
     (tmp_path / "ids.txt").write_bytes("\ufeffOLD 1\r\n\r\nNEVER-SEEN\r\n".encode())
-    assert run("retract", "--from-file", tmp_path / "ids.txt").out == "1 retracted, 1 unknown\n"
+    arguments = "retract", "--from-file", tmp_path / "ids.txt"
+    assert run(*arguments, exit_code=1).out == "1 retracted, 1 unknown\n"
+    assert run(*arguments, "--allow-unknown").out == "1 retracted, 1 unknown\n"
     assert not ask("3125550122").citations
     run("compact")
     assert not is_on_disk()

@@ -1,12 +1,14 @@
 """Decide which columns or JSON keys hold a document's fields."""
 
-import re
 from collections.abc import Sequence
 from typing import NamedTuple
 
+from fedanswer.importers.markings import MarkingColumns, find_marking_columns, normalize_name
 from fedanswer.importers.options import ColumnMap
+from fedanswer.importers.parties import PARTY_FIELDS, format_party
 from fedanswer.importers.source import InputError
 
+CASE_ID_NAMES = ("caseid", "casenumber", "caseno")
 # Field -> groups of normalized column names, by descending priority.
 _NAME_GROUPS = {
     "id": (
@@ -41,31 +43,39 @@ _FIELD_AND_PRIORITY = {
     for priority, group in enumerate(groups)
     for name in group.split()
 }
-_SEPARATORS = re.compile(r"[\W_]+")
 
 
 class Layout(NamedTuple):
-    """The normalized column `names`, and the column indexes of each field that is present."""
+    """The normalized column `names`, and the column indexes of each field that is present.
+
+    `other_text_indexes` are the text columns of a lower priority than those of `indexes`.
+    """
 
     names: list[str]
     indexes: dict[str, list[int]]
+    other_text_indexes: list[int]
+    markings: MarkingColumns
+    inferred_id_name: str | None
 
     def select_fields(self, cells: Sequence[object]) -> dict[str, object]:
         """Return one row's values by field. Several text columns become paragraphs."""
         fields = {field: cells[indexes[0]] for field, indexes in self.indexes.items()}
         text_indexes = self.indexes.get("text", ())
         if len(text_indexes) > 1:
-            parts = (cells[index] for index in text_indexes)
-            fields["text"] = "\n\n".join(str(part) for part in parts if part not in (None, ""))
-        # A SAR must not fall under the disclosure rule for case notes.
-        if not fields.get("type") and ("sarid" in self.names or "sarnarrative" in self.names):
-            fields["type"] = "sar"
-        return fields
+            fields["text"] = _join_paragraphs([cells[index] for index in text_indexes])
+        if self.other_text_indexes:
+            others = [cells[index] for index in self.other_text_indexes]
+            fields["other_text"] = _join_paragraphs(
+                [text for text in others if isinstance(text, str) and text != fields["text"]]
+            )
+        if not fields.keys().isdisjoint(PARTY_FIELDS):
+            party = format_party((field, fields.get(field)) for field in PARTY_FIELDS)
+            fields["title"] = _join_paragraphs([fields.get("title"), party])
+        return fields | self.markings.read_markings(cells, fields.get("type"))
 
 
-def normalize_name(name: object) -> str:
-    """Return `name` in lower case with only its letters and digits."""
-    return _SEPARATORS.sub("", name).casefold() if isinstance(name, str) else ""
+def _join_paragraphs(values: Sequence[object]) -> str:
+    return "\n\n".join(str(value) for value in values if value not in (None, ""))
 
 
 def find_layout(header: Sequence[object], column_map: ColumnMap) -> Layout:
@@ -80,9 +90,17 @@ def find_layout(header: Sequence[object], column_map: ColumnMap) -> Layout:
     for index, name in enumerate(names):
         if name in _FIELD_AND_PRIORITY and index not in mapped_indexes:
             candidates.setdefault(_FIELD_AND_PRIORITY[name], []).append(index)
+    other_text_indexes = []
     for (field, _), matches in sorted(candidates.items()):
-        indexes.setdefault(field, matches)
-    return Layout(names, {field: matches for field, matches in indexes.items() if matches})
+        is_best = indexes.setdefault(field, matches) is matches
+        if field == "text" and not is_best and field not in dict(column_map):
+            other_text_indexes += matches
+    indexes = {field: matches for field, matches in indexes.items() if matches}
+    id_name = names[indexes["id"][0]] if "id" in indexes and "id" not in dict(column_map) else None
+    markings = find_marking_columns(names, column_map)
+    return Layout(
+        names, indexes, other_text_indexes, markings, None if id_name == "id" else id_name
+    )
 
 
 def check_layout(layout: Layout, column_map: ColumnMap) -> Layout:
@@ -91,7 +109,7 @@ def check_layout(layout: Layout, column_map: ColumnMap) -> Layout:
         if column and normalize_name(column) not in layout.names:
             raise InputError("missing_column", f"column {column!r} for {field} does not exist")
     for field, indexes in layout.indexes.items():
-        if len(indexes) > 1 and not (field == "text" and field in dict(column_map)):
+        if len(indexes) > 1 and field != "text":
             names = ", ".join(layout.names[index] for index in indexes)
             raise InputError(
                 "ambiguous_column",

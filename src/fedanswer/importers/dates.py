@@ -2,9 +2,9 @@
 
 import re
 from contextlib import suppress
-from datetime import UTC, date, datetime, timedelta
+from datetime import UTC, date, datetime, timedelta, tzinfo
 
-from dateutil import parser
+from dateutil import parser, tz
 
 from fedanswer.importers.options import DateOrder
 from fedanswer.importers.source import InputError
@@ -26,6 +26,11 @@ _OFFSET_HOURS_BY_ZONE = {
     "MDT": -6,
     "PDT": -7,
 }
+_REGIONS_BY_ZONE = {"ET": "New_York", "CT": "Chicago", "MT": "Denver", "PT": "Los_Angeles"}
+# The time in the text forms of Oracle, Db2 and SAS.
+_DATABASE_TIME = re.compile(r"(?<=\d)[-: ](\d\d)[.:](\d\d)[.:](\d\d)(?![\d:])")
+# JavaScript's GMT-0500 is west of Greenwich, whereas dateutil follows POSIX and reads it as east.
+_PREFIXED_OFFSET = re.compile(r"(?:GMT|UTC) ?([+-][\d:]+)(?: \(.*\))?")
 
 
 def parse_timestamp(value: object, date_order: DateOrder | None) -> datetime:
@@ -53,6 +58,7 @@ def _parse_text(text: str, date_order: DateOrder | None) -> datetime:
         return datetime.fromtimestamp(float(text), UTC)
     if _UNIX_MILLISECONDS.fullmatch(text):
         return datetime.fromtimestamp(int(text) / 1000, UTC)
+    text = _PREFIXED_OFFSET.sub(r"\1", _DATABASE_TIME.sub(r" \1:\2:\3", text))
     if match := _YEAR_LAST.match(text):
         month, day = _order_month_and_day(int(match[1]), int(match[2]), date_order)
         text = f"{match[3]}-{month:02}-{day:02}{text[match.end() :]}"
@@ -82,8 +88,10 @@ def _order_month_and_day(first: int, second: int, date_order: DateOrder | None) 
     return (second, first) if is_day_first else (first, second)
 
 
-def _get_offset(zone_name: str | None, offset_seconds: int | None) -> int:
-    """Return the UTC offset in seconds. Raises KeyError for an unknown `zone_name`."""
+def _get_offset(zone_name: str | None, offset_seconds: int | None) -> int | tzinfo | None:
+    """Return a zone or its offset in seconds. Raises KeyError for an unknown `zone_name`."""
     if offset_seconds is not None:
         return offset_seconds
+    if zone_name in _REGIONS_BY_ZONE:
+        return tz.gettz(f"America/{_REGIONS_BY_ZONE[zone_name]}")
     return _OFFSET_HOURS_BY_ZONE[zone_name] * 3600 if zone_name else 0

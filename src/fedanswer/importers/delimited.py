@@ -7,8 +7,6 @@ from itertools import chain, islice
 from fedanswer.importers.source import MAX_LINE_LENGTH, InputError, Rows, Source, check_line_length
 from fedanswer.importers.tables import MAX_HEADER_ROW, NumberedRow, find_header, read_table
 
-_MAX_HEADER_LENGTH = 65_536
-
 
 def read_rows(source: Source) -> Rows:
     csv.field_size_limit(MAX_LINE_LENGTH)
@@ -20,24 +18,25 @@ def read_rows(source: Source) -> Rows:
         raise InputError("invalid_encoding", "row 1 has NUL characters; set --encoding")
     # A header of one column fits every delimiter, and then the first one applies.
     delimiters = "\t,;|" if source.options.file_format == "tsv" else ",\t;|"
-    candidates = [
-        next(csv.reader([line[:_MAX_HEADER_LENGTH]], delimiter=delimiter, skipinitialspace=True))
-        for line in first_lines
-        for delimiter in delimiters
-    ]
-    header_index = find_header(candidates, source.options)
-    line_index, delimiter_index = divmod(header_index, len(delimiters))
+    readings = [[split_line(line, delimiter) for line in first_lines] for delimiter in delimiters]
+    delimiter_index, line_index = find_header(readings, source.options)
     body = chain(first_lines[line_index + 1 :], lines)
     rows = _split_rows(body, delimiters[delimiter_index], header_line_number=line_index + 1)
-    yield from read_table(source, candidates[header_index], rows)
+    yield from read_table(source, readings[delimiter_index][line_index], rows)
+
+
+def split_line(line: str, delimiter: str) -> list[str]:
+    return next(csv.reader([line], delimiter=delimiter, skipinitialspace=True))
 
 
 def _split_rows(
     lines: Iterable[str], delimiter: str, header_line_number: int
 ) -> Iterator[NumberedRow]:
     """Yield each record with the number of its first line."""
+    last_line = ""
+    tracked_lines = ((last_line := line) for line in lines)
     # Without `strict`, an unclosed quote silently merges the following records into one cell.
-    reader = csv.reader(lines, delimiter=delimiter, skipinitialspace=True, strict=True)
+    reader = csv.reader(tracked_lines, delimiter=delimiter, skipinitialspace=True, strict=True)
     while True:
         line_number = header_line_number + reader.line_num + 1
         try:
@@ -46,5 +45,9 @@ def _split_rows(
             return
         except csv.Error:
             last_line_number = header_line_number + reader.line_num
+            if delimiter == "\t" and last_line_number == line_number:
+                # Databases write TSV without quoting, so a cell may start with a quotation.
+                yield line_number, last_line.split("\t")
+                continue
             cause = f"unbalanced quotes in lines {line_number} to {last_line_number}"
             yield line_number, InputError("malformed_row", cause)

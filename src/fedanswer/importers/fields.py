@@ -1,8 +1,11 @@
 """Validate field values and build documents. All formats and the SDK use these rules."""
 
+import re
 from collections.abc import Mapping
 from functools import lru_cache
 from typing import Any
+
+from msgspec.structs import replace
 
 from fedanswer.common.protocol.document import (
     MAX_DOCUMENT_ID_LENGTH,
@@ -10,12 +13,15 @@ from fedanswer.common.protocol.document import (
     Document,
     DocumentType,
 )
-from fedanswer.importers.columns import Layout, check_layout, find_layout, normalize_name
+from fedanswer.importers.columns import CASE_ID_NAMES, Layout, check_layout, find_layout
 from fedanswer.importers.dates import parse_timestamp
 from fedanswer.importers.identity import derive_id
+from fedanswer.importers.markings import UNCERTAIN_TYPE, normalize_name
 from fedanswer.importers.options import DEFAULT_OPTIONS, ColumnMap, ImportOptions
-from fedanswer.importers.source import InputError
+from fedanswer.importers.source import InputError, Source
 
+_ROUNDED_NUMBER = re.compile(r"\d(?:[.,]\d+)?[Ee]\+\d+")
+_NULL_DATES = ("NULL", "null", "(null)", "\\N", "N/A", "NaT", "None")
 _TYPE_BY_NAME: dict[str, DocumentType] = {
     "casenote": "case_note",
     "note": "case_note",
@@ -25,6 +31,10 @@ _TYPE_BY_NAME: dict[str, DocumentType] = {
     "transcript": "call_transcript",
     "call": "call_transcript",
 }
+
+
+class FormattedNumber(str):
+    """The digits of a spreadsheet cell that displays something else, such as FR-0418 for 418."""
 
 
 def parse_document(record: object, options: ImportOptions = DEFAULT_OPTIONS) -> Document:
@@ -37,13 +47,13 @@ def parse_document(record: object, options: ImportOptions = DEFAULT_OPTIONS) -> 
         record = {field: getattr(record, field) for field in record.__struct_fields__}
     if not isinstance(record, Mapping):
         raise InputError("invalid_document", f"expected an object, got {type(record).__name__}")
-    layout = _get_layout(tuple(record), options.column_map)
+    layout = get_layout(tuple(record), options.column_map)
     id_prefix = "row" if ("id", "") in options.column_map else None
     return build_document(layout.select_fields(tuple(record.values())), options, id_prefix)
 
 
 @lru_cache(maxsize=64)
-def _get_layout(keys: tuple[Any, ...], column_map: ColumnMap) -> Layout:
+def get_layout(keys: tuple[Any, ...], column_map: ColumnMap) -> Layout:
     return check_layout(find_layout(keys, column_map), column_map)
 
 
@@ -51,20 +61,56 @@ def build_document(
     fields: Mapping[str, object], options: ImportOptions, id_prefix: str | None = None
 ) -> Document:
     """Validate `fields`. With `id_prefix`, the ID is derived from the content."""
-    text = _parse_string("text", fields.get("text"), MAX_DOCUMENT_LENGTH)
+    main_text, other_text = fields.get("text"), fields.get("other_text")
+    if is_blank(main_text):
+        main_text, other_text = other_text, None
+    text = _parse_string("text", main_text, MAX_DOCUMENT_LENGTH)
     title = created_at = None
     if not is_blank(value := fields.get("title")):
         title = _parse_string("title", _format_integer(value), MAX_DOCUMENT_LENGTH)
-    if not is_blank(value := fields.get("created_at")):
+    if not is_blank(value := fields.get("created_at")) and value not in _NULL_DATES:
         created_at = parse_timestamp(value, options.date_order)
     if id_prefix is None:
+        if isinstance(fields.get("id"), FormattedNumber):
+            cause = "id is a number whose cell format displays other text; store it as text"
+            raise InputError("invalid_document", cause)
         document_id = _parse_string("id", _format_integer(fields.get("id")), MAX_DOCUMENT_ID_LENGTH)
-        # `silo resolve` prints one ID per line, and an invisible character would defeat retraction.
-        if not document_id.isprintable():
-            raise InputError("invalid_document", "id has a control or invisible character")
+        check_document_id(document_id)
     else:
         document_id = derive_id(id_prefix, text, title, created_at)
-    return Document(document_id, text, _parse_type(fields.get("type"), options), title, created_at)
+    # Added after `derive_id`, so that an edited comment column cannot undo a retraction.
+    if other_text:
+        text = _parse_string("text", f"{text}\n\n{other_text}", MAX_DOCUMENT_LENGTH)
+    document_type = _parse_type(fields.get("type"), options)
+    return Document(
+        document_id, text, document_type, title, created_at, bool(fields.get("is_restricted"))
+    )
+
+
+def check_document_id(document_id: str) -> None:
+    # `silo resolve` prints one ID per line, and an invisible character would defeat retraction.
+    if not document_id.isprintable():
+        raise InputError("invalid_document", "id has a control or invisible character")
+    if _ROUNDED_NUMBER.fullmatch(document_id):
+        cause = "id is a number that a spreadsheet has rounded; export the column as text"
+        raise InputError("invalid_document", cause)
+
+
+def register_document(source: Source, layout: Layout, document: Document) -> Document:
+    """Return `document` with an ID that replaces no other record of this import by accident."""
+    if "id" not in layout.indexes:
+        count, _ = source.id_registry.add_occurrence((source.path, source.sheet_number), document)
+        return document if count == 1 else replace(document, id=f"{document.id}-{count}")
+    if name := layout.inferred_id_name:
+        # A later file may update a note, but a case's ID recurs with each of its notes.
+        scope = None if name in CASE_ID_NAMES else source.path
+        if source.id_registry.add_occurrence(scope, document)[1]:
+            raise InputError(
+                "duplicate_id",
+                f"the inferred ID column {name!r} repeats an earlier row's value; set "
+                "--column id=COLUMN to keep the last row of each ID, or --column id= to derive IDs",
+            )
+    return document
 
 
 def is_blank(value: object) -> bool:
@@ -97,7 +143,10 @@ def _parse_string(field: str, value: object, max_length: int) -> str:
 def _parse_type(value: object, options: ImportOptions) -> DocumentType:
     if value in ("case_note", "sar", "call_transcript"):
         return value
-    if is_blank(value):
+    if value is UNCERTAIN_TYPE and not options.default_type:
+        cause = "the row's SAR columns are empty, so its type is unclear; set --type"
+        raise InputError("ambiguous_column", cause)
+    if value is UNCERTAIN_TYPE or is_blank(value):
         return options.default_type or "case_note"
     if document_type := _TYPE_BY_NAME.get(normalize_name(value)):
         return document_type

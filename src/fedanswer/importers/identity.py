@@ -7,6 +7,8 @@ from unicodedata import normalize
 
 import msgspec
 
+from fedanswer.common.protocol.document import Document
+
 
 def derive_id(prefix: str, text: str, title: str | None, created_at: datetime | None) -> str:
     """Return an ID that does not depend on the record's position or on its file's directory.
@@ -19,25 +21,28 @@ def derive_id(prefix: str, text: str, title: str | None, created_at: datetime | 
     return f"{prefix}-{hashlib.sha256(content).hexdigest()[:24]}"
 
 
-class OccurrenceCounter:
-    """Counts keys in bounded memory: SQLite spills their hashes to an unlinked temporary file."""
+class IdRegistry:
+    """The IDs of one import. SQLite spills their hashes to an unlinked temporary file."""
 
     def __init__(self) -> None:
-        # The generator that owns the counter may be advanced by different threads, one at a time.
+        # The generator that owns the registry may be advanced by different threads, one at a time.
         self._connection = sqlite3.connect("", check_same_thread=False)
         self._connection.executescript(
             "PRAGMA cache_size = -65536; PRAGMA journal_mode = OFF;"
-            "CREATE TABLE counts (key BLOB PRIMARY KEY, count INTEGER) WITHOUT ROWID"
+            "CREATE TABLE ids (key BLOB PRIMARY KEY, count INTEGER, first_hash INTEGER) "
+            "WITHOUT ROWID"
         )
 
-    def count_occurrence(self, key: str) -> int:
-        """Return how often `key` has been passed, including this call."""
+    def add_occurrence(self, scope: object, document: Document) -> tuple[int, bool]:
+        """Return how often the ID has occurred in `scope`, and whether first with other content."""
+        key = hashlib.sha256(msgspec.json.encode([scope, document.id])).digest()[:16]
         cursor = self._connection.execute(
-            "INSERT INTO counts VALUES (?, 1) "
-            "ON CONFLICT (key) DO UPDATE SET count = count + 1 RETURNING count",
-            (hashlib.sha256(key.encode()).digest()[:16],),
+            "INSERT INTO ids VALUES (?, 1, ?) "
+            "ON CONFLICT (key) DO UPDATE SET count = count + 1 RETURNING count, first_hash",
+            (key, content_hash := hash(document)),
         )
-        return int(cursor.fetchone()[0])
+        count, first_hash = cursor.fetchone()
+        return count, first_hash != content_hash
 
     def close(self) -> None:
         self._connection.close()

@@ -5,8 +5,9 @@ from typing import Any
 import msgspec
 
 from fedanswer.common.protocol.document import Document
-from fedanswer.importers.fields import build_document, parse_document
-from fedanswer.importers.json_lines import decode_json
+from fedanswer.importers.columns import find_layout
+from fedanswer.importers.fields import build_document
+from fedanswer.importers.json_lines import convert_object, decode_json
 from fedanswer.importers.plain_text import get_id_prefix
 from fedanswer.importers.source import InputError, Rows, Source
 from fedanswer.importers.turns import join_turns
@@ -29,7 +30,7 @@ class _Results(msgspec.Struct):
 
 
 class _Turn(msgspec.Struct, rename="pascal"):
-    content: str
+    content: str = ""  # An event of a chat has none.
     participant_role: str | None = None
     participant_id: str | None = None
 
@@ -39,7 +40,7 @@ def read_rows(source: Source) -> Rows:
         content = decode_json(source.read_text(MAX_JSON_FILE_LENGTH))
     except InputError as error:
         raise InputError(error.code, f"{error}; for JSON Lines, set --format jsonl") from None
-    for number, record in enumerate(content if isinstance(content, list) else [content], 1):
+    for number, record in enumerate(_list_records(content, source), 1):
         try:
             yield _convert_record(record, source)
         except InputError as error:
@@ -48,6 +49,24 @@ def read_rows(source: Source) -> Rows:
             # The structs above have no enum or mapping, so the message has only types and fields.
             cause = f"invalid Amazon Transcribe output: {error}"
             yield source.reject_row(number, InputError("invalid_document", cause))
+
+
+def _list_records(content: Any, source: Source) -> list[Any]:
+    """An object without text is an API's envelope if it has exactly one array of records."""
+
+    def has_text(value: Any) -> bool:
+        column_map = source.options.column_map
+        return isinstance(value, dict) and "text" in find_layout(list(value), column_map).indexes
+
+    if isinstance(content, dict):
+        arrays = {
+            key: value
+            for key, value in content.items()
+            if key != "Transcript" and isinstance(value, list) and any(map(has_text, value[:100]))
+        }
+        if len(arrays) == 1 and not has_text(dict.fromkeys(content.keys() - arrays.keys())):
+            [content] = arrays.values()
+    return content if isinstance(content, list) else [content]
 
 
 def _convert_record(record: Any, source: Source) -> Document:
@@ -66,6 +85,6 @@ def _convert_record(record: Any, source: Source) -> Document:
                 for turn in msgspec.convert(content, list[_Turn])
             )
         case _:
-            return parse_document(record, source.options)
+            return convert_object(source, record)
     fields = {"id": job_name, "text": text, "type": "call_transcript"}
     return build_document(fields, source.options, None if job_name else get_id_prefix(source))

@@ -6,7 +6,12 @@ from typing import Any
 import msgspec
 
 from fedanswer.common.protocol.document import Document
-from fedanswer.importers.fields import parse_document
+from fedanswer.importers.fields import (
+    check_document_id,
+    get_layout,
+    parse_document,
+    register_document,
+)
 from fedanswer.importers.source import InputError, Rows, Source, check_line_length
 
 
@@ -27,23 +32,30 @@ def read_rows(source: Source) -> Rows:
             raise InputError("malformed_file", "the file is one JSON array; set --format json")
         elif not line.isspace():
             try:
-                yield parse_document(decode_json(check_line_length(line)), options)
+                yield convert_object(source, decode_json(check_line_length(line)))
             except InputError as error:
                 yield source.reject_row(line_number, error)
+
+
+def convert_object(source: Source, record: Any) -> Document:
+    document = parse_document(record, source.options)
+    layout = get_layout(tuple(record), source.options.column_map)
+    return register_document(source, layout, document) if layout.inferred_id_name else document
 
 
 def _decode_canonical_row(line: str) -> Document | None:
     """Return what `parse_document` would, or None if it must convert or reject the row."""
     try:
         row = _CANONICAL_DECODER.decode(line)
-    except (msgspec.DecodeError, UnicodeError):
+        check_document_id(row.id)
+    except (msgspec.DecodeError, UnicodeError, InputError):
         return None
     is_utc = row.created_at is None or row.created_at.tzinfo is UTC
     has_blank_title = row.title is not None and not row.title.strip()
     has_blank_field = row.id.isspace() or row.text.isspace() or has_blank_title
-    if not is_utc or has_blank_field or not row.id.isprintable():
+    if not is_utc or has_blank_field:
         return None
-    return Document(row.id, row.text, row.type, row.title, row.created_at)
+    return Document(row.id, row.text, row.type, row.title, row.created_at, row.is_restricted)
 
 
 def decode_json(text: str) -> Any:

@@ -7,11 +7,30 @@ import msgspec
 
 from fedanswer.common.errors import UsageError
 from fedanswer.common.protocol.document import Document, DocumentType
+from fedanswer.importers.parties import PARTY_FIELDS
 
-FileFormat = Literal["csv", "tsv", "xlsx", "jsonl", "json", "xml", "vtt", "txt"]
+FileFormat = Literal[
+    "csv",
+    "tsv",
+    "xlsx",
+    "jsonl",
+    "json",
+    "xml",
+    "vtt",
+    "txt",
+    "parquet",
+    "pdf",
+    "docx",
+    "html",
+    "eml",
+    "mbox",
+    "zip",
+]
 DateOrder = Literal["mdy", "dmy"]
 # Pairs of (document field, column name). An empty column name leaves the field unmapped.
 ColumnMap = tuple[tuple[str, str], ...]
+
+_FIELDS = (*Document.__struct_fields__, *PARTY_FIELDS)
 
 
 class ImportOptions(msgspec.Struct, frozen=True, kw_only=True):
@@ -21,7 +40,7 @@ class ImportOptions(msgspec.Struct, frozen=True, kw_only=True):
     column_map: ColumnMap = ()
     default_type: DocumentType | None = None
     date_order: DateOrder | None = None
-    encoding: str = "utf-8-sig"
+    encoding: str | None = None  # Default: the Unicode encoding that the first bytes show.
 
     def __post_init__(self) -> None:
         for name, literal in (
@@ -33,7 +52,7 @@ class ImportOptions(msgspec.Struct, frozen=True, kw_only=True):
             if value is not None and value not in choices:
                 raise UsageError("invalid_option", f"{name}={value!r} is not one of {choices}")
         try:
-            "".encode(self.encoding)
+            "".encode(self.encoding or "utf-8")
         except LookupError:
             raise UsageError("invalid_option", f"encoding={self.encoding!r} is unknown") from None
 
@@ -46,11 +65,10 @@ def parse_column_map(assignments: Iterable[str]) -> ColumnMap:
     pairs: list[tuple[str, str]] = []
     for assignment in assignments:
         field, separator, column = assignment.partition("=")
-        if not separator or field not in Document.__struct_fields__:
+        if not separator or field not in _FIELDS:
             raise UsageError(
                 "invalid_option",
-                f"column={assignment!r} is not FIELD=COLUMN with FIELD one of "
-                f"{', '.join(Document.__struct_fields__)}",
+                f"column={assignment!r} is not FIELD=COLUMN with FIELD one of {', '.join(_FIELDS)}",
             )
         if field != "text" and field in dict(pairs):
             raise UsageError("invalid_option", f"field {field!r} is mapped more than once")

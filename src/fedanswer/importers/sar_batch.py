@@ -11,6 +11,7 @@ from defusedxml import DefusedXmlException
 from defusedxml.ElementTree import iterparse
 
 from fedanswer.importers.fields import build_document
+from fedanswer.importers.parties import format_party
 from fedanswer.importers.source import InputError, Rows, Source
 
 MAX_ACTIVITY_ELEMENTS = 1_000_000
@@ -65,20 +66,20 @@ def _read_activities(source: Source) -> Iterator[Element]:
 
 
 def _get_fields(activity: Element) -> dict[str, object]:
-    value_lists = [
-        list(_get_subject_values(party))
+    sentences = [
+        format_party(_list_party_fields(party))
         for party in activity.iterfind("Party")
         if _join_texts(party, "ActivityPartyTypeCode") == _SUBJECT_PARTY_CODE
     ]
-    value_lists.append(_find_texts(activity, ".//IPAddressText", ".//EventValueText"))
-    sentences = ["; ".join(filter(None, values)) + "." for values in value_lists if any(values)]
+    indicators = _find_texts(activity, ".//IPAddressText", ".//EventValueText")
+    sentences.append(format_party(("ip_address", value) for value in indicators))
     # Date filters can be bisected, so created_at is the date of the activity, not of the filing.
     dates = _find_texts(
         activity, ".//SuspiciousActivityToDateText", ".//SuspiciousActivityFromDateText"
     )
     return {
         "text": _join_narrative(activity),
-        "title": "\n\n".join(sentences),
+        "title": "\n\n".join(filter(None, sentences)),
         "type": "sar",
         "created_at": dates[0] if dates else None,
     }
@@ -102,19 +103,21 @@ def _join_narrative(activity: Element) -> str:
     return narrative.strip()
 
 
-def _get_subject_values(party: Element) -> Iterator[str]:
+def _list_party_fields(party: Element) -> Iterator[tuple[str, str]]:
     for name in party.iterfind("PartyName"):
-        yield _join_texts(name, *_NAME_TAGS)
+        yield "name", _join_texts(name, *_NAME_TAGS)
     for address in party.iterfind("Address"):
-        yield _join_texts(address, *_ADDRESS_TAGS)
-    yield from _find_texts(party, "PhoneNumber/PhoneNumberText", ".//ElectronicAddressText")
-    for number in _find_texts(party, ".//AccountNumberText"):
-        yield f"account {number}"
+        yield "address", _join_texts(address, *_ADDRESS_TAGS)
+    for field, path in (
+        ("phone", "PhoneNumber/PhoneNumberText"),
+        ("email", ".//ElectronicAddressText"),
+        ("account", ".//AccountNumberText"),
+    ):
+        yield from ((field, value) for value in _find_texts(party, path))
     for identification in party.iterfind("PartyIdentification"):
-        if number := _join_texts(identification, "PartyIdentificationNumberText"):
-            # The label makes the index store nine unformatted digits in masked form.
-            is_tax_id = _join_texts(identification, "PartyIdentificationTypeCode") in _TAX_ID_CODES
-            yield f"tax ID {number}" if is_tax_id else f"ID {number}"
+        is_tax_id = _join_texts(identification, "PartyIdentificationTypeCode") in _TAX_ID_CODES
+        number = _join_texts(identification, "PartyIdentificationNumberText")
+        yield "tax_id" if is_tax_id else "identity_document", number
 
 
 def _find_texts(parent: Element, *paths: str) -> list[str]:

@@ -1,14 +1,10 @@
 """Header detection and row conversion for delimited files and worksheets."""
 
 from collections.abc import Iterable, Sequence
-from contextlib import closing
-
-from msgspec.structs import replace
 
 from fedanswer.common.protocol.document import Document
 from fedanswer.importers.columns import Layout, check_layout, find_layout
-from fedanswer.importers.fields import build_document, is_blank
-from fedanswer.importers.identity import OccurrenceCounter
+from fedanswer.importers.fields import build_document, is_blank, register_document
 from fedanswer.importers.options import ImportOptions
 from fedanswer.importers.source import InputError, Rows, Source
 
@@ -18,16 +14,26 @@ Cells = Sequence[object]
 NumberedRow = tuple[int, Cells | InputError]
 
 
-def find_header(candidates: Sequence[Cells], options: ImportOptions) -> int:
-    """Return the index of the first candidate that names a text column and the most fields.
+def find_header(readings: Sequence[Sequence[Cells]], options: ImportOptions) -> tuple[int, int]:
+    """Return the indexes of the best reading of a table's first rows, and of its header.
 
-    On a tie, a row of several cells is preferred, because a title such as "Notes" has one.
+    The header is the first row that names a text column and the most fields. One such name alone
+    may also be a title or a value, so that row must be the first of the table's full width.
     """
     ranks = {}
-    for index, cells in enumerate(candidates):
-        fields = find_layout(cells, options.column_map).indexes
-        if "text" in fields:
-            ranks[index] = (len(fields), sum(not is_blank(cell) for cell in cells) > 1)
+    for reading_index, rows in enumerate(readings):
+        widths = [sum(not is_blank(cell) for cell in cells) for cells in rows]
+        for index, (cells, width) in enumerate(zip(rows, widths, strict=True)):
+            fields = find_layout(cells, options.column_map).indexes
+            # One column fits every reading, so only the first reading may have it.
+            has_wider_row = len(cells) > 1 and max(widths[index:]) > 1
+            is_title = width == 1 and (has_wider_row or reading_index > 0)
+            starts_table = width > max(widths[:index], default=0) and not is_title
+            is_certain = len(fields) > 1 or "text" in dict(options.column_map)
+            if "text" in fields and (is_certain or starts_table):
+                ranks[reading_index, index] = (len(fields), width > 1, -index)
+                if is_certain and width > 1:
+                    break  # Later rows are records.
     if not ranks:
         raise InputError(
             "missing_column",
@@ -42,46 +48,30 @@ def read_table(source: Source, header: Cells, rows: Iterable[NumberedRow]) -> Ro
     options = source.options
     layout = check_layout(find_layout(header, options.column_map), options.column_map)
     header = _trim_cells(header)
-    with closing(OccurrenceCounter()) as counter:
-        for row_number, row in rows:
-            try:
-                if isinstance(row, InputError):
-                    raise row
-                cells = _trim_cells(row)
-                if cells and cells != header:
-                    yield _convert_row(cells, layout, options, counter)
-            except InputError as error:
-                yield source.reject_row(row_number, error)
+    for row_number, row in rows:
+        try:
+            if isinstance(row, InputError):
+                raise row
+            cells = _trim_cells(row)
+            if cells and cells != header:
+                yield _convert_row(source, layout, cells)
+        except InputError as error:
+            yield source.reject_row(row_number, error)
 
 
 def _trim_cells(row: Cells) -> list[object]:
-    cells = [cell.strip() if isinstance(cell, str) else cell for cell in row]
+    cells = [cell.strip() if type(cell) is str else cell for cell in row]
     while cells and is_blank(cells[-1]):
         cells.pop()
     return cells
 
 
-def _convert_row(
-    cells: list[object], layout: Layout, options: ImportOptions, counter: OccurrenceCounter
-) -> Document:
+def _convert_row(source: Source, layout: Layout, cells: list[object]) -> Document:
     column_count = len(layout.names)
     if len(cells) > column_count:
         raise InputError(
             "malformed_row", f"the row has {len(cells)} cells and the header has {column_count}"
         )
     fields = layout.select_fields(cells + [None] * (column_count - len(cells)))
-    if "id" not in fields:
-        document = build_document(fields, options, id_prefix="row")
-        occurrence = counter.count_occurrence(document.id)
-        return document if occurrence == 1 else replace(document, id=f"{document.id}-{occurrence}")
-    document = build_document(fields, options)
-    # An inferred column such as case_id may not be a key, and an upsert would then discard rows.
-    id_column = layout.names[layout.indexes["id"][0]]
-    is_inferred = id_column != "id" and "id" not in dict(options.column_map)
-    if is_inferred and counter.count_occurrence(document.id) > 1:
-        raise InputError(
-            "duplicate_id",
-            f"the inferred ID column {id_column!r} repeats an earlier row's value; set "
-            "--column id=COLUMN to keep the last row of each ID, or --column id= to derive IDs",
-        )
-    return document
+    document = build_document(fields, source.options, None if "id" in fields else "row")
+    return register_document(source, layout, document)

@@ -1,42 +1,61 @@
 """Excel workbooks. Each worksheet is a table with its own header."""
 
+import re
 import warnings
 import zipfile
 from collections.abc import Iterator
-from contextlib import closing
+from contextlib import closing, contextmanager
 from dataclasses import replace
 from datetime import date
 from itertools import chain, islice
 from typing import Any
-from xml.etree.ElementTree import ParseError
 
 import openpyxl
 from openpyxl.utils.escape import unescape
 
-from fedanswer.importers.source import InputError, Rows, Source
+from fedanswer.importers.fields import FormattedNumber
+from fedanswer.importers.source import InputError, Rows, Source, report_damage
 from fedanswer.importers.tables import MAX_HEADER_ROW, Cells, find_header, read_table
 
 # openpyxl streams worksheets, but keeps the other parts, such as shared strings, in memory.
 MAX_RESIDENT_BYTES = 2**30
 
+_LITERAL_IN_FORMAT = re.compile(r"[^0#?,.@]")
+_MAX_EXACT_NUMBER = 10**15
+
 
 def read_rows(source: Source) -> Rows:
-    try:
+    with open_worksheets(source) as worksheets:
+        for number, worksheet in enumerate(worksheets, 1):
+            sheet_source = replace(source, sheet_number=number)
+            try:
+                yield from _read_worksheet(sheet_source, worksheet)
+            except InputError as error:
+                yield sheet_source.reject_row(None, error)
+
+
+@contextmanager
+def open_worksheets(source: Source) -> Iterator[list[Any]]:
+    with report_damage("xlsx"):
         _check_size(source)
         # Its warnings concern formatting, and some of them quote cell values.
         warnings.filterwarnings("ignore", module="openpyxl")
-        workbook = openpyxl.load_workbook(source.stream, read_only=True, data_only=True)
-        with closing(workbook):
-            for number, worksheet in enumerate(workbook.worksheets, 1):
-                sheet_source = replace(source, path=f"{source.path} (sheet {number})")
-                try:
-                    yield from _read_worksheet(sheet_source, worksheet)
-                except InputError as error:
-                    yield sheet_source.reject_row(None, error)
-    except (zipfile.BadZipFile, ParseError, LookupError, TypeError, ValueError):
-        raise InputError(
-            "malformed_file", "the file is not an xlsx workbook, or is damaged or encrypted"
-        ) from None
+        with closing(openpyxl.load_workbook(source.stream, read_only=True, data_only=True)) as book:
+            if not book.worksheets:
+                cause = "no sheet is readable; save Strict Open XML as an Excel Workbook"
+                raise InputError("unsupported_format", cause)
+            yield book.worksheets
+
+
+def read_cells(worksheet: Any) -> Iterator[tuple[int, Cells]]:
+    """Yield the rows that are not empty, with their numbers."""
+    # Some exporters declare dimensions that omit rows.
+    worksheet.reset_dimensions()
+    for number, row in enumerate(worksheet.iter_rows(), 1):
+        if any(cells := [_get_value(cell) for cell in row]):
+            if worksheet.sheet_state != "visible":
+                raise InputError("hidden_sheet", "the sheet is hidden; unhide it to import it")
+            yield number, cells
 
 
 def _check_size(source: Source) -> None:
@@ -51,18 +70,10 @@ def _check_size(source: Source) -> None:
 
 
 def _read_worksheet(source: Source, worksheet: Any) -> Rows:
-    # Some exporters declare dimensions that omit rows.
-    worksheet.reset_dimensions()
-    rows: Iterator[Cells] = ([_get_value(cell) for cell in row] for row in worksheet.iter_rows())
-    nonempty_rows = ((number, cells) for number, cells in enumerate(rows, 1) if any(cells))
-    first_rows = list(islice(nonempty_rows, MAX_HEADER_ROW))
-    if not first_rows:
-        return
-    if worksheet.sheet_state != "visible":
-        raise InputError("hidden_sheet", "the sheet is hidden; unhide it to import it")
-    index = find_header([cells for _, cells in first_rows], source.options)
-    body = chain(first_rows[index + 1 :], nonempty_rows)
-    yield from read_table(source, first_rows[index][1], body)
+    rows = read_cells(worksheet)
+    if first_rows := list(islice(rows, MAX_HEADER_ROW)):
+        _, index = find_header([[[*cells, None] for _, cells in first_rows]], source.options)
+        yield from read_table(source, first_rows[index][1], chain(first_rows[index + 1 :], rows))
 
 
 def _get_value(cell: Any) -> str | date | None:
@@ -72,7 +83,11 @@ def _get_value(cell: Any) -> str | date | None:
         return value
     if isinstance(value, str):
         return unescape(value).replace("\r\n", "\n")
+    if isinstance(value, int | float) and abs(value) >= _MAX_EXACT_NUMBER:
+        return f"{value:E}"  # A spreadsheet keeps only 15 digits.
     if isinstance(value, float) and value.is_integer():
         value = int(value)
+    if cell.number_format != "General" and _LITERAL_IN_FORMAT.search(cell.number_format):
+        return FormattedNumber(value)
     is_zero_padded = set(cell.number_format) == {"0"}
     return str(value).zfill(len(cell.number_format) if is_zero_padded else 0)

@@ -1,14 +1,18 @@
 """Retract documents, and resolve citations to them."""
 
 import sys
+from pathlib import Path
 from typing import Annotated
 
 import typer
 
 from fedanswer.cli.silo.options import ConfigPath, JsonFlag
 from fedanswer.cli.silo.output import escape_for_terminal, print_json
+from fedanswer.common.crypto.keys import PrivateKeys
 from fedanswer.common.errors import UsageError
+from fedanswer.member.index.references import create_reference_function
 from fedanswer.member.silo.admin.client import SiloAdmin
+from fedanswer.member.silo.admin.messages import MAX_REQUEST_IDS
 
 MAX_PRINTED_IDS = 20
 
@@ -17,29 +21,48 @@ def retract_documents(
     config: ConfigPath,
     document_ids: Annotated[list[str] | None, typer.Argument(metavar="[DOCUMENT_ID]...")] = None,
     from_file: Annotated[
-        typer.FileText | None,
-        typer.Option(encoding="utf-8-sig", help="A UTF-8 file with one ID per line, or -."),
+        Path | None, typer.Option(help="IDs as lines, a table or a JSON array; or - for stdin.")
     ] = None,
+    allow_unknown: Annotated[
+        bool, typer.Option("--allow-unknown", help="Succeed even if an ID is not stored.")
+    ] = False,
     as_json: JsonFlag = False,
 ) -> None:
-    """Retract documents permanently. Exit code 0 is the acknowledgment."""
+    """Retract documents permanently. Exit code 0 is the acknowledgment.
+
+    An unknown ID gives exit code 1, and is blocked from import. The others are retracted.
+    """
     if not document_ids and from_file is None:
         raise UsageError("invalid_argument", "Pass at least one DOCUMENT_ID, or --from-file")
-    try:
-        listed_ids = list(filter(None, map(str.strip, from_file or ())))
-    except UnicodeDecodeError:
-        raise UsageError("invalid_encoding", "--from-file is not valid UTF-8") from None
+    admin = SiloAdmin.from_config(config)
+    listed_ids = _read_listed_ids(admin, from_file) if from_file else []
     unique_ids = dict.fromkeys([*(document_ids or ()), *listed_ids])
-    result = SiloAdmin.from_config(config).retract_documents(unique_ids)
+    result = admin.retract_documents(unique_ids)
+    unknown_count = len(result.unknown_ids)
     if as_json:
         print_json(result)
-        return
-    unknown_count = len(result.unknown_ids)
-    print(f"{len(unique_ids) - unknown_count:,} retracted, {unknown_count:,} unknown")
-    for document_id in result.unknown_ids[:MAX_PRINTED_IDS]:
-        print(f"{document_id!r} is unknown, and is now blocked from import.", file=sys.stderr)
-    if unknown_count > MAX_PRINTED_IDS:
-        print("More IDs are unknown; --json lists all of them.", file=sys.stderr)
+    else:
+        print(f"{len(unique_ids) - unknown_count:,} retracted, {unknown_count:,} unknown")
+        for document_id in result.unknown_ids[:MAX_PRINTED_IDS]:
+            print(f"{document_id!a} is unknown, and is now blocked from import.", file=sys.stderr)
+        if unknown_count > MAX_PRINTED_IDS:
+            print("More IDs are unknown; --json lists all of them.", file=sys.stderr)
+    raise typer.Exit(1 if unknown_count and not allow_unknown else 0)
+
+
+def _read_listed_ids(admin: SiloAdmin, path: Path) -> list[str]:
+    from fedanswer.importers.id_lists import read_id_list  # Other commands start faster without it.
+
+    reference_key = PrivateKeys.read(admin.config.key_file).derive_data_key("reference")
+    get_reference = create_reference_function(reference_key)
+
+    def find_known_ids(document_ids: list[str]) -> set[str]:
+        references = [get_reference(document_id).hex() for document_id in document_ids]
+        starts = range(0, len(references), MAX_REQUEST_IDS)
+        batches = (admin.find_document_ids(references[i : i + MAX_REQUEST_IDS]) for i in starts)
+        return {document_id for batch in batches for document_id in batch if document_id}
+
+    return read_id_list(path, find_known_ids)
 
 
 def resolve_references(

@@ -31,7 +31,7 @@ class _RejectionReport:
     """Prints the first rejected rows, and writes all of them to an optional CSV file."""
 
     def __init__(self, resources: ExitStack, path: Path | None) -> None:
-        self.row_count = 0
+        self.row_count = self._blocked_count = 0
         file = resources.enter_context(open_output(path)) if path else None
         self._write_row = create_csv_writer(file, RejectedRow.__struct_fields__) if file else None
 
@@ -43,6 +43,17 @@ class _RejectionReport:
             print(f"Rejected {row}", file=sys.stderr)
         elif self.row_count == MAX_PRINTED_REJECTIONS + 1:
             print("More rows were rejected; --report FILE lists all of them.", file=sys.stderr)
+
+    def add_blocked_id(self, document_id: str) -> None:
+        """Name a skipped document, since a mistyped retraction also blocks its ID."""
+        self._blocked_count += 1
+        message = f"id={document_id!r} was retracted, so it is not imported"
+        if self._write_row:
+            self._write_row(("", None, "retracted", message))
+        if self._blocked_count <= MAX_PRINTED_REJECTIONS:
+            print(message, file=sys.stderr)
+        elif self._blocked_count == MAX_PRINTED_REJECTIONS + 1:
+            print("More IDs were retracted; --report FILE lists all of them.", file=sys.stderr)
 
 
 @contextmanager
@@ -71,7 +82,7 @@ def import_files(
         DocumentType | None, typer.Option("--type", help="For rows that state no type.")
     ] = None,
     date_order: Annotated[DateOrder | None, typer.Option(help="For dates like 03/04/26.")] = None,
-    encoding: Annotated[str, typer.Option(help="Of text files.")] = "utf-8-sig",
+    encoding: Annotated[str | None, typer.Option(help="Default: UTF-8 or UTF-16.")] = None,
     dry_run: Annotated[bool, typer.Option("--dry-run", help="Only validate the files.")] = False,
     report: Annotated[Path | None, typer.Option(help="A new CSV file of rejected rows.")] = None,
     process_count: Annotated[
@@ -108,6 +119,7 @@ def import_files(
                 report_rejection=rejections.add_row,
                 report_progress=report_progress,
                 process_count=process_count,
+                report_blocked=rejections.add_blocked_id,
             )._asdict()
     counts["rejected_count"] = rejections.row_count
     if as_json:

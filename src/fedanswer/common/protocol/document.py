@@ -13,13 +13,17 @@ Disclosure = Literal["excerpt", "match_only", "exclude"]
 
 
 class Document(msgspec.Struct, frozen=True, omit_defaults=True, gc=False):
-    """One record. A `created_at` without a time zone is UTC."""
+    """One record. A `created_at` without a time zone is UTC.
+
+    A restricted record is stored, but never searched or quoted.
+    """
 
     id: Annotated[str, msgspec.Meta(min_length=1, max_length=MAX_DOCUMENT_ID_LENGTH)]
     text: Annotated[str, msgspec.Meta(min_length=1, max_length=MAX_DOCUMENT_LENGTH)]
     type: DocumentType = "case_note"
     title: str | None = None
     created_at: datetime | None = None
+    is_restricted: bool = False
 
     def __repr__(self) -> str:
         return f"Document(id={self.id!r})"
