@@ -59,7 +59,7 @@ at about 7 ms per KB.
 
 ## Second round: planning
 
-`python -m benchmarks.planning`, three alternating runs on one core at a load average of about 60.
+`python -m benchmarks.planning` (at `28f1b5c`), three alternating runs on one core at a load average of about 60.
 The goals were 40 µs for four to eight words and 25 ms for the costliest question.
 
 | Question | Before | After | Change |

@@ -1,5 +1,7 @@
 # Code words and short codes
 
+This entry describes the analyzer of `28f1b5c`, and its experiments run at that commit. [Its replacement](analyzer.md) has its own entry.
+
 ## Problem
 
 `experiments/code_words/set1.toml` was written without reading the analyzer, which lost 9% of

@@ -1,5 +1,7 @@
 # Matching identifiers and names
 
+This entry describes the analyzer of `28f1b5c`, and its experiments run at that commit. [Its replacement](analyzer.md) has its own entry.
+
 ## Problem
 
 Plain BM25 found 55% of the members that held an identifier, because each bank formats it

@@ -1,5 +1,7 @@
 # An independent evaluation of text matching
 
+This entry describes the analyzer of `28f1b5c`, and its experiments run at that commit. [Its replacement](analyzer.md) has its own entry.
+
 ## Problem
 
 The analyzer scored 99.9% on identifiers with the ten phrasings written alongside it. Members write other ones.

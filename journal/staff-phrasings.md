@@ -1,5 +1,7 @@
 # Nine fresh sets of records and questions
 
+This entry describes the analyzer of `28f1b5c`, and its experiments run at that commit. [Its replacement](analyzer.md) has its own entry.
+
 ## Problem
 
 Each earlier evaluation found new faults on its first run. The targets are 99.5% of holders, and at

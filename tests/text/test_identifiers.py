@@ -6,7 +6,7 @@ import pytest
 
 from fedanswer.member.disclosure import normalize_text
 from fedanswer.member.text.values import find_values
-from tests.text.support import is_match
+from tests.text.support import analyze_text, is_match
 
 WALLET = "0x52908400098527886E0F7030069857D2E4169EE7"
 EQUIVALENT_FORMS = [
