@@ -28,6 +28,7 @@ from fedanswer.common.config import write_config
 
 SILO = "bank"
 DAILY_ID_COUNT = 50_000
+BULK_IDS_PER_S = 10_000
 POLL_INTERVAL_S = 0.05
 
 
@@ -79,11 +80,12 @@ def measure_start(cluster, admin, link):
     }
 
 
-def measure_retractions(cluster, admin, rate, duration_s, bulk_interval_s=None):
-    """Retract single IDs open-loop. A day's 50,000 are added at once every `bulk_interval_s`."""
+def count_checkpoints(cluster):
+    return cluster.layout.get_log_file(Node(SILO, "silo")).read_text().count("ledger_checkpointed")
 
-    def count_checkpoints():
-        return Path(cluster.get_node(SILO).log_file).read_text().count("ledger_checkpointed")
+
+def measure_retractions(cluster, admin, rate, duration_s, bulk_id_count):
+    """Retract single IDs open-loop. Requests of `bulk_id_count` IDs run beside them."""
 
     def retract_document(scheduled_s):
         try:
@@ -93,12 +95,12 @@ def measure_retractions(cluster, admin, rate, duration_s, bulk_interval_s=None):
         return 1000 * (time.monotonic() - scheduled_s)
 
     def retract_in_bulk():
-        for _ in wait_for_ticks(bulk_interval_s, duration_s):
-            admin.retract_documents(generate_ids(DAILY_ID_COUNT))
+        for _ in wait_for_ticks(bulk_id_count / BULK_IDS_PER_S, duration_s):
+            admin.retract_documents(generate_ids(bulk_id_count))
 
-    checkpoint_count, futures = count_checkpoints(), []
+    checkpoint_count, futures = count_checkpoints(cluster), []
     with ThreadPoolExecutor(100) as executor:
-        bulk = executor.submit(retract_in_bulk if bulk_interval_s else lambda: None)
+        bulk = executor.submit(retract_in_bulk)
         for scheduled_s in wait_for_ticks(1 / rate, duration_s):
             futures.append(executor.submit(retract_document, scheduled_s))
     bulk.result()
@@ -107,7 +109,7 @@ def measure_retractions(cluster, admin, rate, duration_s, bulk_interval_s=None):
     return {
         "count": len(futures),
         "refused_count": latencies_ms.count(np.inf),
-        "checkpoint_count": count_checkpoints() - checkpoint_count,
+        "checkpoint_count": count_checkpoints(cluster) - checkpoint_count,
         "p50_ms": p50,
         "p99_ms": p99,
         "max_ms": maximum,
@@ -128,11 +130,10 @@ def measure_history(cluster, admin, link, options):
             raise RuntimeError(f"{result} does not have expected_count={expected_count}")
         link_share = round(ledger_bytes * 8e-6 / options.mbit_s / result["duration_s"], 2)
         print_result("empty", **result, ledger_mb=ledger_bytes // 10**6, link_share=link_share)
-        admin.retract_documents(generate_ids(2 * DAILY_ID_COUNT))  # Makes a checkpoint due.
-        result = measure_retractions(cluster, admin, options.rate, options.duration_s)
-        print_result("retraction", **result)
-        result = measure_retractions(cluster, admin, options.rate / 5, 30, bulk_interval_s=10)
-        print_result("retraction beside bulk", **result)
+        # A request below the size of a segment grows the head, and so causes checkpoints.
+        for count in (3000, DAILY_ID_COUNT):
+            result = measure_retractions(cluster, admin, options.rate, options.duration_s, count)
+            print_result("retraction", bulk_id_count=count, **result)
 
 
 def main():
@@ -140,8 +141,8 @@ def main():
     parser.add_argument("--retraction-counts", type=int, nargs="+", default=[2 * 10**6, 2 * 10**7])
     parser.add_argument("--mbit-s", type=float, default=100)
     parser.add_argument("--round-trip-ms", type=float, default=40)
-    parser.add_argument("--rate", type=float, default=100, help="single retractions per second")
-    parser.add_argument("--duration-s", type=float, default=10)
+    parser.add_argument("--rate", type=float, default=20, help="single retractions per second")
+    parser.add_argument("--duration-s", type=float, default=30)
     parser.add_argument("--account-count", type=int, default=27_000, help="3,000 on each of 9 days")
     parser.add_argument("--repeat-count", type=int, default=3)
     options = parser.parse_args()

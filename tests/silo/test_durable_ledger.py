@@ -167,6 +167,7 @@ async def test_history_is_transferred_only_to_a_silo_that_lacks_it_and_only_once
 ):
     async with boot_ledger() as ledger:
         expected = await retract_documents(ledger, 101_000)
+        await ledger.append_entries(TOP_UPS)
         stores.transferred_bytes = 0
         await ledger.maintain_copies()
         assert ledger.session.checkpoint_count == 2

@@ -20,7 +20,8 @@ MAX_BOOT_KEY_BYTES = 64
 LOCATOR_SIZE = 18
 TAG_BYTES = 16
 FIRST_PREVIOUS_DIGEST = bytes(32)
-HEAD_PREFIX = b"ledger head\0"  # Starts each ledger payload that the next checkpoint supersedes.
+# A checkpoint supersedes earlier ledger records from this index on, and may refer to lower ones.
+FIRST_HEAD_INDEX = 2 ** (INDEX_BITS - 1)
 
 _ANSWER_TAG, _LEDGER_TAG = b"A", b"L"
 _INDEX_BYTES = INDEX_BITS // 8
@@ -97,11 +98,6 @@ def get_ledger_boot(stream: bytes) -> Boot:
 
 def is_ledger_stream(stream: bytes) -> bool:
     return stream.startswith(_LEDGER_TAG)
-
-
-def is_ledger_segment(payload: bytes) -> bool:
-    """Return whether a later checkpoint may refer to `payload`, as to any of version 0.1."""
-    return not payload.startswith(HEAD_PREFIX)
 
 
 def encode_locator(stream: bytes, index: int) -> bytes:

@@ -94,9 +94,9 @@ class DurableLedger:
             self._appends.add(task)
             task.add_done_callback(self._appends.discard)
             while not task.done():
-                confirmed_count = self.session.confirmed_count
+                confirmed_bytes = self.session.confirmed_bytes
                 await asyncio.wait([task], timeout=timeout_s)
-                if not task.done() and confirmed_count == self.session.confirmed_count:
+                if not task.done() and confirmed_bytes == self.session.confirmed_bytes:
                     raise TimeoutError
             task.result()
         except TimeoutError:

@@ -150,10 +150,10 @@ class Manifest(msgspec.Struct, frozen=True, array_like=True, tag=9):
 
 
 class Checkpoint(msgspec.Struct, frozen=True, array_like=True, tag=10):
-    """The records from `start_index` up to this one restate `record_counts` of each stream."""
+    """The records from `start_index` up to this one restate each stream below `end_indexes`."""
 
     start_index: int
-    record_counts: dict[bytes, int]
+    end_indexes: dict[bytes, int]
 
 
 _KeyedEntry = BundledEntry | Control | SignedRevocation

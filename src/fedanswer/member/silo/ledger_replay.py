@@ -1,7 +1,7 @@
 """Rebuild a ledger from its records, and know how much of its history that covers. Sans-IO.
 
-A boot writes one stream, which starts with a checkpoint. It confirms a record only after all
-earlier ones, so one count for each stream says which confirmed records a copy holds.
+The head records of each boot start with a checkpoint. The boot confirms one only after all earlier
+ones, so one index for each stream says which confirmed records a copy holds.
 """
 
 from collections.abc import Callable
@@ -11,10 +11,10 @@ import msgspec
 
 from fedanswer.common.protocol.encoding import compute_digest
 from fedanswer.common.replication.streams import (
+    FIRST_HEAD_INDEX,
     Extent,
     RecordKey,
     get_ledger_boot,
-    is_ledger_segment,
 )
 from fedanswer.member.silo.ledger import (
     UNKNOWN_SEQUENCE,
@@ -43,21 +43,23 @@ def compute_segment_digest(payload: bytes) -> bytes:
     return compute_digest(payload)[:SEGMENT_DIGEST_BYTES]
 
 
-def describe_segment(key: RecordKey, entry: Entry, payload: bytes) -> Manifest | None:
-    """Return the entry that refers to the record `key`, if that record is a segment."""
-    is_retained = is_ledger_segment(payload) and len(payload) >= MIN_SEGMENT_BYTES
-    if not (is_retained and isinstance(entry, Retraction | Bundle)):
-        return None
+def is_segment(key: RecordKey, entry: Entry, payload: bytes) -> bool:
+    """Return whether a checkpoint can refer to this record. Version 0.1 had only low indexes."""
+    is_retained = key.record_index < FIRST_HEAD_INDEX and len(payload) >= MIN_SEGMENT_BYTES
+    return is_retained and isinstance(entry, Retraction | Bundle)
+
+
+def describe_segment(key: RecordKey, entry: Entry, payload: bytes) -> Manifest:
     digest, is_retraction = compute_segment_digest(payload), isinstance(entry, Retraction)
     return Manifest(key.stream, ((key.record_index, digest, len(payload), is_retraction),))
 
 
 class Replay:
-    """`state` includes the first `record_counts[stream]` records of each stream."""
+    """`state` includes the records of each stream below `end_indexes[stream]`."""
 
     def __init__(self) -> None:
         self.state = LedgerState()
-        self.record_counts: dict[bytes, int] = {}
+        self.end_indexes: dict[bytes, int] = {}
         self._consecutive = Extent(b"", 0, 0)  # The latest records that had no gap.
 
     def apply_record(self, key: RecordKey, entry: Entry) -> None:
@@ -71,16 +73,16 @@ class Replay:
         start = self._consecutive.start if is_consecutive else index
         self._consecutive = Extent(stream, start, index + 1)
         if isinstance(entry, Checkpoint) and start <= entry.start_index:
-            counts = [*self.record_counts.items(), *entry.record_counts.items(), key]
-            greatest_counts = dict(sorted(counts))
-            self.record_counts = dict(list(greatest_counts.items())[-MAX_COUNTED_STREAMS:])
-        if self.record_counts.get(stream) == index:
-            self.record_counts[stream] += 1
+            ends = [*self.end_indexes.items(), *entry.end_indexes.items(), key]
+            greatest_ends = dict(sorted(ends))
+            self.end_indexes = dict(list(greatest_ends.items())[-MAX_COUNTED_STREAMS:])
+        if self.end_indexes.get(stream) == index:
+            self.end_indexes[stream] += 1
 
     def has_reached(self, mark: RecordKey | None) -> bool:
         """Return whether `state` includes every record that was confirmed before `mark`."""
         if mark is None:
             return True
-        counts = self.record_counts
-        is_forgotten = len(counts) == MAX_COUNTED_STREAMS and mark.stream < min(counts)
-        return is_forgotten or counts.get(mark.stream, 0) >= mark.record_index
+        ends = self.end_indexes
+        is_forgotten = len(ends) == MAX_COUNTED_STREAMS and mark.stream < min(ends)
+        return is_forgotten or ends.get(mark.stream, 0) >= mark.record_index

@@ -8,7 +8,7 @@ The methods are generators of steps, which `DurableLedger` and the simulation ex
 """
 
 from collections.abc import Callable, Generator, Iterable, Iterator, Mapping, Sequence
-from copy import deepcopy
+from copy import copy, deepcopy
 from functools import partial
 from itertools import chain
 from typing import Any, NamedTuple, Protocol, TypeVar, Union
@@ -16,7 +16,12 @@ from typing import Any, NamedTuple, Protocol, TypeVar, Union
 from fedanswer.common.errors import FedanswerError, RefusalError, VerificationError
 from fedanswer.common.replication.messages import NO_BOOT, Vector
 from fedanswer.common.replication.operations import FencedError, Operation
-from fedanswer.common.replication.streams import FIRST_KEY, HEAD_PREFIX, RecordKey, get_ledger_boot
+from fedanswer.common.replication.streams import (
+    FIRST_HEAD_INDEX,
+    FIRST_KEY,
+    RecordKey,
+    get_ledger_boot,
+)
 from fedanswer.common.replication.writer import Writer
 from fedanswer.member.silo.ledger import (
     TARGET_ENTRY_BYTES,
@@ -24,6 +29,7 @@ from fedanswer.member.silo.ledger import (
     Checkpoint,
     Entry,
     LedgerState,
+    Manifest,
     Retraction,
     Segment,
     split_by_size,
@@ -35,6 +41,7 @@ from fedanswer.member.silo.ledger_replay import (
     Replay,
     compute_segment_digest,
     describe_segment,
+    is_segment,
 )
 
 RETRY_DELAY_S = 0.2
@@ -112,11 +119,12 @@ class LedgerSession:
     def __init__(
         self, writer: Writer, key: bytes, codec: Codec, disk: LedgerDisk, read_timeout_s: float
     ) -> None:
-        self.confirmed_count = 0  # A majority holds this many leading records of this boot.
+        self.confirmed_bytes = 0
         self.checkpoint_count = 0
         self.repair_count = 0
         self.is_loss_accepted = False
-        self._writer = writer
+        self._writer = self._segment_writer = writer
+        self._confirmed_index = FIRST_HEAD_INDEX  # A majority holds this boot's head up to here.
         self._key = key
         self._codec = codec
         self._disk = disk
@@ -161,16 +169,16 @@ class LedgerSession:
         unsafe = [s for s in segments if listing.count_copies(s.key) < len(listing.voters)]
         for segment in unsafe:  # No record is written until nothing can fail.
             yield from self.read_segments([segment])
-        yield from self._upload_segments(unsafe)
+        yield from self._restore_segments(unsafe)
         yield from self.write_checkpoint()
         self._audited_vector, self.is_loss_accepted = listing.vector, False
 
     def append_entries(self, entries: Iterable[Entry]) -> Steps[None]:
         """End once the stores and the mark have `entries`, and all that `state` has now."""
-        record_count = self._writer.next_index
+        end_index = self._writer.next_index
         yield from self._append_parts(chain.from_iterable(map(split_entry, entries)))
-        yield from self._wait_for_confirmation(record_count)
-        mark = RecordKey(self._writer.stream, self.confirmed_count)
+        yield from self._wait_for_confirmation(end_index)
+        mark = RecordKey(self._writer.stream, self._confirmed_index)
         yield DiskCall(partial(self._disk.write_mark, mark))
 
     def maintain_ledger(self) -> Steps[None]:
@@ -190,7 +198,7 @@ class LedgerSession:
         parts = [part for entry in self.state for part in split_entry(entry)]
         yield from self._wait_for_confirmation(start)  # `parts` refer to earlier segments.
         self._checkpoint_bytes = yield from self._append_parts(parts)
-        yield from self._append_parts([Checkpoint(start, dict(self._replay.record_counts))])
+        yield from self._append_parts([Checkpoint(start, dict(self._replay.end_indexes))])
         yield from self._run_operation(self._writer.create_checkpoint_marker(start))
         self._head_index = start
         yield DiskCall(self._disk.finish_checkpoint)
@@ -198,8 +206,6 @@ class LedgerSession:
 
     def read_segments(self, segments: Sequence[Segment]) -> Steps[dict[bytes, bytes]]:
         """Return the payloads of `segments` by digest, and restore the local copies of them."""
-        own_indexes = [item.record_index for item in segments if item.stream == self._writer.stream]
-        yield from self._wait_for_confirmation(max(own_indexes, default=-1) + 1)
         digests = [segment.digest for segment in segments]
         payloads: dict[bytes, bytes] = yield DiskCall(partial(self._disk.read_segments, digests))
         if missing := [segment for segment in segments if segment.digest not in payloads]:
@@ -222,6 +228,9 @@ class LedgerSession:
         yield from self._run_operation(self._writer.create_fence_read())
         marked_boot = get_ledger_boot(mark.stream) if mark else NO_BOOT
         self._writer.start_boot(self._key, unix_time_s, marked_boot)
+        self._writer.next_index = 0
+        self._segment_writer = copy(self._writer)
+        self._writer.next_index = FIRST_HEAD_INDEX
         return (yield from self._read_head())
 
     def _read_head(self) -> Steps[Replay]:
@@ -235,14 +244,13 @@ class LedgerSession:
                 self._report_loss(error.message)
                 break
             segments = {}
-            for key, stored_payload in read.get_records():
-                entry = self._codec.decode_entry(
-                    payload := stored_payload.removeprefix(HEAD_PREFIX)
-                )
-                if manifest := describe_segment(key, entry, stored_payload):
+            for key, payload in read.get_records():
+                entry = self._codec.decode_entry(payload)
+                if is_segment(key, entry, payload):
                     segments[compute_segment_digest(payload)] = payload
+                    entry = describe_segment(key, entry, payload)
                 for replay in (self._replay, stored):
-                    replay.apply_record(key, manifest or entry)
+                    replay.apply_record(key, entry)
             yield DiskCall(partial(self._disk.write_segments, segments))
             start = read.get_next_start()
         return stored
@@ -259,67 +267,74 @@ class LedgerSession:
 
     def _repair_stores(self) -> Steps[None]:
         """Every majority holds each confirmed record, unless the stores were rolled back."""
-        end = RecordKey(self._writer.stream, self.confirmed_count)
-        segments = [segment for segment in self.state.segments.values() if segment.key < end]
+        end = RecordKey(self._writer.stream, self._confirmed_index)
+        segments = list(self.state.segments.values())
         listing = yield from self._list_records()
         lost = [segment for segment in segments if not listing.count_copies(segment.key)]
         head = (RecordKey(end.stream, index) for index in range(self._head_index, end.record_index))
         if lost or not all(map(listing.count_copies, head)):
             yield DiskCall(self._disk.record_store_loss)
-            yield from self._upload_segments(lost)
+            yield from self._restore_segments(lost)
             yield from self.write_checkpoint()
             self.repair_count += 1
         self._audited_vector = listing.vector
 
-    def _upload_segments(self, segments: Iterable[Segment]) -> Steps[None]:
-        for group in split_by_size(segments, lambda segment: segment.size):
-            if payloads := (yield from self.read_segments(group)):
-                records = [(self._codec.decode_entry(each), each) for each in payloads.values()]
-                yield from self._append_records(records)
+    def _restore_segments(self, segments: Iterable[Segment]) -> Steps[None]:
+        """Upload `segments` again. The next checkpoint records their new keys."""
+        for segment in segments:
+            for payload in (yield from self.read_segments([segment])).values():
+                entry = self._codec.decode_entry(payload)
+                self.state.apply_entry((yield from self._upload_segment(entry, payload)))
+
+    def _upload_segment(self, entry: Entry, payload: bytes) -> Steps[Manifest]:
+        key = RecordKey(self._writer.stream, self._segment_writer.next_index)
+        write = partial(self._disk.write_segments, {compute_segment_digest(payload): payload})
+        yield from self._write_copies(self._segment_writer, [payload], DiskCall(write))
+        return describe_segment(key, entry, payload)
 
     def _append_parts(self, parts: Iterable[Entry]) -> Steps[int]:
-        """Return the size of `parts`. One group is in flight, so other appends pass between."""
-        records, size = ((part, self._encode_record(part)) for part in parts), 0
+        """Return the bytes added to the head. Other appends pass between the bounded requests."""
+        records, segment_entries, size = [], [], 0
+        for entry in parts:
+            payload = self._codec.encode_entry(entry)
+            if isinstance(entry, Retraction | Bundle) and len(payload) >= TARGET_ENTRY_BYTES:
+                segment_entries.append(entry)
+                entry = yield from self._upload_segment(entry, payload)
+                payload = self._codec.encode_entry(entry)
+            records.append((entry, payload))
         for group in split_by_size(records, lambda record: len(record[1])):
             size += yield from self._append_records(group)
+        for entry in segment_entries:
+            self.state.discard_entry(entry)
         return size
-
-    def _encode_record(self, entry: Entry) -> bytes:
-        """Only a full entry becomes a segment. Checkpoints pack the others until they are full."""
-        payload = self._codec.encode_entry(entry)
-        is_segment = isinstance(entry, Retraction | Bundle) and len(payload) >= TARGET_ENTRY_BYTES
-        return payload if is_segment else HEAD_PREFIX + payload
 
     def _append_records(self, records: Sequence[tuple[Entry, bytes]]) -> Steps[int]:
         start, payloads = self._writer.next_index, [payload for _, payload in records]
-        appends = self._writer.create_appends(payloads)
-        log_records, segments, size = [], {}, sum(map(len, payloads))
+        log_records, size = [], sum(map(len, payloads))
         for index, (entry, payload) in enumerate(records, start):
-            key = RecordKey(self._writer.stream, index)
-            if manifest := describe_segment(key, entry, payload):
-                self.state.discard_entry(entry)
-                segments[compute_segment_digest(payload)] = payload
-                entry, payload = manifest, self._codec.encode_entry(manifest)
-            self._replay.apply_record(key, entry)
-            log_records.append((key, payload.removeprefix(HEAD_PREFIX)))
+            self._replay.apply_record(key := RecordKey(self._writer.stream, index), entry)
+            log_records.append((key, payload))
         self._head_bytes += size
         try:
-            yield [self._write_locally(segments, log_records), *map(self._run_operation, appends)]
+            write = DiskCall(partial(self._disk.append_log, log_records))
+            yield from self._write_copies(self._writer, payloads, write)
         except FencedError as error:
             self._fenced_error = error
         yield from self._wait_for_confirmation(start)
-        self.confirmed_count = start + len(records)
+        self._confirmed_index = start + len(records)
         return size
 
-    def _write_locally(
-        self, segments: dict[bytes, bytes], records: list[tuple[RecordKey, bytes]]
+    def _write_copies(
+        self, writer: Writer, payloads: list[bytes], local_write: DiskCall
     ) -> Steps[None]:
-        if segments:
-            yield DiskCall(partial(self._disk.write_segments, segments))
-        yield DiskCall(partial(self._disk.append_log, records))
+        def write_locally() -> Steps[None]:
+            yield local_write
 
-    def _wait_for_confirmation(self, record_count: int) -> Steps[None]:
-        yield Condition(lambda: self.confirmed_count >= record_count or bool(self._fenced_error))
+        yield [write_locally(), *map(self._run_operation, writer.create_appends(payloads))]
+        self.confirmed_bytes += sum(map(len, payloads))
+
+    def _wait_for_confirmation(self, end_index: int) -> Steps[None]:
+        yield Condition(lambda: self._confirmed_index >= end_index or bool(self._fenced_error))
         if self._fenced_error:
             raise self._fenced_error
 
