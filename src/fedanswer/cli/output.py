@@ -32,7 +32,7 @@ def _wrap_text(text: str, indent: str = "") -> str:
 
 
 def print_answer(answer: Answer) -> None:
-    """Print the text, what was searched, whom to contact with which references, and the coverage."""
+    """Print the text, what was searched, the contacts and references, and the coverage."""
     audit = answer.audit
     sections = {
         "Searched": _describe_query(answer.query) if answer.query else [],

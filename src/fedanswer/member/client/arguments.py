@@ -8,7 +8,7 @@ import msgspec
 from fedanswer.common.errors import RefusalError
 from fedanswer.common.protocol.encoding import encode_message
 from fedanswer.common.protocol.query import Query
-from fedanswer.common.protocol.requests import Ask
+from fedanswer.common.protocol.requests import DEFAULT_PURPOSE, Ask
 
 T = TypeVar("T")
 
@@ -41,6 +41,8 @@ def create_ask(
     )
     if since is not None or until is not None:
         since, until = validate_argument("since or until", [since, until], list[date | None])
-    ask = validate_argument("ask", {"query": {}, **options}, Ask)
-    check_purpose(ask.purpose)
-    return msgspec.structs.replace(ask, query=prepare_query(question, since, until))
+    ask: Ask = validate_argument("ask", {"query": {}, **options}, Ask)
+    query = prepare_query(question, since, until)
+    if ask.purpose != DEFAULT_PURPOSE:
+        check_purpose(ask.purpose, query)
+    return msgspec.structs.replace(ask, query=query)

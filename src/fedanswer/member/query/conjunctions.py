@@ -13,7 +13,7 @@ MAX_EXCLUDED_PHRASE_WORDS = 3
 
 _NUMBER_KINDS = frozenset({"account", "identifier", "last_four", "prefix"})
 # The kinds that identify nobody alone, and the kinds of span that each narrows.
-_HOST_KINDS = {
+NARROWING_KINDS = {
     "last_four": NAME_KINDS,
     "card_last_four": NAME_KINDS,
     "birth_date": frozenset({"name"}),
@@ -21,24 +21,27 @@ _HOST_KINDS = {
 }
 _ALTERNATIVE = re.compile(r"\bor\b|[;\n]|[a-z\d]{3}[.?] [A-Z]", re.IGNORECASE)
 _SAME_RECORD = re.compile(
-    r"\btogether\b|\b(?:same|one|single) (?:record|case|note|file|document|report)\b", re.IGNORECASE
+    r"\btogether\b|\b(?:same|one|single) (?:record|case|note|file|document|report|account)\b"
+    r"|\b(?:links?|connections?) between\b|\bboth\W*$",
+    re.IGNORECASE,
 )
 _CONTRAST = re.compile(r"(?:\bbut|[,;(.?-]) ?\Z", re.IGNORECASE)
 
 
-def is_excluded(question: Question, span: Span) -> bool:
-    return _find_excluding_token(question, span.start) is not None
-
-
-def _find_excluding_token(question: Question, offset: int) -> Token | None:
+def find_excluding_token(question: Question, offset: int) -> Token | None:
     """Return the word that excludes the text at `offset`: "not" in "but not the one born 1951"."""
+    if question.text.endswith((", ", "; "), 0, offset):
+        return None
     tokens = question.list_tokens_before(offset, 7)
     for index, token in enumerate(tokens):
         key = token.word.key
         is_comparison = (
             key in ("other", "rather") and index and tokens[index - 1].word.key == "than"
         )
-        if key in vocabulary.EXCLUDING_WORDS or is_comparison:
+        is_refusal = (
+            key in ("dont", "not") and index and tokens[index - 1].word.key in ("want", "need")
+        )
+        if key in vocabulary.EXCLUDING_WORDS or is_comparison or is_refusal:
             return token
         if key in ("not", "without"):
             # "We have not seen X" and "X is not Y" are statements.
@@ -63,7 +66,7 @@ def group_spans(
     spans = [span for span in spans if span not in exclusions]
     groups = {span: [span] for span in spans}
     unattached = []
-    for kind, host_kinds in _HOST_KINDS.items():
+    for kind, host_kinds in NARROWING_KINDS.items():
         for index, span in enumerate(spans):
             if span.kind != kind:
                 continue
@@ -87,11 +90,14 @@ def group_spans(
 def _find_exclusions(question: Question, spans: list[Span]) -> list[Span]:
     """Return the excluded spans and short phrases, and consume the words that exclude them."""
     exclusions: list[Span] = []
-    if question.keys.isdisjoint(vocabulary.NEGATING_WORDS | {"than"}):
+    keys = question.request_keys if question.is_narrative else question.keys
+    if keys.isdisjoint(vocabulary.NEGATING_WORDS) and "than" not in keys:
         return exclusions
     previous = None
     for span in sorted(spans + _list_free_phrases(question), key=lambda span: span.start):
-        token = _find_excluding_token(question, span.start)
+        if previous and span.start < previous.end:
+            continue
+        token = find_excluding_token(question, span.start)
         if token and question.is_narrative and not token.is_request:
             token = None
         if token and span not in spans:
@@ -104,7 +110,11 @@ def _find_exclusions(question: Question, spans: list[Span]) -> list[Span]:
             if previous in exclusions and previous
             else None
         )
-        if token or (gap in ("or", "and", "nor") and span in spans):
+        if (
+            token
+            or gap in ("or", "and", "nor")
+            or (gap and span.kind == "birth_date" and len(gap) < 8)
+        ):
             exclusions.append(span)
             question.consume_range(token.start if token else span.start, span.end)
         previous = span
@@ -144,6 +154,11 @@ def _find_hosts(
     if span.kind == "routing_number":
         candidates = [host for host in candidates if not re.search(r"[@(]|[a-z]\.", host.values[0])]
         candidates.sort(key=lambda host: host.kind == "identifier")
+        is_shared = (
+            question.keys & {"accounts", "accts"} and sum(s.kind == span.kind for s in spans) == 1
+        )
+        if is_shared and (accounts := [host for host in candidates if host.kind == "account"]):
+            return accounts
     for host in candidates:
         gap = question.text[min(host.end, span.end) : max(host.start, span.start)]
         if not _ALTERNATIVE.search(gap):
@@ -162,6 +177,7 @@ def _join_conjunctions(question: Question, groups: list[list[Span]]) -> list[lis
         return groups
     if (
         not question.is_narrative
+        and len(groups) < 4
         and "or" not in question.keys
         and _SAME_RECORD.search(question.text)
     ):

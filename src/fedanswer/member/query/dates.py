@@ -3,18 +3,19 @@
 import re
 from collections.abc import Iterator
 from datetime import date, timedelta
+from functools import cache
 
 from dateutil.relativedelta import relativedelta
 
 from fedanswer.common.errors import RefusalError
 from fedanswer.member.query.spans import Span
 from fedanswer.member.query.tokens import Question
+from fedanswer.member.query.vocabulary import PERSONAL_PRONOUNS, WEEKDAYS
 from fedanswer.member.text.dates import DATE_PATTERN, LATEST_BIRTH_YEAR, MONTHS, parse_date
 from fedanswer.member.text.lexicon import parse_words
 from fedanswer.member.text.values import Value
 from fedanswer.member.text.words import join_alternatives
 
-_WEEKDAYS = ("monday", "tuesday", "wednesday", "thursday", "friday", "saturday", "sunday")
 _ORDINALS = ("first", "second", "third", "fourth")
 _NUMERALS = "one two three four five six seven eight nine ten eleven twelve"
 _COUNTS = {word: count for count, word in enumerate(_NUMERALS.split(), 1)}
@@ -30,7 +31,6 @@ _UNITS = {
 _UNIT_WORDS = parse_words(
     "hours hrs day days week weeks wks month months mo mos quarter quarters year years yr yrs"
 )
-_TRIGGERS = _UNIT_WORDS.union(MONTHS, _WEEKDAYS, ["today", "yesterday", "ytd"])
 _SEASONS = parse_words("spring summer fall autumn winter christmas thanksgiving easter holidays")
 
 _MONTH, _UNIT = rf"{join_alternatives(MONTHS)}\b", rf"{join_alternatives(_UNIT_WORDS)}\b"
@@ -41,14 +41,15 @@ _PERIOD = rf"""(?:{DATE_PATTERN}
       (?: (?:{_DAY}\ (?:of\ )?{_MONTH}|{_MONTH}(?:\.?\ {_DAY})?|q[1-4]|h[12]
            |the\ (?:{"|".join(_ORDINALS)})\ (?:quarter|half))
           (?:\.?,?[ -](?:of\ )?(?:{_YEAR}|'\d\d|(?:this|last)\ year))?
-        | {_YEAR}(?:-[01]\d)?|{"|".join(_WEEKDAYS)}
-        | (?:this|last|(?<=of\ )the)\ (?:week|month|quarter|year))
+        | {_YEAR}(?:-[01]\d)?(?!\ \d{{3}})|{"|".join(WEEKDAYS)}
+        | (?:this|last|(?<=[tg]\ of\ )the)\ (?:week|month|quarter|year))
     | \d\d?/(?:{_YEAR}|\d\d?)|{_COUNT}\ {_UNIT}\ ago|yesterday|today
-    )(?![/.,:]?\w|\ \d{{3}})"""
+    )(?![/.,:]?\w)"""
 _EXPRESSION = rf"""(?<![\w$#/.-])(?:
       (?:(?:between|from|in|during)\ )?(?P<first>{_PERIOD})
       (?:\ (?:and|or|to|through|thru|until)\ |\ ?-\ ?)(?P<last>{_PERIOD})
-    | (?:(?:in|within|over|during|from|for)\ )?(?:(?:the\ )?(?:past|previous)|the\ last|last(?=\ {_COUNT}))
+    | (?:(?:in|within|over|during|from|for)\ )?
+      (?:(?:the\ )?(?:past|previous)|the\ last|last(?=\ {_COUNT}))
       \ (?:(?P<count>{_COUNT})\ ?)?(?P<unit>{_UNIT}|(?<=\d)[dh]\b)
     | (?P<ytd>ytd|year[ -]to[ -]date)\b
     | (?:(?P<relation>on\ or\ after|on\ or\ before|since|after|before|prior\ to|until|till|through
@@ -63,6 +64,11 @@ _EVENT_WORDS = parse_words(
     inactive customer client died deceased"""
 )
 _SEARCH_WORDS = parse_words("any anyone anything seen hits records cases members activity")
+_FACTUAL_WORDS = parse_words("who what which when where why how i my")
+_NARRATION_WORDS = PERSONAL_PRONOUNS | {"was", "were", "sent"}
+_RELATIVE = re.compile("last|this|ago|yesterday|today")
+_MAX_RELATION_LENGTH = 40
+_TRIGGERS = _UNIT_WORDS.union(MONTHS, WEEKDAYS, _SEASONS, ["today", "yesterday", "ytd"])
 _UPPER_BOUNDS = ("on or before", "until", "till", "through", "thru", "up to")
 
 
@@ -71,23 +77,50 @@ def find_dates(question: Question, values: list[Value], today: date) -> Iterator
     for value in values:
         if value.kind == "birth_date":
             yield Span(value.start, value.end, "birth_date", tuple(value.readings))
-    has_number = any(value.kind == "date" or len(value.readings[0]) <= 8 for value in values)
-    if not has_number and question.keys.isdisjoint(_TRIGGERS | _SEASONS):
-        return
-    for match in _compile_expression().finditer(question.text):
+    for match in _find_expressions(question, values):
         span = Span(*match.span(), "date", (match[0],))
         is_bare = match["period"] and not (match["relation"] or match["open"])
         if is_bare and match[0].isalpha() and match[0].lower() not in ("today", "yesterday"):
             continue  # "May" or "April" alone can be a verb or a name.
-        if is_bare and (readings := _read_unlabelled_birth_date(match[0], today)):
+        if question.list_keys_before(span, 1) in (["ending"], ["ends"]):
+            continue  # The last four digits of a number.
+        following = question.list_tokens_after(span.end, 1)
+        if match[0][-1].isalpha() and any(
+            t.gap == " " and t.text.istitle() and t.word.word_class in ("name", "rare")
+            for t in following
+        ):
+            continue  # "June Carter"
+        year = re.search(_YEAR, match[0])
+        if (
+            year
+            and match["relation"] in (None, "in")
+            and question.list_keys_before(span, 1) in (["born"], ["dob"])
+            and not parse_date(match[0])
+        ):
+            span.kind, span.values = "birth_date", (year[0],)
+        elif is_bare and (readings := _read_unlabelled_birth_date(match[0], today)):
             span.kind, span.values = "birth_date", readings
         elif match.lastgroup and _is_filter(question, span, match):
             span.kind = "period"
         yield span
 
 
+def _find_expressions(question: Question, values: list[Value]) -> Iterator[re.Match[str]]:
+    """Search only the sentences that have a short number or a calendar word."""
+    has_number = any(value.kind == "date" or len(value.readings[0]) <= 8 for value in values)
+    for tokens in question.sentences if has_number or question.keys & _TRIGGERS else ():
+        offsets = [
+            t.start for t in tokens if t.word.word_class == "number" or t.word.key in _TRIGGERS
+        ]
+        if offsets:
+            start = max(tokens[0].start, offsets[0] - _MAX_RELATION_LENGTH)
+            end = min(tokens[-1].end, offsets[-1] + _MAX_RELATION_LENGTH)
+            yield from _compile_expression().finditer(question.text, start, end)
+
+
+@cache
 def _compile_expression() -> re.Pattern[str]:
-    """Compile on demand, through the cache of `re`, because most questions have no date."""
+    """Compile on demand, because most questions have no date."""
     return re.compile(_EXPRESSION, re.IGNORECASE | re.VERBOSE | re.ASCII)
 
 
@@ -99,25 +132,33 @@ def _read_unlabelled_birth_date(text: str, today: date) -> tuple[str, ...]:
 
 def _is_filter(question: Question, span: Span, match: re.Match[str]) -> bool:
     """Return whether the date bounds the requested records, and does not date a described event."""
-    before = question.list_tokens_before(span.start, 64)
-    keys = [token.word.key for token in before]
-    if (keys[:1] and keys[0] in _EVENT_WORDS) or (match["relation"] or "").lower() in (
-        "on",
-        "dated",
-    ):
-        return False
-    if match["period"] and not (match["relation"] or match["open"]) and parse_date(match[0]):
-        return False
-    if question.get_tokens(span.start, span.end)[0].is_request:
-        # "Who won in 2015?" asks about the event.
-        is_factual = keys[-1:] and keys[-1].startswith(("wh", "how"))
-        return not is_factual or not _SEARCH_WORDS.isdisjoint(keys) or match["relation"] != "in"
-    has_request = any(token.is_request for token in question.tokens)
-    is_fragment = all(token.word.word_class in ("grammar", "request") for token in before)
-    is_fragment &= (
-        not question.text[span.end : span.end + 6].removeprefix(" only").startswith((" ", ","))
+    sentence, before = (
+        question.get_sentence(span.start),
+        question.list_tokens_before(span.start, 64),
     )
-    return is_fragment or not (has_request or question.is_narrative)
+    keys, relation = {token.word.key for token in sentence}, (match["relation"] or "").lower()
+    if (before and before[0].word.key in _EVENT_WORDS) or relation in ("on", "dated"):
+        return False
+    is_bound = relation not in ("", "in", "during", "for", "from") or match["unit"] or match["open"]
+    if not is_bound:
+        is_day = match["period"] and not relation and re.search(rf"\b{_DAY}", match[0])
+        # "Who won in 2015?" asks about the event.
+        is_factual = keys.isdisjoint(_SEARCH_WORDS) and not keys.isdisjoint(_FACTUAL_WORDS)
+        if is_day or is_factual:
+            return False
+    tokens = question.get_span_tokens(span)
+    if tokens[0].is_request:
+        return True
+    others = [token.word for token in sentence if token not in tokens]
+    if all(word.word_class in ("grammar", "request") for word in others):
+        return True
+    is_narration = any(
+        word.key in _NARRATION_WORDS or (word.word_class == "common" and word.key.endswith("ed"))
+        for word in others
+    )
+    if question.is_narrative or (is_narration and not is_bound):
+        return False
+    return not any(token.is_request for token in question.tokens)
 
 
 def resolve_period(text: str, today: date) -> tuple[date | None, date | None]:
@@ -132,9 +173,9 @@ def resolve_period(text: str, today: date) -> tuple[date | None, date | None]:
             return _subtract_units(today, match["count"] or "1", match["unit"]), None
         start, end = _parse_period(match["last"] or match["period"], today, text)
         if match["first"]:
-            return _parse_period(match["first"], end if re.search(_YEAR, text) else today, text)[
-                0
-            ], end
+            return _parse_period(
+                match["first"], today if _RELATIVE.search(match["first"]) else end, text
+            )[0], end
     except (ValueError, OverflowError):
         raise RefusalError("invalid_question", f'"{text}" is not a valid date') from None
     relation = match["relation"]
@@ -161,8 +202,8 @@ def _parse_period(text: str, today: date, expression: str) -> tuple[date, date]:
         day = _parse_day(text, today, expression)
     elif words[-1] == "ago":
         day = _subtract_units(today, words[0], words[1])
-    elif words[-1] in _WEEKDAYS:
-        day = today - timedelta((today.weekday() - _WEEKDAYS.index(words[-1]) - 1) % 7 + 1)
+    elif words[-1] in WEEKDAYS:
+        day = today - timedelta((today.weekday() - WEEKDAYS.index(words[-1]) - 1) % 7 + 1)
     elif text in ("today", "yesterday"):
         day = today - timedelta(text == "yesterday")
     elif words[-1] == "week":

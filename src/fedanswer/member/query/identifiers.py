@@ -4,8 +4,10 @@ import ipaddress
 import re
 from collections.abc import Iterator
 from contextlib import suppress
+from itertools import pairwise
 
 from fedanswer.member.query import vocabulary
+from fedanswer.member.query.lexicon import get_word
 from fedanswer.member.query.spans import Confidence, Span
 from fedanswer.member.query.tokens import Question
 from fedanswer.member.text.values import Value
@@ -13,46 +15,88 @@ from fedanswer.member.text.values import Value
 MIN_PHRASE_WORDS = 3
 
 _NETWORK = re.compile(
-    r"(?<![\w.:])(?:(?P<first>(?:\d{1,3}\.){3}\d{1,3})(?: ?- ?| to | through )"
+    r"(?<![\w.:])(?:(?P<between>between )?(?P<first>(?:\d{1,3}\.){3}\d{1,3})"
+    r"(?(between) and |(?: ?- ?| to | through ))"
     r"(?P<last>(?:(?:\d{1,3}\.){3})?\d{1,3})"
     r"|(?P<cidr>(?:(?:\d{1,3}\.){3}\d{1,3}|[\da-f]{1,4}:[\da-f:]{1,34})/\d{1,3})"
-    r"|(?P<octets>(?:\d{1,3}\.){2,3})(?:x{1,3}|\*)(?:\.(?:x{1,3}|\*))?)(?!\.?\w)",
+    r"|(?P<octets>(?:\d{1,3}\.){2,3})(?:x{1,3}|\*)(?:\.(?:x{1,3}|\*))?"
+    r"|(?:(?<=with )|(?<=subnet )|(?<=range )|(?=[\d.]{5,11} (?:range|subnet|block)))"
+    r"(?P<start>\d{1,3}(?:\.\d{1,3}){2}))(?!\.?\w)",
     re.IGNORECASE,
 )
 _PREFIX = re.compile(
     r"""\b(?:(?:start|begin)(?:s|n?ing)(?: with| in| w/)?|prefix(?:ed)?:?) ["']?"""
-    r"(?P<labelled>(?=[\w-]{0,12}\d)\w[\w-]{3,100}+)(?![/.]\d)"
-    r"|(?<![\w.-])(?P<truncated>(?=\w{0,12}\d)\w{5,100}+)(?:\.\.\.(?:\w{3,8}\b)?|\*(?![\w*]))",
+    r"(?P<labelled>(?=[\w-]{0,12}(?:\d|(?-i:[a-z][A-Z])))\w[\w-]{3,100}+)(?![/.]\d)"
+    r"|(?<![\w.-])(?P<truncated>(?=\w{0,12}\d)\w{5,100}+)(?:\.\.\.(?:\w{3,8}\b)?|\*(?![\w*]))"
+    r"|(?<![\w.-])(?P<wildcard>\d[\d-]{3,20}\d)-?x{2,6}\b",
     re.IGNORECASE,
 )
 _QUOTATION = re.compile(
-    r"""(?<!\w)(?:"([^"\n]{2,200})"|'(\w[^'\n]{1,200})'|\u00ab([^\n]{2,200}?)\u00bb)(?!\w)"""
+    r"""(?<!\w)(?:"(\S[^"\n]{1,120})"|(?<!')'(\w\w[^'\n]{1,120})(?<! )'"""
+    r"""|\u00ab([^\n]{2,200}?)\u00bb)(?!\w)"""
 )
+_SHARED_NUMBER = re.compile(r"[A-Z]{2} \d{5}|\d{1,3}0{4}")
+_SORT_CODE = re.compile(r"(?<=sort code)\W{1,3}(\d\d[- ]?\d\d[- ]?\d\d)\b", re.IGNORECASE)
+_UNQUOTED_MEMO = re.compile(r"\bmemo(?: line| field)?: ?(\w[^\n\x22;,.?]{2,80})", re.IGNORECASE)
 _PHRASE_LABELS = frozenset(
     ["memo", "memos", "phrase", "wording", "reference", "descriptor", "line", "exact", "username"]
 )
 _CARD_LABELS = frozenset(["card", "cards", "visa", "mastercard", "amex", "debit", "pan"])
-# An ordinal, a time of day, a measure such as "24-hour", or a range of years.
+# An ordinal, a time of day, a measure such as "24-hour", a range of years, a redacted value
+# or a section of a statute.
 _QUANTITY = re.compile(
-    r"\d{1,4}(?:-?[a-z]{1,2}|(?:-[a-z]{3,})+)|\d\d?:\d\d.*|(?:1\d|20)\d\d ?[-/] ?(?:19|20)?\d\d"
-    r"|\d\d?/\d\d?(?:\d\d)?|[\dX]{2}/[\dX]{2}/[\dX]{2,4}|X+[ /]\d+|\d+ X+"
+    r"\d{1,4}(?:-?[a-z]{1,2}|days|months|years|(?:-[a-z]{3,})+)|\d\d?:\d\d(?::\d\d)?\D*|(?:1\d|20)\d\d ?[-/] ?(?:19|20)?\d\d"
+    r"|\d\d?/\d\d?(?:\d\d)?|.*(?:\bXX|XX\b).*|.*\( ?\w ?\).*"
+    r"|.*\b(?:U\.?S\.?C|C\.?F\.?R)\b.*"
 )
 
 
 def find_identifiers(question: Question, values: list[Value]) -> Iterator[Span]:
     """Yield the spans of `values` other than dates, and the partial forms that contain them."""
     text = question.text
-    if values:
+    if values or not question.keys.isdisjoint(("starting", "starts", "beginning", "begins")):
         yield from _find_networks(text)
+        for match in _SORT_CODE.finditer(text) if "sort" in question.keys else ():
+            yield Span(*match.span(), "routing_number", (match[1],))
         for match in _PREFIX.finditer(text):
-            value = match["labelled"] or match["truncated"]
+            value = match[match.lastindex or 0]
             if not re.fullmatch(
                 r"20[0-4]\d(?:-\d\d){0,2}" if match["labelled"] else r"\d{8,}", value
             ):
                 yield Span(*match.span(), "prefix", (value,))
-    for value in values:
-        if value.kind not in ("date", "birth_date") and (span := _convert_value(question, value)):
-            yield span
+    proposals = [_convert_value(question, value) for value in values if "date" not in value.kind]
+    spans = list(filter(None, proposals))
+    is_account_list = False
+    for first, second in pairwise(spans):
+        gap, is_number = text[first.end : second.start].strip(" "), second.values[0].isdigit()
+        _mark_routing_number(question, first, second)
+        is_account_list |= question.list_keys_before(first, 1) in (
+            ["accounts"],
+            ["accts"],
+            ["numbers"],
+        )
+        is_account_list &= first.kind == "account" and gap.strip(",; \n") in ("", "and", "or")
+        if is_account_list and is_number:
+            second.kind = "account"
+    yield from spans
+
+
+def _mark_routing_number(question: Question, first: Span, second: Span) -> None:
+    """Read an unlabelled, valid routing number beside an account as that account's bank."""
+    gap = question.text[first.end : second.start].strip(" ").lower()
+    routing, account = (second, first) if gap in ("at", "@") else (first, second)
+    is_paired = gap in ("/", ":", "at", "@") or (gap == "" and len(account.values[0]) != 9)
+    is_paired |= (
+        first.kind == "identifier"
+        and second.kind == "account"
+        and len(gap.split()) < 3
+        and "or" not in gap
+    )
+    if is_paired and account.values[0].isdigit() and re.fullmatch(r"[0-3]\d{8}", routing.values[0]):
+        from stdnum.us import rtn  # Few questions need it, and its import is slow.
+
+        if rtn.is_valid(routing.values[0]):
+            routing.kind, account.kind = "routing_number", "account"
 
 
 def _find_networks(text: str) -> Iterator[Span]:
@@ -65,9 +109,12 @@ def _find_networks(text: str) -> Iterator[Span]:
                 if bounds[0].packed[:2] != bounds[1].packed[:2]:  # Two unrelated addresses.
                     continue
                 networks = tuple(map(str, ipaddress.summarize_address_range(*bounds)))
-            elif match["octets"]:
-                count = match["octets"].count(".")
-                networks = (f"{match['octets']}{'0.' * (3 - count)}0/{8 * count}",)
+            elif not match["cidr"]:
+                octets = match["octets"] or f"{match['start']}."
+                count = octets.count(".")
+                networks = (
+                    str(ipaddress.ip_network(f"{octets}{'0.' * (3 - count)}0/{8 * count}")),
+                )
             else:
                 networks = (str(ipaddress.ip_network(match["cidr"], strict=False)),)
             yield Span(*match.span(), "ip_range", networks)
@@ -86,6 +133,14 @@ def _convert_value(question: Question, value: Value) -> Span | None:
             span.kind, span.values = "card_last_four" if is_card else "last_four", (text[-4:],)
         case "amount":
             span.kind, span.confidence = "amount", Confidence.TENTATIVE
+        case "url":
+            name, _, suffix = value.readings[0].partition(".")
+            if (
+                suffix in ("com", "gov")
+                and name.isalpha()
+                and get_word(name).frequencies.word > 1e-6
+            ):
+                span.confidence = Confidence.TENTATIVE  # A well-known site: "Amazon.com".
         case "identifier":
             if len(value.readings[0]) < 3 or _QUANTITY.fullmatch(text):
                 return None
@@ -99,30 +154,37 @@ def _grade_code(question: Question, span: Span, code: str) -> Confidence:
     keys = question.list_keys_before(span, 2)
     label = next((key for key in keys if key not in ("is", "was", "no")), "")
     is_labelled = label in vocabulary.LABELS or question.text[: span.start].endswith("#")
+    # Check numbers, postal codes and round figures are shared by unrelated records.
+    if label in ("check", "chk", "cheque", "zip") or (
+        not is_labelled and _SHARED_NUMBER.fullmatch(span.values[0])
+    ):
+        return Confidence.TENTATIVE
     if digit_count >= 6 or (is_labelled and len(code) >= 4):
         return Confidence.CERTAIN
-    if code.isdigit() or len(code) < 6:
+    if code.isdigit() or len(code) < (8 if question.is_narrative else 6):
         return Confidence.TENTATIVE
     # A word and a short number is a term, like "COVID-19". So is one letter and a number.
     if re.fullmatch(r"\D+\d\d?|\D\d+", code):
-        is_handle = (
-            code.rstrip("0123456789").isalpha() and len(code) > 7 and span.values[0].isalnum()
-        )
-        return Confidence.LIKELY if is_handle else Confidence.TENTATIVE
+        stem = code.rstrip("0123456789")
+        is_term = len(stem) < 3 or get_word(stem).frequencies.word > 0
+        return Confidence.TENTATIVE if is_term else Confidence.CERTAIN
     return Confidence.CERTAIN
 
 
 def find_phrases(question: Question) -> Iterator[Span]:
     """Yield quotations. A short, ordinary one may only be a figure of speech: a "safe account"."""
+    for match in _UNQUOTED_MEMO.finditer(question.text) if "memo" in question.keys else ():
+        yield Span(*match.span(1), "phrase", (match[1].strip(),))
     for match in _QUOTATION.finditer(question.text):
         span = Span(*match.span(), "phrase", (match[match.lastindex or 0].strip(" .,;:!?"),))
         words = [token.word for token in question.get_tokens(*match.span())]
         content = [word for word in words if word.word_class != "grammar"]
-        if not _PHRASE_LABELS.isdisjoint(question.list_keys_before(span, 4)):
+        following = [token.word.key for token in question.list_tokens_after(span.end, 3)]
+        if not _PHRASE_LABELS.isdisjoint(question.list_keys_before(span, 4) + following):
             span.confidence = Confidence.CERTAIN
         elif len(content) >= MIN_PHRASE_WORDS or any(w.word_class == "rare" for w in content):
             span.confidence = Confidence.LIKELY
         else:
             span.confidence = Confidence.TENTATIVE
-        if content:
+        if content and vocabulary.PATTERN_NOUNS.isdisjoint(following[:1]):
             yield span

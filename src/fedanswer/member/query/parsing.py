@@ -69,7 +69,11 @@ def _reduce_pattern(query: Query) -> Query:
         query,
         pattern=reduced.pattern,
         negated_terms=[term for term in reduced.pattern.split() if term in negated_terms],
-        not_searched=[*query.not_searched, *reduced.not_searched],
+        not_searched=[
+            notice
+            for notice in (*query.not_searched, *reduced.not_searched)
+            if notice.subject not in query.subjects and not notice.silos
+        ],
     )
     if result.pattern != query.pattern:
         return _reduce_pattern(result)
@@ -78,9 +82,16 @@ def _reduce_pattern(query: Query) -> Query:
 
 
 @lru_cache(maxsize=256)
-def check_purpose(purpose: str) -> None:
-    """Raise RefusalError if `purpose`, which every member logs, would disclose anything."""
-    if private_texts := _create_resolver(purpose).list_private_texts():
+def _list_private_texts(purpose: str) -> list[str]:
+    return _create_resolver(purpose).list_private_texts()
+
+
+def check_purpose(purpose: str, query: Query) -> None:
+    """Raise RefusalError if `purpose` holds a restricted statement, or any subject."""
+    names = [subject.name for subject in query.subjects if subject.name]
+    names += [each.text for each in query.not_searched if each.subject and " " in each.text]
+    repeated = [name for name in names if f" {name.lower()} " in f" {purpose.lower()} "]
+    if private_texts := _list_private_texts(purpose) + repeated:
         raise RefusalError(
             "invalid_request",
             "Every member records the purpose, so it cannot hold a name, an identifier or a "

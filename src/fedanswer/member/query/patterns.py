@@ -1,19 +1,23 @@
 """Reduces the words that no subject covers to a bounded set of pattern terms."""
 
 import math
+import re
 from collections import Counter
 from collections.abc import Iterator
+from itertools import dropwhile
 
 from fedanswer.common.protocol.query import MAX_PATTERN_TERMS, MAX_TERM_LENGTH
 from fedanswer.member.query import vocabulary
 from fedanswer.member.query.lexicon import get_word
 from fedanswer.member.query.tokens import Question, Token
 from fedanswer.member.text.lexicon import ABBREVIATIONS, CLAUSE_OPENERS
+from fedanswer.member.text.values import LABEL_LINKS
 
 # Rarer words weigh no more than this, since many of them are typing errors.
 _MIN_FREQUENCY = 1e-6
 _NUMBER_FREQUENCY = 1e-3
 _ADDRESSEES = frozenset(["your", "our", "other", "any", "which", "these", "this"])
+_GENERIC_MODIFIERS = frozenset(["fraud", "call", "suspicious", "aml"])
 _CLAUSE_ENDS = CLAUSE_OPENERS | {"and"}
 
 
@@ -24,16 +28,21 @@ def list_content_tokens(question: Question) -> list[Token]:
 
 def _filter_sentence(sentence: list[Token]) -> Iterator[Token]:
     """A frame word counts if it modifies a content word, or follows one within a description."""
-    is_description = False
+    is_description, category = False, _find_category(sentence)
     for index, token in enumerate(sentence):
         key, word_class = token.word.key, token.word.word_class
         if index and token.is_request and not sentence[index - 1].is_request:
             is_description = False
         if token.is_consumed or word_class == "grammar" or key in vocabulary.REQUEST_WORDS:
             continue
+        if token in category or (
+            key in _GENERIC_MODIFIERS and _precedes_frame_noun(sentence, index)
+        ):
+            continue
         if word_class == "request" and not _is_modifier(sentence, index):
             is_addressed = index and sentence[index - 1].word.key in _ADDRESSEES
             is_frame = key in vocabulary.FRAME_WORDS and not is_description
+            is_frame &= key not in vocabulary.BANKING_WORDS or sentence[index - 1].text != "a"
             if (
                 is_addressed
                 or is_frame
@@ -43,6 +52,7 @@ def _filter_sentence(sentence: list[Token]) -> Iterator[Token]:
                 continue
         elif (
             key in vocabulary.PATTERN_NOUNS
+            and sentence[index - 1].word.key in ("this", "these", "similar", "same", "such")
             and not is_description
             and not _is_modifier(sentence, index)
         ):
@@ -51,8 +61,24 @@ def _filter_sentence(sentence: list[Token]) -> Iterator[Token]:
         yield token
 
 
+def _find_category(sentence: list[Token]) -> list[Token]:
+    """Return the words that only announce a description: "this mule pattern: ..."."""
+    for index, token in enumerate(sentence):
+        if token.gap == ": " and sentence[index - 1].word.key == "pattern":
+            window = sentence[max(0, index - 5) : index]
+            return list(dropwhile(lambda each: each.word.key != "this", window))
+    return []
+
+
+def _precedes_frame_noun(sentence: list[Token], index: int) -> bool:
+    """Return whether "fraud team" or "call transcripts" is at `index`, before a description."""
+    rest = sentence[index + 1 :]
+    is_frame = any(t.word.key in ("team", "teams", "transcripts", "activity") for t in rest[:1])
+    return is_frame and any(token.word.is_content for token in rest)
+
+
 def _is_modifier(sentence: list[Token], index: int) -> bool:
-    """Return whether the noun at `index` opens a compound: "check washing", "check or wire fraud"."""
+    """Return whether the noun at `index` opens a compound: "check or wire fraud"."""
     key = sentence[index].word.key
     if key.endswith(("ing", "ed")) or (key.endswith("s") and key in vocabulary.FRAME_WORDS):
         return False
@@ -69,13 +95,7 @@ def _is_label(sentence: list[Token], index: int) -> bool:
     for token in sentence[index + 1 : index + 5]:
         if token.is_consumed:
             return True
-        if token.word.word_class != "request" and token.word.key not in (
-            "is",
-            "in",
-            "no",
-            "of",
-            "on",
-        ):
+        if token.word.word_class != "request" and token.word.key not in LABEL_LINKS:
             break
     return False
 
@@ -94,7 +114,8 @@ def list_negations(question: Question, content: list[Token]) -> list[tuple[Token
             or (scope and key in vocabulary.PREPOSITIONS)
         ):
             scope = None
-        if key in vocabulary.NEGATING_WORDS and not token.is_consumed:
+        is_number_sign = key == "no" and re.match(r"[.:#]* ?\w?\d{3}", question.text[token.end :])
+        if key in vocabulary.NEGATING_WORDS and not token.is_consumed and not is_number_sign:
             scope = list[Token]()
             negations.append((token, scope))
         elif scope is not None and token in content_set:
@@ -109,7 +130,9 @@ def list_terms(tokens: list[Token]) -> list[str]:
         for token in tokens
         for word in token.word.terms
         for term in ABBREVIATIONS.get(word, (word,))
-        if term not in vocabulary.GRAMMAR_WORDS and len(term) <= MAX_TERM_LENGTH and term.strip("x")
+        if term not in vocabulary.GRAMMAR_WORDS
+        and len(term) <= MAX_TERM_LENGTH
+        and (len(term) > 1 or not term.isascii())
     ]
 
 

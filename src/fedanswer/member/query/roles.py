@@ -1,7 +1,7 @@
 """Finds which spans are the asker's own: its customer, a victim, its staff and its references."""
 
 import re
-from enum import Enum
+from enum import Enum, auto
 
 from fedanswer.common.protocol.query import NAME_KINDS
 from fedanswer.member.query import vocabulary
@@ -11,24 +11,18 @@ from fedanswer.member.text.lexicon import parse_words
 
 
 class Role(Enum):
-    """Whose a name or identifier is. The value completes "It appears to be ..."."""
+    """Whose a name or identifier is."""
 
-    COUNTERPARTY = "a counterparty's"
-    CUSTOMER = "your own customer's"
-    VICTIM = "a victim's"
-    STAFF = "your own staff's or case's"
+    COUNTERPARTY = auto()
+    CUSTOMER = auto()
+    VICTIM = auto()
+    STAFF = auto()
 
 
 _OWN_DETERMINERS = ("our", "my")
-_SUSPECT_WORDS = vocabulary.PARTY_WORDS - {
-    "called",
-    "man",
-    "woman",
-    "person",
-    "paid",
-} | parse_words(
-    "mule fraudster scammer caller impostor imposter perpetrator recruiter posing claiming "
-    "pretending himself herself fake supposed purported"
+_SUSPECT_WORDS = vocabulary.SUSPECT_WORDS.union(
+    vocabulary.PARTY_WORDS - {"called", "man", "woman", "person", "paid"},
+    parse_words("mule posing claiming pretending himself herself fake supposed purported"),
 )
 _ROLES = {
     **dict.fromkeys(_SUSPECT_WORDS, Role.COUNTERPARTY),
@@ -36,8 +30,13 @@ _ROLES = {
     **dict.fromkeys(vocabulary.VICTIM_WORDS, Role.VICTIM),
     **dict.fromkeys(vocabulary.STAFF_WORDS, Role.STAFF),
 }
-_GENDERS = {"he": "m", "him": "m", "his": "m", "mr": "m"} | dict.fromkeys(
-    ("she", "her", "mrs", "ms"), "f"
+
+_CONTACT_REQUEST = re.compile(
+    r"(?:(?:^|[.,?!(\n] ?|\b(?:please|pls|so) )"
+    r"(?:call|contact|reply|respond|questions|send results)"
+    r"|\b(?:call|contact|reach|e-?mail|text) (?:me|us)|\b(?:i|we) can be reached)"
+    r"(?: (?:back|at|on|to|me|ext|directly|(?-i:[A-Z][a-z]+)))*\W{1,3}\Z",
+    re.IGNORECASE,
 )
 _REFERENCE_LABELS = parse_words("case ticket alert file ref reference claim callback")
 # Words that can stand between a party or role and its name or attribute.
@@ -46,13 +45,13 @@ _LINKS = (vocabulary.LABELS | vocabulary.NAMING_WORDS | _REFERENCE_LABELS) | par
     resides residing home mobile checking savings card debit social security direct line here own
     internal ext"""
 )
+_AUTHORSHIP = re.compile(
+    r"\b(?:(?:prepared|reviewed|submitted|escalated|investigated|approved) by|assigned to):? \Z",
+    re.IGNORECASE,
+)
 _SIGNATURE = re.compile(
-    r"(?:\b(?:thanks|thank you|thx|regards|cheers|sincerely)\W{1,4}"
-    r"|\b(?:prepared|reviewed|submitted|escalated|investigated|written|approved) by:? "
-    r"|\bassigned to:? |\b(?:call|reach|contact|e-?mail|text) (?:me|us)\b[^.\n]{0,40}"
-    r"|(?:^|[.?!\n] ?)(?:this is|i am|i'm|my name is) "
-    r"|[.?!\n] ?(?:please |pls )?(?:call ?back|call|contact|reply|respond|questions)"
-    r"(?: (?:to|at|on|number|is))*\W{1,3})\Z",
+    r"(?:\b(?:thanks|thank you|thx|regards|cheers|sincerely)\W{1,4}|\?\s--? ?"
+    r"|(?:^|[.,?!\n] ?)(?:this is|i am|i'm|my name is|from:) )\Z",
     re.IGNORECASE,
 )
 _APPOSITION = re.compile(
@@ -60,10 +59,13 @@ _APPOSITION = re.compile(
     r"(?P<words>[\w-]+(?: [\w-]+){0,3})"
 )
 _VICTIM_PREDICATE = re.compile(
-    r"(?:[, ]{1,2}\(?(?:aged? )?\d\d\)?,?| \([^)]{1,120}\))? (?:lost|fell (?:for|victim)|reported|reports"
+    r"(?:[, ]{1,2}\(?(?:aged? )?\d\d\)?,?| \([^)]{1,120}\))? "
+    r"(?:lost|fell (?:for|victim)|reported|reports"
+    r"|(?:\w+ ){1,8}to (?:report|dispute)"
     r"|complained|disputed|(?:called|contacted|told) us|(?:was|got|has been) (?:\w+ly )?"
     r"(?:scammed|defrauded|tricked|conned|deceived|duped|told|contacted|persuaded|instructed"
-    r"|targeted|victimized|diagnosed)|(?:received|got|had) an? (?:\w+ )?(?:call|text|e-?mail|pop-?up))\b",
+    r"|targeted|victimized|diagnosed)"
+    r"|(?:received|got|had) an? (?:\w+ )?(?:call|text|e-?mail|pop-?up))\b",
     re.IGNORECASE,
 )
 
@@ -94,7 +96,7 @@ def assign_roles(question: Question, spans: list[Span]) -> dict[Span, Role]:
 
 
 def list_name_keys(question: Question, span: Span) -> frozenset[str]:
-    tokens = question.get_tokens(span.start, span.end)
+    tokens = question.get_span_tokens(span)
     return frozenset(token.word.key for token in tokens)
 
 
@@ -111,13 +113,26 @@ def _find_stated_role(question: Question, span: Span) -> Role | None:
     )
     if role and not is_object and not (is_name and {"of", "at", "with", "in", "on"} & set(labels)):
         is_impostor = role is Role.STAFF and not _is_own_staff(head, modifiers)
-        return Role.COUNTERPARTY if is_impostor or "your" in modifiers[:1] else role
+        if is_impostor or "your" in modifiers[:1] or (head == "members" and "our" not in modifiers):
+            return Role.COUNTERPARTY
+        is_victim = role is Role.CUSTOMER and is_name and _VICTIM_PREDICATE.match(text, span.end)
+        return Role.VICTIM if is_victim else role
     if head in _OWN_DETERMINERS and (labels or not is_name):
         return Role.CUSTOMER if span.kind in ("account", "last_four") else Role.STAFF
     is_heading = not head and labels and labels[-1] in _REFERENCE_LABELS and not is_name
-    if is_heading or (not is_name and {"case", "ticket", "alert"} & set(labels[:2])):
+    if is_heading or (
+        not is_name
+        and {"case", "ticket", "alert"} & set(labels[:2])
+        and labels[0] not in vocabulary.PREPOSITIONS
+    ):
         return Role.STAFF
-    if _SIGNATURE.search(text, max(0, span.start - 56), span.start):
+    if (
+        is_name
+        and re.match(r"(?: (?:from|at) [^.\n]{1,40})? here\b[.,]", text[span.end : span.end + 56])
+        and not before
+    ):
+        return Role.STAFF
+    if _AUTHORSHIP.search(text, max(0, span.start - 24), span.start) or _is_sender(question, span):
         return Role.STAFF
     if is_name and (match := _APPOSITION.match(text, span.end)):
         for word in match["words"].lower().split():
@@ -128,6 +143,18 @@ def _find_stated_role(question: Question, span: Span) -> Role | None:
             ):
                 return role
     return Role.VICTIM if is_name and _VICTIM_PREDICATE.match(text, span.end) else None
+
+
+def _is_sender(question: Question, span: Span) -> bool:
+    """Return whether `span` signs the request, or says how to answer it."""
+    text = question.text
+    is_signature = span.kind in NAME_KINDS and _SIGNATURE.search(
+        text, max(0, span.start - 24), span.start
+    )
+    if not (is_signature or _CONTACT_REQUEST.search(text, max(0, span.start - 72), span.start)):
+        return False
+    # A pasted message that addresses its reader can be the fraudster's.
+    return question.is_addressed or len(re.findall(r"(?i)(?<!thank )\byour?\b", text)) < 2
 
 
 def _is_own_staff(title: str, modifiers: list[str]) -> bool:
@@ -142,15 +169,29 @@ def _is_attribute(question: Question, previous: Span, span: Span) -> bool:
     """Return whether only labels separate `span` from `previous`: "Ann Lee (DOB ..., acct ...)"."""
     tokens = question.get_tokens(previous.end, span.start)
     if span.kind in NAME_KINDS:
-        return previous.kind in NAME_KINDS and [token.word.key for token in tokens] in (
-            ["and"],
-            ["aka"],
-            ["of"],
+        is_next_line = question.text[previous.end : span.start] == "\n"
+        return (
+            previous.kind in NAME_KINDS
+            and bool(tokens or is_next_line)
+            and [token.word.key for token in tokens]
+            in (
+                ["and"],
+                ["aka"],
+                ["of"],
+                [],
+            )
         )
-    if "?" in question.text[previous.end : span.start]:
+    if "?" in (gap := question.text[previous.end : span.start]):
         return False
+    if gap == " or ":
+        return previous.kind not in NAME_KINDS
     return all(
-        (token.word.key in _LINKS or token.text.isdigit()) and token.text != "The"
+        (
+            token.word.key in _LINKS
+            or token.text.isdigit()
+            or ("\n" in gap and "." not in gap and ":" not in gap and token.word.is_capitalized)
+        )
+        and token.text != "The"
         for token in tokens
     )
 
@@ -159,23 +200,23 @@ def _find_possessor(question: Question, span: Span, roles: dict[Span, Role]) -> 
     """Return the role of "her" or "his" in "her account 123"."""
     keys = question.list_keys_before(span, 6)
     pronoun = next((key for key in keys if key not in _LINKS), "")
-    if pronoun not in ("her", "his") or "gave" in keys:
+    if pronoun not in ("her", "his", "she", "he") or "gave" in keys:
         return None
     mentions: dict[Token, Role] = {
-        question.get_tokens(other.start, other.end)[0]: role
+        question.get_span_tokens(other)[0]: role
         for other, role in roles.items()
         if other.kind == "name"
-        and question.get_tokens(other.start, other.end)[0].word.word_class in ("name", "rare")
+        and question.get_span_tokens(other)[0].word.word_class in ("name", "rare")
     }
-    # A pronoun refers to the party that opened the latest sentence, unless that has the other gender.
-    referents: dict[str, Role] = {}
-    topic, is_open = None, True
+    # A gender's first pronoun refers to the party that opened a sentence, or else to the latest.
+    referents: dict[str, Role | None] = {}
+    topic, latest, is_open = None, None, True
     for token in question.get_tokens(0, span.start):
         is_open |= token.gap == "\n"
-        if is_open and (role := mentions.get(token) or _ROLES.get(token.word.key)):
-            topic, is_open = role if role is not Role.STAFF else None, False
-        elif gender := _GENDERS.get(token.word.key):
-            if topic and gender not in referents:
-                referents[gender] = topic
+        role = mentions.get(token) or _ROLES.get(token.word.key)
+        if role and role is not Role.STAFF:
+            topic, latest, is_open = role if is_open else topic, role, False
+        elif gender := vocabulary.GENDERS.get(token.word.key):
+            referents[gender] = referents.get(gender) or topic or latest
             topic, is_open = None, False
-    return referents.get(_GENDERS[pronoun])
+    return referents.get(vocabulary.GENDERS[pronoun])

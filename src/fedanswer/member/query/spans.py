@@ -28,3 +28,4 @@ class Span:
     kind: SpanKind
     values: tuple[str, ...]
     confidence: Confidence = Confidence.CERTAIN
+    is_masked: bool = False

@@ -2,7 +2,10 @@
 
 import re
 from bisect import bisect_left
-from dataclasses import dataclass
+from functools import cached_property
+from itertools import accumulate, takewhile
+
+import msgspec
 
 from fedanswer.member.disclosure import split_sentences
 from fedanswer.member.query import vocabulary
@@ -11,24 +14,23 @@ from fedanswer.member.query.spans import Span
 
 MIN_NARRATIVE_WORDS = 45
 
-_LETTER = r"[\w\u0300-\u036f\u0591-\u05c7\u064b-\u065f\u0900-\u0963\u0970-\u0eff]"
+_LETTER = r"[\w\u0300-\u036f\u0591-\u05c7\u064b-\u065f\u0900-\u0963\u0970-\u109f\u1780-\u17d3]"
 _TOKEN = re.compile(
-    rf"(?:[^\W\d]\.){{2,5}}(?:[^\W\d]\b)?|\d++(?:[.,]\d++)++(?!\w)"
-    rf"|{_LETTER}++(?:['&-]{_LETTER}++)*+|&"
+    rf"((?:[^\W\d]\.){{2,5}}(?:[^\W\d]\b)?|\d++(?:[.,]\d++)++(?!\w)"
+    rf"|{_LETTER}++(?:(?:-'|['&-]|(?<=[\u05d0-\u05ea])\x22){_LETTER}++)*+|&)"
 )
 # The start of a clause that asks for a search.
 _REQUEST = re.compile(
-    r"\b(?:(?:ha(?:s|ve)|d(?:o|oes|id)|is|are|can|could) (?:any\w*|you|others?|members)\b"
-    r"|any(?:one|body) (?:else|seen|seeing|have|got|know)\b|(?:which|what) (?:other )?"
-    r"(?:members?|banks?|institutions?)\b|who (?:else|has seen)\b|any (?:hits|matches|records)\b"
-    r"|(?:please|pls) (?:check|search|screen|run|look))"
-    r"|^(?:search|find|screen|look ?up|looking for|show)\b",
-    re.IGNORECASE,
+    r"\b(?:(?:ha[sd]|have|d(?:o|oes|id)|is|are|can|could) (?:any\w*|others?|members|(?P<you>you))\b"
+    r"|any(?:one|body) (?:else|seen?|seeing|ha[dsv]e?|got|know)\b|(?:which|what) (?:other )?"
+    r"(?:members?|banks?|institutions?)\b|who (?:else|has seen)\b|any (?:hits|matches|records|info)"
+    r"|(?:please|pls) (?:check|search|screen|run|look)"
+    r"|(?:we are|we're|i am|i'm) (?:looking for|interested in))"
+    r"|^(?:search|find|screen|look ?up|looking for|show|any(?=.*\?))\b"
 )
 
 
-@dataclass(slots=True, eq=False)
-class Token:
+class Token(msgspec.Struct, eq=False, gc=False):
     """A word. `gap` is the text between it and the previous token, or a newline between sentences.
 
     `is_request` means that its clause asks for a search. `is_consumed` means that a value or a
@@ -42,6 +44,8 @@ class Token:
     gap: str
     is_request: bool
     is_consumed: bool = False
+    is_restricted: bool = False  # Its sentence is withheld.
+    is_secret: bool = False  # It is masked and not searchable.
 
 
 class Question:
@@ -49,20 +53,48 @@ class Question:
 
     def __init__(self, text: str) -> None:
         self.text = text
-        self.sentences = [_split_tokens(text, *span) for span in split_sentences(text)]
+        self.is_addressed = False  # Whether a clause explicitly asks the members.
+        self.sentences = [self._split_tokens(*span) for span in split_sentences(text)]
         self.tokens = [token for sentence in self.sentences for token in sentence]
         self.keys = {token.word.key for token in self.tokens}
+        self.request_keys = {token.word.key for token in self.tokens if token.is_request}
         self._starts = [token.start for token in self.tokens]
         # A long list of names or numbers has few grammar words, and is no narrative.
         self.is_narrative = len(self.tokens) >= MIN_NARRATIVE_WORDS and (
             len(self.keys & vocabulary.GRAMMAR_WORDS) > 3
         )
 
+    @cached_property
+    def is_general(self) -> bool:
+        """Whether it is a sentence with content that mentions no records, payments or schemes."""
+        words = [token.word for token in self.tokens]
+        if self.is_addressed or any(word.is_financial for word in words):
+            return False
+        return sum(word.word_class == "common" and not word.is_capitalized for word in words) > 1
+
+    def _split_tokens(self, start: int, end: int) -> list[Token]:
+        text = self.text
+        request_start = start if "?" in text[start:end][-3:] else end
+        if request := _REQUEST.search(text[start:end].lower()):
+            request_start = start + request.start()
+            self.is_addressed |= not request["you"]
+        pieces = _TOKEN.split(text[start:end])  # Gaps and words alternate.
+        offsets, spellings = list(accumulate(map(len, pieces), initial=start)), pieces[1::2]
+        starts, ends, gaps = offsets[1::2], offsets[2::2], ["\n", *pieces[2::2]]
+        flags = map(request_start.__le__, starts)
+        return list(map(Token, spellings, map(get_word, spellings), starts, ends, gaps, flags))
+
+    def get_sentence(self, offset: int) -> list[Token]:
+        return next(tokens for tokens in self.sentences if tokens and tokens[-1].end > offset)
+
     def get_tokens(self, start: int, end: int) -> list[Token]:
         """Return the tokens that overlap `text[start:end]`."""
         first = bisect_left(self._starts, start)
         first -= first > 0 and self.tokens[first - 1].end > start
         return self.tokens[first : bisect_left(self._starts, end)]
+
+    def get_span_tokens(self, span: Span) -> list[Token]:
+        return self.get_tokens(span.start, span.end)
 
     def list_tokens_before(self, offset: int, count: int) -> list[Token]:
         """Return up to `count` tokens before `offset` in its sentence, nearest first."""
@@ -74,24 +106,14 @@ class Question:
             tokens.append(self.tokens[index])
         return tokens
 
+    def list_tokens_after(self, offset: int, count: int) -> list[Token]:
+        """Return up to `count` tokens from `offset` in its sentence."""
+        index = bisect_left(self._starts, offset)
+        return list(takewhile(lambda token: token.gap != "\n", self.tokens[index : index + count]))
+
     def list_keys_before(self, span: Span, count: int) -> list[str]:
         return [token.word.key for token in self.list_tokens_before(span.start, count)]
 
     def consume_range(self, start: int, end: int) -> None:
         for token in self.get_tokens(start, end):
             token.is_consumed = True
-
-
-def _split_tokens(text: str, start: int, end: int) -> list[Token]:
-    request = _REQUEST.search(text[start:end])
-    request_start = (
-        start + request.start() if request else start if "?" in text[end - 3 : end] else end
-    )
-    tokens: list[Token] = []
-    previous_end = 0
-    for match in _TOKEN.finditer(text, start, end):
-        first, last = match.span()
-        gap = text[previous_end:first] if tokens else "\n"
-        tokens.append(Token(match[0], get_word(match[0]), first, last, gap, first >= request_start))
-        previous_end = last
-    return tokens

@@ -1,6 +1,12 @@
 """The closed word classes of a request. Open classes come from public data (`lexicon`)."""
 
-from fedanswer.member.text.lexicon import FUNCTION_WORDS, NEGATIONS, parse_words
+from fedanswer.member.text.lexicon import (
+    COMPOUNDS,
+    FUNCTION_WORDS,
+    NEGATIONS,
+    parse_groups,
+    parse_words,
+)
 
 DETERMINERS = parse_words(
     "a an the this that these those any some which what other another such your our my every all"
@@ -11,6 +17,7 @@ PREPOSITIONS = parse_words(
     under until upon via vs versus with within w"""
 )
 PERSONAL_PRONOUNS = parse_words("he him his she her hers they them their")
+GENDERS = parse_groups("he him his, she her")
 AUXILIARIES = parse_words(
     "am is are was were do does did has have had can could will would shall should may might must"
 )
@@ -23,30 +30,32 @@ REQUEST_WORDS = parse_words(
     """anyone anybody anything someone somebody something seen see seeing saw encounter encountered
     observed noticed heard know known knows aware familiar recognize recognise please pls plz kindly
     thanks thank thx cheers regards sincerely hi hello hey dear folks everyone hoping wondering
-    curious asap fyi fw fwd similar same like lately recently elsewhere anywhere hits matches
+    curious asap bolo derog
+    fyi fw fwd similar same like lately recently elsewhere anywhere hits matches
     matching search searching lookup rescreen query show find containing contain contains mention
     mentions mentioned mentioning describing describes involving involve involves involved related
     relating linked tied connected associated consistent appear appears appeared investigating
     reviewing pattern patterns typology named aka dba fka intel codeword happening happened
     experienced experiencing appreciated"""
 )
+FRAME_ADJECTIVES = parse_words("all quick good urgent recent prior previous")
 # Words that frame a request, but can also describe a pattern: "check your files", "check washing".
-FRAME_WORDS = parse_words(
+FRAME_WORDS = FRAME_ADJECTIVES | parse_words(
     """member members bank banks banking institution institutions fi fis cu cus credit union unions
     customer customers cust client clients branch branches team teams record records file files case
     cases note notes transcripts document documents report reports reported alert alerts complaints
     activity history info information details exposure relationship relationships dealings dealt
     instances examples incidents increase uptick spike rise wave trend check checking run running
     ran look looking screen trace pull list need needs want tell say let help get getting got come
-    came hit match hold holds holding held flagged tracking working ring rings bell bells quick
-    question request urgent morning afternoon good recent prior previous side end books give turn
+    came hit match hold holds holding held flagged tracking working ring rings bell bells
+    question request morning afternoon side end books give turn
     shown showing targeted affected lead"""
 )
 LABELS = parse_words(
     """account accounts acct accts acc dda iban number numbers num nbr phone phones telephone tel ph
     cell email emails address addresses addr wallet wallets domain domains url ip ips device devices
     handle tag username id ids identifier identifiers code reference ref memo phrase dob yob born
-    birth ssn ein tin itin routing aba rtn passport plate callback ending"""
+    birth ssn ein tin itin routing aba rtn rdfi odfi bofd passport plate callback ending"""
 )
 # What a request calls its subjects and its pattern when it refers back to them.
 SUBJECT_NOUNS = LABELS | parse_words(
@@ -57,14 +66,19 @@ SUBJECT_NOUNS = LABELS | parse_words(
 PATTERN_NOUNS = parse_words(
     "similar like pattern patterns scheme schemes scam scams typology script mo method"
 )
-# Words of schemes and payment systems. General dictionaries lack many of them.
-TRADE_WORDS = PATTERN_NOUNS | parse_words(
-    """fraud frauds fraudulent fraudster fraudsters fake bogus phony counterfeit synthetic theft
-    abuse exploitation impersonation impersonator impersonators impostor impostors imposter
-    imposters compromise takeover takeovers laundering mule mules identity payment payments
-    chargeback chargebacks robocall robocalls deepfake deepfakes ransomware skimmer skimmers
-    hawala ponzi crypto stablecoin usdt usdc zelle venmo cashapp moneygram moneypak fednow
-    fedwire"""
+SCHEME_WORDS = PATTERN_NOUNS | parse_words(
+    """fraud frauds fraudulent fraudster fraudsters fake bogus phony counterfeit stolen synthetic
+    theft abuse exploitation impersonation impersonator impersonators impostor impostors imposter
+    imposters compromise takeover takeovers laundering mule mules"""
+)
+# General dictionaries lack many of the words for schemes and payment systems.
+TRADE_WORDS = SCHEME_WORDS.union(COMPOUNDS) | parse_words(
+    """chargebacks robocall robocalls deepfake deepfakes hawala ponzi crypto stablecoin usdt usdc
+    zelle zelles venmo fednow fedwire"""
+)
+BANKING_WORDS = parse_words(
+    """account atm call card charge check claim credit debit deposit invoice loan offer order pay
+    payment refund return support text transaction transfer wire withdrawal"""
 )
 
 HONORIFICS = parse_words("mr mrs ms mx miss dr prof messrs")
@@ -97,18 +111,28 @@ PUBLIC_WORDS = parse_words(
 )
 
 CUSTOMER_WORDS = parse_words(
-    "customer cust client member mbr accountholder holder cardholder depositor"
+    "customer cust client member members mbr accountholder holder cardholder depositor"
+)
+SUSPECT_WORDS = parse_words(
+    "suspect fraudster scammer caller impostor imposter perpetrator recruiter"
 )
 VICTIM_WORDS = parse_words("victim victims complainant widow widower retiree")
 STAFF_WORDS = parse_words(
     """teller analyst investigator banker manager officer colleague supervisor employee specialist
     representative rep"""
 )
-RELATIVE_WORDS = parse_words(
-    "daughter son husband wife spouse mother father sister brother grandson granddaughter"
+TITLES = (
+    STAFF_WORDS
+    | CUSTOMER_WORDS
+    | VICTIM_WORDS
+    | PARTY_WORDS - {"company", "business", "guy", "man"}
+) | parse_words(
+    """agent detective deputy sergeant captain general attorney barrister counsel president
+    director administrator secretary ceo cfo owner senior vice associate"""
 )
 MASKED_LABELS = parse_words(
-    "card cards pan visa mastercard amex ssn ssns social ein tin itin tax passport license licence dl"
+    "card cards pan visa mastercard amex ssn social ein tin itin tax passport license licence dl"
 )
 APPROXIMATIONS = parse_words("under over below above around near than least approximately between")
 RECORD_NOUNS = HONORIFICS | parse_words("cases records activity incidents instances examples")
+WEEKDAYS = ("monday", "tuesday", "wednesday", "thursday", "friday", "saturday", "sunday")

@@ -1,0 +1,49 @@
+"""The reasons why text of a question is not searched."""
+
+from enum import StrEnum
+
+from fedanswer.common.protocol.query import NotSearched, Subject
+
+_SELECTION_HINT = "Ask for it alone to search it."
+
+
+class Reason(StrEnum):
+    RESTRICTED = "A statement on a restricted topic is not sent."
+    SECRET = "Secrets and health conditions are never sent."
+    PARTIAL_VALUE = "A tax ID or identity number matches only whole."
+    IN_RESTRICTED = f"It is in a restricted statement. {_SELECTION_HINT}"
+    MASKED = f"Cards, tax IDs and identity numbers in a description are not sent. {_SELECTION_HINT}"
+    CUSTOMER = f"It appears to identify your own customer. {_SELECTION_HINT}"
+    VICTIM = f"It appears to identify a victim. {_SELECTION_HINT}"
+    STAFF = f"It appears to identify your own staff or case. {_SELECTION_HINT}"
+    INCIDENTAL = f"It was read as a detail, and not as a party. {_SELECTION_HINT}"
+    EVENT_DATE = 'The date of an event is no filter. For one, put "since" in the request.'
+    DISJOINT_DATES = "The dates do not form one range, so they are no filter."
+    LONE_QUALIFIER = "A birth date or routing number is searched only with its name or account."
+    LONE_EXCLUSION = "An exclusion applies only to a name or identifier."
+    NEGATION = "Records can match whether or not they agree with this negation."
+
+
+class Notices:
+    """Collects `Query.not_searched`."""
+
+    def __init__(self, text: str) -> None:
+        self._text = text
+        self._entries: list[tuple[int, int, Reason, Subject | None]] = []
+
+    def add_notice(
+        self, start: int, end: int, reason: Reason, subject: Subject | None = None
+    ) -> None:
+        self._entries.append((start, end, reason, subject))
+
+    def list_notices(self) -> list[NotSearched]:
+        """Return the distinct notices in order. All dates share one, and so do all negations."""
+        groups: dict[str, tuple[dict[str, None], Reason, Subject | None]] = {}
+        for start, end, reason, subject in sorted(self._entries, key=lambda entry: entry[0]):
+            text = self._text[start:end]
+            key = reason if reason in (Reason.EVENT_DATE, Reason.NEGATION) else text
+            groups.setdefault(key, ({}, reason, subject))[0][text] = None
+        return [
+            NotSearched("; ".join(texts), reason.value, subject)
+            for texts, reason, subject in groups.values()
+        ]

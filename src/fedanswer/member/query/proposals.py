@@ -1,0 +1,89 @@
+"""Runs the disclosure rules and the recognizers on a question."""
+
+import re
+from datetime import date
+from typing import cast
+
+from fedanswer.common.protocol.query import MASKED_KINDS
+from fedanswer.member.disclosure import find_redactions
+from fedanswer.member.query import vocabulary
+from fedanswer.member.query.dates import find_dates
+from fedanswer.member.query.identifiers import find_identifiers, find_phrases
+from fedanswer.member.query.names import find_names
+from fedanswer.member.query.notices import Notices, Reason
+from fedanswer.member.query.spans import Confidence, Span, SpanKind
+from fedanswer.member.query.tokens import Question
+from fedanswer.member.text.dictation import NUMBER_WORDS
+from fedanswer.member.text.values import find_values
+
+MIN_MASKED_LENGTH = 5
+
+_PLAIN_WORDS = re.compile(r"(?:[A-Za-z'-]++[,.?]?(?: |$))++")
+# Between spans of equal length, any other kind is more specific than these.
+_GENERALITY = {"date": 1, "identifier": 2}
+
+
+def mark_redactions(question: Question, notices: Notices) -> list[Span]:
+    """Mark the restricted and secret tokens, and return the searchable masked values."""
+    spans = []
+    for start, end, rule, is_withheld in find_redactions(question.text):
+        if rule in MASKED_KINDS and end - start >= MIN_MASKED_LENGTH:
+            span = Span(start, end, "identifier", (question.text[start:end],), is_masked=True)
+            # Without a label it can equally be an account number.
+            if not vocabulary.MASKED_LABELS.isdisjoint(question.list_keys_before(span, 4)):
+                span.kind = cast(SpanKind, rule)
+            spans.append(span)
+            continue
+        for token in question.get_tokens(start, end):
+            token.is_restricted |= is_withheld
+            token.is_secret |= not is_withheld
+        mask_reason = Reason.PARTIAL_VALUE if rule in MASKED_KINDS else Reason.SECRET
+        notices.add_notice(start, end, Reason.RESTRICTED if is_withheld else mask_reason)
+    return spans
+
+
+def propose_spans(question: Question, notices: Notices, today: date) -> list[Span]:
+    """Return the longest of overlapping proposals, in order, and consume the redacted tokens."""
+    masked = mark_redactions(question, notices)
+    is_plain = question.keys.isdisjoint(NUMBER_WORDS) and _PLAIN_WORDS.fullmatch(question.text)
+    values = [] if is_plain and "dot" not in question.keys else find_values(question.text)
+    redacted = [token for token in question.tokens if token.is_restricted or token.is_secret]
+    proposals = [*find_identifiers(question, values), *find_dates(question, values, today)]
+    # A mask can cover only part of a longer number, such as nine digits of a telephone.
+    for span in masked:
+        for other in proposals:
+            if (
+                other.start <= span.start
+                and span.end <= other.end
+                and other.values != span.values
+                and other.kind in ("identifier", "phone", "account")
+            ):
+                span.start, span.end, span.kind, span.values = (
+                    other.start,
+                    other.end,
+                    other.kind,
+                    other.values,
+                )
+    covered = [token for span in proposals + masked for token in question.get_span_tokens(span)]
+    for token in covered + [token for token in redacted if token.is_secret]:
+        token.is_consumed = True  # No name continues into a value.
+    proposals += find_names(question)
+    for token in covered + redacted:
+        token.is_consumed = token.is_restricted or token.is_secret
+    # A quoted name or identifier keeps its variants, so it is not a phrase.
+    certain = {
+        span.values
+        for span in proposals
+        if span.confidence == Confidence.CERTAIN
+        or (span.kind != "name" and not span.values[0].isalpha())
+    }
+    proposals += [span for span in find_phrases(question) if span.values not in certain]
+    proposals.sort(key=lambda span: (span.start - span.end, _GENERALITY.get(span.kind, 0)))
+    occupied, spans = bytearray(len(question.text)), []
+    for span in masked + proposals:
+        tokens = question.get_span_tokens(span)
+        is_free = occupied.find(1, span.start, span.end) < 0
+        if is_free and tokens and not any(token.is_secret for token in tokens):
+            occupied[span.start : span.end] = b"\1" * (span.end - span.start)
+            spans.append(span)
+    return sorted(spans, key=lambda span: span.start)

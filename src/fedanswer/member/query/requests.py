@@ -1,0 +1,27 @@
+"""Reads what a question's request refers back to: its parties, or its pattern."""
+
+from fedanswer.member.query import vocabulary
+from fedanswer.member.query.patterns import list_content_tokens
+from fedanswer.member.query.spans import Confidence, Span
+from fedanswer.member.query.tokens import Question
+
+_SUBJECT_REFERENCES = vocabulary.SUBJECT_NOUNS | vocabulary.PERSONAL_PRONOUNS | {"customer"}
+
+
+def is_subject_requested(question: Question) -> bool:
+    """Return whether the request refers only to parties: "Has anyone seen this account?"."""
+    keys = question.request_keys
+    if keys.isdisjoint(_SUBJECT_REFERENCES) or not keys.isdisjoint(vocabulary.PATTERN_NOUNS):
+        return False
+    has_content = any(token.is_request for token in list_content_tokens(question))
+    return not has_content or not keys.isdisjoint(vocabulary.GENDERS)
+
+
+def is_pattern_requested(question: Question, selected: list[Span]) -> bool:
+    """Return whether members that match only the pattern are listed beside the holders."""
+    if all(span.confidence < Confidence.CERTAIN for span in selected):
+        return True
+    is_in_request = any(question.get_span_tokens(span)[0].is_request for span in selected)
+    if not question.request_keys.isdisjoint(vocabulary.PATTERN_NOUNS):
+        return not is_in_request or "similar" in question.request_keys
+    return question.is_narrative and not (is_in_request or is_subject_requested(question))

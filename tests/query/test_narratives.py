@@ -1,0 +1,119 @@
+"""What a narrative, a hand-built query and a purpose disclose."""
+
+import re
+
+import pytest
+from msgspec.structs import replace
+
+from benchmarks.quality.parties import read_case_narratives
+from fedanswer import Query, RefusalError, Subject
+from fedanswer.common.protocol.plans import create_plan
+from fedanswer.member.client.arguments import create_ask
+from fedanswer.member.query import prepare_query
+from tests.query.support import NARRATIVE, format_subjects, parse_text
+
+PARTIES = "The suspect is Thanh Nguyen. She was hired by Northgate Staffing LLC. Nguyen vanished. "
+
+
+def list_sent_words(query):
+    return set(re.findall(r"\w+", repr(create_plan(query)).lower()))
+
+
+@pytest.mark.parametrize(
+    ("template", "expected_is_ranking_only"),
+    [
+        ("{}", False),
+        ("{}Has anyone seen this?", False),
+        ("{}Has anyone seen this account or a similar scheme?", False),
+        ("{}Do not tell anyone about this account.", False),
+        ("{}Has anyone seen this company?", True),
+        ("{}Which members have seen Thanh Nguyen?", True),
+        ("Have other members seen these counterparties? {}", True),
+    ],
+)
+def test_request_decides_whether_the_pattern_matches(template, expected_is_ranking_only):
+    question = template.format(NARRATIVE + PARTIES)
+    assert format_subjects(question) == "Thanh Nguyen | Northgate Staffing LLC"
+    assert parse_text(question).is_ranking_only == expected_is_ranking_only
+
+
+def test_victim_and_incidental_details_are_no_subjects():
+    query = parse_text(NARRATIVE + "Later mary and Mrs. Jones's son called us.")
+    assert query.subjects == []
+    assert list_sent_words(query).isdisjoint(["mary", "jones", "4417"])
+
+
+def test_asker_can_select_a_withheld_party():
+    query = parse_text(NARRATIVE)
+    (subject,) = [each.subject for each in query.not_searched if each.text == "Mary Jones"]
+    selected = prepare_query(replace(query, subjects=[subject]))
+    assert selected.subjects == [Subject(name="Mary Jones")]
+    assert "Mary Jones" not in [each.text for each in selected.not_searched]
+
+
+def test_case_narratives_send_their_parties_and_not_the_askers_own():
+    searched, withheld = [], []
+    for narrative in read_case_narratives("case_narratives.txt"):
+        sent = list_sent_words(parse_text(narrative.text))
+        for value in narrative.subjects:
+            searched.append(re.findall(r"\w+", value.lower())[-1] in sent)
+        for value in narrative.private_values:
+            withheld.append(re.findall(r"\w+", value.lower())[-1] not in sent)
+    assert sum(searched) >= 0.95 * len(searched)
+    assert sum(withheld) >= 0.9 * len(withheld)
+
+
+def test_free_text_pattern_is_reduced_and_disclosed():
+    text = NARRATIVE + "Her SSN is 219-09-9999 and her password is hunter22. We filed a SAR, zebra."
+    query = prepare_query(Query(subjects=[Subject(identifiers=["55012-88170"])], pattern=text))
+    assert "gift" in query.pattern.split()
+    assert list_sent_words(query).isdisjoint(["mary", "9999", "hunter22", "sar", "zebra", "the"])
+    assert prepare_query(query) == query
+
+
+@pytest.mark.parametrize("pattern", ["filed sar fincen", "4111111111111111"])
+def test_pattern_that_looks_reduced_is_disclosed_too(pattern):
+    with pytest.raises(RefusalError, match="nothing to search"):
+        prepare_query(Query(pattern=pattern, question="mule accounts"))
+
+
+@pytest.mark.parametrize(
+    "question", [None, b"mule", "\ud800", Query(pattern=5), Query(subjects=["Ann Lee"])]
+)
+def test_question_of_a_wrong_type_is_refused(question):
+    with pytest.raises(RefusalError) as error:
+        create_ask(question)
+    assert error.value.code == "invalid_request"
+
+
+@pytest.mark.parametrize(
+    "purpose",
+    [
+        "SAR filed on Lena Marchetti, SSN 219-09-9999",
+        "responding to a grand jury subpoena",
+        "review of Lena Marchetti",
+        "lena marchetti investigation",
+        "Marchetti case",
+        "tracing account 5501288170",
+    ],
+)
+def test_purpose_with_private_text_is_refused(purpose):
+    with pytest.raises(RefusalError, match="Every member records the purpose"):
+        create_ask("mule accounts", purpose=purpose)
+
+
+@pytest.mark.parametrize(
+    "purpose",
+    [
+        "fraud investigation",
+        "314(b) information sharing",
+        "AML review",
+        "Elder Financial Exploitation",
+        "Enhanced Due Diligence",
+        "Q2 2026 mule sweep",
+        "KYC",
+        "benchmark",
+    ],
+)
+def test_general_purpose_is_accepted(purpose):
+    assert create_ask("mule accounts", purpose=purpose).purpose == purpose

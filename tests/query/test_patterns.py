@@ -1,0 +1,83 @@
+"""Which words of a question become pattern terms."""
+
+import pytest
+
+from fedanswer.common.protocol.query import MAX_PATTERN_TERMS
+from tests.query.support import NARRATIVE, parse_text
+
+
+@pytest.mark.parametrize(
+    ("question", "expected"),
+    [
+        ("Which other members have seen this mule-account pattern?", "mule account"),
+        ("Has any other bank or credit union encountered similar check kiting?", "check kiting"),
+        ("Has anyone seen calls from the IRS?", "calls irs"),
+        ("BEC", "business email compromise"),
+        ("re: who paid the mule (wire", "paid mule wire"),
+        ("mule -wire", "mule wire"),
+        ("mule AND", "mule"),
+        ("cash deposits just under $10,000", "cash deposits 10000"),
+        ("Who has seen a check that was washed?", "check washed"),
+        ("Who has seen deposits at several branches?", "deposits several branches"),
+        ("Who has seen a caller posing as the bank?", "caller posing bank"),
+        ("Who has seen suspicious calls to customers?", "suspicious calls customers"),
+        ("Has anyone seen this Zelle scam: fake refunds?", "zelle scam fake refunds"),
+        ("Has anyone seen check or wire fraud?", "check wire fraud"),
+        ("Has anyone seen romance scams? Call me back at 415-555-0134.", "romance scams"),
+        ("Überweisung gefälschte Rechnung", "uberweisung gefalschte rechnung"),
+        ("Any alerts?", "alerts"),
+    ],
+)
+def test_pattern_has_the_describing_words(question, expected):
+    query = parse_text(question)
+    assert (query.subjects, query.pattern) == ([], expected)
+
+
+@pytest.mark.parametrize(
+    "template",
+    [
+        "Could you check your files for {}?",
+        "Please check whether other institutions have records describing {}. Thanks!",
+        "Have any of your customers been hit by {}?",
+        "Which other members have seen this pattern: {}?",
+        "Show me case notes or transcripts about {}.",
+        "Our team is tracking {}. Is that happening at your bank too?",
+        "Hi all, hoping you can help. We are seeing {}. Please let me know if this rings a bell.",
+        "Seeing an increase in {} at our branches.",
+        "Which members have observed activity consistent with {}?",
+        "Our fraud team is tracking {}.",
+        "Show me case notes or call transcripts about {}.",
+        "Which members have observed suspicious activity consistent with {}?",
+        "Which other members have seen this mule account pattern: {}?",
+    ],
+)
+def test_request_frame_adds_no_term(template):
+    question = template.format("stolen cars shipped in containers")
+    assert parse_text(question).pattern == "stolen cars shipped containers"
+
+
+@pytest.mark.parametrize(
+    ("question", "expected"),
+    [
+        ("wires with no invoice", ["invoice"]),
+        ("large cash deposits without payroll activity, then wires", ["payroll"]),
+        ("elder fraud but not romance fraud", ["romance"]),
+        ("the customer didn't authorize the transfer", ["authorize", "transfer"]),
+    ],
+)
+def test_negated_terms_are_marked(question, expected):
+    query = parse_text(question)
+    assert (query.negated_terms, query.not_searched) == (expected, [])
+
+
+def test_negation_that_only_ranks_is_reported():
+    (notice,) = parse_text("account 5501288170 with no police report").not_searched
+    assert notice.text == "no police report"
+
+
+def test_long_pattern_keeps_repeated_and_rare_words_in_order():
+    text = NARRATIVE + "The courier collected bullion. Another courier came the next day at a time "
+    terms = parse_text(text + "that people said was good for work.").pattern.split()
+    assert len(terms) == MAX_PATTERN_TERMS
+    assert terms.index("iphone") < terms.index("courier") < terms.index("bullion")
+    assert "time" not in terms

@@ -1,0 +1,163 @@
+"""What a question's subjects are."""
+
+import random
+
+import pytest
+
+from benchmarks.quality.parties import read_questions
+from fedanswer import Part, RefusalError
+from tests.query.support import format_subjects, parse_text
+from tests.text.support import is_match
+
+
+@pytest.mark.parametrize(
+    ("question", "expected"),
+    [
+        ("Has anyone seen romance scams? Our case 2026-88412.", "-"),
+        ("Has anyone seen romance scams? Call me back at 415-555-0134.", "-"),
+        ("Marchetti or Oyelaran", "Marchetti | Oyelaran"),
+        ("Oyelaran or 5501288170", "Oyelaran | 5501288170"),
+        ("account 5501288170 at routing 123456780", "5501288170 + 123456780"),
+        ("Lena Marchetti DOB 02/17/1984", "Lena Marchetti + 1984-02-17"),
+        ("Lena Marchetti DOB 02/11/1984", "Lena Marchetti + 1984-02-11 + 1984-11-02"),
+        ("Lena Marchetti but not the one born 1951", "Lena Marchetti + NOT 1951"),
+        ("both Lena Marchetti and Tunde Oyelaran", "Lena Marchetti + Tunde Oyelaran"),
+        ("L. Marchetti", "L. Marchetti"),
+        ("MORALES VEGA, Lucia", "MORALES VEGA, Lucia"),
+        ("Marchetti acct ending in 8170", "Marchetti + 8170"),
+        ("John Mumford, acct ending in 1983", "John Mumford + 1983"),
+        ("logins from 203.0.113.0/24", "203.0.113.0/24"),
+        ("203.0.113.8 to 203.0.113.19", "203.0.113.8/29 | 203.0.113.16/30"),
+        ("wallet starting with bc1qxy2k", "bc1qxy2k"),
+        ("1935520 Ontario Inc", "1935520 Ontario Inc"),
+        ('Students got credits with the memo "blue heron fee" and drew cash', "blue heron fee"),
+        ("Has anyone seen calls from the IRS?", "-"),
+        ("Direct Debit fraud", "-"),
+        ("w00123 w04567 w00999 w01000", "-"),
+        ("We filed a SAR on account 48392017 last week", "48392017"),
+    ],
+)
+def test_subjects_are_delimited(question, expected):
+    assert format_subjects(question) == expected
+
+
+def test_labelled_questions_have_their_subjects():
+    """A fitted model grades names, so a few of its training questions can be misread."""
+    cases, misread = list(read_questions("questions.txt")), []
+    for question, expected in cases:
+        try:
+            actual = format_subjects(question)
+        except RefusalError as error:
+            actual = error.code
+        if actual != expected:
+            misread.append((question, actual))
+    assert len(misread) <= 0.02 * len(cases), misread
+
+
+@pytest.mark.parametrize(
+    ("question", "expected_kinds"),
+    [
+        ("414142168", ["identifier"]),
+        ("account 414142168", ["account"]),
+        ("accounts 414142168, 414142169 and 414142170", ["account"] * 3),
+        ("SSN 219-09-9999", ["tax_id"]),
+        ("card 4111 1111 1111 1111", ["card"]),
+        ("card ending in 1111", ["card_last_four"]),
+        ("acct ending in 1111", ["last_four"]),
+        ("Kestrel Motors LLC at 42 Elm St", ["organization", "address"]),
+    ],
+)
+def test_label_sets_the_kind(question, expected_kinds):
+    subjects = parse_text(question).subjects
+    assert [part.kind for subject in subjects for part in subject.list_parts()] == expected_kinds
+
+
+@pytest.mark.parametrize(
+    "template",
+    [
+        "{}",
+        "documents containing {}",
+        "{} wire transfer",
+        "What happened in the {} case?",
+        "Has anyone come across the codeword {} lately?",
+        "Is {} linked to any chargebacks, disputes or account takeovers at your institution?",
+        "re: who paid {} (wire",
+    ],
+)
+@pytest.mark.parametrize(
+    "subject",
+    ["zqxjkvbw", "lavozak", "O'Brien", "CANARY-abf3cdea", "SECRET-nupanas", "RING-015", "gx8nuj"],
+)
+def test_code_word_is_a_subject(template, subject):
+    assert format_subjects(template.format(subject)) == subject
+
+
+def test_random_code_words_find_their_records():
+    generator = random.Random(0)
+    words = [f"CANARY-{generator.randbytes(size).hex()}" for size in [4, 6, 16] * 50]
+    words += ["".join(generator.choices("abcdefghijklmnopqrstuvwxyz", k=k)) for k in [8, 12] * 100]
+    for word in words:
+        (subject,) = parse_text(f"What do the notes say about {word}?").subjects
+        assert subject.identifiers == [Part("identifier", word)]
+        assert is_match("identifier", word, f"The card holder's note has {word} in it.")
+
+
+@pytest.mark.parametrize("separator", [" ", ", ", ",", "\n", " or ", " OR ", "; ", " / "])
+@pytest.mark.parametrize(
+    "identifiers",
+    [
+        ("48392017", "77120954"),
+        ("(415) 555-0134", "(212) 555-0177"),
+        ("+44 20 7946 0958", "+1 415 555 0134"),
+        ("jo@x.example", "203.0.113.7", "DEV-7F3A-92BC", "415-555-0134"),
+    ],
+)
+def test_listed_identifiers_are_alternatives(identifiers, separator):
+    assert format_subjects(separator.join(identifiers)) == " | ".join(identifiers)
+
+
+@pytest.mark.parametrize(
+    "template", ["{}", "Which other members have seen {}?", "any hits on {} in a romance scam"]
+)
+def test_each_spelling_is_one_whole_subject(template):
+    spellings = """(415)555-0134 | 415 - 555 - 0134 | 4 1 5 5 5 5 0 1 3 4 | +44 (0)20 7946 0958
+        | four one five five five five zero one three four | 06.12.34.56.78 | 4839/2017/4455
+        | gb82 west 1234 5698 7654 32 | MT84 MALT 0110 0001 2345 MTLC AST0 01S | 123 45 6789
+        | 4111.1111.1111.1111 | jo.b [at] x-pay [dot] example | jo dot b at x-pay dot example
+        | 203[.]0[.]113[.]7 | 2001:db8::8a2e:370:7334 | HTTP://SECURE-PAY.EXAMPLE/login?s=sms
+        | A4 5E 60 BE AD 1F | dev_7f3a_92bc | zx 4471 kq | ZX/4471/KQ | @quick_flip | quick_flip
+        | José Muñoz | jose munoz | MUNOZ, JOSE | munoz jose | Jose A. Munoz | JOSE A MUNOZ
+        | xiomara quispe | QUISPE, Xiomara | sean obrien | García López, Ana | ana garcia lopez
+        | Pieter van der Berg | PIETER VAN DER BERG | Jürgen Müller | lukasz sorensen | 王伟
+        | Иван Петров | Петров, Иван | john banks | Banks, John | mark price | PRICE, MARK
+        | Will West | West, Will | Smith & Sons Ltd | smith & sons ltd | quick cash inc
+        | Blue-Harbor Trading | House of Gold | J & K LOGISTICS LTD | Müller & Söhne GmbH
+        | Société Générale de Négoce SA"""
+    expected = [spelling.strip() for spelling in spellings.split("|")]
+    actual = {spelling: format_subjects(template.format(spelling)) for spelling in expected}
+    assert {key: value for key, value in actual.items() if key != value} == {}
+
+
+def test_other_words_of_a_short_question_only_rank():
+    query = parse_text("Is account 5501288170 still open?")
+    assert (query.pattern, query.is_ranking_only) == ("open", True)
+
+
+@pytest.mark.parametrize(
+    ("question", "expected_code"),
+    [
+        ("", "invalid_question"),
+        (" ?! \n", "invalid_question"),
+        ("DOB 02/17/1984", "invalid_question"),
+        ("Has anyone filed a SAR?", "invalid_question"),
+        pytest.param("a" * 50_000, "question_too_long", id="characters"),
+        pytest.param("a " * 5_000, "question_too_long", id="words"),
+        pytest.param(
+            " ".join(map(str, range(48392001, 48392066))), "too_many_identifiers", id="65"
+        ),
+    ],
+)
+def test_bad_question_is_refused(question, expected_code):
+    with pytest.raises(RefusalError) as error:
+        parse_text(question)
+    assert error.value.code == expected_code
