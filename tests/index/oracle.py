@@ -32,7 +32,7 @@ def rank_passages(batch, segments, saturations, workspaces):
 
 
 @numba.njit(_nrt=False)
-def find_records(batch, query_index, content, segments, workspaces):
+def find_records(batch, query_index, content, names, segments, workspaces):
     workspace, offset, stop = workspaces[0], 0, 0
     load_query(workspace.query, batch, query_index)
     workspace.matcher.hit_count = 0
@@ -42,7 +42,7 @@ def find_records(batch, query_index, content, segments, workspaces):
             bind_query(workspace.query, segment)
             condition = programs.PROGRAM_HEADER_SIZE
             for number in range(program[programs.CONDITION_COUNT]):
-                bind_condition(workspace.matcher, segment, program, condition, number)
+                bind_condition(workspace.matcher, segment, program, condition, number, names)
                 condition += program[condition + programs.SIZE]
             next_passages = get_columns(segment).next_passages
             for index in range(segment.passage_count):

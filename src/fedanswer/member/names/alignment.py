@@ -4,7 +4,8 @@ import unicodedata
 from abc import ABC, abstractmethod
 from collections.abc import Iterator, Sequence
 from functools import cached_property, lru_cache
-from typing import NamedTuple
+from itertools import islice
+from typing import ClassVar, NamedTuple
 
 import msgspec
 
@@ -15,6 +16,7 @@ from fedanswer.member.names.variants import EXACT, MINOR
 
 MAX_JOINED_WORDS = 4
 MAX_SKIPPED_WORDS = 4
+MAX_ALIGNMENTS = 32  # Of one run of words.
 
 
 class Word(msgspec.Struct, frozen=True, gc=False):
@@ -55,6 +57,13 @@ def _describe_word(word: str) -> tuple[str, bool]:
     return key, bool(key) and word.islower() and get_frequencies(key).is_ordinary
 
 
+@lru_cache(maxsize=1 << 13)
+def _get_prose_key(chunk: str) -> str | None:
+    words = WORD.findall(chunk) if chunk.islower() else []
+    key, is_prose = _describe_word(words[0]) if len(words) == 1 else ("", False)
+    return key if is_prose else None
+
+
 def split_words(text: str) -> list[Word]:
     """Return the words of `text` that have a spelling key."""
     words, end = [], 0
@@ -85,12 +94,16 @@ def get_span(words: Sequence[Word]) -> tuple[int, int]:
 class Name(ABC):
     """An asked name. `keys` are its words, and `core` the indexes of those that identify it."""
 
+    INNER_KEYS: ClassVar[frozenset[str]]  # Ordinary words that a record may have inside a name.
+
     def __init__(self, words: Sequence[Word], optional_keys: frozenset[str]) -> None:
         self.text = " ".join(word.text for word in words)
         self.keys = keys = [word.key for word in words]
         self.core = [index for index, key in enumerate(keys) if key not in optional_keys]
         if len(self.core) < 2:
             self.core = list(range(len(keys)))
+        self._joined_text = "".join(keys)
+        self._mentions: dict[str, Mention | None] = {}
         self._costs: dict[str, list[tuple[int, int]]] = {}
 
     @cached_property
@@ -123,21 +136,50 @@ class Name(ABC):
         """Return the mention that `links` describe, unless the words around them contradict it."""
 
     def find_mentions(self, text: str) -> Iterator[Mention]:
-        """Yield each reading of a part of `text` as this name. The least is the best."""
-        words = split_words(text)
-        for start, word in enumerate(words):
-            if word.is_prose and word.key not in self._prefixes:
-                continue
+        """Yield the best reading of each run of `text` that is this name. The least is the best."""
+        for start, end in self._list_runs(text):
+            if (run := text[start:end]) not in self._mentions:
+                self._mentions[run] = self._read_run(split_words(run))
+            if mention := self._mentions[run]:
+                yield Mention(*mention[:3], start + mention.start, start + mention.end)
+
+    def _list_runs(self, text: str) -> Iterator[tuple[int, int]]:
+        """Yield the spans between ordinary lower-case words that cannot be in the name."""
+        start = end = position = 0
+        for chunk in text.split(" "):
+            key = _get_prose_key(chunk)
+            if not key or key in self._joined_text:
+                start, end = start if start < end else position, position + len(chunk)
+            elif start < end and key not in self.INNER_KEYS:
+                yield start, end
+                start = end
+            position += len(chunk) + 1
+        if start < end:
+            yield start, end
+
+    def _read_run(self, words: Sequence[Word]) -> Mention | None:
+        best = None
+        for links in islice(self._list_alignments(words), MAX_ALIGNMENTS):
+            if (mention := self.evaluate_links(words, links)) and (not best or mention < best):
+                best = mention
+                if best.cost == EXACT:
+                    break
+        return best
+
+    def _list_alignments(self, words: Sequence[Word]) -> Iterator[list[Link]]:
+        """Yield the greedy alignment from each word, and then its shorter prefixes."""
+        for start in range(len(words)):
             links: list[Link] = []
             position = end = start
             while position < len(words) and position <= end + MAX_SKIPPED_WORDS * bool(links):
                 if link := self._link_word(words, position, links):
                     links.append(link)
                     position = end = link.found.stop
-                    if mention := self.evaluate_links(words, links):
-                        yield mention
                 else:
                     position += 1
+            while links:
+                yield links
+                links = links[:-1]
 
     def _link_word(self, words: Sequence[Word], position: int, links: list[Link]) -> Link | None:
         """Return the cheapest link from `words[position]` to words that `links` leave free."""

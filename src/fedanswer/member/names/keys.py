@@ -20,7 +20,7 @@ HASH_MODULUS = 3_518_319_173  # A prime that is far from every power of 256.
 
 # The flags of a term in a name's probe: a bit for each word whose minor part it can be, the same
 # for major parts, and then its cost. A term is both parts of a word that the record does not split.
-# With RARE_ONLY_FLAG, a term is ignored in a segment where it is a frequent word.
+# With RARE_ONLY_FLAG, a term is ignored in a segment where it is frequent, unless it is a name.
 MAX_PROBE_WORDS = 8
 PART_COUNT = 2 * MAX_PROBE_WORDS
 MAJOR_SHIFT, COST_SHIFT = MAX_PROBE_WORDS, PART_COUNT + 1

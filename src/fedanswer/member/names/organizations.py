@@ -3,7 +3,7 @@
 import math
 import re
 from collections.abc import Sequence
-from itertools import pairwise
+from itertools import chain, pairwise
 
 from cleanco.clean import get_unique_terms  # type: ignore[import-untyped]
 from rapidfuzz.distance import Prefix
@@ -29,6 +29,10 @@ _ABBREVIATIONS = re.findall(
     mktg=marketing mt=mount natl=national st=saint svc=service svcs=services sys=systems
     tech=technologies tech=technology trans=transport univ=university""",
 )
+_SYNONYMS = {
+    key: {other: MINOR for pair in _ABBREVIATIONS if key in pair for other in pair}
+    for key in chain(*_ABBREVIATIONS)
+}
 
 _ORGANIZATIONS_PER_PERSON = 0.1
 _SHARE_PER_WORD_FREQUENCY, _MIN_WORD_SHARE, _MAX_WORD_SHARE = 20, 1e-8, 0.03
@@ -60,6 +64,8 @@ def _estimate_word_share(key: str) -> float:
 class OrganizationName(Name):
     """An organization's name. Its legal form counts only after a single indistinctive word."""
 
+    INNER_KEYS = _CONNECTORS | LEGAL_FORMS
+
     def __init__(self, words: Sequence[Word]) -> None:
         start, stop = int(len(words) > 1 and words[0].key == "the"), len(words)
         while count := count_legal_words(words[start + 1 : stop], is_suffix=True):
@@ -75,8 +81,7 @@ class OrganizationName(Name):
         self._rarest = min(self.core, key=self._shares.__getitem__)
 
     def list_synonyms(self, index: int) -> dict[str, int]:
-        pairs = [pair for pair in _ABBREVIATIONS if self.keys[index] in pair]
-        return {key: MINOR for pair in pairs for key in pair}
+        return _SYNONYMS.get(self.keys[index], {})
 
     def allows_misspelling(self, index: int) -> bool:
         return len(self.keys[index]) >= (4 if len(self.core) > 1 else 6)

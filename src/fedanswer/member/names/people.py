@@ -2,6 +2,7 @@
 
 import math
 import re
+import string
 from collections.abc import Sequence
 from itertools import pairwise
 
@@ -40,6 +41,8 @@ _INVERTS_NAME = re.compile(r"[,/|\n]")
 class PersonName(Name):
     """A person's name, with its given names first."""
 
+    INNER_KEYS = _IGNORED_KEYS | {"and", *string.ascii_lowercase}
+
     def __init__(self, words: Sequence[Word]) -> None:
         self._generations = {word.key for word in words[1:]} & GENERATIONS
         suffixes = GENERATIONS | _DEGREES
@@ -57,6 +60,7 @@ class PersonName(Name):
             is_surname = index >= len(words) - comma if comma else surname > 0 or not given_name
             if len(self.keys[index]) > 1 and is_surname:
                 self._surnames.append(index)
+        self._groups = list(map(set, self.list_required_groups(self.core)))
         self._whole_word_count = sum(len(self.keys[index]) > 1 for index in self.core)
 
     def list_synonyms(self, index: int) -> dict[str, int]:
@@ -87,7 +91,7 @@ class PersonName(Name):
 
     def evaluate_links(self, words: Sequence[Word], links: Sequence[Link]) -> Mention | None:
         linked = [index for link in links for index in link.asked if index in self.core]
-        if not all(set(group) & set(linked) for group in self.list_required_groups(self.core)):
+        if any(group.isdisjoint(linked) for group in self._groups):
             return None
         start, stop = links[0].found.start, links[-1].found.stop
         inner = _list_inner_names(words, links)

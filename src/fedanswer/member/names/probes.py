@@ -1,13 +1,11 @@
 """Describes a name by index terms, so that a kernel can find the passages that may mention it."""
 
 import re
+from array import array
 from collections.abc import Iterator
 from typing import NamedTuple
 
-import numpy as np
-
 from fedanswer.member.names.alignment import Name
-from fedanswer.member.names.frequencies import get_frequencies
 from fedanswer.member.names.keys import (
     COST_SHIFT,
     DOUBTFUL_COST,
@@ -25,14 +23,11 @@ from fedanswer.member.names.variants import (
     CLOSE,
     EXACT,
     MINOR,
-    Terms,
     get_initial,
     list_edit_terms,
-    look_up_terms,
 )
 
 _WHOLE = 1 | 1 << MAJOR_SHIFT
-_MIN_NAME_RATIO = 30  # Of a frequent name's share of people to its share of running text.
 _MAX_ACRONYM_LENGTH = 4
 _PARTICLES = re.compile(f"({'|'.join(sorted(PARTICLES, key=len, reverse=True))}){{2}}(?=...)")
 
@@ -46,16 +41,14 @@ class NameProbe(NamedTuple):
 
     word_fields: tuple[int, int, int, int]
     needs_phrase: bool  # Whether a record in lower case lacks the term of one of the words.
-    terms: Terms
-    flags: Terms
+    terms: "array[int]"
+    flags: "array[int]"
 
 
 def _list_splits(key: str, is_person: bool) -> Iterator[tuple[str, str]]:
     """Yield two parts of each way to write `key` with spaces. The second selects the passages."""
     for size in range(1, len(key) - 1):
         minor, major = sorted((key[:size], key[size:]), key=len)
-        if len(minor) > 2 and get_frequencies(minor).word < get_frequencies(major).word:
-            minor, major = major, minor
         yield minor, major
     if match := _PARTICLES.match(key):  # "van der Berg"
         yield match[1], key[match.end() :]
@@ -81,30 +74,26 @@ def create_probe(name: Name) -> NameProbe | None:
         for key, span in name.joined_keys.items()
         if len(key) <= MAX_KEY_LENGTH and (words := sum(bits.get(index, 0) for index in span))
     ]
-    edit_terms, edit_flags = [], []
+    terms, all_flags = array("Q"), array("Q")
     for index, bit in bits.items():
         key = name.keys[index]
         for synonym, cost in name.list_synonyms(index).items():
             entries.append((hash_spelling(synonym), bit * _WHOLE | cost << COST_SHIFT))
         for minor, major in _list_splits(key, is_person):
             entries.append((hash_spelling(minor), bit | MINOR << COST_SHIFT))
-            flags = bit << MAJOR_SHIFT | RARE_ONLY_FLAG * (
-                not get_frequencies(major).name or (len(minor) < 3 and minor not in PARTICLES)
-            )
+            flags = bit << MAJOR_SHIFT | RARE_ONLY_FLAG * (is_person or len(minor) < 3 < len(major))
             entries.append((hash_spelling(major), flags | MINOR << COST_SHIFT))
         if len(key) > 1 and name.allows_misspelling(index):
             entries.append(
                 (hash_sound(key), bit * _WHOLE | RARE_ONLY_FLAG | DOUBTFUL_COST << COST_SHIFT)
             )
-            terms = list_edit_terms(key)
-            frequencies = look_up_terms(terms)
-            is_name = frequencies[:, 0] + frequencies[:, 1] > _MIN_NAME_RATIO * frequencies[:, 2]
-            flags = bit * _WHOLE | CLOSE << COST_SHIFT
-            edit_terms.append(terms)
-            edit_flags.append(
-                np.where(is_name, np.uint64(flags), np.uint64(flags | RARE_ONLY_FLAG))
+            edit_terms = list_edit_terms(key)
+            terms.frombytes(edit_terms.tobytes())
+            all_flags += array("Q", [bit * _WHOLE | RARE_ONLY_FLAG | CLOSE << COST_SHIFT]) * len(
+                edit_terms
             )
-    listed_terms, listed_flags = np.array(entries, np.uint64).T
+    terms.extend([term for term, _ in entries])
+    all_flags.extend([flags for _, flags in entries])
     return NameProbe(
         (
             len(indexes),
@@ -113,6 +102,6 @@ def create_probe(name: Name) -> NameProbe | None:
             sum(get_initial(name.keys[index]) << 8 * indexes.index(index) for index in initials),
         ),
         not all(has_spelling_term(name.keys[index], index in initials) for index in indexes),
-        np.concatenate((listed_terms, *edit_terms)),
-        np.concatenate((listed_flags, *edit_flags)),
+        terms,
+        all_flags,
     )

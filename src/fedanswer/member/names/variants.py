@@ -25,6 +25,8 @@ EXACT, MINOR, CLOSE, LOOSE = 0, 1, 2, 5
 MIN_EDITED_LENGTH, MAX_EDITED_LENGTH = 3, 20
 
 _MIN_ESTABLISHED_SHARE = 3e-5
+_MIN_FREQUENT_SHARE = 1e-4
+_MIN_NAME_RATIO = 30  # Of a name's share of people to its share of running text.
 _LETTERS = np.arange(26, dtype=np.uint64)
 # Row i has what each letter adds to a hash, compared with "a", if i letters follow it.
 _LETTER_HASHES = np.array(
@@ -67,7 +69,18 @@ def list_edit_terms(key: str) -> Terms:
     return np.concatenate((terms.ravel(), np.fromiter(map(hash_spelling, keys), np.uint64)))
 
 
-def look_up_terms(terms: Terms) -> NDArray[np.float32]:
+@cache
+def list_frequent_names() -> Terms:
+    """Return the spelling terms of the frequent names that are seldom anything else."""
+    terms, values = map(np.asarray, load_table())
+    given_name, surname, word, _ = values.reshape(len(terms), -1).T
+    names: Terms = terms[
+        given_name + surname > np.maximum(_MIN_NAME_RATIO * word, _MIN_FREQUENT_SHARE)
+    ]
+    return names
+
+
+def _look_up_terms(terms: Terms) -> NDArray[np.float32]:
     """Return one row of `Frequencies` for each of the spelling `terms`."""
     known_terms, values = map(np.asarray, load_table())
     indexes = np.searchsorted(known_terms[:-1], terms)
@@ -81,7 +94,7 @@ def sum_variant_shares(key: str, is_given_name: bool) -> float:
     """Return the share of people who have a close variant of `key` in that role."""
     nicknames = list_nicknames(key) if is_given_name else ()
     terms = np.union1d(list_edit_terms(key), np.fromiter(map(hash_spelling, nicknames), np.uint64))
-    return float(look_up_terms(terms[terms != hash_spelling(key)])[:, 1 - is_given_name].sum())
+    return float(_look_up_terms(terms[terms != hash_spelling(key)])[:, 1 - is_given_name].sum())
 
 
 def get_initial(key: str) -> int:

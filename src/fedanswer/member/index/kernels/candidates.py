@@ -1,5 +1,7 @@
 """Looks up a condition's terms in a segment, and marks the passages in which it can hold."""
 
+import numpy as np
+
 from fedanswer.member.index.kernels.compiler import subroutine
 from fedanswer.member.index.kernels.conditions import get_phrase_offset
 from fedanswer.member.index.kernels.dictionary import get_first_slot
@@ -49,9 +51,12 @@ def _look_up_terms(matcher: Struct, segment: Struct, program: Array, start: int,
 
 @subroutine
 def bind_condition(
-    matcher: Struct, segment: Struct, program: Array, condition: int, number: int
+    matcher: Struct, segment: Struct, program: Array, condition: int, number: int, names: Array
 ) -> int:
-    """Look up the terms of `condition`, and return a bound on the passages in which it holds."""
+    """Look up the terms of `condition`, and return a bound on the passages in which it holds.
+
+    `names` are the terms that RARE_ONLY_FLAG does not apply to.
+    """
     frequencies, count = get_columns(segment).passage_frequencies, 0
     start, entry_count = condition + CONDITION_HEADER_SIZE, program[condition + ENTRY_COUNT]
     if entry_count:
@@ -61,14 +66,19 @@ def bind_condition(
             first_entries[bucket] = ABSENT
         for entry in range(start, start + entry_count):
             term = matcher.term_indexes[entry]
+            if term == ABSENT:
+                continue
             is_rare_only = program[entry + entry_count] & RARE_ONLY_FLAG
-            if term != ABSENT and is_rare_only and frequencies[term] > MAX_RARE_PASSAGES:
-                matcher.term_indexes[entry] = ABSENT
-            elif term != ABSENT:
+            is_ignored = is_rare_only != 0 and frequencies[term] > MAX_RARE_PASSAGES
+            for index in range(len(names) * is_ignored):
+                is_ignored &= np.int64(names[index]) != program[entry]
+            if not is_ignored:
                 bucket = term & NAME_BUCKET_COUNT - 1
                 matcher.next_entries[entry], first_entries[bucket] = first_entries[bucket], entry
                 if program[entry + entry_count] >> MAJOR_SHIFT & program[condition + ANCHOR_WORDS]:
                     count += frequencies[term]
+            else:
+                matcher.term_indexes[entry] = ABSENT
     start, stop = get_phrase_offset(program, condition), condition + program[condition + SIZE]
     _look_up_terms(matcher, segment, program, start, stop)
     phrase_count = segment.passage_count

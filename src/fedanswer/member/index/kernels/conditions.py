@@ -218,6 +218,8 @@ def match_name(
     for position in range(count_tokens(workspace.passage)):
         entry = first_entries[tokens[position] & NAME_BUCKET_COUNT - 1]
         while entry != ABSENT:
+            if matcher.costs[number] == 0 and matcher.hit_counts[number] >= MAX_CONDITION_HITS:
+                return
             flags = program[entry + program[condition + ENTRY_COUNT]]
             is_anchor = flags >> MAJOR_SHIFT & program[condition + ANCHOR_WORDS]
             if is_anchor and matcher.term_indexes[entry] == tokens[position]:

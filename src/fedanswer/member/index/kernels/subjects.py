@@ -39,11 +39,11 @@ _TOKEN_WORK = 1  # To decode a token, and again for each condition.
 
 
 @subroutine
-def bind_program(matcher: Struct, segment: Struct, program: Array) -> int:
+def _bind_program(matcher: Struct, segment: Struct, program: Array, names: Array) -> int:
     """Return the offset of the rarest required condition, or ABSENT if one cannot hold."""
     condition, rarest, min_count = PROGRAM_HEADER_SIZE, ABSENT, 0
     for number in range(program[CONDITION_COUNT]):
-        count = bind_condition(matcher, segment, program, condition, number)
+        count = bind_condition(matcher, segment, program, condition, number, names)
         if program[condition + ABSENT_COST] >= REJECTION_COST:
             if not count:
                 return ABSENT
@@ -192,7 +192,12 @@ def _search_segment(
 
 @kernel
 def find_records(
-    batch: Array, query_index: int, programs: Array, segments: Array, workspaces: Array
+    batch: Array,
+    query_index: int,
+    programs: Array,
+    names: Array,
+    segments: Array,
+    workspaces: Array,
 ) -> int:
     """Fill `workspace.candidates` for the consecutive `programs`, and return their number.
 
@@ -210,7 +215,7 @@ def find_records(
             if is_expired(batch) or matcher.remaining_work < 0:
                 matcher.remaining_work = -1
                 break
-            rarest = bind_program(matcher, segment, program)
+            rarest = _bind_program(matcher, segment, program, names)
             if rarest != ABSENT:
                 bind_query(workspace.query, segment)
                 mark_candidates(matcher, segment, program, rarest)

@@ -140,7 +140,7 @@ class CompiledSubject:
         size = CONDITION_HEADER_SIZE + 2 * probe_header[0] + len(terms)
         self._content.extend((size, found_cost, absent_cost, waivers, *probe_header))
         if probe:
-            self._content.frombytes(probe.terms.tobytes() + probe.flags.tobytes())
+            self._content += probe.terms + probe.flags
         self._content.extend(terms)
         self.conditions.append(condition)
 

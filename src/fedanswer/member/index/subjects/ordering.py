@@ -25,7 +25,7 @@ def find_best_record(records: Sequence[Record]) -> Record:
     )
 
 
-def order_documents(subject_records: Sequence[Sequence[Record]], count: int) -> list[Matches]:
+def order_documents(subject_records: Sequence[Sequence[Record]], count: int) -> dict[int, Matches]:
     """Return the first `count` documents to cite.
 
     First come documents that cover all subjects, then each subject's newest and strongest record,
@@ -45,8 +45,8 @@ def order_documents(subject_records: Sequence[Sequence[Record]], count: int) -> 
             documents.setdefault(record.document, {})[index] = record
         for record in top_records:
             coverage[record.document] = coverage.get(record.document, 0) | 1 << index
-    if len(documents) == 1:
-        return list(documents.values())
+    if len(documents) <= 1:
+        return documents
 
     tops = {
         document: max(matches.values(), key=get_rank) for document, matches in documents.items()
@@ -66,7 +66,7 @@ def order_documents(subject_records: Sequence[Sequence[Record]], count: int) -> 
         key=lambda d: (d in essential, ranks[d], len(documents[d]), tops[d].score, tops[d].day),
         reverse=True,
     )
-    return [documents[document] for document in order[:count]]
+    return {document: documents[document] for document in order[:count]}
 
 
 def choose_excerpt(matches: Matches, budget: int) -> tuple[Hit, list[int]]:

@@ -8,7 +8,7 @@ from typing import NamedTuple
 import numpy as np
 
 from fedanswer.common.protocol.grades import MAX_RECORD_COUNT, Grade, Reason
-from fedanswer.common.protocol.query import MAX_PAGE, MAX_SUBJECTS
+from fedanswer.common.protocol.query import MAX_SUBJECTS
 from fedanswer.member.index.arrays import get_workspace
 from fedanswer.member.index.kernels import programs
 from fedanswer.member.index.kernels.layout import INDEX_MASK, MAX_CANDIDATES, MAX_PROGRAM_SIZE
@@ -19,12 +19,13 @@ from fedanswer.member.index.snapshot import Snapshot
 from fedanswer.member.index.subjects.compiling import CONFLICT_COST, CompiledSubject
 from fedanswer.member.index.subjects.grading import Evidence, Hit, RecordText, grade_record
 from fedanswer.member.names.keys import DOUBTFUL_COST
+from fedanswer.member.names.variants import list_frequent_names
 
 # In units of about a nanosecond. A query that needs more is truncated.
 MAX_SUBJECT_WORK, MAX_QUERY_WORK = 200_000_000, 800_000_000
 MAX_CONFIRMATIONS = MAX_CANDIDATES // MAX_SUBJECTS
 # Beyond these two limits, a subject keeps the records that it has.
-MAX_REORDERING_WORK = 10_000_000
+MAX_REORDERING_WORK = 2_000_000
 MAX_DOUBTFUL_REJECTIONS = 12
 
 _COMMON_NAME = Reason.COMMON_NAME.value
@@ -67,15 +68,18 @@ class _Request(NamedTuple):
 
 
 class RecordFinder:
-    """The subject search of one query. Its results do not depend on the page."""
+    """The subject search of one query. It stops at `pool_size` records of each subject."""
 
-    def __init__(self, search: Search, query_index: int, has_terms: bool, population: int) -> None:
+    def __init__(self, search: Search, query_index: int, population: int, pool_size: int) -> None:
         self._search, self._query_index = search, query_index
-        self._has_terms, self._population = has_terms, population
-        self._pool_size = MAX_PAGE * search.plans.shape.top_k
+        self._population, self._pool_size = population, pool_size
+        plan = search.plans.plans[query_index]
+        # With more subjects, their newest records fill the page.
+        self._is_ranked = bool(plan.terms) and len(plan.subjects) < search.plans.shape.top_k
+        self._remaining_confirmations = MAX_CONFIRMATIONS + 2 * pool_size * len(plan.subjects)
 
     def list_records(self, subjects: Sequence[CompiledSubject]) -> list[list[Record]]:
-        """Return the records of each of `subjects`: enough for all pages, or else all.
+        """Return the records of each of `subjects`.
 
         A subject has records of a common name only if it has no others.
         """
@@ -108,7 +112,9 @@ class RecordFinder:
             raise TruncationError
         content, workspace = np.frombuffer(bytearray().join(encoded), np.int64), get_workspace()
         table, values = self._search.snapshot.table, content.data
-        count = find_records(self._search.batch, self._query_index, content, table, workspace)
+        count = find_records(
+            self._search.batch, self._query_index, content, list_frequent_names(), table, workspace
+        )
         rows, offset = workspace["candidates"][0, :count].tolist() if count else [], 0
         for request in requests:
             if values[offset + programs.MAX_WORK] < 0 and request.order == programs.BY_SPELLING:
@@ -133,10 +139,13 @@ class RecordFinder:
         if len(records) < self._pool_size:
             return []
         # Records remain, and the newest or the most relevant may be among them.
-        orders = [programs.BY_SCORE] * self._has_terms
+        orders = [programs.BY_SCORE] * self._is_ranked
         if request.subject.has_name and records[-1].evidence.grade == Grade.MATCH:
             orders.append(programs.BY_DATE)
-        return [request._replace(order=order, capacity=MAX_RECORD_COUNT) for order in orders]
+        return [
+            request._replace(order=order, capacity=self._search.plans.shape.top_k)
+            for order in orders
+        ]
 
     def _grade_candidates(
         self, request: _Request, candidates: list[_Candidate]
@@ -153,7 +162,8 @@ class RecordFinder:
                     return records, True
             previous_cost = cost
             if document not in request.records:
-                if time.monotonic() > self._search.deadline:
+                self._remaining_confirmations -= 1
+                if self._remaining_confirmations < 0 or time.monotonic() > self._search.deadline:
                     raise TruncationError
                 hits = list(map(Hit._make, all_hits[first_hit : first_hit + hit_count].tolist()))
                 text = RecordText(partial(_read_text, snapshot, document))

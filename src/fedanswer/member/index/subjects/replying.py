@@ -7,6 +7,7 @@ import numpy as np
 from fedanswer.common.protocol.answer import Outcome
 from fedanswer.common.protocol.grades import MAX_RECORD_COUNT, Grade, PassageKind
 from fedanswer.common.protocol.plans import SubjectPlan
+from fedanswer.common.protocol.query import MAX_PAGE
 from fedanswer.common.protocol.replies import MAX_EXCERPT_BYTES, SPELLING_BYTES
 from fedanswer.member.index.kernels.layout import ABSENT, INDEX_MASK
 from fedanswer.member.index.search import Search
@@ -32,9 +33,16 @@ def search_subjects(search: Search, query_index: int, population: int, is_quotin
         for column, subject in enumerate(plan.subjects, first_column)
         if is_quoting or not _needs_quoting(subject)
     }
+    top_k, compiled = search.plans.shape.top_k, list(subjects.values())
+    count = plan.page * top_k
     try:
-        finder = RecordFinder(search, query_index, bool(plan.terms), population)
-        subject_records = finder.list_records(list(subjects.values()))
+        finder = RecordFinder(search, query_index, population, MAX_RECORD_COUNT)
+        subject_records = finder.list_records(compiled)
+        order = order_documents(subject_records, count)
+        if MAX_RECORD_COUNT <= len(order) < count:
+            # The order of the first records must not change, or pages would overlap.
+            finder = RecordFinder(search, query_index, population, MAX_PAGE * top_k)
+            order |= order_documents(finder.list_records(compiled), count)
     except TruncationError:
         search.get_field("passages")[query_index] = ABSENT
         search.get_field("outcomes")[query_index] = Outcome.TRUNCATED
@@ -48,8 +56,7 @@ def search_subjects(search: Search, query_index: int, population: int, is_quotin
                 _write_subject(search, column, records, is_quoting)
         documents = {record.document for records in subject_records for record in records}
         search.get_field("record_counts")[query_index] = min(len(documents), MAX_RECORD_COUNT)
-        order = order_documents(subject_records, plan.page * search.plans.shape.top_k)
-        _write_page(search, query_index, order, list(subjects))
+        _write_page(search, query_index, list(order.values())[:count], list(subjects))
 
 
 def _needs_quoting(subject: SubjectPlan) -> bool:
