@@ -176,7 +176,7 @@ def test_any_name_is_searched_without_an_error(collection, kind, words):
 
 
 @given(*[strategies.text("abz", min_size=3, max_size=5)] * 2)
-def test_edit_terms_are_those_of_keys_within_one_edit(key, other):
+def test_edit_terms_are_those_of_keys_one_edit_away(key, other):
     assert (hash_spelling(other) in list_edit_terms(key).tolist()) == (
-        OSA.distance(key, other) <= 1
+        OSA.distance(key, other) == 1
     )

@@ -66,7 +66,8 @@ def list_edit_terms(key: str) -> Terms:
     terms[:2] += _LETTERS << INITIAL_SHIFT
     keys = [left + right[1:] for left, right in splits]
     keys += [left + right[1] + right[0] + right[2:] for left, right in splits[:-1]]
-    return np.concatenate((terms.ravel(), np.fromiter(map(hash_spelling, keys), np.uint64)))
+    terms = np.concatenate((terms.ravel(), np.fromiter(map(hash_spelling, keys), np.uint64)))
+    return np.compress(terms != hash_spelling(key), terms)
 
 
 @cache
@@ -94,7 +95,7 @@ def sum_variant_shares(key: str, is_given_name: bool) -> float:
     """Return the share of people who have a close variant of `key` in that role."""
     nicknames = list_nicknames(key) if is_given_name else ()
     terms = np.union1d(list_edit_terms(key), np.fromiter(map(hash_spelling, nicknames), np.uint64))
-    return float(_look_up_terms(terms[terms != hash_spelling(key)])[:, 1 - is_given_name].sum())
+    return float(_look_up_terms(terms)[:, 1 - is_given_name].sum())
 
 
 def get_initial(key: str) -> int:

@@ -7,7 +7,12 @@ import numpy as np
 
 from fedanswer.member.index.kernels.compiler import subroutine
 from fedanswer.member.index.kernels.forward import count_term, count_tokens
-from fedanswer.member.index.kernels.intrinsics import get_columns, get_pointer
+from fedanswer.member.index.kernels.intrinsics import (
+    count_bits,
+    find_lowest_bit,
+    get_columns,
+    get_pointer,
+)
 from fedanswer.member.index.kernels.layout import (
     ABSENT,
     MAX_CONDITION_HITS,
@@ -36,6 +41,7 @@ from fedanswer.member.names.keys import (
 )
 
 _MAX_NAME_DISTANCE = 96  # In tokens, which include the other terms of an adjacent sentence.
+_ANCHOR_WORK = 300
 _MAX_FURTHER_WORDS = 3  # Possible names between the words of a name.
 
 
@@ -120,8 +126,10 @@ def _find_entry(matcher: Struct, entry: int, term: int) -> int:
 def _apply_flags(matcher: Struct, flags: int) -> bool:
     """Lower the costs of the word parts in `flags`, and return whether one fell."""
     is_lowered, cost = False, flags >> COST_SHIFT
-    for part in range(PART_COUNT):
-        if flags >> part & 1 and cost < matcher.part_costs[part]:
+    parts = flags & (1 << PART_COUNT) - 1
+    while parts:
+        part, parts = find_lowest_bit(parts), parts & parts - 1
+        if cost < matcher.part_costs[part]:
             matcher.part_costs[part], is_lowered = cost, True
     return is_lowered
 
@@ -191,17 +199,22 @@ def _match_anchor(
     for part in range(PART_COUNT):
         matcher.part_costs[part] = COST_UNIT
     _apply_flags(matcher, flags)
+    matcher.remaining_work -= _ANCHOR_WORK
     if not np.int64(hashes[workspace.passage.tokens[anchor]]) >> INITIAL_SHIFT & INITIAL_MASK:
         anchor = max(anchor - 1, 0)
     first = _apply_neighbours(workspace, hashes, program, target, anchor, -1)
     last = _apply_neighbours(workspace, hashes, program, target, anchor, 1)
-    words = cost = 0
+    words = cost = omission_cost = 0
     for word in range(program[condition + WORD_COUNT]):
         word_cost = max(matcher.part_costs[word], matcher.part_costs[MAJOR_SHIFT + word])
-        words |= (word_cost < COST_UNIT) << word
-        is_middle = 0 < word < program[condition + WORD_COUNT] - 1
-        cost += word_cost if word_cost < COST_UNIT else 1 if is_middle else DOUBTFUL_COST
+        if word_cost < COST_UNIT:
+            words, cost = words | 1 << word, cost + word_cost
+        else:
+            omission_cost += 1 if 0 < word < program[condition + WORD_COUNT] - 1 else DOUBTFUL_COST
+    if omission_cost and cost > 1 and count_bits(words) == 1:
+        return
     if words & program[condition + ANCHOR_WORDS] and words & program[condition + PARTNER_WORDS]:
+        cost += omission_cost
         passage = workspace.passage
         _add_hit(
             workspace, number, cost, _find_sentence(passage, first), _find_sentence(passage, last)
@@ -218,7 +231,8 @@ def match_name(
     for position in range(count_tokens(workspace.passage)):
         entry = first_entries[tokens[position] & NAME_BUCKET_COUNT - 1]
         while entry != ABSENT:
-            if matcher.costs[number] == 0 and matcher.hit_counts[number] >= MAX_CONDITION_HITS:
+            is_close = 0 <= matcher.costs[number] < DOUBTFUL_COST
+            if is_close and matcher.hit_counts[number] >= MAX_CONDITION_HITS:
                 return
             flags = program[entry + program[condition + ENTRY_COUNT]]
             is_anchor = flags >> MAJOR_SHIFT & program[condition + ANCHOR_WORDS]
