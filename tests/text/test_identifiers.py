@@ -130,6 +130,7 @@ def test_similar_identifier_does_not_match(value, text):
         ("483920174455", "Ticket 5521: 4839 2017 4455"),
         ("taruken#4940", "Discord:TARUKEN#4940"),
         (f"ethereum:{WALLET}", WALLET),
+        ("203.0.113.7", "from 203[.]0.113.7 today"),
         ("AMZ0987", "order number, AMZ-0987, of iPhone"),
     ],
 )
@@ -169,6 +170,7 @@ def test_identifier_between_em_dashes_is_found(value, dash):
         ("80-55-39 71969380", ["80-55-39 71969380"]),
         ("Case 3 of 7: ( 811 ) 670 - 6344", ["3", "7", "811 ) 670 - 6344"]),
         ("Is 230 922 3381 one of yours", ["230 922 3381"]),
+        ("Green Dot cards bought at Walgreens", []),
         ("HSBC 48392017 USD", ["48392017"]),
         ("1681s-2 ( A ) ( 1 )", ["1681s-2", "1"]),
     ],

@@ -173,7 +173,7 @@ def _scan_span(text: str, flags: int) -> list[tuple[int, list[str]]]:
     if flags & (DICTATION | CLAUSE_END):
         values += scan_dictations(text, is_strict=False)
     if flags & SEPARATOR:
-        values += scan_spelled_addresses(text)
+        values += scan_spelled_addresses(text, is_strict=False)
     return [(value.start, value.keys) for value in values]
 
 

@@ -47,12 +47,15 @@ _MAILBOX = rf"{_PART}(?:{_JOINER}{_PART}){{0,4}}+"
 SPELLED_ADDRESS = re.compile(
     rf"""(?<![\w.+-])(?:
       (?:{_MAILBOX}(?:{_MARKED_AT}|\ at\ |@)|[a-z]{{3,5}}\[?:\]?//\]?)?
-        (?:[\w.-]{{1,64}}+{_JOINER}){{0,4}}[\w.-]{{1,64}}+{_DOT}(?:[a-z]{{2,24}}|\d{{1,3}})\b
+        (?:[\w.-]{{1,64}}+{_JOINER}){{0,4}}[\w.-]{{1,64}}+{_DOT}
+        (?:[\w-]{{1,64}}+\.){{0,4}}(?:[a-z]{{2,24}}|\d{{1,3}})\b
         (?:/[^\s<>"|,()\u2014]{{0,2000}}[\w/=])?
     | {_MAILBOX}(?:{_MARKED_AT}|\ at\ (?={join_alternatives(MAIL_PROVIDERS)}\.)){_HOST})""",
     re.IGNORECASE | re.VERBOSE | re.ASCII,
 )
 SPELLED_SEPARATOR = re.compile(r"[\[({](?:\.|dot|@|at)[\])}]| (?:dot |@ |at \w+\.\w)", re.I)
+# In "Green Dot cards", the word after "dot" is a top-level domain too.
+SPELLED_PROSE = re.compile(r"[\w-]+ dot (?!(?:com|net|org|gov|info|biz|io|co|xyz)$)[a-z]+", re.I)
 _URL_FIELDS = re.compile(
     r"(?:\w+://(?:[^/@]*@)?)?(?:www\.(?=.+\.))?([^/:?#]+)(?::\d+)?([^?#]*)\??([^#]*)"
 )

@@ -174,10 +174,12 @@ def scan_dictations(text: str, is_strict: bool = True) -> Iterator[Value]:
             yield Value(*match.span(), "identifier", [code], keys + list_partial_keys(code))
 
 
-def scan_spelled_addresses(text: str) -> Iterator[Value]:
-    """Yield the e-mail addresses, URLs and IP addresses that are defanged or spelled out."""
+def scan_spelled_addresses(text: str, is_strict: bool = True) -> Iterator[Value]:
+    """Yield defanged and spelled internet addresses, without possible prose if `is_strict`."""
     if internet.SPELLED_SEPARATOR.search(text):
         for match in internet.SPELLED_ADDRESS.finditer(text):
+            if is_strict and internet.SPELLED_PROSE.fullmatch(match[0]):
+                continue
             for value in scan_written_values(internet.join_spelled_address(match[0])):
                 if value.kind in ("email", "url", "ip"):
                     yield Value(*match.span(), value.kind, value.readings, value.keys)
