@@ -6,6 +6,7 @@ from msgspec.structs import replace
 from fedanswer.common.crypto.keys import PrivateKeys, encrypt_to_key
 from fedanswer.common.protocol.credentials import Credential, Revocation, RevocationSet
 from fedanswer.common.protocol.encoding import encode_message
+from fedanswer.common.protocol.query import Query
 from fedanswer.common.protocol.requests import (
     SESSION_HEADER_BYTES,
     SESSION_LIFETIME_S,
@@ -41,7 +42,7 @@ class Scenario(MemoryConsortium):
         return RequestSession(self.client_keys, signed, recipient_key, now_s)
 
     def encrypt_request(self, session, **request_changes):
-        request = Request(Ask("question"), "alice", os.urandom(32), 1, self.now_s, 2.5)
+        request = Request(Ask(Query(pattern="mule")), "alice", os.urandom(32), 1, self.now_s, 2.5)
         return session.encrypt_request(replace(request, **request_changes))
 
     def create_request(self, credential_changes=None, issuer="bank-0", session=None, **changes):

@@ -31,11 +31,12 @@ from fedanswer.common.protocol.host import (
 from fedanswer.common.protocol.launch import EnclaveConfig, EnclaveRole
 from fedanswer.common.protocol.policy import PolicyChain
 from fedanswer.common.protocol.policy_exchange import MAX_POLICY_MESSAGE_BYTES, answer_exchange
+from fedanswer.common.protocol.requests import REQUEST_CAPACITIES, SESSION_HEADER_BYTES
 
 EVIDENCE_CHECK_INTERVAL_S = 0.5
 LISTEN_BACKLOG = 4096
 # Above the largest padded request. A request's size sets its record's, and a batch is saved whole.
-MAX_REQUEST_BYTES = 136 * 1024
+MAX_REQUEST_BYTES = REQUEST_CAPACITIES[-1] + 2 * SESSION_HEADER_BYTES
 MAX_UNAUTHENTICATED_CONNECTIONS = 32_768
 MAX_LINKS_PER_PEER = 16
 # Only MAX_LARGE_CONNECTIONS unauthenticated connections may buffer more than LARGE_BUFFER_BYTES.
