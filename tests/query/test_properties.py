@@ -30,7 +30,7 @@ VALUE_CONTEXTS = [
     *('the memo "{}"', "we filed a SAR on {}", "in {}", "({})", "routing {}", "DOB {}"),
 ]
 DATE_CONTEXTS = ["{}", "since {}", "on {}", "born {}", "opened before {}", "not after {}"]
-NEGATION_CONTEXTS = ["{} receipts", "it was {} refunded", "{}", "{} anyone"]
+NEGATION_CONTEXTS = ["{} receipts", "it was {} refunded", "{} at all", "{} anyone"]
 
 
 def combine_clause(kind, values, contexts):

@@ -45,7 +45,8 @@ _CARD_LABELS = frozenset(["card", "cards", "visa", "mastercard", "amex", "debit"
 # An ordinal, a time of day, a measure such as "24-hour", a range of years, a redacted value
 # or a section of a statute.
 _QUANTITY = re.compile(
-    r"\d{1,4}(?:-?[a-z]{1,2}|days|months|years|(?:-[a-z]{3,})+)|\d\d?:\d\d(?::\d\d)?\D*|(?:1\d|20)\d\d ?[-/] ?(?:19|20)?\d\d"
+    r"\d{1,4}(?:-?[a-z]{1,2}|days|months|years|(?:-[a-z]{3,})+)"
+    r"|\d\d?:\d\d(?::\d\d)?\D*|(?:1\d|20)\d\d ?[-/] ?(?:19|20)?\d\d"
     r"|\d\d?/\d\d?(?:\d\d)?|.*(?:\bXX|XX\b).*|.*\( ?\w ?\).*"
     r"|.*\b(?:U\.?S\.?C|C\.?F\.?R)\b.*"
 )

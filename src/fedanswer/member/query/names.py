@@ -53,7 +53,12 @@ def find_names(question: Question) -> Iterator[Span]:
     if candidates := list_name_candidates(question):
         for tokens, features in zip(candidates, list_features(question, candidates), strict=True):
             probability = 1 if is_explicit_name(question, tokens) else compute_probability(features)
-            if question.is_narrative and len(tokens) > 1 and tokens[-1].text.istitle():
+            if (
+                question.is_narrative
+                and len(tokens) > 1
+                and not tokens[-1].text.islower()
+                and (tokens[-1].text.istitle() or not tokens[-1].word.is_english)
+            ):
                 odds = _NARRATIVE_ODDS_FACTOR * probability
                 probability = odds / (odds + 1 - probability)
             yield _create_span(

@@ -18,6 +18,7 @@ _MIN_FREQUENCY = 1e-6
 _NUMBER_FREQUENCY = 1e-3
 _ADDRESSEES = frozenset(["your", "our", "other", "any", "which", "these", "this"])
 _GENERIC_MODIFIERS = frozenset(["fraud", "call", "suspicious", "aml"])
+_NUMBER_AFTER_SIGN = re.compile(r"[.:#] ?\w?\d| [\d-]{5}")
 _CLAUSE_ENDS = CLAUSE_OPENERS | {"and"}
 
 
@@ -114,13 +115,19 @@ def list_negations(question: Question, content: list[Token]) -> list[tuple[Token
             or (scope and key in vocabulary.PREPOSITIONS)
         ):
             scope = None
-        is_number_sign = key == "no" and re.match(r"[.:#]* ?\w?\d{3}", question.text[token.end :])
-        if key in vocabulary.NEGATING_WORDS and not token.is_consumed and not is_number_sign:
+        if key in vocabulary.NEGATING_WORDS and not (
+            token.is_consumed or _is_number_sign(question, token)
+        ):
             scope = list[Token]()
             negations.append((token, scope))
         elif scope is not None and token in content_set:
             scope.append(token)
     return negations
+
+
+def _is_number_sign(question: Question, token: Token) -> bool:
+    """Return whether `token` abbreviates "number", as in "no. 4471" or "acct no 55012881"."""
+    return token.word.key == "no" and bool(_NUMBER_AFTER_SIGN.match(question.text, token.end))
 
 
 def list_terms(tokens: list[Token]) -> list[str]:
