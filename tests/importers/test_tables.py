@@ -143,6 +143,7 @@ def test_tab_delimited_text_file_keeps_its_rows_and_types(read_file):
     content = 'id\ttype\ttext\r\n1\tnote\t"Security" called.\r\n2\tsar\tCash.\r\n'
     expected = [Document("1", '"Security" called.'), Document("2", "Cash.", "sar")]
     assert read_file("a.txt", content) == (expected, [])
+    assert read_file("c.txt", "id;type;text\n2;sar;Cash.\n") == (expected[1:], [])
     assert len(read_file("b.txt", "Date\t2026-03-14\nNotes\tShe called.\n")[0]) == 1
 
 

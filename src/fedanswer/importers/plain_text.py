@@ -1,5 +1,6 @@
 """Plain text: one document per file."""
 
+from itertools import product
 from pathlib import PurePath
 
 from fedanswer.common.protocol.document import MAX_DOCUMENT_LENGTH, Document
@@ -20,15 +21,16 @@ def build_file_document(source: Source, text: str) -> Document:
 
 
 def is_table(source: Source) -> bool:
-    """Return whether a text file has a tab-delimited header, as a spreadsheet saves it.
+    """Return whether a text file has a table's header, as a spreadsheet saves it.
 
     As one document, its rows would lose their IDs and their types.
     """
     lines = source.first_bytes.decode(source.encoding, "replace").splitlines()
-    for line in lines[:MAX_HEADER_ROW]:
-        cells = line.strip().split("\t")
-        # Two cells with one field name are a label and its value.
-        if len(find_layout(cells, source.options.column_map).indexes) + (len(cells) > 2) > 1:
+    for line, delimiter in product(lines[:MAX_HEADER_ROW], "\t,;|"):
+        cells = line.strip().split(delimiter)
+        # One field name may be prose, or a label before a tab and its value.
+        minimum_count = 1 if delimiter == "\t" and len(cells) > 2 else 2
+        if len(find_layout(cells, source.options.column_map).indexes) >= minimum_count:
             return True
     return False
 
