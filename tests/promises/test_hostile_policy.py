@@ -33,12 +33,12 @@ def cluster(start_module_cluster):
 
 
 @contextmanager
-def launch_replica(cluster, signed_policies):
+def launch_replica(cluster, signed_policies, volume=REPLICA.name):
     policy_file = cluster.directory / "operator-policy.json"
     write_json(policy_file, signed_policies)
     config_file = cluster.layout.get_config_file(REPLICA)
     config = read_config(config_file, ReplicaConfig)
-    write_config(config_file, replace(config, policy_file=policy_file))
+    write_config(config_file, replace(config, policy_file=policy_file, volume=volume))
     Supervisor(cluster.layout).start_node(REPLICA)
     try:
         yield
@@ -56,7 +56,8 @@ def test_operators_own_genesis_gets_no_key(cluster):
         store_slot_count=1,
     )
     [[aggregator_address]] = cluster.topology.aggregator_addresses
-    with launch_replica(cluster, [sign_policy(genesis, operator.keys)]):
+    # A store refuses the volume of another service, and would exit before any silo connects.
+    with launch_replica(cluster, [sign_policy(genesis, operator.keys)], volume="operator"):
         for address in (*cluster.topology.store_addresses, aggregator_address):
             wait_for_link_errors(cluster, address, lambda error: "not of service_id" in error)
         status = asyncio.run(fetch_enclave_status(aggregator_address, timeout_s=60))
