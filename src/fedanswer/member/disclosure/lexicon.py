@@ -2,6 +2,7 @@
 
 import re
 import tomllib
+import unicodedata
 from collections.abc import Iterator, Mapping
 from importlib.resources import files
 from itertools import product
@@ -11,6 +12,7 @@ from ahocorasick_rs import BytesAhoCorasick, Implementation
 
 Phrase = tuple[str, int, int]  # Category, start and end.
 
+_NON_ASCII = re.compile("[^\\x00-\\x7f]")
 _FOLDING_TABLE = bytes(
     ord(chr(code).lower()) if code < 128 and chr(code).isalnum() else 32 for code in range(256)
 )
@@ -23,7 +25,14 @@ def read_data(file_name: str) -> dict[str, Any]:
 
 def fold_text(text: str) -> bytes:
     """Return one byte per character: a lower-case ASCII letter, a digit, or else a space."""
-    return text.encode("ascii", "replace").translate(_FOLDING_TABLE)
+    if not text.isascii():
+        text = _NON_ASCII.sub(_fold_character, text)
+    return text.encode().translate(_FOLDING_TABLE)
+
+
+def _fold_character(match: re.Match[str]) -> str:
+    letter = unicodedata.normalize("NFD", match[0])[0]
+    return letter if letter.isascii() else " "
 
 
 def expand_phrases(source: str) -> Iterator[str]:

@@ -3,6 +3,7 @@
 import re
 from bisect import bisect_right
 from collections.abc import Iterator, Sequence
+from itertools import accumulate
 
 from fedanswer.member.disclosure.chains import Number, join_digits
 from fedanswer.member.disclosure.digits import DigitGroup
@@ -21,6 +22,7 @@ MIN_REPEATED_DIGITS = 3
 
 _SECRET_LENGTHS = {"pin": range(3, 9), "code": range(3, 7)}
 _CARD_LAYOUTS = ([4, 4, 4, 4], [4, 6, 5], [4, 6, 4], [4, 4, 4, 4, 3])
+_VALUE_LENGTHS = (16, 15, 14, TAX_ID_LENGTH)
 _SSN_LAYOUT = [3, 2, 4]
 # Without a label or a checksum, only these may interrupt a value.
 _FILLERS = re.compile(
@@ -126,29 +128,25 @@ def _match_chain(text: str, chain: list[Number], stream: list[DigitGroup]) -> It
     label, groups = chain[0].label, [group for number in chain for group in number.groups]
     # Among the groups of a list of numbers, two pass a card's checks by chance.
     is_list = label == "public" or sum([len(group.digits) >= 7 for group in groups]) > 2
+    all_digits, all_lengths = join_digits(groups), [len(group.digits) for group in groups]
+    indexes = {offset: index for index, offset in enumerate(accumulate(all_lengths, initial=0))}
     card_end = 0
-    for index, first in enumerate(groups):
-        digits, lengths = "", []
-        for last in groups[index : index + CARD_LENGTHS.stop]:
-            digits += last.digits
-            lengths.append(len(last.digits))
-            if len(digits) >= CARD_LENGTHS.stop:
-                break
-            rule: MaskRule = "tax_id" if len(digits) == TAX_ID_LENGTH else "card"
+    for offset, index in indexes.items():
+        for length in _VALUE_LENGTHS:
+            if not (end_index := indexes.get(offset + length)):
+                continue
+            digits, lengths = all_digits[offset : offset + length], all_lengths[index:end_index]
+            first, last = groups[index], groups[end_index - 1]
+            rule: MaskRule = "tax_id" if length == TAX_ID_LENGTH else "card"
             if rule == "card":
-                is_value = (not is_list or len(lengths) == 1 or lengths in _CARD_LAYOUTS) and (
-                    is_issued_card(digits)
-                )
+                is_plausible = not is_list or len(lengths) == 1 or lengths in _CARD_LAYOUTS
+                is_value = is_plausible and is_issued_card(digits)
             elif index == 0 and label in ("tax_id", "public"):
                 is_value = label == "tax_id"
+            elif lengths == _SSN_LAYOUT and first.start >= card_end:
+                is_value = _FILLERS.fullmatch(text, first.end, last.start) is not None
             else:
-                is_value = first.start >= card_end and (
-                    len(lengths) == len(groups) == TAX_ID_LENGTH
-                    or (
-                        lengths == _SSN_LAYOUT
-                        and bool(_FILLERS.fullmatch(text[first.end : last.start]))
-                    )
-                )
+                is_value = len(lengths) == len(groups) == TAX_ID_LENGTH
             if is_value:
                 span = slice(bisect_right(stream, first) - 1, bisect_right(stream, last))
                 yield _create_mask(text, stream[span], rule, digits)

@@ -4,17 +4,17 @@ import hashlib
 import re
 from dataclasses import dataclass
 from functools import cache, cached_property
-from importlib.resources import files
+from pathlib import Path
 
 from fedanswer.member.disclosure.normalization import normalize_text
 
 
 @cache
-def _hash_built_in_rules() -> bytes:
+def hash_built_in_rules() -> str:
     """Hash this package's files, so that no edit of a rule can leave an index stale."""
-    paths = [path for path in files(__package__).iterdir() if path.name.endswith((".py", ".toml"))]
-    contents = [path.read_bytes() for path in sorted(paths, key=lambda path: path.name)]
-    return hashlib.sha256(b"\0".join(contents)).digest()
+    directory = Path(__file__).parent
+    paths = [path for glob in ("*.py", "*.toml", "examples/*.txt") for path in directory.glob(glob)]
+    return hashlib.sha256(b"\0".join(map(Path.read_bytes, sorted(paths)))).hexdigest()
 
 
 def _compile_pattern(setting: str, source: str) -> re.Pattern[str]:
@@ -53,7 +53,7 @@ class DisclosureRules:
     @cached_property
     def fingerprint(self) -> str:
         """Changes with these rules and with the built-in ones."""
-        return hashlib.sha256(_hash_built_in_rules() + repr(self).encode()).hexdigest()
+        return hashlib.sha256(f"{hash_built_in_rules()}{self!r}".encode()).hexdigest()
 
 
 DEFAULT_RULES = DisclosureRules()

@@ -1,102 +1,84 @@
-"""The topic model: words evoke concepts, and a topic is a weighted sum of distinct concepts.
+"""The topic model: how likely a sentence is to touch a restricted topic without naming it.
 
-topics.toml holds the concepts and weights, and journal/disclosure-topics.md the alternatives.
+It is a logistic regression over word stems, concepts and pairs of each. A screening model over
+single words first discards most sentences, at one table lookup a word. Both are fitted at first use
+and cached. journal/disclosure-topics.md has the alternatives.
 """
 
-from functools import lru_cache
+import json
+import math
+from functools import cache
+from itertools import repeat
 
-from rapidfuzz.distance import OSA
-from rapidfuzz.process import extractOne
+from fedanswer.member.cache import map_cached_file
+from fedanswer.member.disclosure.concepts import (
+    MAX_CACHED_WORDS,
+    TOPICS,
+    Concepts,
+    find_concepts,
+    is_undecided,
+    list_words,
+)
+from fedanswer.member.disclosure.features import INTERCEPT, list_features, list_word_features
+from fedanswer.member.disclosure.rules import hash_built_in_rules
 
-from fedanswer.member.disclosure.lexicon import Lexicon, fold_text, read_data
-
-THRESHOLD = 10
-MAX_CACHED_WORDS = 200_000
-MIN_CORRECTED_LENGTH = 5
-MIN_TWO_EDIT_LENGTH = 8
-
-Concepts = frozenset[str]
-
-_MODEL = read_data("topics.toml")
-_LEXICON = Lexicon(_MODEL["concepts"])
-_WEIGHTS: dict[str, dict[str, int]] = _MODEL["topics"]
-_SPELLING: dict[str, list[bytes]] = {
-    name: words.encode().split() for name, words in _MODEL["spelling"].items()
-}
+DECISION_LOG_ODDS = -1.0  # In doubt, withhold: this is a probability of 27%.
+SCREENING_LOG_ODDS = -3.0
+WINDOW_WORDS = 40  # Words that are further apart in a long sentence are unrelated.
 
 
-class _CanonicalWords(dict[bytes, bytes]):
-    """Maps a word to its corrected spelling and a space, or to nothing if it is skipped."""
+@cache
+def _load_coefficients() -> dict[str, dict[str, float]]:
+    def encode_coefficients() -> bytes:
+        from fedanswer.member.disclosure.fitting import fit_models, read_examples  # Loads numpy.
 
-    def __missing__(self, word: bytes) -> bytes:
-        if word.isdigit():
-            return word + b" "
+        return json.dumps(fit_models(read_examples())).encode()
+
+    content = map_cached_file(f"topics-{hash_built_in_rules()[:16]}.json", encode_coefficients)
+    return dict(json.loads(bytes(content)))
+
+
+def _sum_coefficients(model: str, features: list[str]) -> float:
+    return sum(map(_load_coefficients()[model].get, features, repeat(0.0)))
+
+
+class _ScreeningScores(dict[bytes, float]):
+    """Each folded word's contribution to the screening model."""
+
+    def __missing__(self, word: bytes) -> float:
+        if len(word) > 4 and word.isdigit():
+            return self[b"0"]
         if len(self) >= MAX_CACHED_WORDS:
             self.clear()
-        self[word] = b"" if word in _SPELLING["skipped"] else _correct_spelling(word) + b" "
-        return self[word]
+        features = list_word_features(word)
+        is_topic_name = any(topic.upper() in features for topic in TOPICS)
+        score = self[word] = math.inf if is_topic_name else _sum_coefficients("screening", features)
+        return score
 
 
-def _correct_spelling(word: bytes) -> bytes:
-    if len(letters := word.strip(b"0123456789")) >= 3:  # As in "SAR4471".
-        word = letters
-    if len(word) < MIN_CORRECTED_LENGTH or word in _SPELLING["uncorrected"]:
-        return word
-    nearest = extractOne(word, _SPELLING["corrected"], scorer=OSA.distance, score_cutoff=2)
-    if nearest is None or nearest[0][0] != word[0]:
-        return word
-    return nearest[0] if nearest[1] <= 1 or len(nearest[0]) >= MIN_TWO_EDIT_LENGTH else word
+_get_screening_score = _ScreeningScores().__getitem__
 
 
-_get_canonical_word = _CanonicalWords().__getitem__
+def score_words(words: list[str], concepts: Concepts) -> float:
+    """Return log odds, shifted so that a sentence is restricted from 0."""
+    if is_undecided(concepts):
+        return _sum_coefficients("sentence", list_features(words, concepts)) - DECISION_LOG_ODDS
+    return -math.inf if concepts.isdisjoint(TOPICS) else math.inf
 
 
-def _find_phrases(text: str) -> list[tuple[str, int, int]]:
-    if not text.isascii():
-        from anyascii import anyascii
-
-        text = anyascii(text)
-    return _LEXICON.find_phrases(b"".join(map(_get_canonical_word, fold_text(text).split())))
-
-
-def find_concepts(text: str) -> Concepts:
-    """Return the concepts of `text`, except those of words that an ordinary phrase explains."""
-    phrases = _find_phrases(text)
-    explained = {
-        offset
-        for concept, start, end in phrases
-        if concept == "ordinary"
-        for offset in range(start, end)
-    }
-    return frozenset(
-        [
-            concept
-            for concept, start, end in phrases
-            if concept in _WEIGHTS or explained.isdisjoint((start, end - 1))
-        ]
-    )
+def score_sentence(folded_words: list[bytes], prior: float = 0) -> float:
+    """Return `prior` plus the best `score_words` of the windows that pass the screening model."""
+    if len(folded_words) > WINDOW_WORDS:
+        step = WINDOW_WORDS // 2
+        starts = range(0, len(folded_words) - step, step)
+        return max(score_sentence(folded_words[start : start + WINDOW_WORDS], prior) for start in starts)
+    intercept = _load_coefficients()["screening"][INTERCEPT] + prior
+    if sum(map(_get_screening_score, folded_words), intercept) < SCREENING_LOG_ODDS:
+        return -math.inf
+    words = list_words(b" ".join(folded_words))
+    return prior + score_words(words, find_concepts(words))
 
 
-def may_have_topic(text: str) -> bool:
-    """Return False only if no part of `text` can reach THRESHOLD. This is the fast path."""
-    return _can_reach_threshold(frozenset([phrase[0] for phrase in _find_phrases(text)]))
-
-
-@lru_cache(maxsize=65_536)
-def _can_reach_threshold(concepts: Concepts) -> bool:
-    return any(
-        topic in concepts or sum([max(0, weights.get(each, 0)) for each in concepts]) >= THRESHOLD
-        for topic, weights in _WEIGHTS.items()
-    )
-
-
-def score_topic(topic: str, concepts: Concepts) -> int:
-    """Return the evidence for `topic`. Nothing outweighs the concept that has the topic's name."""
-    score = sum([_WEIGHTS[topic].get(concept, 0) for concept in concepts])
-    return max(score, 0) + 2 * THRESHOLD if topic in concepts else score
-
-
-@lru_cache(maxsize=65_536)
-def find_best_topic(concepts: Concepts) -> tuple[int, str]:
-    """Return the highest score of any topic, and that topic."""
-    return max((score_topic(topic, concepts), topic) for topic in _WEIGHTS)
+def choose_topic(concepts: Concepts) -> str:
+    """Return the topic that `concepts` name, or else the one with most of them."""
+    return max(TOPICS, key=lambda topic: (topic in concepts, len(TOPICS[topic] & concepts)))

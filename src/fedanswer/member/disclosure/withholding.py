@@ -1,107 +1,124 @@
 """Deletes the sentences that touch a restricted topic, and those that refer to them."""
 
-from itertools import pairwise
+from bisect import bisect_right
+from collections.abc import Sequence
 
+from fedanswer.member.disclosure.concepts import (
+    Concepts,
+    count_outsider_phrases,
+    find_concepts,
+    find_cues,
+    list_words,
+)
+from fedanswer.member.disclosure.lexicon import fold_text
 from fedanswer.member.disclosure.rules import DisclosureRules
 from fedanswer.member.disclosure.sentences import split_sentences
-from fedanswer.member.disclosure.topics import (
-    THRESHOLD,
-    Concepts,
-    find_best_topic,
-    find_concepts,
-    may_have_topic,
-)
+from fedanswer.member.disclosure.topics import choose_topic, score_sentence, score_words
 
-PAIR_THRESHOLD = 14  # For two adjacent sentences together.
-CONTEXT_THRESHOLD = 6  # For any sentence of a text that has a restricted one.
-NEIGHBOR_THRESHOLD = 4  # For a sentence next to a withheld one.
+# Once a sentence reaches CERTAIN_SCORE, less evidence suffices for the other sentences of its text.
+CERTAIN_SCORE = 0.5
+CONTEXT_SCORE = -1.0
+NEIGHBOR_SCORE = -3.0
 MAX_FRAGMENT_WORDS = 7
-WINDOW_WORDS = 60  # Concepts that are further apart in unpunctuated text are unrelated.
+MAX_PASS_COUNT = 8
+# Customers and scam callers speak of filings, agents and lawyers, but know nothing restricted. Each
+# of their phrases after the first lowers a text's log odds by 1, down to these bounds.
+MIN_OUTSIDER_PRIOR = -4
+MIN_UNMARKED_LINE_PRIOR = -2  # A line without such a phrase may be an employee's turn or note.
+
+Spans = Sequence[tuple[int, int]]
 
 
 def withhold_sentences(text: str, rules: DisclosureRules) -> tuple[str, list[tuple[int, int, str]]]:
     """Return what remains of normalized `text`, and each withheld sentence's (start, end, rule).
 
-    The remainder is a fixed point: a text that never had those sentences gives the same (P7).
+    The remainder is a fixed point, so a text that never had those sentences gives the same (P7).
     """
-    if not rules.withhold_expressions and not may_have_topic(text):
-        return text, []
-    spans, withheld = split_sentences(text), []
-    while verdicts := _classify_sentences([text[start:end] for start, end in spans], rules):
-        withheld += [(*spans[index], rule) for index, rule in verdicts.items()]
-        spans = [span for index, span in enumerate(spans) if index not in verdicts]
-    if not withheld:
-        return text, []
-    pieces = [text[start:end] for start, end in spans[:1]]
-    for (_, previous_end), (start, end) in pairwise(spans):
-        gap = text[previous_end:start]
-        pieces += ["\n" if "\n" in gap else " " if gap.startswith(" ") else "", text[start:end]]
-    return "".join(pieces), sorted(withheld)
+    remainder = text
+    withheld: list[tuple[int, int, str]] = []
+    spans = original_spans = split_sentences(text)
+    for _ in range(MAX_PASS_COUNT):
+        if not (verdicts := _classify_sentences(remainder, spans, rules)):
+            return remainder, sorted(withheld)
+        withheld += [(*original_spans[index], rule) for index, rule in verdicts.items()]
+        original_spans = [span for index, span in enumerate(original_spans) if index not in verdicts]
+        remainder, spans = _join_sentences(text, original_spans)
+    return "", sorted(withheld + [(*span, "back_reference") for span in original_spans])
 
 
-def _classify_sentences(sentences: list[str], rules: DisclosureRules) -> dict[int, str]:
+def _join_sentences(text: str, spans: Spans) -> tuple[str, Spans]:
+    """Return the text of `spans` with no trace of what lay between them, and their new offsets."""
+    pieces, new_spans, length = [], [], 0
+    for index, (start, end) in enumerate(spans):
+        gap = text[spans[index - 1][1] : start] if index else ""
+        separator = "\n" if "\n" in gap else " " if gap.startswith(" ") else ""
+        pieces += [separator, text[start:end]]
+        length += len(separator) + end - start
+        new_spans.append((length - (end - start), length))
+    return "".join(pieces), new_spans
+
+
+def _classify_sentences(text: str, spans: Spans, rules: DisclosureRules) -> dict[int, str]:
     """Return the rule that withholds each sentence, by index."""
-    concepts = list(map(find_concepts, sentences))
-    verdicts = {}
-    for index, sentence in enumerate(sentences):
-        score, topic = _score_sentence(sentence, concepts[index])
-        if score >= THRESHOLD:
-            verdicts[index] = topic
-        elif any(pattern.search(sentence) for pattern in rules.withhold_expressions):
-            verdicts[index] = "member_rule"
-    for index, (first, second) in enumerate(pairwise(concepts)):
-        if index not in verdicts and index + 1 not in verdicts:
-            if sentences[index][-1] in ".!?":
-                score, topic = find_best_topic(first | second)
-            else:  # A line break may divide a phrase.
-                score, topic = find_best_topic(
-                    find_concepts(" ".join(sentences[index : index + 2]))
-                )
-            if score >= PAIR_THRESHOLD:
-                verdicts[index] = verdicts[index + 1] = topic
-    if verdicts:
-        _add_references(sentences, concepts, verdicts)
+    folded = fold_text(text)
+    matches = find_cues(folded)
+    for expression in rules.withhold_expressions:
+        matches += [("member_rule", *match.span()) for match in expression.finditer(text)]
+    verdicts: dict[int, str] = {}
+    candidates = set()
+    for rule, start, end in matches:
+        first_index = bisect_right(spans, (start + 1,)) - 1
+        if rule == "cue":
+            candidates.add(first_index)
+        else:  # A line break may divide the match.
+            verdicts |= dict.fromkeys(range(first_index, bisect_right(spans, (end,))), rule)
+    is_certain = bool(verdicts)
+    prior = max(MIN_OUTSIDER_PRIOR, min(0, 1 - count_outsider_phrases(folded))) if candidates else 0
+    line_end, line_prior = -1, prior
+    for index in sorted(candidates.difference(verdicts)):
+        start, end = spans[index]
+        if prior < MIN_UNMARKED_LINE_PRIOR and start > line_end:
+            line_end = text.find("\n", start) % (len(text) + 1)
+            is_marked = count_outsider_phrases(folded[text.rfind("\n", 0, start) + 1 : line_end])
+            line_prior = prior if is_marked else MIN_UNMARKED_LINE_PRIOR
+        if (score := score_sentence(folded[start:end].split(), line_prior)) >= 0:
+            verdicts[index] = choose_topic(find_concepts(list_words(folded[start:end])))
+            is_certain |= score + prior >= CERTAIN_SCORE
+    if is_certain:
+        _add_references([text[start:end] for start, end in spans], verdicts, prior)
     return verdicts
 
 
-def _score_sentence(sentence: str, concepts: Concepts) -> tuple[int, str]:
-    if sentence.count(" ") < WINDOW_WORDS:
-        return find_best_topic(concepts)
-    words, step = sentence.split(), WINDOW_WORDS // 2
-    windows = (words[start : start + WINDOW_WORDS] for start in range(0, len(words) - step, step))
-    return max(find_best_topic(find_concepts(" ".join(window))) for window in windows)
-
-
-def _add_references(
-    sentences: list[str], concepts: list[Concepts], verdicts: dict[int, str]
-) -> None:
+def _add_references(sentences: list[str], verdicts: dict[int, str], prior: float) -> None:
     """Add to `verdicts` the sentences that continue, introduce or mention a withheld one."""
     first_index = min(verdicts)
     is_under_legend = has_speaker = False
-    for index, current in enumerate(concepts):
+    for index, sentence in enumerate(sentences):
+        words = list_words(fold_text(sentence))
+        concepts = find_concepts(words)
         if index not in verdicts:
-            score, _ = find_best_topic(current)
-            is_related = score >= NEIGHBOR_THRESHOLD and "transaction" not in current
+            is_neighbor = index - 1 in verdicts or index + 1 in verdicts
+            is_fact = not concepts.isdisjoint(("transaction", "ordinary"))
+            min_score = NEIGHBOR_SCORE if is_neighbor and not is_fact else CONTEXT_SCORE
             is_continuation = index - 1 in verdicts and (
-                is_related
-                or sentences[index - 1].endswith(("?", ":"))
-                or _is_dependent(sentences[index], current, has_speaker)
+                sentences[index - 1].endswith(("?", ":"))
+                or _is_dependent(sentence, concepts, has_speaker)
             )
             if (
                 is_under_legend
                 or is_continuation
-                or score >= CONTEXT_THRESHOLD
-                or (is_related and index + 1 in verdicts and "party" not in current)
-                or (index > first_index and "document_reference" in current)
+                or prior + score_words(words, concepts) >= min_score
+                or (index > first_index and "document_reference" in concepts)
             ):
                 verdicts[index] = "back_reference"
-        is_under_legend |= "legend" in current
-        has_speaker = index in verdicts and (has_speaker or "official" in current)
+        is_under_legend |= "legend" in concepts
+        has_speaker = index in verdicts and (has_speaker or "official" in concepts)
 
 
 def _is_dependent(sentence: str, concepts: Concepts, has_speaker: bool) -> bool:
     """Return whether `sentence` takes its subject from the sentence before it."""
     if "anaphor" in concepts or (has_speaker and "personal_pronoun" in concepts):
         return True
-    is_fragment = sentence.count(" ") < MAX_FRAGMENT_WORDS or sentence.startswith(("- ", "* "))
-    return is_fragment and concepts.isdisjoint(("transaction", "party", "scheme"))
+    is_fragment = sentence.count(" ") < MAX_FRAGMENT_WORDS
+    is_fact = not concepts.isdisjoint(("transaction", "party", "scheme", "ordinary"))
+    return sentence.startswith(("- ", "* ", "\u2022 ")) or (is_fragment and not is_fact)
