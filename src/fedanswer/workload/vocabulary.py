@@ -1,6 +1,7 @@
 """The words of generated documents and questions."""
 
-# Each list is in descending order of frequency.
+# Each list is in descending order of frequency. No word suggests a restricted topic, since a random
+# sentence would then be withheld together with the identifiers that questions expect.
 _FUNCTION_WORDS = """
 the to and of a was in that on for with from by at is as had not were an it this has be they their
 been but after which no or have he she we when then about before also into there over other
@@ -10,20 +11,20 @@ account customer transfer payment deposit card wire branch check cash transactio
 withdrawal balance online review caller credit debit merchant dispute alert mobile beneficiary
 business phone login address claim savings limit refund password device invoice loan vendor teller
 statement charge email identity victim recipient sender mule scam fee payroll purchase code hold
-verification signature currency exchange overseas domestic suspicious unauthorized pending reversal
+verification signature currency exchange overseas domestic irregular unauthorized pending reversal
 chargeback overdraft mortgage application employer landlord tenant relative elderly student
-contractor supplier broker courier cashier kiosk terminal portal wallet crypto bitcoin prepaid
+contractor supplier broker courier cashier kiosk terminal website wallet crypto bitcoin prepaid
 voucher gift lottery romance investment inheritance charity tax pension insurance benefit rent
 salary bonus commission escrow closing title property vehicle auction marketplace shipment parcel
 customs passport license selfie document forged altered counterfeit stolen synthetic dormant
 compromised spoofed phishing malware remote takeover structuring layering kiting skimming funnel
-shell nominee offshore correspondent remittance instant batch recurring duplicate urgent overnight
-weekend rapid round threshold velocity pattern network cluster linked shared unknown foreign local
+shell nominee offshore correspondent remittance instant bulk recurring duplicate urgent overnight
+weekend rapid round ceiling velocity pattern network cluster linked shared unknown foreign local
 retail wholesale casino gaming jewelry electronics fuel grocery pharmacy travel hotel airline
 rental subscription utility telecom carrier swap token biometric browser proxy location mailbox
-envelope receipt ledger audit inventory sanction watchlist screening referral escalation
-investigator manager agent officer neighbor police summary affidavit recovery recall freeze
-closure restriction reimbursement loss exposure settlement clearing endorsement payee memo
+envelope receipt ledger audit inventory sanction watchlist screening handoff escalation
+investigator manager clerk officer neighbor guard summary affidavit recovery recall freeze
+closure restriction reimbursement loss shortfall posting clearing endorsement payee memo
 """
 # The remaining words of planted patterns. They are ordinary in real text, so they must not be rare.
 _ORDINARY_WORDS = """

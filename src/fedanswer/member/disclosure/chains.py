@@ -34,7 +34,8 @@ _OTHER_FORMAT = re.compile(
     """.replace("MONTH", _MONTH),
     re.VERBOSE,
 )
-_DIGITS = re.compile("[0-9][0-9]*")
+_DIGITS_AS_ZEROS = bytes.maketrans(b"123456789", b"000000000")
+_ZEROS = re.compile(b"00*")  # A literal is found several times faster than a character class.
 _PERCENT_ESCAPE = re.compile("%(?:20|2[B-F]|0[9AD])")
 _HEXADECIMAL_CODE = re.compile(
     r"\b(?:0x|(?!cc\d)(?=[-:\d]{0,40}+[a-f])(?!\d++e\d++\b))[-:\da-f]{12,}+\b", re.IGNORECASE
@@ -60,12 +61,13 @@ def join_digits(groups: Sequence[DigitGroup]) -> str:
 def find_unformatted_groups(text: str) -> list[DigitGroup]:
     """Return the written groups of `text` that are not in a date, an amount or the like."""
     groups, end = [], 0
-    while match := _DIGITS.search(text, end):
+    shape = text.encode("ascii", "replace").translate(_DIGITS_AS_ZEROS)
+    while match := _ZEROS.search(shape, end):
         start, end = match.span()
         if other := _OTHER_FORMAT.match(text, start):
             end = other.end()
         else:
-            groups.append(DigitGroup(start, end, match[0]))
+            groups.append(DigitGroup(start, end, text[start:end]))
     return groups
 
 

@@ -15,9 +15,10 @@ Concepts = frozenset[str]
 
 _DATA = read_data("concepts.toml")
 _LEXICON = Lexicon(_DATA["concepts"])
-TOPICS = {topic: frozenset(names.split()) for topic, names in _DATA["topics"].items()}
+TOPICS: dict[str, Concepts] = {topic: frozenset(names.split()) for topic, names in _DATA["topics"].items()}
 _OUTSIDER_PHRASES = Lexicon(
-{name: _DATA["concepts"][name] for name in ("consumer", "consumer_credit", "threat")})
+    {name: _DATA["concepts"][name] for name in ("consumer", "consumer_credit", "threat")}
+)
 _COMMON_WORDS = frozenset(_DATA["spelling"]["common"].split())
 PRIORS: dict[str, float] = {name.upper(): mean for name, mean in _DATA["priors"].items()}
 _TOPICAL_CONCEPTS = frozenset[str]().union(*TOPICS.values())
@@ -28,7 +29,9 @@ _SPELLING: dict[str, list[bytes]] = {
 
 def _choose_cue(phrase: str) -> str:
     """Return the longest uncommon word, since skipped words may interrupt `phrase` in a text."""
-    words = [word for word in phrase.split() if len(word) > 2 and word.rstrip("*") not in _COMMON_WORDS]
+    words = [
+        word for word in phrase.split() if len(word) > 2 and word.rstrip("*") not in _COMMON_WORDS
+    ]
     return max(words, key=len, default=phrase).replace(" ", "_")
 
 
@@ -39,7 +42,9 @@ def _list_cues() -> set[str]:
     return cues.union(_DATA["spelling"]["cues"].split())
 
 
-_CUES = Lexicon({"cue": ",".join(_list_cues())} | {name: _DATA["concepts"][name] for name in TOPICS})
+_CUES = Lexicon(
+    {"cue": ",".join(_list_cues())} | {name: _DATA["concepts"][name] for name in TOPICS}
+)
 
 
 @lru_cache(maxsize=MAX_CACHED_WORDS)

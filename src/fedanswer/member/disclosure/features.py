@@ -3,7 +3,7 @@
 from functools import lru_cache
 from itertools import combinations, pairwise
 
-from Stemmer import Stemmer
+from Stemmer import Stemmer  # type: ignore[import-not-found]
 
 from fedanswer.member.disclosure.concepts import (
     MAX_CACHED_WORDS,

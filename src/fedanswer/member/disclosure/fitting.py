@@ -40,7 +40,7 @@ def fit_models(texts: dict[str, list[str]]) -> Coefficients:
     Each note also occurs beside ordinary facts, so that no fact excuses a restricted statement.
     """
     facts = cycle(
-        [t for t in texts["ordinary"] if not is_undecided(find_concepts(list_words(fold_text(t))))]
+        list(filter(_is_plain_fact, texts["ordinary"]))
     )
     examples = []
     for name, sentences in texts.items():
@@ -59,6 +59,10 @@ def fit_models(texts: dict[str, list[str]]) -> Coefficients:
         features = [feature for word in folded.split() for feature in get_word_features(word)]
         rows["screening"].append([INTERCEPT, *features])
     return {model: _fit_regression(rows[model], examples) for model in rows}
+
+
+def _is_plain_fact(text: str) -> bool:
+    return not is_undecided(find_concepts(list_words(fold_text(text))))
 
 
 def _fit_regression(rows: list[list[str]], examples: Sequence[Example]) -> dict[str, float]:

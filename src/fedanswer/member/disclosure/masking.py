@@ -39,6 +39,7 @@ _COPULA = r"(?: [\w']+){0,5}?(?: (?:is|was|are|were|(?:changed|reset|set) to):? 
 _PREDICATE = (
     r"(?!(?-i:[a-z]+(?:ed|ly)|reset|stolen|given|taken|sent|set|known|written|forgotten|weak|wrong"
     r"|(?:in)?correct|(?:in)?valid|not|never|no|also|then|still|being|the|an?|in|on|to|too|that"
+    r"|and|or|of|by|for|at|with"
     r"|unsuccessful|what|I|s?he|they|it|we|you)\b(?![\d@#$%*_]))"
 )
 _QUOTED = r"""[\w ]{0,16}[ :=(,]{1,3}["'](?P<quoted>[^"\n]{1,120}?)["'](?!\w)"""

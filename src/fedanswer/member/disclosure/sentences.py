@@ -19,22 +19,22 @@ def _create_lookbehinds(words: str) -> str:
     return "".join(rf"(?<!\b(?i:{'|'.join(group)})\.)" for _, group in groups)
 
 
-_BOUNDARY = re.compile(
-    rf"""[.!?\n\u3002](?:
+_AFTER_TERMINATOR = rf"""(?:
       (?<=[a-z]{{4}}[a-wyz]\.)\s  # The common case: a word that is longer than an abbreviation.
     | (?<=[\n\u3002])\s? | \n | ["')\]]{{1,3}}\s
     | (?<!(?<![\w'/@-])[A-Za-z]\.){_create_lookbehinds(_ABBREVIATIONS)}
       (?:\ (?=[A-Z]) | (?<!\.\.){_create_lookbehinds(_FINAL_ABBREVIATIONS)}\ )
-    )""",
-    re.VERBOSE,
-)
+    )"""
+_BOUNDARY = re.compile(rf"[.!?\n\u3002]{_AFTER_TERMINATOR}", re.VERBOSE)
+_PERIOD_BOUNDARY = re.compile(rf"\.{_AFTER_TERMINATOR}", re.VERBOSE)  # A literal is found faster.
 
 
 @lru_cache(maxsize=1)  # The analyzer splits the text that disclosure has just split.
 def split_sentences(text: str) -> Sequence[tuple[int, int]]:
     """Return the (start, end) of each sentence of normalized `text`, without whitespace."""
     spans, start = [], 0
-    for match in _BOUNDARY.finditer(text):
+    has_other_terminator = "\n" in text or "?" in text or "!" in text or not text.isascii()
+    for match in (_BOUNDARY if has_other_terminator else _PERIOD_BOUNDARY).finditer(text):
         next_start = match.end()
         end = next_start - (text[next_start - 1] != "\u3002")
         if end > start:

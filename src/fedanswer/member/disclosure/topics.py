@@ -71,7 +71,9 @@ def score_sentence(folded_words: list[bytes], prior: float = 0) -> float:
     if len(folded_words) > WINDOW_WORDS:
         step = WINDOW_WORDS // 2
         starts = range(0, len(folded_words) - step, step)
-        return max(score_sentence(folded_words[start : start + WINDOW_WORDS], prior) for start in starts)
+        return max(
+            score_sentence(folded_words[start : start + WINDOW_WORDS], prior) for start in starts
+        )
     intercept = _load_coefficients()["screening"][INTERCEPT] + prior
     if sum(map(_get_screening_score, folded_words), intercept) < SCREENING_LOG_ODDS:
         return -math.inf

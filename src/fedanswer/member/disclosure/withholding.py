@@ -41,7 +41,9 @@ def withhold_sentences(text: str, rules: DisclosureRules) -> tuple[str, list[tup
         if not (verdicts := _classify_sentences(remainder, spans, rules)):
             return remainder, sorted(withheld)
         withheld += [(*original_spans[index], rule) for index, rule in verdicts.items()]
-        original_spans = [span for index, span in enumerate(original_spans) if index not in verdicts]
+        original_spans = [
+            span for index, span in enumerate(original_spans) if index not in verdicts
+        ]
         remainder, spans = _join_sentences(text, original_spans)
     return "", sorted(withheld + [(*span, "back_reference") for span in original_spans])
 
