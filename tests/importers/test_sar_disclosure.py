@@ -12,23 +12,25 @@ PASSPORT_HOLDER = """
 """
 
 
-def test_subject_identifiers_match_but_are_never_quoted(start_cluster, tmp_path):
+def test_subject_identifiers_match_and_are_quoted_like_any_text(start_cluster, tmp_path):
     # 200 subjects exceed the sentences and the bytes of one passage.
     subjects = SUBJECT + "".join(map(PASSPORT_HOLDER.format, range(100, 300)))
     (tmp_path / "bank-a.xml").write_text(create_batch(subjects + create_block(1, NARRATIVE)))
     cluster = start_cluster(tmp_path, replica_count=1, coordinator_count=1)
     with Client.from_profile(cluster.get_profile_path("bank-a")) as client:
-        for topic in (
-            "José Muñoz",
-            "account 99887766",
-            "SSN 123-45-6789",
-            "passport X48213100",
-            "passport X48213299",
-            "phone (415) 555-0200",
-            "cash deposits wired abroad",
+        for topic, expected in (
+            ("José Muñoz", "Muñoz"),
+            ("account 99887766", "99887766"),
+            ("SSN 123-45-6789", "****"),
+            ("passport X48213100", "****"),
+            ("passport X48213299", "****"),
+            ("phone (415) 555-0200", "4155550200"),
+            ("cash deposits wired abroad", NARRATIVE),
         ):
             answer = client.ask(f"Who has seen {topic}?", investigator="alice")
             assert len(answer.citations) == 1, topic
             excerpt = answer.citations[0].excerpt
-            assert excerpt in (NARRATIVE, None), topic
-        assert excerpt == NARRATIVE
+            # An excerpt that lacked the subject would mark its record as a SAR.
+            assert expected in excerpt, topic
+            assert "X48213" not in excerpt
+            assert "6789" not in excerpt

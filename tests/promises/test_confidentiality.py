@@ -15,7 +15,7 @@ import pytest
 from benchmarks.quality.in_process import observe_answers, search_silos
 from fedanswer import AsyncClient, Client
 from fedanswer.common.config import parse_address
-from fedanswer.enclave.answering.scoring import score_batch
+from fedanswer.enclave.answering.patterns import grade_patterns
 from fedanswer.workload.canaries import encode_needles, scan_files, scan_process_memory
 from fedanswer.workload.questions import generate_questions
 from tests.promises.support import ASKER, BYSTANDER, CONSORTIUM, DOCUMENT_COUNT, OWNER
@@ -34,16 +34,17 @@ requires_root = pytest.mark.skipif(os.geteuid() != 0, reason="reads memory or ca
 
 
 @pytest.fixture(scope="module")
-def recomputed_search():
+def recomputed_search(cluster):
     """What the silos send to the enclave for SCORED_QUESTION, computed in this process."""
     silos = [list(CONSORTIUM.generate_documents(index, DOCUMENT_COUNT)) for index in range(3)]
-    return search_silos(silos, [SCORED_QUESTION])
+    return search_silos(silos, [SCORED_QUESTION], cluster.topology.word_vector_digest is not None)
 
 
 @pytest.fixture(scope="module")
 def secrets(recomputed_search):
-    ((questions, _, plans, replies),) = recomputed_search.batches
-    (scores,) = score_batch(questions, plans, replies, np.ones((3, 1), bool))[0].scores
+    ((queries, plans, replies, has_word_vectors),) = recomputed_search.batches
+    grades = grade_patterns(queries, plans, replies, np.ones((3, 1), bool), has_word_vectors)
+    scores = grades.scores.ravel()
     return {
         "passage": CANARY,
         "index_size": replies[0]["passage_count"].tobytes() + replies[0]["total_length"].tobytes(),
@@ -149,12 +150,12 @@ def test_only_the_owner_and_enclaves_hold_secrets_in_memory(cluster, needles):
 
 
 def test_recomputed_scores_give_the_ranking_of_the_running_service(cluster, recomputed_search):
-    ((_, expected_citations),) = observe_answers(recomputed_search, CONSORTIUM.silo_names)
+    (expected,) = observe_answers(recomputed_search)
     with Client.from_profile(cluster.get_profile_path(OWNER)) as client:
         answer = client.ask(SCORED_QUESTION, investigator="alice", wait_for_all=True)
     assert len(answer.matches) == CONSORTIUM.silo_count
     assert [(citation.silo, citation.excerpt) for citation in answer.citations] == [
-        (CONSORTIUM.silo_names[index], excerpt) for index, _, excerpt in expected_citations
+        (CONSORTIUM.silo_names[index], excerpt) for index, _, excerpt in expected.citations
     ]
 
 

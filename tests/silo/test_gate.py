@@ -9,6 +9,8 @@ from msgspec.structs import replace
 from fedanswer.common.errors import ProtocolError
 from fedanswer.common.protocol.answer import Outcome
 from fedanswer.common.protocol.encoding import encode_message
+from fedanswer.common.protocol.plans import Plan, SubjectPlan
+from fedanswer.common.protocol.query import Part
 from fedanswer.member.silo.gate import POLICY_PROPAGATION_S, Gate, decode_batch
 from tests.consortium import MemoryConsortium
 from tests.silo.batches import create_batch
@@ -76,11 +78,11 @@ def test_batch_in_flight_is_rejected_once_a_policy_lowers_top_k(consortium):
     [
         {"askers": ["bank-1"]},
         {"purposes": []},
-        {"plans": BATCH.plans[:-1]},
-        {"shape": (1, 16, 0)},
-        {"shape": (1, -16, 3)},
-        {"shape": (1, 2**40, 3)},
-        {"shape": (1, 16, 10**6)},
+        {"plans": BATCH.plans * 2},
+        {"plans": [], "askers": [], "purposes": []},
+        {"plans": [replace(BATCH.plans[0], terms=("mule",) * 33)]},
+        {"top_k": 0},
+        {"top_k": 10**6},
     ],
 )
 def test_inconsistent_batch_is_rejected(fields):
@@ -95,4 +97,10 @@ def test_damaged_batch_raises_only_protocol_error(offset, noise):
     payload[offset : offset + len(noise)] = noise
     with suppress(ProtocolError):
         batch = decode_batch(bytes(payload))
-        assert len(batch.askers) == batch.shape.query_count
+        assert len(batch.askers) == len(batch.plans)
+
+
+def test_unknown_kind_of_part_is_never_searched_without_it():
+    subject = SubjectPlan((Part("account", "48392017"),), (Part("future_kind", "x"),))
+    with pytest.raises(ProtocolError):
+        decode_batch(encode_message(replace(BATCH, plans=[Plan((subject,))])))

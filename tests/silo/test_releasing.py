@@ -15,10 +15,10 @@ from msgspec.structs import replace
 from fedanswer.common.protocol.answer import Outcome
 from fedanswer.common.protocol.document import Document
 from fedanswer.common.protocol.fanout import REPLY_HEADER
-from fedanswer.common.protocol.search import get_plans_dtype, get_reply_dtype
+from fedanswer.common.protocol.replies import PlanBatch, get_reply_dtype
+from fedanswer.member.silo.budgets import Budgets
 from fedanswer.member.silo.gate import Gate
 from fedanswer.member.silo.inline_budget import InlineBudget
-from fedanswer.member.silo.quota import Quota
 from fedanswer.member.silo.record_log import RecordLog
 from fedanswer.member.silo.release_log import read_releases
 from fedanswer.member.silo.releasing import WORKER_THREAD_COUNT, Releaser
@@ -58,7 +58,9 @@ class Harness:
 
     def set_limit(self, limit):
         limits = {"investigator_limit": limit, "member_limit": 10**9}
-        self.releaser.quota = Quota(b"boot", [], top_k=3, now_s=NOW_S, **limits)
+        self.releaser.quota = Budgets(
+            b"boot", [], chain=self.consortium.chain, now_s=NOW_S, **limits
+        )
         self.commit_top_up()
 
     def commit_top_up(self):
@@ -68,7 +70,10 @@ class Harness:
     def submit_batch(self, batch):
         batch = replace(batch, batch_id=len(self._pending))
         future = asyncio.get_running_loop().create_future()
-        self._pending[batch.batch_id] = future, get_reply_dtype(batch.shape)
+        self._pending[batch.batch_id] = (
+            future,
+            get_reply_dtype(PlanBatch(batch.plans, batch.top_k).shape),
+        )
         self.releaser.handle_batch(self, MEASUREMENT, batch)
         return future
 
@@ -125,7 +130,7 @@ async def harness(tmp_path, monkeypatch):
 def assert_is_blank(reply, outcome):
     assert set(reply["outcomes"].tolist()) == {outcome}
     assert not reply["texts"].any()
-    assert not reply["held_identifiers"].any()
+    assert not reply["subject_grades"].any()
 
 
 async def test_real_passages_are_charged_and_logged_before_the_reply(harness):
@@ -230,7 +235,7 @@ async def test_acknowledgment_waits_for_a_reply_that_waits_for_its_top_up(harnes
 
 async def test_truncated_failed_and_expired_searches_differ_and_cost_nothing(harness):
     search = harness.collection.search
-    harness.collection.search = lambda shape, plans, active, *_: search(shape, plans, active, 0)
+    harness.collection.search = lambda plans, is_active, _: search(plans, is_active, 0)
     assert_is_blank(await harness.ask(HIT), Outcome.TRUNCATED)
     harness.collection.search = mock.Mock(side_effect=ValueError)
     assert_is_blank(await harness.ask(HIT), Outcome.FAILED)
@@ -239,12 +244,21 @@ async def test_truncated_failed_and_expired_searches_differ_and_cost_nothing(har
     assert harness.get_usage() == {}
 
 
-async def test_unknown_filter_is_never_searched_unfiltered(harness):
-    batch = create_batch(HIT)
-    plans = np.ndarray((), get_plans_dtype(batch.shape), bytearray(batch.plans))
-    plans["filters"] = 1 << 9
-    reply = await harness.submit_batch(replace(batch, plans=plans.tobytes()))
-    assert_is_blank(reply, Outcome.UNSUPPORTED_FILTER)
+async def test_guess_past_the_lookup_limit_reveals_nothing_and_is_logged(harness):
+    harness.collection.add_documents([Document("ssn", "Her SSN is 536-22-8174.")])
+    consortium = harness.consortium
+    consortium.chain.extend([consortium.sign_successor(overrides={"investigator_lookup_limit": 2})])
+    right, wrong = "SSN 536-22-8174", "SSN 536-22-8175"
+    pending = harness.ask(right, wrong)
+    await asyncio.sleep(0.05)
+    assert not pending.done()
+    harness.commit_top_up()
+    assert (await pending)["kinds"].any(axis=1).tolist() == [True, False]
+    replies = [await harness.ask(question) for question in (right, wrong)]
+    assert_is_blank(replies[0], Outcome.LOOKUP_LIMIT_EXCEEDED)
+    assert replies[0] == replies[1]
+    assert harness.read_releases()[-1].outcome == "lookup_limit_exceeded"
+    assert (await harness.ask(HIT))["kinds"].all()
 
 
 async def test_full_disk_releases_nothing_and_needs_no_restart(harness):

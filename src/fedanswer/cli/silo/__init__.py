@@ -10,6 +10,7 @@ from fedanswer.cli.silo import (
     importing,
     lifecycle,
     maintenance,
+    preview,
     releases,
 )
 
@@ -25,6 +26,7 @@ _COMMANDS: dict[str, Callable[..., None]] = {
     "doctor": diagnostics.diagnose_silo,
     "metrics": diagnostics.print_metrics,
     "import": importing.import_files,
+    "preview": preview.preview_files,
     "retract": documents.retract_documents,
     "resolve": documents.resolve_references,
     "usage": releases.print_usage,

@@ -51,7 +51,9 @@ def preview_files(
     show_removed: Annotated[
         bool, typer.Option("--show-removed", help="Also print the text that each rule removed.")
     ] = False,
-    as_json: Annotated[bool, typer.Option("--json", help="Print one JSON line a document.")] = False,
+    as_json: Annotated[
+        bool, typer.Option("--json", help="Print one JSON line a document.")
+    ] = False,
 ) -> None:
     """Print each document as other members could see it, and each rule that applied.
 

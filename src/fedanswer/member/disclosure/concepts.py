@@ -15,7 +15,9 @@ Concepts = frozenset[str]
 
 _DATA = read_data("concepts.toml")
 _LEXICON = Lexicon(_DATA["concepts"])
-TOPICS: dict[str, Concepts] = {topic: frozenset(names.split()) for topic, names in _DATA["topics"].items()}
+TOPICS: dict[str, Concepts] = {
+    topic: frozenset(names.split()) for topic, names in _DATA["topics"].items()
+}
 _OUTSIDER_PHRASES = Lexicon(
     {name: _DATA["concepts"][name] for name in ("consumer", "consumer_credit", "threat")}
 )

@@ -39,9 +39,7 @@ def fit_models(texts: dict[str, list[str]]) -> Coefficients:
 
     Each note also occurs beside ordinary facts, so that no fact excuses a restricted statement.
     """
-    facts = cycle(
-        list(filter(_is_plain_fact, texts["ordinary"]))
-    )
+    facts = cycle(list(filter(_is_plain_fact, texts["ordinary"])))
     examples = []
     for name, sentences in texts.items():
         is_restricted = name == "restricted"

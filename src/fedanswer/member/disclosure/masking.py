@@ -39,7 +39,7 @@ _COPULA = r"(?: [\w']+){0,5}?(?: (?:is|was|are|were|(?:changed|reset|set) to):? 
 _PREDICATE = (
     r"(?!(?-i:[a-z]+(?:ed|ly)|reset|stolen|given|taken|sent|set|known|written|forgotten|weak|wrong"
     r"|(?:in)?correct|(?:in)?valid|not|never|no|also|then|still|being|the|an?|in|on|to|too|that"
-    r"|and|or|of|by|for|at|with"
+    r"|and|or|of|by|for|at|with|been"
     r"|unsuccessful|what|I|s?he|they|it|we|you)\b(?![\d@#$%*_]))"
 )
 _QUOTED = r"""[\w ]{0,16}[ :=(,]{1,3}["'](?P<quoted>[^"\n]{1,120}?)["'](?!\w)"""
@@ -55,6 +55,8 @@ _DOCUMENT_NUMBER = (
 _VALUE_SOURCES: dict[str, tuple[MaskRule, str]] = {
     "tax_id": ("tax_id", _DOCUMENT_NUMBER),
     "identity_document": ("identity_document", _DOCUMENT_NUMBER),
+    # Not "device ID" or "case ID".
+    "id": ("identity_document", r"(?<!\w id)[ :#]{1,3}(?P<code>[a-z]\d{7,14})\b"),
     "password": (
         "secret",
         rf"{_QUOTED}|(?:(?:{_REPLY}|{_COPULA}){_PREDICATE}|,? (?:to |of |as |\()?"

@@ -1,0 +1,120 @@
+"""P7: a silo's reply is the same, byte for byte, without the withheld text or with other types."""
+
+import random
+
+import pytest
+from msgspec.structs import replace
+
+from fedanswer.common.protocol.document import Document
+from fedanswer.member.disclosure import pipeline, withholding
+from fedanswer.member.index import analysis
+from tests.index.support import create_plan, open_collection, search_plans
+
+NAMES = ["Lena Marchetti", "Dalia Verhoeven", "Kwame Oyelaran", "Ilya Brandsma"]
+ACCOUNTS = [str(71_100_000 + 137 * index) for index in range(30)]
+TAX_IDS = ["536-22-8174", "412-90-3318"]
+FACTS = [
+    "Account {account} received wires from {name}.",
+    "{name} withdrew the cash from account {account}.",
+    "The customer gave SSN {tax_id} for account {account}.",
+    "The victim filed a police report about {name}.",
+]
+STATEMENTS = [
+    "We filed a SAR on account {account}.",
+    "We told FinCEN about the wires. The report names {name} and account {account}.",
+    "A subpoena covers SSN {tax_id}. It also lists account {account}.",
+    "The FBI asked us to leave account {account} open.",
+    "Outside counsel thinks that we owe {name} the cash.",
+    "Compliance sent its write-up on {name} to the government.",
+]
+PLANS = [
+    *(create_plan(subjects=[f"account:{account}"]) for account in ACCOUNTS),
+    *(create_plan(subjects=[f"name:{name}"]) for name in NAMES),
+    *(create_plan(subjects=[f"tax_id:{tax_id}"]) for tax_id in TAX_IDS),
+    *(create_plan(subjects=[f"name:{NAMES[0]} & -account:{account}"]) for account in ACCOUNTS[:9]),
+    *map(create_plan, ["sar filed", "subpoena", "cash wires", "police report", "counsel fbi"]),
+    create_plan(subjects=["phrase:report names"]),
+]
+
+
+def generate_corpora(seed):
+    """Return a corpus, and the same corpus without its restricted statements."""
+    generator, complete, reduced = random.Random(seed), [], []
+    for index in range(60):
+        sentences = [
+            (
+                template in FACTS,
+                template.format(
+                    account=generator.choice(ACCOUNTS),
+                    name=generator.choice(NAMES),
+                    tax_id=generator.choice(TAX_IDS),
+                ),
+            )
+            for template in generator.choices(
+                FACTS * 2 + STATEMENTS, k=generator.choice([1, 4, 90])
+            )
+        ]
+        separator, title = generator.choice([" ", "\n", "\n\n"]), generator.choice([None, "SAR 12"])
+        complete.append(Document(str(index), separator.join(s for _, s in sentences), title=title))
+        if facts := [sentence for is_fact, sentence in sentences if is_fact]:
+            reduced.append(Document(str(index), separator.join(facts)))
+    return complete, reduced
+
+
+def assert_same_replies(directory, *corpora, **options):
+    replies = []
+    for index, documents in enumerate(corpora):
+        with open_collection(directory / str(index), **options) as collection:
+            collection.add_documents(documents)
+            replies.append(search_plans(collection, PLANS))
+    assert replies[1]["kinds"].any()
+    names = replies[0].dtype.names
+    differing = [name for name in names if (replies[0][name] != replies[1][name]).any()]
+    assert not differing, "the replies differ"
+
+
+def change_types(documents, seed):
+    generator, types = random.Random(seed), ["sar", "case_note", "call_transcript"]
+    return [replace(document, type=generator.choice(types)) for document in documents]
+
+
+@pytest.mark.parametrize("seed", range(6))
+def test_deleting_withheld_text_changes_no_reply(tmp_path, seed):
+    assert_same_replies(tmp_path, *generate_corpora(seed), is_quoting=seed % 3 > 0)
+
+
+@pytest.mark.parametrize("seed", range(4))
+def test_changing_types_changes_no_reply(tmp_path, seed):
+    documents, _ = generate_corpora(seed)
+    assert_same_replies(tmp_path, documents, change_types(documents, seed), is_quoting=seed % 2 > 0)
+
+
+@pytest.mark.parametrize(
+    ("name", "replacement"),
+    [("_add_references", lambda *_: None), ("score_sentence", lambda *_: -1)],
+)
+def test_comparison_detects_a_removed_rule(tmp_path, monkeypatch, name, replacement):
+    monkeypatch.setattr(withholding, name, replacement)
+    with pytest.raises(AssertionError, match="the replies differ"):
+        assert_same_replies(tmp_path, *generate_corpora(0))
+
+
+def test_comparison_detects_a_trace_of_withheld_text(tmp_path, monkeypatch):
+    def withhold_with_marker(text, rules):
+        remainder, withheld = withholding.withhold_sentences(text, rules)
+        return remainder + " Redacted." * bool(withheld), withheld
+
+    monkeypatch.setattr(pipeline, "withhold_sentences", withhold_with_marker)
+    with pytest.raises(AssertionError, match="the replies differ"):
+        assert_same_replies(tmp_path, *generate_corpora(0), is_quoting=False)
+
+
+def test_comparison_detects_a_rule_that_depends_on_the_type(tmp_path, monkeypatch):
+    def disclose_by_type(document, rules):
+        title = "Filed" if document.type == "sar" else "Note"
+        return pipeline.disclose_document(replace(document, title=title), rules)
+
+    monkeypatch.setattr(analysis, "disclose_document", disclose_by_type)
+    documents, _ = generate_corpora(0)
+    with pytest.raises(AssertionError, match="the replies differ"):
+        assert_same_replies(tmp_path, documents, change_types(documents, 0))

@@ -1,0 +1,59 @@
+import pytest
+from hypothesis import given, settings
+from hypothesis import strategies as st
+
+from fedanswer.member.disclosure import disclose_text, normalize_text, split_sentences
+
+FRAGMENTS = [
+    *["<p>", "<", "<!--", "&#", "&#xD800;", "=\n", "=C3", "\\n", "\n", ". ", ": ", "-", " ", "%20"],
+    *[
+        "SAR",
+        "filed",
+        "SSN",
+        "card",
+        "PIN",
+        "password",
+        "is",
+        "4539",
+        "22",
+        "one",
+        "double",
+        "\u0130",
+    ],
+]
+
+
+@pytest.mark.parametrize(
+    ("text", "expected"),
+    [
+        ('<div style="color:#333">Liam O&#39;Rourke</div><p>Next</p>', "Liam O'Rourke\nNext"),
+        ("<style>p {x: 1}</style><p>Dalia &lt;dv@x.example&gt;</p>", "Dalia <dv@x.example>"),
+        ("Dalia <dv@x.example>, a < b", "Dalia <dv@x.example>, a < b"),
+        ("x.example/?a=20&copy=1&data=05", "x.example/?a=20&copy=1&data=05"),
+        ("Jos=C3=A9 Mu=\n=C3=B1oz", "José Muñoz"),
+        ("O\u00e2\u20ac\u2122Rourke So\ufb01a Ver\u00adhoeven", "O'Rourke Sofia Verhoeven"),
+        ("Funds went to Dalia\r\n> > Verhoeven today.", "Funds went to Dalia Verhoeven today."),
+        ("Funds went to Dalia Ver-\nhoeven.", "Funds went to Dalia Verhoeven."),
+        ("Funds went to Dalia_x000D_\nVerhoeven.", "Funds went to Dalia Verhoeven."),
+        ("**Dalia** d\\_v@x.example", "Dalia d_v@x.example"),
+        ("Lena Marchetti\nJose Munoz\n48392017", "Lena Marchetti\nJose Munoz\n48392017"),
+        ("Phone: 4155550134\nPhone: 2125550199", "Phone: 4155550134\nPhone: 2125550199"),
+        ("Jo Roe: I sent it to 7110 0003\nJo Roe: 4455.", "Jo Roe: I sent it to 7110 0003 4455."),
+    ],
+)
+def test_text_is_normalized(text, expected):
+    assert normalize_text(text) == expected
+
+
+def test_sentences_end_at_punctuation_and_newlines_but_not_at_abbreviations():
+    expected = ["Mr. J. Roe of Kestrel Inc. paid $9.50.", 'She said "why?"', "A title", "Ref no. 7"]
+    text = "{} {} {}\n{}".format(*expected)
+    assert [text[start:end] for start, end in split_sentences(text)] == expected
+
+
+@settings(deadline=None, max_examples=500)
+@given(st.lists(st.sampled_from(FRAGMENTS) | st.text(max_size=3), max_size=40).map("".join))
+def test_any_text_is_disclosed_with_consistent_offsets(text):
+    disclosed = disclose_text(text)
+    disclosed.text.encode()
+    assert all("*" in disclosed.text[each.start : each.end] for each in disclosed.masked_values)

@@ -1,0 +1,108 @@
+"""The lookup budget, over the real ledger encoding."""
+
+import random
+
+import pytest
+
+from fedanswer.common.protocol.answer import Outcome
+from fedanswer.member.silo.budgets import Budgets
+from fedanswer.member.silo.ledger import LedgerState, Reservation, decode_entry, encode_entry
+from tests.consortium import MemoryConsortium
+from tests.index.support import create_plan
+from tests.silo.batches import ALICE, create_batch
+
+NOW_S = 1_800_000_000.0
+GUESS = "tax_id:536-22-8174"
+
+
+class Silo:
+    def __init__(self, **limits):
+        self.consortium, self.payloads, self.boot_count = MemoryConsortium(), [], 0
+        self.set_limits(**limits)
+        self.boot()
+
+    def set_limits(self, **limits):
+        self.consortium.chain.extend([self.consortium.sign_successor(overrides=limits)])
+
+    def boot(self):
+        self.boot_count += 1
+        self.budgets = Budgets(
+            self.boot_count.to_bytes(32),
+            LedgerState(map(decode_entry, self.payloads)).get_entries(Reservation),
+            investigator_limit=10**6,
+            member_limit=10**8,
+            chain=self.consortium.chain,
+            now_s=NOW_S,
+        )
+        self.commit_top_up()
+
+    def commit_top_up(self):
+        if top_up := self.budgets.create_top_up():
+            self.payloads += map(encode_entry, top_up.entries)
+            self.budgets.commit_top_up(top_up)
+
+    def ask(self, *subjects, asker=ALICE, timestamp_s=NOW_S):
+        """Return the refusal of a query without hits. Append only if the reply must wait."""
+        plans = [create_plan(subjects=subjects)]
+        batch = create_batch(plans=plans, askers=[asker], timestamp_s=timestamp_s)
+        charge = self.budgets.admit_batch(batch)
+        refusals = self.budgets.charge_passages(charge, [0])
+        if not self.budgets.is_reserved(charge):
+            self.commit_top_up()
+        assert self.budgets.is_reserved(charge)
+        return refusals.get(0)
+
+    def count_remaining(self):
+        return next(count for count in range(10_000) if self.ask(GUESS))
+
+
+def test_misses_and_exclusions_are_charged_and_accounts_are_not():
+    silo = Silo(investigator_lookup_limit=3)
+    assert silo.ask(GUESS, "identifier:536228175", f"name:Lena Marchetti & -{GUESS}") is None
+    assert silo.ask(GUESS) == Outcome.LOOKUP_LIMIT_EXCEEDED
+    assert silo.ask("account:536228174") is None
+    assert silo.budgets.get_lookup_usage(NOW_S) == {ALICE: 3}
+    assert silo.budgets.get_usage(NOW_S) == {}
+    assert silo.ask(GUESS, timestamp_s=NOW_S + 86_400) is None
+
+
+def test_new_investigator_names_share_the_member_limit():
+    silo = Silo(member_lookup_limit=5)
+    outcomes = [silo.ask(GUESS, asker=f"bank-1/{index}") for index in range(6)]
+    assert outcomes == [None] * 5 + [Outcome.LOOKUP_LIMIT_EXCEEDED]
+    assert silo.ask(GUESS, asker="bank-2/carol") is None
+
+
+def test_defaults_make_100_000_guesses_take_months_and_never_stop_a_list_of_accounts():
+    silo = Silo()
+    for start in range(0, 10_000, 50):
+        assert silo.ask(*[f"account:{500_000_000 + start + n}" for n in range(50)]) is None
+    assert 180 <= 100_000 / silo.count_remaining() <= 365
+    assert 100_000 / silo.consortium.chain.current.member_lookup_limit >= 21
+
+
+@pytest.mark.parametrize("limit", [5, 19, 40, 500])
+def test_crash_forfeits_at_most_five_percent(limit):
+    silo = Silo()
+    silo.set_limits(investigator_lookup_limit=limit)
+    assert silo.ask(GUESS, GUESS) is None
+    silo.boot()
+    assert 0.95 * limit <= 2 + silo.count_remaining() <= limit
+
+
+@pytest.mark.parametrize("seed", range(20))
+def test_limit_holds_across_crashes_stops_and_policy_changes(seed):
+    generator, limit, searched_count = random.Random(seed), 100, 0
+    silo = Silo(investigator_lookup_limit=limit)
+    for _ in range(120):
+        count, event = generator.randint(1, 4), generator.random()
+        if silo.ask(*[GUESS] * count) is None:
+            searched_count += count
+            assert searched_count <= limit
+        if event < 0.03:
+            silo.payloads += map(encode_entry, silo.budgets.close())
+        if event < 0.08:
+            silo.boot()
+        elif event < 0.12:
+            silo.set_limits(investigator_lookup_limit=(limit := generator.randint(60, 160)))
+    assert searched_count >= 30
