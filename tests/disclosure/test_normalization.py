@@ -29,6 +29,11 @@ FRAGMENTS = [
         ('<div style="color:#333">Liam O&#39;Rourke</div><p>Next</p>', "Liam O'Rourke\nNext"),
         ("<style>p {x: 1}</style><p>Dalia &lt;dv@x.example&gt;</p>", "Dalia <dv@x.example>"),
         ("Dalia <dv@x.example>, a < b", "Dalia <dv@x.example>, a < b"),
+        ('<a href="https://x.example/?a=1&amp;b=2">Pay</a>', "Pay (https://x.example/?a=1&b=2)"),
+        (
+            "<b>The memo</b> <img src=x onerror=f()>, a<b and c>d",
+            "The memo <img src=x onerror=f()>, a<b and c>d",
+        ),
         ("x.example/?a=20&copy=1&data=05", "x.example/?a=20&copy=1&data=05"),
         ("Jos=C3=A9 Mu=\n=C3=B1oz", "José Muñoz"),
         ("O\u00e2\u20ac\u2122Rourke So\ufb01a Ver\u00adhoeven", "O'Rourke Sofia Verhoeven"),

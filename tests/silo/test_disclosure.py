@@ -66,9 +66,32 @@ def test_silo_stops_on_unsafe_settings(cluster, tmp_path, settings, expected):
     source_path = cluster.get_silo_config_path("bank-a")
     path = source_path.with_name("changed.toml")
     write_settings(source_path, path, **settings)
+    path.write_text(
+        tomli_w.dumps(tomllib.loads(path.read_text()) | {"data_directory": str(tmp_path)})
+    )
     result = run_command("silo", "run", "--config", path)
     assert result.returncode == 2
     assert expected in result.stderr
+
+
+def test_init_gives_all_types_one_mode(tmp_path):
+    command = (
+        "silo",
+        "init",
+        tmp_path,
+        "--name",
+        "a",
+        "--contact",
+        "a@a.example",
+        "--sar",
+        "match_only",
+    )
+    assert "two safe choices" in run_command(*command, "--case-note", "excerpt").stderr
+    assert run_command(*command).returncode == 0
+    assert (
+        tomllib.loads((tmp_path / "silo.toml").read_text())["disclosure"]["case_note"]
+        == "match_only"
+    )
 
 
 def test_preview_shows_what_an_answer_quotes(cluster, client, tmp_path):
@@ -105,6 +128,9 @@ def test_guesses_stop_at_the_limit_across_a_crash(cluster, client):
 
     for batch_index in range(9):
         assert not ask_guesses(batch_index).matches
+    command = ("silo", "usage", "--json", "--config", cluster.get_silo_config_path("bank-a"))
+    assert json.loads(run_command(*command, "--lookups").stdout) == {"bank-a/mallory": 450}
+    assert "bank-a/mallory" not in json.loads(run_command(*command).stdout)
     cluster.kill_node("bank-a")
     cluster.start_node("bank-a")
     with pytest.raises(RefusalError) as refusal:

@@ -18,6 +18,9 @@ from fedanswer.member.silo.config import DEFAULT_DAILY_LIMIT, Disclosures, SiloC
 
 REGISTRATION_LIFETIME_S = 365 * 86_400
 
+OtherTypeOption = Annotated[
+    Disclosure | None, typer.Option(help="Default: the mode of the other types, or else excerpt.")
+]
 RegistrationOption = Annotated[
     datetime | None,
     typer.Option(
@@ -37,13 +40,29 @@ def _compute_registration_end(registered_until: datetime | None) -> int:
     return lapses_at_s
 
 
+def _choose_disclosures(
+    sar: Disclosure, case_note: Disclosure | None, call_transcript: Disclosure | None
+) -> Disclosures:
+    modes = {mode for mode in (sar, case_note, call_transcript) if mode and mode != "exclude"}
+    if len(modes) > 1:
+        raise UsageError(
+            "unsafe_disclosure",
+            "With both excerpt and match_only, a citation would reveal its record's type. There are"
+            " two safe choices: exclude a type, as in --sar exclude, or give all types one mode",
+        )
+    mode: Disclosure = modes.pop() if modes else "excerpt"
+    return Disclosures(
+        sar=sar, case_note=case_note or mode, call_transcript=call_transcript or mode
+    )
+
+
 def initialize_member(
     directory: Annotated[Path, typer.Argument(help="Receives the keys and the configuration.")],
     name: Annotated[str, typer.Option(help="The member's name in answers.")],
     contact: Annotated[str, typer.Option(help="How other members' investigators reach you.")],
     sar: Annotated[Disclosure, typer.Option(help="What leaves the silo for SARs.")],
-    case_note: Annotated[Disclosure, typer.Option(help="The same for case notes.")] = "excerpt",
-    call_transcript: Annotated[Disclosure, typer.Option(help="The same for calls.")] = "excerpt",
+    case_note: OtherTypeOption = None,
+    call_transcript: OtherTypeOption = None,
     daily_limit: Annotated[
         int, typer.Option(help="Passages per investigator per UTC day.")
     ] = DEFAULT_DAILY_LIMIT,
@@ -62,7 +81,7 @@ def initialize_member(
         name=name,
         contact=contact,
         registered_until_s=_compute_registration_end(registered_until),
-        disclosure=Disclosures(sar=sar, case_note=case_note, call_transcript=call_transcript),
+        disclosure=_choose_disclosures(sar, case_note, call_transcript),
         daily_limit=daily_limit,
         data_directory=data_directory and data_directory.absolute(),
         https_proxy=https_proxy,

@@ -23,15 +23,22 @@ from fedanswer.member.silo.release_log import Release
 Day = Annotated[datetime | None, typer.Option(formats=["%Y-%m-%d"], help="A UTC day, included.")]
 
 
-def print_usage(config: ConfigPath, as_json: JsonFlag = False) -> None:
+def print_usage(
+    config: ConfigPath,
+    lookups: Annotated[
+        bool, typer.Option("--lookups", help="Print lookups of masked values instead.")
+    ] = False,
+    as_json: JsonFlag = False,
+) -> None:
     """Print the passages charged to each investigator today (UTC)."""
-    usage = SiloAdmin.from_config(config).get_usage()
+    admin = SiloAdmin.from_config(config)
+    usage = admin.get_lookup_usage() if lookups else admin.get_usage()
     if as_json:
         print_json(usage)
         return
     ranked = sorted(usage.items(), key=lambda item: -item[1])
     lines = [f"{count:>10,}  {escape_for_terminal(asker)}" for asker, count in ranked]
-    print("\n".join(lines) or "No passages were charged today.")
+    print("\n".join(lines) or f"No {'lookups' if lookups else 'passages'} were charged today.")
 
 
 def export_release_log(

@@ -23,14 +23,18 @@ _MONTH = r"(?:Jan|Feb|Mar|Apr|May|Jun|Jul|Aug|Sep|Oct|Nov|Dec)[a-z]{0,6}\b"
 _OTHER_FORMAT = re.compile(
     r"""(?<=[$\u00a3\u20ac])(?<!\d.)\d{1,9}(?:,\d{3})*(?:\.\d\d)?(?!\d)  # Amounts.
     | (?<!\d[-.])\d{3}(?:\)\ ?|[-.])\d{3}[-.]\d{4}(?![-.]?\d)  # Telephone numbers.
-    | (?<=\+)(?<!\w\+)(?<!\d\ \+)\d(?:[-\ ]?\d){7,13}(?![-\ ]?\d)
-    | (?<!\d[.,])\d{1,3}(?:,\d{3}){0,2}\.\d\d(?![.,\s-]?\d{4}|[.,]?\d)
-    | (?<!\d/)\d\d?/\d\d?(?:/\d\d(?:\d\d)?)?(?!/?\d)  # Dates and times.
-    | (?<!\d-)(?:(?:19|20)\d\d-\d\d-\d\d|\d\d?-\d\d?-(?:19|20)\d\d)(?!-?\d)
+    | (?<!\d/)[0-3]?\d/[0-3]?\d/(?:19|20)\d\d(?!/?\d)  # Dates.
+    | (?<!\d-)(?:(?:19|20)\d\d-[01]\d-[0-3]\d|[0-3]?\d-[0-3]?\d-(?:19|20)\d\d)(?!-?\d)
     | \d\d?\ MONTH(?:,?\ (?:19|20)\d\d\b)? | (?<=[a-z]\ )[0-3]?\d,\ (?:19|20)\d\d\b(?![,\ ]*\d)
-    | (?<!\d:)\d\d?:\d\d(?::\d\d(?:\.\d{3})?)?(?!:?\d)
-    | (?<!\d\.)\d{1,3}(?:\.\d{1,3}){3}(?!\.?\d)  # IP addresses.
-    | (?<=\b[A-Z]{2})(?<!CC|NO|SS|DL|ID)\d\d(?:[-\ ]?[A-Z\d]{4}){3,7}(?:[-\ ]?\d{1,3})?\b  # IBANs.
+    | (?<=[\[(])\d\d?:[\d:.]{2,9}[\])] | (?<=[a-z][\ _])\d(?=:\ )  # Times and speakers.
+    | (?<=\b[A-Za-z]{2})(?<!(?i:cc|no|ss|dl|id))  # IBANs.
+      \d\d(?:[-\ ]?[a-z]{4})?(?:[-\ ]?[A-Z\d]{4}){3,7}(?:[-\ ]?\d{1,3})?\b
+    | (?P<ambiguous>  # Odd separators can give these shapes to a part of a card or tax ID.
+        (?<!\d[.,])\d{1,3}(?:,\d{3}){0,2}\.\d\d(?![.,]?\d)
+      | (?<!\d/)\d\d?/\d\d?(?:/\d\d)?(?!/?\d)
+      | (?<!\d:)\d\d?:\d\d(?::\d\d(?:\.\d{3})?)?(?!:?\d)
+      | (?<=\+)(?<!\w\+)\d(?:[-\ ]?\d){7,13}(?![-\ ]?\d)
+      | (?<!\d\.)\d{1,3}(?:\.\d{1,3}){3}(?!\.?\d))
     """.replace("MONTH", _MONTH),
     re.VERBOSE,
 )
@@ -38,7 +42,8 @@ _DIGITS_AS_ZEROS = bytes.maketrans(b"123456789", b"000000000")
 _ZEROS = re.compile(b"00*")  # A literal is found several times faster than a character class.
 _PERCENT_ESCAPE = re.compile("%(?:20|2[B-F]|0[9AD])")
 _HEXADECIMAL_CODE = re.compile(
-    r"\b(?:0x|(?!cc\d)(?=[-:\d]{0,40}+[a-f])(?!\d++e\d++\b))[-:\da-f]{12,}+\b", re.IGNORECASE
+    r"\b(?:0x|(?!cc\d{13,19}\b)(?=[-:\d]{0,40}+[a-f])(?!\d++e\d++\b))[-:\da-f]{12,}+\b",
+    re.IGNORECASE,
 )
 _LETTER = re.compile(r"[^\W\d_]")
 _LIST_SEPARATOR = re.compile(r",? (?:and|or|to|into|from|&) ")
@@ -58,17 +63,20 @@ def join_digits(groups: Sequence[DigitGroup]) -> str:
     return "".join([group.digits for group in groups])
 
 
-def find_unformatted_groups(text: str) -> list[DigitGroup]:
-    """Return the written groups of `text` that are not in a date, an amount or the like."""
-    groups, end = [], 0
+def find_written_groups(text: str) -> tuple[list[DigitGroup], list[DigitGroup]]:
+    """Return the groups outside dates, amounts and the like, and those in an ambiguous format."""
+    groups, ambiguous_groups, end = [], [], 0
     shape = text.encode("ascii", "replace").translate(_DIGITS_AS_ZEROS)
     while match := _ZEROS.search(shape, end):
         start, end = match.span()
-        if other := _OTHER_FORMAT.match(text, start):
-            end = other.end()
-        else:
+        if not (other := _OTHER_FORMAT.match(text, start)):
             groups.append(DigitGroup(start, end, text[start:end]))
-    return groups
+            continue
+        end = other.end()
+        if other.lastgroup:
+            spans = [zeros.span() for zeros in _ZEROS.finditer(shape, start, end)]
+            ambiguous_groups += [DigitGroup(*span, text[slice(*span)]) for span in spans]
+    return groups, ambiguous_groups
 
 
 def build_chains(text: str, groups: list[DigitGroup], labels: list[Phrase]) -> list[list[Number]]:
@@ -113,7 +121,8 @@ def _remove_code_fragments(text: str, groups: list[DigitGroup]) -> Iterable[Digi
         if touches_letter or before in ("-", ":") or after in ("-", ":"):
             if code_bounds is None:
                 code_bounds = [n for code in _HEXADECIMAL_CODE.finditer(text) for n in code.span()]
-            if bisect_right(code_bounds, group.start) % 2 and not is_issued_card(group.digits):
+            is_track_data = after == "D" and is_issued_card(group.digits)
+            if bisect_right(code_bounds, group.start) % 2 and not is_track_data:
                 continue
         yield group
 

@@ -76,6 +76,13 @@ def find_cues(folded: bytes) -> list[Phrase]:
     return _CUES.find_phrases(folded)
 
 
+def list_weak_cues() -> list[str]:
+    """Return the single words of the topical concepts that have no positive prior."""
+    names = sorted(name for name in _TOPICAL_CONCEPTS if PRIORS.get(name.upper(), 0) <= 0)
+    phrases = expand_phrases(",".join(_DATA["concepts"][name] for name in names))
+    return [phrase.rstrip("*") for phrase in phrases if " " not in phrase]
+
+
 def count_outsider_phrases(folded: bytes) -> int:
     """Count the phrases that a customer or a scam caller uses, and a bank's staff rarely do."""
     return len(_OUTSIDER_PHRASES.find_phrases(folded))

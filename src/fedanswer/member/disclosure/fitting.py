@@ -8,13 +8,20 @@ from typing import NamedTuple
 
 import numpy as np
 
-from fedanswer.member.disclosure.concepts import PRIORS, find_concepts, is_undecided, list_words
+from fedanswer.member.disclosure.concepts import (
+    PRIORS,
+    find_concepts,
+    is_undecided,
+    list_weak_cues,
+    list_words,
+)
 from fedanswer.member.disclosure.features import INTERCEPT, list_features, list_word_features
 from fedanswer.member.disclosure.lexicon import fold_text
 
 ITERATION_COUNT = 400
 MOMENTUM = 0.95
 VARIANT_COUNT = 2
+LONE_CUE_WEIGHT = 0.15
 
 Coefficients = dict[str, dict[str, float]]
 
@@ -38,9 +45,14 @@ def fit_models(texts: dict[str, list[str]]) -> Coefficients:
     """Return the coefficients of the "screening" and "sentence" models.
 
     Each note also occurs beside ordinary facts, so that no fact excuses a restricted statement.
+    A weak cue alone is an ordinary example, so that unfamiliar text is not restricted by default.
     """
     facts = cycle(list(filter(_is_plain_fact, texts["ordinary"])))
-    examples = []
+    examples = [
+        Example(text, False, LONE_CUE_WEIGHT)
+        for cue in list_weak_cues()
+        for text in (cue, f"{cue} {next(facts)}")
+    ]
     for name, sentences in texts.items():
         is_restricted = name == "restricted"
         partners = cycle(reversed(sentences)) if name == "customers" else facts
@@ -60,7 +72,8 @@ def fit_models(texts: dict[str, list[str]]) -> Coefficients:
 
 
 def _is_plain_fact(text: str) -> bool:
-    return not is_undecided(find_concepts(list_words(fold_text(text))))
+    concepts = find_concepts(list_words(fold_text(text)))
+    return not is_undecided(concepts) and "other_proceeding" not in concepts
 
 
 def _fit_regression(rows: list[list[str]], examples: Sequence[Example]) -> dict[str, float]:

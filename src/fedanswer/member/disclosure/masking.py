@@ -8,11 +8,11 @@ from fedanswer.member.disclosure.chains import (
     LABEL_DISTANCES,
     MAX_INTERRUPTION_LENGTH,
     build_chains,
-    find_unformatted_groups,
+    find_written_groups,
 )
 from fedanswer.member.disclosure.digits import NUMBER_WORDS, DigitGroup, find_digit_groups
 from fedanswer.member.disclosure.lexicon import Lexicon, Phrase, fold_text, read_data
-from fedanswer.member.disclosure.numbers import find_number_masks
+from fedanswer.member.disclosure.numbers import find_leading_masks, find_number_masks
 from fedanswer.member.disclosure.rules import DisclosureRules
 from fedanswer.member.disclosure.shapes import (
     CARD_LENGTHS,
@@ -83,31 +83,38 @@ _CONDITION_END = re.compile(r"\w*(?:'s)?(?: (?:disease|disorder|syndrome))?", re
 def find_masks(text: str, rules: DisclosureRules) -> list[Mask]:
     """Return the disjoint masks of normalized `text`, in order."""
     folded = fold_text(text)
-    groups = find_unformatted_groups(text)
+    groups, ambiguous_groups = find_written_groups(text)
     masks = []
-    if [start for start, _, _ in groups if text[start - 1].isalpha()]:
-        folded = _ATTACHED_NUMBER.sub(b" ", folded)
-    for start, end, _ in groups:
-        if text[start - 2 : start].isupper() or (text[end : end + 1] == "." and end - start <= 3):
-            match = FOREIGN_TAX_ID.search(text, max(0, start - 6), start + 20)
-            masks += (
-                [Mask(*match.span(), "tax_id", value=canonicalize_value(match[0]))] if match else []
-            )
+    if fragments := [g for g in groups if text[g.start - 1] != " " or len(g.digits) <= 3]:
+        masks += _find_foreign_tax_ids(text, fragments)
+        if any(text[group.start - 1].isalpha() for group in fragments):
+            folded = _ATTACHED_NUMBER.sub(b" ", folded)
     has_label = False
     if triggers := _TRIGGERS.find_phrases(folded):
         masks += _find_word_masks(text, folded, _remove_nested_phrases(triggers))
         has_label = any(category in LABEL_DISTANCES for category, _, _ in triggers)
         if dictated := _find_dictated_groups(text, triggers):
             groups = sorted({group.end: group for group in groups + dictated}.values())
-    if groups and (has_label or _has_long_number(groups)):
+    all_groups = sorted(groups + ambiguous_groups)
+    if all_groups and (has_label or _has_long_number(all_groups)):
         labels = _remove_nested_phrases(_LABELS.find_phrases(folded))
         chains = build_chains(text, groups, labels)
         masks[:0] = [mask for chain in chains for mask in find_number_masks(text, chain)]
+        for chain in build_chains(text, all_groups, labels) if ambiguous_groups else ():
+            masks += find_leading_masks(text, chain)
     for pattern in rules.mask_expressions:
         masks += [
             Mask(*match.span(), "member_rule") for match in pattern.finditer(text) if match[0]
         ]
     return _merge_masks(masks) if masks else masks
+
+
+def _find_foreign_tax_ids(text: str, groups: list[DigitGroup]) -> Iterator[Mask]:
+    for start, end, _ in groups:
+        if (text[start - 2 : start].isupper() or text[end : end + 1] == ".") and (
+            match := FOREIGN_TAX_ID.search(text, max(0, start - 6), start + 20)
+        ):
+            yield Mask(*match.span(), "tax_id", value=canonicalize_value(match[0]))
 
 
 def _find_dictated_groups(text: str, triggers: list[Phrase]) -> list[DigitGroup]:

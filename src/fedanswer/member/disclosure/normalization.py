@@ -9,18 +9,21 @@ from html.parser import HTMLParser
 MIN_WRAPPED_LINE_LENGTH = 45
 MIN_PROSE_WORDS = 3
 
-_HIDDEN_TAGS = {"script", "style"}
 _INLINE_TAGS = "a b i u s em strong span font sub sup small mark code wbr"
 _BLOCK_TAGS = """p o:p div li ul ol dl dt dd tr table tbody thead h1 h2 h3 h4 h5 h6 hr pre html head
-blockquote title meta link body section article center script style"""
+blockquote title meta link body section article center"""
 _TAG_SEPARATORS = (
     dict.fromkeys(_INLINE_TAGS.split(), "")
     | dict.fromkeys(_BLOCK_TAGS.split(), "\n\n")
-    | {"td": " ", "th": " ", "img": " ", "br": "\n"}
+    | {"td": " ", "th": " ", "br": "\n"}
 )
 # Other text in angle brackets, such as an e-mail address, is content.
-_TAG_BODY = rf"(?:/?(?:{'|'.join(_TAG_SEPARATORS)})(?:\s[^<>]*+)?/?>|!--[^<]*?-->|!doctype[^<>]*+>)"
+_ATTRIBUTES = r"(?:\s[^<>=]*+=[^<>]*+)?"
+_TAG_BODY = rf"(?:/?(?:{'|'.join(_TAG_SEPARATORS)}){_ATTRIBUTES}\s*+/?>|!doctype[^<>]*+>)"
 _TAG = re.compile(f"<{_TAG_BODY}", re.IGNORECASE)
+_FORMATTING = re.compile(
+    r"<style[^<>]*+>(?:<!--|[^<])*+</style>|<img\s[^<>]*?src=.?(?:data|cid):[^<>]*+>", re.IGNORECASE
+)
 _LITERAL_BRACKET = re.compile(f"<(?!{_TAG_BODY})", re.IGNORECASE)
 _ENTITY = re.compile(r"&(?:amp;)*+(#?\w{1,32};)?")
 _QUOTED_PRINTABLE_MARKER = re.compile(r"=(?:\n|[C-F][0-9A-F]=[89AB][0-9A-F]|0D=0A|20\n|3D)")
@@ -46,22 +49,23 @@ class _TextExtractor(HTMLParser):
     def __init__(self) -> None:
         super().__init__()
         self.pieces: list[str] = []
-        self._is_hidden = False
+        self._link_target = ""
 
-    def handle_starttag(self, tag: str, attrs: object) -> None:
-        self._is_hidden = tag in _HIDDEN_TAGS
+    def handle_starttag(self, tag: str, attrs: list[tuple[str, str | None]]) -> None:
+        if tag == "a":
+            self._link_target = (dict(attrs).get("href") or "").removeprefix("mailto:")
         self.pieces.append(_TAG_SEPARATORS.get(tag, ""))
 
     def handle_startendtag(self, tag: str, attrs: object) -> None:
         self.handle_endtag(tag)
 
     def handle_endtag(self, tag: str) -> None:
-        self._is_hidden = False
+        if tag == "a" and self._link_target not in "".join(self.pieces[-3:]):
+            self.pieces.append(f" ({self._link_target})")
         self.pieces.append(_TAG_SEPARATORS.get(tag, ""))
 
     def handle_data(self, data: str) -> None:
-        if not self._is_hidden:
-            self.pieces.append(data)
+        self.pieces.append(data)
 
 
 def normalize_text(text: str) -> str:
@@ -75,7 +79,9 @@ def normalize_text(text: str) -> str:
         text = _ENTITY.sub(lambda match: html.unescape(f"&{match[1] or ''}"), text)
     if "<" in text and _TAG.search(text):
         extractor = _TextExtractor()
-        extractor.feed(_LITERAL_BRACKET.sub("&lt;", text.replace("&", "&amp;")))
+        extractor.feed(
+            _LITERAL_BRACKET.sub("&lt;", _FORMATTING.sub("", text).replace("&", "&amp;"))
+        )
         extractor.close()
         text = "".join(extractor.pieces)
     if "\\" in text or "*" in text:

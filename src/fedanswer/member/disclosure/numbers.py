@@ -3,7 +3,7 @@
 import re
 from bisect import bisect_right
 from collections.abc import Iterator, Sequence
-from itertools import accumulate
+from itertools import accumulate, takewhile
 
 from fedanswer.member.disclosure.chains import Number, join_digits
 from fedanswer.member.disclosure.digits import DigitGroup
@@ -23,15 +23,17 @@ MIN_REPEATED_DIGITS = 3
 _SECRET_LENGTHS = {"pin": range(3, 9), "code": range(3, 7)}
 _CARD_LAYOUTS = ([4, 4, 4, 4], [4, 6, 5], [4, 6, 4], [4, 4, 4, 4, 3])
 _VALUE_LENGTHS = (16, 15, 14, TAX_ID_LENGTH)
-_SSN_LAYOUT = [3, 2, 4]
+_SSN_LAYOUTS = ([3, 2, 4], [3, 6], [5, 4])
+_ZIP_CODE = re.compile(r"\d{5}-\d{4}")
 # Without a label or a checksum, only these may interrupt a value.
 _FILLERS = re.compile(
     r"(?:\[[^]]*]|\w++(?: \w++)?:|[\W\d_]|(?:u+[hm]+|m+h?m*|h+m+|huh|er|ah|oh|ok(?:ay)?|ye[sp]"
-    r"|yeah|(?:al)?right|sorry|and|then|dash|hyphen|space|go ahead|got it|hold on|wait)\b)*+",
+    r"|yeah|(?:al)?right|sorry|and|then|dash|hyphen|space|go ahead|got it|(?:hold|hang) on|wait"
+    r"|one (?:sec|second|moment))\b)*+",
     re.IGNORECASE,
 )
-_CODE_BEFORE = re.compile(r"[A-Za-z]-?\Z")
-_CODE_AFTER = re.compile(r"-?[A-Za-z]")
+_CODE_BEFORE = re.compile(r"(?:[A-Za-z]-?|\d[-.:])\Z")
+_CODE_AFTER = re.compile(r"-?[A-Za-z]|[-:]\d|\.\d\d|@")
 _LAST_FOUR_LABEL = re.compile(r"\b(?:last|end)|(?:[x*]-? ?|ssn\W*)\Z", re.IGNORECASE)
 _ROUTING_PREFIX = re.compile("0[1-9]|1[0-2]|2[1-9]|3[0-2]")
 _PAYMENT_WORD = re.compile(r"\b(?:ach|bank|transfer|(?:fed)?wire)", re.IGNORECASE)
@@ -60,6 +62,13 @@ def find_number_masks(text: str, chain: list[Number]) -> list[Mask]:
         ]
     related = [each for mask in masks for each in _match_related_digits(text, mask, stream)]
     return masks + related or list(_match_misheard_value(text, chain))
+
+
+def find_leading_masks(text: str, chain: list[Number]) -> list[Mask]:
+    """Return only a checked value that begins `chain`, which may really be dates or amounts."""
+    stream = [group for number in chain for group in number.groups]
+    masks = _match_chain(text, chain, stream)
+    return list(takewhile(lambda mask: mask.start == stream[0].start, masks))
 
 
 def _remove_repetitions(chain: list[Number]) -> list[Number]:
@@ -114,7 +123,7 @@ def _match_run(text: str, groups: list[DigitGroup], label: str | None) -> Iterat
         if (
             label == "card"
             or lengths in _CARD_LAYOUTS
-            or (has_layout and has_card_checksum(digits))
+            or (has_layout and has_card_checksum(digits) and not _is_part_of_code(text, start, end))
         ):
             yield _create_mask(text, groups, "card", digits)
     elif len(digits) >= CARD_LENGTHS.stop and is_unbroken:  # An expiry date may follow.
@@ -143,8 +152,11 @@ def _match_chain(text: str, chain: list[Number], stream: list[DigitGroup]) -> It
                 is_value = is_plausible and is_issued_card(digits)
             elif index == 0 and label in ("tax_id", "public"):
                 is_value = label == "tax_id"
-            elif lengths == _SSN_LAYOUT and first.start >= card_end:
-                is_value = _FILLERS.fullmatch(text, first.end, last.start) is not None
+            elif lengths in _SSN_LAYOUTS and first.start >= card_end:
+                is_value = bool(_FILLERS.fullmatch(text, first.end, last.start)) and (
+                    len(lengths) == 3
+                    or (len(groups) == 2 and not _ZIP_CODE.match(text, first.start))
+                )
             else:
                 is_value = len(lengths) == len(groups) == TAX_ID_LENGTH
             if is_value:

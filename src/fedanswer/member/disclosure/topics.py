@@ -23,7 +23,7 @@ from fedanswer.member.disclosure.features import INTERCEPT, list_features, list_
 from fedanswer.member.disclosure.rules import hash_built_in_rules
 
 DECISION_LOG_ODDS = -1.0  # In doubt, withhold: this is a probability of 27%.
-SCREENING_LOG_ODDS = -3.0
+SCREENING_LOG_ODDS = -3.5
 WINDOW_WORDS = 40  # Words that are further apart in a long sentence are unrelated.
 
 

@@ -21,6 +21,7 @@ CONTEXT_SCORE = -1.0
 NEIGHBOR_SCORE = -3.0
 MAX_FRAGMENT_WORDS = 7
 MAX_PASS_COUNT = 8
+MAX_CODE_FRAGMENT_LENGTH = 3  # "GJ" is no cue in "TS-0157-GJ".
 # Customers and scam callers speak of filings, agents and lawyers, but know nothing restricted. Each
 # of their phrases after the first lowers a text's log odds by 1, down to these bounds.
 MIN_OUTSIDER_PRIOR = -4
@@ -71,7 +72,8 @@ def _classify_sentences(text: str, spans: Spans, rules: DisclosureRules) -> dict
     for rule, start, end in matches:
         first_index = bisect_right(spans, (start + 1,)) - 1
         if rule == "cue":
-            candidates.add(first_index)
+            if end - start > MAX_CODE_FRAGMENT_LENGTH or not _is_beside_digit(folded, start, end):
+                candidates.add(first_index)
         else:  # A line break may divide the match.
             verdicts |= dict.fromkeys(range(first_index, bisect_right(spans, (end,))), rule)
     is_certain = bool(verdicts)
@@ -89,6 +91,10 @@ def _classify_sentences(text: str, spans: Spans, rules: DisclosureRules) -> dict
     if is_certain:
         _add_references([text[start:end] for start, end in spans], verdicts, prior)
     return verdicts
+
+
+def _is_beside_digit(folded: bytes, start: int, end: int) -> bool:
+    return folded[start - 2 : start - 1].isdigit() or folded[end + 1 : end + 2].isdigit()
 
 
 def _add_references(sentences: list[str], verdicts: dict[int, str], prior: float) -> None:

@@ -87,6 +87,10 @@ class SiloAdmin:
         """Return the passages charged today (UTC), by MEMBER/INVESTIGATOR."""
         return self._send_command(messages.GetUsage(), dict[str, int])
 
+    def get_lookup_usage(self) -> dict[str, int]:
+        """Return the lookups of masked values charged today (UTC), by MEMBER/INVESTIGATOR."""
+        return self._send_command(messages.GetUsage(is_of_lookups=True), dict[str, int])
+
     def get_metrics(self) -> str:
         """Return the metrics in the Prometheus text format."""
         return self._send_command(messages.GetMetrics(), str)
@@ -295,6 +299,9 @@ class AsyncSiloAdmin:
 
     async def get_usage(self) -> dict[str, int]:
         return await self._run_call(self._admin.get_usage)
+
+    async def get_lookup_usage(self) -> dict[str, int]:
+        return await self._run_call(self._admin.get_lookup_usage)
 
     async def import_documents(
         self, documents: Iterable[DocumentLike] | AsyncIterable[DocumentLike], **options: Any

@@ -31,6 +31,8 @@ class GetStatus(Command, frozen=True):
 class GetUsage(Command, frozen=True):
     """dict[str, int]."""
 
+    is_of_lookups: bool = False
+
 
 class GetMetrics(Command, frozen=True):
     """The Prometheus text exposition, as str."""

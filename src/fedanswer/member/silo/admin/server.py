@@ -112,9 +112,10 @@ class _RequestHandler:
         match command:
             case messages.GetStatus():
                 return self._run_on_loop(get_status(silo))
-            case messages.GetUsage():
+            case messages.GetUsage(is_of_lookups=is_of_lookups):
                 self._run_on_loop(self._wait_for_recovery())
-                return silo.releaser.quota.get_usage(time.time())
+                quota = silo.releaser.quota
+                return (quota.get_lookup_usage if is_of_lookups else quota.get_usage)(time.time())
             case messages.GetMetrics():
                 from fedanswer.member.silo.monitoring import (
                     format_metrics,  # Loads prometheus_client.
