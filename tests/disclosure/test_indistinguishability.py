@@ -58,6 +58,7 @@ def generate_corpora(seed):
         complete.append(Document(str(index), separator.join(s for _, s in sentences), title=title))
         if facts := [sentence for is_fact, sentence in sentences if is_fact]:
             reduced.append(Document(str(index), separator.join(facts)))
+        complete.append(replace(complete[-1], id=f"restricted-{index}", is_restricted=True))
     return complete, reduced
 
 

@@ -10,16 +10,20 @@ from typing import Annotated
 import msgspec
 import typer
 
+from fedanswer.cli.silo.file_options import (
+    ColumnOption,
+    DateOrderOption,
+    EncodingOption,
+    FilesArgument,
+    FormatOption,
+    TypeOption,
+    create_import_options,
+)
 from fedanswer.cli.silo.options import ConfigPath, JsonFlag
 from fedanswer.cli.silo.output import create_csv_writer, open_output, print_json
-from fedanswer.common.protocol.document import DocumentType
 from fedanswer.importers import (
-    DateOrder,
-    FileFormat,
-    ImportOptions,
     RejectedRow,
     get_total_bytes,
-    parse_column_map,
     read_documents,
 )
 from fedanswer.member.silo.admin.client import SiloAdmin
@@ -71,18 +75,12 @@ def _show_progress(total_bytes: int | None) -> Iterator[Callable[[int], object]]
 
 def import_files(
     config: ConfigPath,
-    files: Annotated[list[Path], typer.Argument(help="Files, directories, or - for stdin.")],
-    file_format: Annotated[
-        FileFormat | None, typer.Option("--format", help="Default: by file name suffix.")
-    ] = None,
-    column: Annotated[
-        list[str] | None, typer.Option(metavar="FIELD=COLUMN", help="Repeatable.")
-    ] = None,
-    default_type: Annotated[
-        DocumentType | None, typer.Option("--type", help="For rows that state no type.")
-    ] = None,
-    date_order: Annotated[DateOrder | None, typer.Option(help="For dates like 03/04/26.")] = None,
-    encoding: Annotated[str | None, typer.Option(help="Default: UTF-8 or UTF-16.")] = None,
+    files: FilesArgument,
+    file_format: FormatOption = None,
+    column: ColumnOption = None,
+    default_type: TypeOption = None,
+    date_order: DateOrderOption = None,
+    encoding: EncodingOption = "utf-8-sig",
     dry_run: Annotated[bool, typer.Option("--dry-run", help="Only validate the files.")] = False,
     report: Annotated[Path | None, typer.Option(help="A new CSV file of rejected rows.")] = None,
     process_count: Annotated[
@@ -96,13 +94,7 @@ def import_files(
     interrupted import, repeat the command.
     """
     admin = SiloAdmin.from_config(config)
-    options = ImportOptions(
-        file_format=file_format,
-        column_map=parse_column_map(column or []),
-        default_type=default_type,
-        date_order=date_order,
-        encoding=encoding,
-    )
+    options = create_import_options(file_format, column, default_type, date_order, encoding)
     with _show_progress(get_total_bytes(files)) as report_progress, ExitStack() as resources:
         rejections = _RejectionReport(resources, report)
         if dry_run:

@@ -2,20 +2,25 @@
 
 import json
 import sys
-from pathlib import Path
 from typing import Annotated, NamedTuple
 
 import typer
 
+from fedanswer.cli.silo.file_options import (
+    ColumnOption,
+    DateOrderOption,
+    EncodingOption,
+    FilesArgument,
+    FormatOption,
+    TypeOption,
+    create_import_options,
+)
 from fedanswer.cli.silo.options import ConfigPath
+from fedanswer.cli.silo.output import escape_for_terminal
 from fedanswer.common.config import read_config
-from fedanswer.common.protocol.document import Document, DocumentType
+from fedanswer.common.protocol.document import Document
 from fedanswer.importers import (
-    DateOrder,
-    FileFormat,
-    ImportOptions,
     RejectedRow,
-    parse_column_map,
     read_documents,
 )
 from fedanswer.member.silo.config import SiloConfig
@@ -36,18 +41,12 @@ class _Preview(NamedTuple):
 
 def preview_files(
     config: ConfigPath,
-    files: Annotated[list[Path], typer.Argument(help="Files, directories, or - for stdin.")],
-    file_format: Annotated[
-        FileFormat | None, typer.Option("--format", help="Default: by file name suffix.")
-    ] = None,
-    column: Annotated[
-        list[str] | None, typer.Option(metavar="FIELD=COLUMN", help="Repeatable.")
-    ] = None,
-    default_type: Annotated[
-        DocumentType | None, typer.Option("--type", help="For rows that state no type.")
-    ] = None,
-    date_order: Annotated[DateOrder | None, typer.Option(help="For dates like 03/04/26.")] = None,
-    encoding: Annotated[str, typer.Option(help="Of text files.")] = "utf-8-sig",
+    files: FilesArgument,
+    file_format: FormatOption = None,
+    column: ColumnOption = None,
+    default_type: TypeOption = None,
+    date_order: DateOrderOption = None,
+    encoding: EncodingOption = "utf-8-sig",
     show_removed: Annotated[
         bool, typer.Option("--show-removed", help="Also print the text that each rule removed.")
     ] = False,
@@ -75,13 +74,7 @@ def preview_files(
         ]
         return _Preview(document.id, mode, disclosed.text, applied)
 
-    options = ImportOptions(
-        file_format=file_format,
-        column_map=parse_column_map(column or []),
-        default_type=default_type,
-        date_order=date_order,
-        encoding=encoding,
-    )
+    options = create_import_options(file_format, column, default_type, date_order, encoding)
     exit_code = 0
     for row in read_documents(files, options):
         if isinstance(row, RejectedRow):
@@ -99,5 +92,4 @@ def _format_preview(preview: _Preview) -> str:
     lines = [f"{preview.id}: {'nothing is searchable' if is_empty else _HEADINGS[preview.mode]}"]
     lines += [f"  | {line}" for line in preview.text.splitlines()]
     lines += [f"  {': '.join(rule.values())}" for rule in preview.rules]
-    # A control character in a document must not act on the terminal.
-    return "\n".join(line if line.isprintable() else repr(line)[1:-1] for line in lines)
+    return "\n".join(map(escape_for_terminal, lines))

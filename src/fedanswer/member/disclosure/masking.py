@@ -55,8 +55,11 @@ _DOCUMENT_NUMBER = (
 _VALUE_SOURCES: dict[str, tuple[MaskRule, str]] = {
     "tax_id": ("tax_id", _DOCUMENT_NUMBER),
     "identity_document": ("identity_document", _DOCUMENT_NUMBER),
-    # Not "device ID" or "case ID".
-    "id": ("identity_document", r"(?<!\w id)[ :#]{1,3}(?P<code>[a-z]\d{7,14})\b"),
+    # Not "device ID" or "case ID". Among a party's fields, it is always a document.
+    "id": (
+        "identity_document",
+        r"(?<!\w id)[ :#]{1,3}(?P<code>[a-z]\d{7,14}\b|(?<=; id )[^\s;.]++(?: [^\sa-z;.]++)*+)",
+    ),
     "password": (
         "secret",
         rf"{_QUOTED}|(?:(?:{_REPLY}|{_COPULA}){_PREDICATE}|,? (?:to |of |as |\()?"
@@ -84,7 +87,7 @@ def find_masks(text: str, rules: DisclosureRules) -> list[Mask]:
     """Return the disjoint masks of normalized `text`, in order."""
     folded = fold_text(text)
     groups, ambiguous_groups = find_written_groups(text)
-    masks = []
+    masks: list[Mask] = []
     if fragments := [g for g in groups if text[g.start - 1] != " " or len(g.digits) <= 3]:
         masks += _find_foreign_tax_ids(text, fragments)
         if any(text[group.start - 1].isalpha() for group in fragments):

@@ -64,7 +64,7 @@ def disclose_document(document: Document, rules: DisclosureRules = DEFAULT_RULES
     text = normalize_text(document.text)
     if document.title:
         text = f"{normalize_text(document.title)}\n{text}".strip()
-    if getattr(document, "is_restricted", False):
+    if document.is_restricted:
         return Disclosed("", [], [Redaction("restricted_record", text, True)])
     return _disclose_normalized(text, rules)
 

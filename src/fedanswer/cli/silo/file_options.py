@@ -1,0 +1,36 @@
+"""The options of the commands that read documents from files."""
+
+from pathlib import Path
+from typing import Annotated
+
+import typer
+
+from fedanswer.common.protocol.document import DocumentType
+from fedanswer.importers import DateOrder, FileFormat, ImportOptions, parse_column_map
+
+FilesArgument = Annotated[list[Path], typer.Argument(help="Files, directories, or - for stdin.")]
+FormatOption = Annotated[
+    FileFormat | None, typer.Option("--format", help="Default: by file name suffix.")
+]
+ColumnOption = Annotated[list[str] | None, typer.Option(metavar="FIELD=COLUMN", help="Repeatable.")]
+TypeOption = Annotated[
+    DocumentType | None, typer.Option("--type", help="For rows that state no type.")
+]
+DateOrderOption = Annotated[DateOrder | None, typer.Option(help="For dates like 03/04/26.")]
+EncodingOption = Annotated[str, typer.Option(help="Of text files.")]
+
+
+def create_import_options(
+    file_format: FileFormat | None,
+    columns: list[str] | None,
+    default_type: DocumentType | None,
+    date_order: DateOrder | None,
+    encoding: str,
+) -> ImportOptions:
+    return ImportOptions(
+        file_format=file_format,
+        column_map=parse_column_map(columns or []),
+        default_type=default_type,
+        date_order=date_order,
+        encoding=encoding,
+    )
