@@ -18,6 +18,7 @@ import numpy as np
 import psutil
 import uvloop
 
+from fedanswer.common.protocol.encoding import compute_digest
 from tests.enclave.store.store_group import StoreGroup
 
 RECORD_BYTES = 25 * 1024
@@ -43,7 +44,7 @@ class AnswerLoad:
 
         async def read_records():
             for prefix, locator in unread:
-                await reader.read_record(locator, (prefix + self._suffix).__eq__, TIMEOUT_S)
+                await reader.read_record(locator, compute_digest(prefix + self._suffix), TIMEOUT_S)
 
         await asyncio.gather(*(read_records() for _ in range(32)))
 

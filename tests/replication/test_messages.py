@@ -37,7 +37,7 @@ requests = st.one_of(
         messages.AppendAnswers, integers, integers, entries, st.dictionaries(names, integers)
     ),
     st.builds(messages.AppendLedger, integers, integers, entries, boots, checkpoints),
-    st.builds(messages.ReadAnswer, integers, names | st.just(OTHER_STREAM + bytes(5))),
+    st.builds(messages.ReadAnswer, integers, names | st.just(OTHER_STREAM + bytes(5)), names),
     st.builds(messages.ReadFence, integers),
     st.builds(messages.FenceAndRead, integers, boots, st.builds(RecordKey, names, integers)),
     st.just(messages.CopyRecords(0, [Extent(OTHER_STREAM, 0, 1)])),
@@ -67,6 +67,7 @@ def test_no_client_payload_crashes_a_store_or_reaches_another_ledger(payloads):
                 batch.append((sender, decode_store_message(payload, sender, 1)))
             for reply in replica.process_batch(batch, 0).replies:
                 assert b"private entry" not in [r.payload for r in getattr(reply, "records", [])]
+                assert getattr(reply, "payload", b"") != b"private entry"
     assert isinstance(expected_reply, messages.Acknowledgment)
     assert replica.process_batch([(OTHER_MEMBER, OTHER_APPEND)], 0).replies == [expected_reply]
     assert Storage(log, 1).inventory.streams == replica.storage.inventory.streams
@@ -77,7 +78,7 @@ def test_no_client_payload_crashes_a_store_or_reaches_another_ledger(payloads):
     [
         (AGGREGATOR, messages.Acknowledgment(0, (BOOT,) * 3), "wrong_role"),
         (AGGREGATOR, messages.FenceAndRead(0, BOOT, RecordKey(b"", 0)), "wrong_role"),
-        (MEMBER, messages.ReadAnswer(0, b""), "wrong_role"),
+        (MEMBER, messages.ReadAnswer(0, b"", b""), "wrong_role"),
         (MEMBER, messages.Records(0, []), "wrong_role"),
         (MEMBER, messages.AppendLedger(0, 0, [], Boot(-1, b"")), "malformed_message"),
         (MEMBER, messages.AppendLedger(0, 0, [], BOOT, OVERSIZED), "malformed_message"),

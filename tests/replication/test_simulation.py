@@ -9,6 +9,7 @@ def test_invariants_hold_under_faults(seed):
     world = run_simulation(seed)
     assert world.checker.saved_answers
     assert world.checker.released_counts.total() > 0
+    assert bool(world.counters["deleted_frames"]) == world.has_archives
 
 
 def test_seed_determines_every_message():
@@ -22,6 +23,7 @@ def test_seed_determines_every_message():
         ("no-incarnation-vectors", "durability|ledger"),
         ("no-catch-up", "durability|ledger"),
         ("no-verification", "content|durability"),
+        ("no-retention", "durability|ledger"),
         ("no-fencing", "ledger|limit"),
         ("no-reservations", "limit"),
     ],

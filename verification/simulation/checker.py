@@ -24,7 +24,7 @@ class Checker:
     def record_voter(self, replica):
         incarnation, _ = self.latest_voters.get(replica.slot, (NO_BOOT, None))
         if replica.incarnation > incarnation:
-            self.latest_voters[replica.slot] = replica.incarnation, replica.storage.inventory
+            self.latest_voters[replica.slot] = replica.incarnation, replica.storage
             for key in self.saved_answers:
                 self._check_durability(key)
 
@@ -54,7 +54,7 @@ class Checker:
 
     def _check_durability(self, key):
         # A store that has lost its disk still counts until its successor votes.
-        copy_count = sum(key in inventory for _, inventory in self.latest_voters.values())
+        copy_count = sum(key in storage.inventory or key in storage.archived for _, storage in self.latest_voters.values())
         if copy_count < self._majority:
             raise InvariantError(f"durability: a saved answer has copy_count={copy_count}")
 

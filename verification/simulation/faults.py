@@ -93,7 +93,8 @@ class FaultInjector:
 
     def _corrupt_store(self, store):
         log = store.log.copy_durable_state()
-        log.frames = [None if self._random.random() < 0.1 else frame for frame in log.frames]
+        for part in (log, log.retained_log):
+            part.frames = [None if self._random.random() < 0.1 else each for each in part.frames]
         return self._mark_damaged(store) and self._restart_store(store, log)
 
     def _clone_store(self, store):

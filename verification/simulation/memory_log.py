@@ -6,15 +6,17 @@ from dataclasses import dataclass, field
 
 @dataclass
 class MemoryLog:
-    """Implements `storage.Log`. A corrupt frame is None."""
+    """Implements `storage.Log`. A corrupt or deleted frame is None."""
 
     frames: list = field(default_factory=list)
     snapshot: tuple[int, bytes] | None = None
     is_full: bool = False
     staged: list = field(default_factory=list)
+    retained_log: "MemoryLog | None" = None
 
     def copy_durable_state(self):
-        return MemoryLog(list(self.frames), self.snapshot)
+        retained_log = self.retained_log and self.retained_log.copy_durable_state()
+        return MemoryLog(list(self.frames), self.snapshot, retained_log=retained_log)
 
     def stage_frame(self, body):
         self.staged.append(body)

@@ -8,6 +8,9 @@ from fedanswer.common.replication.operations import QuorumOperation
 from fedanswer.enclave.store import replica
 from fedanswer.enclave.store.synchronizer import Synchronizer
 from fedanswer.member.silo.quota import Quota
+from fedanswer.common.replication.streams import Extent
+from fedanswer.enclave.store.storage import Storage
+from verification.simulation.archiving import read_answer
 from verification.simulation.checker import InvariantError
 from verification.simulation.faults import MAX_FAULT_DURATION_S, FaultInjector
 from verification.simulation.world import World
@@ -33,6 +36,7 @@ MUTATIONS = {
     "single-pass-cold-start": (Synchronizer, "_discard_coverage", _discard_only_changed_coverage),
     "no-catch-up": (Synchronizer, "is_caught_up", lambda *_: True),
     "no-verification": (replica.Replica, "scrub_records", lambda *_: iter(())),
+    "no-retention": (Storage, "retain_records", lambda *_: None),
     "no-fencing": (replica.Replica, "_check_fence", lambda *_: None),
     "no-reservations": (Quota, "is_reserved", lambda *_: True),
 }
@@ -68,7 +72,7 @@ def _check_convergence(world, injector):
 
     def is_fully_replicated():
         return all(
-            store.replica.is_operational and key in store.replica.storage.inventory
+            store.replica.is_operational and not store.replica.storage.list_missing(Extent(*key, key.record_index + 1))
             for store in world.stores
             for key in world.checker.saved_answers
         )
@@ -79,8 +83,7 @@ def _check_convergence(world, injector):
     _wait_until(world, is_fully_replicated)
     for store in world.stores:
         for key, expected_payload in world.checker.saved_answers.items():
-            record = store.replica.storage.read_record(key)
-            if record is None or record.payload != expected_payload:
+            if read_answer(store, key) != expected_payload:
                 raise InvariantError(f"content: slot={store.sender.slot} cannot read {key}")
 
 

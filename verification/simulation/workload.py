@@ -5,7 +5,9 @@ from contextlib import suppress
 from fedanswer.common.errors import RefusalError
 from fedanswer.common.replication.streams import decode_locator
 from fedanswer.member.silo.ledger import Reservation
+from fedanswer.member.silo.ledger_session import IncompleteLedgerError
 from fedanswer.member.silo.quota import Quota, get_day
+from verification.simulation.checker import InvariantError
 from verification.simulation.ledger_process import LedgerProcess, MemoryDisk
 from verification.simulation.world import ClientProcess
 
@@ -41,7 +43,10 @@ class Silo(LedgerProcess):
         self.start_task(self._run_boot())
 
     def _run_boot(self):
-        yield from self.run_steps(self.session.recover_ledger(self.unix_time_s))
+        try:
+            yield from self.run_steps(self.session.recover_ledger(self.unix_time_s))
+        except IncompleteLedgerError as error:
+            raise InvariantError(f"ledger: {error.message}") from None
         self._boot, replayed_state = self.writer.boot, self.read_whole_state()
         self.world.checker.record_opened_ledger(self.sender.member, self._boot, replayed_state)
         self._quota = Quota(

@@ -12,7 +12,9 @@ from fedanswer.common.replication.operations import FencedError, Operation
 from fedanswer.common.replication.writer import Writer
 from fedanswer.enclave.store.replica import Replica
 from fedanswer.enclave.store.storage import Storage
+from verification.simulation.archiving import archive_log
 from verification.simulation.checker import Checker
+from verification.simulation.memory_log import MemoryLog
 
 TICK_INTERVAL_S = 0.1
 OPERATION_TIMEOUT_S = 4.0
@@ -26,6 +28,8 @@ class World:
         self.slot_count = self.random.choice([3, 3, 4, 5, 5])
         self.loss_rate = self.random.choice([0, 0.02, 0.2])
         self.long_delay_rate = self.random.choice([0, 0.05, 0.3])
+        self.has_archives = seed % 2 == 1
+        self.archived_segments = {}  # By digest: the payloads.
         self.now_s = 0.0
         self.checker = Checker(self.slot_count)
         self.counters = Counter()
@@ -113,8 +117,10 @@ class StoreProcess(Process):
     def __init__(self, world, slot, log):
         super().__init__(world, Sender("store", slot=slot, boot_key=world.random.randbytes(8)))
         self.log = log
-        storage = Storage(log, world.slot_count, SNAPSHOT_INTERVAL_BYTES)
+        log.retained_log = log.retained_log or MemoryLog()
+        storage = Storage(log, world.slot_count, SNAPSHOT_INTERVAL_BYTES, log.retained_log)
         self.replica = Replica(slot, self.sender.boot_key, storage)
+        self._archive_steps = archive_log(self) if world.has_archives else iter(())
         world.stores.append(self)
 
     def process_messages(self, inbox):
@@ -122,6 +128,7 @@ class StoreProcess(Process):
         output = self.replica.process_batch(batch, self.monotonic_s)
         if self.replica.is_operational:
             self.world.checker.record_voter(self.replica)
+        next(self._archive_steps, None)
         for (source, _), reply in zip(inbox, output.replies, strict=True):
             if reply:
                 self.world.send_message(self, source, reply)

@@ -12,6 +12,7 @@ from fedanswer.cli.application import create_app
 from fedanswer.cluster.local import LocalCluster
 from fedanswer.cluster.settings import ClusterSettings
 from fedanswer.cluster.status import NodeStatus
+from fedanswer.operator.archive.locations import normalize_locations
 
 app = create_app("Run a whole consortium on this machine, every node in its own process.")
 
@@ -38,6 +39,12 @@ def start_cluster(
     word_vectors: Annotated[bool | None, Option(help="Match related words. Default: yes.")] = None,
     word_vector_directory: Annotated[Path | None, Option(help="Default: download them.")] = None,
     gateway: Annotated[bool | None, Option(help="Run the web console. Default: yes.")] = None,
+    archives: Annotated[
+        list[str] | None, Option("--archive", help="A directory or an S3 URL. Give two or none.")
+    ] = None,
+    archive_after_s: Annotated[
+        float | None, Option(help="An answer's age. Default: 1 day.")
+    ] = None,
     image: Annotated[Path | None, Option(help="Default: build the installed code.")] = None,
 ) -> None:
     """Create the cluster, or reopen it with all its data and its settings."""
@@ -54,6 +61,8 @@ def start_cluster(
         "word_vectors": word_vectors,
         "word_vector_directory": word_vector_directory and str(word_vector_directory.resolve()),
         "gateway": gateway,
+        "archives": archives and normalize_locations(archives),
+        "archive_after_s": archive_after_s,
     }
     changes = {name: value for name, value in options.items() if value is not None}
     settings = cluster.topology.settings if cluster.exists else ClusterSettings()

@@ -9,6 +9,7 @@ from fedanswer.cli.application import create_app
 from fedanswer.common.config import parse_address, read_config, write_config
 from fedanswer.common.errors import UsageError
 from fedanswer.operator import replica
+from fedanswer.operator.archive.locations import normalize_locations
 from fedanswer.platform.config import ReplicaConfig
 
 app = create_app("Set up and run one replica's enclaves.")
@@ -25,6 +26,9 @@ def initialize_replica(
     aggregators: Annotated[
         list[str], Option("--aggregator", help="HOST:PORT of every aggregator.")
     ],
+    archives: Annotated[
+        list[str] | None, Option("--archive", help="A directory or an S3 URL. Give two or none.")
+    ] = None,
 ) -> None:
     """Write DIRECTORY/replica.toml. The replica runs the aggregators on its store's HOST."""
     hosts = [parse_address(address)[0] for address in stores]
@@ -45,6 +49,7 @@ def initialize_replica(
         aggregator_listen_addresses=own_aggregators,
         store_addresses=stores,
         aggregator_addresses=aggregators,
+        archives=normalize_locations(archives or []),
     )
     write_config(directory / "replica.toml", config)
     print(f"Wrote {directory / 'replica.toml'}.")

@@ -227,6 +227,8 @@ def _configure_node(layout: Layout, topology: Topology, node: Node) -> None:
             image_file=relative.image_file,
             policy_file=relative.policy_file,
             volume=node.name,
+            archives=topology.settings.archives,
+            archive_after_s=topology.settings.archive_after_s,
             store_listen_address=node.addresses[0],
             aggregator_listen_addresses=list(node.addresses[1:]),
             store_addresses=topology.store_addresses,

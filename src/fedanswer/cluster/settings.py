@@ -8,7 +8,12 @@ import msgspec
 
 from fedanswer.member.governance.changes import compute_default_quorum
 from fedanswer.platform.attester import DEFAULT_LIFETIME_S
-from fedanswer.platform.config import EvidenceLifetime, QuoteLatency
+from fedanswer.platform.config import (
+    DEFAULT_ARCHIVE_AFTER_S,
+    ArchiveDelay,
+    EvidenceLifetime,
+    QuoteLatency,
+)
 
 Role = Literal["platform", "replica", "coordinator", "silo", "gateway"]
 
@@ -30,6 +35,8 @@ class ClusterSettings(msgspec.Struct, frozen=True, kw_only=True):
     word_vectors: bool = True  # If their model can be read.
     word_vector_directory: str | None = None
     gateway: bool = True
+    archives: list[str] = []
+    archive_after_s: ArchiveDelay = DEFAULT_ARCHIVE_AFTER_S
     concentrates_load: bool | None = None  # See ReplicaConfig.
 
 

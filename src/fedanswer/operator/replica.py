@@ -3,15 +3,16 @@
 import signal
 import socket
 import sys
-from contextlib import ExitStack, suppress
+from contextlib import ExitStack, closing, suppress
 from pathlib import Path
 
 from fedanswer.common.config import parse_address, read_json, write_json
 from fedanswer.common.errors import FedanswerError
 from fedanswer.common.logs import log_event
 from fedanswer.common.protocol.encoding import decode_message, encode_message
-from fedanswer.common.protocol.launch import EnclaveConfig, EnclaveRole
+from fedanswer.common.protocol.launch import ArchiveSettings, EnclaveConfig, EnclaveRole
 from fedanswer.common.protocol.policy import SignedPolicy
+from fedanswer.operator.archive.process import ProxyProcess
 from fedanswer.platform.config import ReplicaConfig
 from fedanswer.platform.connection import connect_to_platform
 from fedanswer.platform.isolation import confine_operator_process, create_memory_file
@@ -22,7 +23,9 @@ from fedanswer.platform.messages import (
 )
 
 
-def launch_replica(connection: socket.socket, config: ReplicaConfig) -> LaunchResponse:
+def launch_replica(
+    connection: socket.socket, config: ReplicaConfig, archive: ArchiveSettings | None = None
+) -> LaunchResponse:
     """Have the platform start the store and the aggregators, which log to standard error."""
     policies = read_json(config.policy_file, list[SignedPolicy])
     addresses = [config.store_listen_address, *config.aggregator_listen_addresses]
@@ -41,6 +44,7 @@ def launch_replica(connection: socket.socket, config: ReplicaConfig) -> LaunchRe
                 aggregator_addresses=config.aggregator_addresses,
                 policies=policies,
                 data_directory="." if role == "store" else "",
+                archive=archive if role == "store" else None,
                 concentrates_load=config.concentrates_load,
             )
             config_file = files.enter_context(create_memory_file(encode_message(enclave_config)))
@@ -60,13 +64,17 @@ def run_replica(config: ReplicaConfig, pid_file: Path | None = None) -> None:
     def request_stop(*_: object) -> None:
         nonlocal is_stopping
         is_stopping = True
+        proxy.close()  # Ends the store's transfers, for which it would wait.
         with suppress(OSError):
             connection.shutdown(socket.SHUT_WR)
 
-    with connect_to_platform(config.platform_socket_file) as connection:
+    with (
+        closing(ProxyProcess(config)) as proxy,
+        connect_to_platform(config.platform_socket_file) as connection,
+    ):
         signal.signal(signal.SIGTERM, request_stop)
         signal.signal(signal.SIGINT, request_stop)
-        response = launch_replica(connection, config)
+        response = launch_replica(connection, config, proxy.settings)
         if pid_file is not None:
             write_json(pid_file, response.pids)
         confine_operator_process()

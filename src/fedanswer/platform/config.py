@@ -12,10 +12,12 @@ KEY_FILE = Path("attestation-key.pem")
 ROOT_FILE = Path("root.pem")
 
 MAX_ENCLAVE_COUNT = 64
+DEFAULT_ARCHIVE_AFTER_S = 86_400
 
 VolumeName = Annotated[str, msgspec.Meta(pattern=r"\A[\w-]{1,64}\Z")]
 QuoteLatency = Annotated[float, msgspec.Meta(ge=0, le=10_000)]
 EvidenceLifetime = Annotated[float, msgspec.Meta(ge=3, le=86_400)]
+ArchiveDelay = Annotated[float, msgspec.Meta(ge=0)]
 _Addresses = Annotated[list[str], msgspec.Meta(min_length=1)]
 
 
@@ -48,6 +50,11 @@ class ReplicaConfig(msgspec.Struct, frozen=True, kw_only=True, forbid_unknown_fi
     # Fills one aggregator before the next and makes batches larger, which saves the silos CPU time
     # but adds latency. Turn it on only where silos share CPUs (journal/load-distribution.md).
     concentrates_load: bool = False
+    archives: list[str] = []  # Two absolute directories or S3 URLs. With none, nothing is deleted.
+    archive_after_s: ArchiveDelay = DEFAULT_ARCHIVE_AFTER_S
+    # While the log exceeds half of this, the oldest answers are archived whatever their age.
+    max_log_bytes: Annotated[int, msgspec.Meta(ge=2**20)] = 4 * 2**30
+    archive_scrub_bytes_per_s: Annotated[int, msgspec.Meta(ge=2 * 2**20)] = 4 * 2**20
 
 
 def create_platform_key(directory: Path) -> bytes:

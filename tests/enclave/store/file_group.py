@@ -1,9 +1,10 @@
 """Three replicas on real files, in one process and in virtual time."""
 
+from contextlib import ExitStack, closing
 from itertools import count
 
 from fedanswer.common.replication.messages import Sender
-from fedanswer.enclave.store.file_log import FileLog
+from fedanswer.enclave.store.file_log import RETAINED_PREFIX, FileLog
 from fedanswer.enclave.store.replica import Replica
 from fedanswer.enclave.store.storage import Storage
 
@@ -14,6 +15,7 @@ class FileGroup:
     def __init__(self, directory):
         self.directories = [directory / f"store-{slot}" for slot in SLOTS]
         self.replicas, self.logs = {}, {}
+        self._resources = ExitStack()
         self._clock_s, self._boot_numbers = count(step=0.25), count()
         for slot in SLOTS:
             self.directories[slot].mkdir(exist_ok=True)
@@ -21,10 +23,11 @@ class FileGroup:
         self.synchronize_stores()
 
     def restart_store(self, slot):
-        if slot in self.logs:
-            self.logs[slot].close()
-        self.logs[slot] = FileLog(self.directories[slot], segment_bytes=6000)
-        storage = Storage(self.logs[slot], len(SLOTS), snapshot_interval_bytes=30_000)
+        self.logs[slot], retained_log = (
+            self._resources.enter_context(closing(FileLog(self.directories[slot], 6000, prefix)))
+            for prefix in ("", RETAINED_PREFIX)
+        )
+        storage = Storage(self.logs[slot], len(SLOTS), 30_000, retained_log)
         self.replicas[slot] = Replica(slot, b"%08d" % next(self._boot_numbers), storage)
 
     def write_records(self, records):
@@ -52,8 +55,7 @@ class FileGroup:
         raise AssertionError("A store is not ready")
 
     def close(self):
-        for log in self.logs.values():
-            log.close()
+        self._resources.close()
 
     def _call_store(self, slot, request, now_s):
         # At an earlier time none of the peer's own requests, which would be dropped, is due.

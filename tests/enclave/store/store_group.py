@@ -7,7 +7,9 @@ import socket
 import sys
 import threading
 import time
-from contextlib import ExitStack, suppress
+from contextlib import ExitStack, closing, suppress
+
+import msgspec
 
 from fedanswer.cluster.ports import reserve_addresses
 from fedanswer.common.attestation.device import CONFIG_DESCRIPTOR, QUOTE_DESCRIPTOR, QuoteRequest
@@ -21,7 +23,9 @@ from fedanswer.common.protocol.launch import EnclaveConfig
 from fedanswer.common.protocol.policy import Member, Policy, PolicyChain, SignedPolicy
 from fedanswer.common.replication.client import StoreClient
 from fedanswer.common.replication.streams import FIRST_KEY
+from fedanswer.operator.archive.process import ProxyProcess
 from fedanswer.platform.attester import Attester
+from fedanswer.platform.config import ReplicaConfig
 from fedanswer.platform.isolation import create_memory_file
 
 MEASUREMENT = "ab" * 48
@@ -48,7 +52,8 @@ class LedgerClient(StoreClient):
 class StoreGroup:
     """Process `index` normally serves slot `index`. Index `slot_count` is spare, for a clone."""
 
-    def __init__(self, directory, slot_count, members=("bank-a", "bank-b")):
+    def __init__(self, directory, slot_count, members=("bank-a", "bank-b"), **archive_options):
+        """`archive_options` are fields of ReplicaConfig."""
         self.slot_count = slot_count
         self.pids = {}
         self._directory = directory
@@ -57,6 +62,11 @@ class StoreGroup:
         self._member_keys = {name: PrivateKeys.generate() for name in members}
         self._policies = [self._sign_policy()]
         self.addresses = self._exit_stack.enter_context(reserve_addresses(slot_count + 1))
+        defaults = {field.name: field.default for field in msgspec.structs.fields(ReplicaConfig)}
+        config = ReplicaConfig(**defaults | {"archives": []} | archive_options)
+        self._proxies = [
+            self._exit_stack.enter_context(closing(ProxyProcess(config))) for _ in range(slot_count)
+        ]
 
     async def __aenter__(self):
         try:
@@ -73,6 +83,13 @@ class StoreGroup:
     def get_directory(self, index):
         return self._directory / f"store-{index}"
 
+    def count_disk_bytes(self, index):
+        byte_count = 0
+        for path in self.get_directory(index).glob("*"):
+            with suppress(FileNotFoundError):
+                byte_count += path.stat().st_size
+        return byte_count
+
     def start_store(self, index, slot=None):
         self.get_directory(index).mkdir(parents=True, exist_ok=True)
         config = EnclaveConfig(
@@ -82,6 +99,7 @@ class StoreGroup:
             aggregator_addresses=[],
             policies=self._policies,
             data_directory=str(self.get_directory(index)),
+            archive=self._proxies[index % self.slot_count].settings,
         )
         platform_end, enclave_end = socket.socketpair(type=socket.SOCK_SEQPACKET)
         with enclave_end, create_memory_file(encode_message(config)) as config_file:

@@ -36,7 +36,7 @@ async def save_records(client, record_count, timeout_s=TIMEOUT_S):
 async def assert_store_holds(group, index, expected_records):
     reader = group.connect_client(indexes=[index])
     for locator, expected_payload in expected_records.items():
-        assert await reader.read_record(locator, bool, TIMEOUT_S) == expected_payload
+        assert await reader.read_record(locator, b"", TIMEOUT_S) == expected_payload
 
 
 async def read_ledger(group, member):
@@ -170,7 +170,7 @@ async def test_background_repair_restores_missed_and_corrupt_records(group):
     with segment.open("r+b") as file:
         file.seek(file.read().index(payload))
         file.write(bytes(100))
-    assert await group.connect_client().read_record(locator, bool, TIMEOUT_S) == payload
+    assert await group.connect_client().read_record(locator, b"", TIMEOUT_S) == payload
     with suppress(RefusalError):  # The read that finds the corruption starts the repair.
         await assert_store_holds(group, 0, {locator: payload})
     await group.wait_for_status(0, lambda status: status.metrics["written_records_total"] == 11)
@@ -201,11 +201,11 @@ async def test_invalid_calls_fail_without_affecting_later_ones(group):
     with pytest.raises(ProtocolError, match="must open its ledger"):
         await group.connect_client("bank-a").append_ledger([b"entry"])
     ((locator, payload),) = (await save_records(client, 1)).items()
-    for arguments in [(locator, lambda _: False), (bytes(len(locator)), bool), (b"", bool)]:
+    for arguments in [(locator, bytes(16)), (bytes(len(locator)), b""), (b"", b"")]:
         with pytest.raises(RefusalError) as refusal:
             await client.read_record(*arguments, TIMEOUT_S)
         assert refusal.value.code == "unavailable"
-    assert await client.read_record(locator, bool, TIMEOUT_S) == payload
+    assert await client.read_record(locator, b"", TIMEOUT_S) == payload
 
 
 class AnnouncingHandler:

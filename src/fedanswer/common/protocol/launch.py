@@ -8,6 +8,16 @@ from fedanswer.common.protocol.policy import SignedPolicy
 
 EnclaveRole = Literal["aggregator", "store"]
 
+ARCHIVE_COUNT = 2
+
+
+class ArchiveSettings(msgspec.Struct, frozen=True):
+    """`proxy_address` is HOST:PORT/PATH. See ReplicaConfig for the other fields."""
+
+    proxy_address: str
+    after_s: float
+    max_log_bytes: int
+
 
 class EnclaveConfig(msgspec.Struct, frozen=True, kw_only=True):
     """MessagePack-encoded. Addresses are HOST:PORT hints; attestation authenticates each peer."""
@@ -19,4 +29,5 @@ class EnclaveConfig(msgspec.Struct, frozen=True, kw_only=True):
     aggregator_addresses: list[str]  # May include this enclave's own.
     policies: list[SignedPolicy]  # From genesis; peers supply newer ones.
     data_directory: str = ""  # Stores only.
+    archive: ArchiveSettings | None = None  # Stores only.
     concentrates_load: bool = False  # See ReplicaConfig.

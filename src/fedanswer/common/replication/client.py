@@ -2,7 +2,7 @@
 
 import asyncio
 import time
-from collections.abc import Callable, Mapping, Sequence
+from collections.abc import Mapping, Sequence
 from typing import NamedTuple
 
 from fedanswer.common.errors import ProtocolError, RefusalError
@@ -83,11 +83,9 @@ class StoreClient:
         await self._append_payloads(payloads, timeout_s)
         return AppendResult(locators, self.writer.fences)
 
-    async def read_record(
-        self, locator: bytes, is_valid: Callable[[bytes], bool], timeout_s: float = 2.0
-    ) -> bytes:
-        """Return the first copy of a record that `is_valid` accepts."""
-        read = self.writer.create_answer_read(locator, is_valid)
+    async def read_record(self, locator: bytes, digest: bytes, timeout_s: float = 2.0) -> bytes:
+        """Return the first copy of a record whose digest starts with `digest`."""
+        read = self.writer.create_answer_read(locator, digest)
         await self.run_operation(read, time.monotonic() + timeout_s)
         return read.payload
 

@@ -86,7 +86,10 @@ class AppendLedger(_Append, frozen=True, tag=2):
 
 
 class ReadAnswer(_Message, frozen=True, tag=3):
+    """`digest` is a prefix of the payload's. It selects the intact one of two archived copies."""
+
     locator: bytes
+    digest: bytes
 
 
 class ReadFence(_Message, frozen=True, tag=4):
@@ -162,6 +165,12 @@ class Records(_Message, frozen=True, tag=11):
     records: list[Record]
 
 
+class AnswerPayload(_Message, frozen=True, tag=14):
+    """`payload` is empty if the store cannot supply it."""
+
+    payload: bytes
+
+
 class Fenced(_Message, frozen=True, tag=12):
     fence: Boot
 
@@ -172,7 +181,7 @@ class Refused(_Message, frozen=True, tag=13):
 
 LedgerRequest = AppendLedger | ReadFence | FenceAndRead | ListLedger | ReadLedger
 Request = AppendAnswers | ReadAnswer | LedgerRequest | ListChanges | CopyRecords
-Reply = Acknowledgment | LedgerPage | Changes | Records | Fenced | Refused
+Reply = Acknowledgment | LedgerPage | Changes | Records | AnswerPayload | Fenced | Refused
 Message = Request | Reply
 
 _MESSAGES_BY_ROLE = {

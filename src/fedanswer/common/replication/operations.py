@@ -1,10 +1,10 @@
 """A client's operations on the stores, as sans-IO state machines."""
 
 import hmac
-from collections.abc import Callable
 
 from fedanswer.common.errors import FedanswerError, RefusalError, VerificationError
 from fedanswer.common.protocol.boot import Boot
+from fedanswer.common.protocol.encoding import compute_digest
 from fedanswer.common.replication import messages
 from fedanswer.common.replication.messages import NO_BOOT, Reply, Request, Vector
 from fedanswer.common.replication.streams import (
@@ -76,25 +76,23 @@ class Operation:
 
 
 class AnswerRead(Operation):
-    """Completes with the first copy that `is_valid` accepts."""
+    """Completes with the first copy that has `request.digest`."""
 
-    def __init__(
-        self, request: messages.ReadAnswer, slot_count: int, is_valid: Callable[[bytes], bool]
-    ) -> None:
+    def __init__(self, request: messages.ReadAnswer, slot_count: int) -> None:
         super().__init__(request, slot_count)
         self.payload = b""
-        self._is_valid = is_valid
+        self._digest = request.digest
 
     def _process_reply(self, slot: int, reply: Reply) -> None:
-        if not isinstance(reply, messages.Records):
+        if not isinstance(reply, messages.AnswerPayload):
             return
         del self._send_at_s[slot]
-        if reply.records and self._is_valid(reply.records[0].payload):
-            self.is_complete, self.payload = True, reply.records[0].payload
+        if reply.payload and compute_digest(reply.payload).startswith(self._digest):
+            self.is_complete, self.payload = True, reply.payload
         elif not self._send_at_s:
             message = (
-                "The answer was saved, but no store can supply it. Their disks were emptied, "
-                "rolled back or damaged. Tell the operator"
+                "The answer was saved, but no store can supply it. Both archives are "
+                "unreachable, or the stores' disks were emptied or rolled back. Tell the operator"
             )
             self.is_complete, self.error = True, RefusalError("unavailable", message)
 

@@ -63,6 +63,10 @@ class Record(msgspec.Struct, frozen=True, array_like=True, tag=0, gc=False):
     def key(self) -> RecordKey:
         return RecordKey(self.stream, self.index)
 
+    @property
+    def extent(self) -> Extent:
+        return Extent(self.stream, self.index, self.index + 1)
+
 
 def compute_chain_digest(previous_digest: bytes, payload: bytes) -> bytes:
     hasher = hashlib.sha256(previous_digest)
@@ -94,6 +98,10 @@ def get_ledger_stream(member: str, boot: Boot) -> bytes:
 def get_ledger_boot(stream: bytes) -> Boot:
     suffix = stream[LEDGER_PREFIX_BYTES:]
     return Boot(int.from_bytes(suffix[:_COUNTER_BYTES]), suffix[_COUNTER_BYTES:])
+
+
+def is_answer_stream(stream: bytes) -> bool:
+    return stream.startswith(_ANSWER_TAG)
 
 
 def is_ledger_stream(stream: bytes) -> bool:

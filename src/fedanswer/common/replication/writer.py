@@ -1,6 +1,6 @@
 """The sans-IO state of one aggregator or silo boot: its stream, and the fences that it has seen."""
 
-from collections.abc import Callable, Iterator, Sequence
+from collections.abc import Iterator, Sequence
 from itertools import count
 
 from fedanswer.common.errors import ProtocolError
@@ -57,9 +57,9 @@ class Writer:
         request = messages.AppendLedger(self.create_request_id(), 0, [], self.boot, checkpoint)
         return QuorumOperation(request, self.slot_count)
 
-    def create_answer_read(self, locator: bytes, is_valid: Callable[[bytes], bool]) -> AnswerRead:
-        request = messages.ReadAnswer(self.create_request_id(), locator)
-        return AnswerRead(request, self.slot_count, is_valid)
+    def create_answer_read(self, locator: bytes, digest: bytes) -> AnswerRead:
+        request = messages.ReadAnswer(self.create_request_id(), locator, digest)
+        return AnswerRead(request, self.slot_count)
 
     def create_fence_read(self) -> QuorumOperation:
         return QuorumOperation(messages.ReadFence(self.create_request_id()), self.slot_count)

@@ -55,7 +55,5 @@ async def fetch_record(store: StoreClient, keys: Sequence[bytes], answer_id: str
     _, digest, epoch, locator = _ID_FIELDS.unpack(fields)
     if epoch >= len(keys):
         raise RefusalError("unavailable", f"The storage key of epoch={epoch} is not recovered yet")
-    ciphertext = await store.read_record(
-        locator, lambda candidate: compute_digest(candidate).startswith(digest)
-    )
+    ciphertext = await store.read_record(locator, digest)
     return decrypt_record(keys[epoch], "answer", ciphertext)

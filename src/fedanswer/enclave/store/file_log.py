@@ -11,6 +11,7 @@ import mmap
 import os
 import re
 import struct
+import time
 import zlib
 from collections.abc import Iterator
 from contextlib import suppress
@@ -25,11 +26,12 @@ from fedanswer.common.protocol.encoding import Buffer, decode_message, encode_me
 SEGMENT_BYTES = 2**30
 MAX_OPEN_SEGMENTS = 64
 SNAPSHOT_NAME = "snapshot.v2"
+RETAINED_PREFIX = "retained-"
 
 _MARKER_BYTES = 8
 _HEADER = struct.Struct(f">{_MARKER_BYTES}sII")
 _CHECKSUM_SEED = 1  # Nonzero, so that a run of zero bytes is not a valid frame.
-_SEGMENT_NAME = re.compile(r"(\d{10})-([0-9a-f]{16})\.log\.v1")
+_SEGMENT_PATTERN = r"(\d{10})-([0-9a-f]{16})\.log\.v1"
 _POSITIONS_PER_SEGMENT = 2**32
 _MAX_BODY_BYTES = 2**23
 
@@ -57,10 +59,14 @@ def _read_body(descriptor: int, offset: int, max_bytes: int = _MAX_BODY_BYTES) -
 class FileLog:
     """Implements `storage.Log`. `directory` is never resolved to an absolute path."""
 
-    def __init__(self, directory: Path, segment_bytes: int = SEGMENT_BYTES) -> None:
-        self._directory = directory
-        self._segment_bytes = segment_bytes
-        matches = (_SEGMENT_NAME.fullmatch(path.name) for path in sorted(directory.iterdir()))
+    def __init__(
+        self, directory: Path, segment_bytes: int = SEGMENT_BYTES, prefix: str = ""
+    ) -> None:
+        self.segment_bytes = segment_bytes
+        self._directory, self._prefix = directory, prefix
+        self._snapshot_path = directory / (prefix + SNAPSHOT_NAME)
+        paths = sorted(directory.iterdir())
+        matches = (re.fullmatch(prefix + _SEGMENT_PATTERN, path.name) for path in paths)
         self._markers = {int(match[1]): bytes.fromhex(match[2]) for match in matches if match}
         self._sizes = {number: self._get_path(number).stat().st_size for number in self._markers}
         self._readers: dict[int, int] = {}
@@ -97,7 +103,7 @@ class FileLog:
         if self._sizes[self._active] == 0:
             sync_directory(self._directory)
         self._sizes[self._active] = end
-        if end >= self._segment_bytes:
+        if end >= self.segment_bytes:
             self._start_segment()
 
     def read_frame(self, position: int) -> Buffer | None:
@@ -109,13 +115,13 @@ class FileLog:
 
     def write_snapshot(self, body: bytes) -> None:
         content = encode_message(_SnapshotFile(self._get_segment_sizes(), body))
-        temporary_path = self._directory / f"{SNAPSHOT_NAME}.new"
+        temporary_path = Path(f"{self._snapshot_path}.new")
         # The rename needs no sync, because the previous snapshot stays valid.
         with temporary_path.open("wb") as file:
             file.write(_encode_header(b"", content) + content)
             file.flush()
             os.fdatasync(file)
-        temporary_path.replace(self._directory / SNAPSHOT_NAME)
+        temporary_path.replace(self._snapshot_path)
 
     def replay_frames(self) -> Iterator[tuple[int, Buffer]]:
         snapshot = self._read_snapshot()
@@ -124,7 +130,37 @@ class FileLog:
         for number, size in self._sizes.items():
             start = snapshot.segment_sizes.get(self._get_path(number).name, 0) if snapshot else 0
             if start < size:
-                yield from self._scan_segment(number, start)
+                self._drop_cached_pages(number)
+                yield from self.scan_segment(number, start)
+
+    def scan_segment(self, number: int, offset: int = 0) -> Iterator[tuple[int, Buffer]]:
+        """Yield the intact frames of a sealed segment. Any thread may run this."""
+        with self._get_path(number).open("rb") as file:
+            end = min(self._sizes[number], os.fstat(file.fileno()).st_size)
+            while 0 <= offset < end:
+                body = _read_body(file.fileno(), offset)
+                if body is None:
+                    with mmap.mmap(file.fileno(), 0, access=mmap.ACCESS_READ) as content:
+                        offset = content.find(self._markers[number], offset + 1)
+                else:
+                    yield number * _POSITIONS_PER_SEGMENT + offset, body
+                    offset += _HEADER.size + len(body)
+
+    def find_expired(self, max_age_s: float, max_bytes: int) -> int | None:
+        """Return the oldest sealed segment's number, if it or the log has exceeded its limit."""
+        if self._sizes[self._active] and time.time() - self._started_at_s > max(max_age_s / 4, 1):
+            self._start_segment()
+        if (oldest := min(self._sizes)) == self._active:
+            return None
+        age_s = time.time() - self._get_path(oldest).stat().st_mtime
+        return oldest if age_s >= max_age_s or sum(self._sizes.values()) > max_bytes else None
+
+    def detach_segment(self, number: int) -> Path:
+        """Return a closed file's path, which another thread can delete without blocking commits."""
+        self.close()
+        path = self._get_path(number)
+        del self._markers[number], self._sizes[number]
+        return path
 
     def close(self) -> None:
         while self._readers:
@@ -134,7 +170,7 @@ class FileLog:
             os.close(descriptor)
 
     def _get_path(self, number: int) -> Path:
-        return self._directory / f"{number:010}-{self._markers[number].hex()}.log.v1"
+        return self._directory / f"{self._prefix}{number:010}-{self._markers[number].hex()}.log.v1"
 
     def _get_segment_sizes(self) -> dict[str, int]:
         return {self._get_path(number).name: size for number, size in self._sizes.items() if size}
@@ -144,7 +180,7 @@ class FileLog:
         self.close()
         self._active = max(self._markers, default=0) + 1
         self._markers[self._active] = os.urandom(_MARKER_BYTES)
-        self._sizes[self._active] = 0
+        self._sizes[self._active], self._started_at_s = 0, time.time()
 
     def _open_segment(self, number: int) -> int:
         if number not in self._readers:
@@ -155,27 +191,18 @@ class FileLog:
 
     def _read_snapshot(self) -> _SnapshotFile | None:
         """Return the snapshot, unless it is corrupt or covers bytes that the segments lack."""
-        with suppress(OSError, ProtocolError), (self._directory / SNAPSHOT_NAME).open("rb") as file:
+        with suppress(OSError, ProtocolError), self._snapshot_path.open("rb") as file:
             content = _read_body(file.fileno(), 0, os.fstat(file.fileno()).st_size)
             snapshot = decode_message(content or b"", _SnapshotFile)
             sizes = self._get_segment_sizes()
-            if all(
-                0 <= size <= sizes.get(name, 0) for name, size in snapshot.segment_sizes.items()
-            ):
+            covered, oldest = snapshot.segment_sizes.items(), min(sizes, default="")
+            # Archiving deletes the oldest segments.
+            if all(name < oldest or 0 <= size <= sizes.get(name, 0) for name, size in covered):
                 return snapshot
         return None
 
-    def _scan_segment(self, number: int, offset: int) -> Iterator[tuple[int, Buffer]]:
-        descriptor = self._open_segment(number)
+    def _drop_cached_pages(self, number: int) -> None:
         # The previous process may have crashed before its sync. If that sync failed instead, the
         # page cache holds frames that the disk lacks.
-        os.fdatasync(descriptor)
+        os.fdatasync(descriptor := self._open_segment(number))
         os.posix_fadvise(descriptor, 0, 0, os.POSIX_FADV_DONTNEED)
-        while 0 <= offset < self._sizes[number]:
-            body = _read_body(descriptor, offset)
-            if body is None:
-                with mmap.mmap(descriptor, 0, access=mmap.ACCESS_READ) as content:
-                    offset = content.find(self._markers[number], offset + 1)
-            else:
-                yield number * _POSITIONS_PER_SEGMENT + offset, body
-                offset += _HEADER.size + len(body)

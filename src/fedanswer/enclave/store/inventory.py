@@ -1,7 +1,7 @@
 """Which records a store holds. Size depends on the number of streams and gaps, not of records."""
 
 from bisect import bisect_left, bisect_right, insort
-from collections.abc import Iterator
+from collections.abc import Iterable, Iterator
 from itertools import islice, takewhile
 from typing import Generic, TypeVar
 
@@ -86,6 +86,12 @@ class Inventory:
         low, high = bisect_left(boundaries, start), bisect_right(boundaries, end)
         boundaries[low:high] = [start] * (low % 2 != is_present) + [end] * (high % 2 != is_present)
         self.history.record_change(stream)
+
+
+def iterate_keys(extents: Iterable[Extent]) -> Iterator[RecordKey]:
+    for stream, start, end in extents:
+        for index in range(start, end):
+            yield RecordKey(stream, index)
 
 
 def _pair_boundaries(stream: bytes, boundaries: list[int]) -> list[Extent]:

@@ -7,11 +7,11 @@ acknowledgment carries every incarnation whose listing preceded the acknowledged
 
 from collections import Counter
 from collections.abc import Iterable, Iterator, Sequence
-from itertools import islice
+from itertools import count, islice
 from typing import NamedTuple
 
 from fedanswer.common.protocol.boot import Boot
-from fedanswer.common.protocol.encoding import compute_digest
+from fedanswer.common.protocol.encoding import encode_message
 from fedanswer.common.replication import messages, streams
 from fedanswer.common.replication.messages import (
     LedgerHead,
@@ -22,6 +22,8 @@ from fedanswer.common.replication.messages import (
     Sender,
 )
 from fedanswer.common.replication.streams import Extent, Record, RecordKey
+from fedanswer.enclave.store.inventory import iterate_keys
+from fedanswer.enclave.store.manifests import MANIFEST_PREFIX, Manifest
 from fedanswer.enclave.store.storage import Storage
 from fedanswer.enclave.store.synchronizer import Synchronizer
 
@@ -32,6 +34,7 @@ MIN_REJOIN_DELAY_S = 0.25
 MAX_REJOIN_DELAY_S = 8.0
 DISK_RETRY_DELAY_S = 0.5
 VERIFIED_RECORDS_PER_BATCH = 512
+RETIRED_RECORDS_PER_STEP = 64
 
 
 class BatchOutput(NamedTuple):
@@ -55,6 +58,8 @@ class Replica:
         self.disk_error: OSError | None = None
         self.counters = Counter[str]()
         self.synchronizer = Synchronizer(slot, storage)
+        self.manifest_stream = MANIFEST_PREFIX + boot_key
+        self._manifest_indexes = count()
         self._boot_key = boot_key
         self._rejoin_at_s: float | None = None
         self._rejoin_delay_s = 0.0
@@ -94,21 +99,40 @@ class Replica:
 
     def scrub_records(self) -> Iterator[int]:
         """Verify each record's checksum and hash link, yielding its size. Run between batches."""
-        inventory = self.storage.committed
-        # Each boot uses another order, so that frequent restarts do not starve any stream.
-        order = sorted(inventory.streams, key=lambda name: compute_digest(self._boot_key + name))
-        for extent in (extent for stream in order for extent in inventory.list_extents(stream)):
+        inventories = (part.committed for part in (self.storage, self.storage.retained) if part)
+        names = [(inventory, stream) for inventory in inventories for stream in inventory.streams]
+        for extent in (each for inventory, name in names for each in inventory.list_extents(name)):
             digest = None
-            for key in _iterate_keys([extent]):
+            for key in iterate_keys([extent]):
                 record = self._read_record(key)
                 if record is None:
                     digest = None
                     yield 0
                     continue
-                if digest not in (None, record.previous_digest):
+                if digest and record.previous_digest not in (digest, streams.FIRST_PREVIOUS_DIGEST):
                     self.counters["chain_breaks_total"] += 1
                 digest = streams.compute_chain_digest(record.previous_digest, record.payload)
                 yield len(record.payload)
+
+    def record_manifest(self, manifest: Manifest) -> None:
+        """Commit `manifest` between batches, or raise OSError. Peers copy it as a repair."""
+        key = self.manifest_stream, next(self._manifest_indexes)
+        record = Record(*key, streams.FIRST_PREVIOUS_DIGEST, encode_message(manifest))
+        self.storage.commit_records([record])
+
+    def retire_records(self, extents: list[Extent]) -> Iterator[None]:
+        """Free the oldest log file, whose answers are archived. Run the steps between batches."""
+        storage, kept = self.storage, []
+        for extent in extents:
+            kept += storage.release_unneeded(extent)
+        keys = iterate_keys(kept)
+        while page := list(islice(keys, RETIRED_RECORDS_PER_STEP)):
+            records = list(filter(None, map(self._read_record, page)))
+            # A ledger's head stays in the log, where a later checkpoint makes it unneeded.
+            storage.commit_records(r for r in records if r.index >= streams.FIRST_HEAD_INDEX)
+            storage.retain_records([r for r in records if r.index < streams.FIRST_HEAD_INDEX])
+            yield
+        storage.restate_metadata()
 
     def _start_incarnation(self) -> None:
         vector = list(self.storage.vector)
@@ -203,7 +227,7 @@ class Replica:
             # Records are immutable, so any copy may be served in any state.
             case messages.ReadAnswer():
                 record = self._read_record(streams.decode_locator(message.locator))
-                return messages.Records(request_id, [record] if record else [])
+                return messages.AnswerPayload(request_id, record.payload if record else b"")
             case messages.CopyRecords() | messages.ReadLedger():
                 return messages.Records(request_id, self._read_page(message.extents)[0])
             case _ if isinstance(message, Reply):
@@ -268,7 +292,7 @@ class Replica:
         """Return the records that fit in one reply, and the first key that does not."""
         records: list[Record] = []
         byte_count = 0
-        for key_count, key in enumerate(_iterate_keys(extents)):
+        for key_count, key in enumerate(iterate_keys(extents)):
             if key_count >= messages.MAX_BATCH_RECORDS or byte_count >= messages.MAX_REPLY_BYTES:
                 return records, key
             if record := self._read_record(key):
@@ -288,9 +312,3 @@ class Replica:
             if streams.is_ledger_stream(key.stream) and self.is_operational:
                 self._start_incarnation()
         return record
-
-
-def _iterate_keys(extents: Iterable[Extent]) -> Iterator[RecordKey]:
-    for stream, start, end in extents:
-        for index in range(start, end):
-            yield RecordKey(stream, index)

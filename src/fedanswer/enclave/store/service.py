@@ -9,6 +9,7 @@ import shutil
 import time
 from collections import Counter
 from collections.abc import Iterator
+from contextlib import closing
 from pathlib import Path
 
 from fedanswer.common.logs import log_event
@@ -18,8 +19,10 @@ from fedanswer.common.protocol.encoding import encode_message
 from fedanswer.common.protocol.host import EnclaveStatus
 from fedanswer.common.replication import messages
 from fedanswer.common.replication.messages import Message, Sender
+from fedanswer.common.replication.streams import decode_locator
 from fedanswer.enclave.runtime import Enclave
-from fedanswer.enclave.store.file_log import FileLog
+from fedanswer.enclave.store.archiver import Archiver
+from fedanswer.enclave.store.file_log import RETAINED_PREFIX, FileLog
 from fedanswer.enclave.store.replica import BatchOutput, Replica
 from fedanswer.enclave.store.storage import Storage
 
@@ -32,6 +35,7 @@ LOW_DISK_SHARE = 0.2
 # Each role has its own queue limit, so members cannot displace answers or recovery.
 MAX_QUEUED_BYTES_PER_ROLE = 128 * 2**20
 MAX_QUEUED_BYTES_PER_MEMBER = 8 * 2**20
+MAX_ARCHIVE_READS = 1024
 SCRUB_STEP_S = 0.002
 SCRUB_DUTY_CYCLE = 0.03
 SCRUB_PASS_INTERVAL_S = 600.0
@@ -59,8 +63,10 @@ _COUNTER_NAMES = (
 class StoreService:
     """The LinkHandler of a store's accepted and dialed links."""
 
-    def __init__(self, replica: Replica, data_directory: Path) -> None:
+    def __init__(self, replica: Replica, data_directory: Path, archiver: Archiver | None) -> None:
         self._replica = replica
+        self._archiver = archiver
+        self._archive_reads: set[asyncio.Task[None]] = set()
         self._data_directory = data_directory
         self._aggregator_links: set[Link] = set()
         self._heartbeat_at_s = 0.0
@@ -110,12 +116,18 @@ class StoreService:
         shortage = ""
         if disk.free < max(LOW_DISK_SHARE * size_bytes, RESERVED_DISK_BYTES):
             shortage = f"more disk space ({disk.free >> 20:,} of {size_bytes >> 20:,} MiB free)"
+        damaged_count = len(self._archiver.damaged_digests) if self._archiver else 0
+        is_failing = bool(damaged_count or (self._archiver and self._archiver.is_failing))
+        causes = self._waiting_for, shortage, "two working archives" if is_failing else ""
         return EnclaveStatus(
             state="ready" if self._replica.is_ready else "recovering",
-            waiting_for=" and ".join(filter(None, (self._waiting_for, shortage))),
+            waiting_for=" and ".join(filter(None, causes)),
             metrics={
                 **{name: self._replica.counters[name] for name in _COUNTER_NAMES},
                 "overloaded_total": self._overloaded_count,
+                "archived_segments": len(self._replica.storage.manifests.digests),
+                "damaged_segments": damaged_count,
+                "archive_failing": int(is_failing),
                 "disk_free_bytes": disk.free,
                 "disk_size_bytes": size_bytes,
             },
@@ -131,7 +143,7 @@ class StoreService:
             self._bytes_by_member.clear()
             batch, now_s = [(sender, message) for _, sender, message in queue], time.monotonic()
             output = self._replica.process_batch(batch, now_s)
-            self._send_output([link for link, _, _ in queue], output)
+            self._send_output(queue, output)
             if now_s >= self._heartbeat_at_s:
                 self._heartbeat_at_s = now_s + messages.HEARTBEAT_INTERVAL_S
                 self._send_heartbeats()
@@ -161,9 +173,15 @@ class StoreService:
         self._scrubber = self._replica.scrub_records()
         self._scrub_at_s = started_at_s + SCRUB_PASS_INTERVAL_S
 
-    def _send_output(self, links: list[Link], output: BatchOutput) -> None:
-        for link, reply in zip(links, output.replies, strict=True):
-            if reply:
+    def _send_output(self, queue: list[tuple[Link, Sender, Message]], output: BatchOutput) -> None:
+        for (link, _, message), reply in zip(queue, output.replies, strict=True):
+            is_miss = isinstance(reply, messages.AnswerPayload) and not reply.payload
+            if is_miss and self._archiver and isinstance(message, messages.ReadAnswer):
+                if len(self._archive_reads) < MAX_ARCHIVE_READS:  # Or else it is retransmitted.
+                    task = asyncio.create_task(_send_archived(link, self._archiver, message))
+                    self._archive_reads.add(task)
+                    task.add_done_callback(self._archive_reads.discard)
+            elif reply:
                 _send_message(link, reply)
         for slot, request in output.requests:
             for link, dialed_slot in self._dialed_slots.items():
@@ -195,20 +213,31 @@ def _send_message(link: Link, message: Message) -> None:
         link.send(messages.STORE_MESSAGE_KIND, messages.encode_store_message(message))
 
 
+async def _send_archived(link: Link, archiver: Archiver, request: messages.ReadAnswer) -> None:
+    payload = await archiver.read_payload(decode_locator(request.locator), request.digest)
+    _send_message(link, messages.AnswerPayload(request.request_id, payload))
+
+
 async def serve_store(enclave: Enclave) -> None:
     config = enclave.config
     data_directory = Path(config.data_directory)
-    log = FileLog(data_directory)
-    try:
-        storage = await asyncio.to_thread(Storage, log, enclave.chain.current.store_slot_count)
+    with (
+        closing(FileLog(data_directory)) as log,
+        closing(FileLog(data_directory, prefix=RETAINED_PREFIX)) as retained_log,
+    ):
+        slot_count = enclave.chain.current.store_slot_count
+        storage = await asyncio.to_thread(Storage, log, slot_count, retained_log=retained_log)
         storage.bind_service(enclave.chain.service_id)
-        service = StoreService(
-            Replica(config.slot, enclave.keys.signing_key, storage), data_directory
-        )
+        replica = Replica(config.slot, enclave.keys.signing_key, storage)
+        archiver = Archiver(replica, log, config.archive) if config.archive else None
+        service = StoreService(replica, data_directory, archiver)
         await enclave.listen(service, service.get_status)
         for slot, address in enumerate(config.store_addresses):
             if slot != config.slot:
                 enclave.network.dial(address, "store", service)
-        await service.process_batches(enclave.stop)
-    finally:
-        log.close()
+        async with asyncio.TaskGroup() as group:
+            loops = (archiver.archive_forever(), archiver.scrub_forever()) if archiver else ()
+            tasks = list(map(group.create_task, loops))
+            await service.process_batches(enclave.stop)
+            for task in tasks:
+                task.cancel()

@@ -2,7 +2,8 @@
 
 The log holds records, metadata and the nodes of one copy-on-write radix tree per stream, which maps
 a record's index to its log position. A snapshot holds the tree roots and the inventory, so start-up
-reads the snapshot and at most one snapshot interval of the log.
+reads the snapshot and at most one snapshot interval of the log. A node refers only to earlier
+positions, so deleting the start of the log leaves the trees of all later records whole.
 """
 
 from collections.abc import Iterable, Iterator
@@ -16,8 +17,18 @@ import msgspec
 from fedanswer.common.errors import ProtocolError
 from fedanswer.common.protocol.encoding import Buffer, decode_message, encode_message
 from fedanswer.common.replication.messages import NO_BOOT, LedgerHead, Vector, merge_vectors
-from fedanswer.common.replication.streams import FIRST_KEY, INDEX_BITS, Extent, Record, RecordKey
-from fedanswer.enclave.store.inventory import ChangeHistory, Inventory
+from fedanswer.common.replication.streams import (
+    FIRST_KEY,
+    INDEX_BITS,
+    LEDGER_PREFIX_BYTES,
+    Extent,
+    Record,
+    RecordKey,
+    get_ledger_prefix,
+    FIRST_HEAD_INDEX,
+)
+from fedanswer.enclave.store.inventory import ChangeHistory, Inventory, iterate_keys
+from fedanswer.enclave.store.manifests import MANIFEST_PREFIX, ManifestIndex
 
 SNAPSHOT_INTERVAL_BYTES = 64 * 2**20
 # A frame counts as at least this much, which bounds the number of small frames to replay.
@@ -29,6 +40,8 @@ CACHED_NODE_COUNT = 256
 # A snapshot updates the trees of this share of the streams, and of those with a full leaf. It holds
 # the other positions itself, because updating every member's tree stalls all commits.
 TREE_UPDATE_SHARE = 1 / 16
+
+Payloads = dict[bytes, dict[int, bytes]]  # By stream and index.
 
 
 class Log(Protocol):
@@ -81,23 +94,42 @@ def _decode_frame(body: Buffer | None) -> _Frame | None:
     return None
 
 
+def collect_payloads(frames: Iterable[tuple[int, Buffer]]) -> tuple[list[Extent], Payloads]:
+    """Return the extents and the payloads of the records in `frames`."""
+    inventory, payloads = Inventory(), Payloads()
+    for _, body in frames:
+        if isinstance(record := _decode_frame(body), Record):
+            inventory.add_extent(record.extent)
+            payloads.setdefault(record.stream, {})[record.index] = record.payload
+    return list(inventory.iterate_extents(b"", FIRST_KEY)), payloads
+
+
 class Storage:
     """`vector` and the ledger heads are durable after each commit.
 
-    `committed` lists every record that was made durable. `inventory` omits those whose last read
-    failed. That failure may be transient, so it is never persisted.
+    `committed` lists the records in `log`, and `retained` holds those that outlived their log file.
+    `inventory` lists both, but omits a record whose last read failed. That failure may be
+    transient, so it is never persisted. `archived` lists the answers that `manifests` cover.
     """
 
     def __init__(
-        self, log: Log, slot_count: int, snapshot_interval_bytes: int = SNAPSHOT_INTERVAL_BYTES
+        self,
+        log: Log,
+        slot_count: int,
+        snapshot_interval_bytes: int = SNAPSHOT_INTERVAL_BYTES,
+        retained_log: Log | None = None,
     ) -> None:
         self.vector: Vector = (NO_BOOT,) * slot_count
         self.committed = Inventory()
         self.inventory = Inventory()
+        self.archived = Inventory()
+        self.manifests = ManifestIndex()
+        self.retained = retained_log and Storage(retained_log, slot_count, snapshot_interval_bytes)
         self.head_history = ChangeHistory[str]()
         self._log = log
         self._service_id = ""
         self._heads: dict[str, LedgerHead] = {}
+        self._checkpoint_starts: dict[bytes, RecordKey] = {}  # By ledger prefix.
         self._roots: dict[bytes, int] = {}
         self._recent_positions: dict[bytes, dict[int, int]] = {}  # Not yet in the trees.
         self._snapshot_interval_bytes = snapshot_interval_bytes
@@ -105,6 +137,11 @@ class Storage:
         self._read_node = lru_cache(CACHED_NODE_COUNT)(self._read_uncached_node)
         for position, body in log.replay_frames():
             self._replay_frame(position, body)
+        if self.retained:
+            for extent in self.retained.committed.iterate_extents(b"", FIRST_KEY):
+                self.inventory.add_extent(extent)
+            keys = iterate_keys(list(self.inventory.iterate_extents(MANIFEST_PREFIX, FIRST_KEY)))
+            self._add_manifests(filter(None, map(self.read_record, keys)))
         self._durable_vector = self.vector
         self._durable_head_version = self.head_history.version
 
@@ -126,6 +163,7 @@ class Storage:
         merged = LedgerHead(max(known.fence, head.fence), max(known.checkpoint, head.checkpoint))
         if merged != known:
             self._heads[member] = merged
+            self._checkpoint_starts[get_ledger_prefix(member)] = merged.checkpoint.start
             self.head_history.record_change(member)
 
     def merge_vector(self, vector: Vector) -> None:
@@ -142,20 +180,50 @@ class Storage:
         self._durable_head_version = self.head_history.version
         for record, position in staged:
             self._index_record(record, position)
+        self._add_manifests(record for record, _ in staged)
+
+    def list_missing(self, extent: Extent) -> list[Extent]:
+        """Return the parts of `extent` that this store needs and lacks."""
+        parts = self.inventory.list_missing(extent)
+        return [needed for part in parts for needed in self._list_needed(part)]
+
+    def release_unneeded(self, extent: Extent) -> list[Extent]:
+        """Stop holding the unneeded parts of `extent`, and return the other parts."""
+        needed = Inventory()
+        for part in self._list_needed(extent):
+            needed.add_extent(part)
+        for part in needed.list_missing(extent):
+            self.committed.remove_extent(part)
+            self.inventory.remove_extent(part)
+        return needed.list_extents(extent.stream)
+
+    def retain_records(self, records: list[Record]) -> None:
+        """Move `records` from the log to the retained log."""
+        retained = cast(Storage, self.retained)
+        retained.write_snapshot_if_due()
+        retained.commit_records(records)
+        for record in records:
+            self.committed.remove_extent(record.extent)
+
+    def restate_metadata(self) -> None:
+        """Make the vector, the heads and `committed` independent of the existing log files."""
+        self._durable_vector, self._durable_head_version, self._bytes_until_snapshot = (), 0, 0
+        self.commit_records([])
+        self.write_snapshot_if_due()
 
     def read_record(self, key: RecordKey) -> Record | None:
         """Return the record, or None if it is absent or unreadable, and update `inventory`."""
-        if key not in self.committed:
-            return None
-        extent = Extent(*key, key.record_index + 1)
+        record = None
         with suppress(OSError):
-            frame = self._read_frame(self._find_position(*key))
-            if isinstance(frame, Record) and frame.key == key:
-                if key not in self.inventory:
-                    self.inventory.add_extent(extent)
-                return frame
-        self.inventory.remove_extent(extent)
-        return None
+            frame = key in self.committed and self._read_frame(self._find_position(*key))
+            record = frame if isinstance(frame, Record) and frame.key == key else None
+        if self.retained and not record:
+            record = self.retained.read_record(key)
+        if record and key not in self.inventory:
+            self.inventory.add_extent(record.extent)
+        elif not record and key in self.inventory:
+            self.inventory.remove_extent(Extent(*key, key.record_index + 1))
+        return record
 
     def write_snapshot_if_due(self) -> None:
         """Move recent positions into the trees. Raises OSError, and can then be repeated."""
@@ -182,6 +250,15 @@ class Storage:
         self._bytes_until_snapshot = max(
             self._snapshot_interval_bytes, SNAPSHOT_AMORTIZATION * len(body)
         )
+
+    def _list_needed(self, extent: Extent) -> list[Extent]:
+        """Omit the archived answers, and the ledger entries that a checkpoint has superseded."""
+        stream, unneeded = extent.stream, self.archived
+        checkpoint = self._checkpoint_starts.get(stream[:LEDGER_PREFIX_BYTES], FIRST_KEY)
+        if stream <= checkpoint.stream:
+            end = checkpoint.record_index if stream == checkpoint.stream else extent.end
+            (unneeded := Inventory()).add_extent(Extent(stream, FIRST_HEAD_INDEX, end))
+        return unneeded.list_missing(extent)
 
     def _find_position(self, stream: bytes, index: int) -> int | None:
         position = self._recent_positions.get(stream, {}).get(index)
@@ -218,7 +295,14 @@ class Storage:
 
     def _index_record(self, record: Record, position: int) -> None:
         self._recent_positions.setdefault(record.stream, {})[record.index] = position
-        self._add_extent(Extent(record.stream, record.index, record.index + 1))
+        self._add_extent(record.extent)
+
+    def _add_manifests(self, records: Iterable[Record]) -> None:
+        for record in records:
+            if self.retained and record.stream.startswith(MANIFEST_PREFIX):
+                with suppress(ProtocolError):  # An edited disk must not stop its peers.
+                    for extent in self.manifests.add_manifest(record):
+                        self.archived.add_extent(extent)
 
     def _add_extent(self, extent: Extent) -> None:
         self.committed.add_extent(extent)

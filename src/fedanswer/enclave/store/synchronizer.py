@@ -5,7 +5,7 @@ A peer is *covered* once this store holds everything in a complete listing that 
 the current incarnation vector.
 """
 
-from collections import deque
+from collections import defaultdict, deque
 from dataclasses import dataclass, field
 from itertools import count
 
@@ -18,8 +18,9 @@ from fedanswer.common.replication.messages import (
     Request,
     get_majority,
 )
-from fedanswer.common.replication.streams import Extent, is_ledger_stream
+from fedanswer.common.replication.streams import Extent, RecordKey, is_ledger_stream
 from fedanswer.enclave.store.inventory import Inventory
+from fedanswer.enclave.store.manifests import MANIFEST_PREFIX
 from fedanswer.enclave.store.storage import Storage
 
 LIST_INTERVAL_S = 0.2
@@ -55,6 +56,7 @@ class Synchronizer:
         self._storage = storage
         self._vector = storage.vector
         self._request_ids = count()
+        self._listed_manifests: dict[bytes, Inventory] = defaultdict(Inventory)  # By boot key.
         peer_slots = (peer_slot for peer_slot in range(len(storage.vector)) if peer_slot != slot)
         self._peers = {peer_slot: _Peer(next(self._request_ids)) for peer_slot in peer_slots}
 
@@ -64,6 +66,12 @@ class Synchronizer:
         operational_count = sum(peer.is_operational for peer in covered)
         majority = get_majority(len(self._vector))
         return len(covered) == len(self._peers) or operational_count >= majority
+
+    def is_on_majority(self, manifest_key: RecordKey) -> bool:
+        """Count this store, and the peers whose latest process has listed the manifest."""
+        listings = (self._listed_manifests[boot.key] for boot in self._storage.vector)
+        copy_count = sum(manifest_key in each for each in (self._storage.inventory, *listings))
+        return copy_count >= get_majority(len(self._vector))
 
     def list_uncovered_slots(self) -> list[int]:
         return [slot for slot, peer in self._peers.items() if not peer.is_covered]
@@ -78,6 +86,9 @@ class Synchronizer:
             self._storage.merge_head(member, head)
         peer = self._peers.get(slot)
         if peer and peer.listing is None and changes.request_id == peer.request_id:
+            for extent in changes.extents:
+                if extent.stream.startswith(MANIFEST_PREFIX):
+                    self._listed_manifests[changes.cursor.boot_key].add_extent(extent)
             peer.listing = changes
             peer.backlog = deque(changes.extents)
 
@@ -129,7 +140,7 @@ class Synchronizer:
 
     def _claim_extents(self, peer: _Peer) -> list[Extent]:
         """Return the next part of the backlog that is neither stored nor requested of any peer."""
-        stored = self._storage.inventory
+        stored = self._storage
         while peer.backlog and not stored.list_missing(peer.backlog[0]):
             peer.backlog.popleft()
         if not peer.backlog:

@@ -1,0 +1,163 @@
+"""Moves the answers of old log files to two archives, through the operator's untrusted proxy.
+
+A segment is the big-endian 32-bit offsets of its payloads and of their end, the payloads, and its
+encoded extents. Its name is its SHA-256. After a crash, the steps of a file are simply repeated.
+"""
+
+import asyncio
+import hashlib
+import random
+import struct
+import time
+from concurrent.futures import ThreadPoolExecutor
+from contextlib import suppress
+from http.client import HTTPException
+from itertools import accumulate, islice
+from typing import Any
+from urllib.request import ProxyHandler, Request, build_opener
+
+from fedanswer.common.logs import log_error
+from fedanswer.common.protocol.encoding import encode_message
+from fedanswer.common.protocol.launch import ARCHIVE_COUNT, ArchiveSettings
+from fedanswer.common.replication import streams
+from fedanswer.common.replication.streams import Extent, RecordKey
+from fedanswer.enclave.store.file_log import FileLog
+from fedanswer.enclave.store.inventory import Inventory
+from fedanswer.enclave.store.manifests import Manifest
+from fedanswer.enclave.store.replica import Replica
+from fedanswer.enclave.store.storage import Payloads, collect_payloads
+
+POLL_INTERVAL_S = 0.1
+MAX_RETRY_DELAY_S = MAX_TAKEOVER_DELAY_S = VERIFICATION_LIFETIME_S = 60.0
+MAX_SCRUB_INTERVAL_S = 3600.0
+TRANSFER_TIMEOUT_S, READ_TIMEOUT_S = 600.0, 2.0
+READ_THREAD_COUNT = 32
+MAX_FILE_BYTES = 256 * 2**20
+
+_REQUEST_ERRORS = (OSError, HTTPException)
+
+
+class Archiver:
+    """`damaged_digests` are the segments of which the scrub could not ensure two copies."""
+
+    def __init__(self, replica: Replica, log: FileLog, settings: ArchiveSettings) -> None:
+        self.is_failing = False
+        self.damaged_digests: set[bytes] = set()
+        self._replica, self._log, self._settings = replica, log, settings
+        self._manifests = replica.storage.manifests
+        self._verifications: dict[bytes, bool] = {}
+        self._verifications_expire_at_s = 0.0
+        self._opener = build_opener(ProxyHandler({}))
+        self._readers = ThreadPoolExecutor(READ_THREAD_COUNT)
+        log.segment_bytes = min(settings.max_log_bytes // 16, MAX_FILE_BYTES)
+
+    async def read_payload(self, key: RecordKey, payload_digest: bytes) -> bytes:
+        """Return an archived payload, or no bytes. The aggregator verifies it."""
+
+        def fetch_payload(path: str) -> bytes:
+            with self._send_request("GET", path, timeout_s=READ_TIMEOUT_S) as response:
+                return bytes(response.read(streams.MAX_PAYLOAD_BYTES))
+
+        for archived in self._manifests.find_ranges(*key, key.record_index + 1):
+            ordinal = archived.first_ordinal + key.record_index - archived.start
+            path = f"{archived.digest.hex()}/payloads/{ordinal}/{payload_digest.hex()}"
+            with suppress(*_REQUEST_ERRORS):
+                return await asyncio.wrap_future(self._readers.submit(fetch_payload, path))
+        return b""
+
+    async def archive_forever(self) -> None:
+        settings, delay_s = self._settings, POLL_INTERVAL_S
+        while await asyncio.sleep(delay_s, True):
+            try:
+                number = self._log.find_expired(settings.after_s, settings.max_log_bytes // 2)
+                if number and self._replica.is_ready:
+                    await self.archive_file(number)
+                self.is_failing, delay_s = False, POLL_INTERVAL_S
+            except _REQUEST_ERRORS as error:
+                log_error("archiving_failed", error)
+                self.is_failing = True
+                delay_s = min(2 * delay_s, settings.after_s + 1, MAX_RETRY_DELAY_S)
+
+    async def scrub_forever(self) -> None:
+        """Have the proxy verify and repair each segment. It sets the pace."""
+        while await asyncio.sleep(1, True):
+            digests = list(self._manifests.digests)
+            random.shuffle(digests)  # Frequent restarts must not starve any segment.
+            for next_digest in digests:
+                for digest in (next_digest, *islice(self.damaged_digests, 1)):
+                    try:
+                        (await asyncio.to_thread(self._send_request, "POST", digest.hex())).close()
+                        self.damaged_digests.discard(digest)
+                    except _REQUEST_ERRORS:
+                        self.damaged_digests.add(digest)
+                        await asyncio.sleep(POLL_INTERVAL_S)
+            await asyncio.sleep(min(self._settings.after_s, MAX_SCRUB_INTERVAL_S))
+
+    async def archive_file(self, number: int) -> None:
+        """Delete the oldest log file, once nothing depends on it."""
+        replica, frames = self._replica, self._log.scan_segment(number)
+        extents, payloads = await asyncio.to_thread(collect_payloads, frames)
+        answers = [extent for extent in extents if streams.is_answer_stream(extent.stream)]
+        # 1. Upload what no segment holds. A greater slot waits while another makes progress.
+        delay_s = replica.slot * min(self._settings.after_s + 5, MAX_TAKEOVER_DELAY_S)
+        segment_count, upload_at_s = -1, 0.0
+        while missing := await self._list_unarchived(answers):
+            if segment_count < (segment_count := len(self._manifests.digests)):
+                is_uploader = self._manifests.last_stream == replica.manifest_stream
+                upload_at_s = 0 if is_uploader else time.monotonic() + delay_s
+            if time.monotonic() < upload_at_s:
+                await asyncio.sleep(POLL_INTERVAL_S)
+                continue
+            digest = await asyncio.to_thread(self._upload_segment, missing, payloads)
+            self._verifications.pop(digest, None)
+            if not await self._verify_copies(digest):
+                raise OSError("An archive returned other bytes than it was given")
+            replica.record_manifest(Manifest(digest, missing))
+        # 2. Move the live ledger entries and the manifests to other files.
+        for _ in replica.retire_records(extents):
+            await asyncio.sleep(0)
+        # 3. Nothing refers to the file any more.
+        await asyncio.to_thread(self._log.detach_segment(number).unlink)
+
+    async def _list_unarchived(self, extents: list[Extent]) -> list[Extent]:
+        """Omit what this store has verified in both archives, once a majority has its manifest."""
+        verified = Inventory()
+        for extent in extents:
+            for archived in self._manifests.find_ranges(*extent):
+                if await self._verify_copies(archived.digest):
+                    while not self._replica.synchronizer.is_on_majority(archived.manifest_key):
+                        await asyncio.sleep(POLL_INTERVAL_S)
+                    verified.add_extent(Extent(extent.stream, archived.start, archived.end))
+        return [part for extent in extents for part in verified.list_missing(extent)]
+
+    def _upload_segment(self, extents: list[Extent], payloads: Payloads) -> bytes:
+        parts = [payloads[stream][index] for stream, *bounds in extents for index in range(*bounds)]
+        offsets = list(accumulate(map(len, parts), initial=4 * (len(parts) + 1)))
+        table = struct.pack(f">{len(offsets)}I", *offsets)
+        content = b"".join([table, *parts, encode_message(extents)])
+        digest = hashlib.sha256(content).digest()
+        self._send_request("PUT", digest.hex(), content).close()
+        return digest
+
+    async def _verify_copies(self, digest: bytes) -> bool:
+        def read_digest(index: int) -> bytes:
+            with self._send_request("GET", f"{digest.hex()}/copies/{index}") as response:
+                return hashlib.file_digest(response, "sha256").digest()
+
+        if time.monotonic() > self._verifications_expire_at_s:
+            self._verifications_expire_at_s = time.monotonic() + VERIFICATION_LIFETIME_S
+            self._verifications.clear()
+        if digest not in self._verifications:
+            reads = (asyncio.to_thread(read_digest, index) for index in range(ARCHIVE_COUNT))
+            self._verifications[digest] = set(await asyncio.gather(*reads)) == {digest}
+        return self._verifications[digest]
+
+    def _send_request(
+        self,
+        method: str,
+        path: str,
+        body: bytes | None = None,
+        timeout_s: float = TRANSFER_TIMEOUT_S,
+    ) -> Any:
+        request = Request(f"http://{self._settings.proxy_address}/{path}", body, method=method)
+        return self._opener.open(request, timeout=timeout_s)

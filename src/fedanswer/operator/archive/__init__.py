@@ -1,0 +1,1 @@
+"""The untrusted side of archiving: two copies of each encrypted answer segment."""

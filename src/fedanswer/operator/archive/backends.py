@@ -1,0 +1,94 @@
+"""Named immutable objects in a directory or an S3-compatible bucket. Calls block."""
+
+import os
+from collections.abc import Iterator
+from contextlib import contextmanager, suppress
+from pathlib import Path
+from typing import Any, Protocol
+
+import boto3
+from botocore import UNSIGNED
+from botocore.config import Config
+from botocore.exceptions import BotoCoreError, ClientError
+
+from fedanswer.common.config import write_file
+from fedanswer.operator.archive.locations import S3Location, parse_location
+
+MAX_CONNECTIONS = 16
+CONNECT_TIMEOUT_S = 5
+READ_TIMEOUT_S = 60
+
+
+class Backend(Protocol):
+    """Both methods raise OSError if the archive is unreachable, full or refuses access."""
+
+    def write_object(self, name: str, content: bytes) -> None:
+        """Durably create or replace an object."""
+
+    def read_object(self, name: str, byte_range: range | None = None) -> bytes:
+        """Return an object or a part of it. The result is short if the archive lacks any of it."""
+
+
+class DirectoryBackend:
+    def __init__(self, directory: Path) -> None:
+        self._directory = directory
+
+    def write_object(self, name: str, content: bytes) -> None:
+        write_file(self._directory / name, content)
+
+    def read_object(self, name: str, byte_range: range | None = None) -> bytes:
+        with suppress(FileNotFoundError), (self._directory / name).open("rb") as file:
+            if byte_range is None:
+                return file.read()
+            return os.pread(file.fileno(), len(byte_range), byte_range.start)
+        return b""
+
+
+class S3Backend:
+    def __init__(self, location: S3Location) -> None:
+        self._bucket, self._prefix = location.bucket, location.prefix
+        # Off AWS, the search for an instance role delays every start. An operator can enable it.
+        os.environ.setdefault("AWS_EC2_METADATA_DISABLED", "true")
+        with _convert_errors():
+            session = boto3.Session(profile_name=location.profile, region_name=location.region)
+            config = Config(
+                signature_version=None if session.get_credentials() else UNSIGNED,
+                max_pool_connections=MAX_CONNECTIONS,
+                connect_timeout=CONNECT_TIMEOUT_S,
+                read_timeout=READ_TIMEOUT_S,
+                retries={"mode": "standard", "total_max_attempts": 2},
+                # Many S3 servers reject these checksums, and stores verify SHA-256 themselves.
+                request_checksum_calculation="when_required",
+                response_checksum_validation="when_required",
+            )
+            self._client = session.client("s3", endpoint_url=location.endpoint_url, config=config)
+
+    def write_object(self, name: str, content: bytes) -> None:
+        with _convert_errors():
+            self._client.put_object(Bucket=self._bucket, Key=self._prefix + name, Body=content)
+
+    def read_object(self, name: str, byte_range: range | None = None) -> bytes:
+        request: dict[str, Any] = {"Bucket": self._bucket, "Key": self._prefix + name}
+        if byte_range:
+            request["Range"] = f"bytes={byte_range[0]}-{byte_range[-1]}"
+        with _convert_errors():
+            try:
+                response = self._client.get_object(**request)
+            except ClientError as error:
+                if error.response["Error"].get("Code") in ("NoSuchKey", "InvalidRange"):
+                    return b""
+                raise
+            return bytes(response["Body"].read())
+
+
+def open_backend(location: str) -> Backend:
+    parsed = parse_location(location)
+    return DirectoryBackend(parsed) if isinstance(parsed, Path) else S3Backend(parsed)
+
+
+@contextmanager
+def _convert_errors() -> Iterator[None]:
+    try:
+        yield
+    except (BotoCoreError, ClientError) as error:
+        raise OSError(str(error)) from error

@@ -1,0 +1,93 @@
+"""A whole cluster that archives its answers."""
+
+import shutil
+from contextlib import ExitStack, suppress
+from pathlib import Path
+
+import pytest
+
+from fedanswer import Client
+from fedanswer.cluster.local import LocalCluster
+from tests.archive.seaweedfs import CLIENT_ENVIRONMENT, run_seaweedfs
+from tests.support import expect_error, run_command, wait_until
+
+QUESTION = "Who has seen account 483920175566?"
+REPLICAS = ["replica-0", "replica-1", "replica-2"]
+
+
+@pytest.fixture(params=["directory", "s3"])
+def second_archive(request, tmp_path, monkeypatch):
+    """Yield its location, and a function that makes it unreachable."""
+    if request.param == "directory":
+        yield tmp_path / "second", lambda: break_directory(tmp_path / "second")
+        return
+    if not shutil.which("weed"):
+        pytest.skip("SeaweedFS's `weed` is not on PATH")
+    for name, value in CLIENT_ENVIRONMENT.items():
+        monkeypatch.setenv(name, value)
+    with run_seaweedfs(tmp_path / "s3") as (bucket_url, process):
+        yield f"{bucket_url}/prefix", lambda: (process.kill(), process.wait())
+
+
+def break_directory(directory):
+    while not directory.is_file():  # A scrub may create the directory again.
+        with suppress(OSError):
+            shutil.rmtree(directory)
+            directory.touch()
+
+
+def wait_until_archived(cluster):
+    paths = list(cluster.directory.glob("data/replica-*/0*.log.v1"))
+    assert paths
+    wait_until(lambda: not any(map(Path.exists, paths)))
+
+
+def test_answers_survive_the_loss_of_either_archive_and_every_disk(
+    tmp_path, image_file, second_archive
+):
+    first_archive, (second_location, break_second_archive) = tmp_path / "first", second_archive
+    (corpus := tmp_path / "corpus").mkdir()
+    for name in ("bank-a", "bank-b"):
+        text = f"{name} traced the canary wires to account 483920175566."
+        (corpus / f"{name}.jsonl").write_text(f'{{"id": "CASE-1", "text": "{text}"}}\n')
+    with ExitStack() as stack:
+        cluster = stack.enter_context(LocalCluster(tmp_path / "cluster"))
+        result = run_command(
+            *("cluster", "up", cluster.directory, "--corpus", corpus, "--image", image_file),
+            *("--archive", "first", "--archive", second_location, "--archive-after-s", 1),
+            *("--no-gateway", "--no-word-vectors"),
+            cwd=tmp_path,
+        )
+        assert result.returncode == 0, result.stderr
+        client = stack.enter_context(Client.from_profile(cluster.get_profile_path("bank-a")))
+        answers = []
+
+        def ask_and_fetch_all():
+            answers.append(client.ask(QUESTION, investigator="alice"))
+            assert [client.fetch(each.id, investigator="alice") for each in answers] == answers
+
+        ask_and_fetch_all()
+        wait_until_archived(cluster)
+        for node in [*REPLICAS, "bank-b"]:
+            directory = Path(cluster.get_node(node).data_directory)
+            cluster.kill_node(node)
+            shutil.rmtree(directory if node in REPLICAS else directory / "ledger")
+            cluster.start_node(node)
+            ask_and_fetch_all()
+        wait_until_archived(cluster)
+        segment_files = list(first_archive.glob("*/*.answers.v1"))
+        assert not any(b"canary" in path.read_bytes() for path in segment_files)
+
+        break_directory(first_archive)
+        ask_and_fetch_all()
+        wait_until(lambda: "two working archives" in cluster.get_node("replica-0").waiting_for)
+        first_archive.unlink()
+        wait_until(lambda: all(map(Path.exists, segment_files)))
+        wait_until(lambda: "archives" not in cluster.get_node("replica-0").waiting_for)
+
+        break_second_archive()
+        ask_and_fetch_all()
+        break_directory(first_archive)
+        with expect_error("unavailable"):
+            client.fetch(answers[0].id, investigator="alice")
+        assert client.ask(QUESTION, investigator="alice").matches
