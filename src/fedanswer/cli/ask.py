@@ -5,9 +5,13 @@ import sys
 from datetime import date
 
 from fedanswer.cli.output import print_preview
-from fedanswer.cli.request import create_client, create_parser, run_request
+from fedanswer.cli.request import (
+    add_output_options,
+    create_asker_parser,
+    create_client,
+    run_request,
+)
 from fedanswer.common.protocol.query import MAX_PAGE
-from fedanswer.common.protocol.requests import DEFAULT_PURPOSE
 from fedanswer.member.client.arguments import create_ask
 
 
@@ -20,10 +24,9 @@ def _parse_date(text: str) -> date:
 
 def ask_question(arguments: list[str], prog_name: str) -> None:
     """Ask all members a question and print the saved, cited answer."""
-    parser = create_parser(prog_name, ask_question.__doc__)
+    parser = create_asker_parser(prog_name, ask_question.__doc__)
+    add_output_options(parser)
     parser.add_argument("question", help="The question, or - for standard input.")
-    parser.add_argument("--purpose", default=DEFAULT_PURPOSE, help="Every silo records it.")
-    parser.add_argument("--case-reference", default="", help="Saved with the answer only.")
     for name in ("--since", "--until"):
         parser.add_argument(
             name, type=_parse_date, metavar="YYYY-MM-DD", help="Inclusive bound on document dates."
@@ -31,7 +34,6 @@ def ask_question(arguments: list[str], prog_name: str) -> None:
     parser.add_argument(
         "--wait-for-all", action="store_true", help="Wait up to 2.5 s for slow silos."
     )
-    parser.add_argument("--exclude-silo", action="append", default=[], help="Do not ask this silo.")
     parser.add_argument(
         "--page",
         type=int,

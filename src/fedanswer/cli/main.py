@@ -14,6 +14,7 @@ COMMANDS = {
     "cluster": "Run a whole consortium on this machine.",
     "ask": "Ask all members a question.",
     "fetch": "Print a saved answer.",
+    "screen": "Ask all members about every row of a list.",
     "verify": "Check an answer's receipt offline.",
     "gateway": "Run a member's web console and REST API.",
     "silo": "Run and administer a member's silo.",

@@ -11,7 +11,6 @@ from typer import Argument, Option
 
 from fedanswer.cli.application import create_app
 from fedanswer.cli.silo.options import ConfigPath
-from fedanswer.cli.silo.output import escape_for_terminal
 from fedanswer.common.config import read_config, read_json, write_json
 from fedanswer.common.crypto.keys import PrivateKeys
 from fedanswer.common.crypto.members import decrypt_approval_share
@@ -33,6 +32,7 @@ from fedanswer.member.governance.rollout import check_enclave
 from fedanswer.member.silo.config import SiloConfig
 from fedanswer.member.silo.membership import find_own_member
 from fedanswer.member.silo.trust import TrustDirectory
+from fedanswer.member.spreadsheets import escape_for_terminal
 
 app = create_app("Propose, review, sign and apply the consortium's policy.")
 

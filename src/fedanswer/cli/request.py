@@ -1,6 +1,6 @@
-"""The options and the request that `ask` and `fetch` share.
+"""The options and the request that `ask`, `fetch` and `screen` share.
 
-Investigators wait for these two commands, so they use argparse: Typer and its pydantic dependency
+Investigators wait for these commands, so they use argparse: Typer and its pydantic dependency
 would take a third of their time to import (journal/start-up.md).
 """
 
@@ -15,11 +15,12 @@ from fedanswer.cli.output import print_answer
 from fedanswer.common.config import PRIVATE_MODE, write_file
 from fedanswer.common.errors import UsageError
 from fedanswer.common.protocol.answer import Answer
+from fedanswer.common.protocol.requests import DEFAULT_PURPOSE
 from fedanswer.member.client.asynchronous import AsyncClient
 
 
 def create_parser(prog_name: str, description: str | None) -> argparse.ArgumentParser:
-    """Return a parser of the options that `run_request` reads."""
+    """Return a parser of the options that `create_client` reads."""
     parser = argparse.ArgumentParser(prog_name, description=description, allow_abbrev=False)
     profile = os.environ.get("FEDANSWER_PROFILE")
     parser.add_argument(
@@ -34,9 +35,22 @@ def create_parser(prog_name: str, description: str | None) -> argparse.ArgumentP
         default=os.environ.get("FEDANSWER_INVESTIGATOR") or None,
         help="Default: $FEDANSWER_INVESTIGATOR, or a personal profile's holder.",
     )
+    return parser
+
+
+def create_asker_parser(prog_name: str, description: str | None) -> argparse.ArgumentParser:
+    """Return a parser that also has the options of every command that asks."""
+    parser = create_parser(prog_name, description)
+    parser.add_argument("--purpose", default=DEFAULT_PURPOSE, help="Every silo records it.")
+    parser.add_argument("--case-reference", default="", help="Saved with the answer only.")
+    parser.add_argument("--exclude-silo", action="append", default=[], help="Do not ask this silo.")
+    return parser
+
+
+def add_output_options(parser: argparse.ArgumentParser) -> None:
+    """Add the options that `run_request` reads."""
     parser.add_argument("--json", action="store_true", help="Print JSON.")
     parser.add_argument("--receipt", type=Path, help="Write the signed receipt to this file.")
-    return parser
 
 
 def create_client(options: argparse.Namespace) -> AsyncClient:

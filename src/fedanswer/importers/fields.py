@@ -20,7 +20,7 @@ from fedanswer.importers.markings import UNCERTAIN_TYPE, normalize_name
 from fedanswer.importers.options import DEFAULT_OPTIONS, ColumnMap, ImportOptions
 from fedanswer.importers.source import InputError, Source
 
-_ROUNDED_NUMBER = re.compile(r"\d(?:[.,]\d+)?[Ee]\+\d+")
+ROUNDED_NUMBER = re.compile(r"\d(?:[.,]\d+)?[Ee]\+\d+")
 _NULL_DATES = ("NULL", "null", "(null)", "\\N", "N/A", "NaT", "None")
 _TYPE_BY_NAME: dict[str, DocumentType] = {
     "casenote": "case_note",
@@ -91,7 +91,7 @@ def check_document_id(document_id: str) -> None:
     # `silo resolve` prints one ID per line, and an invisible character would defeat retraction.
     if not document_id.isprintable():
         raise InputError("invalid_document", "id has a control or invisible character")
-    if _ROUNDED_NUMBER.fullmatch(document_id):
+    if ROUNDED_NUMBER.fullmatch(document_id):
         cause = "id is a number that a spreadsheet has rounded; export the column as text"
         raise InputError("invalid_document", cause)
 

@@ -17,7 +17,7 @@ _SAMPLE_SIZE = 1000
 
 def read_id_list(path: Path, find_known_ids: FindKnownIds) -> list[str]:
     """Return the IDs that `path` lists, or raise FedanswerError if none or several columns do."""
-    file = ListFile(path)
+    file = ListFile.read(path)
     lines = [line for line in file.lines if clean_cell(line)]
     cells = [cell for table in file.tables for cell in _select_cells(table, lines, find_known_ids)]
     if any(isinstance(cell, FormattedNumber) for cell in cells):

@@ -5,7 +5,8 @@ import io
 import sys
 import unicodedata
 from contextlib import closing
-from pathlib import Path
+from pathlib import Path, PurePath
+from typing import Self
 
 from fedanswer.importers.identity import IdRegistry
 from fedanswer.importers.json_lines import decode_json
@@ -21,15 +22,19 @@ Table = list[tuple[int, Cells]]  # The rows that are not empty, with their numbe
 class ListFile:
     """A whole list. A workbook has one of `tables` for each sheet, and only text has `lines`."""
 
-    def __init__(self, path: Path, encoding: str | None = None) -> None:
+    @classmethod
+    def read(cls, path: Path) -> Self:
         with sys.stdin.buffer if path == Path("-") else path.open("rb") as file:
-            content = file.read(MAX_LIST_BYTES + 1)
+            return cls(path, file.read(MAX_LIST_BYTES + 1))
+
+    def __init__(self, path: PurePath, content: bytes) -> None:
+        """The suffix of `path` selects the format."""
         if len(content) > MAX_LIST_BYTES:
             raise InputError("too_large", f"{path} exceeds {MAX_LIST_BYTES} bytes")
         self.lines: list[str] = []
         with closing(IdRegistry()) as id_registry:
             stream = io.BufferedReader(io.BytesIO(content))
-            source = Source(str(path), stream, ImportOptions(encoding=encoding), id_registry)
+            source = Source(str(path), stream, ImportOptions(), id_registry)
             if path.suffix.lower() == ".xlsx":
                 self.tables = _read_workbook(source)
                 return

@@ -8,10 +8,11 @@ import msgspec
 import typer
 
 from fedanswer.cli.silo.options import ConfigPath, JsonFlag
-from fedanswer.cli.silo.output import escape_for_terminal, print_json
+from fedanswer.cli.silo.output import print_json
 from fedanswer.common.config import read_config
 from fedanswer.member.silo.admin.client import SiloAdmin
 from fedanswer.member.silo.config import SiloConfig
+from fedanswer.member.spreadsheets import escape_for_terminal
 
 
 def _print_fields(fields: dict[str, object]) -> None:

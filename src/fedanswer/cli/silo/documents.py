@@ -7,12 +7,13 @@ from typing import Annotated
 import typer
 
 from fedanswer.cli.silo.options import ConfigPath, JsonFlag
-from fedanswer.cli.silo.output import escape_for_terminal, print_json
+from fedanswer.cli.silo.output import print_json
 from fedanswer.common.crypto.keys import PrivateKeys
 from fedanswer.common.errors import UsageError
 from fedanswer.member.index.references import create_reference_function
 from fedanswer.member.silo.admin.client import SiloAdmin
 from fedanswer.member.silo.admin.messages import MAX_REQUEST_IDS
+from fedanswer.member.spreadsheets import escape_for_terminal
 
 MAX_PRINTED_IDS = 20
 

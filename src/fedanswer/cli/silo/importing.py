@@ -20,13 +20,14 @@ from fedanswer.cli.silo.file_options import (
     create_import_options,
 )
 from fedanswer.cli.silo.options import ConfigPath, JsonFlag
-from fedanswer.cli.silo.output import create_csv_writer, open_output, print_json
+from fedanswer.cli.silo.output import open_output, print_json
 from fedanswer.importers import (
     RejectedRow,
     get_total_bytes,
     read_documents,
 )
 from fedanswer.member.silo.admin.client import SiloAdmin
+from fedanswer.member.spreadsheets import create_csv_writer
 
 MAX_PRINTED_REJECTIONS = 20
 

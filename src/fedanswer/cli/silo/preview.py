@@ -16,7 +16,6 @@ from fedanswer.cli.silo.file_options import (
     create_import_options,
 )
 from fedanswer.cli.silo.options import ConfigPath
-from fedanswer.cli.silo.output import escape_for_terminal
 from fedanswer.common.config import read_config
 from fedanswer.common.protocol.document import Document
 from fedanswer.importers import (
@@ -24,6 +23,7 @@ from fedanswer.importers import (
     read_documents,
 )
 from fedanswer.member.silo.config import SiloConfig
+from fedanswer.member.spreadsheets import escape_for_terminal
 
 _HEADINGS = {
     "excerpt": "searchable and quotable",

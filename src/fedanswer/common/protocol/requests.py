@@ -32,7 +32,10 @@ class Ask(msgspec.Struct, frozen=True, tag=True, omit_defaults=True, forbid_unkn
 
 
 class Fetch(msgspec.Struct, frozen=True, tag=True):
+    """With `owner`, a credential that acts for all investigators reads a colleague's answer."""
+
     answer_id: str
+    owner: InvestigatorName | None = None
 
 
 class Request(msgspec.Struct, frozen=True):

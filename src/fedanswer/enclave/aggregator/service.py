@@ -25,6 +25,7 @@ from fedanswer.common.protocol.requests import (
     OVERLOADED,
     Ask,
     AuditRecord,
+    Fetch,
     Refusal,
     Request,
     SavedAnswer,
@@ -222,7 +223,7 @@ class Aggregator:
         if isinstance(operation, Ask):
             member = credential.member
             return self._admit_question(responder, member, request, operation, received_at_s)
-        job = self._fetch_answer(responder, credential, investigator, operation.answer_id)
+        job = self._fetch_answer(responder, credential, investigator, operation)
         return self._start_task(self._report_failure(responder, job))
 
     async def _report_failure(self, responder: Responder, job: Awaitable[None]) -> None:
@@ -259,8 +260,9 @@ class Aggregator:
             self._scheduler.submit_query(query)
 
     async def _fetch_answer(
-        self, responder: Responder, credential: Credential, investigator: str, answer_id: str
+        self, responder: Responder, credential: Credential, investigator: str, fetch: Fetch
     ) -> None:
+        answer_id = fetch.answer_id
         if not self._key_manager.keys:
             raise RefusalError("unavailable", "The service is waiting for the storage key")
         confirmed_time_s = await self._freshness.wait_for_confirmation(credential.member)
@@ -268,7 +270,9 @@ class Aggregator:
         padded = await fetch_record(self._store, self._key_manager.keys, answer_id)
         encoded = remove_padding(padded)
         record = decode_message(encoded, AuditRecord)
-        is_reader = credential.role == "auditor" or record.investigator == investigator
+        # `authorize` checks the revocation of `investigator`, who is the actual reader.
+        owners = (investigator, fetch.owner if credential.investigator is None else None)
+        is_reader = credential.role == "auditor" or record.investigator in owners
         if record.member != credential.member or not is_reader:
             message = "Only the asker and an auditor of the asker's member can fetch an answer"
             raise RefusalError("forbidden", message)

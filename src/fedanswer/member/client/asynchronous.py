@@ -1,5 +1,6 @@
 """The asyncio client."""
 
+import asyncio
 import contextlib
 import os
 import time
@@ -7,7 +8,7 @@ from collections.abc import Iterable
 from datetime import date
 from functools import partial
 from pathlib import Path
-from typing import Self
+from typing import TYPE_CHECKING, Any, Literal, Self
 
 import msgspec
 
@@ -20,7 +21,7 @@ from fedanswer.common.protocol.credentials import Credential, InvestigatorName
 from fedanswer.common.protocol.encoding import decode_message, remove_padding
 from fedanswer.common.protocol.host import HostKind
 from fedanswer.common.protocol.policy import PolicyChain, SignedPolicy
-from fedanswer.common.protocol.query import Query
+from fedanswer.common.protocol.query import Query, Subject
 from fedanswer.common.protocol.requests import (
     DEFAULT_PURPOSE,
     Ask,
@@ -38,6 +39,9 @@ from fedanswer.member.client.receipt import create_receipt
 from fedanswer.member.client.route import Route
 from fedanswer.member.client.router import Router
 from fedanswer.member.client.session import RequestSession
+
+if TYPE_CHECKING:
+    from fedanswer.member.screening.results import ScreeningRow
 
 MAX_ANSWER_ID_LENGTH = 256
 
@@ -116,10 +120,35 @@ class AsyncClient:
         )
         return await self._request_answer(operation, investigator)
 
-    async def fetch(self, answer_id: str, *, investigator: str | None = None) -> Answer:
-        """Return a saved answer to its asker, or to an auditor of the asker's member."""
+    async def screen(
+        self,
+        subjects: "str | os.PathLike[str] | Iterable[Subject]",
+        *,
+        date_order: Literal["mdy", "dmy"] | None = None,
+        **options: Any,
+    ) -> "list[ScreeningRow]":
+        """Screen a list's file or subjects. `options` are the fields of `Screening`."""
+        from fedanswer.importers.lists import ListFile  # `ask` starts faster without these.
+        from fedanswer.member.screening.screening import Screening
+        from fedanswer.member.screening.subject_list import ListedSubject, read_subject_list
+
+        if isinstance(subjects, str | os.PathLike):
+            file = await asyncio.to_thread(ListFile.read, Path(subjects))
+            items = await asyncio.to_thread(read_subject_list, file, date_order)
+        else:
+            items = [ListedSubject(*item) for item in enumerate(subjects, 1)]
+        return await Screening(self, **options).screen_subjects(items)
+
+    async def fetch(
+        self, answer_id: str, *, investigator: str | None = None, owner: str | None = None
+    ) -> Answer:
+        """Return a saved answer to its asker, or to an auditor of the asker's member.
+
+        A profile that is not personal may read, as `investigator`, an answer that `owner` shared.
+        """
         answer_id = validate_argument("answer_id", answer_id, str).strip()[:MAX_ANSWER_ID_LENGTH]
-        return await self._request_answer(Fetch(answer_id), investigator)
+        operation: Fetch = validate_argument("owner", Fetch(answer_id, owner), Fetch)
+        return await self._request_answer(operation, investigator)
 
     async def fetch_receipt(self, answer_id: str, *, investigator: str | None = None) -> bytes:
         """Return the receipt of a saved answer."""

@@ -20,6 +20,7 @@ class Client:
         self.credential = client.credential
         self.member = client.member
         self.ask = self._make_blocking(client.ask)
+        self.screen = self._make_blocking(client.screen)
         self.fetch = self._make_blocking(client.fetch)
         self.fetch_receipt = self._make_blocking(client.fetch_receipt)
         self.encode_receipt = client.encode_receipt
