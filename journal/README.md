@@ -29,6 +29,7 @@ have the current ones. Rejected designs are runnable under [experiments/](experi
 | | [hybrid-retrieval](hybrid-retrieval.md) | What embeddings gain, and why they are off by default |
 | Text | [analyzer-speed](analyzer-speed.md) | Analyzing 10,000 documents a second on one core |
 | | [identifier-matching](identifier-matching.md) | Matching identifiers and names across formats |
+| | [question-parsing](question-parsing.md) | One resolver, and a fitted model for whether words name a party |
 | | [code-words](code-words.md) | When a rare word or a short code restricts a search |
 | | [staff-phrasings](staff-phrasings.md) | Nine fresh sets: dictated numbers, chatty questions and names of ordinary words |
 | | [independent-text-evaluation](independent-text-evaluation.md) | The analyzer on phrasings that it was not built from |

@@ -53,6 +53,7 @@ def test_date_filter(phrase, expected_since, expected_until):
         ("Any check washing since the holidays?", "since the holidays"),
         ("Any check washing, but not in 2025?", "in 2025"),
         ("Any check washing before 2020 or after 2025?", "before 2020"),
+        ("I'm working a case this week, so is check washing rising?", "this week"),
         ("Which team won the title in 2015?", "in 2015"),
         ("She sent two wires in March 2026. Has anyone seen this romance scam?", "in March 2026"),
     ],

@@ -43,6 +43,22 @@ def test_victim_and_incidental_details_are_no_subjects():
     assert list_sent_words(query).isdisjoint(["mary", "jones", "4417"])
 
 
+@pytest.mark.parametrize(
+    "opening",
+    [
+        "our customer tunde oyelaran bought gold.",
+        "Tunde Oyelaran, 82, withdrew his savings.",
+        "Tunde Oyelaran, a customer of ours, withdrew his savings.",
+        "Teller Tunde Oyelaran stopped a withdrawal.",
+    ],
+)
+@pytest.mark.parametrize("continuation", [NARRATIVE, "It was a courier scam."])
+def test_askers_own_party_is_not_sent(opening, continuation):
+    assert list_sent_words(parse_text(f"{opening} {continuation}")).isdisjoint(
+        ["tunde", "oyelaran"]
+    )
+
+
 def test_asker_can_select_a_withheld_party():
     query = parse_text(NARRATIVE)
     (subject,) = [each.subject for each in query.not_searched if each.text == "Mary Jones"]

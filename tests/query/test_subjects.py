@@ -22,6 +22,10 @@ from tests.text.support import is_match
         ("Lena Marchetti DOB 02/11/1984", "Lena Marchetti + 1984-02-11 + 1984-11-02"),
         ("Lena Marchetti but not the one born 1951", "Lena Marchetti + NOT 1951"),
         ("both Lena Marchetti and Tunde Oyelaran", "Lena Marchetti + Tunde Oyelaran"),
+        ("Lena Marchetti, not sure of the spelling", "Lena Marchetti"),
+        ("Ann Lee (not the dentist) or account 48392017", "Ann Lee + NOT dentist | 48392017"),
+        ("Any code involving 7698 8091 0539?", "7698 8091 0539"),
+        ("since April 2025 48392017", "48392017"),
         ("L. Marchetti", "L. Marchetti"),
         ("MORALES VEGA, Lucia", "MORALES VEGA, Lucia"),
         ("Marchetti acct ending in 8170", "Marchetti + 8170"),
@@ -41,9 +45,12 @@ def test_subjects_are_delimited(question, expected):
     assert format_subjects(question) == expected
 
 
-def test_labelled_questions_have_their_subjects():
-    """A fitted model grades names, so a few of its training questions can be misread."""
-    cases, misread = list(read_questions("questions.txt")), []
+@pytest.mark.parametrize(
+    ("name", "max_error_rate"), [("questions.txt", 0.02), ("questions_held_out.txt", 0.12)]
+)
+def test_labelled_questions_have_their_subjects(name, max_error_rate):
+    """A fitted model grades names, so it misreads even a few of its training questions."""
+    cases, misread = list(read_questions(name)), []
     for question, expected in cases:
         try:
             actual = format_subjects(question)
@@ -51,7 +58,7 @@ def test_labelled_questions_have_their_subjects():
             actual = error.code
         if actual != expected:
             misread.append((question, actual))
-    assert len(misread) <= 0.02 * len(cases), misread
+    assert len(misread) <= max_error_rate * len(cases), misread
 
 
 @pytest.mark.parametrize(

@@ -67,8 +67,10 @@ def run_request(
     """Print the answer that `request` returns, and then write its receipt."""
 
     async def request_answer() -> Answer:
-        async with client:
+        try:  # Entering the client would load the question parser for `fetch` too.
             return await request(client)
+        finally:
+            await client.close()
 
     client = create_client(options)
     answer = asyncio.run(request_answer())

@@ -1,6 +1,7 @@
 """Validates a caller's arguments, and builds the operation that `ask` sends."""
 
 from datetime import date
+from functools import cache
 from typing import Any, TypeVar
 
 import msgspec
@@ -46,3 +47,9 @@ def create_ask(
     if ask.purpose != DEFAULT_PURPOSE:
         check_purpose(ask.purpose, query)
     return msgspec.structs.replace(ask, query=query)
+
+
+@cache
+def load_parser() -> None:
+    """Load the parser's tables and expressions, which would stall the first concurrent calls."""
+    create_ask("Has anyone seen Kestrel Freight or account 12345678 since March?")

@@ -31,7 +31,7 @@ from fedanswer.common.protocol.requests import (
     Response,
 )
 from fedanswer.member.answers.expansion import expand_answer
-from fedanswer.member.client.arguments import create_ask, validate_argument
+from fedanswer.member.client.arguments import create_ask, load_parser, validate_argument
 from fedanswer.member.client.failover import ResponseLostError, Result
 from fedanswer.member.client.policy_proof import CachedChain
 from fedanswer.member.client.profile import Profile, get_chain_path
@@ -79,6 +79,7 @@ class AsyncClient:
         return cls(profile, chain)
 
     async def __aenter__(self) -> Self:
+        load_parser()
         return self
 
     async def __aexit__(self, *exception: object) -> None:

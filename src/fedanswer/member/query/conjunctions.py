@@ -93,32 +93,31 @@ def _find_exclusions(question: Question, spans: list[Span]) -> list[Span]:
     keys = question.request_keys if question.is_narrative else question.keys
     if keys.isdisjoint(vocabulary.NEGATING_WORDS) and "than" not in keys:
         return exclusions
-    previous = None
     for span in sorted(spans + _list_free_phrases(question), key=lambda span: span.start):
-        if previous and span.start < previous.end:
+        if exclusions and span.start < exclusions[-1].end:
             continue
         token = find_excluding_token(question, span.start)
-        if token and question.is_narrative and not token.is_request:
-            token = None
-        if token and span not in spans:
-            is_contrast = token.word.key not in ("not", "without") or _CONTRAST.search(
-                question.text[: token.start]
-            )
-            token = token if is_contrast and spans[0].start < token.start else None
-        gap = (
-            question.text[previous.end : span.start].strip(" ,")
-            if previous in exclusions and previous
-            else None
-        )
-        if (
-            token
-            or gap in ("or", "and", "nor")
-            or (gap and span.kind == "birth_date" and len(gap) < 8)
-        ):
+        if token and (token.is_request or not question.is_narrative):
+            is_excluded = span in spans or _is_contrast(question, token, span)
+        elif exclusions:  # A further item of a list, or the excluded person's birth date.
+            gap = question.text[exclusions[-1].end : span.start].strip(" ,(").lower()
+            is_excluded = gap in ("or", "and", "nor", "dob", "born")
+        else:
+            continue
+        if is_excluded and (span in spans or spans[0].start < span.start):
             exclusions.append(span)
-            question.consume_range(token.start if token else span.start, span.end)
-        previous = span
+            question.consume_range((token or span).start, span.end)
     return exclusions
+
+
+def _is_contrast(question: Question, token: Token, span: Span) -> bool:
+    """Return whether `token` excludes a referent, unlike the one in ", not sure"."""
+    if token.word.key not in ("not", "without"):
+        return True
+    is_referent = bool(question.text[token.end : span.start].strip()) or span.values[0].istitle()
+    return is_referent and bool(
+        _CONTRAST.search(question.text, max(0, token.start - 5), token.start)
+    )
 
 
 def _list_free_phrases(question: Question) -> list[Span]:

@@ -144,7 +144,13 @@ def _is_filter(question: Question, span: Span, match: re.Match[str]) -> bool:
         is_day = match["period"] and not relation and re.search(rf"\b{_DAY}", match[0])
         # "Who won in 2015?" asks about the event.
         is_factual = keys.isdisjoint(_SEARCH_WORDS) and not keys.isdisjoint(_FACTUAL_WORDS)
-        if is_day or is_factual:
+        # "I am working a case this week" is about the asker.
+        is_own = any(token.word.key in ("i", "we") for token in before[:6])
+        if (
+            is_day
+            or is_factual
+            or (is_own and _SEARCH_WORDS.isdisjoint(t.word.key for t in before))
+        ):
             return False
     tokens = question.get_span_tokens(span)
     if tokens[0].is_request:

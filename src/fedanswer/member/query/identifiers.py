@@ -10,6 +10,7 @@ from fedanswer.member.query import vocabulary
 from fedanswer.member.query.lexicon import get_word
 from fedanswer.member.query.spans import Confidence, Span
 from fedanswer.member.query.tokens import Question
+from fedanswer.member.text.dates import MONTHS
 from fedanswer.member.text.values import Value
 
 MIN_PHRASE_WORDS = 3
@@ -45,7 +46,7 @@ _CARD_LABELS = frozenset(["card", "cards", "visa", "mastercard", "amex", "debit"
 # An ordinal, a time of day, a measure such as "24-hour", a range of years, a redacted value
 # or a section of a statute.
 _QUANTITY = re.compile(
-    r"\d{1,4}(?:-?[a-z]{1,2}|days|months|years|(?:-[a-z]{3,})+)"
+    r"\d{1,4}(?:-?[a-z]{1,2}|(?:st|nd|rd|th) \w+|days|months|years|(?:-[a-z]{3,})+)"
     r"|\d\d?:\d\d(?::\d\d)?\D*|(?:1\d|20)\d\d ?[-/] ?(?:19|20)?\d\d"
     r"|\d\d?/\d\d?(?:\d\d)?|.*(?:\bXX|XX\b).*|.*\( ?\w ?\).*"
     r"|.*\b(?:U\.?S\.?C|C\.?F\.?R)\b.*"
@@ -124,6 +125,8 @@ def _find_networks(text: str) -> Iterator[Span]:
 def _convert_value(question: Question, value: Value) -> Span | None:
     text = question.text[value.start : value.end]
     span = Span(value.start, value.end, "identifier", (text,))
+    if re.match(r"20\d\d \w{3}", text) and MONTHS.keys() & question.list_keys_before(span, 1):
+        span.start, span.values = span.start + 5, (text[5:],)  # The year belongs to the month.
     match value.kind:
         case "account" | "phone" | "routing_number" | "address":
             span.kind = value.kind
@@ -132,6 +135,8 @@ def _convert_value(question: Question, value: Value) -> Span | None:
         case "last_four":
             is_card = not _CARD_LABELS.isdisjoint(question.list_keys_before(span, 4))
             span.kind, span.values = "card_last_four" if is_card else "last_four", (text[-4:],)
+            if question.is_narrative and not question.get_span_tokens(span)[0].is_request:
+                span.confidence = Confidence.TENTATIVE  # It would only narrow its party's records.
         case "amount":
             span.kind, span.confidence = "amount", Confidence.TENTATIVE
         case "url":
@@ -156,7 +161,7 @@ def _grade_code(question: Question, span: Span, code: str) -> Confidence:
     label = next((key for key in keys if key not in ("is", "was", "no")), "")
     is_labelled = label in vocabulary.LABELS or question.text[: span.start].endswith("#")
     # Check numbers, postal codes and round figures are shared by unrelated records.
-    if label in ("check", "chk", "cheque", "zip") or (
+    if (label in ("check", "chk", "cheque", "zip") and code.isdigit() and len(code) < 7) or (
         not is_labelled and _SHARED_NUMBER.fullmatch(span.values[0])
     ):
         return Confidence.TENTATIVE

@@ -99,12 +99,30 @@ def _mark_name_words(sentence: list[Token], is_jargon: bool) -> list[bool]:
             is_prose = (is_jargon and word.word_class == "rare" and not word.is_capitalized) or (
                 is_cased and _is_beside_capital(sentence, index)
             )
-            flags[index] = not is_prose or word.is_unpronounceable
+            flags[index] = (
+                not is_prose or word.is_unpronounceable or _is_introduced(sentence, index)
+            )
         if word.key in _COMPANY_WORDS:
             _mark_company(sentence, flags, index, is_cased)
         elif index and _is_name_pair(sentence[index - 1], token):
             flags[index - 1] = flags[index] = True
     return flags
+
+
+def _is_introduced(sentence: list[Token], index: int) -> bool:
+    """Return whether only other proper words separate `index` from "our customer" or "named"."""
+    before = sentence[max(0, index - 4) : index]
+    while before and before[-1].word.word_class in _PROPER_CLASSES:
+        before.pop()
+    return is_introduction([token.word.key for token in reversed(before)])
+
+
+def is_introduction(keys: list[str]) -> bool:
+    """Return whether the `keys` before a word, nearest first, announce a name."""
+    is_role = not vocabulary.TITLES.isdisjoint(keys[:1]) and keys[1:2] == ["our"]
+    return (
+        is_role or keys[:2] == ["victim", "the"] or not vocabulary.NAMING_WORDS.isdisjoint(keys[:1])
+    )
 
 
 def _is_beside_capital(sentence: list[Token], index: int) -> bool:

@@ -7,7 +7,7 @@ from collections.abc import Iterator
 from fedanswer.member.query import vocabulary
 from fedanswer.member.query.evidence import compute_probability, list_features
 from fedanswer.member.query.lexicon import is_collocation
-from fedanswer.member.query.name_runs import list_candidates
+from fedanswer.member.query.name_runs import is_introduction, list_candidates
 from fedanswer.member.query.spans import Confidence, Span, SpanKind
 from fedanswer.member.query.tokens import Question, Token
 
@@ -26,20 +26,28 @@ def list_name_candidates(question: Question) -> list[list[Token]]:
     # Several unfamiliar lower-case words in a description are jargon, and not code words.
     is_jargon = question.is_narrative or (
         "a" in question.keys
-        and sum(t.word.word_class == "rare" and t.text.islower() for t in question.tokens) > 1
+        and sum(
+            t.word.word_class in ("rare", "foreign") and t.text.islower() for t in question.tokens
+        )
+        > 1
     )
     return [
         tokens
         for sentence in question.sentences
         for tokens in list_candidates(sentence, is_jargon)
-        if not any(map(_is_clause, tokens))
-        and not (
-            is_jargon
-            and len(tokens) == 1
-            and tokens[0].text.islower()
-            and tokens[0].word.may_be_name
-        )
+        if not any(map(_is_clause, tokens)) and (not is_jargon or _is_distinct(question, tokens))
     ]
+
+
+def _is_distinct(question: Question, tokens: list[Token]) -> bool:
+    """Return whether more than unfamiliarity sets `tokens` apart from jargon."""
+    first, last = tokens[0].word, tokens[-1].word
+    if not tokens[-1].text.islower() or last.is_unpronounceable:
+        return True
+    if is_introduction([t.word.key for t in question.list_tokens_before(tokens[0].start, 2)]):
+        return True
+    is_person = first.is_given_name and (not first.is_english or last.frequencies.surname > 1e-5)
+    return len(tokens) > 1 and (is_person or last.key in vocabulary.LEGAL_FORMS)
 
 
 def _is_clause(token: Token) -> bool:
@@ -83,6 +91,13 @@ def is_explicit_name(question: Question, tokens: list[Token]) -> bool:
     if not first.is_english and last.frequencies.surname:
         is_surname |= not is_collocation(first, last)
     is_given_name = first.is_given_name and first.word_class == "name"
+    is_given_name |= (
+        first.word_class == "rare" and tokens[0].text.istitle() and last.word_class == "name"
+    )
+    # The census lacks many given names, which are then only moderately frequent words.
+    is_given_name |= (
+        first.word_class == "famous" and first.frequencies.word < 5e-6 and not any(last.frequencies)
+    )
     return is_given_name and is_surname and last.is_capitalized and cue not in ("in", "near")
 
 

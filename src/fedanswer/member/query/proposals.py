@@ -1,6 +1,8 @@
 """Runs the disclosure rules and the recognizers on a question."""
 
 import re
+from bisect import bisect
+from dataclasses import replace
 from datetime import date
 from typing import cast
 
@@ -18,52 +20,50 @@ from fedanswer.member.text.values import find_values
 
 MIN_MASKED_LENGTH = 5
 
+_WHOLE_KINDS = ("identifier", "phone", "account")
 _PLAIN_WORDS = re.compile(r"(?:[A-Za-z'-]++[,.?]?(?: |$))++")
 # Between spans of equal length, any other kind is more specific than these.
 _GENERALITY = {"date": 1, "identifier": 2}
 
 
-def mark_redactions(question: Question, notices: Notices) -> list[Span]:
-    """Mark the restricted and secret tokens, and return the searchable masked values."""
-    spans = []
+def mark_redactions(question: Question, notices: Notices, identifiers: list[Span]) -> list[Span]:
+    """Mark the restricted and secret tokens, and return the searchable masked values.
+
+    A mask that covers only part of one of `identifiers`, such as nine digits of a telephone number,
+    makes all of it a masked value.
+    """
+    spans, starts = [], [each.start for each in identifiers]
     for start, end, rule, is_withheld in find_redactions(question.text):
-        if rule in MASKED_KINDS and end - start >= MIN_MASKED_LENGTH:
+        outer = None if is_withheld or not starts else identifiers[bisect(starts, start) - 1]
+        if (
+            outer
+            and outer.start <= start < end <= outer.end
+            and outer.end - outer.start > end - start
+        ):
+            spans.append(replace(outer, is_masked=True))
+        elif rule in MASKED_KINDS and end - start >= MIN_MASKED_LENGTH:
             span = Span(start, end, "identifier", (question.text[start:end],), is_masked=True)
             # Without a label it can equally be an account number.
             if not vocabulary.MASKED_LABELS.isdisjoint(question.list_keys_before(span, 4)):
                 span.kind = cast(SpanKind, rule)
             spans.append(span)
-            continue
-        for token in question.get_tokens(start, end):
-            token.is_restricted |= is_withheld
-            token.is_secret |= not is_withheld
-        mask_reason = Reason.PARTIAL_VALUE if rule in MASKED_KINDS else Reason.SECRET
-        notices.add_notice(start, end, Reason.RESTRICTED if is_withheld else mask_reason)
+        else:
+            for token in question.get_tokens(start, end):
+                token.is_restricted |= is_withheld
+                token.is_secret |= not is_withheld
+            mask_reason = Reason.PARTIAL_VALUE if rule in MASKED_KINDS else Reason.SECRET
+            notices.add_notice(start, end, Reason.RESTRICTED if is_withheld else mask_reason)
     return spans
 
 
 def propose_spans(question: Question, notices: Notices, today: date) -> list[Span]:
     """Return the longest of overlapping proposals, in order, and consume the redacted tokens."""
-    masked = mark_redactions(question, notices)
     is_plain = question.keys.isdisjoint(NUMBER_WORDS) and _PLAIN_WORDS.fullmatch(question.text)
     values = [] if is_plain and "dot" not in question.keys else find_values(question.text)
-    redacted = [token for token in question.tokens if token.is_restricted or token.is_secret]
     proposals = [*find_identifiers(question, values), *find_dates(question, values, today)]
-    # A mask can cover only part of a longer number, such as nine digits of a telephone.
-    for span in masked:
-        for other in proposals:
-            if (
-                other.start <= span.start
-                and span.end <= other.end
-                and other.values != span.values
-                and other.kind in ("identifier", "phone", "account")
-            ):
-                span.start, span.end, span.kind, span.values = (
-                    other.start,
-                    other.end,
-                    other.kind,
-                    other.values,
-                )
+    whole = [s for s in proposals if s.kind in _WHOLE_KINDS and s.confidence == Confidence.CERTAIN]
+    masked = mark_redactions(question, notices, whole)
+    redacted = [token for token in question.tokens if token.is_restricted or token.is_secret]
     covered = [token for span in proposals + masked for token in question.get_span_tokens(span)]
     for token in covered + [token for token in redacted if token.is_secret]:
         token.is_consumed = True  # No name continues into a value.

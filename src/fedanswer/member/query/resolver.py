@@ -70,7 +70,7 @@ class Resolver:
         # Terms that are already reduced have no frame, and their order states no roles.
         is_reduced = patterns.list_terms(question.tokens) == question.text.split()
         if is_reduced:
-            spans, withheld = mark_redactions(question, self._notices), {}
+            spans, withheld = mark_redactions(question, self._notices, []), {}
         else:
             spans = propose_spans(question, self._notices, self._today)
             withheld = find_withheld_spans(question, spans)
@@ -159,7 +159,8 @@ class Resolver:
         if reason is Reason.STAFF and len(question.sentences) > 1 and not sentence[-1].is_request:
             word_count = sum(token.word.is_content and not token.is_consumed for token in sentence)
             for token in sentence if word_count <= MAX_ASIDE_WORDS else ():
-                token.is_consumed |= token.word.word_class != "grammar"
+                is_plain = token.text.islower() or (token.gap == "\n" and token.word.is_verb)
+                token.is_consumed |= is_plain and token.word.word_class in ("common", "request")
 
     def _create_subjects(self, spans: list[Span]) -> list[Subject]:
         question = self._question
@@ -173,7 +174,11 @@ class Resolver:
         for span in [] if groups else exclusions:
             start = (find_excluding_token(question, span.start) or span).start
             self._notices.add_notice(start, span.end, Reason.LONE_EXCLUSION)
-        subjects = [subject for group in groups for subject in create_subjects(group, exclusions)]
+        subjects = []
+        for group in groups:
+            # An exclusion applies to the subjects before it, or to all if it comes first.
+            applied = [s for s in exclusions if not groups[0][0].start < s.start < group[0].start]
+            subjects += create_subjects(group, applied)
         return list({repr(subject).lower(): subject for subject in subjects}.values())
 
     def _list_frame_tokens(self) -> list[Token]:

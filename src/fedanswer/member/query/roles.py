@@ -45,6 +45,7 @@ _LINKS = (vocabulary.LABELS | vocabulary.NAMING_WORDS | _REFERENCE_LABELS) | par
     resides residing home mobile checking savings card debit social security direct line here own
     internal ext"""
 )
+_AFFILIATION = re.compile(r" (?:from|at|of)(?: [A-Z]\w+){1,4},? \(?")
 _AUTHORSHIP = re.compile(
     r"\b(?:(?:prepared|reviewed|submitted|escalated|investigated|approved) by|assigned to):? \Z",
     re.IGNORECASE,
@@ -59,6 +60,7 @@ _APPOSITION = re.compile(
     r"(?P<words>[\w-]+(?: [\w-]+){0,3})"
 )
 _VICTIM_PREDICATE = re.compile(
+    r",? \(?(?:aged? )?(?:7[5-9]|[89]\d)[,)]|"  # An advanced age.
     r"(?:[, ]{1,2}\(?(?:aged? )?\d\d\)?,?| \([^)]{1,120}\))? "
     r"(?:lost|fell (?:for|victim)|reported|reports"
     r"|(?:\w+ ){1,8}to (?:report|dispute)"
@@ -178,11 +180,15 @@ def _is_attribute(question: Question, previous: Span, span: Span) -> bool:
                 ["and"],
                 ["aka"],
                 ["of"],
+                ["from"],
+                ["at"],
                 [],
             )
         )
     if "?" in (gap := question.text[previous.end : span.start]):
         return False
+    if previous.kind in NAME_KINDS and _AFFILIATION.fullmatch(gap):
+        return span.kind != "account"
     if gap == " or ":
         return previous.kind not in NAME_KINDS
     return all(

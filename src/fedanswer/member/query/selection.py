@@ -9,7 +9,7 @@ from fedanswer.member.query.patterns import list_content_tokens
 from fedanswer.member.query.spans import Confidence, Span
 from fedanswer.member.query.tokens import Question
 
-# Among more content words than this, an amount without cents is part of a description.
+# Among more content words than this, a round amount or a price is part of a description.
 MAX_AMOUNT_CONTEXT = 2
 
 _LIST_SEPARATOR = re.compile(r"\W*(?:\b(?:or|and|aka|vs)\b\W*)+|\s*[,;/|\n][\W\d]*", re.IGNORECASE)
@@ -53,8 +53,9 @@ def _is_sole_topic(question: Question, spans: list[Span]) -> bool:
     (span,) = spans
     is_modifier = any(token in context for token in question.list_tokens_after(span.end, 1))
     is_exact = vocabulary.APPROXIMATIONS.isdisjoint(question.list_keys_before(span, 1))
-    has_cents = re.search(r"[.,](?!00)\d\d\b", span.values[0])
-    return is_exact and len(context) + is_modifier <= MAX_AMOUNT_CONTEXT * (3 if has_cents else 1)
+    digits = re.sub(r"\D", "", span.values[0]).rstrip("0")
+    is_round = len(digits) < 4 or digits.endswith(("99", "95"))
+    return is_exact and len(context) + is_modifier <= MAX_AMOUNT_CONTEXT * (1 if is_round else 4)
 
 
 def _is_list(question: Question, first: Span, second: Span) -> bool:

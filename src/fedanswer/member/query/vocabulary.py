@@ -30,13 +30,12 @@ REQUEST_WORDS = parse_words(
     """anyone anybody anything someone somebody something seen see seeing saw encounter encountered
     observed noticed heard know known knows aware familiar recognize recognise please pls plz kindly
     thanks thank thx cheers regards sincerely hi hello hey dear folks everyone hoping wondering
-    curious asap bolo derog
-    fyi fw fwd similar same like lately recently elsewhere anywhere hits matches
+    curious asap bolo derog fyi fw fwd similar same like lately recently elsewhere anywhere hits
     matching search searching lookup rescreen query show find containing contain contains mention
     mentions mentioned mentioning describing describes involving involve involves involved related
     relating linked tied connected associated consistent appear appears appeared investigating
     reviewing pattern patterns typology named aka dba fka intel codeword happening happened
-    experienced experiencing appreciated"""
+    experienced experiencing appreciated matches"""
 )
 FRAME_ADJECTIVES = parse_words("all quick good urgent recent prior previous")
 # Words that frame a request, but can also describe a pattern: "check your files", "check washing".
@@ -74,7 +73,7 @@ SCHEME_WORDS = PATTERN_NOUNS | parse_words(
 # General dictionaries lack many of the words for schemes and payment systems.
 TRADE_WORDS = SCHEME_WORDS.union(COMPOUNDS) | parse_words(
     """chargebacks robocall robocalls deepfake deepfakes hawala ponzi crypto stablecoin usdt usdc
-    zelle zelles venmo fednow fedwire"""
+    zelle zelles venmo fednow fedwire watchlist tradelines"""
 )
 BANKING_WORDS = parse_words(
     """account atm call card charge check claim credit debit deposit invoice loan offer order pay

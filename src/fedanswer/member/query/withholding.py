@@ -58,8 +58,5 @@ def select_withheld_spans(
         return names if is_requested and is_personal and is_sole_party else []
     if is_requested or not list_content_tokens(question):
         return names or customers or [s for s in spans if withheld[s] is not Reason.STAFF] or spans
-    return [
-        span
-        for span in customers
-        if not question.request_keys or question.get_span_tokens(span)[0].is_request
-    ]
+    is_lookup = len(question.sentences) == 1 and "our" not in question.keys  # "cust Ann Lee kiting"
+    return [s for s in names or customers if is_lookup or question.get_span_tokens(s)[0].is_request]
