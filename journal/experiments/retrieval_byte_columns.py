@@ -16,9 +16,12 @@ import numba
 import numpy as np
 
 from benchmarks.retrieval.common import generate_queries, pack_batches, print_result
-from fedanswer.member.index.engine import load_engine
+from fedanswer.member.index.arrays import get_workspace
 from fedanswer.member.index.indexing import decode_passages
-from fedanswer.member.index.searching import Searcher
+from fedanswer.member.index.kernels.query import prepare_batch
+from fedanswer.member.index.kernels.scoring import rank_passages
+from fedanswer.member.index.search import Search
+from fedanswer.member.text.terms import hash_word
 from fedanswer.member.index.segment import Segment
 from fedanswer.member.index.snapshot import SegmentView, Snapshot
 
@@ -88,22 +91,28 @@ def main():
     )
     indexes = {term: index for index, term in enumerate(vocabulary[:count].tolist())}
     queries = [
-        q for q in generate_queries(600, 0, {"topic": 1}) if {*q.plan.terms} <= indexes.keys()
+        q
+        for q in generate_queries(600, 0, {"topic": 1})
+        if {*map(hash_word, q.plan.terms)} <= indexes.keys()
     ]
-    engine, durations = load_engine("numba"), {"bitmaps_ms": [], "byte_columns_ms": []}
+    durations = {"bitmaps_ms": [], "byte_columns_ms": []}
 
     def time_call(name, function, *arguments):
         start = time.thread_time()
         function(*arguments)
         durations[name].append(1000 * (time.thread_time() - start))
 
-    searcher = Searcher(partial(time_call, "bitmaps_ms", engine), np.ones(3, np.uint8), None, 1)
     for batch in pack_batches(queries, 1):
-        terms = np.array(sorted(map(indexes.get, batch.queries[0].plan.terms), reverse=True))
+        terms = np.array(
+            sorted({indexes[hash_word(word)] for word in batch.queries[0].plan.terms}, reverse=True)
+        )
         weights = np.log(segment.passage_count / frequencies[terms]) ** 2
         weights = (257 * weights / weights.sum()).astype(np.int64)
         time_call("byte_columns_ms", score_columns, impacts, terms, weights)
-        searcher.search_batch(snapshot, *batch[1:], math.inf)
+        search = Search(snapshot, *batch[1:], math.inf)
+        prepare_batch(search.batch, snapshot.table)
+        arguments = search.batch, snapshot.table, snapshot.saturations, get_workspace()
+        time_call("bitmaps_ms", rank_passages, *arguments)
     print_result(
         query_count=len(queries),
         column_bytes_per_passage=count,

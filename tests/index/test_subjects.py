@@ -55,6 +55,8 @@ def test_routing_number_qualifies_only_its_own_account(collection):
         absent="Funds went to account 5501288170.",
         sender="Account 7700412265 at routing 021000021 sent the money to account 5501288170.",
         listed="Routing 123456780 account 5501288170, routing 021000021 account 7700412265.",
+        shared="Accounts 5501288170 and 7700412265, routing 021000021, were paid.",
+        distant=f"Our routing number is 021000021. {FILLER * 9}It went to account 5501288170.",
         innocent="Payroll for account 7700412265, routing 123456780.",
         conflicting="Funds went to account 5501288170, routing 021000021.",
         fields="Account: 5501288170\nRouting: 021000021",
@@ -62,7 +64,9 @@ def test_routing_number_qualifies_only_its_own_account(collection):
     )
     for account in "account:5501288170", "last_four:8170":
         grades = find_grades(collection, f"{account} & routing_number:123456780")
-        assert grades == dict.fromkeys(["equal", "absent", "sender", "listed"], Grade.MATCH)
+        assert grades == dict.fromkeys(
+            ["equal", "absent", "sender", "listed", "distant"], Grade.MATCH
+        )
 
 
 def test_birth_date_qualifies_only_its_own_person(collection):
@@ -72,13 +76,16 @@ def test_birth_date_qualifies_only_its_own_person(collection):
         year="Lena Marchetti, born 1984, opened it.",
         absent="Lena Marchetti opened it.",
         victim="The victim, Susan Whitlock (DOB 05/21/1950), paid Lena Marchetti.",
+        customer="Our customer (DOB 05/21/1950) came in. She paid Lena Marchetti.",
+        later=f"Lena Marchetti opened it. {FILLER * 9}Her DOB is 09/30/1951.",
+        earlier="DOB: 09/30/1951\nName: Lena Marchetti",
         near="Lena Marchetti, DOB 02/18/1984, opened it.",
         namesake="Lena Marchetti, DOB 09/30/1951, opened it.",
         fields="Name: Lena Marchetti\nAddress: 12 Rose Hill Road\nDOB: 1951-09-30",
         crossed="Lena Marchetti, DOB 09/30/1951, has a son, Robert Marchetti, DOB 02/17/1984.",
         stranger="Tunde Oyelaran, DOB 02/17/1984, opened it.",
     )
-    expected = dict.fromkeys(["equal", "year", "absent", "victim"], Grade.MATCH)
+    expected = dict.fromkeys(["equal", "year", "absent", "victim", "customer"], Grade.MATCH)
     grades = find_grades(collection, "name:Lena Marchetti & birth_date:1984-02-17")
     assert grades == expected | {"near": Grade.POSSIBLE}
     grades = find_grades(collection, "name:Lena Marchetti & -birth_date:1951")

@@ -99,6 +99,9 @@ def test_each_form_matches_each_other_form(collection, forms):
         ("Lucia Morales", "Lucia Morales Vega came in."),
         ("Dalia Verhoeven", "Dalia Maria Johanna Verhoeven came in."),
         ("Dalia Brandsma", "Dalia Verhoeven (née Brandsma) came in."),
+        ("Lena Marchetti", "MARCHETTI LENA M 0045512"),
+        ("Lena Marchetti", "Zelle Wells Fargo Lena Marchetti"),
+        ("Lena Marchetti", "Bene Lena Marcheti Acct 5"),
         ("Marchetti", "Lena Marchetti came in."),
         ("A1 Towing LLC", "Paid A-1 Towing LLC."),
         ("Kestrel Motors", "Paid Orvanta LLC d/b/a Kestrel Motors."),
@@ -151,6 +154,8 @@ def test_doubtful_name_is_only_possible(collection, name, text):
         ("Halvern Rail Ltd", "Halvern Mail Ltd was paid."),
         ("1935520 Ontario Inc", "2748193 Ontario Inc. was paid."),
         ("88 Trading LLC", "77 Trading LLC was paid 88 times."),
+        ("BD plc", "Glenmore plc was paid."),
+        ("Orvanta of Atlanta Inc", "Orvanta of Boston Inc was paid."),
         ("Swift Corp", "A swift reply came."),
     ],
 )

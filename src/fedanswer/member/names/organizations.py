@@ -18,6 +18,7 @@ LEGAL_FORMS = frozenset(map(get_spelling_key, get_unique_terms())) | {
     *("na", "pty", "pvt", "fze", "fzco", "jsc", "ojsc", "pjsc", "cjsc"),
     *("jointstockcompany", "limitedliabilitycompany"),
 }
+_FREQUENT_LEGAL_FORMS = frozenset({"co", "company", "corp", "gmbh", "inc", "llc", "ltd", "plc"})
 _MAX_LEGAL_FORM_WORDS = 6
 _CONNECTORS = PARTICLES | {"and", "the", "of", "for", "in", "et", "und"}
 _ABBREVIATIONS = re.findall(
@@ -38,6 +39,7 @@ _ORGANIZATIONS_PER_PERSON = 0.1
 _SHARE_PER_WORD_FREQUENCY, _MIN_WORD_SHARE, _MAX_WORD_SHARE = 20, 1e-8, 0.03
 # Words that fit a greater share of organizations do not identify one without the rest of its name.
 _MAX_DISTINCTIVE_SHARE = 1e-5
+_MIN_SUFFICIENT_WORDS = 3  # Without the rarest word.
 
 _ADJACENT = re.compile(r" ?[-&]? ?")
 _SEPARATES_NAMES = re.compile(r"[;:!?]|\.\s")
@@ -53,7 +55,17 @@ def count_legal_words(words: Sequence[Word], is_suffix: bool) -> int:
     return 0
 
 
+def count_legal_prefix(words: Sequence[Word]) -> int:
+    """Return the number of words in a legal form that precedes a name, as "PJSC" does."""
+    count = count_legal_words(words[:-1], is_suffix=False)
+    if count == 1 and (len(words[0].key) < 3 or words[0].is_ordinary):
+        return 0
+    return count if count > 2 or (count == 1 and not get_frequencies(words[0].key).name) else 0
+
+
 def _estimate_word_share(key: str) -> float:
+    if key in _FREQUENT_LEGAL_FORMS:
+        return _MAX_WORD_SHARE
     frequencies = get_frequencies(key)
     if key.isdigit():
         return max(_MIN_WORD_SHARE, _MAX_WORD_SHARE * 0.1 ** len(key))
@@ -70,13 +82,11 @@ class OrganizationName(Name):
         start, stop = int(len(words) > 1 and words[0].key == "the"), len(words)
         while count := count_legal_words(words[start + 1 : stop], is_suffix=True):
             stop -= count
-        if stop == len(words):
-            count = count_legal_words(words[start:-1], is_suffix=False)
-            start += count if count > 2 or not words[start].is_ordinary else 0
+        start += count_legal_prefix(words[start : stop - (stop < len(words))])
         self._has_legal_form = stop < len(words)
         if stop - start == 1 and _estimate_word_share(words[start].key) > _MAX_DISTINCTIVE_SHARE:
             stop = len(words)
-        super().__init__(words[start:stop], _CONNECTORS)
+        super().__init__(words[start:stop], _CONNECTORS | _FREQUENT_LEGAL_FORMS)
         self._shares = [_estimate_word_share(key) for key in self.keys]
         self._rarest = min(self.core, key=self._shares.__getitem__)
 
@@ -103,6 +113,8 @@ class OrganizationName(Name):
 
     def list_required_groups(self, indexes: list[int]) -> tuple[list[int], list[int]]:
         rarest, *others = sorted(indexes, key=self._shares.__getitem__)
+        if len(others) >= _MIN_SUFFICIENT_WORDS:
+            return [rarest, others[0]], others[1:]
         is_sufficient = self._is_distinctive({rarest, *(set(self.core) - set(indexes))})
         return [rarest], [rarest] if is_sufficient else others
 
@@ -132,7 +144,8 @@ class OrganizationName(Name):
         before = _count_leading_words(words, start, is_doubtful=missing_count > 0)
         after, legal_count = _count_trailing_words(words, stop)
         extra_count = before + len(inner) + after
-        if missing_count and extra_count and len(linked) < 2 + missing_count:
+        is_continued = extra_count or (not legal_count and _is_continued(words[stop : stop + 2]))
+        if missing_count and is_continued and len(linked) < _MIN_SUFFICIENT_WORDS + missing_count:
             return None
         cost = sum(link.cost for link in links)
         if missing_count or inner or is_reordered or before or (after and self._has_legal_form):
@@ -151,8 +164,9 @@ class OrganizationName(Name):
     def _is_distinctive(self, indexes: set[int]) -> bool:
         """Return whether these words of the name suffice. Numbers and initials are required."""
         missing = [self.keys[index] for index in self.core if index not in indexes]
+        word_count = sum(len(self.keys[index]) > 1 for index in indexes)
         return not missing or (
-            self._rarest in indexes
+            (self._rarest in indexes or word_count >= _MIN_SUFFICIENT_WORDS)
             and len(missing) <= len(indexes)
             and all(key.isalpha() and len(key) > 1 for key in missing)
             and math.prod(self._shares[index] for index in indexes) <= _MAX_DISTINCTIVE_SHARE
@@ -166,7 +180,20 @@ def _count_leading_words(words: Sequence[Word], start: int, is_doubtful: bool) -
     word = words[start - 1]
     frequencies = get_frequencies(word.key)
     is_name = not frequencies.word or (frequencies.name > 0 and not frequencies.is_ordinary)
-    return int(word.text.istitle() and word.key.isalpha() and (is_name or is_doubtful))
+    return int(
+        word.key.isalpha()
+        and (not word.text.islower() if is_doubtful else word.text.istitle() and is_name)
+    )
+
+
+def _is_continued(words: Sequence[Word]) -> bool:
+    """Return whether the `words` after a part of a name may be the rest of another name."""
+    for word in words:
+        if not _ADJACENT.fullmatch(word.separator.replace("(", "")):
+            return False
+        if word.key not in _CONNECTORS:
+            return not word.text.islower()
+    return False
 
 
 def _count_trailing_words(words: Sequence[Word], stop: int) -> tuple[int, int]:

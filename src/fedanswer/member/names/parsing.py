@@ -7,7 +7,11 @@ from fedanswer.common.protocol.query import Part
 from fedanswer.member.names.alignment import Name, Word, split_name
 from fedanswer.member.names.frequencies import get_frequencies
 from fedanswer.member.names.keys import PARTICLES
-from fedanswer.member.names.organizations import OrganizationName, count_legal_words
+from fedanswer.member.names.organizations import (
+    OrganizationName,
+    count_legal_prefix,
+    count_legal_words,
+)
 from fedanswer.member.names.people import (
     GENERATIONS,
     TITLES,
@@ -44,8 +48,11 @@ def _is_organization(words: Sequence[Word]) -> bool:
     if count := count_legal_words(words[1:], is_suffix=True):
         # "Minh Ky" and "Lopez, S. A." are people.
         return len(words) - count > 1 or not (
-            (can_be_name(words[-1].key) and surname_share > 0) or len(words[-1].key) == 1
+            (can_be_name(words[-1].key) and surname_share > 0)
+            or (len(words[-1].key) == 1 and " " in words[-1].separator)
         )
+    if count_legal_prefix(words):
+        return True
     is_given = len(words[0].key) == 1 or is_given_name(words[0].key)
     if is_given and len(words) <= 2 + (surname_share > 0):
         return False

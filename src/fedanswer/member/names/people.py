@@ -102,22 +102,28 @@ class PersonName(Name):
         initials = [link for link in links if self._is_initial(words, link)]
         is_divided = any(_INVERTS_NAME.search(word.separator) for word in words[start + 1 : stop])
         is_inverted = is_divided or linked[0] > linked[-1]
-        is_doubtful = bool(missing or is_inverted or initials) or any(
-            link.cost > MINOR for link in links
-        )
+        is_doubtful = bool(missing or is_inverted or initials)
         before = _list_adjacent_names(words, start, -1, is_doubtful)
         after = _list_adjacent_names(words, stop - 1, 1, is_doubtful)
+        if before and not is_doubtful and not _is_given_or_initial(before[-1]):
+            before = []  # "Wells Fargo Lena Marchetti"
         cost = order_cost + sum(link.cost for link in links)
         if len(self.core) > 1:
             # "Paolo L. Marchetti" is no "L. Marchetti", nor "Ana Lopez, Jose Ruiz" a "Jose Lopez".
             is_list = is_inverted and before and (after or is_given_name(before[-1].key))
             if is_list or (before and links[0] in initials):
                 return None
-            middle, last = (after, inner) if is_divided else (inner, after)
+            ends_with_middle = is_divided or (
+                is_inverted and after and _is_given_or_initial(after[0])
+            )
+            middle, last = (after, inner) if ends_with_middle else (inner, after)
             omission_cost = self._get_omission_cost(missing, before, middle, last)
             if omission_cost is None:
                 return None
-            cost += omission_cost
+            has_other_surname = any(
+                link.cost >= CLOSE and link.asked[0] in self._surnames for link in links
+            )
+            cost += omission_cost + (CLOSE if omission_cost and has_other_surname else 0)
         generations = {word.key for word in words[start : stop + 1]} & GENERATIONS
         if generations and self._generations and generations != self._generations:
             cost += LOOSE
@@ -212,6 +218,10 @@ def can_be_name(key: str) -> bool:
     )
 
 
+def _is_given_or_initial(word: Word) -> bool:
+    return len(word.key) == 1 or is_given_name(word.key)
+
+
 def _is_abbreviation(word: Word) -> bool:
     return len(word.key) == 1 or word.key in _IGNORED_KEYS
 
@@ -283,7 +293,7 @@ def _list_adjacent_names(
         frequencies = get_frequencies(word.key)
         if len(word.key) == 1:
             is_name = word.text.isupper() and word.key not in "ai"
-        elif word.text.istitle() or (
+        elif word.text == word.text.title() or (
             includes_unlisted and word.text.isupper() and len(word.key) > 4
         ):
             is_name = can_be_name(word.key) and (includes_unlisted or frequencies.name > 0)

@@ -162,10 +162,12 @@ def _compare_qualifiers(
 ) -> tuple[float, int, int] | None:
     """Return the chance share, parts and reasons for one `kind`, or None for a conflict."""
     readings: set[str] = set()
+    first_start = min(
+        hit.start for hit in hits if subject.conditions[hit.condition].role is Role.REQUIRED
+    )
     for marker in markers:
-        readings.update(
-            _list_own_values(subject, kind, text.decode_hit(marker, _QUALIFIER_CONTEXT_BYTES))
-        )
+        context = text.decode_hit(marker, _QUALIFIER_CONTEXT_BYTES)
+        readings.update(_list_own_values(subject, kind, context, first_start < marker.start))
     results = []
     for number, (role, part, part_bit, *_) in enumerate(subject.conditions):
         if role is not Role.QUALIFIER or part.kind != kind:
@@ -185,11 +187,15 @@ def _compare_qualifiers(
     return min(results, default=None if readings else (1.0, 0, 0))
 
 
-def _list_own_values(subject: CompiledSubject, kind: str, context: str) -> list[str]:
+def _list_own_values(
+    subject: CompiledSubject, kind: str, context: str, follows_subject: bool
+) -> list[str]:
     required = [condition for condition in subject.conditions if condition.role is Role.REQUIRED]
     if kind == "routing_number":
         accounts = [part.value for _, part, *_ in required if part.kind in _ACCOUNT_KINDS]
         return list_own_routing_numbers(context, accounts)
     names = [condition.name for condition in required if condition.name]
     mentions = [(item.start, item.end) for name in names for item in name.find_mentions(context)]
-    return list_own_birth_dates(context, mentions if names else [(-1, len(context))])
+    return list_own_birth_dates(
+        context, mentions if names else [(-1, len(context))], follows_subject
+    )

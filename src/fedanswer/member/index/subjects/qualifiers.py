@@ -17,6 +17,8 @@ from fedanswer.member.text.words import compact_text
 
 Span = tuple[int, int]
 
+_FIELD_GAP = re.compile(r"\W{1,3}(?:[A-Z]\w*(?: name)?\W{1,3})?")
+_LIST_GAP = re.compile(r"(?:[\d\s,&#-]|and\b)*+")
 _DATE = re.compile(r"(19\d|20[012])\d-(0[1-9]|1[012])-(0[1-9]|[12]\d|3[01])")
 
 
@@ -32,8 +34,12 @@ def list_near_dates(value: str) -> list[str]:
     return sorted(filter(_DATE.fullmatch, dates - {value}))
 
 
-def list_own_birth_dates(text: str, mentions: Sequence[Span]) -> list[str]:
-    """Return the readings of the birth dates in `text`, except those that follow another person."""
+def list_own_birth_dates(text: str, mentions: Sequence[Span], follows_subject: bool) -> list[str]:
+    """Return the readings of the birth dates in `text` whose last named person is the subject.
+
+    `follows_subject` tells whether the record names the subject in an earlier sentence. A form
+    may also have the date in the field before the name.
+    """
     values = find_values(text)
     excluded = [*mentions, *[(value.start, value.end) for value in values]]
     people = [(start, True) for start, _ in mentions] + [
@@ -44,13 +50,14 @@ def list_own_birth_dates(text: str, mentions: Sequence[Span]) -> list[str]:
         and is_given_name((left if right.separator == " " else right).key)
         and not any(start <= word.start < end for start, end in excluded for word in (left, right))
     ]
-    return [
-        reading
-        for value in values
-        if value.kind == "birth_date"
-        and max((person for person in people if person[0] < value.start), default=(0, True))[1]
-        for reading in value.readings
-    ]
+    readings: list[str] = []
+    for value in values:
+        if value.kind == "birth_date":
+            is_field = any(_FIELD_GAP.fullmatch(text, value.end, start) for start, _ in mentions)
+            earlier = [person for person in people if person[0] < value.start]
+            if max(earlier, default=(0, follows_subject or is_field))[1]:
+                readings += value.readings
+    return readings
 
 
 def list_own_routing_numbers(text: str, accounts: Sequence[str]) -> list[str]:
@@ -62,8 +69,9 @@ def list_own_routing_numbers(text: str, accounts: Sequence[str]) -> list[str]:
     routing_numbers = [value for value in values if value.kind == "routing_number"]
     endings = tuple(compact_text(account)[-4:] for account in accounts)
     numbers = [value for value in values if _is_account(value, endings)]
-    if not any(value.readings[0].endswith(endings) for value in numbers):
-        return [value.readings[0] for value in routing_numbers]
+    own_numbers = [value for value in numbers if value.readings[0].endswith(endings)]
+    if not own_numbers:
+        return [] if accounts else [value.readings[0] for value in routing_numbers]
     own = []
     for start, end in split_sentences(text):
         local_routing_numbers = [value for value in routing_numbers if start <= value.start < end]
@@ -71,7 +79,11 @@ def list_own_routing_numbers(text: str, accounts: Sequence[str]) -> list[str]:
         if len(owners) != len(local_routing_numbers):
             owners = [_find_nearest(value, owners or numbers) for value in local_routing_numbers]
         pairs = zip(local_routing_numbers, owners, strict=True)
-        own += [value.readings[0] for value, owner in pairs if owner.readings[0].endswith(endings)]
+        own += [
+            value.readings[0]
+            for value, owner in pairs
+            if any(_is_listed(text, owner, number) for number in own_numbers)
+        ]
     return own
 
 
@@ -81,6 +93,12 @@ def _is_account(value: Value, endings: tuple[str, ...]) -> bool:
         is_unspaced = value.end - value.start == len(reading) > MIN_WHOLE_LENGTH
         return reading.endswith(endings) or (reading.isdigit() and is_unspaced)
     return value.kind in ("account", "last_four")
+
+
+def _is_listed(text: str, value: Value, other: Value) -> bool:
+    """Return whether two accounts are the same or in one list, which shares a routing number."""
+    start, end = min(value.end, other.end), max(value.start, other.start)
+    return value is other or bool(_LIST_GAP.fullmatch(text, start, end))
 
 
 def _find_nearest(value: Value, others: Sequence[Value]) -> Value:
