@@ -27,7 +27,8 @@ have the current ones. Rejected designs are runnable under [experiments/](experi
 | Retrieval | [retrieval-engine](retrieval-engine.md) | 400 searches a second on 20 million documents |
 | | [document-store](document-store.md) | Storing documents in the index's segments |
 | | [hybrid-retrieval](hybrid-retrieval.md) | What embeddings gain, and why they are off by default |
-| Text | [analyzer-speed](analyzer-speed.md) | Analyzing 10,000 documents a second on one core |
+| Text | [analyzer](analyzer.md) | Terms for values and words, and what they cost |
+| | [analyzer-speed](analyzer-speed.md) | Analyzing 10,000 documents a second on one core |
 | | [identifier-matching](identifier-matching.md) | Matching identifiers and names across formats |
 | | [question-parsing](question-parsing.md) | One resolver, and a fitted model for whether words name a party |
 | | [code-words](code-words.md) | When a rare word or a short code restricts a search |
