@@ -171,6 +171,7 @@ def test_identifier_between_em_dashes_is_found(value, dash):
         ("Case 3 of 7: ( 811 ) 670 - 6344", ["3", "7", "811 ) 670 - 6344"]),
         ("Is 230 922 3381 one of yours", ["230 922 3381"]),
         ("Green Dot cards bought at Walgreens", []),
+        ("April 17 48392017", ["48392017"]),
         ("HSBC 48392017 USD", ["48392017"]),
         ("1681s-2 ( A ) ( 1 )", ["1681s-2", "1"]),
     ],

@@ -30,6 +30,9 @@ DATE_PATTERN = rf"""(?:
     | \d\d?[-/]?{_MONTH}[-/]?(?:{_YEAR}|\d\d)
     | {_MONTH}\.?\ {_DAY},?\ {_YEAR}
 )(?![a-z\d]|[-./]\d(?!\d?/)|-[a-z])"""
+# A time of day, or a day without a year. It is no value, and no group of the number beside it.
+TIME_PATTERN = rf"""(?:(?<!:)[012]?\d:[0-5]\d(?::[0-5]\d)?+(?![-:]?\w)
+    | (?<!\d\ ){_MONTH}\.?\ [1-3]?\d(?![-:./,]?\w|\ \d{{1,2}}\b))"""
 
 _FIELD = re.compile(rf"\d+|{_MONTH}")
 _EIGHT_DIGIT_LAYOUTS = (r"(\d{4})(\d\d)(\d\d)", r"(\d\d)(\d\d)(\d{4})")

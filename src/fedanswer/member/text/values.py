@@ -14,7 +14,7 @@ import msgspec
 from fedanswer.member.text import internet
 from fedanswer.member.text.addresses import find_addresses
 from fedanswer.member.text.amounts import AMOUNT_PATTERN, parse_amount
-from fedanswer.member.text.dates import DATE_PATTERN, LATEST_BIRTH_YEAR, parse_date
+from fedanswer.member.text.dates import DATE_PATTERN, LATEST_BIRTH_YEAR, TIME_PATTERN, parse_date
 from fedanswer.member.text.dictation import find_dictations, parse_quantity, transcribe_groups
 from fedanswer.member.text.identifiers import (
     MAX_GROUP_LENGTH,
@@ -87,7 +87,7 @@ _TOKEN = re.compile(
         | (?P<ip>{internet.IP_PATTERN}))
     | (?P<amount>{AMOUNT_PATTERN})
     | (?P<date>{DATE_PATTERN})
-    | (?P<time>(?<!:)[012]?\d:[0-5]\d(?::[0-5]\d)?+(?![-:]?\w))
+    | (?P<time>{TIME_PATTERN})
     | (?=\D)(?:
           (?P<last_four>{_LAST_FOUR})
         | (?P<label>{_LABEL})
@@ -164,14 +164,18 @@ def scan_dictations(text: str, is_strict: bool = True) -> Iterator[Value]:
             yield Value(*match.span(), "amount", [str(quantity)], [f"amount:{quantity}"])
         groups = transcribe_groups(match[0])
         code = "".join(groups)
-        is_list = is_strict and not _CERTAIN_DICTATION.search(match[0])  # "1042, 1043"
-        if len(code) > MAX_GROUP_LENGTH and not code.isalpha() and not is_list:
+        # Without number words, the groups may be a list or a date: "1042, 1043", "June 19, 1987".
+        may_be_list = not _CERTAIN_DICTATION.search(match[0])
+        if may_be_list and (is_strict or len(groups) < 3):
+            continue
+        if len(code) > MAX_GROUP_LENGTH and not code.isalpha():
             # The first or last word may be prose: "oh, four one five ... one moment".
             forms = [code, "".join(groups[1:]), "".join(groups[:-1])]
             keys = [
                 key for form in forms[: 3 if len(code) > 8 else 1] for key in list_code_keys(form)
             ]
-            yield Value(*match.span(), "identifier", [code], keys + list_partial_keys(code))
+            keys += [] if may_be_list else list_partial_keys(code)
+            yield Value(*match.span(), "identifier", [code], keys)
 
 
 def scan_spelled_addresses(text: str, is_strict: bool = True) -> Iterator[Value]:
