@@ -35,8 +35,8 @@ class AnswerLoad:
     async def append_batch(self, record_count):
         prefixes = [os.urandom(16) for _ in range(record_count)]
         payloads = [prefix + self._suffix for prefix in prefixes]
-        result = await self._client.append_records(payloads, TIMEOUT_S)
-        self.locators.update(zip(prefixes, result.locators, strict=True))
+        locators = await self._client.append_records(payloads, TIMEOUT_S)
+        self.locators.update(zip(prefixes, locators, strict=True))
 
     async def verify_store(self, index):
         reader = self._group.connect_client(indexes=[index])

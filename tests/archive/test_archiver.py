@@ -16,10 +16,11 @@ from aiohttp import test_utils
 from fedanswer.common.protocol.boot import Boot
 from fedanswer.common.protocol.encoding import compute_digest
 from fedanswer.common.protocol.launch import ArchiveSettings
-from fedanswer.common.replication.messages import Checkpoint, LedgerHead
+from fedanswer.common.replication.messages import Checkpoint, LedgerHead, ReadAnswer
 from fedanswer.common.replication.streams import (
     FIRST_HEAD_INDEX,
     Record,
+    encode_locator,
     get_answer_stream,
     get_ledger_stream,
 )
@@ -80,8 +81,8 @@ class ArchivingGroup(FileGroup):
         assert storage.get_head("bank-a").fence == BOOT
         for answer in ANSWERS:
             if storage.read_record(answer.key) != answer:
-                digest = compute_digest(answer.payload)[:16]
-                assert await reader.read_payload(answer.key, digest) == answer.payload
+                request = ReadAnswer(0, encode_locator(*answer.key), compute_digest(answer.payload))
+                assert await reader.read_payloads(request) == [answer.payload]
 
     def count_on_disk(self, slot, records):
         content = b"".join(path.read_bytes() for path in self.directories[slot].iterdir())

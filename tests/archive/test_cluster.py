@@ -8,6 +8,7 @@ import pytest
 
 from fedanswer import Client
 from fedanswer.cluster.local import LocalCluster
+from tests.archive.auditors import open_auditor
 from tests.archive.seaweedfs import CLIENT_ENVIRONMENT, run_seaweedfs
 from tests.support import expect_error, run_command, wait_until
 
@@ -60,11 +61,13 @@ def test_answers_survive_the_loss_of_either_archive_and_every_disk(
         )
         assert result.returncode == 0, result.stderr
         client = stack.enter_context(Client.from_profile(cluster.get_profile_path("bank-a")))
+        auditor = stack.enter_context(open_auditor(cluster, "bank-a", tmp_path))
         answers = []
 
         def ask_and_fetch_all():
             answers.append(client.ask(QUESTION, investigator="alice"))
             assert [client.fetch(each.id, investigator="alice") for each in answers] == answers
+            assert {each.id for each in answers} <= {each.id for each in auditor.list_answers()}
 
         ask_and_fetch_all()
         wait_until_archived(cluster)
@@ -90,4 +93,6 @@ def test_answers_survive_the_loss_of_either_archive_and_every_disk(
         break_directory(first_archive)
         with expect_error("unavailable"):
             client.fetch(answers[0].id, investigator="alice")
+        with expect_error("unavailable"):
+            auditor.list_answers()
         assert client.ask(QUESTION, investigator="alice").matches

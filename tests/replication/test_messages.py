@@ -67,7 +67,7 @@ def test_no_client_payload_crashes_a_store_or_reaches_another_ledger(payloads):
                 batch.append((sender, decode_store_message(payload, sender, 1)))
             for reply in replica.process_batch(batch, 0).replies:
                 assert b"private entry" not in [r.payload for r in getattr(reply, "records", [])]
-                assert getattr(reply, "payload", b"") != b"private entry"
+                assert b"private entry" not in getattr(reply, "payloads", [])
     assert isinstance(expected_reply, messages.Acknowledgment)
     assert replica.process_batch([(OTHER_MEMBER, OTHER_APPEND)], 0).replies == [expected_reply]
     assert Storage(log, 1).inventory.streams == replica.storage.inventory.streams

@@ -3,7 +3,7 @@
 from contextlib import suppress
 
 from fedanswer.common.errors import RefusalError
-from fedanswer.common.replication.streams import decode_locator
+from fedanswer.common.replication.streams import RecordKey, decode_locator
 from fedanswer.member.silo.ledger import Reservation
 from fedanswer.member.silo.ledger_session import IncompleteLedgerError
 from fedanswer.member.silo.quota import Quota, get_day
@@ -27,11 +27,14 @@ class Aggregator(ClientProcess):
         while True:
             yield random.uniform(0, 0.6)
             payloads = [random.randbytes(100) for _ in range(random.randint(1, 3))]
-            locators = self.writer.get_next_locators(len(payloads))
             expected_boots = checker.get_opened_boots()
             with suppress(RefusalError):
-                yield from self.writer.create_appends(payloads)
+                yield self.writer.create_fence_read()
                 checker.check_reported_fences(expected_boots, self.writer.fences)
+                locators = self.writer.get_next_locators(len(payloads))
+                summary_key = RecordKey(self.writer.stream, self.writer.next_summary_index)
+                yield from self.writer.create_appends(payloads, summary := random.randbytes(20))
+                checker.record_saved_answer(summary_key, summary)
                 for locator, payload in zip(locators, payloads, strict=True):
                     checker.record_saved_answer(decode_locator(locator), payload)
                     self.world.counters["saved_answers"] += 1

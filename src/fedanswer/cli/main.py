@@ -15,6 +15,7 @@ COMMANDS = {
     "ask": "Ask all members a question.",
     "fetch": "Print a saved answer.",
     "screen": "Ask all members about every row of a list.",
+    "audit": "List your member's saved answers, as its auditor.",
     "verify": "Check an answer's receipt offline.",
     "gateway": "Run a member's web console and REST API.",
     "silo": "Run and administer a member's silo.",

@@ -13,8 +13,8 @@ import pytest
 from fedanswer.common.errors import ProtocolError, RefusalError, VerificationError
 from fedanswer.common.protocol.boot import Boot
 from fedanswer.common.replication import messages
-from fedanswer.common.replication.client import MAX_PAYLOAD_BYTES
 from fedanswer.common.replication.operations import FencedError
+from fedanswer.common.replication.streams import MAX_PAYLOAD_BYTES
 from tests.enclave.store.store_group import StoreGroup
 
 TIMEOUT_S = 60
@@ -29,14 +29,21 @@ async def group(tmp_path):
 
 async def save_records(client, record_count, timeout_s=TIMEOUT_S):
     payloads = [os.urandom(20_000) for _ in range(record_count)]
-    result = await client.append_records(payloads, timeout_s)
-    return dict(zip(result.locators, payloads, strict=True))
+    locators = await client.append_records(payloads, timeout_s)
+    return dict(zip(locators, payloads, strict=True))
 
 
 async def assert_store_holds(group, index, expected_records):
     reader = group.connect_client(indexes=[index])
     for locator, expected_payload in expected_records.items():
         assert await reader.read_record(locator, b"", TIMEOUT_S) == expected_payload
+
+
+async def read_fences(aggregator):
+    await aggregator.run_operation(
+        aggregator.writer.create_fence_read(), time.monotonic() + TIMEOUT_S
+    )
+    return aggregator.writer.fences
 
 
 async def read_ledger(group, member):
@@ -133,15 +140,13 @@ async def test_standby_fences_predecessor_and_aggregators_learn_of_it(group):
     await first.open_ledger(LEDGER_KEY)
     first_boot, stream = first.writer.boot, first.writer.stream
     await first.append_ledger([b"one", b"two"], TIMEOUT_S)
-    assert (await aggregator.append_records([b"x"], TIMEOUT_S)).silo_boots == {"bank-a": first_boot}
+    assert await read_fences(aggregator) == {"bank-a": first_boot}
     ledger = await second.open_ledger(LEDGER_KEY)
     assert second.writer.boot > first_boot
     assert ledger == {(stream, 0): b"one", (stream, 1): b"two"}
     with pytest.raises(FencedError):
         await first.append_ledger([b"three"], TIMEOUT_S)
-    assert (await aggregator.append_records([b"y"], TIMEOUT_S)).silo_boots[
-        "bank-a"
-    ] == second.writer.boot
+    assert (await read_fences(aggregator))["bank-a"] == second.writer.boot
     assert await read_ledger(group, "bank-b") == []
     with pytest.raises(VerificationError, match="another key_file"):
         await group.connect_client("bank-a").open_ledger(b"another key")

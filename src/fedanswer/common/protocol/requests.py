@@ -11,6 +11,7 @@ from fedanswer.common.protocol.findings import Findings
 from fedanswer.common.protocol.policy import MAX_MEMBERS
 from fedanswer.common.protocol.query import MAX_PAGE, Query
 from fedanswer.common.protocol.signatures import Signed
+from fedanswer.common.replication.streams import Extent
 
 REQUEST_CAPACITIES = tuple(1024 << shift for shift in range(9))
 ENVELOPE_CAPACITY = 1548  # Holds a credential with the longest names.
@@ -38,10 +39,16 @@ class Fetch(msgspec.Struct, frozen=True, tag=True):
     owner: InvestigatorName | None = None
 
 
+class ListAnswers(msgspec.Struct, frozen=True, tag=True):
+    """Reads a prefix of `extent`, whose records each summarize a batch. None lists the extents."""
+
+    extent: Extent | None = None
+
+
 class Request(msgspec.Struct, frozen=True):
     """Encrypted under a session's key. The random `response_key` also makes it single-use."""
 
-    operation: Ask | Fetch
+    operation: Ask | Fetch | ListAnswers
     investigator: InvestigatorName
     response_key: Bytes32
     policy_version: int
@@ -77,6 +84,13 @@ class SavedAnswer(msgspec.Struct, frozen=True, tag=True):
     policy_version: int
 
 
+class AnswerList(msgspec.Struct, frozen=True, tag=True):
+    """`batches` has each batch's `asked_at_s`, and the IDs of the reader's member's answers."""
+
+    extents: list[Extent] = []
+    batches: list[tuple[int, list[str]]] = []
+
+
 class Refusal(msgspec.Struct, frozen=True, tag=True):
     """`is_retryable` means that another aggregator could answer."""
 
@@ -91,7 +105,7 @@ INTERNAL_ERROR = Refusal("internal_error", "The enclave failed to process the re
 
 
 class Response(msgspec.Struct, frozen=True, array_like=True):
-    result: SavedAnswer | Refusal
+    result: SavedAnswer | AnswerList | Refusal
 
 
 class AuditRecord(msgspec.Struct, frozen=True, kw_only=True):

@@ -2,38 +2,23 @@
 
 import asyncio
 import time
-from collections.abc import Mapping, Sequence
-from typing import NamedTuple
+from collections.abc import Callable, Sequence
 
 from fedanswer.common.errors import ProtocolError, RefusalError
 from fedanswer.common.network.links import Link
-from fedanswer.common.protocol.boot import Boot
-from fedanswer.common.protocol.encoding import decode_message
+from fedanswer.common.protocol.encoding import compute_digest, decode_message
 from fedanswer.common.replication import messages
-from fedanswer.common.replication.operations import Operation
-from fedanswer.common.replication.streams import LOCATOR_SIZE, MAX_PAYLOAD_BYTES
+from fedanswer.common.replication.operations import AnswerRead, Operation, QuorumOperation
+from fedanswer.common.replication.streams import Extent, encode_locator
 from fedanswer.common.replication.writer import Writer
 
-__all__ = [
-    "LOCATOR_SIZE",
-    "MAX_PAYLOAD_BYTES",
-    "AppendResult",
-    "StoreClient",
-]
-
+TIMEOUT_S = 2.0
 MAX_PENDING_BYTES = 128 * 2**20
 MAX_PENDING_OPERATIONS = 8192
 # On a congested link the first copy is still queued, and a second would only add to the queue.
 MAX_QUEUED_BYTES_TO_RETRANSMIT = 2**14
 # In heartbeat intervals, and not seconds, so that a pause of this process silences no store.
 MAX_SILENT_TICKS = 4
-
-
-class AppendResult(NamedTuple):
-    """`silo_boots` is at least what each acknowledging store knew, and only ever increases."""
-
-    locators: list[bytes]
-    silo_boots: Mapping[str, Boot]
 
 
 class StoreClient:
@@ -76,18 +61,51 @@ class StoreClient:
         return "" if is_writable else "free disk space on a majority of stores"
 
     async def append_records(
-        self, payloads: Sequence[bytes], timeout_s: float = 2.0
-    ) -> AppendResult:
-        """Return once every payload is durable on a majority."""
+        self, payloads: Sequence[bytes], timeout_s: float = TIMEOUT_S, summary: bytes = b""
+    ) -> list[bytes]:
+        """Return the locators of `payloads`, once they and `summary` are durable on a majority."""
+        if self._pending_bytes > MAX_PENDING_BYTES:
+            raise RefusalError("overloaded", f"Appends exceed {MAX_PENDING_BYTES=}")
         locators = self.writer.get_next_locators(len(payloads))
-        await self._append_payloads(payloads, timeout_s)
-        return AppendResult(locators, self.writer.fences)
+        deadline_s, byte_count = time.monotonic() + timeout_s, sum(map(len, payloads))
+        self._pending_bytes += byte_count
+        try:
+            for append in self.writer.create_appends(payloads, summary):
+                await self.run_operation(append, deadline_s)
+        finally:
+            self._pending_bytes -= byte_count
+        return locators
 
-    async def read_record(self, locator: bytes, digest: bytes, timeout_s: float = 2.0) -> bytes:
+    def start_fence_read(self) -> asyncio.Task[None]:
+        """Once the task succeeds, `writer.fences` has every boot that opened its ledger before."""
+        operation = self.writer.create_fence_read()
+        return asyncio.create_task(self.run_operation(operation, time.monotonic() + TIMEOUT_S))
+
+    async def list_summaries(self) -> list[Extent]:
+        """Return extents that may overlap, and that include every acknowledged summary."""
+        request = messages.ListSummaries(self.writer.create_request_id())
+        listing = QuorumOperation(request, self.writer.slot_count)
+        await self.run_operation(listing, time.monotonic() + TIMEOUT_S)
+        return sorted(listing.listed_extents)
+
+    async def read_summaries(self, extent: Extent, is_valid: Callable[[list[bytes]], bool]) -> None:
+        """Return once `is_valid` has accepted the payloads of a prefix of `extent`."""
+        fields = encode_locator(extent.stream, extent.start), b"", extent.end - extent.start
+        request = messages.ReadAnswer(self.writer.create_request_id(), *fields)
+        read = AnswerRead(request, self.writer.slot_count, is_valid)
+        await self.run_operation(read, time.monotonic() + TIMEOUT_S)
+
+    async def read_record(
+        self, locator: bytes, digest: bytes, timeout_s: float = TIMEOUT_S
+    ) -> bytes:
         """Return the first copy of a record whose digest starts with `digest`."""
-        read = self.writer.create_answer_read(locator, digest)
+        read = AnswerRead(
+            messages.ReadAnswer(self.writer.create_request_id(), locator, digest),
+            self.writer.slot_count,
+            lambda payloads: compute_digest(payloads[0]).startswith(digest),
+        )
         await self.run_operation(read, time.monotonic() + timeout_s)
-        return read.payload
+        return read.payloads[0]
 
     def close(self) -> None:
         """Fail every pending call. The links belong to their dialers."""
@@ -125,18 +143,6 @@ class StoreClient:
     def handle_close(self, link: Link) -> None:
         self._slots.pop(link, None)
         self._silent_ticks.pop(link, None)
-
-    async def _append_payloads(self, payloads: Sequence[bytes], timeout_s: float) -> None:
-        if self._pending_bytes > MAX_PENDING_BYTES:
-            raise RefusalError("overloaded", f"Appends exceed {MAX_PENDING_BYTES=}")
-        deadline_s = time.monotonic() + timeout_s
-        byte_count = sum(map(len, payloads))
-        self._pending_bytes += byte_count
-        try:
-            for append in self.writer.create_appends(payloads):
-                await self.run_operation(append, deadline_s)
-        finally:
-            self._pending_bytes -= byte_count
 
     async def run_operation(self, operation: Operation, deadline_s: float) -> None:
         """Complete an operation of `writer` by the monotonic `deadline_s`, or raise its error."""

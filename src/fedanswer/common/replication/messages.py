@@ -76,6 +76,7 @@ class AppendAnswers(_Append, frozen=True, tag=1):
     """`head_versions` has the `head_version` last received from each store, by its boot key."""
 
     head_versions: dict[bytes, int]
+    summary: tuple[Index, Payload] | None = None
 
 
 class AppendLedger(_Append, frozen=True, tag=2):
@@ -86,10 +87,15 @@ class AppendLedger(_Append, frozen=True, tag=2):
 
 
 class ReadAnswer(_Message, frozen=True, tag=3):
-    """`digest` is a prefix of the payload's. It selects the intact one of two archived copies."""
+    """Reads the answer whose digest starts with `digest`, or up to `record_count` summaries."""
 
     locator: bytes
     digest: bytes
+    record_count: Annotated[int, msgspec.Meta(le=MAX_BATCH_RECORDS)] = 1
+
+
+class ListSummaries(_Message, frozen=True, tag=15):
+    pass
 
 
 class ReadFence(_Message, frozen=True, tag=4):
@@ -131,7 +137,7 @@ class CopyRecords(_Message, frozen=True, tag=7):
 class Acknowledgment(_Message, frozen=True, tag=8):
     """For an aggregator, `fences` has those that changed; for ReadFence, the member's own.
 
-    For ListLedger, `extents` has the member's records, in order.
+    For ListLedger and ListSummaries, `extents` has the records.
     """
 
     vector: Vector
@@ -165,10 +171,10 @@ class Records(_Message, frozen=True, tag=11):
     records: list[Record]
 
 
-class AnswerPayload(_Message, frozen=True, tag=14):
-    """`payload` is empty if the store cannot supply it."""
+class Payloads(_Message, frozen=True, tag=14):
+    """As many of the first records of a ReadAnswer as the store can supply."""
 
-    payload: bytes
+    payloads: list[bytes]
 
 
 class Fenced(_Message, frozen=True, tag=12):
@@ -180,12 +186,12 @@ class Refused(_Message, frozen=True, tag=13):
 
 
 LedgerRequest = AppendLedger | ReadFence | FenceAndRead | ListLedger | ReadLedger
-Request = AppendAnswers | ReadAnswer | LedgerRequest | ListChanges | CopyRecords
-Reply = Acknowledgment | LedgerPage | Changes | Records | AnswerPayload | Fenced | Refused
+Request = AppendAnswers | ReadAnswer | ListSummaries | LedgerRequest | ListChanges | CopyRecords
+Reply = Acknowledgment | LedgerPage | Changes | Records | Payloads | Fenced | Refused
 Message = Request | Reply
 
 _MESSAGES_BY_ROLE = {
-    "aggregator": AppendAnswers | ReadAnswer,
+    "aggregator": AppendAnswers | ReadAnswer | ListSummaries,
     "member": LedgerRequest,
     "store": ListChanges | CopyRecords | Reply,
 }

@@ -1,14 +1,15 @@
 """A client's operations on the stores, as sans-IO state machines."""
 
 import hmac
+from collections.abc import Callable
 
 from fedanswer.common.errors import FedanswerError, RefusalError, VerificationError
 from fedanswer.common.protocol.boot import Boot
-from fedanswer.common.protocol.encoding import compute_digest
 from fedanswer.common.replication import messages
 from fedanswer.common.replication.messages import NO_BOOT, Reply, Request, Vector
 from fedanswer.common.replication.streams import (
     TAG_BYTES,
+    Extent,
     RecordKey,
     compute_ledger_tag,
 )
@@ -76,19 +77,21 @@ class Operation:
 
 
 class AnswerRead(Operation):
-    """Completes with the first copy that has `request.digest`."""
+    """Completes with the first payloads that `is_valid` accepts."""
 
-    def __init__(self, request: messages.ReadAnswer, slot_count: int) -> None:
+    def __init__(
+        self, request: messages.ReadAnswer, slot_count: int, is_valid: Callable[[list[bytes]], bool]
+    ) -> None:
         super().__init__(request, slot_count)
-        self.payload = b""
-        self._digest = request.digest
+        self.payloads: list[bytes] = []
+        self._is_valid = is_valid
 
     def _process_reply(self, slot: int, reply: Reply) -> None:
-        if not isinstance(reply, messages.AnswerPayload):
+        if not isinstance(reply, messages.Payloads):
             return
         del self._send_at_s[slot]
-        if reply.payload and compute_digest(reply.payload).startswith(self._digest):
-            self.is_complete, self.payload = True, reply.payload
+        if reply.payloads and self._is_valid(reply.payloads):
+            self.is_complete, self.payloads = True, reply.payloads
         elif not self._send_at_s:
             message = (
                 "The answer was saved, but no store can supply it. Both archives are "
@@ -105,9 +108,11 @@ class QuorumOperation(Operation):
         self._majority = messages.get_majority(slot_count)
         self.vector: Vector = (NO_BOOT,) * slot_count
         self.voters: dict[int, Boot] = {}
+        self.listed_extents: set[Extent] = set()
 
     def _process_reply(self, slot: int, reply: Reply) -> None:
         if isinstance(reply, messages.Acknowledgment):
+            self.listed_extents.update(reply.extents)
             self._count_vote(slot, reply.vector)
         elif isinstance(reply, messages.Fenced):
             self.is_complete, self.error = True, FencedError(reply.fence)

@@ -19,9 +19,12 @@ MAX_PAYLOAD_BYTES = 2**20
 MAX_BOOT_KEY_BYTES = 64
 LOCATOR_SIZE = 18
 TAG_BYTES = 16
+SUMMARY_CHECKSUM_BYTES = 8  # A summary starts with a prefix of the digest of its other bytes.
 FIRST_PREVIOUS_DIGEST = bytes(32)
 # A checkpoint supersedes earlier ledger records from this index on, and may refer to lower ones.
 FIRST_HEAD_INDEX = 2 ** (INDEX_BITS - 1)
+# An answer stream has one summary for each batch of its answers, from this index on.
+FIRST_SUMMARY_INDEX = 2 ** (INDEX_BITS - 1)
 
 _ANSWER_TAG, _LEDGER_TAG = b"A", b"L"
 _INDEX_BYTES = INDEX_BITS // 8

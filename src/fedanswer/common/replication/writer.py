@@ -7,7 +7,7 @@ from fedanswer.common.errors import ProtocolError
 from fedanswer.common.protocol.boot import Boot
 from fedanswer.common.replication import messages, streams
 from fedanswer.common.replication.messages import NO_BOOT, Reply
-from fedanswer.common.replication.operations import AnswerRead, LedgerRead, QuorumOperation
+from fedanswer.common.replication.operations import LedgerRead, QuorumOperation
 
 MAX_APPEND_BYTES = 2 * 2**20
 
@@ -18,6 +18,7 @@ class Writer:
     def __init__(self, slot_count: int, boot_key: bytes, member: str | None = None) -> None:
         self.slot_count = slot_count
         self.next_index = 0
+        self.next_summary_index = streams.FIRST_SUMMARY_INDEX
         self.fences: dict[str, Boot] = {}
         self._boot_key = boot_key
         self._member = member
@@ -41,14 +42,19 @@ class Writer:
         indexes = range(self.next_index, self.next_index + record_count)
         return [streams.encode_locator(self.stream, index) for index in indexes]
 
-    def create_appends(self, payloads: Sequence[bytes]) -> list[QuorumOperation]:
+    def create_appends(
+        self, payloads: Sequence[bytes], summary: bytes = b""
+    ) -> list[QuorumOperation]:
         """Assign the next indexes to `payloads`, and split them into bounded requests."""
         if any(len(payload) > streams.MAX_PAYLOAD_BYTES for payload in payloads):
             message = f"A payload exceeds MAX_PAYLOAD_BYTES={streams.MAX_PAYLOAD_BYTES}"
             raise ProtocolError("message_too_large", message)
         if self._member and self.boot == NO_BOOT:
             raise ProtocolError("ledger_not_open", "A silo must open its ledger before it appends")
-        return [self._create_append(batch) for batch in _split_payloads(payloads)]
+        batches = list(_split_payloads(payloads))
+        return [
+            self._create_append(each, summary if each is batches[-1] else b"") for each in batches
+        ]
 
     def create_checkpoint_marker(self, checkpoint_index: int) -> QuorumOperation:
         """Move the start of replay. Every entry of the checkpoint must be acknowledged already."""
@@ -57,11 +63,9 @@ class Writer:
         request = messages.AppendLedger(self.create_request_id(), 0, [], self.boot, checkpoint)
         return QuorumOperation(request, self.slot_count)
 
-    def create_answer_read(self, locator: bytes, digest: bytes) -> AnswerRead:
-        request = messages.ReadAnswer(self.create_request_id(), locator, digest)
-        return AnswerRead(request, self.slot_count)
-
     def create_fence_read(self) -> QuorumOperation:
+        if not self._member:
+            return self._create_append([], b"")
         return QuorumOperation(messages.ReadFence(self.create_request_id()), self.slot_count)
 
     def start_boot(self, ledger_key: bytes, unix_time_s: float, known_boot: Boot = NO_BOOT) -> None:
@@ -86,7 +90,7 @@ class Writer:
     def _merge_fence(self, member: str, fence: Boot) -> None:
         self.fences[member] = max(fence, self.fences.get(member, NO_BOOT))
 
-    def _create_append(self, payloads: list[bytes]) -> QuorumOperation:
+    def _create_append(self, payloads: list[bytes], summary: bytes) -> QuorumOperation:
         entries = []
         for index, payload in enumerate(payloads, self.next_index):
             if self._member:
@@ -97,7 +101,9 @@ class Writer:
         self.next_index += len(entries)
         if self._member:
             return QuorumOperation(messages.AppendLedger(*fields, self.boot), self.slot_count)
-        request = messages.AppendAnswers(*fields, dict(self._head_versions.values()))
+        entry = (self.next_summary_index, summary) if summary else None
+        self.next_summary_index += bool(summary)
+        request = messages.AppendAnswers(*fields, dict(self._head_versions.values()), entry)
         return QuorumOperation(request, self.slot_count)
 
 

@@ -1,21 +1,41 @@
-"""Save and fetch encrypted answer records. An ID locates its record and commits to its content."""
+"""Save, list and fetch encrypted answers. An ID locates its record and commits to its content."""
 
 import base64
 import hmac
 import struct
-from collections.abc import Mapping, Sequence
+from collections.abc import Sequence
+from contextlib import suppress
+from functools import partial
+from typing import NamedTuple
 
 from fedanswer.common.crypto.symmetric import decrypt_record, derive_key, encrypt_record
-from fedanswer.common.errors import RefusalError
-from fedanswer.common.protocol.boot import Boot
-from fedanswer.common.protocol.encoding import compute_digest
-from fedanswer.common.replication.client import LOCATOR_SIZE, StoreClient
+from fedanswer.common.errors import FedanswerError, RefusalError
+from fedanswer.common.protocol.encoding import compute_digest, decode_message, encode_message
+from fedanswer.common.protocol.fanout import MAX_BATCH_QUERIES
+from fedanswer.common.protocol.requests import AnswerList
+from fedanswer.common.replication.client import StoreClient
+from fedanswer.common.replication.streams import (
+    LOCATOR_SIZE,
+    SUMMARY_CHECKSUM_BYTES,
+    Extent,
+    encode_locator,
+)
 
 ID_VERSION = 1
 DIGEST_BYTES = 16
 MAC_BYTES = 13  # Makes the ID a multiple of 5 bytes, so that its base32 form has no spare bits.
+MAX_LISTED_BATCHES = 256
+MAX_LISTED_IDS = 4 * MAX_BATCH_QUERIES
+LIST_CAPACITY = 16 * MAX_LISTED_BATCHES + 82 * MAX_LISTED_IDS  # An encoded ID has 82 bytes.
 
 _ID_FIELDS = struct.Struct(f">B{DIGEST_BYTES}sH{LOCATOR_SIZE}s")  # Version, digest, epoch, locator.
+
+
+class _Summary(NamedTuple):
+    """Each entry is a member's tag and an ID's fields, so its size is constant."""
+
+    asked_at_s: int
+    entries: list[tuple[bytes, bytes]]
 
 
 def _format_answer_id(mac_key: bytes, fields: bytes) -> str:
@@ -28,19 +48,66 @@ def _derive_mac_key(keys: Sequence[bytes]) -> bytes:
     return derive_key(keys[0], "answer id")
 
 
+def _compute_member_tag(member: str) -> bytes:
+    return compute_digest(member.encode())[:DIGEST_BYTES]
+
+
+def _get_summary_context(stream: bytes, index: int) -> str:
+    return f"summary {encode_locator(stream, index).hex()}"
+
+
 async def save_records(
-    store: StoreClient, keys: Sequence[bytes], padded_records: Sequence[bytes]
-) -> tuple[list[str], Mapping[str, Boot]]:
-    """Save the records on a majority, and return their IDs and the silos' current boots."""
-    epoch = len(keys) - 1
+    store: StoreClient,
+    keys: Sequence[bytes],
+    padded_records: Sequence[bytes],
+    members: Sequence[str],
+    asked_at_s: float,
+) -> list[str]:
+    """Save the records of the askers' `members` on a majority, and return their IDs."""
+    epoch, writer = len(keys) - 1, store.writer
     ciphertexts = [encrypt_record(keys[epoch], "answer", record) for record in padded_records]
-    result = await store.append_records(ciphertexts)
-    mac_key = _derive_mac_key(keys)
-    answer_ids = [
-        _format_answer_id(mac_key, _ID_FIELDS.pack(ID_VERSION, digest, epoch, locator))
-        for digest, locator in zip(map(compute_digest, ciphertexts), result.locators, strict=True)
-    ]
-    return answer_ids, result.silo_boots
+    pairs = zip(
+        map(compute_digest, ciphertexts), writer.get_next_locators(len(members)), strict=True
+    )
+    fields = [_ID_FIELDS.pack(ID_VERSION, digest, epoch, locator) for digest, locator in pairs]
+    entries = list(zip(map(_compute_member_tag, members), fields, strict=True))
+    context = _get_summary_context(writer.stream, writer.next_summary_index)
+    summary = encrypt_record(
+        keys[epoch], context, encode_message(_Summary(int(asked_at_s), entries))
+    )
+    summary = encode_message((epoch, summary))
+    checksum = compute_digest(summary)[:SUMMARY_CHECKSUM_BYTES]
+    await store.append_records(ciphertexts, summary=checksum + summary)
+    return list(map(partial(_format_answer_id, _derive_mac_key(keys)), fields))
+
+
+async def list_answers(
+    store: StoreClient, keys: Sequence[bytes], member: str, extent: Extent | None
+) -> AnswerList:
+    """Serve a ListAnswers request. With an `extent`, the result fits LIST_CAPACITY."""
+    if extent is None:
+        return AnswerList(extents=await store.list_summaries())
+    summaries: list[_Summary] = []
+
+    def decrypt_summaries(payloads: list[bytes]) -> bool:
+        summaries.clear()
+        with suppress(FedanswerError, IndexError):
+            for index, payload in enumerate(payloads[:MAX_LISTED_BATCHES], extent.start):
+                epoch, body = decode_message(payload[SUMMARY_CHECKSUM_BYTES:], tuple[int, bytes])
+                body = decrypt_record(keys[epoch], _get_summary_context(extent.stream, index), body)
+                summaries.append(decode_message(body, _Summary))
+        return bool(summaries)
+
+    end = min(extent.end, extent.start + MAX_LISTED_BATCHES)
+    await store.read_summaries(extent._replace(end=max(end, extent.start + 1)), decrypt_summaries)
+    result, id_count = AnswerList(), 0
+    member_tag, mac_key = _compute_member_tag(member), _derive_mac_key(keys)
+    for asked_at_s, entries in summaries:
+        ids = [_format_answer_id(mac_key, fields) for tag, fields in entries if tag == member_tag]
+        if (id_count := id_count + len(ids)) > MAX_LISTED_IDS:
+            break
+        result.batches.append((asked_at_s, ids))
+    return result
 
 
 async def fetch_record(store: StoreClient, keys: Sequence[bytes], answer_id: str) -> bytes:

@@ -14,6 +14,7 @@ from fedanswer.common.protocol.policy import PolicyChain
 from fedanswer.common.protocol.requests import (
     MAX_CLOCK_SKEW_S,
     SESSION_HEADER_BYTES,
+    AnswerList,
     Ask,
     Envelope,
     Refusal,
@@ -159,7 +160,9 @@ class AuthorizedResponder(Responder):
 
     authorize: Callable[[], None]
 
-    def send_result(self, result: SavedAnswer | Refusal, record_capacity: int = 0) -> None:
+    def send_result(
+        self, result: SavedAnswer | AnswerList | Refusal, record_capacity: int = 0
+    ) -> None:
         if not isinstance(result, Refusal):
             try:
                 self.authorize()

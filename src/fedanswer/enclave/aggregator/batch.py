@@ -33,6 +33,8 @@ def compute_plan_padding(query: AdmittedQuery, asker: str) -> int:
 class Batch:
     """Queries that share one frame to and from each silo, under one policy."""
 
+    fence_read: asyncio.Task[None]  # Runs while the silos search, and must end before the save.
+
     def __init__(
         self, batch_id: int, lane: Lane, queries: list[AdmittedQuery], policy: Policy
     ) -> None:

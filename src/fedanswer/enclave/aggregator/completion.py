@@ -6,6 +6,7 @@ from numpy.typing import NDArray
 from fedanswer.common.errors import RefusalError
 from fedanswer.common.logs import log_error
 from fedanswer.common.protocol.answer import DeadlineRule, Outcome
+from fedanswer.common.protocol.boot import Boot
 from fedanswer.common.protocol.encoding import add_padding, encode_message
 from fedanswer.common.protocol.findings import Findings, get_findings_capacity
 from fedanswer.common.protocol.policy import Policy
@@ -98,9 +99,11 @@ class BatchCompleter:
         self._measurement = measurement
 
     async def complete_queries(self, store: StoreClient, keys: list[bytes]) -> bool:
-        """Fill `completions`, and return whether every save succeeded."""
+        """Fill `completions`, and return whether the save succeeded."""
         try:
-            while indexes := self._list_answerable():
+            await self._batch.fence_read
+            self._mark_superseded_silos(store.writer.fences)
+            if indexes := self._list_answerable():
                 await self._save_answers(indexes, store, keys)
         except Exception as error:
             log_error("batch_failed", error)
@@ -113,6 +116,12 @@ class BatchCompleter:
             return False
         return True
 
+    def _mark_superseded_silos(self, fences: dict[str, Boot]) -> None:
+        """Such a silo may lack a retraction that its successor acknowledged before the query."""
+        for silo, boot in self._batch.boots.items():
+            if fences.get(self._batch.policy.member_names[silo], boot) > boot:
+                self.outcomes[silo] = Outcome.SUPERSEDED
+
     def _list_answerable(self) -> list[int]:
         self.completions = find_refusals(self._batch.policy, self.outcomes) | self.completions
         return [index for index in range(len(self._batch.queries)) if index not in self.completions]
@@ -120,10 +129,6 @@ class BatchCompleter:
     async def _save_answers(
         self, indexes: list[int], store: StoreClient, keys: list[bytes]
     ) -> None:
-        """Save the answers, but withhold the ID of any that has a superseded contributor.
-
-        Such a silo may not know a retraction that its successor acknowledged before the query.
-        """
         batch, policy = self._batch, self._batch.policy
         queries = [query.ask.query for query in batch.queries]
         findings = compose_findings(
@@ -135,15 +140,10 @@ class BatchCompleter:
         )
         records = {index: self._encode_record(index, findings[index]) for index in indexes}
         padded = [add_padding(records[i], self.capacities[i]) for i in indexes]
-        answer_ids, boots = await save_records(store, keys, padded)
-        is_withheld = np.zeros(len(batch.queries), np.bool_)
-        for silo, boot in batch.boots.items():
-            if boots.get(policy.member_names[silo], boot) > boot:
-                is_withheld |= self.outcomes[silo] == Outcome.CONTRIBUTED
-                self.outcomes[silo] = Outcome.SUPERSEDED
+        members = [batch.queries[index].member for index in indexes]
+        answer_ids = await save_records(store, keys, padded, members, batch.timestamp_s)
         for index, answer_id in zip(indexes, answer_ids, strict=True):
-            if not is_withheld[index]:
-                self.completions[index] = answer_id, records[index]
+            self.completions[index] = answer_id, records[index]
 
     def _encode_record(self, index: int, findings: Findings) -> bytes:
         query = self._batch.queries[index]

@@ -23,6 +23,7 @@ from fedanswer.common.protocol.fanout import (
 )
 from fedanswer.common.protocol.policy import PolicyChain
 from fedanswer.common.protocol.signatures import Signed
+from fedanswer.common.replication.client import StoreClient
 from fedanswer.enclave.aggregator.admission import Lane
 from fedanswer.enclave.aggregator.askers import AskerHistory, encode_askers
 from fedanswer.enclave.aggregator.batch import Batch
@@ -54,11 +55,13 @@ class FanOut:
         key_manager: KeyManager,
         revocations: RevocationSet,
         freshness: FreshnessChecker,
+        store: StoreClient,
         handle_quorum: Callable[[], None],
         handle_batch: Callable[[Batch, DeadlineRule], None],
     ) -> None:
         self._revocations = revocations
         self._freshness = freshness
+        self._store = store
         self.last_reply_at_s = 0.0
         self.quorum_stage = Stage()
         self.batches: dict[int, Batch] = {}
@@ -98,6 +101,7 @@ class FanOut:
                 batch.silo_indexes[session.link] = silo
                 batch.boots[silo] = session.boot
                 session.link.send(FanoutKind.BATCH, payload)
+        batch.fence_read = self._store.start_fence_read()
         self._askers.add_askers(batch.timestamp_s, batch.askers, lane.exclude_silos)
         self.batches[batch.deadline.batch_id] = batch
         self.quorum_stage.start_batch(batch, now_s)

@@ -5,7 +5,7 @@ from dataclasses import dataclass
 from fedanswer.common.crypto.symmetric import encrypt_record
 from fedanswer.common.protocol.encoding import add_padding, encode_message
 from fedanswer.common.protocol.plans import Plan
-from fedanswer.common.protocol.requests import Ask, Refusal, Response, SavedAnswer
+from fedanswer.common.protocol.requests import AnswerList, Ask, Refusal, Response, SavedAnswer
 from fedanswer.enclave.runtime import HostRequest
 
 RESPONSE_OVERHEAD_BYTES = 512
@@ -18,7 +18,9 @@ class Responder:
     host_request: HostRequest
     response_key: bytes
 
-    def send_result(self, result: SavedAnswer | Refusal, record_capacity: int = 0) -> None:
+    def send_result(
+        self, result: SavedAnswer | AnswerList | Refusal, record_capacity: int = 0
+    ) -> None:
         """Pad to `record_capacity`, so that any answer and a refusal in its place look the same."""
         content = encode_message(Response(result))
         padded = add_padding(content, max(record_capacity + RESPONSE_OVERHEAD_BYTES, len(content)))

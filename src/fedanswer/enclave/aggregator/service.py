@@ -26,6 +26,7 @@ from fedanswer.common.protocol.requests import (
     Ask,
     AuditRecord,
     Fetch,
+    ListAnswers,
     Refusal,
     Request,
     SavedAnswer,
@@ -33,7 +34,7 @@ from fedanswer.common.protocol.requests import (
 )
 from fedanswer.common.replication.client import StoreClient
 from fedanswer.enclave.aggregator.admission import MAX_WAIT_S
-from fedanswer.enclave.aggregator.archive import fetch_record
+from fedanswer.enclave.aggregator.archive import LIST_CAPACITY, fetch_record, list_answers
 from fedanswer.enclave.aggregator.authentication import Authenticator, AuthorizedResponder
 from fedanswer.enclave.aggregator.batch import Batch
 from fedanswer.enclave.aggregator.completion import BatchCompleter, create_quorum_refusal
@@ -66,11 +67,13 @@ class Aggregator:
         revocations = RevocationSet()
         self._freshness = FreshnessChecker(self._chain)
         self._key_manager = KeyManager(enclave, self._freshness)
+        self._store = StoreClient(self._chain.current.store_slot_count, enclave.keys.signing_key)
         self._fan_out = FanOut(
             self._chain,
             self._key_manager,
             revocations,
             self._freshness,
+            self._store,
             self._handle_quorum,
             self._handle_batch,
         )
@@ -78,7 +81,6 @@ class Aggregator:
             self._fan_out, self._send_refusal, enclave.config.concentrates_load
         )
         self._authenticator = Authenticator(self._chain, enclave.keys, revocations)
-        self._store = StoreClient(self._chain.current.store_slot_count, enclave.keys.signing_key)
         self._tasks: set[asyncio.Task[None]] = set()
         self._unsaved_count = 0
         self._save_stage = Stage()
@@ -223,7 +225,10 @@ class Aggregator:
         if isinstance(operation, Ask):
             member = credential.member
             return self._admit_question(responder, member, request, operation, received_at_s)
-        job = self._fetch_answer(responder, credential, investigator, operation)
+        if isinstance(operation, ListAnswers):
+            job = self._list_answers(responder, credential, operation)
+        else:
+            job = self._fetch_answer(responder, credential, investigator, operation)
         return self._start_task(self._report_failure(responder, job))
 
     async def _report_failure(self, responder: Responder, job: Awaitable[None]) -> None:
@@ -259,14 +264,26 @@ class Aggregator:
             )
             self._scheduler.submit_query(query)
 
+    async def _prepare_read(self, member: str) -> None:
+        if not self._key_manager.keys:
+            raise RefusalError("unavailable", "The service is waiting for the storage key")
+        confirmed_time_s = await self._freshness.wait_for_confirmation(member)
+        self._authenticator.record_confirmed_time(confirmed_time_s)
+
+    async def _list_answers(
+        self, responder: Responder, credential: Credential, request: ListAnswers
+    ) -> None:
+        if credential.role != "auditor":
+            raise RefusalError("forbidden", "Only an auditor can list a member's answers")
+        await self._prepare_read(member := credential.member)
+        result = await list_answers(self._store, self._key_manager.keys, member, request.extent)
+        responder.send_result(result, LIST_CAPACITY)
+
     async def _fetch_answer(
         self, responder: Responder, credential: Credential, investigator: str, fetch: Fetch
     ) -> None:
         answer_id = fetch.answer_id
-        if not self._key_manager.keys:
-            raise RefusalError("unavailable", "The service is waiting for the storage key")
-        confirmed_time_s = await self._freshness.wait_for_confirmation(credential.member)
-        self._authenticator.record_confirmed_time(confirmed_time_s)
+        await self._prepare_read(credential.member)
         padded = await fetch_record(self._store, self._key_manager.keys, answer_id)
         encoded = remove_padding(padded)
         record = decode_message(encoded, AuditRecord)

@@ -16,11 +16,13 @@ from itertools import accumulate, islice
 from typing import Any
 from urllib.request import ProxyHandler, Request, build_opener
 
+from fedanswer.common.errors import ProtocolError
 from fedanswer.common.logs import log_error
-from fedanswer.common.protocol.encoding import encode_message
+from fedanswer.common.protocol.encoding import decode_message, encode_message
 from fedanswer.common.protocol.launch import ARCHIVE_COUNT, ArchiveSettings
 from fedanswer.common.replication import streams
-from fedanswer.common.replication.streams import Extent, RecordKey
+from fedanswer.common.replication.messages import MAX_REPLY_BYTES, ReadAnswer
+from fedanswer.common.replication.streams import Extent
 from fedanswer.enclave.store.file_log import FileLog
 from fedanswer.enclave.store.inventory import Inventory
 from fedanswer.enclave.store.manifests import Manifest
@@ -51,19 +53,21 @@ class Archiver:
         self._readers = ThreadPoolExecutor(READ_THREAD_COUNT)
         log.segment_bytes = min(settings.max_log_bytes // 16, MAX_FILE_BYTES)
 
-    async def read_payload(self, key: RecordKey, payload_digest: bytes) -> bytes:
-        """Return an archived payload, or no bytes. The aggregator verifies it."""
+    async def read_payloads(self, request: ReadAnswer) -> list[bytes]:
+        """Return the first requested payloads that one segment holds. Readers verify them."""
 
-        def fetch_payload(path: str) -> bytes:
+        def fetch_payloads(path: str) -> list[bytes]:
             with self._send_request("GET", path, timeout_s=READ_TIMEOUT_S) as response:
-                return bytes(response.read(streams.MAX_PAYLOAD_BYTES))
+                return decode_message(response.read(MAX_REPLY_BYTES), list[bytes])
 
-        for archived in self._manifests.find_ranges(*key, key.record_index + 1):
-            ordinal = archived.first_ordinal + key.record_index - archived.start
-            path = f"{archived.digest.hex()}/payloads/{ordinal}/{payload_digest.hex()}"
-            with suppress(*_REQUEST_ERRORS):
-                return await asyncio.wrap_future(self._readers.submit(fetch_payload, path))
-        return b""
+        stream, index = streams.decode_locator(request.locator)
+        for archived in self._manifests.find_ranges(stream, index, index + 1):
+            ordinal = archived.first_ordinal + index - archived.start
+            count = min(request.record_count, archived.end - index)
+            path = f"{archived.digest.hex()}/payloads/{ordinal}/{count}/{request.digest.hex()}"
+            with suppress(ProtocolError, *_REQUEST_ERRORS):
+                return await asyncio.wrap_future(self._readers.submit(fetch_payloads, path))
+        return []
 
     async def archive_forever(self) -> None:
         settings, delay_s = self._settings, POLL_INTERVAL_S

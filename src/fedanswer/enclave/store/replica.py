@@ -7,7 +7,7 @@ acknowledgment carries every incarnation whose listing preceded the acknowledged
 
 from collections import Counter
 from collections.abc import Iterable, Iterator, Sequence
-from itertools import count, islice
+from itertools import count, islice, takewhile
 from typing import NamedTuple
 
 from fedanswer.common.protocol.boot import Boot
@@ -184,6 +184,9 @@ class Replica:
             return Refused(request.request_id, "recovering")
         if isinstance(request, messages.AppendAnswers):
             stream = streams.get_answer_stream(sender.boot_key)
+            if summary := request.summary:
+                record = Record(stream, summary[0], streams.FIRST_PREVIOUS_DIGEST, summary[1])
+                staged[record.key] = record
         else:
             self.storage.merge_head(sender.member, LedgerHead(request.boot))
             fenced = self._check_fence(sender.member, request)
@@ -226,8 +229,10 @@ class Replica:
         match message:
             # Records are immutable, so any copy may be served in any state.
             case messages.ReadAnswer():
-                record = self._read_record(streams.decode_locator(message.locator))
-                return messages.AnswerPayload(request_id, record.payload if record else b"")
+                stream, start = streams.decode_locator(message.locator)
+                keys = iterate_keys([Extent(stream, start, start + message.record_count)])
+                records = takewhile(bool, map(self._read_record, keys))
+                return messages.Payloads(request_id, [each.payload for each in records if each])
             case messages.CopyRecords() | messages.ReadLedger():
                 return messages.Records(request_id, self._read_page(message.extents)[0])
             case _ if isinstance(message, Reply):
@@ -249,6 +254,15 @@ class Replica:
             case messages.FenceAndRead():
                 fenced = self._check_fence(sender.member, message)
                 return fenced or self._read_ledger(sender.member, message)
+            case messages.ListSummaries():
+                listed = [
+                    extent
+                    for inventory in (storage.inventory, storage.archived)
+                    for stream in filter(streams.is_answer_stream, inventory.streams)
+                    for extent in inventory.list_extents(stream)
+                    if extent.start >= streams.FIRST_SUMMARY_INDEX
+                ]
+                return messages.Acknowledgment(request_id, storage.vector, extents=listed)
             case messages.ListLedger():
                 prefix = streams.get_ledger_prefix(sender.member)
                 extents = storage.inventory.iterate_extents(prefix, streams.FIRST_KEY)

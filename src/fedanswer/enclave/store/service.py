@@ -19,7 +19,6 @@ from fedanswer.common.protocol.encoding import encode_message
 from fedanswer.common.protocol.host import EnclaveStatus
 from fedanswer.common.replication import messages
 from fedanswer.common.replication.messages import Message, Sender
-from fedanswer.common.replication.streams import decode_locator
 from fedanswer.enclave.runtime import Enclave
 from fedanswer.enclave.store.archiver import Archiver
 from fedanswer.enclave.store.file_log import RETAINED_PREFIX, FileLog
@@ -175,7 +174,7 @@ class StoreService:
 
     def _send_output(self, queue: list[tuple[Link, Sender, Message]], output: BatchOutput) -> None:
         for (link, _, message), reply in zip(queue, output.replies, strict=True):
-            is_miss = isinstance(reply, messages.AnswerPayload) and not reply.payload
+            is_miss = isinstance(reply, messages.Payloads) and not reply.payloads
             if is_miss and self._archiver and isinstance(message, messages.ReadAnswer):
                 if len(self._archive_reads) < MAX_ARCHIVE_READS:  # Or else it is retransmitted.
                     task = asyncio.create_task(_send_archived(link, self._archiver, message))
@@ -214,8 +213,9 @@ def _send_message(link: Link, message: Message) -> None:
 
 
 async def _send_archived(link: Link, archiver: Archiver, request: messages.ReadAnswer) -> None:
-    payload = await archiver.read_payload(decode_locator(request.locator), request.digest)
-    _send_message(link, messages.AnswerPayload(request.request_id, payload))
+    _send_message(
+        link, messages.Payloads(request.request_id, await archiver.read_payloads(request))
+    )
 
 
 async def serve_store(enclave: Enclave) -> None:

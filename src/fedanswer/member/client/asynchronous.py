@@ -8,7 +8,7 @@ from collections.abc import Iterable
 from datetime import date
 from functools import partial
 from pathlib import Path
-from typing import TYPE_CHECKING, Any, Literal, Self
+from typing import TYPE_CHECKING, Any, Literal, Self, cast
 
 import msgspec
 
@@ -24,15 +24,19 @@ from fedanswer.common.protocol.policy import PolicyChain, SignedPolicy
 from fedanswer.common.protocol.query import Query, Subject
 from fedanswer.common.protocol.requests import (
     DEFAULT_PURPOSE,
+    AnswerList,
     Ask,
     Fetch,
+    ListAnswers,
     Refusal,
     Request,
     Response,
+    SavedAnswer,
 )
 from fedanswer.member.answers.expansion import expand_answer
 from fedanswer.member.client.arguments import create_ask, load_parser, validate_argument
 from fedanswer.member.client.failover import ResponseLostError, Result
+from fedanswer.member.client.listing import ListedAnswer, collect_answers
 from fedanswer.member.client.policy_proof import CachedChain
 from fedanswer.member.client.profile import Profile, get_chain_path
 from fedanswer.member.client.receipt import create_receipt
@@ -151,6 +155,20 @@ class AsyncClient:
         operation: Fetch = validate_argument("owner", Fetch(answer_id, owner), Fetch)
         return await self._request_answer(operation, investigator)
 
+    async def list_answers(
+        self,
+        *,
+        since: date | None = None,
+        until: date | None = None,
+        investigator: str | None = None,
+    ) -> list[ListedAnswer]:
+        """Return to an auditor its member's answers, oldest first. The UTC dates are inclusive."""
+
+        async def send_request(request: ListAnswers) -> AnswerList:
+            return cast(AnswerList, (await self._run_operation(request, investigator))[0])
+
+        return await collect_answers(send_request, since, until)
+
     async def fetch_receipt(self, answer_id: str, *, investigator: str | None = None) -> bytes:
         """Return the receipt of a saved answer."""
         return self.encode_receipt(await self.fetch(answer_id, investigator=investigator))
@@ -162,17 +180,26 @@ class AsyncClient:
         return msgspec.json.format(msgspec.json.encode(receipt))
 
     async def _request_answer(self, operation: Ask | Fetch, investigator: str | None) -> Answer:
+        result = await self._run_operation(operation, investigator)
+        answer = expand_answer(cast(SavedAnswer, result[0]), self._chain)
+        vars(answer)["_result"] = result
+        return answer
+
+    async def _run_operation(
+        self, operation: Ask | Fetch | ListAnswers, investigator: str | None
+    ) -> Result:
         if investigator is None:
             investigator = self.credential.investigator
         name: str = validate_argument("investigator", investigator, InvestigatorName)
         router = self._router = self._router or Router(self._profile, self._chain)
-        result = await router.run_request(partial(self._send_request, operation, name))
-        answer = expand_answer(result[0], self._chain)
-        vars(answer)["_result"] = result
-        return answer
+        return await router.run_request(partial(self._send_request, operation, name))
 
     async def _send_request(
-        self, operation: Ask | Fetch, investigator: str, route: Route, timeout_s: float
+        self,
+        operation: Ask | Fetch | ListAnswers,
+        investigator: str,
+        route: Route,
+        timeout_s: float,
     ) -> Result | Refusal:
         aggregator = await route.verify_aggregator()
         enclave, key, now_s = aggregator.enclave, aggregator.request_key, time.time()
@@ -201,7 +228,7 @@ class AsyncClient:
         result = decode_message(remove_padding(plaintext), Response).result
         if isinstance(result, Refusal):
             return result
-        if result.policy_version > self._chain.version:
+        if isinstance(result, SavedAnswer) and result.policy_version > self._chain.version:
             await route.verify_aggregator(result.policy_version)
             enclave.check_approval(self._chain.get_policy(result.policy_version))
         return result, enclave.evidence

@@ -22,6 +22,7 @@ class Client:
         self.ask = self._make_blocking(client.ask)
         self.screen = self._make_blocking(client.screen)
         self.fetch = self._make_blocking(client.fetch)
+        self.list_answers = self._make_blocking(client.list_answers)
         self.fetch_receipt = self._make_blocking(client.fetch_receipt)
         self.encode_receipt = client.encode_receipt
         self._client = client

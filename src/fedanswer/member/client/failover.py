@@ -7,7 +7,7 @@ from collections.abc import Awaitable, Callable
 from typing import Any, cast
 
 from fedanswer.common.errors import FedanswerError, RefusalError, VerificationError
-from fedanswer.common.protocol.requests import OVERLOADED, Refusal, SavedAnswer
+from fedanswer.common.protocol.requests import OVERLOADED, AnswerList, Refusal, SavedAnswer
 from fedanswer.member.client.route import SHORT_QUEUE_S, TICK_INTERVAL_S, Route
 from fedanswer.member.client.routing_table import RoutingTable
 
@@ -26,7 +26,7 @@ OVERLOAD_RETRY_S = 0.3
 # Pings show a recovery sooner. Polling with every waiting request would overload the aggregators.
 UNHEALTHY_RETRY_S = 1.5
 
-Result = tuple[SavedAnswer, bytes]  # With the evidence of the aggregator that signed it.
+Result = tuple[SavedAnswer | AnswerList, bytes]  # With the aggregator's evidence.
 Attempt = Callable[[Route, float], Awaitable[Result | Refusal]]
 
 

@@ -2,7 +2,7 @@
 
 PUT  /DIGEST                                   Write the segment to both archives.
 GET  /DIGEST/copies/INDEX                      One archive's copy, which is empty if it is lost.
-GET  /DIGEST/payloads/ORDINAL/PAYLOAD_DIGEST   One answer, from the first intact copy.
+GET  /DIGEST/payloads/ORDINAL/COUNT/PREFIX     Consecutive payloads, from the first intact copy.
 POST /DIGEST                                   Verify both copies, and repair either from the other.
 """
 
@@ -13,13 +13,15 @@ from collections.abc import Callable, Sequence
 from concurrent.futures import ThreadPoolExecutor
 from contextlib import suppress
 from functools import partial
+from itertools import pairwise
 from typing import TypeVar
 
 from aiohttp import web
 
 from fedanswer.common.logs import log_event
-from fedanswer.common.protocol.encoding import compute_digest
-from fedanswer.common.replication.streams import MAX_PAYLOAD_BYTES
+from fedanswer.common.protocol.encoding import compute_digest, encode_message
+from fedanswer.common.replication.messages import MAX_REPLY_BYTES
+from fedanswer.common.replication.streams import MAX_PAYLOAD_BYTES, SUMMARY_CHECKSUM_BYTES
 from fedanswer.operator.archive.backends import MAX_CONNECTIONS, Backend
 
 T = TypeVar("T")
@@ -27,11 +29,18 @@ T = TypeVar("T")
 MAX_SEGMENT_BYTES = 2**32
 PAYLOAD_TIMEOUT_S = 2.0
 
-_OFFSET_PAIR = struct.Struct(">II")
+_OFFSET_BYTES = 4
 
 
 def get_object_name(digest: str) -> str:
     return f"{digest[:2]}/{digest}.answers.v1"
+
+
+def _is_intact(payload: bytes, digest_prefix: bytes) -> bool:
+    """An answer's reader knows its `digest_prefix`. A summary starts with its own."""
+    if not digest_prefix:
+        digest_prefix, payload = payload[:SUMMARY_CHECKSUM_BYTES], payload[SUMMARY_CHECKSUM_BYTES:]
+    return bool(payload) and compute_digest(payload).startswith(digest_prefix)
 
 
 class Archive:
@@ -53,14 +62,15 @@ class Archive:
         hasher = await asyncio.to_thread(hashlib.sha256, content)
         return content if hasher.hexdigest() == digest else None
 
-    async def read_payload(self, digest: str, ordinal: int) -> bytes:
-        start = ordinal * _OFFSET_PAIR.size // 2
-        offsets = await self.read_segment(digest, range(start, start + _OFFSET_PAIR.size))
-        if len(offsets) == _OFFSET_PAIR.size:
-            byte_range = range(*_OFFSET_PAIR.unpack(offsets))
-            if 0 < len(byte_range) <= MAX_PAYLOAD_BYTES:
-                return await self.read_segment(digest, byte_range)
-        return b""
+    async def read_payloads(self, digest: str, ordinal: int, count: int) -> list[bytes]:
+        byte_range = range(ordinal * _OFFSET_BYTES, (ordinal + count + 1) * _OFFSET_BYTES)
+        if len(table := await self.read_segment(digest, byte_range)) != len(byte_range):
+            return []
+        first, *_, last = offsets = struct.unpack(f">{count + 1}I", table)
+        if not 0 < last - first <= MAX_REPLY_BYTES or list(offsets) != sorted(offsets):
+            return []
+        content = await self.read_segment(digest, range(first, last))
+        return [content[start - first : end - first] for start, end in pairwise(offsets)]
 
     async def _run_call(self, function: Callable[[], T]) -> T:
         try:
@@ -82,7 +92,10 @@ class ArchiveProxy:
             web.put(path, self._write_segment),
             web.post(path, self._scrub_segment),
             web.get(path + "/copies/{index:[01]}", self._read_copy),
-            web.get(path + r"/payloads/{ordinal:\d+}/{prefix:[0-9a-f]*}", self._read_payload),
+            web.get(
+                path + r"/payloads/{ordinal:\d+}/{count:\d+}/{prefix:[0-9a-f]*}",
+                self._read_payloads,
+            ),
         ]
         application.add_routes(routes)
         return application
@@ -106,15 +119,16 @@ class ArchiveProxy:
             await response.write(memoryview(content)[start : start + MAX_PAYLOAD_BYTES])
         return response
 
-    async def _read_payload(self, request: web.Request) -> web.Response:
-        digest, ordinal = request.match_info["digest"], int(request.match_info["ordinal"])
-        reads = [asyncio.create_task(each.read_payload(digest, ordinal)) for each in self._archives]
+    async def _read_payloads(self, request: web.Request) -> web.Response:
+        fields = request.match_info
+        arguments = fields["digest"], int(fields["ordinal"]), int(fields["count"])
+        reads = [asyncio.create_task(each.read_payloads(*arguments)) for each in self._archives]
         try:
             for read in asyncio.as_completed(reads, timeout=PAYLOAD_TIMEOUT_S):
                 with suppress(web.HTTPBadGateway, TimeoutError):
-                    payload, prefix = await read, request.match_info["prefix"]
-                    if payload and compute_digest(payload).hex().startswith(prefix):
-                        return web.Response(body=payload)
+                    payloads, prefix = await read, bytes.fromhex(fields["prefix"])
+                    if payloads and all(_is_intact(payload, prefix) for payload in payloads):
+                        return web.Response(body=encode_message(payloads))
         finally:
             for task in reads:
                 task.cancel()

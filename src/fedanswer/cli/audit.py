@@ -1,0 +1,38 @@
+"""`fedanswer audit`."""
+
+import argparse
+import asyncio
+import sys
+from datetime import date
+
+from fedanswer.cli.request import create_client, create_parser
+
+CONCURRENT_FETCH_COUNT = 16
+
+
+def list_answers(arguments: list[str], prog_name: str) -> None:
+    """Print the time and ID of each saved answer of an auditor's member, oldest first."""
+    parser = create_parser(prog_name, list_answers.__doc__)
+    for name, description in [("--since", "The first UTC date."), ("--until", "The last one.")]:
+        parser.add_argument(name, type=date.fromisoformat, metavar="YYYY-MM-DD", help=description)
+    parser.add_argument("--json", action="store_true", help="Print each whole answer on a line.")
+    asyncio.run(_print_answers(parser.parse_args(arguments)))
+
+
+async def _print_answers(options: argparse.Namespace) -> None:
+    name = options.investigator
+    async with create_client(options) as client:
+        listed = await client.list_answers(
+            since=options.since, until=options.until, investigator=name
+        )
+        if not options.json:
+            sys.stdout.writelines(f"{each.asked_at:%FT%TZ} {each.id}\n" for each in listed)
+            return
+        for start in range(0, len(listed), CONCURRENT_FETCH_COUNT):
+            group = listed[start : start + CONCURRENT_FETCH_COUNT]
+            fetches = (client.fetch(each.id, investigator=name) for each in group)
+            for answer in await asyncio.gather(*fetches):
+                sys.stdout.buffer.write(answer.to_json() + b"\n")
+
+
+app = list_answers
