@@ -1,5 +1,6 @@
 import random
 import shutil
+from concurrent.futures import ThreadPoolExecutor
 
 import numpy as np
 import pytest
@@ -79,3 +80,18 @@ def test_document_whose_deletion_the_catalog_lost_is_deleted_again(tmp_path):
     shutil.copytree(tmp_path / "old", directory, dirs_exist_ok=True)
     with open_collection(directory) as collection:
         assert collection.get_statistics().document_count == 99
+
+
+def test_commits_during_merges_are_kept(tmp_path, monkeypatch):
+    monkeypatch.setattr("fedanswer.member.index.retractions.MAX_COMMIT_MERGE_BYTES", 20_000)
+    retractions = RetractionSet(tmp_path)
+    commits = np.random.default_rng(0).integers(2**32, size=(300, 100, 3), dtype=np.uint32)
+    with ThreadPoolExecutor(2) as executor:
+        merges = []
+        for references in commits:
+            retractions.add_retractions(references, ["ID"] * 100, np.full(100, WAS_STORED))
+            merges.append(executor.submit(retractions.merge_runs))
+    assert not any(merge.exception() for merge in merges)
+    assert len(list(tmp_path.iterdir())) < 10
+    for each in (retractions, RetractionSet(tmp_path)):
+        assert len(each) == each.find_blocked(commits.reshape(-1, 3)).sum() == 30_000

@@ -157,6 +157,7 @@ class Collection:
     def replay_retractions(self, document_ids: Sequence[str], tokens: Sequence[bytes]) -> None:
         """Retract `document_ids`, and record the `tokens` of the ledger segments that hold them."""
         self._store.retract_documents(document_ids, tokens)
+        self._store.retractions.merge_runs()
 
     def get_retraction_tokens(self) -> set[bytes]:
         """Return the tokens of the replayed segments whose retractions are intact."""

@@ -6,6 +6,7 @@ earlier state, whose tokens say what to apply again.
 """
 
 import mmap
+import threading
 import zlib
 from collections.abc import Iterator, Sequence
 from pathlib import Path
@@ -20,7 +21,8 @@ from fedanswer.common.logs import log_event
 from fedanswer.common.protocol.encoding import decode_message, encode_message
 from fedanswer.member.index.kernels.layout import Array
 
-MAX_MERGED_RUN_BYTES = 64 * 2**20  # Bounds the memory and the duration of one commit.
+MAX_MERGED_RUN_BYTES = 64 * 2**20  # Bounds the memory of a merge.
+MAX_COMMIT_MERGE_BYTES = 2**20  # A larger merge would delay the commit, and waits for `merge_runs`.
 MIN_SYNCED_RUN_BYTES = 256 * 1024  # If a power loss takes a smaller run, the ledger replaces it.
 NOT_RETRACTED, NEVER_STORED, WAS_STORED = range(3)
 
@@ -117,8 +119,19 @@ class _Run:
             raise ProtocolError("corrupt_retractions", message)
 
 
+def _select_inputs(runs: list[_Run], added_size: int, max_size: int) -> list[_Run]:
+    """Return the longest suffix within `max_size` whose first run would grow by at least half."""
+    inputs, size = [], added_size
+    for index in reversed(range(len(runs))):
+        run_size = len(runs[index].content)
+        if run_size <= min(2 * size, max_size - size):
+            inputs = runs[index:]
+        size += run_size
+    return inputs
+
+
 class RetractionSet:
-    """References are rows of three uint32. One thread may add while others read."""
+    """References are rows of three uint32. Thread-safe."""
 
     def __init__(self, directory: Path) -> None:
         self.directory = directory
@@ -130,6 +143,8 @@ class RetractionSet:
             except (ProtocolError, ValueError):  # An empty file cannot be mapped.
                 log_event("retraction_run_damaged", file=path.name)
         self._runs: list[_Run] = []
+        self._commit_lock, self._merge_lock = threading.Lock(), threading.Lock()
+        self._merging_end = 0  # `merge_runs` is replacing runs below this index.
         # A crash can leave the inputs of a merge beside its output.
         for run in sorted(intact, key=lambda run: (run.start, -run.end)):
             if run.start == self._commit_count:
@@ -198,28 +213,52 @@ class RetractionSet:
         id_bytes = np.frombuffer(b"".join(encoded), np.uint8)
         parities, offsets = _compute_parities(prefixes, suffixes), lengths.cumsum() - lengths
         added = _Columns(prefixes, suffixes, parities, offsets, lengths, states, id_bytes)
-        kept, size = list(self._runs), sum(column.nbytes for column in added) + mmap.PAGESIZE
-        while kept and len(kept[-1].content) <= min(2 * size, MAX_MERGED_RUN_BYTES - size):
-            size += len(kept.pop().content)
-        merged, end = self._runs[len(kept) :], self._commit_count + 1
-        for run in merged:
-            run.verify_checksum()
-        path = self.directory / f"{merged[0].start if merged else end - 1}-{end}.run"
-        all_tokens = [*(token for run in merged for token in run.tokens), *tokens]
-        content = _encode_run([*(run.columns for run in merged), added], all_tokens)
-        if len(content) < MIN_SYNCED_RUN_BYTES:
-            path.touch(PRIVATE_MODE)
-            path.write_bytes(content)
-        else:
-            write_file(path, content, PRIVATE_MODE)
-        self._runs = [*kept, _Run(path)]
-        for run in merged:
-            run.path.unlink()
+        size = sum(column.nbytes for column in added) + mmap.PAGESIZE
+        with self._commit_lock:
+            inputs = _select_inputs(self._runs[self._merging_end :], size, MAX_COMMIT_MERGE_BYTES)
+            self._replace_runs(
+                inputs, self._write_run(inputs, [added], tokens, self._commit_count + 1)
+            )
+
+    def merge_runs(self) -> None:
+        """Merge the newest runs if they have similar sizes. Commits continue meanwhile."""
+        with self._merge_lock:
+            with self._commit_lock:
+                inputs = _select_inputs(self._runs, 0, MAX_MERGED_RUN_BYTES)
+                if not inputs:
+                    return
+                self._merging_end = len(self._runs)
+            try:
+                output = self._write_run(inputs, [], [], inputs[-1].end)
+                with self._commit_lock:
+                    self._replace_runs(inputs, output)
+            finally:
+                self._merging_end = 0
 
     def write_backup(self, output_directory: Path) -> None:
         for run in self._runs:
             run.verify_checksum()
             write_file(output_directory / run.path.name, bytes(run.content), PRIVATE_MODE)
+
+    def _write_run(
+        self, inputs: list[_Run], added: list[_Columns], tokens: Sequence[bytes], end: int
+    ) -> _Run:
+        for run in inputs:
+            run.verify_checksum()
+        path = self.directory / f"{inputs[0].start if inputs else end - 1}-{end}.run"
+        all_tokens = [*(token for run in inputs for token in run.tokens), *tokens]
+        content = _encode_run([*(run.columns for run in inputs), *added], all_tokens)
+        if len(content) < MIN_SYNCED_RUN_BYTES:
+            path.touch(PRIVATE_MODE)
+            path.write_bytes(content)
+        else:
+            write_file(path, content, PRIVATE_MODE)
+        return _Run(path)
+
+    def _replace_runs(self, inputs: list[_Run], output: _Run) -> None:
+        self._runs = sorted({*self._runs, output}.difference(inputs), key=lambda run: run.start)
+        for run in inputs:
+            run.path.unlink(missing_ok=True)
 
     def _list_nonempty_runs(self) -> list[_Run]:
         return [run for run in self._runs if len(run.columns.prefixes)]

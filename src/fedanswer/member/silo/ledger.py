@@ -227,7 +227,8 @@ class LedgerState:
     def __init__(self, entries: Iterable[Entry] = ()) -> None:
         self._reservations: dict[tuple[bytes, int, Budget], Reservation] = {}
         self._keyed_entries: dict[tuple[type, object], _KeyedEntry] = {}
-        self.retracted_ids: set[str] = set()
+        self._retracted_ids: dict[str, None] = {}  # Ordered, so that simulations repeat exactly.
+        self.retracted_ids = self._retracted_ids.keys()
         self.segments: dict[bytes, Segment] = {}
         for entry in entries:
             self.apply_entry(entry)
@@ -239,7 +240,7 @@ class LedgerState:
                 return self._apply_reservation(entry)
             case Retraction(document_ids):
                 previous_count = len(self.retracted_ids)
-                self.retracted_ids.update(document_ids)
+                self._retracted_ids.update(dict.fromkeys(document_ids))
                 return len(self.retracted_ids) > previous_count
             case Bundle(entries):
                 return sum(map(self.apply_entry, entries)) > 0
@@ -253,7 +254,8 @@ class LedgerState:
     def discard_entry(self, entry: Entry) -> None:
         """Free the memory of a Retraction or Bundle that has become a segment."""
         if isinstance(entry, Retraction):
-            self.retracted_ids.difference_update(entry.document_ids)
+            for document_id in entry.document_ids:
+                self._retracted_ids.pop(document_id, None)
         elif isinstance(entry, Bundle):
             for item in entry.entries:
                 if self._keyed_entries.get(key := _get_merge_key(item)) == item:
@@ -277,13 +279,14 @@ class LedgerState:
 
     def __iter__(self) -> Iterator[Entry]:
         """Yield entries whose merge is this state, with all permanent ones combined."""
-        yield from self._reservations.values()
+        for reservation in self._reservations.values():
+            yield msgspec.structs.replace(reservation, accounts=dict(reservation.accounts))
         keyed = self._keyed_entries.values()
         yield from (entry for entry in keyed if not isinstance(entry, BundledEntry))
         if bundled := tuple(entry for entry in keyed if isinstance(entry, BundledEntry)):
             yield Bundle(bundled)
         if self.retracted_ids:
-            yield Retraction(tuple(sorted(self.retracted_ids)))
+            yield Retraction(tuple(self.retracted_ids))
         rows_by_stream = defaultdict(list)
         for segment in self.segments.values():
             rows_by_stream[segment.stream].append(segment[1:])

@@ -195,7 +195,7 @@ class LedgerSession:
         """Restate `state`, and start the head there. Appends continue meanwhile."""
         yield DiskCall(self._disk.start_checkpoint)
         start, self._head_bytes = self._writer.next_index, 0
-        parts = [part for entry in self.state for part in split_entry(entry)]
+        parts = chain.from_iterable(map(split_entry, list(self.state)))
         yield from self._wait_for_confirmation(start)  # `parts` refer to earlier segments.
         self._checkpoint_bytes = yield from self._append_parts(parts)
         yield from self._append_parts([Checkpoint(start, dict(self._replay.end_indexes))])
@@ -294,19 +294,23 @@ class LedgerSession:
 
     def _append_parts(self, parts: Iterable[Entry]) -> Steps[int]:
         """Return the bytes added to the head. Other appends pass between the bounded requests."""
-        records, segment_entries, size = [], [], 0
+        group, segment_entries = [], []
+        group_size = total_size = 0
         for entry in parts:
             payload = self._codec.encode_entry(entry)
             if isinstance(entry, Retraction | Bundle) and len(payload) >= TARGET_ENTRY_BYTES:
                 segment_entries.append(entry)
                 entry = yield from self._upload_segment(entry, payload)
                 payload = self._codec.encode_entry(entry)
-            records.append((entry, payload))
-        for group in split_by_size(records, lambda record: len(record[1])):
-            size += yield from self._append_records(group)
+            group.append((entry, payload))
+            if (group_size := group_size + len(payload)) >= TARGET_ENTRY_BYTES:
+                total_size += yield from self._append_records(group)
+                group, group_size = [], 0
+        if group:
+            total_size += yield from self._append_records(group)
         for entry in segment_entries:
             self.state.discard_entry(entry)
-        return size
+        return total_size
 
     def _append_records(self, records: Sequence[tuple[Entry, bytes]]) -> Steps[int]:
         start, payloads = self._writer.next_index, [payload for _, payload in records]

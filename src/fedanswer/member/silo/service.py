@@ -4,6 +4,7 @@ import asyncio
 import math
 import os
 import time
+from collections import defaultdict
 from collections.abc import Awaitable, Callable
 from contextlib import suppress
 from functools import partial
@@ -13,6 +14,7 @@ from fedanswer.common.errors import FedanswerError, RefusalError
 from fedanswer.common.logs import log_error, log_event
 from fedanswer.common.network.links import Network, OpenTunnel
 from fedanswer.common.network.session import Identity
+from fedanswer.common.protocol.fanout import SECONDS_PER_DAY
 from fedanswer.common.replication.client import StoreClient
 from fedanswer.common.replication.operations import FencedError
 from fedanswer.member.index.collection import Collection
@@ -27,6 +29,7 @@ from fedanswer.member.silo.inline_budget import InlineBudget
 from fedanswer.member.silo.key_rotation import activate_next_keys
 from fedanswer.member.silo.ledger import LogAnchor, Reservation
 from fedanswer.member.silo.ledger_controls import merge_controls
+from fedanswer.member.silo.quota import get_day
 from fedanswer.member.silo.release_chain import ChainedLog
 from fedanswer.member.silo.release_log import read_last_records
 from fedanswer.member.silo.releasing import Releaser
@@ -209,8 +212,11 @@ class Silo:
 
     def _restore_last_askers(self) -> None:
         """A crash can precede the append of new names, but never their release records."""
+        askers_by_day = defaultdict[int, set[str]](set)
         for record in read_last_records(self.config.release_log_directory, MAX_NEW_ACCOUNT_LAG_S):
-            self.releaser.quota.add_askers(record.timestamp_s, record.askers)
+            askers_by_day[get_day(record.timestamp_s)].update(record.askers)
+        for day, askers in askers_by_day.items():
+            self.releaser.quota.add_askers(day * SECONDS_PER_DAY, askers)
 
     async def _commit_top_up(self) -> None:
         top_up = self.releaser.quota.create_top_up()
