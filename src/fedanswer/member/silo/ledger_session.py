@@ -46,6 +46,7 @@ from fedanswer.member.silo.ledger_replay import (
 
 RETRY_DELAY_S = 0.2
 MIN_CHECKPOINT_BYTES = 256 * 1024
+MIN_BULK_BYTES = 32 * 1024
 # The link stays busy while some downloads wait for the disk. A store queues 8 MiB for a member.
 DOWNLOAD_BYTES = 2**20
 DOWNLOAD_CONCURRENCY = 6
@@ -134,6 +135,7 @@ class LedgerSession:
         self._head_index = self._head_bytes = self._checkpoint_bytes = 0
         self._audited_vector: Vector = ()
         self._download_slot = 0
+        self._is_bulk_in_flight = False
 
     @property
     def state(self) -> LedgerState:
@@ -300,17 +302,29 @@ class LedgerSession:
             payload = self._codec.encode_entry(entry)
             if isinstance(entry, Retraction | Bundle) and len(payload) >= TARGET_ENTRY_BYTES:
                 segment_entries.append(entry)
-                entry = yield from self._upload_segment(entry, payload)
+                upload = self._upload_segment(entry, payload)
+                entry = yield from self._pace_upload(upload, len(payload))
                 payload = self._codec.encode_entry(entry)
             group.append((entry, payload))
             if (group_size := group_size + len(payload)) >= TARGET_ENTRY_BYTES:
-                total_size += yield from self._append_records(group)
+                total_size += yield from self._pace_upload(self._append_records(group), group_size)
                 group, group_size = [], 0
         if group:
-            total_size += yield from self._append_records(group)
+            total_size += yield from self._pace_upload(self._append_records(group), group_size)
         for entry in segment_entries:
             self.state.discard_entry(entry)
         return total_size
+
+    def _pace_upload(self, upload: Steps[T], size: int) -> Steps[T]:
+        """Run one bulk upload at a time, so that a small append queues behind at most one."""
+        if size < MIN_BULK_BYTES:
+            return (yield from upload)
+        yield Condition(lambda: not self._is_bulk_in_flight)
+        self._is_bulk_in_flight = True
+        try:
+            return (yield from upload)
+        finally:
+            self._is_bulk_in_flight = False
 
     def _append_records(self, records: Sequence[tuple[Entry, bytes]]) -> Steps[int]:
         start, payloads = self._writer.next_index, [payload for _, payload in records]
