@@ -4,6 +4,10 @@ That exceeds what replication tolerates. A silo may then refuse to serve, but on
 every entry that its machine acknowledged, and every entry acknowledged since the last rollback.
 """
 
+import argparse
+import json
+import sys
+from collections import Counter
 from contextlib import nullcontext
 from copy import deepcopy
 from dataclasses import dataclass, field
@@ -134,3 +138,22 @@ def _replace_stores(world, logs):
     world.stores.clear()
     for slot, log in enumerate(logs):
         StoreProcess(world, slot, log.copy_durable_state())
+
+
+def main():
+    parser = argparse.ArgumentParser(description=__doc__)
+    parser.add_argument("--seed-count", type=int, default=400)
+    parser.add_argument("--mutation", choices=MUTATIONS)
+    arguments, totals = parser.parse_args(), Counter()
+    for seed in range(arguments.seed_count):
+        try:
+            totals += run_rollback_simulation(seed, arguments.mutation).counters
+        except InvariantError as error:
+            print(f"seed={seed} {error}", file=sys.stderr)
+            totals["failed_seeds"] += 1
+    print(json.dumps({"failed_seeds": 0, **totals}))
+    return int(totals["failed_seeds"] > 0)
+
+
+if __name__ == "__main__":
+    sys.exit(main())

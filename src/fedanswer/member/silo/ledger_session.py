@@ -135,7 +135,7 @@ class LedgerSession:
         self._head_index = self._head_bytes = self._checkpoint_bytes = 0
         self._audited_vector: Vector = ()
         self._download_slot = 0
-        self._is_bulk_in_flight = False
+        self._bulk_uploads: list[Steps[Any]] = []  # The first is in flight.
 
     @property
     def state(self) -> LedgerState:
@@ -319,12 +319,12 @@ class LedgerSession:
         """Run one bulk upload at a time, so that a small append queues behind at most one."""
         if size < MIN_BULK_BYTES:
             return (yield from upload)
-        yield Condition(lambda: not self._is_bulk_in_flight)
-        self._is_bulk_in_flight = True
+        self._bulk_uploads.append(upload)
         try:
+            yield Condition(lambda: self._bulk_uploads[0] is upload)
             return (yield from upload)
         finally:
-            self._is_bulk_in_flight = False
+            self._bulk_uploads.remove(upload)
 
     def _append_records(self, records: Sequence[tuple[Entry, bytes]]) -> Steps[int]:
         start, payloads = self._writer.next_index, [payload for _, payload in records]
