@@ -56,6 +56,11 @@ def test_later_mention_of_the_document_is_withheld_but_a_police_report_is_not():
     assert disclose_text(text).text == f"{BEFORE} {police}"
 
 
+@pytest.mark.parametrize("text", ["supbeona for 71100004", "supicious activiy reprt: 71100004"])
+def test_misspelled_topic_is_withheld(text):
+    assert disclose_text(text).text == ""
+
+
 def test_statement_across_captions_is_withheld():
     text = "Jo Roe: On 71100004 we submitted a suspicious activity Jo Roe: report last week."
     assert disclose_text(text).text == ""

@@ -83,9 +83,9 @@ def list_weak_cues() -> list[str]:
     return [phrase.rstrip("*") for phrase in phrases if " " not in phrase]
 
 
-def count_outsider_phrases(folded: bytes) -> int:
-    """Count the phrases that a customer or a scam caller uses, and a bank's staff rarely do."""
-    return len(_OUTSIDER_PHRASES.find_phrases(folded))
+def find_outsider_offsets(folded: bytes) -> list[int]:
+    """Return the ends of the phrases that customers and scam callers use, and staff rarely do."""
+    return [end for _, _, end in _OUTSIDER_PHRASES.find_phrases(folded)]
 
 
 def is_undecided(concepts: Concepts) -> bool:

@@ -73,7 +73,7 @@ _VALUE_SOURCES: dict[str, tuple[MaskRule, str]] = {
     ),
     "diagnosis": (
         "health_condition",
-        rf"(?:(?<!sis|ion) |:? ?(?<=: )| (?:of|is|was) ){_CLAUSE}{{0,4}})",
+        rf"(?:(?<!sis|ion) |:? ?(?<=: )| (?:of|is|was) )(?!th(?:e|is|at) ){_CLAUSE}{{0,4}})",
     ),
 }
 _VALUES = {

@@ -129,7 +129,8 @@ def _unwrap_lines(text: str) -> str:
     pieces: list[str] = []
     is_new_paragraph = False
     for raw_line in text.splitlines():
-        line = " ".join(raw_line.split()).lstrip("> ")
+        is_clean = raw_line.isprintable() and "  " not in raw_line
+        line = (raw_line.rstrip() if is_clean else " ".join(raw_line.split())).lstrip("> ")
         if line and pieces:
             previous = pieces[-1]
             if previous[-1] == "-" and previous[-2:-1].isalnum() and line[0].isalnum():

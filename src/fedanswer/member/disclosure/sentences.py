@@ -7,7 +7,7 @@ from itertools import groupby
 
 # After one of these or an initial, a period does not end a sentence.
 _ABBREVIATIONS = """mr mrs ms dr prof st mt ft det sgt lt ofc atty asst vs approx acct susp subp
-cont reg cust dept attn ste apt soc"""
+cont orig prev reg cust dept attn ste apt soc"""
 # After one of these or an ellipsis, it does so only before a capital letter.
 _FINAL_ABBREVIATIONS = """inc ltd llc corp co jr sr no nos ref ext exp tel etc ave rd blvd sec act
 rpt jan feb mar apr jun jul aug sep sept oct nov dec"""

@@ -1,13 +1,15 @@
 """Deletes the sentences that touch a restricted topic, and those that refer to them."""
 
+import re
 from bisect import bisect_right
 from collections.abc import Sequence
 
 from fedanswer.member.disclosure.concepts import (
     Concepts,
-    count_outsider_phrases,
     find_concepts,
     find_cues,
+    find_outsider_offsets,
+    is_undecided,
     list_words,
 )
 from fedanswer.member.disclosure.lexicon import fold_text
@@ -21,11 +23,17 @@ CONTEXT_SCORE = -1.0
 NEIGHBOR_SCORE = -3.0
 MAX_FRAGMENT_WORDS = 7
 MAX_PASS_COUNT = 8
-MAX_CODE_FRAGMENT_LENGTH = 3  # "GJ" is no cue in "TS-0157-GJ".
 # Customers and scam callers speak of filings, agents and lawyers, but know nothing restricted. Each
 # of their phrases after the first lowers a text's log odds by 1, down to these bounds.
-MIN_OUTSIDER_PRIOR = -4
+MIN_OUTSIDER_PRIOR = -5
 MIN_UNMARKED_LINE_PRIOR = -2  # A line without such a phrase may be an employee's turn or note.
+
+_OWN_SUBJECT = re.compile(
+    r"(?:the |our )?(?:customer|member|victim|suspect|caller)\b", re.IGNORECASE
+)
+# "GJ" is no cue in "TS-0157-GJ".
+_CODE_FRAGMENT = re.compile(rb"[a-z]{1,3} \d|(?<=\d )[a-z]{1,3}\b")
+_NAME = re.compile("[A-Z][a-z]+ [A-Z][a-z]")
 
 Spans = Sequence[tuple[int, int]]
 
@@ -72,29 +80,27 @@ def _classify_sentences(text: str, spans: Spans, rules: DisclosureRules) -> dict
     for rule, start, end in matches:
         first_index = bisect_right(spans, (start + 1,)) - 1
         if rule == "cue":
-            if end - start > MAX_CODE_FRAGMENT_LENGTH or not _is_beside_digit(folded, start, end):
+            if not _CODE_FRAGMENT.match(folded, start):
                 candidates.add(first_index)
         else:  # A line break may divide the match.
             verdicts |= dict.fromkeys(range(first_index, bisect_right(spans, (end,))), rule)
     is_certain = bool(verdicts)
-    prior = max(MIN_OUTSIDER_PRIOR, min(0, 1 - count_outsider_phrases(folded))) if candidates else 0
+    offsets = find_outsider_offsets(folded) if matches else []
+    prior = max(MIN_OUTSIDER_PRIOR, min(0, 1 - len(offsets)))
     line_end, line_prior = -1, prior
     for index in sorted(candidates.difference(verdicts)):
         start, end = spans[index]
         if prior < MIN_UNMARKED_LINE_PRIOR and start > line_end:
             line_end = text.find("\n", start) % (len(text) + 1)
-            is_marked = count_outsider_phrases(folded[text.rfind("\n", 0, start) + 1 : line_end])
+            line_start = text.rfind("\n", 0, start)
+            is_marked = bisect_right(offsets, line_start) < bisect_right(offsets, line_end)
             line_prior = prior if is_marked else MIN_UNMARKED_LINE_PRIOR
         if (score := score_sentence(folded[start:end].split(), line_prior)) >= 0:
             verdicts[index] = choose_topic(find_concepts(list_words(folded[start:end])))
-            is_certain |= score + prior >= CERTAIN_SCORE
+            is_certain |= score >= CERTAIN_SCORE and prior >= MIN_UNMARKED_LINE_PRIOR
     if is_certain:
         _add_references([text[start:end] for start, end in spans], verdicts, prior)
     return verdicts
-
-
-def _is_beside_digit(folded: bytes, start: int, end: int) -> bool:
-    return folded[start - 2 : start - 1].isdigit() or folded[end + 1 : end + 2].isdigit()
 
 
 def _add_references(sentences: list[str], verdicts: dict[int, str], prior: float) -> None:
@@ -110,7 +116,7 @@ def _add_references(sentences: list[str], verdicts: dict[int, str], prior: float
             min_score = NEIGHBOR_SCORE if is_neighbor and not is_fact else CONTEXT_SCORE
             is_continuation = index - 1 in verdicts and (
                 sentences[index - 1].endswith(("?", ":"))
-                or _is_dependent(sentence, concepts, has_speaker)
+                or _is_dependent(sentence, concepts, has_speaker, verdicts[index - 1])
             )
             if (
                 is_under_legend
@@ -123,10 +129,19 @@ def _add_references(sentences: list[str], verdicts: dict[int, str], prior: float
         has_speaker = index in verdicts and (has_speaker or "official" in concepts)
 
 
-def _is_dependent(sentence: str, concepts: Concepts, has_speaker: bool) -> bool:
-    """Return whether `sentence` takes its subject from the sentence before it."""
-    if "anaphor" in concepts or (has_speaker and "personal_pronoun" in concepts):
+def _is_dependent(sentence: str, concepts: Concepts, has_speaker: bool, previous_rule: str) -> bool:
+    """Return whether `sentence` continues the withheld one before it, and states no fact itself."""
+    if has_speaker and "personal_pronoun" in concepts:
         return True
+    is_event = not concepts.isdisjoint(("transaction", "scheme", "ordinary", "other_proceeding"))
+    if is_event and _OWN_SUBJECT.match(sentence):
+        return False
+    if "anaphor" in concepts or sentence.startswith(("- ", "* ", "\u2022 ")):
+        return True
+    if is_event or "contact" in concepts:
+        return False
+    if is_undecided(concepts) or not concepts.isdisjoint(("records", "demand", "advice")):
+        return True
+    has_party = not concepts.isdisjoint(("party", "personal_pronoun")) or _NAME.match(sentence)
     is_fragment = sentence.count(" ") < MAX_FRAGMENT_WORDS
-    is_fact = not concepts.isdisjoint(("transaction", "party", "scheme", "ordinary"))
-    return sentence.startswith(("- ", "* ", "\u2022 ")) or (is_fragment and not is_fact)
+    return not has_party and (is_fragment or previous_rule != "back_reference")
