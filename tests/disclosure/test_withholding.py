@@ -43,6 +43,7 @@ def test_restricted_statement_is_deleted_without_a_trace(statement):
         "A supposed FBI agent told her to buy gift cards and keep it secret.",
         "Mrs. Roe reported suspicious charges, so we filed two chargebacks.",
         "Sara Strand wired the closing funds to a spoofed attorney.",
+        "We report that regulatory lymphocytes suppress cytokine production in murine spleens.",
         "Harbor Bank sent a 314(b) request about 71100004.",
     ],
 )

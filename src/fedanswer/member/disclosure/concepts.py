@@ -41,7 +41,9 @@ def _list_cues() -> set[str]:
     """Return a word of each topical phrase, and the beginnings of misspelled words."""
     sources = [_DATA["concepts"][concept] for concept in _TOPICAL_CONCEPTS.union(TOPICS)]
     cues = {_choose_cue(phrase) for phrase in expand_phrases(",".join(sources))}
-    return cues.union(_DATA["spelling"]["cues"].split())
+    cues.update(_DATA["spelling"]["cues"].split())
+    prefixes = tuple(cue[:-1] for cue in cues if cue.endswith("*"))
+    return {cue for cue in cues if cue.endswith("*") or not cue.startswith(prefixes)}
 
 
 _CUES = Lexicon(

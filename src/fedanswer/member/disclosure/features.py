@@ -16,14 +16,14 @@ INTERCEPT = "<intercept>"
 
 
 @lru_cache(maxsize=MAX_CACHED_WORDS)
-def _stem_word(word: str) -> str:
+def stem_word(word: str) -> str:
     # A shared Stemmer would not be thread-safe.
     return str(Stemmer("english", 0).stemWord(word)) if word.isalpha() else "0"
 
 
 def list_features(words: list[str], concepts: Concepts) -> list[str]:
     """Return a sentence's distinct stems, adjacent stems, concepts and pairs of concepts."""
-    stems, names = list(map(_stem_word, words)), sorted(map(str.upper, concepts))
+    stems, names = list(map(stem_word, words)), sorted(map(str.upper, concepts))
     pairs = map(" ".join, [*pairwise(stems), *combinations(names, 2)])
     return list(dict.fromkeys([INTERCEPT, *stems, *names, *pairs]))
 
@@ -31,4 +31,4 @@ def list_features(words: list[str], concepts: Concepts) -> list[str]:
 def list_word_features(word: bytes) -> list[str]:
     """Return the stem and the concepts of one folded word, for the screening model."""
     words = list_words(word)
-    return [*map(_stem_word, words), *sorted(map(str.upper, find_concepts(words)))]
+    return [*map(stem_word, words), *sorted(map(str.upper, find_concepts(words)))]

@@ -37,7 +37,7 @@ def read_examples() -> dict[str, list[str]]:
     directory = files(__package__).joinpath("examples")
     return {
         name: directory.joinpath(f"{name}.txt").read_text("utf-8").splitlines()
-        for name in ("restricted", "ordinary", "customers")
+        for name in ("restricted", "ordinary", "customers", "general")
     }
 
 
@@ -55,7 +55,7 @@ def fit_models(texts: dict[str, list[str]]) -> Coefficients:
     ]
     for name, sentences in texts.items():
         is_restricted = name == "restricted"
-        partners = cycle(reversed(sentences)) if name == "customers" else facts
+        partners = cycle(reversed(sentences)) if name in ("customers", "general") else facts
         for text in sentences:
             variants = [f"{text} {next(partners)}" for _ in range(VARIANT_COUNT)]
             examples.append(Example(text, is_restricted))

@@ -63,8 +63,8 @@ _VALUE_SOURCES: dict[str, tuple[MaskRule, str]] = {
     "password": (
         "secret",
         rf"{_QUOTED}|(?:(?:{_REPLY}|{_COPULA}){_PREDICATE}|,? (?:to |of |as |\()?"
-        r"(?=\S*[\d@#$%*_]|\S+!\S|(?-i:[A-Za-z]*[a-z][A-Z]|[A-Z][a-z]+[!.,;)])))"
-        r"(?P<token>\S*[^\s.,;)](?: \d{1,4}\b)?)",
+        r"(?=\S{0,64}[\d@#$%*_]|\S{1,64}!\S|(?-i:[A-Za-z]*[a-z][A-Z]|[A-Z][a-z]+[!.,;)])))"
+        r"(?P<token>\S{0,256}[^\s.,;)](?: \d{1,4}\b)?)",
     ),
     "security_answer": (
         "secret",

@@ -69,9 +69,14 @@ def disclose_document(document: Document, rules: DisclosureRules = DEFAULT_RULES
     return _disclose_normalized(text, rules)
 
 
-def find_redactions(text: str, rules: DisclosureRules = DEFAULT_RULES) -> list[Span]:
-    """Return the withheld sentences of normalized `text`, then its masks, even inside those."""
-    spans = [Span(*span, True) for span in withhold_sentences(text, rules)[1]]
+def find_redactions(
+    text: str, rules: DisclosureRules = DEFAULT_RULES, max_prior: int = 0
+) -> list[Span]:
+    """Return the withheld sentences of normalized `text`, then its masks, even inside those.
+
+    A negative `max_prior` lowers the log odds of each sentence by at least that much.
+    """
+    spans = [Span(*span, True) for span in withhold_sentences(text, rules, max_prior)[1]]
     return spans + [
         Span(mask.start, mask.end, mask.rule, False) for mask in find_masks(text, rules)
     ]

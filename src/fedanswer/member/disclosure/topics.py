@@ -19,11 +19,19 @@ from fedanswer.member.disclosure.concepts import (
     is_undecided,
     list_words,
 )
-from fedanswer.member.disclosure.features import INTERCEPT, list_features, list_word_features
+from fedanswer.member.disclosure.features import (
+    INTERCEPT,
+    list_features,
+    list_word_features,
+    stem_word,
+)
 from fedanswer.member.disclosure.rules import hash_built_in_rules
 
 DECISION_LOG_ODDS = -1.0  # In doubt, withhold: this is a probability of 27%.
 SCREENING_LOG_ODDS = -3.5
+# Apart from names and one typing error, words that no example has suggest another subject.
+UNKNOWN_WORD_LOG_ODDS = -1.0
+MAX_NAME_WORDS = 4
 WINDOW_WORDS = 40  # Words that are further apart in a long sentence are unrelated.
 
 
@@ -59,26 +67,32 @@ class _ScreeningScores(dict[bytes, float]):
 _get_screening_score = _ScreeningScores().__getitem__
 
 
-def score_words(words: list[str], concepts: Concepts) -> float:
-    """Return log odds, shifted so that a sentence is restricted from 0."""
-    if is_undecided(concepts):
-        return _sum_coefficients("sentence", list_features(words, concepts)) - DECISION_LOG_ODDS
-    return -math.inf if concepts.isdisjoint(TOPICS) else math.inf
+def score_words(words: list[str], concepts: Concepts, sentence: str) -> float:
+    """Return log odds, shifted so that `words` of `sentence` are restricted from 0."""
+    if not is_undecided(concepts):
+        return -math.inf if concepts.isdisjoint(TOPICS) else math.inf
+    known_stems = _load_coefficients()["sentence"]
+    unknown_count = sum([stem_word(word) not in known_stems for word in words])
+    name_count = min(MAX_NAME_WORDS, sum(map(str.istitle, sentence.split()[1:])))
+    penalty = UNKNOWN_WORD_LOG_ODDS * max(0, unknown_count - name_count - 1)
+    log_odds = _sum_coefficients("sentence", list_features(words, concepts))
+    return log_odds + penalty - DECISION_LOG_ODDS
 
 
-def score_sentence(folded_words: list[bytes], prior: float = 0) -> float:
+def score_sentence(folded_words: list[bytes], sentence: str, prior: float = 0) -> float:
     """Return `prior` plus the best `score_words` of the windows that pass the screening model."""
     if len(folded_words) > WINDOW_WORDS:
         step = WINDOW_WORDS // 2
         starts = range(0, len(folded_words) - step, step)
         return max(
-            score_sentence(folded_words[start : start + WINDOW_WORDS], prior) for start in starts
+            score_sentence(folded_words[start : start + WINDOW_WORDS], sentence, prior)
+            for start in starts
         )
     intercept = _load_coefficients()["screening"][INTERCEPT] + prior
     if sum(map(_get_screening_score, folded_words), intercept) < SCREENING_LOG_ODDS:
         return -math.inf
     words = list_words(b" ".join(folded_words))
-    return prior + score_words(words, find_concepts(words))
+    return prior + score_words(words, find_concepts(words), sentence)
 
 
 def choose_topic(concepts: Concepts) -> str:

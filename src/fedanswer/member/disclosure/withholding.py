@@ -38,7 +38,9 @@ _NAME = re.compile("[A-Z][a-z]+ [A-Z][a-z]")
 Spans = Sequence[tuple[int, int]]
 
 
-def withhold_sentences(text: str, rules: DisclosureRules) -> tuple[str, list[tuple[int, int, str]]]:
+def withhold_sentences(
+    text: str, rules: DisclosureRules, max_prior: int = 0
+) -> tuple[str, list[tuple[int, int, str]]]:
     """Return what remains of normalized `text`, and each withheld sentence's (start, end, rule).
 
     The remainder is a fixed point, so a text that never had those sentences gives the same (P7).
@@ -47,7 +49,7 @@ def withhold_sentences(text: str, rules: DisclosureRules) -> tuple[str, list[tup
     withheld: list[tuple[int, int, str]] = []
     spans = original_spans = split_sentences(text)
     for _ in range(MAX_PASS_COUNT):
-        if not (verdicts := _classify_sentences(remainder, spans, rules)):
+        if not (verdicts := _classify_sentences(remainder, spans, rules, max_prior)):
             return remainder, sorted(withheld)
         withheld += [(*original_spans[index], rule) for index, rule in verdicts.items()]
         original_spans = [
@@ -69,7 +71,9 @@ def _join_sentences(text: str, spans: Spans) -> tuple[str, Spans]:
     return "".join(pieces), new_spans
 
 
-def _classify_sentences(text: str, spans: Spans, rules: DisclosureRules) -> dict[int, str]:
+def _classify_sentences(
+    text: str, spans: Spans, rules: DisclosureRules, max_prior: int
+) -> dict[int, str]:
     """Return the rule that withholds each sentence, by index."""
     folded = fold_text(text)
     matches = find_cues(folded)
@@ -86,7 +90,7 @@ def _classify_sentences(text: str, spans: Spans, rules: DisclosureRules) -> dict
             verdicts |= dict.fromkeys(range(first_index, bisect_right(spans, (end,))), rule)
     is_certain = bool(verdicts)
     offsets = find_outsider_offsets(folded) if matches else []
-    prior = max(MIN_OUTSIDER_PRIOR, min(0, 1 - len(offsets)))
+    prior = max(MIN_OUTSIDER_PRIOR, min(max_prior, 1 - len(offsets)))
     line_end, line_prior = -1, prior
     for index in sorted(candidates.difference(verdicts)):
         start, end = spans[index]
@@ -94,8 +98,8 @@ def _classify_sentences(text: str, spans: Spans, rules: DisclosureRules) -> dict
             line_end = text.find("\n", start) % (len(text) + 1)
             line_start = text.rfind("\n", 0, start)
             is_marked = bisect_right(offsets, line_start) < bisect_right(offsets, line_end)
-            line_prior = prior if is_marked else MIN_UNMARKED_LINE_PRIOR
-        if (score := score_sentence(folded[start:end].split(), line_prior)) >= 0:
+            line_prior = prior if is_marked else min(max_prior, MIN_UNMARKED_LINE_PRIOR)
+        if (score := score_sentence(folded[start:end].split(), text[start:end], line_prior)) >= 0:
             verdicts[index] = choose_topic(find_concepts(list_words(folded[start:end])))
             is_certain |= score >= CERTAIN_SCORE and prior >= MIN_UNMARKED_LINE_PRIOR
     if is_certain:
@@ -121,7 +125,7 @@ def _add_references(sentences: list[str], verdicts: dict[int, str], prior: float
             if (
                 is_under_legend
                 or is_continuation
-                or prior + score_words(words, concepts) >= min_score
+                or prior + score_words(words, concepts, sentence) >= min_score
                 or (index > first_index and "document_reference" in concepts)
             ):
                 verdicts[index] = "back_reference"
