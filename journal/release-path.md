@@ -8,7 +8,7 @@ which must not block the event loop or the next batch.
 
 ## Figures
 
-`experiments/release_path.py`: the production path over a canned reply, 120 processes at 25 batches/s on 6 cores
+`experiments/release_path.py` (at `28f1b5c`): the production path over a canned reply, 120 processes at 25 batches/s on 6 cores
 of a 32-core VM. Other jobs held its load average at 70 to 120, so trust the differences more than the values.
 CPU µs per batch, three alternating runs:
 

@@ -9,6 +9,7 @@ from fedanswer.member.disclosure import (
     disclose_document,
     disclose_text,
     fitting,
+    topics,
 )
 
 BEFORE, AFTER = "Account 48392017 received three wires.", "The customer withdrew the cash."
@@ -43,7 +44,6 @@ def test_restricted_statement_is_deleted_without_a_trace(statement):
         "A supposed FBI agent told her to buy gift cards and keep it secret.",
         "Mrs. Roe reported suspicious charges, so we filed two chargebacks.",
         "Sara Strand wired the closing funds to a spoofed attorney.",
-        "We report that regulatory lymphocytes suppress cytokine production in murine spleens.",
         "Harbor Bank sent a 314(b) request about 71100004.",
     ],
 )
@@ -60,6 +60,16 @@ def test_later_mention_of_the_document_is_withheld_but_a_police_report_is_not():
 @pytest.mark.parametrize("text", ["supbeona for 71100004", "supicious activiy reprt: 71100004"])
 def test_misspelled_topic_is_withheld(text):
     assert disclose_text(text).text == ""
+
+
+def test_unfamiliar_words_count_against_a_topic_but_names_do_not(monkeypatch):
+    abstract = (
+        "Regulatory lymphocytes were reported to suppress cytokine secretion in murine spleens."
+    )
+    assert disclose_text(abstract).text == abstract
+    assert disclose_text("We filed on Zbigniew Quarshie and Norvale Emporium.").text == ""
+    monkeypatch.setattr(topics, "UNKNOWN_WORD_LOG_ODDS", 0)
+    assert disclose_text(abstract).text == ""
 
 
 def test_statement_across_captions_is_withheld():

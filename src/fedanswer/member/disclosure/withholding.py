@@ -25,7 +25,7 @@ MAX_FRAGMENT_WORDS = 7
 MAX_PASS_COUNT = 8
 # Customers and scam callers speak of filings, agents and lawyers, but know nothing restricted. Each
 # of their phrases after the first lowers a text's log odds by 1, down to these bounds.
-MIN_OUTSIDER_PRIOR = -5
+MIN_OUTSIDER_PRIOR = -3
 MIN_UNMARKED_LINE_PRIOR = -2  # A line without such a phrase may be an employee's turn or note.
 
 _OWN_SUBJECT = re.compile(

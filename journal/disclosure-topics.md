@@ -1,0 +1,71 @@
+# Withholding by topic
+
+## Problem
+
+`28f1b5c` dropped a sentence only if it matched a phrasing of "we filed a report", and kept its accounts searchable. It knew
+nothing of subpoenas or privilege. Its detector finds nothing in 52 of the 64 statements in `benchmarks/disclosure/data/`.
+
+The goals were that at most 1% of new restricted statements pass, that at most 1% of real complaint and call sentences are
+withheld, and that a 100-word document costs 20 µs. **The first and third are missed.** All statements here are model-labelled
+and have one author, who knew the rules.
+
+## Options
+
+Each batch was measured once before it joined the examples. A statement passes if any of it remains.
+
+| Model | Restricted statements that passed, first run | Look-alike notes withheld, first run | Complaints; calls withheld |
+|---|---|---|---|
+| 1. Concepts with hand-set weights (runs at `0f24bf4`) | 19/100, 88/329, 34/105 | 5/70, 9/246 | 3.0%; 4.1% |
+| 2. Logistic regression, with 120,000 complaint sentences as negatives | 6% (cross-validated) | 15% (cross-validated) | 1.6%; 3.6% |
+| 3. The same on our own sentences only | 4% (cross-validated) | 10% (cross-validated) | 5.6%; 5.0% |
+| 4. 3, with a prior from the text's voice | 8/100 | | 1.4%; 0.8% |
+| 5. 4, with lone cues as negatives | 10/82 | 13/60 | 1.1%; 0.8% |
+| 5, with about 200 more ordinary notes | 5/67 | 2/50 | 1.0%; 0.9% |
+| 5, with a following sentence withheld by default | 3/64 | 0/40 | 0.8%; 0.9% |
+| 6. 5, with a penalty for unfamiliar words (chosen) | The same 3/64 | The same 0/40 | 0.7%; 0.5% |
+
+Two of the last three misses were fixed afterwards, so the benchmark now prints less than the first run did.
+
+**Features.** Trained on 429 statements, at the threshold that withholds 0.5% of real sentences, these missed, of 105 others:
+hand-set weights 45, stems 29, concepts 30, both 15, both with pairs 10, potion-base-8M vectors alone 56, and everything 13. We
+had expected the vectors to catch euphemisms. They added nothing, so disclosure needs no downloaded model.
+
+**Fitting at first use.** Option 2 needs a committed table of coefficients, fitted on data that is not in the repository.
+Option 3 has only readable source, and fits in about 3 s.
+
+**Voice.** Nearly all of option 3's errors were in a register that cannot hold a bank's secret. The number of phrases such as
+"my" or "press one" in the text therefore lowers the log odds. It is a real trade-off, since a note can be appended to a complaint:
+
+| Lowest prior | Complaint sentences withheld | Of 64 statements appended to a complaint's last paragraph, accounts that remain |
+|---|---|---|
+| -5 | 0.56% | 12 |
+| -4 | 0.60% | 8 |
+| -3 (chosen) | 0.71% | 4 |
+
+A verdict now depends on other sentences, so withholding repeats until nothing changes. Otherwise a text and the same text
+without its withheld sentences could differ (P7).
+
+## Wrong guesses
+
+- **That complaints stand for all ordinary text.** With them under 1%, the model still withheld 25% of SciFact's sentences, 16%
+  of XQuAD's, and `ref DC-9752-JH`: it had learned that a cue without familiar fraud words is restricted. The penalty and 55
+  general sentences brought the first two to 1.3% and 5.3%. Text about governments remains its weakness.
+- **That errors are single sentences.** Back-references tripled option 1's loss. In an outsider's text, only a named topic now starts them.
+- **That generated filler is harmless.** Its random words included "subpoena" and "referral", which hid planted identifiers. The
+  generator no longer uses such words.
+- A shortcut for codes read the prefix cue `subp*` as three letters beside a digit, and let `subpeona ... 61209983` pass. Only a
+  rerun of the older batches showed it.
+
+## Speed
+
+CPU µs per document, best of three, on one core of a 32-core machine with a load average of 9 to 17.
+
+| Version | Generated, 600 bytes | Complaint, 1,140 bytes |
+|---|---|---|
+| Option 1 | 77 | 479 |
+| Option 2, which screens every sentence | 147 | 288 |
+| Option 4: one Aho-Corasick pass chooses the sentences to screen | 71 | 254 |
+| Literal searches for periods and digits, and the changed filler | 36 | 227 |
+
+Splitting sentences takes 9 of the 36 µs, and the analyzer reuses it. The rest is interpreter work per cue and per word. The next
+step would be to screen a whole batch in the analyzer's compiled table of words.

@@ -1,0 +1,32 @@
+# Masked values
+
+## Masking on the digit stream
+
+`28f1b5c` listed the separators of a card, so `&nbsp;`, four spaces or "okay" exposed all of it. Masking now takes the groups
+of digits, drops those in dates, amounts and telephone numbers, and tests every window of the rest.
+
+| Step | Generated cards and SSNs that leaked |
+|---|---|
+| First run | 58 of 3,000 |
+| Speaker numbers and timestamps left out; a second reading in which `22/21` or `548.54` is no date or amount | 0 of 5,000; with another seed, 4 of 10,000 |
+| `18, 1996` is a date only after a month | 0 of 10,000 with a third seed |
+
+Three of those four were unlabelled SSNs that came out as `20791-0908`. They still pass: masking them would mask every ZIP+4 code.
+
+A checksum is weak evidence, since a tenth of all windows pass it. Across words, a window therefore also needs a network's prefix and
+length. An SSN has no checksum. Accepting any 3, 2 and 4 digits gave 415 masks in 6,000 complaints, such as `602 A ... 15 USC 1681`.
+Without a label, only fillers may now interrupt one, which leaves 3.
+
+## The lookup budget
+
+A miss was free, so lists of guesses recovered a masked SSN in seconds.
+
+| Option | Why not, or why |
+|---|---|
+| Charge lookups as passages | 100,000 a day is too many guesses, and `silo usage` would change its meaning. |
+| Append each lookup to the ledger | A crash forfeits nothing, but 120 appends tell the operator which query held a card. |
+| A second quota with blocks of 5% (chosen) | It reuses the reservations that give P5. Its appends depend on plans, never on hits. |
+
+These were reasoned, not measured. Under a limit of 20 the block is 0, which is the second option, so that a crash cannot forfeit a
+small budget. A boot's block is fixed, so a policy that lowered 500 to 10 would have left a block of 25. A change of limits therefore
+closes the quota with exact counts and opens a new one.
