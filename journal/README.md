@@ -34,6 +34,8 @@ have the current ones. Rejected designs are runnable under [experiments/](experi
 | | [code-words](code-words.md) | When a rare word or a short code restricts a search |
 | | [staff-phrasings](staff-phrasings.md) | Nine fresh sets: dictated numbers, chatty questions and names of ordinary words |
 | | [independent-text-evaluation](independent-text-evaluation.md) | The analyzer on phrasings that it was not built from |
+| Disclosure | [disclosure-topics](disclosure-topics.md) | Withholding by topic: six models and their first-run leak rates |
+| | [masked-values](masked-values.md) | Masking on the digit stream, and the lookup budget |
 | Answers | [rescoring](rescoring.md) | One score scale for all silos, and the size of a record |
 | | [match-decision](match-decision.md) | Deciding which members match a pattern |
 | | [shared-parts](shared-parts.md) | Comparing a passage with the other silos' passages (replaced) |
