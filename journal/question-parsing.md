@@ -9,7 +9,7 @@ narrative, searched the asker's own case number, and ignored dates and negations
 
 Recognizers propose spans: the analyzer's values, partial identifiers, quotations, dates and names. One resolver keeps the
 longest of overlapping spans and gives each a final state: part of a subject, words of the pattern, or a notice. A
-property test checks that nothing has no state. It found four silent drops while the resolver was being written, such as a
+property test checks that nothing has no state. It found several silent drops while the resolver was being written, such as a
 name in the same short sentence as a case number.
 
 ## Party or description
@@ -57,6 +57,12 @@ before a capitalized surname, and an unpronounceable word.
 Twelve fresh case narratives had 39 of 45 subjects searched on their first run, under the third row. The last row was chosen after that,
 and gives 43, so they are no longer unseen. Web text stays under its target of 80%: signatures are withheld as the asker's
 own, sentences about courts are withheld as legal process, and well-known brands are read as descriptions.
+
+## Doubtful restricted statements
+
+The topic model is tuned for records, where a withheld sentence costs little. It withheld 36 of 612 XQuAD questions, each of which was then
+refused. A prior of -3 for all questions cured that, but passed 112 of 1,117 restricted statements, against 8. So only a request
+gets that prior, and a doubtful statement keeps its words and gives up its parties. Inside a narrative 6 of the 1,117 pass, and 79 when one is the whole question.
 
 ## Speed
 

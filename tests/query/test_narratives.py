@@ -59,6 +59,16 @@ def test_askers_own_party_is_not_sent(opening, continuation):
     )
 
 
+def test_restricted_sentence_sends_no_word_and_no_party():
+    query = parse_text(NARRATIVE + "We filed a SAR on Thanh Nguyen for smuggling.")
+    assert list_sent_words(query) == list_sent_words(parse_text(NARRATIVE))
+
+
+def test_party_of_a_public_court_case_is_sent():
+    sentence = "Raymond Hollis, 41, pleaded guilty in federal court, the U.S. Attorney announced."
+    assert format_subjects(NARRATIVE + sentence) == "Raymond Hollis"
+
+
 def test_asker_can_select_a_withheld_party():
     query = parse_text(NARRATIVE)
     (subject,) = [each.subject for each in query.not_searched if each.text == "Mary Jones"]

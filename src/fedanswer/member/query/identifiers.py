@@ -125,8 +125,9 @@ def _find_networks(text: str) -> Iterator[Span]:
 def _convert_value(question: Question, value: Value) -> Span | None:
     text = question.text[value.start : value.end]
     span = Span(value.start, value.end, "identifier", (text,))
-    if re.match(r"20\d\d \w{3}", text) and MONTHS.keys() & question.list_keys_before(span, 1):
-        span.start, span.values = span.start + 5, (text[5:],)  # The year belongs to the month.
+    day_or_year = re.match(r"(?:20)?\d\d? (?=\w{3})", text)
+    if day_or_year and MONTHS.keys() & question.list_keys_before(span, 1):
+        span.start, span.values = span.start + day_or_year.end(), (text[day_or_year.end() :],)
     match value.kind:
         case "account" | "phone" | "routing_number" | "address":
             span.kind = value.kind

@@ -12,6 +12,7 @@ from fedanswer.member.query import vocabulary
 from fedanswer.member.query.lexicon import MODAL_NAMES, Word, is_collocation
 from fedanswer.member.query.tokens import Token
 from fedanswer.member.query.vocabulary import BUSINESS_WORDS, LEGAL_FORMS
+from fedanswer.member.text.dates import MONTHS
 
 MAX_NAME_WORDS = 12
 MAX_UNCASED_COMPANY_WORDS = 5
@@ -185,7 +186,8 @@ def _is_name_pair(first: Token, second: Token) -> bool:
     if right.word_class == "name" and (left.word_class in _PROPER_CLASSES or left.is_given_name):
         return True
     if left.is_given_name:
-        is_surname = right.word_class == "rare" or right.may_be_name
+        is_infrequent = right.is_capitalized and right.frequencies.word < 1e-6
+        is_surname = right.word_class == "rare" or right.may_be_name or is_infrequent
         is_surname |= left.word_class == "name" and right.frequencies.surname > _MIN_SURNAME_SHARE
     else:
         is_surname = False
@@ -205,7 +207,8 @@ def _mark_company(sentence: list[Token], flags: list[bool], last: int, is_cased:
         if not _is_adjacent(token, sentence[first]):
             break
         if word.word_class == "number":  # "88 Trading LLC", "1935520 Ontario Inc"
-            is_labelled = first > 1 and sentence[first - 2].word.key in vocabulary.LABELS
+            owner = sentence[first - 2].word.key if first > 1 else ""
+            is_labelled = owner in vocabulary.LABELS or owner in (*MONTHS, "in") or owner.isdigit()
             is_part = (
                 is_legal_form and token.text.isalnum() and len(word.key) < 8 and not is_labelled
             )

@@ -13,11 +13,12 @@ from fedanswer.member.query.tokens import Question, Token
 
 # The least probability of each Confidence after the first.
 _CONFIDENCE_BOUNDS = (0.25, 0.5, 0.8)
-# A missed party of a narrative costs this many times as much as a needless lookup.
-_NARRATIVE_ODDS_FACTOR = 8
+# Missing a narrative's party costs this many needless lookups.
+_MISS_COST = 8
 # Without spaces or case, a name is short or has a legal form.
 _UNSPACED_NAME = re.compile(r".{2,5}|.+(?:公司|会社)|株式会社.+")
 _PERSONAL_LABELS = vocabulary.NAMING_WORDS | {"dob", "born", "ending", "last", "acct"}
+_BIRTH_DATE = re.compile(r"[\w :]{0,14}\d")
 _FIELD_LABEL = re.compile(r",? (?:(first) |last |sur)name:?", re.IGNORECASE)
 
 
@@ -67,7 +68,7 @@ def find_names(question: Question) -> Iterator[Span]:
                 and not tokens[-1].text.islower()
                 and (tokens[-1].text.istitle() or not tokens[-1].word.is_english)
             ):
-                odds = _NARRATIVE_ODDS_FACTOR * probability
+                odds = _MISS_COST * probability
                 probability = odds / (odds + 1 - probability)
             yield _create_span(
                 question, tokens, Confidence(bisect(_CONFIDENCE_BOUNDS, probability))
@@ -81,14 +82,18 @@ def is_explicit_name(question: Question, tokens: list[Token]) -> bool:
     cue = next((key for key in keys if key not in ("is", "was")), "")
     if cue in vocabulary.NAMING_WORDS or (cue == "called" and keys[-1] in vocabulary.SUBJECT_NOUNS):
         return True
+    following = question.list_tokens_after(tokens[-1].end, 1)
+    if any(token.word.key in ("dob", "born") for token in following) and _BIRTH_DATE.match(
+        question.text, following[0].end
+    ):
+        return True
     if len(tokens) == 1:
         return last.is_unpronounceable
     if last.key in vocabulary.LEGAL_FORMS:  # But not "New LLC accounts".
-        following = question.list_tokens_after(tokens[-1].end, 1)
         is_modifier = any(token.gap == " " and token.word.key.endswith("s") for token in following)
         return len(tokens) > 2 or not (first.is_english and is_modifier)
-    is_surname = last.word_class in ("name", "rare")
-    if not first.is_english and last.frequencies.surname:
+    is_surname = last.word_class in ("name", "rare") or last.frequencies.word < 3e-7
+    if last.frequencies.surname > (1e-4 if first.is_english else 0):
         is_surname |= not is_collocation(first, last)
     is_given_name = first.is_given_name and first.word_class == "name"
     is_given_name |= (
@@ -96,7 +101,7 @@ def is_explicit_name(question: Question, tokens: list[Token]) -> bool:
     )
     # The census lacks many given names, which are then only moderately frequent words.
     is_given_name |= (
-        first.word_class == "famous" and first.frequencies.word < 5e-6 and not any(last.frequencies)
+        first.is_capitalized and 0 < first.frequencies.word < 5e-6 and not any(last.frequencies)
     )
     return is_given_name and is_surname and last.is_capitalized and cue not in ("in", "near")
 

@@ -2,6 +2,7 @@
 
 import re
 from bisect import bisect
+from collections.abc import Sequence
 from dataclasses import replace
 from datetime import date
 from typing import cast
@@ -19,11 +20,34 @@ from fedanswer.member.text.dictation import NUMBER_WORDS
 from fedanswer.member.text.values import find_values
 
 MIN_MASKED_LENGTH = 5
+CERTAIN_LOG_ODDS = 3
 
 _WHOLE_KINDS = ("identifier", "phone", "account")
 _PLAIN_WORDS = re.compile(r"(?:[A-Za-z'-]++[,.?]?(?: |$))++")
 # Between spans of equal length, any other kind is more specific than these.
 _GENERALITY = {"date": 1, "identifier": 2}
+
+
+def _list_redactions(question: Question) -> Sequence[tuple[int, int, str, bool]]:
+    """Return the redactions to apply, and mark the sentences that are withheld only in doubt.
+
+    Such a sentence gives no pattern terms, but its subjects are sent. It is not withheld if it is
+    the request, or the whole question, and does not speak for the asker's institution.
+    """
+    redactions = find_redactions(question.text)
+    if not any(each.is_withheld for each in redactions):
+        return redactions
+    certain = {each[:2] for each in find_redactions(question.text, max_prior=-CERTAIN_LOG_ODDS)}
+    applied = []
+    for redaction in redactions:
+        if redaction[:2] not in certain and (tokens := question.get_tokens(*redaction[:2])):
+            is_request = tokens[-1].is_request or len(question.sentences) == 1
+            if is_request and not any(token.word.key in ("we", "our", "us") for token in tokens):
+                continue
+            for token in tokens:
+                token.is_doubtful = True
+        applied.append(redaction)
+    return applied
 
 
 def mark_redactions(question: Question, notices: Notices, identifiers: list[Span]) -> list[Span]:
@@ -33,7 +57,7 @@ def mark_redactions(question: Question, notices: Notices, identifiers: list[Span
     makes all of it a masked value.
     """
     spans, starts = [], [each.start for each in identifiers]
-    for start, end, rule, is_withheld in find_redactions(question.text):
+    for start, end, rule, is_withheld in _list_redactions(question):
         outer = None if is_withheld or not starts else identifiers[bisect(starts, start) - 1]
         if (
             outer

@@ -45,6 +45,7 @@ class Token(msgspec.Struct, eq=False, gc=False):
     is_request: bool
     is_consumed: bool = False
     is_restricted: bool = False  # Its sentence is withheld.
+    is_doubtful: bool = False  # The evidence for withholding its sentence is weak.
     is_secret: bool = False  # It is masked and not searchable.
 
 

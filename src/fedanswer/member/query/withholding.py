@@ -17,7 +17,7 @@ def find_withheld_spans(question: Question, spans: list[Span]) -> dict[Span, Rea
     for span in spans:
         role = roles.get(span, Role.COUNTERPARTY)
         is_masked = question.is_narrative and (span.is_masked or span.kind in MASKED_KINDS)
-        if any(token.is_restricted for token in question.get_span_tokens(span)):
+        if any(t.is_restricted and not t.is_doubtful for t in question.get_span_tokens(span)):
             withheld[span] = Reason.IN_RESTRICTED
         elif role in (Role.VICTIM, Role.STAFF):
             withheld[span] = Reason[role.name]
