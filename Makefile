@@ -21,7 +21,7 @@ demo: install
 	$(BIN)/fedanswer demo
 
 test: install
-	$(BIN)/pytest --numprocesses $(TEST_WORKERS) --dist loadfile
+	$(BIN)/pytest --numprocesses $(TEST_WORKERS) --dist loadfile -r fEs
 
 # These tests install the last commit into new environments, so they need the package index.
 test-packaging: install

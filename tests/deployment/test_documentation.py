@@ -42,7 +42,7 @@ def test_readme_commands_run(tmp_path):
 def test_reference_lists_every_command(group):
     rows = " ".join(line for line in REFERENCE.splitlines() if line.startswith(f"| `{group}` |"))
     app = import_module(f"fedanswer.cli.{group}").app
-    commands = [] if group in ("ask", "fetch") else app.registered_commands  # No subcommands.
+    commands = getattr(app, "registered_commands", [])  # Some have no subcommands.
     assert rows
     assert [each.name for each in commands if each.name and f"`{each.name}`" not in rows] == []
 

@@ -152,5 +152,5 @@ async def test_bad_administration_requests(cluster, admin):
     result = run_command(
         "silo", "retract", "--config", cluster.get_silo_config_path(OWNER), "CANAR"
     )
-    assert result.returncode == 0
+    assert result.returncode == 1
     assert "unknown" in (result.stdout + result.stderr).lower()
