@@ -50,6 +50,15 @@ except ModuleNotFoundError:
 BATCH_SIZE = 10
 
 
+def is_searchable(question):
+    from fedanswer import RefusalError
+
+    try:
+        return bool(parse_question(question))
+    except RefusalError:
+        return False
+
+
 def generate_input(directory, text_file, document_count):
     from fedanswer.workload.corpus import Consortium, count_chunks
     from fedanswer.workload.questions import create_mix, generate_questions
@@ -66,6 +75,7 @@ def generate_input(directory, text_file, document_count):
         groups[f"mix-{percent}"] = [question.text for question in islice(questions, 2000)]
     for question in islice(questions, 2000):
         groups[question.kind].append(question.text)
+    groups = {kind: list(filter(is_searchable, texts)) for kind, texts in groups.items()}
     (directory / "questions.json").write_bytes(msgspec.json.encode(groups))
 
 
