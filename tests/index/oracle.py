@@ -44,6 +44,8 @@ def find_records(batch, query_index, content, names, segments, workspaces):
             for number in range(program[programs.CONDITION_COUNT]):
                 bind_condition(workspace.matcher, segment, program, condition, number, names)
                 condition += program[condition + programs.SIZE]
+            for word in range(segment.word_count):
+                workspace.matcher.bitmap[word] = -1
             next_passages = get_columns(segment).next_passages
             for index in range(segment.passage_count):
                 sibling = next_passages[index]

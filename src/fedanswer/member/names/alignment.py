@@ -132,6 +132,10 @@ class Name(ABC):
         """Return two subsets of `indexes`, the rarer first. A mention has a word of each."""
 
     @abstractmethod
+    def requires_word(self, index: int) -> bool:
+        """Return whether every mention has word `index`."""
+
+    @abstractmethod
     def evaluate_links(self, words: Sequence[Word], links: Sequence[Link]) -> Mention | None:
         """Return the mention that `links` describe, unless the words around them contradict it."""
 

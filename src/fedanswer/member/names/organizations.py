@@ -118,6 +118,9 @@ class OrganizationName(Name):
         is_sufficient = self._is_distinctive({rarest, *(set(self.core) - set(indexes))})
         return [rarest], [rarest] if is_sufficient else others
 
+    def requires_word(self, index: int) -> bool:
+        return not self._is_distinctive(set(self.core) - {index})
+
     def evaluate_links(self, words: Sequence[Word], links: Sequence[Link]) -> Mention | None:
         linked = {index for link in links for index in link.asked if index in self.core}
         ends = (links[0].asked, links[-1].asked)
@@ -168,6 +171,10 @@ class OrganizationName(Name):
         return not missing or (
             (self._rarest in indexes or word_count >= _MIN_SUFFICIENT_WORDS)
             and len(missing) <= len(indexes)
+            and (
+                word_count >= _MIN_SUFFICIENT_WORDS
+                or not get_frequencies(self.keys[self._rarest]).is_word
+            )
             and all(key.isalpha() and len(key) > 1 for key in missing)
             and math.prod(self._shares[index] for index in indexes) <= _MAX_DISTINCTIVE_SHARE
         )

@@ -89,6 +89,9 @@ class PersonName(Name):
         given_names = [index for index in indexes if index not in surnames]
         return surnames or given_names, given_names or surnames
 
+    def requires_word(self, index: int) -> bool:
+        return {index} in self._groups
+
     def evaluate_links(self, words: Sequence[Word], links: Sequence[Link]) -> Mention | None:
         linked = [index for link in links for index in link.asked if index in self.core]
         if any(group.isdisjoint(linked) for group in self._groups):

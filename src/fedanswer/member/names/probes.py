@@ -35,11 +35,11 @@ _PARTICLES = re.compile(f"({'|'.join(sorted(PARTICLES, key=len, reverse=True))})
 class NameProbe(NamedTuple):
     """A candidate has an anchor word, and a partner word near it.
 
-    `word_fields` is the number of words, a bitmap of the anchors, one of the partners, and the
-    initials. Byte i of those is non-zero if any spelling term with that first letter is word i.
+    `word_fields` is the number of words; bitmaps of the anchors, the partners and the words that
+    cannot be missing; and the initials, whose byte i is the first letter that matches word i, or 0.
     """
 
-    word_fields: tuple[int, int, int, int]
+    word_fields: tuple[int, int, int, int, int]
     needs_phrase: bool  # Whether a record in lower case lacks the term of one of the words.
     terms: "array[int]"
     flags: "array[int]"
@@ -81,7 +81,9 @@ def create_probe(name: Name) -> NameProbe | None:
             entries.append((hash_spelling(synonym), bit * _WHOLE | cost << COST_SHIFT))
         for minor, major in _list_splits(key, is_person):
             entries.append((hash_spelling(minor), bit | MINOR << COST_SHIFT))
-            flags = bit << MAJOR_SHIFT | RARE_ONLY_FLAG * (is_person or len(minor) < 3 < len(major))
+            flags = bit << MAJOR_SHIFT | RARE_ONLY_FLAG * (
+                is_person or anchors == partners or len(minor) < 3 < len(major)
+            )
             entries.append((hash_spelling(major), flags | MINOR << COST_SHIFT))
         if len(key) > 1 and name.allows_misspelling(index):
             entries.append(
@@ -99,6 +101,7 @@ def create_probe(name: Name) -> NameProbe | None:
             len(indexes),
             sum(bits[index] for index in anchors),
             sum(bits[index] for index in partners),
+            sum(bit for index, bit in bits.items() if name.requires_word(index)),
             sum(get_initial(name.keys[index]) << 8 * indexes.index(index) for index in initials),
         ),
         not all(has_spelling_term(name.keys[index], index in initials) for index in indexes),

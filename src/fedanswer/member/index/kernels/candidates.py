@@ -5,7 +5,12 @@ import numpy as np
 from fedanswer.member.index.kernels.compiler import subroutine
 from fedanswer.member.index.kernels.conditions import get_phrase_offset
 from fedanswer.member.index.kernels.dictionary import get_first_slot
-from fedanswer.member.index.kernels.intrinsics import get_columns, get_pointer, prefetch_line
+from fedanswer.member.index.kernels.intrinsics import (
+    count_bits,
+    get_columns,
+    get_pointer,
+    prefetch_line,
+)
 from fedanswer.member.index.kernels.layout import (
     ABSENT,
     FREQUENCY_BITS,
@@ -24,6 +29,7 @@ from fedanswer.member.index.kernels.programs import (
     PARTNER_WORDS,
     PROGRAM_HEADER_SIZE,
     REJECTION_COST,
+    REQUIRED_WORDS,
     SIZE,
     WORD_COUNT,
 )
@@ -104,6 +110,14 @@ def _add_bitmap(segment: Struct, bitmap: Array, source: Array) -> None:
 
 
 @subroutine
+def _is_rare(segment: Struct, bitmap: Array) -> bool:
+    count = 0
+    for word in range(segment.word_count):
+        count += count_bits(bitmap[word])
+    return count <= MAX_RARE_PASSAGES
+
+
+@subroutine
 def _add_term(segment: Struct, bitmap: Array, term: int) -> None:
     columns = get_columns(segment)
     if term == ABSENT:
@@ -165,8 +179,18 @@ def mark_candidates(matcher: Struct, segment: Struct, program: Array, condition:
     _fill_bitmap(segment, bitmap, 0)
     if program[condition + ENTRY_COUNT]:
         _fill_bitmap(segment, intersection, -1)
-        _intersect_words(matcher, segment, program, condition, program[condition + ANCHOR_WORDS])
-        _intersect_words(matcher, segment, program, condition, program[condition + PARTNER_WORDS])
+        required = program[condition + REQUIRED_WORDS]
+        for word in range(program[condition + WORD_COUNT]):
+            if required >> word & 1:
+                _intersect_words(matcher, segment, program, condition, 1 << word)
+        for field in (ANCHOR_WORDS, PARTNER_WORDS):
+            if not program[condition + field] & required:
+                _intersect_words(matcher, segment, program, condition, program[condition + field])
+        # A part of a name does not identify it where that part is frequent.
+        if program[CONDITION_COUNT] == 1 and not _is_rare(segment, intersection):
+            for word in range(program[condition + WORD_COUNT]):
+                if not required >> word & 1:
+                    _intersect_words(matcher, segment, program, condition, 1 << word)
         _add_bitmap(segment, bitmap, intersection)
     start, is_possible = get_phrase_offset(program, condition), True
     for stop in range(start, condition + program[condition + SIZE]):
@@ -178,5 +202,7 @@ def mark_candidates(matcher: Struct, segment: Struct, program: Array, condition:
             for offset in range(start, stop):
                 _add_term(segment, get_pointer(matcher.union, 0), matcher.term_indexes[offset])
                 _intersect_union(matcher, segment)
-            _add_bitmap(segment, bitmap, intersection)
+            # A name's phrase finds it in lower case, where frequent words are mostly prose.
+            if not program[condition + ENTRY_COUNT] or _is_rare(segment, intersection):
+                _add_bitmap(segment, bitmap, intersection)
         start, is_possible = stop + 1, True

@@ -28,6 +28,7 @@ from fedanswer.member.index.kernels.programs import (
     ENTRY_COUNT,
     INITIALS,
     PARTNER_WORDS,
+    REQUIRED_WORDS,
     SIZE,
     WORD_COUNT,
 )
@@ -211,7 +212,8 @@ def _match_anchor(
             words, cost = words | 1 << word, cost + word_cost
         else:
             omission_cost += 1 if 0 < word < program[condition + WORD_COUNT] - 1 else DOUBTFUL_COST
-    if omission_cost and cost > 1 and count_bits(words) == 1:
+    is_lone_variant = omission_cost > 0 and cost > 1 and count_bits(words) == 1
+    if is_lone_variant or program[condition + REQUIRED_WORDS] & ~words:
         return
     if words & program[condition + ANCHOR_WORDS] and words & program[condition + PARTNER_WORDS]:
         cost += omission_cost

@@ -16,8 +16,9 @@ PROGRAM_HEADER_SIZE = 5
 FOUND_COST, ABSENT_COST = 1, 2  # What the condition adds to a record's cost.
 WAIVERS = 3  # A bitmap of earlier conditions. If one of them holds, this one adds no cost.
 ENTRY_COUNT = 4  # The number of the probe's terms.
-WORD_COUNT, ANCHOR_WORDS, PARTNER_WORDS, INITIALS = 5, 6, 7, 8  # See `NameProbe`.
-CONDITION_HEADER_SIZE = 9
+# See `NameProbe.word_fields`.
+WORD_COUNT, ANCHOR_WORDS, PARTNER_WORDS, REQUIRED_WORDS, INITIALS = range(5, 10)
+CONDITION_HEADER_SIZE = 10
 
 # A record's cost is the spelling cost of its names, plus multiples of COST_UNIT.
 COST_UNIT = 16

@@ -35,7 +35,7 @@ from fedanswer.member.index.kernels.query import bind_query, load_query
 from fedanswer.member.index.kernels.scoring import find_eligible_passages, is_expired
 
 _PASSAGE_WORK = 500
-_TOKEN_WORK = 1  # To decode a token, and again for each condition.
+_TOKEN_WORK = 2  # To decode a token, and again for each condition.
 
 
 @subroutine
@@ -54,39 +54,55 @@ def _bind_program(matcher: Struct, segment: Struct, program: Array, names: Array
 
 
 @subroutine
+def _match_condition(
+    workspace: Struct, segment: Struct, program: Array, condition: int, number: int
+) -> None:
+    hit_count = workspace.matcher.hit_count
+    if program[condition + ENTRY_COUNT]:
+        match_name(workspace, segment, program, condition, number)
+    if workspace.matcher.hit_count == hit_count:
+        match_phrases(workspace, program, condition, number)
+
+
+@subroutine
+def _match_passage(
+    workspace: Struct, segment: Struct, program: Array, index: int, is_last: bool
+) -> int:
+    """Add the hits of passage `index`, and return its score if it has any."""
+    matcher, condition = workspace.matcher, PROGRAM_HEADER_SIZE
+    decode_passage(workspace.passage, segment, index)
+    token_count, first_hit = count_tokens(workspace.passage), matcher.hit_count
+    matcher.remaining_work -= _PASSAGE_WORK + _TOKEN_WORK * token_count
+    for number in range(program[CONDITION_COUNT]):
+        _match_condition(workspace, segment, program, condition, number)
+        matcher.remaining_work -= _TOKEN_WORK * token_count
+        is_required = program[condition + ABSENT_COST] >= REJECTION_COST
+        if is_last and is_required and matcher.costs[number] == ABSENT:
+            return 0
+        condition += program[condition + SIZE]
+    for hit in range(first_hit, matcher.hit_count):
+        workspace.hits[hit].passage = segment.location | index
+    return sum_weights(workspace, 0, token_count) if first_hit < matcher.hit_count else 0
+
+
+@subroutine
 def _match_document(workspace: Struct, segment: Struct, program: Array, index: int) -> int:
-    """Add the hits of the document of passage `index`, and return its best passage's score."""
+    """Add the hits of the document of passage `index`, unmark it, and return its best score."""
     matcher, next_passages, score = workspace.matcher, get_columns(segment).next_passages, 0
     first, sibling = index, next_passages[index]
     while sibling != index:  # The hits that are kept must not depend on `index`.
         first, sibling = min(first, sibling), next_passages[sibling]
-    index = first
     for number in range(program[CONDITION_COUNT]):
         matcher.costs[number], matcher.hit_counts[number] = ABSENT, 0
-    while True:
-        matcher.bitmap[index >> 6] &= ~(1 << (index & 63))
-        decode_passage(workspace.passage, segment, index)
-        token_count, first_hit = count_tokens(workspace.passage), matcher.hit_count
-        condition = PROGRAM_HEADER_SIZE
-        for number in range(program[CONDITION_COUNT]):
-            hit_count = matcher.hit_count
-            if program[condition + ENTRY_COUNT]:
-                match_name(workspace, segment, program, condition, number)
-            if matcher.hit_count == hit_count:
-                match_phrases(workspace, program, condition, number)
-            is_required = program[condition + ABSENT_COST] >= REJECTION_COST
-            if is_required and matcher.costs[number] == ABSENT and next_passages[index] == first:
-                break
-            condition += program[condition + SIZE]
-        for hit in range(first_hit, matcher.hit_count):
-            workspace.hits[hit].passage = segment.location | index
-        if first_hit < matcher.hit_count:
-            score = max(score, sum_weights(workspace, 0, token_count))
-        token_work = _TOKEN_WORK * token_count * (1 + program[CONDITION_COUNT])
-        matcher.remaining_work -= _PASSAGE_WORK + token_work
-        index = next_passages[index]
-        if index == first:
-            return score
+    sibling, is_last = first, False
+    while not is_last:
+        is_last = next_passages[sibling] == first
+        is_marked = sibling == index or matcher.bitmap[sibling >> 6] >> (sibling & 63) & 1
+        matcher.bitmap[sibling >> 6] &= ~(1 << (sibling & 63))
+        if is_marked or program[CONDITION_COUNT] > 1:
+            score = max(score, _match_passage(workspace, segment, program, sibling, is_last))
+        sibling = next_passages[sibling]
+    return score
 
 
 @subroutine

@@ -11,6 +11,7 @@ from fedanswer.common.protocol.query import NAME_KINDS, QUALIFIER_KINDS, Part
 from fedanswer.member.index.kernels.programs import (
     CONDITION_HEADER_SIZE,
     COST_UNIT,
+    ENTRY_COUNT,
     PROGRAM_HEADER_SIZE,
     REJECTION_COST,
 )
@@ -136,7 +137,11 @@ class CompiledSubject:
         probe: NameProbe | None = None,
     ) -> None:
         terms = [term for phrase in phrases for term in (*phrase, 0)]
-        probe_header = (len(probe.terms), *probe.word_fields) if probe else (0,) * 5
+        probe_header = (
+            (len(probe.terms), *probe.word_fields)
+            if probe
+            else (0,) * (CONDITION_HEADER_SIZE - ENTRY_COUNT)
+        )
         size = CONDITION_HEADER_SIZE + 2 * probe_header[0] + len(terms)
         self._content.extend((size, found_cost, absent_cost, waivers, *probe_header))
         if probe:

@@ -75,7 +75,10 @@ class RecordFinder:
         self._population, self._pool_size = population, pool_size
         plan = search.plans.plans[query_index]
         # With more subjects, their newest records fill the page.
-        self._is_ranked = bool(plan.terms) and len(plan.subjects) < search.plans.shape.top_k
+        self._is_ranked = (
+            bool(plan.is_ranking_only and plan.terms)
+            and len(plan.subjects) < search.plans.shape.top_k
+        )
         self._remaining_confirmations = MAX_CONFIRMATIONS + 2 * pool_size * len(plan.subjects)
 
     def list_records(self, subjects: Sequence[CompiledSubject]) -> list[list[Record]]:
