@@ -5,6 +5,8 @@ import pytest
 from fedanswer.common.protocol.answer import Outcome
 from fedanswer.common.protocol.document import Document
 from fedanswer.common.protocol.grades import Grade, PassageKind, Reason
+from fedanswer.member.index import merging
+from fedanswer.member.index.subjects import records
 from tests.index.support import (
     add_texts,
     create_plan,
@@ -157,6 +159,25 @@ def test_newer_namesakes_do_not_displace_the_subject(collection):
     add_history(collection, ["Jim Smith, DOB 02/17/1984, called.", *texts])
     collection.set_population(FULL_POPULATION // 10)
     assert find_ids(collection, "", ["name:James Smith & birth_date:1984-02-17"]) == ["0"]
+
+
+def test_large_silo_samples_a_common_name_but_still_finds_its_birth_date(collection, monkeypatch):
+    monkeypatch.setattr(merging, "choose_merge", lambda sizes, is_idle: [])
+    monkeypatch.setattr(records, "MIN_SAMPLED_PASSAGES", 1)
+    add_texts(collection, subject=f"James Smith called. {FILLER * 99}His DOB is 02/17/1984.")
+    add_history(collection, ["J. Smith called."] * 30)
+    collection.set_population(FULL_POPULATION // 10)
+    assert find_ids(collection, "", ["name:James Smith & birth_date:1984-02-17"]) == ["subject"]
+    reply = search_subjects(collection, "name:James Smith")
+    assert (get_document_ids(collection, reply), reply["record_counts"][0]) == (["29"], 10)
+    add_history(collection, ["James Ruiz, Ana Smith called."] * 30)
+    assert find_ids(collection, "", ["name:James Smith"]) == ["subject"]
+
+
+def test_typing_error_reaches_a_frequent_name_and_not_a_frequent_word(collection):
+    add_history(collection, ["Tunde Smith paid.", "Tunde Late paid."] * 1001)
+    assert find_ids(collection, "", ["person:Tunde Smiht"])
+    assert not find_ids(collection, "", ["person:Tunde Laate"])
 
 
 def test_unconfirmed_candidates_never_read_as_no_match(collection):

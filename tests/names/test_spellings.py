@@ -116,6 +116,7 @@ def test_name_matches_in_its_context(collection, name, text):
     ("name", "text"),
     [
         ("L. Marchetti", "Lena Marchetti came in."),
+        ("L. Marchetti", "MARCHETTI, LENA came in."),
         ("Lena Marchetti", "Paid to L. Marchetti."),
         ("Lena Marchetti", "Paid to MARCHETTI, L."),
         ("Ana Garcia Lopez", "Ana Garcia came in."),

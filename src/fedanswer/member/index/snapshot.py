@@ -12,6 +12,7 @@ from fedanswer.member.index.kernels.layout import (
     LENGTH_CLASS_COUNT,
     MAX_FREQUENCY,
     MAX_SCORE,
+    MIN_DAY,
     SEGMENT_DTYPE,
     Array,
 )
@@ -45,6 +46,7 @@ class SegmentView:
             len(columns.bitmap_offsets) - 1,
             segment.is_compressed,
             len(columns.block_offsets) - 1,
+            columns.passage_days[: len(documents)].max(initial=MIN_DAY),
             self.is_live.ctypes.data,
             self._live_passages.ctypes.data,
         )

@@ -190,20 +190,29 @@ class PersonName(Name):
             + MINOR * bool(lacks_middle or inner)
         )
 
+    def estimate_exact_share(self) -> float:
+        """Return the share of people who have this name."""
+        return math.prod(map(self._estimate_word_share, self.core))
+
+    def _estimate_word_share(self, index: int) -> float:
+        if len(self.keys[index]) == 1:
+            return _INITIAL_SHARE
+        frequencies = get_frequencies(self.keys[index])
+        return max(
+            frequencies.name,  # The question may have the words in another order.
+            _MIN_SURNAME_SHARE if index in self._surnames else _MIN_GIVEN_NAME_SHARE,
+            min(frequencies.word * _SHARE_PER_WORD_FREQUENCY, _MAX_INFERRED_SHARE),
+        )
+
     def _estimate_share(self, links: Sequence[Link], initials: list[Link]) -> float:
         """A variant is as frequent as all variants together, since any of them would match."""
         whole_links = [link for link in links if link not in initials]
         is_variant = any(link.cost >= CLOSE for link in whole_links)
         shares = [_INITIAL_SHARE] * len(initials)
         for index in (index for link in whole_links for index in link.asked if index in self.core):
-            key, is_given = self.keys[index], index not in self._surnames
-            frequencies = get_frequencies(key)
-            share = max(
-                frequencies.name,  # The question may have the words in another order.
-                _MIN_GIVEN_NAME_SHARE if is_given else _MIN_SURNAME_SHARE,
-                min(frequencies.word * _SHARE_PER_WORD_FREQUENCY, _MAX_INFERRED_SHARE),
-            )
-            shares.append(share + (sum_variant_shares(key, is_given) if is_variant else 0))
+            is_given = index not in self._surnames
+            variant_share = sum_variant_shares(self.keys[index], is_given) if is_variant else 0
+            shares.append(self._estimate_word_share(index) + variant_share)
         return math.prod(shares)
 
 

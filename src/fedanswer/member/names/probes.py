@@ -68,6 +68,7 @@ def create_probe(name: Name) -> NameProbe | None:
     anchors, partners = name.list_required_groups(indexes)
     if set(anchors) <= set(initials):
         anchors, partners = partners, anchors
+    is_unfiltered = anchors == partners or set(partners) <= set(initials)
 
     entries = [
         (hash_spelling(key), words * _WHOLE | (MINOR if len(span) > 1 else EXACT) << COST_SHIFT)
@@ -81,9 +82,9 @@ def create_probe(name: Name) -> NameProbe | None:
             entries.append((hash_spelling(synonym), bit * _WHOLE | cost << COST_SHIFT))
         for minor, major in _list_splits(key, is_person):
             entries.append((hash_spelling(minor), bit | MINOR << COST_SHIFT))
-            flags = bit << MAJOR_SHIFT | RARE_ONLY_FLAG * (
-                is_person or anchors == partners or len(minor) < 3 < len(major)
-            )
+            is_compound = not is_person and (len(minor) > 2 or len(key) <= _MAX_ACRONYM_LENGTH)
+            is_usual = (is_compound or minor in PARTICLES) and not is_unfiltered
+            flags = bit << MAJOR_SHIFT | RARE_ONLY_FLAG * (not is_usual)
             entries.append((hash_spelling(major), flags | MINOR << COST_SHIFT))
         if len(key) > 1 and name.allows_misspelling(index):
             entries.append(

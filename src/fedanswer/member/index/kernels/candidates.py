@@ -34,9 +34,17 @@ from fedanswer.member.index.kernels.programs import (
     WORD_COUNT,
 )
 from fedanswer.member.index.kernels.query import find_term
-from fedanswer.member.names.keys import INITIAL_MASK, MAJOR_SHIFT, RARE_ONLY_FLAG
+from fedanswer.member.names.keys import (
+    COST_SHIFT,
+    DOUBTFUL_COST,
+    INITIAL_MASK,
+    MAJOR_SHIFT,
+    RARE_ONLY_FLAG,
+)
 
 MAX_RARE_PASSAGES = 1000  # Of one segment.
+_MAX_UNFILTERED_PASSAGES = 48  # Decoding these costs less than reading other words' postings.
+_MAX_INITIAL_PASSAGES = 30_000  # A letter in more passages is mostly the word "A" or "I".
 _PREFETCH_DISTANCE = 16
 
 
@@ -61,7 +69,7 @@ def bind_condition(
 ) -> int:
     """Look up the terms of `condition`, and return a bound on the passages in which it holds.
 
-    `names` are the terms that RARE_ONLY_FLAG does not apply to.
+    `names` are the whole words that RARE_ONLY_FLAG does not apply to.
     """
     frequencies, count = get_columns(segment).passage_frequencies, 0
     start, entry_count = condition + CONDITION_HEADER_SIZE, program[condition + ENTRY_COUNT]
@@ -76,7 +84,8 @@ def bind_condition(
                 continue
             is_rare_only = program[entry + entry_count] & RARE_ONLY_FLAG
             is_ignored = is_rare_only != 0 and frequencies[term] > MAX_RARE_PASSAGES
-            for index in range(len(names) * is_ignored):
+            is_whole = program[entry + entry_count] & (1 << MAJOR_SHIFT) - 1 != 0
+            for index in range(len(names) * (is_ignored and is_whole)):
                 is_ignored &= np.int64(names[index]) != program[entry]
             if not is_ignored:
                 bucket = term & NAME_BUCKET_COUNT - 1
@@ -141,6 +150,19 @@ def _intersect_union(matcher: Struct, segment: Struct) -> None:
 
 
 @subroutine
+def _add_words(
+    matcher: Struct, segment: Struct, program: Array, condition: int, words: int, bitmap: Array
+) -> None:
+    start, entry_count = condition + CONDITION_HEADER_SIZE, program[condition + ENTRY_COUNT]
+    for entry in range(start, start + entry_count):
+        term, flags = matcher.term_indexes[entry], program[entry + entry_count]
+        if term != ABSENT and flags >> MAJOR_SHIFT & words:
+            frequency = get_columns(segment).passage_frequencies[term]
+            if flags >> COST_SHIFT <= DOUBTFUL_COST or frequency <= _MAX_INITIAL_PASSAGES:
+                _add_term(segment, bitmap, term)
+
+
+@subroutine
 def _intersect_words(
     matcher: Struct, segment: Struct, program: Array, condition: int, words: int
 ) -> None:
@@ -148,10 +170,7 @@ def _intersect_words(
     for word in range(program[condition + WORD_COUNT]):
         if words >> word & 1 and program[condition + INITIALS] >> 8 * word & INITIAL_MASK:
             return
-    start, entry_count = condition + CONDITION_HEADER_SIZE, program[condition + ENTRY_COUNT]
-    for entry in range(start, start + entry_count):
-        if program[entry + entry_count] >> MAJOR_SHIFT & words:
-            _add_term(segment, get_pointer(matcher.union, 0), matcher.term_indexes[entry])
+    _add_words(matcher, segment, program, condition, words, get_pointer(matcher.union, 0))
     _intersect_union(matcher, segment)
 
 
@@ -173,11 +192,18 @@ def mark_hints(matcher: Struct, segment: Struct, program: Array) -> int:
 
 
 @subroutine
-def mark_candidates(matcher: Struct, segment: Struct, program: Array, condition: int) -> None:
-    """Set `matcher.bitmap` to the passages that have the terms of the bound `condition`."""
+def mark_candidates(
+    matcher: Struct, segment: Struct, program: Array, condition: int, count: int
+) -> None:
+    """Set `matcher.bitmap` to a superset of the passages in which the bound `condition` holds.
+
+    `count` is what `bind_condition` returned.
+    """
     bitmap, intersection = get_pointer(matcher.bitmap, 0), get_pointer(matcher.intersection, 0)
     _fill_bitmap(segment, bitmap, 0)
-    if program[condition + ENTRY_COUNT]:
+    if count <= _MAX_UNFILTERED_PASSAGES:
+        _add_words(matcher, segment, program, condition, program[condition + ANCHOR_WORDS], bitmap)
+    elif program[condition + ENTRY_COUNT]:
         _fill_bitmap(segment, intersection, -1)
         required = program[condition + REQUIRED_WORDS]
         for word in range(program[condition + WORD_COUNT]):

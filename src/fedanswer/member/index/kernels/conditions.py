@@ -180,7 +180,9 @@ def _apply_neighbours(
                 farthest = position
             entry = _find_entry(matcher, matcher.next_entries[entry], term)
         for word in range(word_count if initial and initials and max_cost == COST_UNIT else 0):
-            flags = (1 | 1 << MAJOR_SHIFT) << word | penalty
+            flags = (1 | 1 << MAJOR_SHIFT) << word | penalty + (
+                DOUBTFUL_COST * (step > 0) << COST_SHIFT
+            )
             if initials >> 8 * word & INITIAL_MASK == initial and _apply_flags(matcher, flags):
                 farthest = position
     return farthest

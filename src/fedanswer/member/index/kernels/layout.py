@@ -107,6 +107,7 @@ SEGMENT_DTYPE = _define_struct(
     frequent_term_count="i8",
     is_compressed="i8",
     block_count="i8",
+    last_day="i8",
     live_documents_address="i8",  # One byte for each document.
     live_passages_address="i8",  # A bitmap.
 )

@@ -10,7 +10,9 @@ CAPACITY = 1  # The number of best candidates to return.
 ORDER = 2
 MAX_WORK = 3  # In units of about a nanosecond.
 CONDITION_COUNT = 4
-PROGRAM_HEADER_SIZE = 5
+# Once this many passages are searched, only a qualifier can displace one of CAPACITY candidates.
+SAMPLE_SIZE = 5
+PROGRAM_HEADER_SIZE = 6
 
 # Indexes in a condition's header, which starts with SIZE.
 FOUND_COST, ABSENT_COST = 1, 2  # What the condition adds to a record's cost.

@@ -28,6 +28,7 @@ from fedanswer.member.index.kernels.programs import (
     ORDER,
     PROGRAM_HEADER_SIZE,
     REJECTION_COST,
+    SAMPLE_SIZE,
     SIZE,
     WAIVERS,
 )
@@ -39,18 +40,20 @@ _TOKEN_WORK = 2  # To decode a token, and again for each condition.
 
 
 @subroutine
-def _bind_program(matcher: Struct, segment: Struct, program: Array, names: Array) -> int:
-    """Return the offset of the rarest required condition, or ABSENT if one cannot hold."""
+def _bind_program(
+    matcher: Struct, segment: Struct, program: Array, names: Array
+) -> tuple[int, int]:
+    """Return the offset of the rarest required condition, and a bound on its passages."""
     condition, rarest, min_count = PROGRAM_HEADER_SIZE, ABSENT, 0
     for number in range(program[CONDITION_COUNT]):
         count = bind_condition(matcher, segment, program, condition, number, names)
         if program[condition + ABSENT_COST] >= REJECTION_COST:
             if not count:
-                return ABSENT
+                return condition, 0
             if rarest == ABSENT or count < min_count:
                 rarest, min_count = condition, count
         condition += program[condition + SIZE]
-    return rarest
+    return rarest, min_count
 
 
 @subroutine
@@ -177,14 +180,14 @@ def _prefetch_passages(matcher: Struct, segment: Struct, word: int, depth: int) 
 
 @subroutine
 def _search_segment(
-    workspace: Struct, segment: Struct, program: Array, start: int, stop: int
+    workspace: Struct, segment: Struct, program: Array, rows: tuple[int, int], min_cost: int
 ) -> int:
-    """Offer the marked passages, the latest imported first, and return the new `stop`."""
+    """Offer the marked passages, the latest imported first, and return the new end of `rows`.
+
+    A record without a passage in `matcher.hints` counts as costing at least `min_cost`.
+    """
     matcher, days = workspace.matcher, get_columns(segment).passage_days
-    next_passages, min_cost = (
-        get_columns(segment).next_passages,
-        mark_hints(matcher, segment, program),
-    )
+    next_passages, (start, stop) = get_columns(segment).next_passages, rows
     near_word = far_word = segment.word_count
     for _ in range(4):
         far_word = _prefetch_passages(matcher, segment, far_word, 0)
@@ -226,16 +229,25 @@ def find_records(
     matcher.hit_count = 0
     while offset < len(programs):
         program, start = get_pointer(programs, offset), stop
-        matcher.remaining_work = program[MAX_WORK]
+        matcher.remaining_work, searched_count = program[MAX_WORK], 0
         for segment in segments:
             if is_expired(batch) or matcher.remaining_work < 0:
                 matcher.remaining_work = -1
                 break
-            rarest = _bind_program(matcher, segment, program, names)
-            if rarest != ABSENT:
+            is_full = stop - start == program[CAPACITY]
+            is_sampled = is_full and searched_count >= program[SAMPLE_SIZE]
+            searched_count += segment.passage_count
+            max_key = _compute_key(program, 0, MAX_SCORE, segment.last_day)
+            if is_full and max_key <= workspace.candidates[stop - 1].key:
+                continue
+            if is_sampled and program[CONDITION_COUNT] == 1:
+                break
+            rarest, count = _bind_program(matcher, segment, program, names)
+            if count:
                 bind_query(workspace.query, segment)
-                mark_candidates(matcher, segment, program, rarest)
-                stop = _search_segment(workspace, segment, program, start, stop)
+                mark_candidates(matcher, segment, program, rarest, count)
+                min_cost = max(mark_hints(matcher, segment, program), REJECTION_COST * is_sampled)
+                stop = _search_segment(workspace, segment, program, (start, stop), min_cost)
         program[CAPACITY], program[MAX_WORK] = stop - start, matcher.remaining_work
         offset += program[SIZE]
     return stop

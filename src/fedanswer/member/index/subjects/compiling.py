@@ -3,7 +3,7 @@
 from array import array
 from collections.abc import Iterable
 from enum import Enum, auto
-from functools import lru_cache
+from functools import cached_property, lru_cache
 from typing import NamedTuple
 
 from fedanswer.common.protocol.plans import SubjectPlan
@@ -18,6 +18,7 @@ from fedanswer.member.index.kernels.programs import (
 from fedanswer.member.index.subjects.qualifiers import list_near_dates
 from fedanswer.member.names.alignment import Name
 from fedanswer.member.names.parsing import has_exact_script, parse_name
+from fedanswer.member.names.people import PersonName
 from fedanswer.member.names.probes import NameProbe, create_probe
 from fedanswer.member.text.parts import (
     QUALIFIER_MARKERS,
@@ -71,11 +72,17 @@ class CompiledSubject:
             self._add_part(Role.EXCLUDED, part, 0)
         self.reads_text = bool(qualifiers) or any(c.name or c.check for c in self.conditions)
 
-    def encode_program(self, capacity: int, order: int, max_work: int) -> bytes:
+    def encode_program(self, capacity: int, order: int, max_work: int, sample_size: int) -> bytes:
         """Return the program that asks for the `capacity` best candidates in `order`."""
         size = PROGRAM_HEADER_SIZE + len(self._content)
-        header = array("Q", (size, capacity, order, max_work, len(self.conditions)))
+        header = array("Q", (size, capacity, order, max_work, len(self.conditions), sample_size))
         return (header + self._content).tobytes()
+
+    @cached_property
+    def bare_name_share(self) -> float:
+        """The share of people with the asked name, if it is the only required part, or else 0."""
+        name, *others = [item.name for item in self.conditions if item.role is Role.REQUIRED]
+        return name.estimate_exact_share() if isinstance(name, PersonName) and not others else 0
 
     def _add_part(self, role: Role, part: Part, part_bit: int) -> None:
         name = parse_name(part) if part.kind in NAME_KINDS else None

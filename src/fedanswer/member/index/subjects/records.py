@@ -1,5 +1,6 @@
 """Collects the best matching records of each subject of a query."""
 
+import sys
 import time
 from collections.abc import Iterator, Sequence
 from functools import partial
@@ -7,7 +8,7 @@ from typing import NamedTuple
 
 import numpy as np
 
-from fedanswer.common.protocol.grades import MAX_RECORD_COUNT, Grade, Reason
+from fedanswer.common.protocol.grades import Grade, Reason
 from fedanswer.common.protocol.query import MAX_SUBJECTS
 from fedanswer.member.index.arrays import get_workspace
 from fedanswer.member.index.kernels import programs
@@ -17,7 +18,13 @@ from fedanswer.member.index.records import SIZE_BYTES
 from fedanswer.member.index.search import Search
 from fedanswer.member.index.snapshot import Snapshot
 from fedanswer.member.index.subjects.compiling import CONFLICT_COST, CompiledSubject
-from fedanswer.member.index.subjects.grading import Evidence, Hit, RecordText, grade_record
+from fedanswer.member.index.subjects.grading import (
+    MAX_QUOTED_NAMESAKES,
+    Evidence,
+    Hit,
+    RecordText,
+    grade_record,
+)
 from fedanswer.member.names.keys import DOUBTFUL_COST
 from fedanswer.member.names.variants import list_frequent_names
 
@@ -27,6 +34,7 @@ MAX_CONFIRMATIONS = MAX_CANDIDATES // MAX_SUBJECTS
 # Beyond these two limits, a subject keeps the records that it has.
 MAX_REORDERING_WORK = 2_000_000
 MAX_DOUBTFUL_REJECTIONS = 12
+MIN_SAMPLED_PASSAGES = 200_000  # Searched even for a name that is too common to be quoted.
 
 _COMMON_NAME = Reason.COMMON_NAME.value
 
@@ -65,6 +73,7 @@ class _Request(NamedTuple):
     records: dict[int, Record | None]  # By document. None is a rejected candidate.
     order: int
     capacity: int
+    is_sampled: bool
 
 
 class RecordFinder:
@@ -87,7 +96,13 @@ class RecordFinder:
         A subject has records of a common name only if it has no others.
         """
         requests = first_requests = [
-            _Request(subject, {}, programs.BY_SPELLING, self._pool_size * (1 + subject.reads_text))
+            _Request(
+                subject,
+                {},
+                programs.BY_SPELLING,
+                self._pool_size * (1 + subject.reads_text),
+                self._is_common(subject),
+            )
             for subject in subjects
         ]
         while requests:
@@ -99,6 +114,11 @@ class RecordFinder:
         found = [list(filter(None, request.records.values())) for request in first_requests]
         return [[r for r in records if not r.is_common_name] or records for records in found]
 
+    def _is_common(self, subject: CompiledSubject) -> bool:
+        """Return whether a large silo need only count the records that lack a qualifier."""
+        is_large = self._search.snapshot.passage_count > MIN_SAMPLED_PASSAGES
+        return is_large and self._population * subject.bare_name_share > MAX_QUOTED_NAMESAKES
+
     def _find_candidates(
         self, requests: list[_Request]
     ) -> Iterator[tuple[_Request, list[_Candidate]]]:
@@ -108,8 +128,9 @@ class RecordFinder:
                 min(capacity, MAX_CONFIRMATIONS),
                 order,
                 max_work if order == programs.BY_SPELLING else MAX_REORDERING_WORK,
+                MIN_SAMPLED_PASSAGES if is_sampled else sys.maxsize,
             )
-            for subject, _, order, capacity in requests
+            for subject, _, order, capacity, is_sampled in requests
         ]
         if max(map(len, encoded)) > 8 * MAX_PROGRAM_SIZE:
             raise TruncationError
@@ -135,11 +156,13 @@ class RecordFinder:
         is_complete = len(candidates) < min(request.capacity, MAX_CONFIRMATIONS)
         if request.order != programs.BY_SPELLING or (is_complete and not is_finished):
             return []
+        if request.is_sampled:
+            return [] if records else [request._replace(is_sampled=False)]
         if not is_finished and request.capacity < MAX_CONFIRMATIONS:
             return [request._replace(capacity=MAX_CONFIRMATIONS)]
         if not (is_finished or records):
             raise TruncationError
-        if len(records) < self._pool_size:
+        if len(records) < self._pool_size or records[-1].is_common_name:
             return []
         # Records remain, and the newest or the most relevant may be among them.
         orders = [programs.BY_SCORE] * self._is_ranked
@@ -155,15 +178,13 @@ class RecordFinder:
     ) -> tuple[list[Record], bool]:
         """Return the records among the first `candidates`, and whether later ones are needless."""
         records: list[Record] = []
-        rejection_count, previous_cost = 0, 0
+        rejection_count = 0
         all_hits, snapshot = get_workspace()["hits"][0], self._search.snapshot
         for _, document, day, cost, score, first_hit, hit_count in candidates:
-            # A common name is only counted, and only among the closest spellings.
-            if request.order == programs.BY_SPELLING and records and records[-1].is_common_name:
-                is_counting = records[0].is_common_name and len(records) < MAX_RECORD_COUNT
-                if cost > previous_cost or not is_counting:
-                    return records, True
-            previous_cost = cost
+            # The remaining candidates are as common, and are counted only for lack of others.
+            is_needless = records and records[-1].is_common_name and not records[0].is_common_name
+            if is_needless and request.order == programs.BY_SPELLING:
+                return records, True
             if document not in request.records:
                 self._remaining_confirmations -= 1
                 if self._remaining_confirmations < 0 or time.monotonic() > self._search.deadline:
