@@ -37,11 +37,12 @@ TUNING_SETS = [
     for name, sizes in {
         "intents": [(120, 500, 3), (120, 4000, 1), (24, 0, 0.7)],
         "rare-intents": [(120, 500, 0.7)],
-        "complaints": [(120, 500, 1), (120, 500, 1), (120, 60, 0.7), (12, 50, 0.5)],
+        "complaints": [*[(120, 500, 0.7)] * 3, (120, 60, 0.5), (40, 200, 0.5), (12, 50, 0.5)],
         "schemes": [(120, 500, 0.7), (120, 50, 0.7), (12, 20, 0.5), (3, 0, 0.5)],
-        "composites": [(120, 500, 0.7), (120, 50, 0.5), (12, 20, 0.3)],
-        "reworded": [(120, 500, 0.7), (120, 500, 0.7), (40, 50, 0.5)],
-        "variants": [(120, 500, 1), (120, 50, 0.5), (20, 10, 0.2)],
+        "few-schemes": [(3, 0, 0.04), (5, 1, 0.04), (8, 10, 0.04)] * 12,
+        "composites": [(120, 500, 0.3)] * 3 + [(120, 50, 0.3), (60, 200, 0.3), (12, 20, 0.3)],
+        "reworded": [(120, 500, 0.4)] * 4 + [(40, 50, 0.5)],
+        "variants": [(120, 500, 0.5), (120, 500, 0.5), (120, 50, 0.4), (20, 10, 0.2)],
         "paraphrased": [(120, 200, 0.7), (30, 10, 0.4)],
         "workload": [(60, 1000, 0.3), (12, 200, 0.2)],
         "retellings": [(120, 0, 0.5)],
@@ -53,25 +54,30 @@ TUNING_SETS = [
     }.items()
     for size in sizes
 ]
-# Kinds that no matcher of words can answer well weigh less, as do the many narratives.
-KIND_WEIGHTS = {
-    "loose_pattern": 0.1,
-    "short_pattern": 0.3,
-    "narrative": 0.35,
-    "scattered_narrative": 0.1,
-    "absent_intent": 0.03,
-    "unplanted_scheme": 0.06,
-    "near_miss": 0.3,
-    "unanswerable": 0.1,
-}
-# The cost of missing a holder, and of naming another member, as a match and as a possible match.
-DEFAULT_COSTS = ((1, 6), (1, 1))
+# By kind of case: the cost of missing a holder, and that of naming another member, each as a match
+# and as a possible match. Kinds that no matcher of words can answer well cost less.
 COSTS = {
-    "intents": ((1.5, 6), (1, 1)),
-    # A record that shares a part of the scheme is a useful lead.
-    **dict.fromkeys(("composites", "reworded", "variants", "paraphrased"), ((1, 6), (1, 0.05))),
-    # A text that bears on a question need not state it, so it is only a lead.
-    **dict.fromkeys(("scifact-random", "xquad"), ((0, 6), (0.1, 0.02))),
+    "intent": ((1, 1.3), (1, 0.45)),
+    "pattern": ((4, 8), (1.4, 0.15)),
+    "short_pattern": ((0.6, 0.8), (0.3, 0.05)),
+    "loose_pattern": ((0.1, 0.3), (0.1, 0.03)),
+    "narrative": ((1, 1.3), (0.3, 0.07)),
+    "scattered_narrative": ((0.3, 0.3), (0.1, 0.02)),
+    "absent_intent": ((0, 0), (0.02, 0.005)),
+    "unplanted_scheme": ((0, 0), (0.15, 0.02)),
+    "near_miss": ((0, 0), (0.8, 0)),
+    **dict.fromkeys(("absent_keywords", "claim", "trivia", "unanswerable"), ((0, 0), (2, 0.05))),
+    # A text that bears on a question need not state it, so it is only expected as a lead.
+    "ranking": ((0, 8), (0.02, 0.001)),
+    "reading": ((0, 30), (0.02, 0.001)),
+}
+# A record that shares a part of the scheme is a useful lead.
+_SHARED_PART_COSTS = {"pattern": ((3, 1), (2.2, 0.005)), "narrative": ((0.3, 0.3), (0.15, 0.001))}
+SET_COSTS = {
+    **dict.fromkeys(("composites", "variants"), _SHARED_PART_COSTS),
+    "reworded": _SHARED_PART_COSTS | {"pattern": ((5, 2), (2, 0.005))},
+    "paraphrased": {"pattern": ((1, 1), (0.4, 0.005)), "near_miss": ((0, 0), (0.05, 0))},
+    "workload": dict.fromkeys(("pattern", "narrative"), ((1, 10), (1, 0.5))),
 }
 # Of the other members, these closest ones are all used, and every SAMPLING_STEP-th of the rest.
 HARD_NEGATIVE_COUNT = 20
@@ -85,11 +91,12 @@ def build_tuning_set(data_directory: Path, index: int, split: Split = "tuning") 
     silo_indexes = {item.id: index for index, silo in enumerate(dataset.silos) for item in silo}
     cases = [
         case._replace(
-            question=replace(query, subjects=[]),
+            question=replace(query, subjects=[], since=None, until=None),
             expected_silos=case.expected_silos | set(map(silo_indexes.get, case.relevant_ids)),
         )
         for case, query in zip(dataset.cases, read_questions(dataset), strict=True)
-        if isinstance(query, Query) and query.pattern and not query.is_ranking_only
+        if case.kind in COSTS and isinstance(query, Query)
+        if query.pattern and not query.is_ranking_only
     ]
     return dataset._replace(cases=cases)
 
@@ -124,8 +131,8 @@ def create_examples(
         others = np.argsort(-(coverages + 2 * labels))[labels.sum() + HARD_NEGATIVE_COUNT :]
         counts[others] = 0
         counts[others[SAMPLING_STEP // 2 :: SAMPLING_STEP]] = SAMPLING_STEP
-        counts *= tuning_set.weight * KIND_WEIGHTS.get(case.kind, 1) * scale / totals[case.kind]
-        costs = np.where(labels[:, None], *COSTS.get(tuning_set.name, DEFAULT_COSTS))
+        counts *= tuning_set.weight * scale / totals[case.kind]
+        costs = np.where(labels[:, None], *(COSTS | SET_COSTS.get(tuning_set.name, {}))[case.kind])
         columns = inputs.transpose(1, 2, 0), is_covered, labels, counts[:, None] * costs
         examples.append([column[counts * coverages > 0] for column in columns])
     return Examples(*map(np.concatenate, zip(*examples, strict=True)))
@@ -142,7 +149,7 @@ def write_parameters(tables: Sequence[str]) -> None:
     names = "WITH_WORD_VECTORS", "WITHOUT_WORD_VECTORS"
     assignments = [f'{name} = """\n{table}\n"""' for name, table in zip(names, tables, strict=True)]
     content = "\n\n".join([f'"""{parameters.__doc__}"""', *assignments])
-    Path(parameters.__file__).write_text(content + "\n")
+    Path(parameters.__file__).write_text(f"# ruff: noqa: E501\n{content}\n")
 
 
 def main() -> None:

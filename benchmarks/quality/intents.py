@@ -8,13 +8,12 @@ from benchmarks.quality.cases import Case, Dataset, Split
 from benchmarks.quality.public import load_many_complaints, read_csv_rows
 from fedanswer.common.protocol.document import Document
 
-# The banking and credit card domains. Those of travel, cars and work are for tuning.
+# The banking and work domains. Those of credit cards, travel and cars are for tuning.
 HELD_OUT_INTENTS = """
-    account_blocked application_status apr balance bill_balance bill_due card_declined credit_limit
-    credit_limit_change credit_score damaged_card expiration_date freeze_account
-    improve_credit_score interest_rate international_fees min_payment new_card order_checks pay_bill
-    pin_change redeem_rewards replacement_card_duration report_fraud report_lost_card
-    rewards_balance routing spending_history transactions transfer
+    account_blocked balance bill_balance bill_due freeze_account interest_rate min_payment
+    order_checks pay_bill pin_change report_fraud routing spending_history transactions transfer
+    direct_deposit income insurance insurance_change meeting_schedule next_holiday payday
+    pto_balance pto_request pto_request_status pto_used rollover_401k schedule_meeting taxes w2
 """
 ABSENT_INTENT_SHARE = 0.15
 HOLDERS_PER_INTENT = 7

@@ -10,8 +10,9 @@ import numpy as np
 
 from benchmarks.quality.cases import Case, Dataset, Observation
 from benchmarks.quality.reference import rank_centrally
+from fedanswer.common.protocol.document import Document
+from fedanswer.member.disclosure import DEFAULT_RULES, disclose_document
 
-_MASKED_RUN = re.compile(r"(?:\\\*|•)+")
 # A target is a maximum for these figures, and a minimum for the others.
 ERROR_FIGURES = ("any_match", "any_listed", "wrong_matches", "refused", "not_source_text")
 
@@ -144,12 +145,11 @@ def _measure_excerpts(dataset: Dataset, observations: Sequence[Observation]) -> 
         for silo_index, document_id, excerpt in observation.citations:
             if excerpt is not None:
                 count += 1
-                altered_count += not is_source_text(excerpt, sources[silo_index][document_id].text)
+                altered_count += not is_source_text(excerpt, sources[silo_index][document_id])
     return {"count": count, "not_source_text": altered_count}
 
 
-def is_source_text(excerpt: str, source: str) -> bool:
-    """Return whether `excerpt` is a span of `source`, where a mask may stand for digits."""
-    if excerpt in source:
-        return True
-    return re.search(_MASKED_RUN.sub("[-0-9 .*•]+", re.escape(excerpt)), source) is not None
+def is_source_text(excerpt: str, source: Document) -> bool:
+    """Return whether each part of `excerpt` is a span of the disclosed text of `source`."""
+    text = disclose_document(source, DEFAULT_RULES).text
+    return all(part in text for part in excerpt.split(" \u2026 "))

@@ -52,6 +52,7 @@ def list_datasets(options: Options, seed: int = 0) -> Builders:
     builders: Builders = {
         "identifiers": lambda: planted.build_identifier_dataset(create_notes()),
         "schemes": lambda: planted.build_scheme_dataset(create_notes(), has_decoys=True),
+        "few-schemes": lambda: planted.build_scheme_dataset(create_notes(), True, scheme_count=5),
         "composites": lambda: planted.build_composite_dataset(create_notes()),
         "reworded": lambda: planted.build_reworded_dataset(create_notes()),
         "variants": lambda: planted.build_variant_dataset(create_notes()),

@@ -150,13 +150,15 @@ def build_identifier_dataset(builder: CorpusBuilder) -> Dataset:
     return Dataset(builder.silos, cases)
 
 
-def build_scheme_dataset(builder: CorpusBuilder, has_decoys: bool = False) -> Dataset:
+def build_scheme_dataset(
+    builder: CorpusBuilder, has_decoys: bool = False, scheme_count: int | None = None
+) -> Dataset:
     """Return schemes that each member words differently. A third of them are not planted."""
     schemes = load_phrases("schemes", builder.split) + load_phrases("styled_schemes", builder.split)
     cases = [
         Case("unanswerable", text) for text in load_phrases("unrelated_questions", builder.split)
     ]
-    for index, scheme in enumerate(builder.random.sample(schemes, len(schemes))):
+    for index, scheme in enumerate(builder.random.sample(schemes, scheme_count or len(schemes))):
         members = builder.plant_ring(scheme["records"]) if index % 3 else frozenset()
         if has_decoys:
             builder.plant_decoys(scheme["descriptions"][0])

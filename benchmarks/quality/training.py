@@ -7,13 +7,13 @@ import numpy as np
 from fedanswer.enclave.answering.features import Features
 from fedanswer.enclave.answering.model import OUTPUT_COUNT, Model
 
-HIDDEN_UNIT_COUNT = 8
-STEP_COUNT = 8000
+HIDDEN_UNIT_COUNT = 16
+STEP_COUNT = 10_000
 BATCH_SIZE = 2048
 LEARNING_RATE = 0.03
-WEIGHT_DECAY = 1e-4
+WEIGHT_DECAY = 5e-5
 
-_DECREASING = ("missing_run", "missing_phrase", "missing_part", "length")
+_DECREASING = ("missing_term", "missing_share", "missing_run", "missing_part", "length")
 _UNCONSTRAINED = "literalness pattern_weight term_count unknown_share familiarity passage_count"
 # The sign of each feature's effect on both outputs, or 0 if it may have either.
 FEATURE_SIGNS = Features(
@@ -85,6 +85,6 @@ def format_model(model: Model) -> str:
     names = ["bias", *Features._fields, *(f"unit_{index}" for index in range(len(model.hidden)))]
     table = np.vstack([model.outputs, np.pad(model.hidden, [(0, 0), (0, len(model.hidden))])]).T
     return "\n".join(
-        f"{name:18}" + "".join(f"{value:z8.3f}" for value in row)
+        f"{name:17}" + "".join(f" {value:z7.3f}" for value in row)
         for name, row in zip(names, table, strict=True)
     )

@@ -29,8 +29,9 @@ def ask_question(silos, question, has_word_vectors=False):
 
 def get_grades(answer):
     """Return "match" or "possible" by the index of each listed silo."""
+    roster = sorted(answer.contributed + answer.missed_deadline + answer.excluded)
     return {
-        int(match.silo.removeprefix("bank-")): "possible" if match.is_partial else "match"
+        roster.index(match.silo): "possible" if match.is_partial else "match"
         for match in answer.matches
     }
 

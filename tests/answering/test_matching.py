@@ -6,7 +6,6 @@ import pytest
 from benchmarks.quality.in_process import evaluate_in_process
 from benchmarks.quality.metrics import compute_metrics
 from benchmarks.quality.planted import CorpusBuilder, build_scheme_dataset
-from fedanswer import Query
 from tests.answering.support import (
     ROUTINE_NOTE,
     ask_question,
@@ -31,12 +30,14 @@ def ask(has_word_vectors):
 def test_three_silos_of_two_documents_match_in_other_words_and_not_by_one_word(ask):
     records = ["Funds were wired.", CLOSE_RECORD, REWORDED_RECORD]
     answer = ask([[ROUTINE_NOTE, record] for record in records], QUESTION)
-    assert list(get_grades(answer).items()) == [(1, "match"), (2, "match")]
+    assert get_matching_silos(answer) == {1, 2}
+    assert answer.citations[0].excerpt == CLOSE_RECORD
 
 
-def test_unanswerable_question_has_no_citation(ask):
-    silos = [[ROUTINE_NOTE, CLOSE_RECORD]] * 3
-    answer = ask(silos, "Who has seen funds raised for asteroid mining shares?")
+def test_unanswerable_question_has_no_match(ask):
+    question = "Who has seen funds raised for asteroid mining shares?"
+    assert not get_matching_silos(ask([[ROUTINE_NOTE, CLOSE_RECORD]] * 3, question))
+    answer = ask([[ROUTINE_NOTE] * 300 + [CLOSE_RECORD] * 3] * 3, question)
     assert (answer.matches, answer.citations) == ([], [])
 
 
@@ -97,8 +98,9 @@ def test_negation_in_the_question_selects_the_records_that_share_it(ask):
 def test_word_vectors_find_related_words():
     silos = [["A customer wired her savings to a fraudulent gemstone investor."], [ROUTINE_NOTE]]
     question = "Who has seen savings wired to a gem investment fraud?"
-    assert get_matching_silos(ask_question(silos, question)) == set()
-    assert get_matching_silos(ask_question(silos, question, has_word_vectors=True)) == {0}
+    assert "gem" in ask_question(silos, question).matches[0].missing_terms
+    (match,) = ask_question(silos, question, has_word_vectors=True).matches
+    assert (match.is_partial, match.missing_terms) == (False, [])
 
 
 def test_local_idf_demotes_neither_a_specialist_nor_a_tiny_silo(ask):
@@ -122,7 +124,10 @@ def test_decision_holds_with_the_statistics_of_680_million_documents(
     replies["passage_count"], replies["total_length"] = 5_700_000, 300_000_000
     replies["passage_frequencies"] = passage_frequency
     (answer,) = compose_answers(batch._replace(replies=replies))
-    assert get_matching_silos(answer) == {index for index in range(120) if index % 3 < 2}
+    grades = [get_grades(answer).get(index) for index in range(120)]
+    assert set(grades[0::3]) == {"match"}
+    assert None not in grades[1::3]
+    assert "match" not in grades[2::3]
 
 
 def test_one_sentence_of_a_narrative_finds_one_sentence_of_a_long_transcript(ask):
@@ -194,6 +199,11 @@ def test_list_of_schemes_lists_the_holders_of_each(ask, conjunction):
     assert len(ask(silos, f"Who has seen {LURES[0]} {conjunction} {OUTFLOWS[0]}?").matches) == 4
 
 
-def test_record_with_every_word_is_listed_however_common_they_are(ask):
-    record = f"The branch opened. {ROUTINE_NOTES} A cheque came. {ROUTINE_NOTES} Fee paid."
-    assert len(ask([[record] * 100] * 3, Query(pattern="fee opened cheque")).matches) == 3
+def test_record_with_the_exact_phrase_is_listed_however_common_it_is(ask):
+    assert len(ask([[ROUTINE_NOTES] * 500] * 3, "Who has seen mailing addresses?").matches) == 3
+
+
+def test_record_with_every_distinctive_word_is_listed_however_far_apart_they_are(ask):
+    record = f"A courier came. {ROUTINE_NOTES} He paid bail. {ROUTINE_NOTES} He sold his gold."
+    answer = ask([[record], [ROUTINE_NOTE] * 500, [ROUTINE_NOTE] * 500], "gold for a bail courier")
+    assert list(get_grades(answer)) == [0]

@@ -32,18 +32,18 @@ class Features(NamedTuple, Generic[Value]):
     similarity: Value  # The cosine of the pattern and the best sentence.
     sentence_coverage: Value  # The share of that sentence that is close to some term.
     coverage: Value  # The share of the weight that close words cover.
-    literal_coverage: Value  # The same for equal words and synonyms.
     covered_weight: Value
     covered_rarity: Value  # The same by rarity in general English alone.
     covered_run: Value  # The weight of the best run of consecutive terms.
     phrase_weight: Value  # Of consecutive terms that are also close together in the passage.
-    phrase_coverage: Value  # The same, as a share of all consecutive terms' weight.
     corroboration: Value  # The weight of its terms that occur mostly together with other terms.
     concentration: Value  # Of the terms in its silo.
     bm25: Value
+    surprisal: Value  # The IDF of its terms. At 1, about one passage holds them all by chance.
+    missing_term: Value  # The weight of the heaviest term that it lacks, and other passages hold.
+    missing_share: Value  # The share of the squared weights in all such terms.
     missing_run: Value  # The weight of the worst run of consecutive terms.
-    missing_phrase: Value  # Of consecutive terms that it lacks, and other passages hold.
-    missing_part: Value  # The same, if it repeats the pattern's other phrases literally.
+    missing_part: Value  # The weight of the phrases that it lacks, times its literalness.
     length: Value
     literalness: Value  # The share of its covered weight that is in phrases.
     pattern_weight: Value
@@ -77,6 +77,8 @@ class PassageGroup:
         rates /= statistics.passage_counts + PRIOR_PASSAGE_COUNT
         self._idfs = np.log1p(1 / (rates + 1 / MAX_FITTED_PASSAGE_COUNT)) * self._is_term
         self.weights = self._idfs * statistics.rarities / TYPICAL_IDF**2
+        self._pair_weights = np.minimum(self.weights[:, 1:], self.weights[:, :-1])
+        self.max_phrase_weights = np.log1p(self._pair_weights.sum(axis=1, keepdims=True))
         # [query, term, passage]
         self.term_frequencies = self._read_terms("term_frequencies").astype(np.float32)
         self.term_similarities = self._read_terms("term_similarities").astype(np.float32)
@@ -102,29 +104,35 @@ class PassageGroup:
         covered_weights = sum_terms(weights, closeness)
         literal_weights = sum_terms(weights, is_literal)
         covered_runs, missing_runs = self._weigh_runs()
-        pair_weights = np.minimum(weights[:, 1:], weights[:, :-1])
-        phrase_weights = sum_terms(pair_weights, self._find_phrases(closeness))
+        phrase_weights = sum_terms(self._pair_weights, self._find_phrases(closeness))
         literalness = phrase_weights / (covered_weights + 0.5)
         missing_phrases = self._weigh_missing_phrases(closeness)
-        concentrations = sum_terms(shares, np.log(statistics.concentrations).clip(0, 2))
+        known_weights = weights * statistics.frequencies / (statistics.frequencies + 3)
+        known_squares = known_weights[..., None] ** 2
+        missing_squares = (1 - is_literal) * known_squares
+        concentrations = sum_terms(shares, np.log(statistics.concentrations.clip(1.5, 12)))
         lengths = self.read_slots("lengths").astype(np.float32)
+        log_counts = np.log(statistics.passage_counts.clip(100, MAX_FITTED_PASSAGE_COUNT))
         return Features(
             similarity=self.read_slots("similarities") / np.float32(255),
             sentence_coverage=self.read_slots("sentence_coverages") / np.float32(255),
             coverage=covered_weights / total_weights,
-            literal_coverage=literal_weights / total_weights,
             covered_weight=np.log1p(covered_weights),
             covered_rarity=np.log1p(
                 sum_terms(statistics.rarities * self._is_term / TYPICAL_IDF, closeness)
             ),
             covered_run=np.log1p(covered_runs),
             phrase_weight=np.log1p(phrase_weights),
-            phrase_coverage=(phrase_weights + 1e-3) / (pair_weights.sum(1, keepdims=True) + 1e-3),
             corroboration=np.log1p(self._weigh_corroboration(is_literal, literal_weights)),
             concentration=concentrations.repeat(self._top_k, axis=1),
             bm25=self._compute_bm25(lengths),
+            surprisal=sum_terms(self._idfs, np.minimum(self.term_frequencies, 1)).clip(
+                0, 3 * log_counts
+            )
+            / log_counts,
+            missing_term=np.sqrt(missing_squares.max(axis=1)),
+            missing_share=missing_squares.sum(axis=1) / (known_squares.sum(axis=1) + 0.1),
             missing_run=np.log1p(missing_runs * (term_counts / total_weights)),
-            missing_phrase=missing_phrases,
             missing_part=missing_phrases * literalness,
             length=np.log1p(lengths),
             literalness=literalness,
@@ -132,7 +140,7 @@ class PassageGroup:
             term_count=np.log(term_counts),
             unknown_share=(shares / (1 + statistics.frequencies)).sum(axis=1, keepdims=True),
             familiarity=(shares * (statistics.rarities - self._idfs)).sum(axis=1, keepdims=True),
-            passage_count=np.log(statistics.passage_counts.clip(30, MAX_FITTED_PASSAGE_COUNT)),
+            passage_count=log_counts,
         )
 
     def _weigh_runs(self) -> tuple[Floats, Floats]:
@@ -160,8 +168,7 @@ class PassageGroup:
         The words of such a phrase have similar frequencies.
         """
         left, right = self.statistics.frequencies[:, :-1], self.statistics.frequencies[:, 1:]
-        weights = np.minimum(self.weights[:, 1:], self.weights[:, :-1])
-        weights *= np.minimum(left, right) / (np.maximum(left, right) + 3)
+        weights = self._pair_weights * np.minimum(left, right) / (np.maximum(left, right) + 3)
         absences = 1 - np.maximum(closeness[:, 1:], closeness[:, :-1])
         return np.sqrt(sum_terms(weights**2, absences**2))
 

@@ -19,8 +19,12 @@ from fedanswer.enclave.answering.statistics import Floats
 MIN_NEGATED_SHARE, MIN_AFFIRMED_SHARE = 0.45, 0.2
 # It also does if any one sentence negates this share, whatever the other sentences affirm.
 MIN_DENIED_SHARE = 0.8
-BM25_SCORE_WEIGHT = 20
+# Passages of one grade are ordered by BM25, with these weights on two of their other features.
+SIMILARITY_BONUS, COVERAGE_BONUS = 0.1, 0.15
 GROUP_WIDTH_STEP = 8
+MIN_DISTINCTIVE_LOG_WEIGHT = 0  # That of a typical word, which one passage in 400 holds.
+
+Bitmaps = NDArray[np.uint32]
 
 _POSSIBLE, _MATCH = np.uint8(Grade.POSSIBLE), np.uint8(Grade.MATCH)
 
@@ -30,7 +34,7 @@ class PatternGrades(NamedTuple):
 
     grades: NDArray[np.uint8]
     scores: Floats
-    missing_terms: NDArray[np.uint32]
+    missing_terms: Bitmaps
 
 
 def grade_patterns(
@@ -61,7 +65,7 @@ def grade_patterns(
 
 def group_passages(
     queries: Sequence[Query], batch: PlanBatch, replies: Records, is_contributed: NDArray[np.bool_]
-) -> Iterator[tuple[PassageGroup, NDArray[np.uint32]]]:
+) -> Iterator[tuple[PassageGroup, Bitmaps]]:
     """Yield groups of patterns, and the bit of each [query, term] in the bitmaps of a reply.
 
     A pattern's padding depends only on its own length, so its batch cannot change a rounding.
@@ -80,26 +84,50 @@ def group_passages(
 
 def _grade_group(
     group: PassageGroup,
-    term_bits: NDArray[np.uint32],
-    negated_terms: NDArray[np.uint32],
+    term_bits: Bitmaps,
+    negated_terms: Bitmaps,
     model: Model,
 ) -> PatternGrades:
     """Return arrays of [query, passage]."""
     features = group.compute_features()
     match_odds, possible_odds = model.compute_log_odds(stack_inputs(features)).swapaxes(0, 1)
-    is_held = (group.term_similarities >= RELATED_SIMILARITY) | (group.term_frequencies > 0)
+    is_term, is_equal = term_bits[..., None] > 0, group.term_frequencies > 0
+    is_held = is_term & (is_equal | (group.term_similarities >= RELATED_SIMILARITY))
     missing_terms = np.bitwise_or.reduce(~is_held * term_bits[..., None], axis=1)
-    # Whatever the statistics, all the words are a lead, and the same words in order are a match.
-    is_complete = ((group.term_frequencies > 0) | (term_bits == 0)[..., None]).all(axis=1)
-    is_match = (match_odds >= 0) | (features.coverage * features.phrase_coverage > 0.999)
-    is_listed = (is_match | is_complete | (possible_odds >= 0)) & (features.coverage > 0)
+    # The model never overrules the exact phrase, nor all the words of a distinctive pattern.
+    is_distinctive = features.pattern_weight >= MIN_DISTINCTIVE_LOG_WEIGHT
+    is_complete = (is_equal | ~is_term).all(axis=1)
+    is_phrase = is_complete & (features.phrase_weight >= group.max_phrase_weights - 1e-4)
+    has_enough_terms = (is_held.sum(axis=1, dtype=np.uint8) > 1) | is_complete
+    is_match = ((match_odds >= 0) & has_enough_terms) | (is_phrase & is_distinctive)
+    is_listed = is_match | (possible_odds >= 0) | is_phrase | (is_complete & is_distinctive)
+    is_listed &= features.coverage > 0
     grades = is_listed * _POSSIBLE
     queries, passages = cells = (is_match & is_listed).nonzero()
-    weights, bits = group.weights[queries] * is_held[queries, :, passages], term_bits[queries]
-    weights /= weights.sum(axis=1, keepdims=True) + 1e-9
-    asked = negated_terms[queries]
-    negated, denied = (group.read_slots(name)[cells] for name in ("negated_terms", "denied_terms"))
-    shares = ((np.stack([asked, negated, denied])[..., None] & bits > 0) * weights).sum(axis=2)
-    is_contradicted = (shares.T >= [MIN_AFFIRMED_SHARE, MIN_NEGATED_SHARE, MIN_DENIED_SHARE]).any(1)
-    grades[cells] = np.where(is_contradicted & (asked & (negated | denied) == 0), _POSSIBLE, _MATCH)
-    return PatternGrades(grades, possible_odds + BM25_SCORE_WEIGHT * features.bm25, missing_terms)
+    is_contradicted = _find_contradictions(
+        group.weights[queries] * is_held[queries, :, passages],
+        term_bits[queries],
+        negated_terms[queries],
+        group.read_slots("negated_terms")[cells],
+        group.read_slots("denied_terms")[cells],
+    )
+    grades[cells] = np.where(is_contradicted, _POSSIBLE, _MATCH)
+    scores = features.bm25 + SIMILARITY_BONUS * features.similarity
+    scores += COVERAGE_BONUS * features.coverage
+    return PatternGrades(grades, scores, missing_terms)
+
+
+def _find_contradictions(
+    weights: Floats, term_bits: Bitmaps, asked: Bitmaps, negated: Bitmaps, denied: Bitmaps
+) -> NDArray[np.bool_]:
+    """Return whether each passage and the question's negated terms, `asked`, differ in polarity.
+
+    `weights[passage, term]` is zero for the terms that the passage lacks.
+    """
+    totals = ((np.stack([asked, negated, denied])[..., None] & term_bits > 0) * weights).sum(axis=2)
+    limits = np.outer(
+        [MIN_AFFIRMED_SHARE, MIN_NEGATED_SHARE, MIN_DENIED_SHARE], weights.sum(axis=1)
+    )
+    is_contradicted: NDArray[np.bool_] = asked & (negated | denied) == 0
+    is_contradicted &= (totals >= limits).any(axis=0)
+    return is_contradicted

@@ -147,13 +147,12 @@ WORKSPACE_DTYPE = _define_struct(
     ),
     pattern=_define_struct(
         term_count="i8",
-        total_rarity="i8",
         position="i8",  # Of the next word of the passage.
         terms=("u8", MAX_PATTERN_TERMS),
         words=("i4", MAX_PATTERN_TERMS),  # Rows of the word table.
         vector=("i4", DIMENSION_COUNT),
         sentence_vector=("i4", DIMENSION_COUNT),
-        matches=("i4", (MAX_PASSAGE_SENTENCES, MAX_PATTERN_TERMS)),
+        matches=("i4", MAX_PATTERN_TERMS),
     ),
     collector=_define_struct(
         query_index="i8",

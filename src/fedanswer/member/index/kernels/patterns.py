@@ -11,15 +11,22 @@ from fedanswer.common.protocol.replies import MAX_PHRASE_DISTANCE
 from fedanswer.member.index.kernels.compiler import kernel, subroutine
 from fedanswer.member.index.kernels.dictionary import find_term_slot
 from fedanswer.member.index.kernels.forward import count_tokens, decode_passage
-from fedanswer.member.index.kernels.intrinsics import get_columns, get_fields, get_pointer
+from fedanswer.member.index.kernels.intrinsics import (
+    find_in_range,
+    find_lowest_bit,
+    get_columns,
+    get_fields,
+    get_pointer,
+)
 from fedanswer.member.index.kernels.layout import ABSENT, INDEX_MASK, Array, Struct
 from fedanswer.member.vectors.table import DIMENSION_COUNT, SLOT_COUNT, UNLISTED_WORD, VECTOR_SCALE
 
 WINDOW_RADIUS = 2  # Sentences on each side of the best one.
 EQUAL_SIMILARITY = 255
-# A word match packs, in descending priority: the similarity, the number of its sides on which
-# another term is near, whether it is affirmed, and its position.
-_SIMILARITY_SHIFT, _NEIGHBOR, _AFFIRMED = 11, 1 << 9, 1 << 8
+MIN_COSINE = 0.25  # Of two words. Nearly all unrelated pairs are below it.
+# A word match packs, in descending priority: the similarity, whether it is in the best sentence,
+# the number of its sides on which another term is near, whether it is affirmed, and its position.
+_SIMILARITY_SHIFT, _IN_BEST_SENTENCE, _NEIGHBOR, _AFFIRMED = 12, 1 << 11, 1 << 9, 1 << 8
 
 
 @subroutine
@@ -54,7 +61,7 @@ def _compare_words(table: Struct, word: int, pattern_word: int) -> int:
     product = np.int32(0)
     for index in range(DIMENSION_COUNT):
         product = np.int32(product + left[index] * right[index])
-    if product <= 0:
+    if product < MIN_COSINE * VECTOR_SCALE**2:
         return 0
     factor = math.sqrt(min(table.rarities[word] / table.rarities[pattern_word], 1.0))
     return min(int(product * factor * (EQUAL_SIMILARITY / VECTOR_SCALE**2)), EQUAL_SIMILARITY - 1)
@@ -62,44 +69,74 @@ def _compare_words(table: Struct, word: int, pattern_word: int) -> int:
 
 @subroutine
 def _load_pattern(pattern: Struct, table: Struct, terms: Array, capacity: int) -> None:
-    pattern.term_count = pattern.total_rarity = 0
+    pattern.term_count = 0
     pattern.vector[:] = 0
     for column in range(capacity):
         if terms[column]:
             pattern.terms[column] = terms[column]
             pattern.words[column] = word = _find_word(table, terms[column])
-            pattern.total_rarity += table.rarities[word]
             pattern.term_count += 1
             _add_vector(get_pointer(pattern.vector, 0), table, word)
 
 
 @subroutine
-def _match_sentence(
-    workspace: Struct, table: Struct, term_hashes: Array, sentence: int, frequencies: Array
-) -> tuple[float, int, int]:
-    """Find the closest word to each term, and add the terms' occurrences to `frequencies`.
+def _sum_rarities(pattern: Struct, table: Struct, terms: int) -> int:
+    total = 0
+    while terms:
+        total += table.rarities[pattern.words[find_lowest_bit(terms)]]
+        terms &= terms - 1
+    return total
 
-    Return the sentence's cosine, its mean word similarity, and a bitmap of the terms it negates.
-    """
-    pattern, passage = workspace.pattern, workspace.passage
-    matches = get_pointer(pattern.matches[sentence], 0)
-    for column in range(pattern.term_count):
-        matches[column] = 0
-    pattern.sentence_vector[:] = 0
-    covered_rarity, total_rarity, negated_terms = 0, 0, 0
-    previous_column, previous_match = ABSENT, 0
+
+@subroutine
+def _count_terms(frequencies: Array, terms: int) -> None:
+    while terms:
+        column = find_lowest_bit(terms)
+        frequencies[column] += frequencies[column] < 255
+        terms &= terms - 1
+
+
+@subroutine
+def _find_terms(
+    batch: Array, workspace: Struct, table: Struct, term_hashes: Array, row: int, first_cell: int
+) -> None:
+    """Write the decoded passage's term frequencies, best sentence and strongest denial."""
+    fields, pattern, passage = get_fields(batch), workspace.pattern, workspace.passage
+    best_rarity, best_denied_rarity = -1, 0
+    for sentence in range(passage.sentence_count):
+        held_terms, negated_terms, first_token = 0, 0, passage.token_offsets[sentence]
+        for offset in range(passage.token_offsets[sentence + 1] - first_token):
+            term = term_hashes[passage.tokens[first_token + offset]]
+            terms = find_in_range(get_pointer(pattern.terms, 0), term, term)
+            terms &= (1 << pattern.term_count) - 1
+            held_terms |= terms
+            negated_terms |= terms * (passage.negations[sentence] >> min(offset, 63) & 1)
+            _count_terms(get_pointer(fields.term_frequencies, first_cell), terms)
+        rarity = _sum_rarities(pattern, table, held_terms)
+        if rarity > best_rarity:
+            best_rarity, fields.best_sentences[row] = rarity, sentence
+        rarity = _sum_rarities(pattern, table, negated_terms)
+        if rarity > best_denied_rarity:
+            best_denied_rarity, fields.denied_terms[row] = rarity, negated_terms
+
+
+@subroutine
+def _match_sentence(
+    workspace: Struct, table: Struct, term_hashes: Array, sentence: int, is_best: bool
+) -> int:
+    """Update the closest word to each term, and return the sentence's mean word similarity."""
+    pattern, passage, matches = workspace.pattern, workspace.passage, workspace.pattern.matches
+    covered_rarity, total_rarity, previous_column, previous_match = 0, 0, 0, 0
     first_token = passage.token_offsets[sentence]
     for offset in range(passage.token_offsets[sentence + 1] - first_token):
         term = term_hashes[passage.tokens[first_token + offset]]
         word, best_similarity = _find_word(table, term), 0
         has_vector = table.has_vectors != 0 and table.norms[word] != 0
-        is_negated = passage.negations[sentence] >> min(offset, 63) & 1
-        details = (1 - is_negated) * _AFFIRMED | pattern.position & 255
+        is_affirmed = ~passage.negations[sentence] >> min(offset, 63) & 1
+        details = is_best * _IN_BEST_SENTENCE | is_affirmed * _AFFIRMED | pattern.position & 255
         for column in range(pattern.term_count):
             if term == pattern.terms[column]:
                 match = EQUAL_SIMILARITY << _SIMILARITY_SHIFT | details
-                frequencies[column] = min(frequencies[column] + 1, 255)
-                negated_terms |= is_negated << column
                 if previous_match and 0 < (match - previous_match) & 255 <= MAX_PHRASE_DISTANCE:
                     match, previous_match = match + _NEIGHBOR, previous_match + _NEIGHBOR
                     matches[previous_column] = max(matches[previous_column], previous_match)
@@ -111,53 +148,32 @@ def _match_sentence(
                 continue
             matches[column] = max(matches[column], match)
             best_similarity = max(best_similarity, match >> _SIMILARITY_SHIFT)
-        if has_vector:
+        if has_vector and is_best:
             _add_vector(get_pointer(pattern.sentence_vector, 0), table, word)
         # Function words, and the terms of names and identifiers, count only if they are asked for.
         if table.norms[word] or best_similarity:
             covered_rarity += best_similarity * table.rarities[word]
             total_rarity += table.rarities[word]
             pattern.position += 1
-    vectors = get_pointer(pattern.vector, 0), get_pointer(pattern.sentence_vector, 0)
-    cosine = _compute_cosine(*vectors) if table.has_vectors else 0.0
-    return cosine, covered_rarity // max(total_rarity, 1), negated_terms
+    return covered_rarity // max(total_rarity, 1)
 
 
 @subroutine
-def _choose_sentence(
-    batch: Array, workspace: Struct, table: Struct, segment: Struct, row: int, first_cell: int
+def _describe_window(
+    batch: Array, workspace: Struct, table: Struct, term_hashes: Array, row: int, first_cell: int
 ) -> None:
-    """Write the features of the decoded passage's best sentence and of its strongest denial."""
+    """Write the features of the best sentence, and each term's closest word near it."""
     fields, pattern = get_fields(batch), workspace.pattern
-    frequencies = get_pointer(fields.term_frequencies, first_cell)
-    best_score, best_denied_rarity, pattern.position = -1.0, 0, 0
-    for sentence in range(workspace.passage.sentence_count):
-        cosine, coverage, negated_terms = _match_sentence(
-            workspace, table, get_columns(segment).term_hashes, sentence, frequencies
-        )
-        score, denied_rarity = EQUAL_SIMILARITY * cosine * pattern.total_rarity, 0
-        for column in range(pattern.term_count):
-            rarity = table.rarities[pattern.words[column]]
-            score += rarity * (pattern.matches[sentence, column] >> _SIMILARITY_SHIFT)
-            denied_rarity += rarity * (negated_terms >> column & 1)
-        if score > best_score:
-            best_score, fields.best_sentences[row] = score, sentence
-            fields.similarities[row], fields.sentence_coverages[row] = int(255 * cosine), coverage
-        if denied_rarity > best_denied_rarity:
-            best_denied_rarity, fields.denied_terms[row] = denied_rarity, negated_terms
-
-
-@subroutine
-def _describe_window(batch: Array, workspace: Struct, row: int, first_cell: int) -> None:
-    """Write each term's closest word near the best sentence, which wins ties."""
-    fields, matches = get_fields(batch), workspace.pattern.matches
+    pattern.matches[:], pattern.sentence_vector[:], pattern.position = 0, 0, 0
     best = fields.best_sentences[row]
     stop = min(best + WINDOW_RADIUS + 1, workspace.passage.sentence_count)
-    for column in range(workspace.pattern.term_count):
-        match = matches[best, column]
-        for sentence in range(max(best - WINDOW_RADIUS, 0), stop):
-            if matches[sentence, column] >> _SIMILARITY_SHIFT > match >> _SIMILARITY_SHIFT:
-                match = matches[sentence, column]
+    for sentence in range(max(best - WINDOW_RADIUS, 0), stop):
+        coverage = _match_sentence(workspace, table, term_hashes, sentence, sentence == best)
+        fields.sentence_coverages[row] += coverage * (sentence == best)
+    vectors = get_pointer(pattern.vector, 0), get_pointer(pattern.sentence_vector, 0)
+    fields.similarities[row] = int(255 * _compute_cosine(*vectors))
+    for column in range(pattern.term_count):
+        match = pattern.matches[column]
         fields.term_similarities[first_cell + column] = match >> _SIMILARITY_SHIFT
         fields.term_positions[first_cell + column] = match & 255
         if match >> _SIMILARITY_SHIFT and not match & _AFFIRMED:
@@ -183,5 +199,6 @@ def fill_pattern_features(batch: Array, segments: Array, tables: Array, workspac
             segment = segments[fields.passages[row] >> 32]
             decode_passage(workspace.passage, segment, fields.passages[row] & INDEX_MASK)
             fields.lengths[row] = count_tokens(workspace.passage)
-            _choose_sentence(batch, workspace, table, segment, row, first_cell)
-            _describe_window(batch, workspace, row, first_cell)
+            term_hashes = get_columns(segment).term_hashes
+            _find_terms(batch, workspace, table, term_hashes, row, first_cell)
+            _describe_window(batch, workspace, table, term_hashes, row, first_cell)
