@@ -32,7 +32,7 @@ EQUIVALENT_FORMS = [
     " | \uff11\uff12\uff13\uff14\uff15\uff16\uff17\uff18\uff19",
     "jo.b@x-pay.example | JO.B@X-PAY.EXAMPLE | <jo.b@x-pay.example> | mailto:jo.b@x-pay.example"
     " | jo.b[at]x-pay[.]example | jo.b [at] x-pay [dot] example | jo dot b at x-pay dot example"
-    " | jo.b (at) x-pay.example | jo.b @ x-pay.example",
+    " | jo.b (at) x-pay.example | jo.b @ x-pay.example | Jo.B@X-Pay.Example",
     "203.0.113.7 | 203.0.113.7:8443 | 203[.]0[.]113[.]7 | 203.000.113.007 | ip=203.0.113.7",
     "2001:db8::8a2e:370:7334 | 2001:0DB8:0000:0000:0000:8A2E:0370:7334",
     "secure-pay.example/login | https://www.secure-pay.example/login/"

@@ -59,6 +59,7 @@ SPELLED_PROSE = re.compile(r"[\w-]+ dot (?!(?:com|net|org|gov|info|biz|io|co|xyz
 _URL_FIELDS = re.compile(
     r"(?:\w+://(?:[^/@]*@)?)?(?:www\.(?=.+\.))?([^/:?#]+)(?::\d+)?([^?#]*)\??([^#]*)"
 )
+_UNSPACED_SENTENCE = re.compile(r"\.(?=([A-Z][a-z]{2,}+)(?![\w@/]|[-.]\w| ?[\[(]| at ))")
 _TRACKING_FIELDS = ("utm_", "utm=", "fbclid=", "gclid=", "msclkid=")
 _REDIRECTION = re.compile(r"[?&](?:url|u|q)=(https?(?::|%3A)[^&]+)|/__(https?:.+?)__", re.I)
 
@@ -67,6 +68,21 @@ def join_spelled_address(text: str) -> str:
     """Return the written form of a match of SPELLED_ADDRESS."""
     words = re.split(r"[\s\[\](){}]+", text.lower())
     return "".join([_SEPARATORS.get(word) or NUMBER_WORDS.get(word, word) for word in words])
+
+
+def separate_sentences(text: str, separator: str) -> str:
+    """Replace the period between two sentences that lack a space, but not that of "Pay.Example"."""
+
+    def replace_period(match: re.Match[str]) -> str:
+        word = match[1].lower()
+        before = text[max(0, match.start() - 256) : match.start()].rpartition(" ")[2]
+        *others, label = re.split("[.@/]", before)
+        has_top_level = "." in before[-len(label) - 1 :] and len(label) > 2 and is_url(f"a.{label}")
+        is_host = not has_top_level and (bool(others) or label[:1].isupper())
+        continues_host = word in ("com", "net", "org") or (is_host and word in _TOP_LEVEL_DOMAINS)
+        return "." if continues_host else separator
+
+    return _UNSPACED_SENTENCE.sub(replace_period, text)
 
 
 def is_url(text: str) -> bool:

@@ -99,9 +99,6 @@ _TOKEN = re.compile(
     re.IGNORECASE | re.VERBOSE | re.ASCII,
 )
 _GROUP_SEPARATOR = re.compile(r"(?: ?\))?\s{0,4}[-/:#|*~\\\u2022]?\s{0,4}(?:\( ?)?| \. ")
-_UNSPACED_SENTENCE = re.compile(
-    r"\.(?!Com|Net|Org)(?=[A-Z][a-z]{2,}+(?![\w@/]|[-.]\w| ?[\[(]| at ))"
-)
 _CERTAIN_DICTATION = re.compile(r"[a-z]{2}\b.+[a-z]{2}|\d\D+[a-z]\D+\d|^\d{3}, \d{3}, \d{4}$", re.I)
 _LABEL_SPELLINGS: dict[str, ValueKind] = {"b": "birth_date", "ac": "account", "no": "identifier"}
 
@@ -130,7 +127,7 @@ def get_marker_key(kind: str) -> str:
 
 def separate_sentences(text: str) -> str:
     """Replace the period in "account 48392017.Customer denies", so that no value includes it."""
-    return _UNSPACED_SENTENCE.sub(",", text)
+    return internet.separate_sentences(text, ",")
 
 
 def find_values(text: str) -> list[Value]:
