@@ -18,6 +18,7 @@ _MISS_COST = 8
 # Without spaces or case, a name is short or has a legal form.
 _UNSPACED_NAME = re.compile(r".{2,5}|.+(?:公司|会社)|株式会社.+")
 _PERSONAL_LABELS = vocabulary.NAMING_WORDS | {"dob", "born", "ending", "last", "acct"}
+_INSTITUTION_WORDS = {"association", "institute", "organisation", "organization"}
 _BIRTH_DATE = re.compile(r"[\w :]{0,14}\d")
 _FIELD_LABEL = re.compile(r",? (?:(first) |last |sur)name:?", re.IGNORECASE)
 
@@ -92,6 +93,8 @@ def is_explicit_name(question: Question, tokens: list[Token]) -> bool:
     if last.key in vocabulary.LEGAL_FORMS:  # But not "New LLC accounts".
         is_modifier = any(token.gap == " " and token.word.key.endswith("s") for token in following)
         return len(tokens) > 2 or not (first.is_english and is_modifier)
+    if not question.is_narrative and not following and _is_proper_noun(question, tokens):
+        return True
     is_surname = last.word_class in ("name", "rare") or last.frequencies.word < 3e-7
     if last.frequencies.surname > (1e-4 if first.is_english else 0):
         is_surname |= not is_collocation(first, last)
@@ -104,6 +107,18 @@ def is_explicit_name(question: Question, tokens: list[Token]) -> bool:
         first.is_capitalized and 0 < first.frequencies.word < 5e-6 and not any(last.frequencies)
     )
     return is_given_name and is_surname and last.is_capitalized and cue not in ("in", "near")
+
+
+def _is_proper_noun(question: Question, tokens: list[Token]) -> bool:
+    """Return whether capitals set `tokens` apart, and one of them is a name or an institution."""
+    words = [token.word for token in tokens]
+    is_set_apart = words[0].is_capitalized and words[-1].is_capitalized and any(
+        token.text.islower() for token in question.list_tokens_before(tokens[0].start, 1)
+    )
+    has_name = words[-1].key in _INSTITUTION_WORDS or any(
+        word.word_class in ("name", "rare") and not word.is_english for word in words
+    )
+    return is_set_apart and has_name and vocabulary.TRADE_WORDS.isdisjoint(w.key for w in words)
 
 
 def _create_span(question: Question, tokens: list[Token], confidence: Confidence) -> Span:

@@ -158,8 +158,9 @@ class RecordFinder:
             return []
         if request.is_sampled:
             return [] if records else [request._replace(is_sampled=False)]
-        if not is_finished and request.capacity < MAX_CONFIRMATIONS:
-            return [request._replace(capacity=MAX_CONFIRMATIONS)]
+        max_capacity = min(8 * self._pool_size, MAX_CONFIRMATIONS) if records else MAX_CONFIRMATIONS
+        if not is_finished and request.capacity < max_capacity:
+            return [request._replace(capacity=max_capacity)]
         if not (is_finished or records):
             raise TruncationError
         if len(records) < self._pool_size or records[-1].is_common_name:
