@@ -10,9 +10,10 @@ from fedanswer.common.crypto.members import decrypt_share, sign_policy
 from fedanswer.common.network.session import Identity
 from fedanswer.common.protocol.encoding import encode_message
 from fedanswer.common.protocol.policy import AttestedManifest, Member, PolicyChain
+from fedanswer.common.protocol.proposals import Proposal
 from fedanswer.enclave.aggregator.keyring import Keyring
 from fedanswer.member.governance.changes import PolicyChanges, create_genesis, create_successor
-from fedanswer.member.governance.proposals import Proposal, review_proposal
+from fedanswer.member.governance.proposals import review_proposal
 from fedanswer.platform.attester import Attester
 
 MEASUREMENT = "ab" * 48

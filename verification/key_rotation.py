@@ -19,9 +19,10 @@ from fedanswer.common.crypto.members import decrypt_share, sign_policy
 from fedanswer.common.errors import FedanswerError
 from fedanswer.common.protocol import policy_rules
 from fedanswer.common.protocol.policy import PolicyChain
+from fedanswer.common.protocol.proposals import Proposal
 from fedanswer.enclave.aggregator import keyring
 from fedanswer.member.governance.changes import PolicyChanges, create_successor
-from fedanswer.member.governance.proposals import Proposal, review_proposal
+from fedanswer.member.governance.proposals import review_proposal
 from tests.consortium import MemoryConsortium
 
 STEP_COUNT = 300

@@ -9,9 +9,9 @@ from fedanswer import Client, SiloAdmin
 from fedanswer.common.config import write_json
 from fedanswer.common.protocol.encoding import encode_message
 from fedanswer.common.protocol.policy import PolicyChain
+from fedanswer.common.protocol.proposals import Proposal
 from fedanswer.member.client.directory import CoordinatorApi
 from fedanswer.member.governance.changes import PolicyChanges, create_successor
-from fedanswer.member.governance.proposals import Proposal
 from tests.governance.commands import apply_proposal, invoke_command
 from tests.support import expect_error, wait_until
 

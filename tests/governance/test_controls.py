@@ -20,9 +20,10 @@ from fedanswer.common.protocol.host import REQUEST_ID, HostKind
 from fedanswer.common.protocol.host_client import fetch_enclave_status
 from fedanswer.common.protocol.policy import AttestedManifest, PolicyChain
 from fedanswer.common.protocol.policy_exchange import PolicyPage
+from fedanswer.common.protocol.proposals import Proposal
 from fedanswer.member.client.directory import CoordinatorApi
 from fedanswer.member.governance.changes import PolicyChanges, create_successor
-from fedanswer.member.governance.proposals import Proposal, review_proposal
+from fedanswer.member.governance.proposals import review_proposal
 from fedanswer.member.silo.connections import REJECTED_ADDRESS_ERROR
 from fedanswer.operator.coordinator.config import CoordinatorConfig
 from fedanswer.platform.config import ReplicaConfig

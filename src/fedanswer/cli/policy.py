@@ -1,6 +1,8 @@
 """`fedanswer policy`."""
 
 import time
+from datetime import UTC, datetime
+from functools import partial
 from pathlib import Path
 from typing import Annotated
 
@@ -9,29 +11,21 @@ from cryptography.hazmat.primitives.serialization import Encoding
 from msgspec.structs import replace
 from typer import Argument, Option
 
+from fedanswer.cli import policy_approval
 from fedanswer.cli.application import create_app
-from fedanswer.cli.silo.options import ConfigPath
-from fedanswer.common.config import read_config, read_json, write_json
-from fedanswer.common.crypto.keys import PrivateKeys
-from fedanswer.common.crypto.members import decrypt_approval_share
+from fedanswer.common.config import read_json
 from fedanswer.common.errors import FedanswerError, UsageError
 from fedanswer.common.protocol.encoding import encode_message
 from fedanswer.common.protocol.policy import Member, Policy, PolicyChain
 from fedanswer.common.protocol.policy_rules import find_key_exposure
+from fedanswer.common.protocol.proposals import Approval, Ballot, Proposal, combine_approvals
 from fedanswer.member.client.directory import CoordinatorApi
+from fedanswer.member.governance.ballots import publish_ballot
 from fedanswer.member.governance.changes import PolicyChanges, create_genesis, create_successor
-from fedanswer.member.governance.display import describe_difference, describe_policy
+from fedanswer.member.governance.display import describe_policy, describe_proposal
 from fedanswer.member.governance.files import write_public_file
-from fedanswer.member.governance.proposals import (
-    Approval,
-    Proposal,
-    combine_approvals,
-    review_proposal,
-)
+from fedanswer.member.governance.proposals import review_proposal
 from fedanswer.member.governance.rollout import check_enclave
-from fedanswer.member.silo.config import SiloConfig
-from fedanswer.member.silo.membership import find_own_member
-from fedanswer.member.silo.trust import TrustDirectory
 from fedanswer.member.spreadsheets import escape_for_terminal
 
 app = create_app("Propose, review, sign and apply the consortium's policy.")
@@ -96,18 +90,21 @@ def _compute_expiry(valid_days: int) -> int:
     return int(time.time()) + valid_days * 86_400
 
 
-def _print_difference(proposal: Proposal, policy: Policy, chain: PolicyChain) -> None:
-    print(*describe_difference(chain.current if chain.version else None, policy), sep="\n")
-    if exposure := find_key_exposure(chain, policy):
-        print(f"! The storage key is not rotated, although {exposure}")
-    print(f"Proposal digest: {proposal.digest.hex()}")
-
-
-def _write_proposal(path: Path, policy: Policy, chain_file: Path | None) -> None:
+def _write_proposal(path: Path, policy: Policy, chain_file: Path | None) -> Proposal:
     proposal = Proposal(encode_message(policy))
     chain = _read_chain(chain_file, proposal)
-    _print_difference(proposal, review_proposal(proposal, chain), chain)
+    print(describe_proposal(proposal, review_proposal(proposal, chain), chain))
     write_public_file(path, proposal)
+    return proposal
+
+
+def _update_chain_file(chain_file: Path, coordinators: list[str] | None) -> PolicyChain:
+    """Add the policies that members have approved through the coordinators."""
+    chain = PolicyChain.read(chain_file)
+    if coordinators:
+        chain.listeners.append(partial(chain.write, chain_file))
+        CoordinatorApi(coordinators).update_chain(chain)
+    return chain
 
 
 @app.command("init")
@@ -153,6 +150,9 @@ def propose_changes(
     reinstate_member: NamesOption = None,
     approve_measurement: MeasurementsOption = None,
     revoke_measurement: MeasurementsOption = None,
+    retire_old_code: Annotated[
+        datetime | None, Option(help="UTC date on which all but --approve-measurement is refused.")
+    ] = None,
     add_platform_root: RootsOption = None,
     remove_platform_root: RootsOption = None,
     new_storage_key: Annotated[
@@ -180,8 +180,9 @@ def propose_changes(
     """Propose the next policy. Options that name an item can be repeated.
 
     A change that exposes the storage key, such as a revocation or a removal, also rotates it.
+    With --coordinator, members find the proposal with `policy pending`.
     """
-    chain = PolicyChain.read(chain_file)
+    chain = _update_chain_file(chain_file, coordinators)
     values = _select_values(
         enclave_addresses=enclave_addresses or None,
         quorum=quorum,
@@ -205,6 +206,9 @@ def propose_changes(
         reinstated_members=reinstate_member or (),
         approved_measurements=approve_measurement or (),
         revoked_measurements=revoke_measurement or (),
+        retired_at_s=int(retire_old_code.replace(tzinfo=UTC).timestamp())
+        if retire_old_code
+        else None,
         added_roots=list(map(_read_root, add_platform_root or ())),
         removed_roots=list(map(_read_root, remove_platform_root or ())),
         values=values,
@@ -222,7 +226,9 @@ def propose_changes(
             raise UsageError("missing_option", message)
         storage_key = CoordinatorApi(coordinators).create_storage_key(policy)
         policy = replace(policy, storage_key=storage_key)
-    _write_proposal(proposal_file, policy, chain_file)
+    proposal = _write_proposal(proposal_file, policy, chain_file)
+    if coordinators:
+        publish_ballot(coordinators, None, Ballot(proposal))
 
 
 @app.command("show")
@@ -240,39 +246,12 @@ def show_difference(
     """Check a proposal and print what it changes."""
     proposal = read_json(proposal_file, Proposal)
     chain = _read_chain(chain_file, proposal)
-    _print_difference(proposal, review_proposal(proposal, chain), chain)
+    print(describe_proposal(proposal, review_proposal(proposal, chain), chain))
 
 
-@app.command("sign")
-def sign_proposal(
-    proposal_file: ProposalArgument,
-    config_file: ConfigPath,
-    output: Annotated[Path, Option(help="The public signature file to write.")],
-    supersede: Annotated[
-        bool, Option("--supersede", help="Sign although you signed another of this version.")
-    ] = False,
-) -> None:
-    """As a member, check a proposal against your own copy of the chain, and sign it."""
-    proposal = read_json(proposal_file, Proposal)
-    config = read_config(config_file, SiloConfig)
-    trust = TrustDirectory(config.trust_directory)
-    service_id = config.service_id if proposal.is_genesis else config.get_service_id()
-    chain = trust.read_chain(service_id) if service_id else _read_chain(None, proposal)
-    policy = review_proposal(proposal, chain, trust.read_controls().vetoed_measurements)
-    keys = PrivateKeys.read(config.key_file)
-    find_own_member(chain.current if chain.version else policy, config.member, keys)
-    share = decrypt_approval_share(policy, config.member, keys)
-    approval = Approval(config.member, keys.sign_bytes("policy", proposal.digest), share)
-    record_path = config.trust_directory / f"approval-{policy.version}.json"
-    if not supersede and record_path.exists() and read_json(record_path, Approval) != approval:
-        raise FedanswerError(
-            "already_signed",
-            f"You signed another proposal for version={policy.version}, and two could split the "
-            "consortium; pass --supersede only if the other cannot reach its threshold",
-        )
-    write_json(record_path, approval)
-    write_public_file(output, approval)
-    _print_difference(proposal, policy, chain)
+app.command("sign")(policy_approval.sign_proposal)
+app.command("pending")(policy_approval.list_pending_proposals)
+app.command("approve")(policy_approval.approve_proposal)
 
 
 @app.command("apply")
@@ -301,7 +280,7 @@ def check_rollout(
     timeout_s: Annotated[float, Option(min=0, help="Wait this long for all to be ready.")] = 0,
 ) -> None:
     """Print each enclave's measurement. Exits with 1 unless all serve under the current policy."""
-    chain, api = PolicyChain.read(chain_file), CoordinatorApi(coordinators)
+    chain, api = _update_chain_file(chain_file, coordinators), CoordinatorApi(coordinators)
     deadline_s = time.monotonic() + timeout_s
     while True:
         time.sleep(STATUS_POLL_INTERVAL_S)

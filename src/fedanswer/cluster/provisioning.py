@@ -25,6 +25,7 @@ from fedanswer.common.crypto.members import sign_policy
 from fedanswer.common.protocol.encoding import encode_message
 from fedanswer.common.protocol.policy import Member, PolicyChain
 from fedanswer.common.protocol.policy_rules import find_key_exposure
+from fedanswer.common.protocol.proposals import Proposal
 from fedanswer.member.client.directory import CoordinatorApi
 from fedanswer.member.client.profile import issue_profile
 from fedanswer.member.gateway.config import write_local_config
@@ -34,7 +35,7 @@ from fedanswer.member.governance.changes import (
     create_genesis,
     create_successor,
 )
-from fedanswer.member.governance.proposals import Proposal, review_proposal
+from fedanswer.member.governance.proposals import review_proposal
 from fedanswer.member.silo import membership
 from fedanswer.member.silo.config import Disclosures, SiloConfig
 from fedanswer.member.silo.trust import TrustDirectory

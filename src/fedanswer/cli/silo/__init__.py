@@ -33,6 +33,7 @@ _COMMANDS: dict[str, Callable[..., None]] = {
     "export-log": releases.export_release_log,
     "pause": releases.pause_releases,
     "resume": releases.resume_releases,
+    "block": releases.block_member,
     "veto": releases.veto_measurement,
     "inspect-attestation": diagnostics.inspect_attestation,
     "issue": credentials.issue_credential,

@@ -85,6 +85,16 @@ def resume_releases(config: ConfigPath) -> None:
     print("Resumed.")
 
 
+def block_member(
+    config: ConfigPath,
+    member: str,
+    remove: Annotated[bool, typer.Option("--remove", help="Answer the member again.")] = False,
+) -> None:
+    """Stop answering MEMBER's investigators, at once and without a vote."""
+    SiloAdmin.from_config(config).set_block(member, not remove)
+    print("Removed the block." if remove else "Blocked.")
+
+
 def veto_measurement(
     config: ConfigPath,
     measurement: Annotated[str, typer.Argument(help="96 hexadecimal digits.")],

@@ -1,5 +1,6 @@
 """Decide whether evidence describes an enclave that the members approved for this service."""
 
+import math
 from collections.abc import Container
 from dataclasses import dataclass
 from typing import Literal
@@ -36,10 +37,13 @@ class VerifiedEnclave:
     expires_at_s: float
     evidence: bytes
 
-    def check_approval(self, policy: Policy, vetoed_measurements: Container[str] = ()) -> None:
+    def check_approval(
+        self, policy: Policy, vetoed_measurements: Container[str] = (), now_s: float = 0
+    ) -> None:
         """Raise VerificationError unless `policy` approves this enclave's code and platform."""
         subject = f"measurement={self.measurement}"
-        if self.measurement not in policy.measurements:
+        is_retired = now_s >= policy.retirements.get(self.measurement, math.inf)
+        if is_retired or self.measurement not in policy.measurements:
             message = f"{subject} is not approved by policy_version={policy.version}"
             raise VerificationError("measurement_not_approved", message)
         if self.measurement in vetoed_measurements:
@@ -79,7 +83,7 @@ def verify_enclave(
         evidence=evidence,
     )
     # 3. The members approved the code, and this member has not vetoed it.
-    enclave.check_approval(policy, vetoed_measurements)
+    enclave.check_approval(policy, vetoed_measurements, now_s)
     return enclave
 
 

@@ -170,7 +170,7 @@ class Session:
     def _check_approval(self, peer: Peer, now_s: float) -> None:
         policy = self._chain.get_unexpired(now_s)
         if isinstance(peer, VerifiedEnclave):
-            peer.check_approval(policy, self._identity.vetoed_measurements)
+            peer.check_approval(policy, self._identity.vetoed_measurements, now_s)
         elif _find_member(policy, peer.name) != peer:
             raise VerificationError("unknown_member", "The member's signing_key was replaced")
 

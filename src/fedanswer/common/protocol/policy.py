@@ -87,6 +87,7 @@ class Policy(msgspec.Struct, frozen=True, kw_only=True, dict=True, forbid_unknow
     members: Annotated[tuple[Member, ...], msgspec.Meta(min_length=1, max_length=MAX_MEMBERS)]
     signature_threshold: int
     measurements: Annotated[tuple[Measurement, ...], msgspec.Meta(min_length=1)]
+    retirements: dict[Measurement, Timestamp] = {}  # When each stops being approved.
     platform_roots: Annotated[tuple[bytes, ...], msgspec.Meta(min_length=1)]
     enclave_addresses: tuple[Address, ...] = ()  # If any is listed, silos connect to no other.
     store_slot_count: Annotated[int, msgspec.Meta(ge=1, le=15)]

@@ -17,6 +17,7 @@ from fedanswer.common.protocol.framing import MAX_FRAME_BYTES
 from fedanswer.common.protocol.host import Directory
 from fedanswer.common.protocol.policy import AttestedManifest, Policy, PolicyChain, SignedPolicy
 from fedanswer.common.protocol.policy_exchange import iterate_pages
+from fedanswer.common.protocol.proposals import Ballot
 from fedanswer.common.protocol.signatures import Signed
 from fedanswer.member.client.proxy import open_blocking_tunnel
 
@@ -56,6 +57,13 @@ class CoordinatorApi:
     def create_storage_key(self, draft: Policy) -> AttestedManifest:
         """Have an aggregator create a key for the roster of `draft`, the unsigned next policy."""
         return self._send_request("storage-key", msgspec.json.encode(draft), AttestedManifest, 300)
+
+    def list_ballots(self) -> list[Ballot]:
+        return self._send_request("proposals", None, list[Ballot], 30)
+
+    def publish_ballot(self, ballot: Ballot) -> int:
+        """Add a proposal and its approvals, and return the policy version that is then in force."""
+        return self._send_request("proposals", msgspec.json.encode(ballot), int, 60)
 
     def publish_vetoes(self, veto_list: Signed) -> None:
         self._send_request("vetoes", msgspec.json.encode(veto_list), type(None), 2)

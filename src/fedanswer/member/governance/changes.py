@@ -58,6 +58,7 @@ class PolicyChanges:
     reinstated_members: Sequence[str] = ()
     approved_measurements: Sequence[str] = ()
     revoked_measurements: Sequence[str] = ()
+    retired_at_s: int | None = None  # Of every measurement but `approved_measurements`.
     added_roots: Sequence[bytes] = ()
     removed_roots: Sequence[bytes] = ()
     storage_key: AttestedManifest | None = None
@@ -91,6 +92,19 @@ def _update_members(policy: Policy, changes: PolicyChanges) -> tuple[Member, ...
     return tuple(members[name] for name in sorted(members) if name not in changes.removed_members)
 
 
+def _update_retirements(
+    old: Policy, measurements: Sequence[str], changes: PolicyChanges
+) -> dict[str, int]:
+    """Approving a measurement again cancels its retirement. No retirement is postponed."""
+    others = [each for each in measurements if each not in changes.approved_measurements]
+    if changes.retired_at_s is None:
+        return {each: old.retirements[each] for each in others if each in old.retirements}
+    if not changes.approved_measurements:
+        raise UsageError("invalid_change", "Retiring the old code needs an approved measurement")
+    time_s = changes.retired_at_s
+    return {each: min(old.retirements.get(each, time_s), time_s) for each in others}
+
+
 def _compute_threshold(old: Policy, member_count: int) -> int:
     """A simple majority stays one as the roster changes. A chosen higher threshold is kept."""
     majority = member_count // 2 + 1
@@ -112,18 +126,17 @@ def create_successor(chain: PolicyChain, changes: PolicyChanges) -> Policy:
             f"quorum={quorum} exceeds the {active_count} members that are not suspended, so every "
             "query would be refused; lower the quorum in the same proposal",
         )
+    measurements = _update_items(
+        "measurement", old.measurements, changes.approved_measurements, changes.revoked_measurements
+    )
     return replace(
         old,
         format_version=POLICY_FORMAT_VERSION,
         version=old.version + 1,
         previous_digest=chain.digests[-1],
         members=members,
-        measurements=_update_items(
-            "measurement",
-            old.measurements,
-            changes.approved_measurements,
-            changes.revoked_measurements,
-        ),
+        measurements=measurements,
+        retirements=_update_retirements(old, measurements, changes),
         platform_roots=_update_items(
             "platform root", old.platform_roots, changes.added_roots, changes.removed_roots
         ),

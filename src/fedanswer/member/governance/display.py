@@ -5,7 +5,9 @@ from datetime import UTC, datetime
 from msgspec.structs import asdict
 
 from fedanswer.common.protocol.encoding import compute_digest
-from fedanswer.common.protocol.policy import Member, Policy
+from fedanswer.common.protocol.policy import Member, Policy, PolicyChain
+from fedanswer.common.protocol.policy_rules import find_key_exposure
+from fedanswer.common.protocol.proposals import Proposal
 
 
 def _format_time(timestamp_s: int) -> str:
@@ -30,6 +32,8 @@ def describe_policy(policy: Policy) -> list[str]:
     lines += [
         f"platform_root: {compute_digest(root).hex()}" for root in fields.pop("platform_roots")
     ]
+    retirements = fields.pop("retirements").items()
+    lines += [f"retirement: {key} at {_format_time(time_s)}" for key, time_s in retirements]
     addresses = fields.pop("enclave_addresses") or ["any that is public or beside a coordinator"]
     lines += [f"enclave_address: {address}" for address in addresses]
     lines += [line for member in fields.pop("members") for line in _describe_member(member)]
@@ -43,6 +47,14 @@ def describe_policy(policy: Policy) -> list[str]:
             f"digest {manifest.key_digest.hex()}"
         )
     return [f"{name}: {value}" for name, value in fields.items()] + lines
+
+
+def describe_proposal(proposal: Proposal, policy: Policy, chain: PolicyChain) -> str:
+    """Return what `policy`, the decoded `proposal`, changes in `chain`, and its digest."""
+    lines = describe_difference(chain.current if chain.version else None, policy)
+    if exposure := find_key_exposure(chain, policy):
+        lines.append(f"! The storage key is not rotated, although {exposure}")
+    return "\n".join([*lines, f"Proposal digest: {proposal.digest.hex()}"])
 
 
 def describe_difference(old: Policy | None, new: Policy) -> list[str]:

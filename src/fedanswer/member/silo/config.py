@@ -81,6 +81,7 @@ class SiloConfig(msgspec.Struct, frozen=True, kw_only=True, forbid_unknown_field
     service_id: Annotated[str, msgspec.Meta(pattern=r"\A[0-9a-f]{64}\Z")] | None = None
     coordinators: list[Annotated[str, msgspec.Meta(pattern=r"\Ahttps?://")]] = []
     https_proxy: Annotated[str, msgspec.Meta(pattern=r"\Ahttp://.+:\d+/?\Z")] | None = None
+    uses_websocket: bool = False  # Reach the enclaves only through `coordinators`.
 
     key_file: Path
     trust_directory: Path

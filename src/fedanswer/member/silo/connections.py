@@ -55,6 +55,7 @@ class Connections:
     ) -> None:
         self._apis = [CoordinatorApi([url], config.https_proxy) for url in config.coordinators]
         self._coordinators = config.coordinators
+        self._uses_websocket = config.uses_websocket
         self._rejected: list[tuple[EnclaveRole, str]] = []
         self._network = network
         self._handlers = handlers
@@ -111,9 +112,11 @@ class Connections:
             role, address = key
             if (connection := self._connections.get(key)) and connection.is_open:
                 continue
-            endpoint = await asyncio.to_thread(
-                select_endpoint, address, allowed, self._coordinators
-            )
+            endpoint: str | None = address  # A tunnel's target is dialed by the coordinator.
+            if not self._uses_websocket:
+                endpoint = await asyncio.to_thread(
+                    select_endpoint, address, allowed, self._coordinators
+                )
             if connection and connection.dialer.address != endpoint:
                 self._connections.pop(key).dialer.close()
             if endpoint is None:

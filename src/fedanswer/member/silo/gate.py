@@ -35,6 +35,7 @@ class Gate:
     def __init__(self, chain: PolicyChain, lowest_limit: int, monotonic_s: float) -> None:
         self.is_paused = False
         self.is_recovering = True
+        self.blocked_members: set[str] = set()
         self.word_vector_digest: str | None = None  # Of the model that searches use.
         self.clock_difference_s = 0.0  # Between this machine and the latest batch.
         self._chain = chain

@@ -115,7 +115,7 @@ class Bundle(msgspec.Struct, frozen=True, array_like=True, tag=6):
 
 
 class Control(msgspec.Struct, frozen=True, array_like=True, tag=7, order=True):
-    """The pause flag, or the veto of the measurement `name`. The greatest `version` wins."""
+    """The pause flag, a member's block or a measurement's veto. The greatest `version` wins."""
 
     name: str
     version: int

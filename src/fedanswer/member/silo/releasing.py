@@ -249,6 +249,9 @@ class Releaser:
         retraction_version = collection.retraction_version
         reply = collection.search(job.plans, is_active, job.deadline_s)
         job.is_releasing = True
+        for query_index, asker in enumerate(batch.askers if self._gate.blocked_members else ()):
+            if asker.partition("/")[0] in self._gate.blocked_members:
+                job.charge.passages.refusals[query_index] = Outcome.BLOCKED
         if collection.retraction_version != retraction_version:
             collection.remove_retracted(job.plans, reply)
         return reply

@@ -17,6 +17,7 @@ from fedanswer.common.network.session import Identity
 from fedanswer.common.protocol.fanout import SECONDS_PER_DAY
 from fedanswer.common.replication.client import StoreClient
 from fedanswer.common.replication.operations import FencedError
+from fedanswer.member.client.proxy import open_proxy_tunnel
 from fedanswer.member.index.collection import Collection
 from fedanswer.member.silo.aggregator_links import AggregatorLinks
 from fedanswer.member.silo.budgets import Budgets
@@ -48,14 +49,12 @@ FINAL_APPEND_TIMEOUT_S = 2.0
 LOCAL_APPEND_TIMEOUT_S = 0.1
 
 
-def _create_tunnel_opener(https_proxy: str | None) -> OpenTunnel | None:
-    if https_proxy is None:
-        return None
-    from fedanswer.member.client.proxy import (
-        open_proxy_tunnel,  # Most silos need not load the library.
-    )
+def _create_tunnel_opener(config: SiloConfig) -> OpenTunnel | None:
+    if config.uses_websocket:
+        from fedanswer.member.silo.tunnels import WebSocketTunnels  # Others need no aiohttp.
 
-    return partial(open_proxy_tunnel, https_proxy)
+        return WebSocketTunnels(config.coordinators, config.https_proxy).open_tunnel
+    return partial(open_proxy_tunnel, config.https_proxy) if config.https_proxy else None
 
 
 class Silo:
@@ -94,7 +93,7 @@ class Silo:
             self._review_quota,
         )
         self.aggregators = AggregatorLinks(identity, self.releaser, self._trust_changed.set)
-        self._network = Network(identity, _create_tunnel_opener(config.https_proxy))
+        self._network = Network(identity, _create_tunnel_opener(config))
         self.connections = Connections(
             config, self._network, {"store": self.store, "aggregator": self.aggregators}
         )
@@ -172,6 +171,7 @@ class Silo:
         vetoes = controls.vetoed_measurements
         deferred = vetoes - self.identity.vetoed_measurements if defers_vetoes else set()
         self.gate.is_paused = controls.is_paused or bool(deferred)
+        self.gate.blocked_members = controls.blocked_members
         self.identity.vetoed_measurements = vetoes - deferred
         self._network.review_links()
         self.aggregators.add_revocations(controls.revocations)

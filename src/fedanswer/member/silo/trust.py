@@ -22,7 +22,9 @@ from fedanswer.common.protocol.signatures import Signed
 from fedanswer.common.replication.streams import FIRST_KEY, RecordKey
 from fedanswer.member.silo.ledger import Control
 
-PAUSE = "pause"  # The name of this Control. Every other is named after a measurement.
+# Names of Controls. Every other is named after a measurement.
+PAUSE = "pause"
+BLOCK_PREFIX = "block/"  # Followed by a member's name.
 
 
 class _CheckedFile(msgspec.Struct, kw_only=True, forbid_unknown_fields=True):
@@ -55,6 +57,7 @@ class Controls(_CheckedFile):
     vetoed_measurements: set[Measurement] = set()
     revocations: set[Signed] = set()
     versions: dict[str, int] = {}
+    blocked_members: set[str] = set()
 
     def change_control(self, name: str, is_set: bool) -> None:
         """The clock orders this change after those of other machines that are not known here."""
@@ -67,18 +70,23 @@ class Controls(_CheckedFile):
                 self.versions[entry.name] = entry.version
                 if entry.name == PAUSE:
                     self.is_paused = entry.is_set
-                elif entry.is_set:
-                    self.vetoed_measurements.add(entry.name)
                 else:
-                    self.vetoed_measurements.discard(entry.name)
+                    values, value = self._locate_control(entry.name)
+                    (values.add if entry.is_set else values.discard)(value)
 
     def list_entries(self) -> list[Control]:
         return list(
             map(self._get_entry, sorted({PAUSE, *self.versions, *self.vetoed_measurements}))
         )
 
+    def _locate_control(self, name: str) -> tuple[set[str], str]:
+        """Return the set that holds a block or a veto, and its element."""
+        values = self.blocked_members if name.startswith(BLOCK_PREFIX) else self.vetoed_measurements
+        return values, name.removeprefix(BLOCK_PREFIX)
+
     def _get_entry(self, name: str) -> Control:
-        is_set = self.is_paused if name == PAUSE else name in self.vetoed_measurements
+        values, value = self._locate_control(name)
+        is_set = self.is_paused if name == PAUSE else value in values
         return Control(name, self.versions.get(name, 0), is_set)
 
 

@@ -21,12 +21,15 @@ from fedanswer.common.protocol.credentials import VetoRegistry
 from fedanswer.common.protocol.encoding import decode_message, encode_message
 from fedanswer.common.protocol.host import HostKind
 from fedanswer.common.protocol.host_client import call_enclave
-from fedanswer.common.protocol.policy import AttestedManifest, Policy, SignedPolicy
+from fedanswer.common.protocol.policy import AttestedManifest, Policy, PolicyChain, SignedPolicy
 from fedanswer.common.protocol.policy_exchange import MAX_POLICY_MESSAGE_BYTES
+from fedanswer.common.protocol.proposals import Ballot, combine_approvals
 from fedanswer.common.protocol.signatures import Signed
+from fedanswer.common.websocket_bridge import MAX_CHUNK_BYTES, bridge_stream
 from fedanswer.operator.coordinator.config import CoordinatorConfig
 from fedanswer.operator.coordinator.monitor import Monitor
-from fedanswer.operator.coordinator.relay import Relay
+from fedanswer.operator.coordinator.proposals import ProposalRegistry
+from fedanswer.operator.coordinator.relay import CONNECT_TIMEOUT_S, Relay
 
 DRAIN_TIMEOUT_S = 3.0
 KEY_CREATION_TIMEOUT_S = 240.0
@@ -68,6 +71,8 @@ class Coordinator:
         self._monitor = Monitor(config)
         self._relays: set[Relay] = set()
         self._vetoes = VetoRegistry()
+        self._proposals = ProposalRegistry()
+        self._tunnel_count = 0
         self._post_slots = asyncio.Semaphore(MAX_CONCURRENT_POSTS)
         # A relay has a second descriptor, for its connection to the aggregator.
         capacity = (get_descriptor_limit() - RESERVED_DESCRIPTORS) // 2
@@ -111,6 +116,9 @@ class Coordinator:
                 web.get("/v1/clock", self._get_clock),
                 web.get("/v1/directory", self._get_directory),
                 web.get("/v1/relay", self._open_relay),
+                web.get("/v1/tunnel", self._open_tunnel),
+                web.get("/v1/proposals", self._list_ballots),
+                web.post("/v1/proposals", self._add_ballot),
                 web.post("/v1/policies", self._apply_policies),
                 web.post("/v1/storage-key", self._create_storage_key),
                 web.post("/v1/vetoes", self._add_veto_list),
@@ -157,8 +165,7 @@ class Coordinator:
         address = request.query.get("aggregator", "")
         if address not in self._config.aggregator_addresses:
             raise web.HTTPNotFound(text="aggregator is not a configured address")
-        if len(self._relays) >= self._config.max_connections:
-            raise web.HTTPServiceUnavailable(text="max_connections is reached")
+        self._check_connection_count()
         websocket = web.WebSocketResponse(
             compress=False, max_msg_size=MAX_POLICY_MESSAGE_BYTES, timeout=1
         )
@@ -172,15 +179,61 @@ class Coordinator:
             self._relays.remove(relay)
         return websocket
 
+    async def _open_tunnel(self, request: web.Request) -> web.StreamResponse:
+        """Carry a silo's link. The enclave authenticates it, and closes it if it is idle."""
+        endpoints = map(
+            parse_address, self._config.aggregator_addresses + self._config.store_addresses
+        )
+        requested = request.query.get("host"), request.query.get("port")
+        endpoint = next((each for each in endpoints if (each[0], str(each[1])) == requested), None)
+        if endpoint is None:
+            raise web.HTTPNotFound(text="host and port are not a configured address")
+        self._check_connection_count()
+        self._tunnel_count += 1
+        try:
+            async with asyncio.timeout(CONNECT_TIMEOUT_S):
+                reader, writer = await asyncio.open_connection(*endpoint)
+            with contextlib.closing(writer):
+                websocket = web.WebSocketResponse(
+                    compress=False, max_msg_size=2 * MAX_CHUNK_BYTES, timeout=1
+                )
+                await websocket.prepare(request)
+                self._pool.discard(request.transport)
+                await bridge_stream(websocket, reader, writer)
+            return websocket
+        except OSError:
+            raise web.HTTPServiceUnavailable(text="The enclave is unreachable") from None
+        finally:
+            self._tunnel_count -= 1
+
+    def _check_connection_count(self) -> None:
+        if len(self._relays) + self._tunnel_count >= self._config.max_connections:
+            raise web.HTTPServiceUnavailable(text="max_connections is reached")
+
+    def _get_chain(self) -> PolicyChain:
+        if self._monitor.chain is None:
+            raise web.HTTPServiceUnavailable(text="No enclave has supplied the policy yet")
+        return self._monitor.chain
+
+    async def _list_ballots(self, request: web.Request) -> web.Response:
+        return _respond_with_json(self._proposals.list_ballots(self._get_chain()))
+
+    async def _add_ballot(self, request: web.Request) -> web.Response:
+        ballot, chain = msgspec.json.decode(await request.read(), type=Ballot), self._get_chain()
+        if ballot.proposal.digest not in chain.digests:
+            ballot = self._proposals.merge_ballot(ballot, chain)
+            if len(ballot.approvals) >= chain.current.signature_threshold:
+                signed = combine_approvals(ballot.proposal, ballot.approvals)
+                await self._monitor.apply_policies([signed])
+        return _respond_with_json(chain.version)
+
     async def _apply_policies(self, request: web.Request) -> web.Response:
         signed_policies = msgspec.json.decode(await request.read(), type=list[SignedPolicy])
         return _respond_with_json(await self._monitor.apply_policies(signed_policies))
 
     async def _add_veto_list(self, request: web.Request) -> web.Response:
         body = await request.clone(client_max_size=MAX_VETO_LIST_BYTES).read()
-        if self._monitor.chain is None:
-            raise web.HTTPServiceUnavailable(text="No enclave has supplied the policy yet")
-        self._vetoes.add_list(msgspec.json.decode(body, type=Signed), self._monitor.chain.current)
+        self._vetoes.add_list(msgspec.json.decode(body, type=Signed), self._get_chain().current)
         return _respond_with_json(None)
 
     async def _create_storage_key(self, request: web.Request) -> web.Response:

@@ -34,7 +34,7 @@ from fedanswer.member.silo.admin.feed import Feed
 from fedanswer.member.silo.admin.messages import MissingImport, RetractionResult, SiloStatus
 from fedanswer.member.silo.config import SiloConfig
 from fedanswer.member.silo.ledger import LogAnchor
-from fedanswer.member.silo.trust import PAUSE, TrustDirectory
+from fedanswer.member.silo.trust import BLOCK_PREFIX, PAUSE, TrustDirectory
 
 if TYPE_CHECKING:
     from fedanswer.importers import ImportOptions, RejectedRow
@@ -210,6 +210,15 @@ class SiloAdmin:
             controls.change_control(name, is_vetoed)
         self._reload_controls()
 
+    def set_block(self, member: str, is_blocked: bool = True) -> None:
+        """Stop, or resume, answering `member`. Its answers list this silo as `blocked`."""
+        roster = self._trust.read_chain(self.config.get_service_id()).current.members_by_name
+        if is_blocked and (member not in roster or member == self.member):
+            raise UsageError("unknown_silo", f"{member=} is not another member of the roster")
+        with self._trust.edit_controls() as controls:
+            controls.change_control(BLOCK_PREFIX + member, is_blocked)
+        self._reload_controls()
+
     def add_revocation(self, revocation: Signed) -> int:
         """Store a member-signed Revocation, and return how many aggregators it was sent to."""
         with self._trust.edit_controls() as controls:
@@ -333,6 +342,9 @@ class AsyncSiloAdmin:
 
     async def set_veto(self, measurement: str, is_vetoed: bool = True) -> None:
         await self._run_call(self._admin.set_veto, measurement, is_vetoed)
+
+    async def set_block(self, member: str, is_blocked: bool = True) -> None:
+        await self._run_call(self._admin.set_block, member, is_blocked)
 
     async def _run_call(self, function: Callable[..., T], *arguments: object) -> T:
         loop = asyncio.get_running_loop()
