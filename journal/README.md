@@ -55,3 +55,4 @@ have the current ones. Rejected designs are runnable under [experiments/](experi
 | | [fault-campaign](fault-campaign.md) | Eleven fault scenarios under load, and the requirements missed |
 | | [independent-check](independent-check.md) | A second recorder and checker of the promises, and its findings |
 | Import | [complete-imports](complete-imports.md) | Headers, keys and retraction lists without silent guesses |
+| Operation | [governance](governance.md) | Votes through the coordinators, retirement dates, and WebSocket links |

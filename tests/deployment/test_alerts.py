@@ -10,6 +10,7 @@ from fedanswer import SiloAdmin
 from tests.deployment.machines import REPOSITORY, run_shell
 
 RULES_FILE = REPOSITORY / "deploy/prometheus/alerts.yml"
+DASHBOARD_FILE = REPOSITORY / "deploy/grafana/dashboard.json"
 
 
 def fetch_text(address, path):
@@ -24,7 +25,7 @@ def test_rules_are_valid_and_fire_as_expected():
     run_shell("promtool test rules tests/deployment/alert_cases.yml", cwd=REPOSITORY)
 
 
-def test_every_series_that_a_rule_selects_is_exported(start_cluster):
+def test_every_series_that_a_rule_or_panel_selects_is_exported(start_cluster):
     corpus = {"bank-a": [{"id": "1", "text": "A wire."}]}
     cluster = start_cluster(corpus, replica_count=1, coordinator_count=1, gateway=True)
     fetch_text(cluster.topology.gateway_address, "/api/v1/person")
@@ -35,7 +36,8 @@ def test_every_series_that_a_rule_selects_is_exported(start_cluster):
     ]
     families = [family for text in expositions for family in text_string_to_metric_families(text)]
     samples = [sample for family in families for sample in family.samples]
-    selectors = re.findall(r"(fedanswer_\w+)(?:\{(.*?)\})?", RULES_FILE.read_text())
+    expressions = RULES_FILE.read_text() + DASHBOARD_FILE.read_text()
+    selectors = re.findall(r"(fedanswer_\w+)(?:\{(.*?)\})?", expressions)
     assert selectors
     for name, matchers in selectors:
         label_names = set(re.findall(r'(\w+)[=!]~?"', matchers))
