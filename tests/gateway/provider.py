@@ -4,11 +4,11 @@ It enforces PKCE, the client secret and the redirect URI. This module is also it
 """
 
 import threading
+import time
 from contextlib import contextmanager
 
 import django
 import httpx2
-from authlib.oauth2.rfc7636 import create_s256_code_challenge
 from django.conf import settings
 from django.contrib import auth
 from django.core.management import call_command
@@ -16,12 +16,14 @@ from django.core.servers.basehttp import ThreadedWSGIServer, WSGIRequestHandler
 from django.core.wsgi import get_wsgi_application
 from django.http import HttpResponse, HttpResponseRedirect
 from django.urls import include, path
+from joserfc import jwt
 from joserfc.jwk import RSAKey
 
 API_AUDIENCE = "fedanswer-api"
 CLIENT_ID = "fedanswer-console"
 CLIENT_SECRET = "client-secret"
 REDIRECT_URI = "http://127.0.0.1/auth/callback"  # A loopback URI matches on any port.
+SIGNING_KEY = RSAKey.generate_key()
 
 urlpatterns = []
 _claims_by_subject = {}
@@ -41,7 +43,7 @@ def configure_provider(directory):
         SESSION_ENGINE="django.contrib.sessions.backends.signed_cookies",
         OAUTH2_PROVIDER={
             "OIDC_ENABLED": True,
-            "OIDC_RSA_PRIVATE_KEY": RSAKey.generate_key().as_pem(private=True).decode(),
+            "OIDC_RSA_PRIVATE_KEY": SIGNING_KEY.as_pem(private=True).decode(),
             "PKCE_REQUIRED": True,
             "SCOPES": {"openid": "", "profile": ""},
         },
@@ -107,16 +109,12 @@ def approve_sign_in(authorization_url, subject):
         return client.get(authorization_url).next_request.url
 
 
+def sign_token(claims, key=SIGNING_KEY, **header):
+    times = {"iat": int(time.time()), "exp": int(time.time()) + 3600}
+    return jwt.encode({"alg": "RS256", "kid": key.thumbprint()} | header, times | claims, key)
+
+
 def create_bearer_header(issuer, subject, audience=API_AUDIENCE, **claims):
-    """The provider's access tokens are opaque, so its ID token for `audience` is the JWT."""
-    register_user(subject, **claims)
-    verifier = "v" * 43
-    common = {"client_id": audience, "redirect_uri": REDIRECT_URI}
-    query = common | {"response_type": "code", "scope": "openid", "code_challenge_method": "S256"}
-    query["code_challenge"] = create_s256_code_challenge(verifier)
-    code = approve_sign_in(httpx2.URL(f"{issuer}/authorize/", params=query), subject).params["code"]
-    form = common | {"grant_type": "authorization_code", "code": code, "code_verifier": verifier}
-    response = httpx2.post(
-        f"{issuer}/token/", data=form, auth=(audience, CLIENT_SECRET), timeout=60
-    )
-    return {"Authorization": f"Bearer {response.json()['id_token']}"}
+    """The provider's access tokens are opaque, so this signs a JWT with the provider's key."""
+    claims = {"iss": issuer, "sub": subject, "aud": audience, "groups": ["fraud"]} | claims
+    return {"Authorization": f"Bearer {sign_token(claims, typ='at+jwt')}"}

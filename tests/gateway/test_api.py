@@ -4,7 +4,11 @@ import http.client
 import signal
 import sqlite3
 import ssl
+from base64 import b64encode
+from concurrent.futures import ThreadPoolExecutor
 from contextlib import closing
+from datetime import UTC, datetime, timedelta
+from functools import partial
 
 import httpx2
 import pytest
@@ -12,7 +16,6 @@ import trustme
 from jsonschema import validate as validate_instance
 from openapi_spec_validator import validate as validate_openapi
 
-from fedanswer import SiloAdmin
 from tests.gateway.provider import (
     CLIENT_ID,
     approve_sign_in,
@@ -20,27 +23,12 @@ from tests.gateway.provider import (
     register_user,
     run_provider,
 )
-from tests.gateway.support import ACCOUNT, run_gateway
+from tests.gateway.support import ACCOUNT, NARRATIVE, get_error, get_usage, run_gateway
 from tests.support import wait_until
 
 ANSWERS = "/api/v1/answers"
 PERSON = "/api/v1/person"
 QUESTION = {"question": f"account {ACCOUNT}"}
-
-
-@pytest.fixture
-def client(gateway):
-    with httpx2.Client(base_url=gateway.url, timeout=60) as http_client:
-        yield http_client
-
-
-def get_error(response):
-    return response.status_code, response.json()["error"]["code"]
-
-
-def get_usage(cluster):
-    with SiloAdmin.from_config(cluster.get_silo_config_path("bank-b")) as silo:
-        return silo.get_usage()
 
 
 def ask_question(client, **fields):
@@ -55,16 +43,76 @@ def start_sign_in(client):
 def test_every_operation_needs_a_token_and_matches_its_openapi_schema(client, issuer):
     description = client.get("/openapi.json").json()
     validate_openapi(description)
+    client.get(PERSON, headers=create_bearer_header(issuer, "schema-reader"))
     headers = create_bearer_header(issuer, "schema")
-    answer_id = client.post(ANSWERS, json=QUESTION, headers=headers).json()["id"]
-    for template, operations in description["paths"].items():
-        for method, operation in operations.items():
-            path = template.format(answer_id=answer_id)
-            body = QUESTION if method == "post" else None
-            assert get_error(client.request(method, path, json=body)) == (401, "unauthenticated")
-            response = client.request(method, path, json=body, headers=headers).raise_for_status()
-            schema = operation["responses"]["200"]["content"]["application/json"]["schema"]
-            validate_instance(response.json(), schema | {"components": description["components"]})
+    answer_id = client.post(
+        ANSWERS, json=QUESTION | {"wait_for_all": True}, headers=headers
+    ).json()["id"]
+    parameters = {"answer_id": answer_id, "share_id": 1}
+    tomorrow = (datetime.now(UTC) + timedelta(days=1)).date().isoformat()
+    bodies = {
+        "preview_question": QUESTION,
+        "ask_question": QUESTION,
+        "search_history": {},
+        "add_share": {"reader": "schema-reader"},
+        "set_watch": {"answer_id": answer_id, "until": tomorrow},
+        "mark_updates_read": {"sequence": 1},
+        "start_screening": {
+            "file_name": "list.csv",
+            "content": b64encode(ACCOUNT.encode()).decode(),
+        },
+    }
+    operations = [
+        (method, template, operation)
+        for template, methods in description["paths"].items()
+        for method, operation in methods.items()
+    ]
+    for method, template, operation in sorted(operations, key=lambda each: each[0] == "delete"):
+        name = operation["operationId"]
+        send_request = partial(
+            client.request, method, template.format(**parameters), json=bodies.get(name)
+        )
+        assert get_error(send_request()) == (401, "unauthenticated")
+        response = send_request(headers=headers)
+        # A finished screening cannot be resumed.
+        assert response.status_code == (409 if name == "resume_screening" else 200), name
+        content = operation["responses"]["200" if response.is_success else "default"]["content"]
+        media_type = response.headers["Content-Type"].partition(";")[0]
+        value = response.text if media_type == "text/csv" else response.json()
+        validate_instance(
+            value, content[media_type]["schema"] | {"components": description["components"]}
+        )
+        if name == "start_screening":
+            parameters["screening_id"] = value["id"]
+            wait_until(
+                lambda: client.get("/api/v1/screenings", headers=headers).json()[0]["row_counts"]
+            )
+
+
+def test_preview_sends_nothing_and_its_corrected_query_is_asked(client, issuer, cluster):
+    client.headers = create_bearer_header(issuer, "preview")
+    preview = client.post("/api/v1/preview", json={"question": NARRATIVE}).json()
+    assert preview["needs_confirmation"]
+    assert "brennerman" not in str(preview["members_receive"]).lower()
+    [subject] = preview["members_receive"]["subjects"]
+    assert [part["value"] for part in subject["parts"]] == ["Thaddeus Oyelaran"]
+    assert "bank-a/preview" not in get_usage(cluster, "bank-c")
+    query = preview["query"]
+    query["subjects"] += [notice["subject"] for notice in query["not_searched"]]
+    answer = ask_question(client, question=query)
+    holdings = {match["silo"]: match["identifiers"] for match in answer["matches"]}
+    assert holdings == {"bank-b": ["Odalys Brennerman"], "bank-c": ["Thaddeus Oyelaran"]}
+    assert answer["not_searched"] == []
+
+
+def test_repeated_request_id_is_answered_and_charged_once(client, issuer, cluster):
+    client.headers = create_bearer_header(issuer, "repeater")
+    with ThreadPoolExecutor() as pool:
+        [answer_id] = set(pool.map(lambda _: ask_question(client, request_id="1")["id"], range(8)))
+    assert get_usage(cluster)["bank-a/repeater"] == 1
+    assert ask_question(client, request_id="1", since="2026-01-01")["id"] != answer_id
+    client.headers = create_bearer_header(issuer, "other-repeater")
+    assert ask_question(client, request_id="1")["id"] != answer_id
 
 
 def test_answer_and_history_belong_to_the_asker(client, issuer):
@@ -126,9 +174,8 @@ def test_invalid_bearer_tokens_are_refused(client, issuer):
     assert get_error(client.get(PERSON, headers=teller)) == (403, "forbidden")
 
 
-def test_expired_token_is_refused(client, issuer, monkeypatch):
-    monkeypatch.setattr("oauth2_provider.settings.oauth2_settings.ID_TOKEN_EXPIRE_SECONDS", -300)
-    headers = create_bearer_header(issuer, "a")
+def test_expired_token_is_refused(client, issuer):
+    headers = create_bearer_header(issuer, "a", exp=int(datetime.now(UTC).timestamp()) - 300)
     assert get_error(client.get(PERSON, headers=headers)) == (401, "unauthenticated")
 
 

@@ -1,178 +1,220 @@
-"""The console in Chromium, with a real cluster and a real identity provider."""
+"""Questions and answers in the console, with real browsers, a cluster and an identity provider."""
 
-import shutil
-import signal
 import subprocess
 
 import pytest
-from axe_playwright_python.sync_playwright import Axe
-from playwright.sync_api import Error, expect, sync_playwright
+from playwright.sync_api import Error, expect
 
-from fedanswer import Client
-from tests.gateway.provider import register_user
-from tests.gateway.support import ACCOUNT, MARKUP
-from tests.support import COMMAND, expect_error
-
-CHROMIUM = next(filter(None, map(shutil.which, ("chromium", "google-chrome"))), None)
-
-pytestmark = pytest.mark.skipif(not CHROMIUM, reason="chromium is not on PATH")
-expect.set_options(timeout=30_000)
-
-
-@pytest.fixture(scope="module")
-def browser():
-    with sync_playwright() as playwright:
-        yield playwright.chromium.launch(executable_path=CHROMIUM)
-
-
-@pytest.fixture
-def page(gateway, browser):
-    with browser.new_context() as context:
-        script_errors = []
-        context.on("weberror", lambda event: script_errors.append(event.error))
-        yield context.new_page()
-        assert script_errors == []
+from tests.gateway.console import (
+    ONE_MATCH,
+    ask_question,
+    check_accessibility,
+    check_narrow_layout,
+    click_button,
+    expect_heading,
+    sign_in,
+)
+from tests.gateway.support import (
+    ACCOUNT,
+    MARKUP,
+    NARRATIVE,
+    PHONE,
+    REVIEWED_ACCOUNT,
+    get_usage,
+    import_text,
+    pause_nodes,
+)
+from tests.support import COMMAND
 
 
-@pytest.fixture
-def sign_in(page, gateway):
-    def sign_in_as(subject, **claims):
-        register_user(subject, **claims)
-        page.goto(gateway.url)
-        page.get_by_role("link", name="single sign-on").click()
-        page.locator("input[name=sub]").fill(subject)
-        page.keyboard.press("Enter")
-
-    return sign_in_as
-
-
-def ask_question(page, question=f"account {ACCOUNT}"):
-    page.get_by_label("Question").fill(question)
-    page.get_by_role("button", name="Ask all members").dblclick()
-
-
-def expect_heading(page, text="2 other members have matching records"):
-    expect(page.locator("#answer-heading")).to_have_text(text)
-
-
-def check_accessibility(page):
-    for color_scheme in ("light", "dark"):
-        page.emulate_media(color_scheme=color_scheme)
-        results = Axe().run(page)
-        assert results.violations_count == 0, results.generate_report()
-
-
-def test_sign_in_ask_export_and_sign_out(page, sign_in, cluster):
-    sign_in("e1", name="Dana Ortiz")
+def test_ask_and_export(page, investigator, cluster):
     expect(page.get_by_role("banner")).to_contain_text("Dana Ortiz")
     page.get_by_label("Purpose").fill("mule network")
     page.get_by_label("Case reference").fill("FR/7")
     page.get_by_label("Records from").fill("2026-03-01")
-    ask_question(page)
-    expect_heading(page, "1 other member has matching records")
+    ask_question(page, f"Were funds wired to account {ACCOUNT}?")
+    expect_heading(page, ONE_MATCH)
     expect(page.locator("#answer-heading")).to_be_focused()
-    expect(page.get_by_role("article").locator("mark")).to_have_text(["7731 0045 9921"])
-    expected_fields = ["bank-a/e1", "mule network", "FR/7", "from 2026-03-01"]
+    expect(page.get_by_role("article").locator("mark, b")).to_have_text(["7731 0045 9921"])
+    expected_fields = ["from Mar 1, 2026", f"bank-a/{investigator}", "mule network", "FR/7"]
     expect(page.get_by_label("Summary").locator("dd")).to_contain_text(expected_fields)
     expect(page.get_by_label("Attestation")).to_contain_text("The hardware is simulated")
+    assert get_usage(cluster)[f"bank-a/{investigator}"] == 1  # ask_question clicks twice.
     check_accessibility(page)
 
-    with page.expect_download() as download:
-        page.get_by_role("button", name="Export with receipt").click()
-    assert download.value.suggested_filename.startswith("receipt-FR-7-")
-    arguments = ["verify", download.value.path(), "--profile", cluster.get_profile_path("bank-a")]
-    output = subprocess.check_output([*COMMAND, *arguments])
-    assert b"Valid receipt" in output
+    receipt = download_file("Export with receipt", "receipt-FR-7-*.json")
+    arguments = ["verify", receipt, "--profile", cluster.get_profile_path("bank-a")]
+    assert b"Valid receipt" in subprocess.check_output([*COMMAND, *arguments])
 
-    page.get_by_role("button", name="Sign out").click()
-    expect(page.get_by_role("link", name="single sign-on")).to_be_visible()
+
+def test_preview_shows_the_reading_and_the_editor_corrects_it(page):
+    page.get_by_label("Question").fill("Lena Marchetti born 3 May 1951, since March 2026")
+    preview = page.get_by_label("Preview")
+    expect(preview).to_contain_text("Lena Marchetti, born 1951-05-03")
+    expect(preview).to_contain_text("from Mar 1, 2026")
+    click_button(page, "Edit search")
+    expect(page.get_by_label("Records from")).to_have_value("2026-03-01")
+    page.get_by_label("Records from").fill("")
+    birth_date = page.get_by_role("group", name="Subject 1").get_by_label("Value").last
+    birth_date.fill("17/02/84")
+    click_button(page, "Confirm and ask")
+    expect(page.get_by_role("alert")).to_contain_text("as year-month-day")
+    birth_date.fill("1984-02-17")
+    click_button(page, "Add a subject")
+    page.keyboard.type(ACCOUNT)
+    page.get_by_role("group", name="Subject 2").get_by_label("Kind").select_option("Account")
+    expected_lines = ["Lena Marchetti; Birth date: 1984-02-17", f"Account: {ACCOUNT}"]
+    expect(page.locator("#members-receive li")).to_contain_text(expected_lines)
+    click_button(page, "Confirm and ask")
+    expect_heading(page)
+    expected_subjects = ["Lena Marchetti, born 1984-02-17", f"account {ACCOUNT}"]
+    expect(page.get_by_role("rowheader")).to_have_text(expected_subjects)
+    page.reload()
+    click_button(page, "Refine")
+    expect(birth_date).to_have_value("1984-02-17")
+
+
+def test_narrative_is_sent_only_after_its_parties_are_confirmed(page, investigator, cluster):
+    ask_question(page, NARRATIVE)
+    expect(page.get_by_label("Value")).to_have_value("Thaddeus Oyelaran")
+    received = page.locator("#members-receive")
+    expect(received).to_contain_text("Thaddeus Oyelaran")
+    expect(received).not_to_contain_text("Brennerman", ignore_case=True)
+    check_accessibility(page)
+    check_narrow_layout(page)
+    assert f"bank-a/{investigator}" not in get_usage(cluster, "bank-c")
+
+    click_button(page, "Remove subject")
+    click_button(page, "Search it too: Odalys Brennerman")
+    expect(received.locator("li")).to_contain_text(["Odalys Brennerman"])
+    expect(received).not_to_contain_text("Oyelaran", ignore_case=True)
+    click_button(page, "Confirm and ask")
+    expect(page.get_by_role("row", name="Odalys Brennerman")).to_contain_text("bank-b")
+    notice = page.get_by_label("Summary").locator(".not-searched")
+    expect(notice).to_contain_text("Thaddeus Oyelaran")
+    click_button(notice, "Ask for it alone")
+    expect(page.get_by_role("row", name="Thaddeus Oyelaran")).to_contain_text("bank-c")
+
+
+def test_answer_begins_with_each_holder_and_its_grade(page):
+    ask_question(page, "Lena Marchetti or account 9988776655")
+    expect_heading(page, ONE_MATCH)
+    holders = page.get_by_role("row", name="Lena Marchetti").get_by_role("listitem")
+    expect(holders.locator(".grade")).to_have_text(["Match", "Possible"])
+    expect(holders).to_contain_text(["bank-b 1 record", "bank-c"])
+    expect(holders.last).to_contain_text("only part of the name")
+    expect(holders.last).to_be_in_viewport()
+    expect(page.get_by_role("row", name="9988776655")).to_contain_text("At no searched member")
+    expect(page.get_by_title("bank-c: Possible match")).to_be_visible()
     check_accessibility(page)
 
 
-def test_person_outside_the_required_group_is_told_why(page, sign_in):
-    sign_in("teller", groups=["staff"])
-    expect(page.get_by_role("alert")).to_contain_text("not authorized as an investigator")
+def test_records_have_months_counts_and_further_pages(page):
+    ask_question(page, f"account {REVIEWED_ACCOUNT}")
+    expect(page.get_by_role("article", name="bank-b")).to_contain_text("5 records")
+    expect(page.locator(".month")).to_have_text(["May 2026", "Apr 2026", "Mar 2026"])
+    click_button(page, "Ask for page 2")
+    expect_heading(page, f"{ONE_MATCH} on page 2")
+    expect(page.locator(".month")).to_have_text(["Feb 2026", "Jan 2026"])
+    expect(page.get_by_role("button", name="Ask for page")).to_have_count(0)
 
 
-def test_markup_stays_text_and_the_page_fits_a_narrow_screen(page, sign_in):
-    sign_in("e2", name=MARKUP)
+def test_absent_excerpt_has_a_reason_and_its_reference_can_be_copied(page, cluster, investigator):
+    for silo in ("bank-b", "bank-c"):
+        import_text(cluster, silo, f"A bulletin listed {investigator}@mail.example.")
+    ask_question(page, f"{investigator}@mail.example")
+    citation = page.locator(".citation").last
+    expect(citation).to_contain_text("No excerpt. The text is the same as in [1].")
+    click_button(citation, "Copy reference 2")
+    expect(page.get_by_text("Copied")).to_be_visible()
+    page.get_by_label("Case reference").press("Control+v")
+    expect(page.get_by_label("Case reference")).to_have_value(citation.locator("code").inner_text())
+
+
+def test_digit_groups_keep_their_order_in_right_to_left_text(page):
+    ask_question(page, "account 662011873345")
+    expect(page.locator("mark")).to_have_text("6620 1187 3345")
+    offsets = page.locator("mark").evaluate(
+        """(mark) => {
+          const walker = document.createTreeWalker(mark, NodeFilter.SHOW_TEXT);
+          while (!walker.nextNode().length);
+          return [0, 5, 10].map((index) => {
+            const range = new Range();
+            range.setStart(walker.currentNode, index);
+            range.setEnd(walker.currentNode, index + 1);
+            return range.getBoundingClientRect().x;
+          });
+        }"""
+    )
+    assert offsets[0] < offsets[1] < offsets[2]
+
+
+def test_identifier_in_an_excerpt_is_asked_in_the_same_case(page):
+    page.get_by_label("Case reference").fill("FR-9")
+    ask_question(page, "Lena Marchetti")
+    click_button(page.get_by_role("article", name="bank-b"), PHONE)
+    expect(page.get_by_role("row", name=PHONE)).to_contain_text("bank-c")
+    expect(page.get_by_label("Question")).to_have_value(f"phone {PHONE}")
+    expect(page.get_by_label("Summary").get_by_role("link", name="FR-9")).to_be_visible()
+
+
+def test_printed_answer_has_the_whole_question_and_no_error(page):
+    ask_question(page, NARRATIVE.replace(". ", ".\n\n\n\n"))
+    click_button(page, "Confirm and ask")
+    page.route("**/receipt", lambda route: route.abort())
+    click_button(page, "Export with receipt")
+    expect(page.get_by_role("alert")).to_be_visible()
+    is_clipped = "(element) => element.scrollHeight > element.clientHeight"
+    assert page.locator(".question").evaluate(is_clipped)
+    # Firefox cannot emulate a media type, so the style sheet's two types are exchanged.
+    page.evaluate(
+        """() => {
+          dispatchEvent(new Event("beforeprint"));
+          const types = { print: "screen", screen: "print" };
+          for (const { media } of document.styleSheets[0].cssRules) {
+            if (media) media.mediaText = media.mediaText.replace(/print|screen/, (t) => types[t]);
+          }
+        }"""
+    )
+    assert not page.locator(".question").evaluate(is_clipped)
+    expect(page.get_by_role("alert")).to_have_count(0)
+    expect(page.locator(".saved-text")).to_be_visible()
+
+
+def test_markup_stays_text_and_the_page_fits_a_narrow_screen(signed_out_page, investigator):
+    page = signed_out_page
+    sign_in(page, investigator, name=MARKUP)
     page.get_by_label("Purpose").fill(MARKUP)
     page.get_by_label("Case reference").fill(MARKUP + "x" * 200)
     ask_question(page, f"account {ACCOUNT} {MARKUP}")
     expect(page.get_by_role("article", name="bank-c")).to_contain_text(MARKUP)
-    expect(page.locator("b, img[onerror]")).to_have_count(0)
-    with pytest.raises(Error, match="TrustedHTML"):
-        page.evaluate("document.body.innerHTML = 'text'")
-    page.set_viewport_size({"width": 320, "height": 640})
-    assert page.evaluate("document.documentElement.scrollWidth") == 320
+    expect(page.locator(".question")).to_contain_text(MARKUP)
+    expect(page.locator("img[onerror]")).to_have_count(0)
+    # Firefox also reports the violation as a script error, which `page` does not allow.
+    with page.context.browser.new_page() as other_page:
+        other_page.goto(page.url)
+        with pytest.raises(Error, match=r"TrustedHTML|Sink type mismatch"):
+            other_page.evaluate("document.body.innerHTML = 'text'")
+    check_narrow_layout(page)
 
 
-def test_missed_silo_is_not_an_all_clear_and_can_be_awaited(page, sign_in, cluster):
-    sign_in("e3")
-    cluster.signal_node("bank-b", signal.SIGSTOP)
-    try:
-        ask_question(page, "quokkacanary")
+def test_missed_silo_is_not_an_all_clear_and_can_be_asked_again(page, cluster):
+    with pause_nodes(cluster, "bank-b"):
+        ask_question(page, f"account {REVIEWED_ACCOUNT}")
         expect_heading(page, "No matching records among the 2 of 3 members searched")
-    finally:
-        cluster.signal_node("bank-b", signal.SIGCONT)
+        expect(page.get_by_role("button", name="Ask again and wait for all")).to_be_visible()
+    expect(page.get_by_label("Summary")).to_contain_text("bank-b may have matching records")
     expect(page.get_by_label("Coverage")).to_contain_text("bank-b did not reply in time")
     check_accessibility(page)
-    with page.expect_request("**/answers") as request:
-        page.get_by_role("button", name="Ask again and wait for all").click()
-    assert request.value.post_data_json["wait_for_all"]
+    click_button(page, "Ask again and wait for all")
     expected_cells = ["bank-a: No match", "bank-b: Matched", "bank-c: No match"]
     expect(page.locator(".coverage li")).to_contain_text(expected_cells)
 
 
-def test_exhausted_silo_can_be_excluded(page, sign_in, cluster):
-    client = Client.from_profile(cluster.get_profile_path("bank-a"))
-    with client, expect_error("release_limit_exceeded"):
-        for _ in range(21):
-            client.ask("quokkacanary", investigator="e4", wait_for_all=True)
-    sign_in("e4")
-    ask_question(page)
-    expect(page.get_by_role("alert")).to_contain_text("Daily limit reached")
-    check_accessibility(page)
-    page.get_by_role("button", name="Ask again without bank-b").click()
-    expect(page.locator(".coverage li")).to_contain_text(["bank-b: Excluded", "bank-c: Matched"])
-
-
-def test_partial_match_is_not_shown_as_a_match(page, sign_in):
-    sign_in("e9")
-    ask_question(page, "When did the quokkacanary memo come twice?")
-    expect_heading(page, "Only partial matches")
-    expect(page.get_by_role("article").first).to_contain_text("Partial match")
-    expect(page.get_by_title("bank-b: Partial match")).to_be_visible()
-    check_accessibility(page)
-
-
-def test_local_sign_in_and_paged_history(page, cluster):
-    page.goto(cluster.get_console_url())
-    page.get_by_label("Investigator name").fill("José")
-    page.keyboard.press("Enter")
-    assert "token" not in page.url
-    entries = page.get_by_role("navigation").get_by_role("link")
-    for index in range(11):
-        ask_question(page, f"account {ACCOUNT if index == 0 else 5566778800 + index}")
-        expect(entries).to_have_count(index + 1)
-        expect(page.locator("#answer-heading")).to_be_focused()
-    page.reload()
-    expect_heading(page, "No matching records")
-    expect(entries).to_have_count(10)
-    page.get_by_role("button", name="Show older").click()
-    expect(entries).to_have_count(11)
-    entries.last.click()
-    expect_heading(page)
-    page.go_back()
-    expect_heading(page, "No matching records")
-    stored_keys = page.evaluate("Object.keys({...sessionStorage, ...localStorage}).sort()")
-    assert stored_keys == ["investigator", "token"]
-
-
-def test_answer_is_shown_without_attestation_claims_if_verification_fails(page, sign_in):
-    sign_in("e5")
+def test_answer_is_shown_without_attestation_claims_if_verification_fails(page):
     page.route("**/details", lambda route: route.abort())
     ask_question(page)
     expect_heading(page)
+    expect(page.get_by_role("article", name="bank-b")).to_contain_text("quokkacanary")
     expect(page.get_by_label("Attestation")).to_contain_text("Receipt not verified")
     expect(page.get_by_label("Attestation")).not_to_contain_text("approved")

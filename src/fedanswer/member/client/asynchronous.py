@@ -20,7 +20,7 @@ from fedanswer.common.protocol.answer import Answer
 from fedanswer.common.protocol.credentials import Credential, InvestigatorName
 from fedanswer.common.protocol.encoding import decode_message, remove_padding
 from fedanswer.common.protocol.host import HostKind
-from fedanswer.common.protocol.policy import PolicyChain, SignedPolicy
+from fedanswer.common.protocol.policy import Policy, PolicyChain, SignedPolicy
 from fedanswer.common.protocol.query import Query, Subject
 from fedanswer.common.protocol.requests import (
     DEFAULT_PURPOSE,
@@ -81,6 +81,11 @@ class AsyncClient:
 
         chain.listeners.append(save_chain)
         return cls(profile, chain)
+
+    @property
+    def policy(self) -> Policy:
+        """The newest policy that this client has verified."""
+        return self._chain.current
 
     async def __aenter__(self) -> Self:
         load_parser()

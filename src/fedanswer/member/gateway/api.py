@@ -1,63 +1,109 @@
 """The REST API. Every operation runs as the authenticated person; no request names another."""
 
 import asyncio
-import sqlite3
 from collections import Counter
-from datetime import date
 from functools import partial
+from urllib.parse import unquote
 
 import msgspec
 from aiohttp import web
 
 from fedanswer.common.errors import FedanswerError
-from fedanswer.common.logs import log_error
 from fedanswer.common.protocol.answer import Answer
 from fedanswer.common.protocol.policy import PolicyChain
-from fedanswer.common.protocol.query import Query
-from fedanswer.common.protocol.requests import DEFAULT_PURPOSE
 from fedanswer.member.client.asynchronous import AsyncClient
 from fedanswer.member.client.receipt import Receipt
+from fedanswer.member.gateway.database import Database
 from fedanswer.member.gateway.details import AnswerDetails, compute_details
-from fedanswer.member.gateway.history import History, HistoryEntry, HistoryQuery
+from fedanswer.member.gateway.history import (
+    History,
+    HistoryEntry,
+    HistoryPage,
+    HistoryQuery,
+    HistorySearch,
+)
 from fedanswer.member.gateway.openapi import Operation
+from fedanswer.member.gateway.people import People
+from fedanswer.member.gateway.questions import Ask, Preview, Questions
 from fedanswer.member.gateway.responses import create_json_response
+from fedanswer.member.gateway.screenings import (
+    MAX_UPLOAD_BYTES,
+    ScreeningRequest,
+    Screenings,
+    ScreeningStatus,
+)
 from fedanswer.member.gateway.sessions import Person
+from fedanswer.member.gateway.shares import Share, ShareRequest, Shares
 from fedanswer.member.gateway.sign_in import SignIn
+from fedanswer.member.gateway.watches import ReadMarker, Watch, Watches, WatchRequest
 
 MAX_CONCURRENT_REQUESTS_PER_PERSON = 128
 BODY_TIMEOUT_S = 30
 
 
-class Ask(msgspec.Struct, frozen=True, forbid_unknown_fields=True):
-    """A question, as text or as a typed query. Silos learn `purpose` but not `case_reference`."""
-
-    question: str | Query
-    purpose: str = DEFAULT_PURPOSE
-    case_reference: str = ""
-    since: date | None = None
-    until: date | None = None
-    page: int = 1
-    wait_for_all: bool = False
-    exclude_silos: frozenset[str] = frozenset()
-
-
 class Api:
     """The docstrings of the operations' handlers are their OpenAPI summaries."""
 
-    def __init__(self, client: AsyncClient, history: History, sign_in: SignIn) -> None:
+    def __init__(
+        self, client: AsyncClient, database: Database, people: People, sign_in: SignIn
+    ) -> None:
         self._client = client
         self._receipt_chain = PolicyChain(client.credential.service_id)
-        self._history = history
+        self._people = people
         self._sign_in = sign_in
         self._request_counts: Counter[str] = Counter()
-        answers, answer = "/api/v1/answers", "/api/v1/answers/{answer_id}"
+        self._history = history = History(database, client)
+        self.watches = watches = Watches(database, history, client)
+        self.screenings = screenings = Screenings(database, client)
+        questions = Questions(database, history, client)
+        shares = Shares(database, history, people)
+        answer, watch = "/api/v1/answers/{answer_id}", "/api/v1/watches/{answer_id}"
+        screening = "/api/v1/screenings/{screening_id}"
         self.operations = [
-            Operation("GET", "/api/v1/person", self.get_person, Person),
-            Operation("POST", answers, self.ask_question, Answer, Ask),
-            Operation("GET", answers, self.list_history, list[HistoryEntry], HistoryQuery),
-            Operation("GET", answer, self.fetch_answer, Answer),
+            Operation("GET", "/api/v1/person", people.get_person, Person),
+            Operation("GET", "/api/v1/colleagues", people.list_colleagues, list[Person]),
+            Operation("POST", "/api/v1/preview", questions.preview_question, Preview, Ask),
+            Operation("POST", "/api/v1/answers", questions.ask_question, Answer, Ask),
+            Operation(
+                "GET", "/api/v1/answers", history.list_history, list[HistoryEntry], HistoryQuery
+            ),
+            # A POST, because proxies log query strings.
+            Operation(
+                "POST", "/api/v1/history/search", history.search_history, HistoryPage, HistorySearch
+            ),
+            Operation("GET", answer, history.fetch_answer, Answer),
             Operation("GET", f"{answer}/receipt", self.fetch_receipt, Receipt),
             Operation("GET", f"{answer}/details", self.fetch_details, AnswerDetails),
+            Operation("GET", f"{answer}/case", history.fetch_case, list[Answer]),
+            Operation("POST", f"{answer}/shares", shares.add_share, list[Share], ShareRequest),
+            Operation("GET", f"{answer}/shares", shares.list_shares, list[Share]),
+            Operation("DELETE", f"{answer}/shares/{{share_id}}", shares.delete_share, list[Share]),
+            Operation("POST", "/api/v1/watches", watches.set_watch, Watch, WatchRequest),
+            Operation("GET", "/api/v1/watches", watches.list_watches, list[Watch]),
+            Operation("POST", f"{watch}/check", watches.check_watch, Watch),
+            Operation("POST", f"{watch}/read", watches.mark_updates_read, Watch, ReadMarker),
+            Operation("DELETE", watch, watches.delete_watch, None),
+            Operation(
+                "POST",
+                "/api/v1/screenings",
+                screenings.start_screening,
+                ScreeningStatus,
+                ScreeningRequest,
+                max_body_bytes=MAX_UPLOAD_BYTES,
+            ),
+            Operation(
+                "GET", "/api/v1/screenings", screenings.list_screenings, list[ScreeningStatus]
+            ),
+            Operation("GET", screening, screenings.get_screening, ScreeningStatus),
+            Operation("POST", f"{screening}/resume", screenings.resume_screening, ScreeningStatus),
+            Operation(
+                "GET",
+                f"{screening}/result",
+                screenings.download_result,
+                str,
+                response_media_type="text/csv",
+            ),
+            Operation("DELETE", screening, screenings.delete_screening, None),
         ]
 
     def get_routes(self) -> list[web.RouteDef]:
@@ -66,32 +112,10 @@ class Api:
             for operation in self.operations
         ]
 
-    async def get_person(self, person: Person) -> Person:
-        """Return the authenticated person."""
-        return person
-
-    async def ask_question(self, person: Person, ask: Ask) -> Answer:
-        """Ask all members and return the saved answer."""
-        fields = msgspec.structs.asdict(ask)
-        answer = await self._client.ask(investigator=person.investigator, **fields)
-        try:
-            await self._history.add_answer(answer)
-        except sqlite3.Error as error:
-            # The answer is saved and charged, so it is returned even if the local disk is full.
-            log_error("history_write_failed", error)
-        return answer
-
-    async def list_history(self, person: Person, query: HistoryQuery) -> list[HistoryEntry]:
-        """List the IDs of the answers that the person got through this gateway, newest first."""
-        return await self._history.list_entries(person.investigator, query)
-
-    async def fetch_answer(self, person: Person, answer_id: str) -> Answer:
-        """Return a saved answer. Every fetch of one ID returns the same bytes."""
-        return await self._client.fetch(answer_id, investigator=person.investigator)
-
     async def fetch_receipt(self, person: Person, answer_id: str) -> msgspec.Raw:
         """Return an answer with its signed receipt, for `fedanswer verify`."""
-        return msgspec.Raw(self._client.encode_receipt(await self.fetch_answer(person, answer_id)))
+        answer = await self._history.fetch_answer(person, answer_id)
+        return msgspec.Raw(self._client.encode_receipt(answer))
 
     async def fetch_details(self, person: Person, answer_id: str) -> AnswerDetails:
         """Verify an answer's receipt, and return its attestation and its excerpts' highlights."""
@@ -100,11 +124,17 @@ class Api:
 
     async def _run_operation(self, operation: Operation, request: web.Request) -> web.Response:
         person = await self._sign_in.authenticate_request(request)
+        # All tabs share one cookie, so each tab states whom it shows as signed in.
+        expected_investigator = request.headers.get("X-Expected-Investigator")
+        if expected_investigator and unquote(expected_investigator) != person.investigator:
+            raise FedanswerError("session_changed", "Another person signed in to this browser.")
+        await self._people.record_person(person)
         if self._request_counts[person.investigator] >= MAX_CONCURRENT_REQUESTS_PER_PERSON:
             message = f"The limit is {MAX_CONCURRENT_REQUESTS_PER_PERSON} concurrent requests."
             raise FedanswerError("too_many_requests", message)
         self._request_counts[person.investigator] += 1
         try:
+            request = request.clone(client_max_size=operation.max_body_bytes)
             request_type = operation.request_type
             arguments = [await _decode_request(request, request_type)] if request_type else []
             result = await operation.handler(person, *arguments, **request.match_info)
@@ -112,7 +142,7 @@ class Api:
             self._request_counts[person.investigator] -= 1
             if not self._request_counts[person.investigator]:
                 del self._request_counts[person.investigator]
-        return create_json_response(result)
+        return result if isinstance(result, web.Response) else create_json_response(result)
 
 
 async def _decode_request(request: web.Request, request_type: type[msgspec.Struct]) -> object:

@@ -20,11 +20,14 @@ from fedanswer.common.errors import UsageError
 MIN_LOCAL_TOKEN_LENGTH = 32
 
 
-class OidcConfig(msgspec.Struct, frozen=True, kw_only=True, forbid_unknown_fields=True):
+class OidcConfig(
+    msgspec.Struct, frozen=True, kw_only=True, omit_defaults=True, forbid_unknown_fields=True
+):
     """The member's OpenID Connect provider.
 
     `required_claims` has no default: a provider signs in the whole bank, not only investigators.
     `person_id_claim` is the key of the daily limit, so users must be unable to change its value.
+    `api_issuer` is a second `iss` that access tokens may have, such as Entra ID's version 1 issuer.
     """
 
     issuer: str
@@ -34,6 +37,7 @@ class OidcConfig(msgspec.Struct, frozen=True, kw_only=True, forbid_unknown_field
     person_id_claim: str = "sub"
     scope: str = "openid profile"
     api_audience: str | None = None
+    api_issuer: str | None = None
 
     def __post_init__(self) -> None:
         check_transport("issuer", self.issuer)

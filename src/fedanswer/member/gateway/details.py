@@ -11,7 +11,7 @@ from fedanswer.common.protocol.answer import Answer
 from fedanswer.common.protocol.policy import PolicyChain
 from fedanswer.common.protocol.query import Query
 from fedanswer.member.client.receipt import Receipt, verify_receipt
-from fedanswer.member.gateway.highlights import Span, find_highlights
+from fedanswer.member.gateway.highlights import Segment, Span, find_highlights, split_excerpt
 from fedanswer.member.query import parse_question
 
 _CHAIN_LOCK = Lock()  # Worker threads share one PolicyChain, which verify_receipt extends.
@@ -27,9 +27,13 @@ class Attestation(msgspec.Struct, frozen=True):
 
 
 class AnswerDetails(msgspec.Struct, frozen=True):
-    """`highlights` maps a citation number to [start, end) code point offsets in its excerpt."""
+    """`highlights` maps a citation number to [start, end) code point offsets in its excerpt.
+
+    `segments` maps it to the whole excerpt, split at subjects, pattern words and other identifiers.
+    """
 
     highlights: dict[str, list[Span]]
+    segments: dict[str, list[Segment]]
     attestation: Attestation
 
 
@@ -41,14 +45,15 @@ def compute_details(encoded_receipt: bytes, chain: PolicyChain) -> AnswerDetails
     platform = x509.load_der_x509_certificate(enclave.root).subject.rfc4514_string()
     issued_at = datetime.fromtimestamp(enclave.issued_at_s, UTC)
     query = _get_query(receipt.answer)
-    return AnswerDetails(
-        highlights={
-            str(citation.number): find_highlights(citation.excerpt, query)
-            for citation in receipt.answer.citations
-            if citation.excerpt
-        },
-        attestation=Attestation(enclave.measurement, platform, "SIMULATED" in platform, issued_at),
-    )
+    attestation = Attestation(enclave.measurement, platform, "SIMULATED" in platform, issued_at)
+    details = AnswerDetails({}, {}, attestation)
+    for match in receipt.answer.matches:
+        spellings = [held.spelling for held in match.subjects or () if held.spelling]
+        for number in match.citations:
+            if excerpt := receipt.answer.citations[number - 1].excerpt:
+                details.highlights[str(number)] = find_highlights(excerpt, query)
+                details.segments[str(number)] = split_excerpt(excerpt, query, spellings)
+    return details
 
 
 def _get_query(answer: Answer) -> Query:

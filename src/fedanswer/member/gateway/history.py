@@ -1,29 +1,29 @@
-"""Each investigator's answer IDs. Questions and answers stay in the consortium's store."""
+"""Who may read which saved answer, and lists of those answers.
+
+No answer is cached: each is fetched as its actual reader, so the enclave checks every revocation.
+"""
 
 import asyncio
 import sqlite3
-from concurrent.futures import ThreadPoolExecutor
-from pathlib import Path
-from typing import Annotated, Any
+from collections import defaultdict
+from collections.abc import Awaitable, Sequence
+from typing import Annotated
 
 import msgspec
 
-from fedanswer.common.config import PRIVATE_MODE
-from fedanswer.common.errors import FedanswerError
+from fedanswer.common.errors import RefusalError
+from fedanswer.common.logs import log_error
 from fedanswer.common.protocol.answer import Answer
+from fedanswer.member.client.asynchronous import AsyncClient
+from fedanswer.member.gateway.database import Database
+from fedanswer.member.gateway.sessions import Person
+from fedanswer.member.text.words import fold_text
 
-FORMAT_VERSION = 1
 MAX_SEQUENCE = 2**53 - 1
+MAX_SCANNED_ANSWERS = 400
+FETCH_BATCH_SIZE = 20
 
-_SCHEMA = f"""
-PRAGMA journal_mode = WAL;
-PRAGMA synchronous = FULL;
-PRAGMA user_version = {FORMAT_VERSION};
-CREATE TABLE IF NOT EXISTS history (
-    sequence INTEGER PRIMARY KEY, investigator TEXT, answer_id TEXT, asked_at TEXT
-);
-CREATE INDEX IF NOT EXISTS history_by_investigator ON history (investigator, sequence);
-"""
+SequenceNumber = Annotated[int, msgspec.Meta(ge=0, le=MAX_SEQUENCE)]
 
 
 class HistoryEntry(msgspec.Struct, frozen=True):
@@ -35,47 +35,189 @@ class HistoryEntry(msgspec.Struct, frozen=True):
 
 
 class HistoryQuery(msgspec.Struct, frozen=True, forbid_unknown_fields=True):
-    before: Annotated[int, msgspec.Meta(ge=0, le=MAX_SEQUENCE)] = MAX_SEQUENCE
+    before: SequenceNumber = MAX_SEQUENCE
     limit: Annotated[int, msgspec.Meta(ge=1, le=1000)] = 50
 
 
+class HistorySearch(msgspec.Struct, frozen=True, forbid_unknown_fields=True):
+    """An answer matches if it holds every word of `text`, whatever the case and punctuation."""
+
+    text: Annotated[str, msgspec.Meta(max_length=256)] = ""
+    before: SequenceNumber = MAX_SEQUENCE
+
+
+class HistoryPage(msgspec.Struct, frozen=True):
+    """Unless `next_before` is null, older answers remain; pass it as `before` to search those."""
+
+    answers: list[Answer]
+    next_before: int | None
+
+
 class History:
-    """Statements run on one thread, so that fsync does not block the event loop."""
+    def __init__(self, database: Database, client: AsyncClient) -> None:
+        self._database = database
+        self._client = client
+        self._index_locks: defaultdict[str, asyncio.Lock] = defaultdict(asyncio.Lock)
+        self._indexed_owners: set[str] = set()
 
-    def __init__(self, data_directory: Path) -> None:
-        data_directory.mkdir(mode=0o700, parents=True, exist_ok=True)
-        path = data_directory / "history.sqlite"
-        path.touch(PRIVATE_MODE)
-        self._executor = ThreadPoolExecutor(max_workers=1)
-        self._connection = sqlite3.connect(path, isolation_level=None, check_same_thread=False)
+    async def add_answer(self, answer: Answer, request_digest: str | None = None) -> None:
+        """A failure is only logged, because `answer` is already saved and charged."""
         try:
-            [version] = self._connection.execute("PRAGMA user_version").fetchone()
-            if version not in (0, FORMAT_VERSION):
-                message = f"{path} has version={version}; supported={FORMAT_VERSION}"
-                raise FedanswerError("unsupported_version", message)
-            self._connection.executescript(_SCHEMA)
+            await self._database.execute_statement(
+                "INSERT OR IGNORE INTO history VALUES (NULL, ?, ?, ?, ?, ?)",
+                answer.audit.investigator,
+                answer.id,
+                answer.audit.asked_at,
+                self._compute_case_digest(answer),
+                request_digest,
+            )
         except sqlite3.Error as error:
-            raise FedanswerError("storage_failed", f"Cannot open {path}: {error}") from None
+            log_error("history_write_failed", error)
 
-    async def add_answer(self, answer: Answer) -> None:
-        await self._execute_statement(
-            "INSERT INTO history VALUES (NULL, ?, ?, ?)",
-            (answer.audit.investigator, answer.id, answer.audit.asked_at),
+    async def find_answer(self, person: Person, request_digest: str) -> Answer | None:
+        answer_ids = await self._database.select_column(
+            "SELECT answer_id FROM history WHERE request_digest = ?", request_digest
         )
+        return await self.fetch_answer(person, answer_ids[0]) if answer_ids else None
 
-    async def list_entries(self, investigator: str, query: HistoryQuery) -> list[HistoryEntry]:
-        rows = await self._execute_statement(
+    async def list_history(self, person: Person, query: HistoryQuery) -> list[HistoryEntry]:
+        """List the IDs of the answers that the person got through this gateway, newest first."""
+        rows = await self._database.execute_statement(
             "SELECT sequence, answer_id, asked_at FROM history "
             "WHERE investigator = ? AND sequence < ? ORDER BY sequence DESC LIMIT ?",
-            (investigator, query.before, query.limit),
+            person.investigator,
+            query.before,
+            query.limit,
         )
         return [HistoryEntry(*row) for row in rows]
 
-    def close(self) -> None:
-        self._executor.shutdown()
-        self._connection.close()
-
-    async def _execute_statement(self, statement: str, parameters: tuple[object, ...]) -> list[Any]:
-        return await asyncio.get_running_loop().run_in_executor(
-            self._executor, lambda: self._connection.execute(statement, parameters).fetchall()
+    async def search_history(self, person: Person, search: HistorySearch) -> HistoryPage:
+        """Search the person's own and shared answers, newest first."""
+        await self._index_shared_cases(person)
+        rows = await self._database.execute_statement(
+            "SELECT sequence, answer_id FROM history WHERE investigator = ?1 AND sequence < ?2 "
+            "UNION SELECT sequence, answer_id FROM shared_answers JOIN history USING (answer_id) "
+            "WHERE reader = ?1 AND sequence < ?2 ORDER BY sequence DESC LIMIT ?3",
+            person.investigator,
+            search.before,
+            MAX_SCANNED_ANSWERS + 1,
         )
+        words = list(map(_normalize_text, search.text.split()))
+        matches: list[Answer] = []
+        for end in range(FETCH_BATCH_SIZE, MAX_SCANNED_ANSWERS + 1, FETCH_BATCH_SIZE):
+            answer_ids = [answer_id for _, answer_id in rows[end - FETCH_BATCH_SIZE : end]]
+            answers = await self.fetch_answers(person, answer_ids)
+            matches += [answer for answer in answers if _has_words(answer, words)]
+            if len(matches) >= FETCH_BATCH_SIZE or end >= len(rows):
+                break
+        return HistoryPage(matches, rows[end - 1][0] if end < len(rows) else None)
+
+    async def fetch_answer(self, person: Person, answer_id: str) -> Answer:
+        """Return an own or shared answer. Every fetch of one ID returns the same bytes."""
+        owner = await self._find_sharing_owner(person, answer_id)
+        return await self._client.fetch(answer_id, investigator=person.investigator, owner=owner)
+
+    async def fetch_own_answer(self, person: Person, answer_id: str) -> Answer:
+        """Return an answer that `person` asked for, through any interface, and list it here."""
+        answer = await self._client.fetch(answer_id, investigator=person.investigator)
+        await self.add_answer(answer)
+        return answer
+
+    async def fetch_answers(self, person: Person, answer_ids: Sequence[str]) -> list[Answer]:
+        answers: list[Answer] = []
+        for start in range(0, len(answer_ids), FETCH_BATCH_SIZE):
+            batch = answer_ids[start : start + FETCH_BATCH_SIZE]
+            fetches = [_ignore_not_found(self.fetch_answer(person, each)) for each in batch]
+            answers += filter(None, await asyncio.gather(*fetches))
+        return answers
+
+    async def fetch_case(self, person: Person, answer_id: str) -> list[Answer]:
+        """List the readable answers that have this answer's asker and case, newest first."""
+        answer = await self.fetch_answer(person, answer_id)
+        await self.index_cases(person, answer.audit.investigator)
+        answer_ids = await self._database.select_column(
+            "SELECT answer_id FROM history WHERE investigator = ?1 AND case_digest = ?2 "
+            "AND ?2 != '' AND answer_id != ?4 AND (?1 = ?3 OR answer_id IN "
+            "(SELECT answer_id FROM shared_answers WHERE reader = ?3)) ORDER BY sequence DESC",
+            answer.audit.investigator,
+            self._compute_case_digest(answer),
+            person.investigator,
+            answer.id,
+        )
+        answers = [answer, *await self.fetch_answers(person, answer_ids)]
+        return sorted(answers, key=lambda each: each.audit.asked_at, reverse=True)
+
+    async def index_cases(self, person: Person, owner: str) -> None:
+        """Compute the case digests that `owner`'s rows lack after an upgrade or a new profile."""
+        async with self._index_locks[owner]:
+            while owner not in self._indexed_owners:
+                answer_ids = await self._database.select_column(
+                    "SELECT answer_id FROM history "
+                    "WHERE investigator = ? AND case_digest IS NULL LIMIT ?",
+                    owner,
+                    FETCH_BATCH_SIZE,
+                )
+                await asyncio.gather(
+                    *(self._index_case(person, owner, each) for each in answer_ids)
+                )
+                if not answer_ids:
+                    self._indexed_owners.add(owner)
+
+    async def _index_case(self, person: Person, owner: str, answer_id: str) -> None:
+        answer = await _ignore_not_found(
+            self._client.fetch(answer_id, investigator=person.investigator, owner=owner)
+        )
+        await self._database.execute_statement(
+            "UPDATE history SET case_digest = ? WHERE answer_id = ?",
+            self._compute_case_digest(answer) if answer else "",
+            answer_id,
+        )
+
+    async def _index_shared_cases(self, person: Person) -> None:
+        for owner in await self._database.select_column(
+            "SELECT DISTINCT investigator FROM shares JOIN history USING (answer_id) "
+            "WHERE reader = ? AND scope = 'case'",
+            person.investigator,
+        ):
+            await self.index_cases(person, owner)
+
+    async def _find_sharing_owner(self, person: Person, answer_id: str) -> str | None:
+        """Return the colleague who shares `answer_id` with `person`, if there is one."""
+        await self._index_shared_cases(person)
+        owners = await self._database.select_column(
+            "SELECT investigator FROM shared_answers JOIN history USING (answer_id) "
+            "WHERE reader = ? AND answer_id = ?",
+            person.investigator,
+            answer_id,
+        )
+        return next(iter(owners), None)
+
+    def _compute_case_digest(self, answer: Answer) -> str:
+        reference = answer.audit.case_reference.strip().lower()
+        return reference and self._database.compute_digest(reference.encode())
+
+
+async def _ignore_not_found(fetch: Awaitable[Answer]) -> Answer | None:
+    """A history that outlived its service, such as a pilot's, holds IDs that no longer exist."""
+    try:
+        return await fetch
+    except RefusalError as error:
+        if error.code != "not_found":
+            raise
+        log_error("history_answer_not_found", error)
+        return None
+
+
+def _normalize_text(text: str) -> str:
+    return "".join(filter(str.isalnum, fold_text(text).casefold()))
+
+
+def _has_words(answer: Answer, words: list[str]) -> bool:
+    if not words:
+        return True
+    texts = [answer.question, answer.audit.case_reference, answer.audit.purpose]
+    texts += [subject.label for subject in answer.query.subjects] if answer.query else []
+    texts += [match.silo for match in answer.matches]
+    texts += [text for each in answer.citations for text in (each.reference, each.excerpt) if text]
+    content = " ".join(map(_normalize_text, texts))
+    return all(word in content for word in words)

@@ -1,8 +1,10 @@
 """The OpenID Connect relying party: authorization code flow with PKCE, and JWT access tokens."""
 
+import time
 from collections.abc import Iterator, Mapping
 from contextlib import contextmanager
 from typing import Any, NamedTuple
+from urllib.parse import urljoin
 
 import httpx2
 from authlib.common.errors import AuthlibBaseError
@@ -14,11 +16,22 @@ from authlib.oauth2.claims import JWTClaims
 
 from fedanswer.common.errors import FedanswerError
 from fedanswer.common.logs import log_error
+from fedanswer.member.gateway.claims import (
+    check_required_claims,
+    get_access_token_person_id,
+    get_claim,
+    get_directory_id,
+    has_group_overage,
+    is_access_token,
+)
 from fedanswer.member.gateway.config import OidcConfig, read_secret
+from fedanswer.member.gateway.people import People
 from fedanswer.member.gateway.sessions import Person, create_person
 
 PROVIDER_TIMEOUT_S = 10
 MAX_CLOCK_SKEW_S = 60
+KEY_REFRESH_INTERVAL_S = 10
+MAX_KEY_AGE_S = 900
 
 
 class SignInAttempt(NamedTuple):
@@ -33,12 +46,24 @@ class _AuthlibClient(AsyncOAuth2Mixin[Any], AsyncOpenIDMixin, BaseApp[Any]):
     client_cls = AsyncOAuth2Client
 
 
+class _AccessTokenClaims(JWTClaims):
+    """Replaces the rules that are specific to ID tokens, such as those for nonce and azp."""
+
+    def validate(self, *arguments: Any, **options: Any) -> None:
+        super().validate(*arguments, **options)
+        if not is_access_token(self.header, self):
+            message = "The token is not an access token: it needs the type at+jwt or a scope."
+            raise FedanswerError("unauthenticated", message)
+
+
 class RelyingParty:
     """Discovers the provider on first use, so the gateway starts while the provider is down."""
 
-    def __init__(self, config: OidcConfig, redirect_uri: str) -> None:
+    def __init__(self, config: OidcConfig, redirect_uri: str, people: People) -> None:
         self._config = config
         self._redirect_uri = redirect_uri
+        self._people = people
+        self._keys_refresh_at_s = self._keys_expire_at_s = 0.0
         self._client = _AuthlibClient(
             # Only the methods that keep state in a framework session use it, and none is called.
             framework=None,  # type: ignore[arg-type]
@@ -60,32 +85,80 @@ class RelyingParty:
         return str(result["url"])
 
     async def redeem_code(self, code: str, attempt: SignInAttempt) -> Person:
+        config = self._config
         with _translate_errors():
             token = await self._client.fetch_access_token(
                 self._redirect_uri, code=code, code_verifier=attempt.code_verifier
             )
-            return await self._verify_token(token, self._config.client_id, attempt.nonce)
+            await self._fetch_keys()
+            claims = await self._verify_token(
+                token, [config.issuer], config.client_id, attempt.nonce
+            )
+            if "groups" in config.required_claims and has_group_overage(claims):
+                claims["groups"] = await self._fetch_required_groups(token["access_token"])
+        check_required_claims(claims, config.required_claims)
+        person = create_person(get_claim(claims, config.person_id_claim), claims.get("name"))
+        if directory_id := get_directory_id(claims):
+            await self._people.link_directory_id(directory_id, person.investigator)
+        return person
 
     async def verify_access_token(self, access_token: str) -> Person:
-        audience = self._config.api_audience
-        if not audience:
+        config = self._config
+        if not config.api_audience:
             raise FedanswerError("unauthenticated", "Bearer tokens need oidc.api_audience.")
+        issuers = [config.issuer, config.api_issuer or config.issuer]
         with _translate_errors():
-            # JWTClaims omits the rules specific to ID tokens, such as those for nonce and azp.
-            return await self._verify_token({"id_token": access_token}, audience, None, JWTClaims)
+            await self._refresh_keys()
+            claims = await self._verify_token(
+                {"id_token": access_token}, issuers, config.api_audience, None, _AccessTokenClaims
+            )
+        check_required_claims(claims, config.required_claims)
+        person_id = get_access_token_person_id(claims, config.person_id_claim)
+        if directory_id := get_directory_id(claims):
+            person_id = await self._people.find_investigator(directory_id) or person_id
+        return create_person(person_id, claims.get("name"))
+
+    async def _fetch_keys(self) -> None:
+        await self._client.fetch_jwk_set(force=True)
+        self._keys_refresh_at_s = time.monotonic() + KEY_REFRESH_INTERVAL_S
+        self._keys_expire_at_s = time.monotonic() + MAX_KEY_AGE_S
+
+    async def _refresh_keys(self) -> None:
+        """Drop withdrawn signing keys. During a provider outage, keys last for MAX_KEY_AGE_S."""
+        now_s = time.monotonic()
+        if now_s >= self._keys_expire_at_s:
+            await self._fetch_keys()
+        elif now_s >= self._keys_refresh_at_s:
+            self._keys_refresh_at_s = now_s + KEY_REFRESH_INTERVAL_S
+            try:
+                await self._fetch_keys()
+            except httpx2.HTTPError as error:
+                log_error("identity_provider_failed", error)
+
+    async def _fetch_required_groups(self, access_token: str) -> object:
+        """Ask Microsoft Graph, which also serves Entra ID's userinfo, for the required group."""
+        metadata = await self._client.load_server_metadata()
+        async with httpx2.AsyncClient(timeout=PROVIDER_TIMEOUT_S) as http_client:
+            response = await http_client.post(
+                urljoin(metadata.get("userinfo_endpoint", ""), "/v1.0/me/checkMemberGroups"),
+                json={"groupIds": [self._config.required_claims["groups"]]},
+                headers={"Authorization": f"Bearer {access_token}"},
+            )
+        return response.raise_for_status().json().get("value")
 
     async def _verify_token(
         self,
         token: Mapping[str, Any],
+        issuers: list[Any],
         audience: str,
         nonce: str | None,
         claims_class: type[JWTClaims] | None = None,
-    ) -> Person:
+    ) -> dict[str, Any]:
         claims = await self._client.parse_id_token(
             token,
             nonce,
             claims_options={
-                "iss": {"essential": True, "values": [self._config.issuer]},
+                "iss": {"essential": True, "values": issuers},
                 "aud": {"essential": True, "values": [audience]},
                 "exp": {"essential": True},
             },
@@ -94,12 +167,7 @@ class RelyingParty:
         )
         if claims is None:
             raise FedanswerError("unauthenticated", "No ID token; oidc.scope must include openid.")
-        for name, required_value in self._config.required_claims.items():
-            values = claims.get(name)
-            if required_value not in (values if isinstance(values, list) else [values]):
-                message = f"The claim {name!r} does not include {required_value!r}."
-                raise FedanswerError("forbidden", message)
-        return create_person(claims.get(self._config.person_id_claim), claims.get("name"))
+        return claims
 
 
 @contextmanager

@@ -9,6 +9,8 @@ import msgspec
 
 from fedanswer.member.gateway.responses import ErrorResponse
 
+MAX_REQUEST_BYTES = 2**20
+
 _DESCRIPTION = (
     "Send the identity provider's JWT access token as a bearer token. With local sign-in, send "
     "the sign-in token instead, and the percent-encoded name in the X-Investigator header."
@@ -27,6 +29,8 @@ class Operation:
     handler: Callable[..., Awaitable[object]]
     response_type: Any
     request_type: type[msgspec.Struct] | None = None
+    max_body_bytes: int = MAX_REQUEST_BYTES
+    response_media_type: str = "application/json"
 
 
 def build_openapi(operations: Sequence[Operation]) -> dict[str, Any]:
@@ -60,8 +64,10 @@ def _describe_operation(operation: Operation, schemas: dict[str, Any]) -> dict[s
         schemas.update(components)
         return {"schema": schema}
 
-    def describe_body(description: str, value_type: Any) -> dict[str, Any]:
-        content = {"application/json": describe_type(value_type)}
+    def describe_body(
+        description: str, value_type: Any, media_type: str = "application/json"
+    ) -> dict[str, Any]:
+        content = {media_type: describe_type(value_type)}
         return {"description": description, "content": content}
 
     parameters = [
@@ -74,7 +80,7 @@ def _describe_operation(operation: Operation, schemas: dict[str, Any]) -> dict[s
         "summary": getdoc(operation.handler),
         "parameters": parameters,
         "responses": {
-            "200": describe_body("Success", operation.response_type),
+            "200": describe_body("Success", operation.response_type, operation.response_media_type),
             "default": describe_body("A refusal or a failure", ErrorResponse),
         },
     }

@@ -1,5 +1,9 @@
 """JSON responses, the HTTP status of each error code, and the headers of every response."""
 
+from collections.abc import Iterator
+from contextlib import contextmanager
+from datetime import datetime
+
 import msgspec
 from aiohttp import web
 
@@ -26,8 +30,9 @@ _CODES_BY_STATUS = {
     401: "unauthenticated",
     403: "forbidden credential_expired credential_revoked invalid_credential member_inactive",
     404: "not_found",
+    409: "conflict session_changed",
     413: "question_too_long",
-    429: "release_limit_exceeded too_many_requests",
+    429: "lookup_limit_exceeded release_limit_exceeded too_many_requests",
     503: "overloaded quorum_not_met unavailable",
 }
 _STATUS_BY_CODE = {
@@ -36,12 +41,43 @@ _STATUS_BY_CODE = {
 _HTTP_ERROR_CODES = {404: "not_found", 405: "method_not_allowed", 413: "request_too_large"}
 
 
-class Error(msgspec.Struct, frozen=True):
-    """`code` is stable. `silos` names the silos that caused a refusal."""
+class FieldError(FedanswerError):
+    """The request's `field` has a value that the person must correct."""
+
+    def __init__(self, field: str, message: str, code: str = "invalid_request") -> None:
+        super().__init__(code, message)
+        self.field = field
+
+
+class LimitError(RefusalError):
+    """A refusal for a daily limit, with the fields that `Error` describes."""
+
+    def __init__(self, refusal: RefusalError, resets_at: datetime, can_exclude: bool) -> None:
+        super().__init__(refusal.code, refusal.message, refusal.silos)
+        self.resets_at = resets_at
+        self.can_exclude = can_exclude
+
+
+@contextmanager
+def attribute_errors(field: str) -> Iterator[None]:
+    try:
+        yield
+    except FedanswerError as error:
+        raise FieldError(field, error.message, error.code) from None
+
+
+class Error(msgspec.Struct, omit_defaults=True):
+    """`code` is stable. `silos` names the silos that caused a refusal, and `field` the input.
+
+    A daily limit ends at `resets_at`. If `can_exclude`, the roster has a quorum without `silos`.
+    """
 
     code: str
     message: str
     silos: list[str]
+    field: str | None = None
+    resets_at: datetime | None = None
+    can_exclude: bool | None = None
 
 
 class ErrorResponse(msgspec.Struct, frozen=True):
@@ -53,21 +89,31 @@ def create_json_response(value: object, status: int = 200) -> web.Response:
     return web.Response(body=body, status=status, content_type="application/json")
 
 
+def describe_error(exception: Exception) -> Error:
+    """The text of an unexpected `exception` may quote an answer, and is dropped."""
+    if not isinstance(exception, FedanswerError):
+        log_error("request_failed", exception)
+        return Error("internal_error", "The gateway failed; see its log.", [])
+    silos = exception.silos if isinstance(exception, RefusalError) else []
+    error = Error(exception.code, exception.message, silos)
+    if isinstance(exception, FieldError):
+        error.field = exception.field
+    elif isinstance(exception, LimitError):
+        error.resets_at, error.can_exclude = exception.resets_at, exception.can_exclude
+    return error
+
+
 def create_error_response(exception: Exception) -> web.Response:
-    """Describe `exception`. The text of an unexpected one may quote an answer, and is dropped."""
     headers = {}
-    if isinstance(exception, FedanswerError):
-        silos = exception.silos if isinstance(exception, RefusalError) else []
-        error = Error(exception.code, exception.message, silos)
-        status = _STATUS_BY_CODE.get(exception.code, 502)
-    elif isinstance(exception, web.HTTPException):
+    if isinstance(exception, web.HTTPException):
         status = exception.status
         error = Error(_HTTP_ERROR_CODES.get(status, "invalid_request"), exception.text or "", [])
         if "Allow" in exception.headers:
             headers["Allow"] = exception.headers["Allow"]
     else:
-        log_error("request_failed", exception)
-        error, status = Error("internal_error", "The gateway failed; see its log.", []), 500
+        error = describe_error(exception)
+        is_expected = isinstance(exception, FedanswerError)
+        status = _STATUS_BY_CODE.get(error.code, 502) if is_expected else 500
     if status == 401:
         headers["WWW-Authenticate"] = "Bearer"
     response = create_json_response(ErrorResponse(error), status)

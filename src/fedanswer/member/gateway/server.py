@@ -11,14 +11,16 @@ import prometheus_client
 from aiohttp import web
 from aiohttp.typedefs import Handler, Middleware
 
-from fedanswer.common.config import parse_address
+from fedanswer.common.config import parse_address, read_config
 from fedanswer.common.errors import UsageError
 from fedanswer.common.logs import log_event
 from fedanswer.member.client.asynchronous import AsyncClient
+from fedanswer.member.client.profile import Profile
 from fedanswer.member.gateway.api import Api
 from fedanswer.member.gateway.config import GatewayConfig
-from fedanswer.member.gateway.history import History
+from fedanswer.member.gateway.database import Database
 from fedanswer.member.gateway.openapi import build_openapi
+from fedanswer.member.gateway.people import People
 from fedanswer.member.gateway.responses import (
     SECURITY_HEADERS,
     create_error_response,
@@ -26,7 +28,6 @@ from fedanswer.member.gateway.responses import (
 )
 from fedanswer.member.gateway.sign_in import SignIn, create_sign_in
 
-MAX_REQUEST_BYTES = 2**20
 # An access token that lists many groups exceeds aiohttp's default of 8 KiB.
 MAX_HEADER_BYTES = 2**15
 SHUTDOWN_TIMEOUT_S = 10
@@ -44,26 +45,32 @@ async def serve_gateway(config: GatewayConfig, stop: asyncio.Event) -> None:
     """Serve until `stop` is set, and then finish the requests in progress."""
     # aiohttp logs the bytes of a malformed request, which may be a question.
     logging.getLogger("aiohttp.server").disabled = True
-    sign_in = create_sign_in(config)
     async with AsyncClient.from_profile(config.profile) as client:
         if client.credential.investigator is not None or client.credential.role != "investigator":
             message = f"profile={config.profile} is not from `silo issue --any-investigator`"
             raise UsageError("invalid_config", message)
-        with closing(History(config.data_directory)) as history:
+        private_seed = read_config(config.profile, Profile).private_seed
+        with closing(Database(config.data_directory, private_seed)) as database:
+            people = People(database)
+            sign_in = create_sign_in(config, people)
+            api = Api(client, database, people, sign_in)
             runner = web.AppRunner(
-                _create_application(client, history, sign_in),
+                _create_application(api, sign_in, client.member),
                 access_log=None,
                 shutdown_timeout=SHUTDOWN_TIMEOUT_S,
                 max_field_size=MAX_HEADER_BYTES,
             )
             await runner.setup()
+            schedule = asyncio.create_task(api.watches.run_schedule())
             try:
                 host, port = parse_address(config.listen_address)
                 await web.TCPSite(runner, host, port, ssl_context=_load_tls_context(config)).start()
                 log_event("gateway_started", url=config.origin, sign_in=sign_in.method)
                 await stop.wait()
             finally:
+                schedule.cancel()
                 await runner.cleanup()
+                api.screenings.close()
     log_event("gateway_stopped")
 
 
@@ -79,27 +86,24 @@ def _load_tls_context(config: GatewayConfig) -> ssl.SSLContext | None:
     return context
 
 
-def _create_application(client: AsyncClient, history: History, sign_in: SignIn) -> web.Application:
+def _create_application(api: Api, sign_in: SignIn, member: str) -> web.Application:
     registry = prometheus_client.CollectorRegistry()
 
     async def get_metrics(request: web.Request) -> web.Response:
         headers = {"Content-Type": prometheus_client.CONTENT_TYPE_LATEST}
         return web.Response(body=prometheus_client.generate_latest(registry), headers=headers)
 
-    api = Api(client, history, sign_in)
     documents = {
         "/health": {"state": "ready"},
-        "/auth/method": {"method": sign_in.method, "member": client.member},
+        "/auth/method": {"method": sign_in.method, "member": member},
         "/openapi.json": build_openapi(api.operations),
     }
     files = {"/": _CONSOLE_DIRECTORY / "index.html"} | {
-        f"/console/{path.name}": path
-        for path in _CONSOLE_DIRECTORY.iterdir()
+        f"/console/{path.relative_to(_CONSOLE_DIRECTORY)}": path
+        for path in _CONSOLE_DIRECTORY.rglob("*")
         if path.suffix in _CONTENT_TYPES
     }
-    application = web.Application(
-        middlewares=[_create_middleware(registry)], client_max_size=MAX_REQUEST_BYTES
-    )
+    application = web.Application(middlewares=[_create_middleware(registry)])
     application.add_routes(
         [
             *api.get_routes(),

@@ -13,10 +13,10 @@ from fedanswer.common.logs import log_event
 from fedanswer.member.gateway.config import (
     MIN_LOCAL_TOKEN_LENGTH,
     GatewayConfig,
-    OidcConfig,
     read_secret,
 )
 from fedanswer.member.gateway.oidc import RelyingParty, SignInAttempt
+from fedanswer.member.gateway.people import People
 from fedanswer.member.gateway.sessions import Person, SessionTable, create_person
 
 ATTEMPT_LIFETIME_S = 600
@@ -31,9 +31,10 @@ class SignIn(Protocol):
         """Return the person that sent `request`, or raise FedanswerError."""
 
 
-def create_sign_in(config: GatewayConfig) -> SignIn:
+def create_sign_in(config: GatewayConfig, people: People) -> SignIn:
     if config.oidc:
-        return OidcSignIn(config.oidc, config.origin, SessionTable(config.session_lifetime_s))
+        relying_party = RelyingParty(config.oidc, f"{config.origin}/auth/callback", people)
+        return OidcSignIn(relying_party, config.origin, SessionTable(config.session_lifetime_s))
     assert config.local_token_file
     return LocalSignIn(config.local_token_file)
 
@@ -64,8 +65,8 @@ class OidcSignIn:
 
     method = "oidc"
 
-    def __init__(self, config: OidcConfig, origin: str, sessions: SessionTable) -> None:
-        self._relying_party = RelyingParty(config, f"{origin}/auth/callback")
+    def __init__(self, relying_party: RelyingParty, origin: str, sessions: SessionTable) -> None:
+        self._relying_party = relying_party
         self._origin = origin
         self._sessions = sessions
         self._is_secure = origin.startswith("https:")

@@ -1,35 +1,62 @@
 // Calls to the gateway. Answers stay in memory; sessionStorage holds only the local sign-in.
 
+import { getPerson } from "./state.js";
+
+const REQUEST_TIMEOUT_MS = 15_000;
+const TRANSIENT_CODES = [
+  "unreachable",
+  "timeout",
+  "unavailable",
+  "overloaded",
+  "too_many_requests",
+];
+
+/** Dispatches "change" when the gateway reports that the cookie belongs to another person. */
+export const sessionChanges = new EventTarget();
+
+/** Has the fields of the REST API's error. The codes "unreachable" and "timeout" are local. */
 export class ApiError extends Error {
-  constructor({ code, message, silos = [] }) {
+  constructor({ message, ...fields }) {
     super(message);
-    Object.assign(this, { code, silos });
+    Object.assign(this, { silos: [], isTransient: TRANSIENT_CODES.includes(fields.code) }, fields);
   }
 }
 
-function getCredentialHeaders() {
+function getHeaders() {
   const { token, investigator = "" } = sessionStorage;
-  if (!token) return {};
-  return { Authorization: `Bearer ${token}`, "X-Investigator": encodeURIComponent(investigator) };
+  return {
+    "Content-Type": "application/json",
+    "X-Expected-Investigator": encodeURIComponent(getPerson()?.investigator ?? ""),
+    ...(token && { Authorization: `Bearer ${token}` }),
+    ...(token && { "X-Investigator": encodeURIComponent(investigator) }),
+  };
 }
 
-/** Sends a GET, or a POST if there is a `body`. Throws ApiError unless the status is 2xx. */
-export async function sendRequest(path, body) {
-  let error = { code: "unavailable", message: "The gateway is unreachable." };
+/** Returns the response's body. Throws ApiError unless its status is 2xx and it arrives in time. */
+export async function sendRequest(method, path, body, options = {}) {
+  const { bodyType = "json", timeoutMs = REQUEST_TIMEOUT_MS } = options;
+  const controller = new AbortController();
+  const { signal } = controller;
+  const timer = setTimeout(() => controller.abort(), timeoutMs);
+  let error;
   try {
-    const response = await fetch(path, {
-      method: body ? "POST" : "GET",
-      headers: { "Content-Type": "application/json", ...getCredentialHeaders() },
-      body: body && JSON.stringify(body),
-    });
-    if (response.ok) return response;
-    error = (await response.json()).error ?? error;
+    const headers = getHeaders();
+    const response = await fetch(path, { method, headers, signal, body: JSON.stringify(body) });
+    if (response.ok) return await response[bodyType]();
+    error = (await response.json()).error;
   } catch {
-    // A network failure and a proxy's HTML error page both keep the default `error`.
+    // A network failure and a proxy's HTML error page both leave `error` undefined.
+  } finally {
+    clearTimeout(timer);
   }
-  throw new ApiError(error);
+  if (error?.code === "session_changed") sessionChanges.dispatchEvent(new Event("change"));
+  throw new ApiError(error ?? { code: signal.aborted ? "timeout" : "unreachable" });
 }
 
-export const requestJson = async (path, body) => (await sendRequest(path, body)).json();
+export const getPath = (...segments) => `/api/v1/${segments.map(encodeURIComponent).join("/")}`;
 
-export const getAnswerPath = (id) => `/api/v1/answers/${encodeURIComponent(id)}`;
+export async function downloadFile(path, fileName) {
+  const href = URL.createObjectURL(await sendRequest("GET", path, undefined, { bodyType: "blob" }));
+  Object.assign(document.createElement("a"), { href, download: fileName }).click();
+  URL.revokeObjectURL(href);
+}

@@ -1,0 +1,56 @@
+// The route in the URL's fragment, and the data that each route shows.
+
+import { getPath, sendRequest } from "../api.js";
+import { focusElement } from "../dom.js";
+import { clearRequests, isSuccess, runRead, setRequest, updateState } from "../state.js";
+import { loadWatches } from "./casework.js";
+import { loadScreenings } from "./screenings.js";
+
+const LOADERS = {
+  ask: () => focusElement("#question"),
+  answer: loadAnswer,
+  case: (id) => runRead("case", () => sendRequest("GET", getPath("answers", id, "case"))),
+  watches: loadWatches,
+  screenings: loadScreenings,
+};
+
+export const getFragment = (view, id) => `#${view}${id ? `=${encodeURIComponent(id)}` : ""}`;
+
+function loadDetails(id) {
+  runRead("details", () => sendRequest("GET", getPath("answers", id, "details")));
+}
+
+async function loadAnswer(id) {
+  if (isSuccess(await runRead("answer", () => sendRequest("GET", getPath("answers", id))))) {
+    loadDetails(id);
+    focusElement("#answer-heading");
+  }
+}
+
+function setRoute(view, id) {
+  clearRequests("answer", "details", "lateAnswer", "case", "command");
+  updateState({ route: { view, id }, dialog: null, expandedLists: [] });
+}
+
+export function openRoute() {
+  const [[name, id] = []] = new URLSearchParams(location.hash.slice(1));
+  const view = Object.hasOwn(LOADERS, name) ? name : "ask";
+  clearRequests("ask");
+  setRoute(view, id);
+  window.scrollTo(0, 0);
+  LOADERS[view](id);
+}
+
+/** Shows the form with no answer below it. */
+export function showForm() {
+  if (location.hash) history.pushState(null, "", "/");
+  setRoute("ask");
+}
+
+/** Shows `answer` as the current entry of the browser's history. */
+export function showAnswer(answer) {
+  history.replaceState(null, "", getFragment("answer", answer.id));
+  setRoute("answer", answer.id);
+  setRequest("answer", { value: answer });
+  loadDetails(answer.id);
+}

@@ -1,0 +1,156 @@
+// One answer: the headline, what was searched and who holds it, and then the evidence.
+
+import { askAboutSubject, askAgain, editQuestion } from "../actions/asking.js";
+import { downloadReceipt, openShareDialog } from "../actions/casework.js";
+import { expandLists, setDialog } from "../actions/commands.js";
+import { getFragment } from "../actions/navigation.js";
+import { focusElement, tags } from "../dom.js";
+import { formatCount, formatDates, formatList, formatTime, summarizeAnswer } from "../messages.js";
+import { listHoldings } from "../query.js";
+import { getPerson, getRequest } from "../state.js";
+import { renderAttestation } from "./attestation.js";
+import {
+  getDisplayName,
+  renderButton,
+  renderDescriptions,
+  renderDisclosure,
+  renderNotice,
+  renderText,
+  renderTruncated,
+} from "./components.js";
+import { renderCoverage } from "./coverage.js";
+import { renderMatch } from "./matches.js";
+import { renderHoldings, renderNotSearched, renderPattern } from "./searched.js";
+
+const { a, div, h2, p, section, span } = tags;
+
+const VISIBLE_MATCH_COUNT = 12;
+const VISIBLE_POSSIBLE_MATCH_COUNT = 3;
+
+function renderIncompleteNotice(answer) {
+  const absentSilos = [...answer.missed_deadline, ...answer.excluded];
+  if (!absentSilos.length) return null;
+  const remedy = getRequest("lateAnswer").isPending
+    ? span({ class: "progress no-print", role: "status" }, "Waiting for late replies…")
+    : renderButton("Ask again and wait for all", () => askAgain(answer, { wait_for_all: true }));
+  return renderNotice(
+    "warning small",
+    `${formatCount(absentSilos.length, "member")} not searched.`,
+    `${formatList(absentSilos)} may have matching records.`,
+    answer.missed_deadline.length && remedy,
+  );
+}
+
+function renderSource(answer, { subject, citations }) {
+  if (!citations) return null;
+  if (!citations.length) {
+    const askAlone = () => askAboutSubject(answer, answer.query.subjects[subject]);
+    return renderButton("Ask alone for its reference", askAlone, { class: "link" });
+  }
+  return citations.map((number) => {
+    const showCitation = () => {
+      expandLists("matches", "possible matches");
+      focusElement(`#citation-${answer.id}-${number}`);
+    };
+    return renderButton(`[${number}]`, showCitation, { class: "link source" });
+  });
+}
+
+function renderActions(answer) {
+  const isOwner = answer.audit.investigator === getPerson().investigator;
+  const canWatch = isOwner && answer.query?.subjects.length && answer.page === 1;
+  return div(
+    { class: "row" },
+    renderButton("Refine", () => editQuestion(answer)),
+    canWatch && renderButton("Watch", () => setDialog({ type: "watch", answer })),
+    isOwner && renderButton("Share", () => openShareDialog(answer, "answer")),
+    renderButton("Print or save as PDF", () => window.print()),
+    renderButton("Export with receipt", () => downloadReceipt(answer)),
+  );
+}
+
+function renderSummary(answer) {
+  const { id, audit, query, not_searched = [], previous_answer_id } = answer;
+  const renderAskButton = ({ subject }) =>
+    subject && renderButton("Ask for it alone", () => askAboutSubject(answer, subject));
+  const scope = {
+    Pattern: query && !query.is_ranking_only && renderPattern(query),
+    "Dated records only": formatDates(audit),
+  };
+  const askerName = getDisplayName(audit.investigator);
+  return section(
+    { class: "card stack summary", "aria-label": "Summary" },
+    div(
+      { class: "row spread" },
+      h2({ id: "answer-heading", tabindex: -1 }, summarizeAnswer(answer)),
+      renderActions(answer),
+    ),
+    renderNotSearched(not_searched, renderAskButton),
+    renderIncompleteNotice(answer),
+    answer.question &&
+      p({ class: "question", dir: "auto", tabindex: 0 }, renderText(answer.question)),
+    renderDescriptions(scope, "tabular"),
+    renderHoldings(
+      // A later page omits the records of the earlier ones, so it cannot show that a subject has none.
+      listHoldings([answer]).filter(({ holders }) => holders.length || answer.page === 1),
+      audit.member,
+      (holder) => renderSource(answer, holder),
+    ),
+    renderDescriptions(
+      {
+        Asked: formatTime(audit.asked_at),
+        Investigator: `${audit.member}/${audit.investigator}`,
+        "Shared by": askerName !== audit.investigator && askerName,
+        Purpose: audit.purpose,
+        Case: audit.case_reference && a({ href: getFragment("case", id) }, audit.case_reference),
+        "Late replies added to":
+          previous_answer_id &&
+          a({ href: getFragment("answer", previous_answer_id) }, "the first answer"),
+      },
+      "footer",
+    ),
+  );
+}
+
+function renderMatches(answer) {
+  const { segments } = getRequest("details").value ?? {};
+  const renderGroup = (listId, isPartial, visibleCount) => {
+    const matches = answer.matches.filter((match) => match.is_partial === isPartial);
+    const cards = matches.map((match) => renderMatch(match, answer, { segments }));
+    return renderTruncated(listId, (items) => div({ class: "stack" }, items), cards, visibleCount);
+  };
+  const askNextPage = () => askAgain(answer, { page: answer.page + 1 });
+  return div(
+    { class: "stack" },
+    renderGroup("matches", false, VISIBLE_MATCH_COUNT),
+    answer.matches.some((match) => match.is_partial) &&
+      div(
+        h2({ class: "minor" }, "Possible matches"),
+        p({ class: "muted small" }, "These are leads, and the headline does not count them."),
+      ),
+    renderGroup("possible matches", true, VISIBLE_POSSIBLE_MATCH_COUNT),
+    answer.has_next_page &&
+      renderNotice(
+        "information small",
+        "There may be more records.",
+        "The next page is a new question, and counts toward your daily limits.",
+        renderButton(`Ask for page ${answer.page + 1}`, askNextPage),
+      ),
+    div(
+      { class: "card" },
+      renderDisclosure("Saved answer text", p({ class: "saved-text" }, renderText(answer.text))),
+    ),
+  );
+}
+
+export function renderAnswer(answer) {
+  return div(
+    { id: "answer", class: "stack", key: answer.id },
+    renderSummary(answer),
+    div(
+      { class: "columns" },
+      renderMatches(answer),
+      div({ class: "stack" }, renderCoverage(answer), renderAttestation(answer)),
+    ),
+  );
+}

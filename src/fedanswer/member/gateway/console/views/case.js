@@ -1,0 +1,154 @@
+// A case: which members hold which subjects, over all of its answers.
+
+import { startCaseQuestion } from "../actions/asking.js";
+import { openShareDialog } from "../actions/casework.js";
+import { tags } from "../dom.js";
+import { formatCount, formatList } from "../messages.js";
+import { listHoldings, omitSuperseded } from "../query.js";
+import { getPerson } from "../state.js";
+import { getDisplayName, renderButton, renderNotice, renderTruncated } from "./components.js";
+import { renderAnswerLink } from "./history.js";
+import { renderContactButton } from "./matches.js";
+import { renderHoldings } from "./searched.js";
+
+const { bdi, div, g, h2, h3, li, ol, p, path, rect, section, span, svg, text, title, ul } = tags;
+
+const MAX_DRAWN_NODES = 20;
+const MAX_LABEL_LENGTH = 36;
+const VISIBLE_MEMBER_COUNT = 10;
+const GRAPH = { width: 900, nodeWidth: 280, nodeHeight: 32, rowHeight: 42 };
+
+function renderNode(label, x, centerY, className) {
+  const { nodeWidth: width, nodeHeight: height } = GRAPH;
+  const shortLabel =
+    label.length > MAX_LABEL_LENGTH ? `${label.slice(0, MAX_LABEL_LENGTH - 1)}…` : label;
+  return g(
+    { class: className },
+    title(label),
+    rect({ x, y: centerY - height / 2, width, height, rx: 7 }),
+    text({ x: x + 12, y: centerY }, shortLabel),
+  );
+}
+
+/** Returns the members with the most subjects, ordered by mean subject index to reduce crossings. */
+function selectMembers(edges) {
+  const getMeanIndex = (group) => group.reduce((sum, edge) => sum + edge.index, 0) / group.length;
+  return [...Map.groupBy(edges, (edge) => edge.silo).values()]
+    .sort((first, second) => second.length - first.length)
+    .slice(0, MAX_DRAWN_NODES)
+    .sort((first, second) => getMeanIndex(first) - getMeanIndex(second))
+    .map(([edge]) => edge.silo);
+}
+
+function renderGraph(holdings) {
+  const heldSubjects = holdings.filter(({ holders }) => holders.length);
+  const edges = heldSubjects.flatMap(({ holders }, index) =>
+    holders.map((holder) => ({ ...holder, index })),
+  );
+  if (!edges.length) return null;
+  const subjects = heldSubjects.slice(0, MAX_DRAWN_NODES);
+  const subjectEdges = edges.filter(({ index }) => index < subjects.length);
+  const silos = selectMembers(subjectEdges);
+  const drawnEdges = subjectEdges.filter(({ silo }) => silos.includes(silo));
+  const height = Math.max(subjects.length, silos.length) * GRAPH.rowHeight;
+  const getCenterY = (index, nodes) => ((index + 0.5) * height) / nodes.length;
+  const [startX, middleX, endX] = [GRAPH.nodeWidth, GRAPH.width / 2, GRAPH.width - GRAPH.nodeWidth];
+  const renderEdge = ({ index, silo, is_partial }) => {
+    const [startY, endY] = [getCenterY(index, subjects), getCenterY(silos.indexOf(silo), silos)];
+    const curve = `M${startX} ${startY}C${middleX} ${startY} ${middleX} ${endY} ${endX} ${endY}`;
+    const description = `${silo} ${is_partial ? "may hold" : "holds"} ${subjects[index].label}`;
+    return path({ class: is_partial && "dashed", d: curve }, title(description));
+  };
+  const viewBox = `-1 0 ${GRAPH.width + 2} ${height}`;
+  return div(
+    { class: "graph stack compact" },
+    svg(
+      { viewBox, role: "img", "aria-label": "Graph of the table below" },
+      drawnEdges.map(renderEdge),
+      subjects.map(({ label }, index) =>
+        renderNode(label, 0, getCenterY(index, subjects), "subject"),
+      ),
+      silos.map((silo, index) => renderNode(silo, endX, getCenterY(index, silos), "member")),
+    ),
+    p(
+      { class: "muted small" },
+      "A solid line is a match, and a dashed line is a possible match.",
+      drawnEdges.length < edges.length &&
+        ` The graph shows ${drawnEdges.length} of ${edges.length} links, and the table has all.`,
+    ),
+  );
+}
+
+function renderMember([silo, matches], audit) {
+  const citations = matches.flatMap((match) =>
+    match.citations.map((number) => match.answer.citations[number - 1]),
+  );
+  const referenceCount = new Set(citations.map((citation) => citation.reference)).size;
+  return li(
+    { class: "row spread" },
+    p(silo, span({ class: "muted" }, ` · ${formatCount(referenceCount, "reference")}`)),
+    renderContactButton(matches[0], citations, audit),
+  );
+}
+
+export function renderCase(allAnswers) {
+  const answers = omitSuperseded(allAnswers);
+  const [latest] = answers;
+  const { audit } = latest;
+  const isOwner = audit.investigator === getPerson().investigator;
+  const holdings = listHoldings(answers);
+  const matches = answers.flatMap((answer) =>
+    answer.matches.map((match) => ({ ...match, answer })),
+  );
+  const members = [...Map.groupBy(matches, (match) => match.silo)];
+  const absentSilos = new Set(
+    answers.flatMap((answer) => [...answer.missed_deadline, ...answer.excluded]),
+  );
+  const facts = [
+    formatCount(answers.length, "answer"),
+    formatCount(holdings.length, "subject"),
+    `${formatCount(members.length, "member")} with records`,
+    !isOwner && `shared by ${getDisplayName(audit.investigator)}`,
+  ];
+  const renderList = (items) => ul({ class: "plain stack compact" }, items);
+  const memberItems = members.map((member) => renderMember(member, audit));
+  return [
+    section(
+      { class: "card stack summary", "aria-label": "Case overview" },
+      div(
+        { class: "row spread" },
+        div(
+          h2("Case ", bdi(audit.case_reference)),
+          p({ class: "muted" }, facts.filter(Boolean).join(" · ")),
+        ),
+        div(
+          { class: "row" },
+          isOwner && renderButton("Ask in this case", () => startCaseQuestion(latest)),
+          isOwner && renderButton("Share case", () => openShareDialog(latest, "case")),
+          renderButton("Print or save as PDF", () => window.print()),
+        ),
+      ),
+      absentSilos.size &&
+        renderNotice(
+          "warning small",
+          "Some answers are incomplete.",
+          `They lack ${formatList(absentSilos)}.`,
+        ),
+      renderGraph(holdings),
+      renderHoldings(holdings, audit.member),
+    ),
+    div(
+      { class: "columns" },
+      div(
+        { class: "card stack compact" },
+        h3("Answers"),
+        ol({ class: "plain" }, answers.map(renderAnswerLink)),
+      ),
+      div(
+        { class: "card stack small" },
+        h3("Members to contact"),
+        renderTruncated("members", renderList, memberItems, VISIBLE_MEMBER_COUNT),
+      ),
+    ),
+  ];
+}

@@ -1,0 +1,67 @@
+// The coverage grid: what each silo of the roster did. A symbol accompanies every color.
+
+import { expandLists } from "../actions/commands.js";
+import { tags } from "../dom.js";
+import { formatList, OUTCOMES } from "../messages.js";
+import { state } from "../state.js";
+import { renderButton } from "./components.js";
+
+const { div, h3, li, section, span, strong, ul } = tags;
+
+const MAX_NAMED_SILOS = 16;
+const STATUSES = {
+  matched: { label: "Matched", symbol: "✓" },
+  partial: { label: "Possible match", symbol: "~" },
+  unmatched: { label: "No match", symbol: "–" },
+  missed: { label: "Missed", symbol: "!" },
+  excluded: { label: "Excluded", symbol: "×" },
+};
+
+function getStatus(answer, silo) {
+  const match = answer.matches.find((item) => item.silo === silo);
+  if (match) return match.is_partial ? "partial" : "matched";
+  if (answer.contributed.includes(silo)) return "unmatched";
+  return answer.excluded.includes(silo) ? "excluded" : "missed";
+}
+
+const renderSymbol = (status) =>
+  span({ class: `symbol ${status}`, "aria-hidden": "true" }, STATUSES[status].symbol);
+
+function renderCell(silo, status) {
+  const { label } = STATUSES[status];
+  return li(
+    { title: `${silo}: ${label}` },
+    renderSymbol(status),
+    span({ class: "silo-name" }, silo),
+    span({ class: "visually-hidden" }, `: ${label}`),
+  );
+}
+
+export function renderCoverage(answer) {
+  const { outcomes } = answer.audit;
+  const silos = Object.keys(outcomes);
+  const statuses = silos.map((silo) => getStatus(answer, silo));
+  const hasNames = silos.length <= MAX_NAMED_SILOS || state.expandedLists.includes("coverage");
+  const showNames = () => expandLists("coverage");
+  const legend = Object.entries(STATUSES).map(([status, { label }]) =>
+    li(renderSymbol(status), `${label}: ${statuses.filter((value) => value === status).length}`),
+  );
+  const absentSilos = [...answer.missed_deadline, ...answer.excluded];
+  const reasons = [...Map.groupBy(absentSilos, (silo) => outcomes[silo])].map(([outcome, names]) =>
+    li(strong(formatList(names)), ` ${OUTCOMES[outcome] ?? "did not search"}.`),
+  );
+  return section(
+    { class: "card stack small", "aria-label": "Coverage" },
+    div(
+      { class: "row spread" },
+      h3(`${answer.contributed.length} of ${silos.length} searched`),
+      !hasNames && renderButton("Show names", showNames, { class: "link" }),
+    ),
+    ul(
+      { class: `plain coverage ${hasNames ? "" : "unnamed"}`, "aria-label": "Members" },
+      silos.map((silo, index) => renderCell(silo, statuses[index])),
+    ),
+    ul({ class: "plain legend", "aria-label": "Totals" }, legend),
+    reasons.length && ul({ class: "plain" }, reasons),
+  );
+}

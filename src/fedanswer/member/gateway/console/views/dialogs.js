@@ -1,0 +1,147 @@
+// The dialogs that contact a member, share an answer or case, and set a watch.
+
+import { addShare, deleteShare, setWatch } from "../actions/casework.js";
+import { copyText, setDialog, updateDialog } from "../actions/commands.js";
+import { getFragment } from "../actions/navigation.js";
+import { tags } from "../dom.js";
+import { composeContactMessage } from "../messages.js";
+import { describeSubject } from "../query.js";
+import { getPerson, getRequest } from "../state.js";
+import {
+  createSubmitHandler,
+  getDisplayName,
+  renderButton,
+  renderError,
+  renderField,
+  renderRead,
+  renderTag,
+} from "./components.js";
+
+const { a, bdi, button, dialog, div, form, h2, input, li, option, p, select, span, ul } = tags;
+
+const EMAIL_ADDRESS = /^[\w.+-]+@[\w.-]+$/;
+const DEFAULT_WATCH_DAYS = 30;
+
+const getFutureDay = (dayCount) =>
+  new Date(Date.now() + dayCount * 86_400_000).toJSON().slice(0, 10);
+
+function renderContact({ silo, contact, citations, audit }) {
+  const { subject, body } = composeContactMessage(silo, citations, audit, getPerson());
+  const encodedBody = encodeURIComponent(body.replaceAll("\n", "\r\n"));
+  const href = `mailto:${contact}?subject=${encodeURIComponent(subject)}&body=${encodedBody}`;
+  return [
+    `Contact ${silo}`,
+    p("To: ", bdi(contact)),
+    p({ class: "message" }, body),
+    p(
+      { class: "muted small" },
+      "The message has references only, and no names or account numbers.",
+    ),
+    div(
+      { class: "row end" },
+      renderButton("Copy message", () => copyText(body)),
+      EMAIL_ADDRESS.test(contact) && a({ class: "button primary", href }, "Open in e-mail"),
+    ),
+  ];
+}
+
+function renderShare({ answer, scope }) {
+  // People can often edit their display names, so the ID is shown too.
+  const renderOption = ({ investigator, display_name }) =>
+    option(
+      { value: investigator },
+      display_name,
+      display_name !== investigator && ` (${investigator})`,
+    );
+  const renderForm = (colleagues) =>
+    form(
+      {
+        class: "fields",
+        onsubmit: createSubmitHandler(({ reader }) => addShare(answer, { reader, scope })),
+      },
+      renderField(
+        "Colleague",
+        select,
+        { id: "reader", required: true },
+        null,
+        option({ value: "" }, "Choose a colleague"),
+        colleagues.map(renderOption),
+      ),
+      button({ class: "primary" }, "Give access"),
+    );
+  const renderReader = (share) =>
+    li(
+      { class: "row spread" },
+      p(
+        bdi(getDisplayName(share.reader)),
+        span({ class: "muted" }, ` can read this ${share.scope}`),
+      ),
+      renderButton("Stop sharing", () => deleteShare(answer, share), { class: "link" }),
+    );
+  return [
+    `Share this ${scope}`,
+    p(
+      { class: "muted small" },
+      "Colleagues at your institution are listed once they have signed in.",
+      scope === "case" && " They also get your later answers in this case.",
+    ),
+    renderRead("colleagues", renderForm),
+    renderRead("shares", (shares) =>
+      ul({ class: "plain stack compact" }, shares.map(renderReader)),
+    ),
+    div(
+      renderButton("Copy link", () =>
+        copyText(`${location.origin}/${getFragment(scope, answer.id)}`),
+      ),
+    ),
+  ];
+}
+
+function renderWatch({ answer, until = getFutureDay(DEFAULT_WATCH_DAYS) }) {
+  const oninput = (event) => updateDialog({ until: event.target.value });
+  const attributes = {
+    id: "last-day",
+    type: "date",
+    required: true,
+    max: "9999-12-31",
+    value: until,
+    oninput,
+  };
+  return [
+    "Watch these subjects",
+    div(
+      { class: "row tags" },
+      answer.query.subjects.map((subject) => renderTag(describeSubject(subject))),
+    ),
+    p(
+      { class: "muted small" },
+      "All members are asked again each day, in your name and within your daily limits. ",
+      "You see only new members and new records.",
+    ),
+    form(
+      { class: "fields", onsubmit: createSubmitHandler(() => setWatch(answer, until)) },
+      renderField("Watch until", input, attributes),
+      button({ class: "primary" }, "Save watch"),
+    ),
+  ];
+}
+
+const RENDERERS = { contact: renderContact, share: renderShare, watch: renderWatch };
+
+export function renderDialog(properties) {
+  const [heading, ...content] = RENDERERS[properties.type](properties);
+  const closeDialog = () => setDialog(null);
+  return dialog(
+    { class: "card", "aria-labelledby": "dialog-heading", oncancel: closeDialog },
+    div(
+      { class: "stack" },
+      div(
+        { class: "row spread" },
+        h2({ id: "dialog-heading" }, heading),
+        renderButton("Close", closeDialog),
+      ),
+      content,
+      renderError(getRequest("command").error, "command-error"),
+    ),
+  );
+}

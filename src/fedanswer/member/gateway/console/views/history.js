@@ -1,0 +1,84 @@
+// Own and shared answers, searchable and grouped by case.
+
+import { loadOlderHistory, setHistoryText } from "../actions/casework.js";
+import { getFragment } from "../actions/navigation.js";
+import { tags } from "../dom.js";
+import { formatTime, summarizeAnswer } from "../messages.js";
+import { describeSubject, omitSuperseded } from "../query.js";
+import { getPerson, state } from "../state.js";
+import { getDisplayName, renderButton, renderRead, renderText } from "./components.js";
+
+const { a, bdi, div, h2, h3, input, li, nav, ol, p, span } = tags;
+
+function renderRouteLink(view, id, className, ...children) {
+  const isCurrent = state.route.view === view && state.route.id === id;
+  const attributes = {
+    href: getFragment(view, id),
+    class: className,
+    "aria-current": isCurrent && "page",
+  };
+  return a(attributes, children);
+}
+
+export function renderAnswerLink(answer) {
+  const { id, question, query, audit } = answer;
+  const title =
+    question || [...query.subjects.map(describeSubject), query.pattern].filter(Boolean).join("; ");
+  return li(
+    renderRouteLink(
+      "answer",
+      id,
+      "entry",
+      bdi({ class: "entry-title" }, renderText(title.slice(0, 300))),
+      span(summarizeAnswer(answer)),
+      span({ class: "muted" }, formatTime(audit.asked_at)),
+    ),
+  );
+}
+
+function renderGroup(answers) {
+  const [{ id, audit }] = answers;
+  const isShared = audit.investigator !== getPerson().investigator;
+  const reference = audit.case_reference.trim();
+  return div(
+    { role: "group", "aria-label": reference || "No case" },
+    h3(
+      reference ? renderRouteLink("case", id, "", "Case ", bdi(reference)) : "No case",
+      isShared && span({ class: "muted" }, " shared by ", bdi(getDisplayName(audit.investigator))),
+    ),
+    ol({ class: "plain" }, answers.map(renderAnswerLink)),
+  );
+}
+
+function renderPage({ answers, next_before, text }) {
+  const getCaseKey = ({ audit }) =>
+    `${audit.investigator}\n${audit.case_reference.trim().toLowerCase()}`;
+  const noMatchText = next_before === null ? "No answer holds this text." : "No match so far.";
+  return [
+    div(
+      { class: "stack" },
+      [...Map.groupBy(omitSuperseded(answers), getCaseKey).values()].map(renderGroup),
+    ),
+    !answers.length &&
+      p({ class: "muted" }, text ? noMatchText : "Your questions will appear here."),
+    next_before !== null && renderButton(text ? "Search older" : "Show older", loadOlderHistory),
+  ];
+}
+
+export function renderHistory() {
+  return nav(
+    { class: "history stack no-print", "aria-labelledby": "history-heading" },
+    h2({ id: "history-heading", class: "minor" }, "History"),
+    input({
+      type: "search",
+      "aria-label": "Search history",
+      placeholder: "Search names, accounts, cases",
+      autocomplete: "off",
+      spellcheck: "false",
+      maxlength: 256,
+      value: state.historyText,
+      oninput: (event) => setHistoryText(event.target.value),
+    }),
+    renderRead("history", renderPage),
+  );
+}

@@ -1,0 +1,101 @@
+// A matching member, with its citations.
+
+import { askAboutSubject } from "../actions/asking.js";
+import { copyText, setDialog } from "../actions/commands.js";
+import { tags } from "../dom.js";
+import { formatList, formatMonth, formatRecordCount, NO_EXCERPT_REASONS } from "../messages.js";
+import { renderButton, renderTag, renderText } from "./components.js";
+import { renderGrade } from "./searched.js";
+
+const { article, b, blockquote, code, div, h3, li, mark, ol, p, span } = tags;
+
+const MAX_LISTED_TERMS = 8;
+
+function renderSegment({ text, role, kind }, answer) {
+  const content = renderText(text);
+  if (role === "subject") return mark(content);
+  if (role === "pattern") return b(content);
+  if (role !== "identifier") return content;
+  const askAboutValue = () => askAboutSubject(answer, { identifiers: [{ kind, value: text }] });
+  const attributes = { class: "identifier", dir: "ltr", title: "Search every member for this" };
+  return renderButton(content, askAboutValue, attributes);
+}
+
+function renderCitation(citation, match, answer, segments) {
+  const { number, excerpt, reference, month, is_partial, no_excerpt_reason } = citation;
+  const describeReason = NO_EXCERPT_REASONS[no_excerpt_reason ?? "unrecorded"];
+  const copyAttributes = { class: "link", "aria-label": `Copy reference ${number}` };
+  return li(
+    { id: `citation-${answer.id}-${number}`, class: "citation", tabindex: -1 },
+    span({ class: "muted" }, `[${number}]`),
+    div(
+      excerpt
+        ? blockquote(
+            { dir: "auto" },
+            (segments[number] ?? [{ text: excerpt }]).map((segment) =>
+              renderSegment(segment, answer),
+            ),
+          )
+        : p({ class: "muted" }, "No excerpt. ", describeReason(citation)),
+      p(
+        { class: "row muted small" },
+        month !== undefined && span({ class: "month" }, month ? formatMonth(month) : "Undated"),
+        is_partial && !match.is_partial && renderGrade(true),
+        span("Reference ", code(reference)),
+        renderButton("Copy", () => copyText(reference), copyAttributes),
+      ),
+    ),
+  );
+}
+
+export function renderContactButton({ silo, contact }, citations, audit) {
+  const openDialog = () => setDialog({ type: "contact", silo, contact, citations, audit });
+  return renderButton("Contact", openDialog, { "aria-label": `Contact ${silo}` });
+}
+
+function describePossibleMatch({ subjects = [], missing_terms = [] }, { query }) {
+  if (subjects.length) return null;
+  const isListed = missing_terms.length && missing_terms.length <= MAX_LISTED_TERMS;
+  return [
+    query?.subjects.length && "It holds none of the subjects. ",
+    `Its closest record lacks ${isListed ? formatList(missing_terms.map((term) => `“${term}”`)) : "part of the pattern"}`,
+    ", and may be unrelated.",
+  ];
+}
+
+/** `segments` maps citation numbers to the parts of their excerpts. */
+export function renderMatch(match, answer, { segments = {}, badge } = {}) {
+  const { silo, contact, identifiers, is_partial, record_count } = match;
+  const citations = match.citations.map((number) => answer.citations[number - 1]);
+  const notes = [
+    silo === answer.audit.member && "your institution",
+    record_count && formatRecordCount(record_count),
+  ];
+  const explanation = is_partial && describePossibleMatch(match, answer);
+  return article(
+    { class: "card stack", "aria-label": silo },
+    div(
+      { class: "row spread" },
+      div(
+        { class: "row" },
+        h3(silo),
+        renderGrade(is_partial),
+        badge && span({ class: "badge" }, badge),
+        span({ class: "muted small" }, notes.filter(Boolean).join(" · ")),
+      ),
+      span({ class: "print-only small" }, contact),
+      renderContactButton(match, citations, answer.audit),
+    ),
+    explanation && p({ class: "muted small" }, explanation),
+    identifiers.length &&
+      p(
+        { class: "row tags muted small" },
+        is_partial ? "May hold" : "Holds",
+        identifiers.map((label) => renderTag(label)),
+      ),
+    ol(
+      { class: "plain stack" },
+      citations.map((item) => renderCitation(item, match, answer, segments)),
+    ),
+  );
+}

@@ -1,0 +1,125 @@
+// The whole page: the top bar, and the sign-in form or the route's view beside the history.
+
+import { saveReturnFragment, signInLocally, signOut } from "../actions/session.js";
+import { tags } from "../dom.js";
+import { getPerson, getRequest, state } from "../state.js";
+import { renderAnswer } from "./answer.js";
+import { renderCase } from "./case.js";
+import {
+  createSubmitHandler,
+  renderButton,
+  renderError,
+  renderField,
+  renderRead,
+} from "./components.js";
+import { renderDialog } from "./dialogs.js";
+import { renderHistory } from "./history.js";
+import { renderQuestionForm, renderQuestionGuide } from "./question-form.js";
+import { renderScreenings } from "./screenings.js";
+import { renderWatches } from "./watches.js";
+
+const { a, bdi, button, div, form, h1, h2, header, img, input, main, nav, p, span, strong } = tags;
+
+const VIEWS = {
+  ask: () => [renderQuestionForm(), renderQuestionGuide()],
+  answer: () => [renderQuestionForm(), renderRead("answer", renderAnswer)],
+  case: () => renderRead("case", renderCase),
+  watches: renderWatches,
+  screenings: renderScreenings,
+};
+
+function renderLocalSignIn(failure) {
+  const tokenAttributes = { id: "token", type: "password", required: true, pattern: "[!-~]+" };
+  return form(
+    { class: "stack", autocomplete: "off", onsubmit: createSubmitHandler(signInLocally) },
+    renderField("Investigator name", input, { id: "investigator", required: true, maxlength: 128 }),
+    (failure || !sessionStorage.token) &&
+      renderField(
+        "Sign-in token, from the address that “cluster up” printed",
+        input,
+        tokenAttributes,
+      ),
+    button({ class: "primary" }, "Sign in"),
+  );
+}
+
+function renderSignIn() {
+  const linkAttributes = {
+    class: "button primary",
+    href: "/auth/sign-in",
+    onclick: saveReturnFragment,
+  };
+  return main(
+    { id: "sign-in", class: "card stack" },
+    h2("Sign in"),
+    p(
+      { class: "muted" },
+      "Ask every member of the consortium one question, and get one cited answer.",
+    ),
+    renderRead("session", ({ method, failure }) => [
+      renderError(failure),
+      method === "oidc"
+        ? a(linkAttributes, "Continue with single sign-on")
+        : renderLocalSignIn(failure),
+    ]),
+  );
+}
+
+function renderSections() {
+  const unreadCount = getRequest("watches").value?.filter((watch) => watch.updates.length).length;
+  const current = ["answer", "case"].includes(state.route.view) ? "ask" : state.route.view;
+  const renderLink = (view, ...text) =>
+    a({ href: `#${view}`, "aria-current": view === current && "page" }, text);
+  return nav(
+    { class: "sections no-print", "aria-label": "Sections" },
+    renderLink("ask", "Ask"),
+    renderLink(
+      "watches",
+      "Watches ",
+      unreadCount && span({ class: "badge" }, `${unreadCount} new`),
+    ),
+    renderLink("screenings", "Screening"),
+  );
+}
+
+function renderTopBar(person) {
+  return header(
+    { class: "top-bar" },
+    h1(img({ src: "/console/icon.svg", alt: "", width: 28, height: 28 }), "fedanswer"),
+    person && renderSections(),
+    div(
+      { class: "account" },
+      person && bdi({ class: "no-print" }, person.display_name),
+      span({ class: "small" }, getRequest("session").value?.member),
+    ),
+    person && renderButton("Sign out", signOut),
+  );
+}
+
+function renderWorkspace() {
+  const { view } = state.route;
+  return div(
+    { id: "workspace" },
+    main(
+      { class: "stack", key: view === "answer" ? "ask" : view },
+      renderError(
+        getRequest("signOut").error,
+        "sign-out-error",
+        strong("You are still signed in."),
+      ),
+      !state.dialog && renderError(getRequest("command").error, "command-error"),
+      VIEWS[view](),
+    ),
+    renderHistory(),
+  );
+}
+
+export function renderPage() {
+  const person = getPerson();
+  return [
+    renderTopBar(person),
+    person ? renderWorkspace() : renderSignIn(),
+    p({ class: "toast no-print", "aria-live": "polite" }, state.toast),
+    state.dialog ? renderDialog(state.dialog) : "",
+  ];
+}

@@ -1,0 +1,101 @@
+// The controls that correct a draft's subjects and pattern.
+
+import { removeSubject, updateDraft } from "../actions/asking.js";
+import { focusElement, tags } from "../dom.js";
+import { PART_KINDS } from "../messages.js";
+import { renderButton, renderField } from "./components.js";
+
+const { div, fieldset, h3, input, label, legend, option, p, select, textarea } = tags;
+
+function renderPart(part, replacePart) {
+  const updatePart = (changes) => replacePart({ ...part, ...changes });
+  return div(
+    { class: "part" },
+    select(
+      {
+        "aria-label": "Condition",
+        value: part.isExcluded ? "excluded" : "required",
+        onchange: (event) => updatePart({ isExcluded: event.target.value === "excluded" }),
+      },
+      option({ value: "required" }, "With"),
+      option({ value: "excluded" }, "Without"),
+    ),
+    select(
+      {
+        "aria-label": "Kind",
+        value: part.kind,
+        onchange: (event) => updatePart({ kind: event.target.value }),
+      },
+      Object.entries(PART_KINDS).map(([value, [name]]) => option({ value }, name)),
+    ),
+    input({
+      "aria-label": "Value",
+      maxlength: 512,
+      placeholder: part.kind === "birth_date" && "YYYY-MM-DD or YYYY",
+      value: part.value,
+      oninput: (event) => updatePart({ value: event.target.value }),
+    }),
+  );
+}
+
+function renderSubject(parts, subjectIndex, subjects) {
+  const id = `subject-${subjectIndex}`;
+  const setParts = (newParts) => updateDraft({ subjects: subjects.with(subjectIndex, newParts) });
+  const addPart = () => {
+    setParts([...parts, { kind: "birth_date", value: "" }]);
+    focusElement(`#${id} .part:last-child input`);
+  };
+  return fieldset(
+    { id, class: "card stack compact" },
+    legend({ class: "visually-hidden" }, `Subject ${subjectIndex + 1}`),
+    div(
+      { class: "stack compact" },
+      parts.map((part, index) =>
+        renderPart(part, (newPart) => setParts(parts.with(index, newPart))),
+      ),
+    ),
+    div(
+      { class: "row spread" },
+      renderButton("Add a detail", addPart, { class: "link" }),
+      renderButton("Remove subject", () => removeSubject(subjectIndex), { class: "link" }),
+    ),
+  );
+}
+
+export function renderQueryEditor(draft) {
+  const { subjects } = draft;
+  const addSubject = () => {
+    updateDraft({ subjects: [...subjects, [{ kind: "name", value: "" }]] });
+    focusElement(`#subject-${subjects.length} input`);
+  };
+  const renderInput = (text, id) => {
+    const oninput = (event) => updateDraft({ [id]: event.target.value });
+    return renderField(text, id === "pattern" ? textarea : input, {
+      id,
+      value: draft[id],
+      oninput,
+    });
+  };
+  const onchange = (event) => updateDraft({ is_ranking_only: !event.target.checked });
+  return div(
+    { class: "stack" },
+    div(
+      { class: "row spread" },
+      div(
+        h3("Subjects"),
+        p({ class: "muted small" }, "A record matches any one subject, with all of its details."),
+      ),
+      renderButton("Add a subject", addSubject),
+    ),
+    div({ class: "stack compact" }, subjects.map(renderSubject)),
+    renderInput("Pattern words", "pattern"),
+    draft.pattern && renderInput("Of those, words that must not apply", "negated_terms"),
+    draft.pattern &&
+      subjects.length &&
+      label(
+        { class: "toggle" },
+        input({ type: "checkbox", checked: !draft.is_ranking_only, onchange }),
+        "Also list members that match only the pattern",
+      ),
+  );
+}

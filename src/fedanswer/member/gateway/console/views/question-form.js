@@ -1,0 +1,224 @@
+// The question form, its preview, and the progress or refusal of a question.
+
+import { openEditor, retryForm, selectParty, setField, submitForm } from "../actions/asking.js";
+import { focusElement, tags } from "../dom.js";
+import { describeError, formatCount, formatDates, formatList, PART_KINDS } from "../messages.js";
+import { describeSubject } from "../query.js";
+import { getRequest, state } from "../state.js";
+import {
+  createSubmitHandler,
+  renderButton,
+  renderDescriptions,
+  renderDisclosure,
+  renderError,
+  renderField,
+  renderTag,
+  renderText,
+} from "./components.js";
+import { renderQueryEditor } from "./query-editor.js";
+import { renderNotSearched, renderPattern } from "./searched.js";
+
+const { button, div, form, h2, h3, input, li, p, section, span, textarea, ul } = tags;
+
+const EXAMPLES = {
+  "A person or company": [
+    "Lena Marchetti, born 7 Feb 1984",
+    "Finds other spellings too, and grades them.",
+  ],
+  "Accounts and other identifiers": [
+    "account 2048-1193-7754 or (202) 555-0172",
+    "Finds them in any format.",
+  ],
+  "A pattern or a narrative": [
+    "students recruited as mules through fake job adverts",
+    "Or paste a case summary. You confirm its parties before it is sent.",
+  ],
+};
+
+function renderReceived({ asker, purpose, subjects, terms, is_ranking_only, ...dates }) {
+  const describePart = ({ kind, value }) => `${PART_KINDS[kind][0]}: ${value}`;
+  const renderSubject = ({ parts, exclusions }) => {
+    const texts = [
+      ...parts.map(describePart),
+      ...exclusions.map((part) => `not ${describePart(part)}`),
+    ];
+    return li(renderText(texts.join("; ")));
+  };
+  const entries = {
+    "Your ID": asker,
+    "Your reason": purpose,
+    Subjects: subjects.length && ul({ class: "plain" }, subjects.map(renderSubject)),
+    [is_ranking_only ? "Words for ranking" : "Words, unordered"]: terms.join(", "),
+    Dates: formatDates(dates),
+  };
+  return div(
+    { id: "members-receive", class: "stack compact" },
+    renderDescriptions(entries, "tabular"),
+    p(
+      { class: "muted small" },
+      "They do not receive your text, the case reference, or anything else.",
+    ),
+  );
+}
+
+const renderPartyButton = ({ text, subject }) =>
+  subject &&
+  renderButton("Search it too", () => selectParty(text), {
+    "aria-label": `Search it too: ${text}`,
+  });
+
+/** An incomplete question is normal during typing, so its error is only a hint until it is asked. */
+function renderPreviewError(error) {
+  const { title, text } = describeError(error);
+  return !getRequest("ask").error && p({ class: "muted small" }, title, " ", text);
+}
+
+function renderPreview() {
+  const { value: preview, error } = getRequest("preview");
+  if (!preview && !error?.field) return null;
+  const { query } = preview ?? {};
+  const renderSearch = () =>
+    renderDescriptions(
+      {
+        Subjects:
+          query.subjects.length &&
+          div(
+            { class: "row tags" },
+            query.subjects.map((subject) => renderTag(describeSubject(subject))),
+          ),
+        Pattern: !query.is_ranking_only && renderPattern(query),
+        Dates: formatDates(query),
+      },
+      "tabular",
+    );
+  return section(
+    { class: "preview stack compact", "aria-label": "Preview" },
+    div(
+      { class: "row spread top" },
+      error ? div(renderPreviewError(error)) : renderSearch(),
+      renderButton("Edit search", openEditor),
+    ),
+    !error && renderNotSearched(query.not_searched, renderPartyButton),
+    !error &&
+      renderDisclosure("What members would receive", renderReceived(preview.members_receive)),
+  );
+}
+
+function renderReview(askError) {
+  const { value: preview, error } = getRequest("preview");
+  const { draft } = state.form;
+  // The gateway adds notices of its own for words of the pattern that it does not send.
+  const addedNotices = (preview?.query.not_searched ?? []).filter(
+    ({ text }) =>
+      draft.pattern.includes(text) && !draft.not_searched.some((item) => item.text === text),
+  );
+  const notices = [
+    ...draft.not_searched,
+    ...addedNotices.map(({ text, reason }) => ({ text, reason })),
+  ];
+  const confirmForm = () => document.getElementById("ask").reportValidity() && submitForm();
+  return section(
+    { class: "preview stack", key: "review", "aria-labelledby": "review-heading" },
+    div(
+      h2(
+        { id: "review-heading", class: "minor", tabindex: -1 },
+        "Check the search before it is sent",
+      ),
+      p(
+        { class: "muted small" },
+        "Nothing has left your institution. Editing the text above starts over.",
+      ),
+    ),
+    div(
+      { class: "columns" },
+      div(
+        { class: "stack" },
+        renderQueryEditor(draft),
+        renderNotSearched(notices, renderPartyButton),
+      ),
+      div(
+        { class: "card stack compact" },
+        h3("What members would receive"),
+        error ? renderPreviewError(error) : preview && renderReceived(preview.members_receive),
+      ),
+    ),
+    askError?.field === "question" && renderError(askError, "ask-error"),
+    div({ class: "row end" }, renderButton("Confirm and ask", confirmForm, { class: "primary" })),
+  );
+}
+
+/** Returns the button that can resolve `error`, if there is one. */
+function renderRemedy({ code, silos, can_exclude, isTransient }) {
+  if (can_exclude) {
+    const names = silos.length > 2 ? formatCount(silos.length, "member") : formatList(silos);
+    return renderButton(`Ask again without ${names}`, () => retryForm({ exclude_silos: silos }));
+  }
+  if (code === "quorum_not_met") {
+    return renderButton("Ask again and wait for all", () => retryForm({ wait_for_all: true }));
+  }
+  return isTransient && renderButton("Ask again", retryForm);
+}
+
+function submitOnShortcut(event) {
+  const isShortcut = event.key === "Enter" && (event.ctrlKey || event.metaKey);
+  if (isShortcut && !event.repeat) event.target.form.requestSubmit();
+}
+
+export function renderQuestionForm() {
+  const { isReviewing } = state;
+  const { isPending, error } = getRequest("ask");
+  const { since, until } = state.form.draft ?? state.form;
+  const values = { ...state.form, since, until };
+  const renderInput = (text, id, attributes, control = input) => {
+    const oninput = (event) => setField(id, event.target.value);
+    const fieldError = isReviewing && id === "question" ? null : error;
+    return renderField(
+      text,
+      control,
+      { id, ...attributes, value: values[id], oninput },
+      fieldError,
+    );
+  };
+  const placeholder = "A name, account or phone number, a pattern, or a pasted narrative";
+  const required = !state.form.draft;
+  const onsubmit = createSubmitHandler(() =>
+    isReviewing ? focusElement("#review-heading") : submitForm(),
+  );
+  return div(
+    { class: "stack no-print" },
+    form(
+      // Browsers may store autocomplete values and send spell-checked text to a service.
+      { id: "ask", class: "card stack", autocomplete: "off", spellcheck: "false", onsubmit },
+      renderInput(
+        "Question",
+        "question",
+        { required, placeholder, onkeydown: submitOnShortcut },
+        textarea,
+      ),
+      div(
+        { class: "fields" },
+        renderInput("Purpose", "purpose", { required: true, maxlength: 256 }),
+        renderInput("Case reference", "case_reference", { maxlength: 256 }),
+        renderInput("Records from", "since", { type: "date", max: "9999-12-31" }),
+        renderInput("Records until", "until", { type: "date", max: "9999-12-31" }),
+        !isReviewing &&
+          button({ class: "primary", "aria-keyshortcuts": "Control+Enter" }, "Ask all members"),
+      ),
+      isReviewing ? renderReview(error) : renderPreview(),
+    ),
+    p({ class: "muted progress", role: "status" }, isPending && "Asking all members…"),
+    error && !error.field && renderError(error, "ask-error", renderRemedy(error)),
+  );
+}
+
+export function renderQuestionGuide() {
+  if (state.form.question || state.form.draft) return null;
+  const renderExample = ([title, [example, explanation]]) =>
+    div(
+      { class: "stack compact" },
+      h2({ class: "minor" }, title),
+      p(span({ class: "example" }, example)),
+      p({ class: "muted small" }, explanation),
+    );
+  return div({ class: "guide", key: "guide" }, Object.entries(EXAMPLES).map(renderExample));
+}

@@ -1,0 +1,94 @@
+// The person's watches, each with only the members and records that are new.
+
+import { checkWatch, deleteWatch, markWatchRead } from "../actions/casework.js";
+import { setDialog } from "../actions/commands.js";
+import { getFragment } from "../actions/navigation.js";
+import { tags } from "../dom.js";
+import { formatDay, formatList, formatTime, getErrorTitle } from "../messages.js";
+import { describeSubject } from "../query.js";
+import { getRequest } from "../state.js";
+import { renderButton, renderNotice, renderRead, renderTag } from "./components.js";
+import { renderMatch } from "./matches.js";
+
+const { a, div, h2, li, p, ul } = tags;
+
+function renderUpdate({ answer, changes }) {
+  const renderChange = ({ silo, is_new_member, citations }) => {
+    const match = answer.matches.find((item) => item.silo === silo);
+    const badge = is_new_member ? "New member" : "New records";
+    return renderMatch({ ...match, citations }, answer, { badge });
+  };
+  return div(
+    { class: "stack compact" },
+    p(
+      { class: "small" },
+      `Found ${formatTime(answer.audit.asked_at)} · `,
+      a({ href: getFragment("answer", answer.id) }, "Whole answer"),
+    ),
+    changes.map(renderChange),
+  );
+}
+
+function renderWatch(watch) {
+  const { answer, until, checked_at, missed_silos, error_code, updates } = watch;
+  const hasEnded = until < new Date().toJSON().slice(0, 10);
+  const facts = [
+    answer.audit.case_reference && `Case ${answer.audit.case_reference}`,
+    `${hasEnded ? "Ended" : "Daily until"} ${formatDay(until)}`,
+    `Last checked ${formatTime(checked_at)}`,
+  ];
+  return li(
+    { class: "card stack watch", key: answer.id },
+    div(
+      { class: "row spread" },
+      div(
+        { class: "row tags" },
+        answer.query.subjects.map((subject) => renderTag(describeSubject(subject))),
+      ),
+      div(
+        { class: "row" },
+        renderButton("Check now", () => checkWatch(watch), {
+          disabled: getRequest("command").isPending,
+        }),
+        renderButton("Change date", () => setDialog({ type: "watch", answer, until })),
+        renderButton("Remove", () => deleteWatch(watch)),
+      ),
+    ),
+    p(
+      { class: "muted small" },
+      `${facts.filter(Boolean).join(" · ")} · `,
+      a({ href: getFragment("answer", answer.id) }, "First answer"),
+    ),
+    error_code && renderNotice("error small", "The last check failed.", getErrorTitle(error_code)),
+    missed_silos.length &&
+      renderNotice(
+        "warning small",
+        "The last check was incomplete.",
+        `It lacks ${formatList(missed_silos)}.`,
+      ),
+    div({ class: "stack" }, updates.toReversed().map(renderUpdate)),
+    updates.length
+      ? div(renderButton("Mark as read", () => markWatchRead(watch)))
+      : p("Nothing new."),
+  );
+}
+
+export function renderWatches() {
+  return [
+    div(
+      h2("Watches"),
+      p(
+        { class: "muted" },
+        "Subjects that are asked again each day. Only what is new appears here.",
+      ),
+    ),
+    renderRead("watches", (watches) =>
+      watches.length
+        ? ul({ class: "plain stack" }, watches.map(renderWatch))
+        : p(
+            { class: "card muted" },
+            "You have no watches. Choose Watch on an answer about a name or an account.",
+          ),
+    ),
+  ];
+}

@@ -1,0 +1,129 @@
+"""The gateway's SQLite file. It holds IDs, times and keyed digests, and no question or answer."""
+
+import asyncio
+import hmac
+import sqlite3
+from concurrent.futures import Future, ThreadPoolExecutor
+from pathlib import Path
+from typing import Any
+
+from fedanswer.common.config import PRIVATE_MODE
+from fedanswer.common.crypto.symmetric import derive_key
+from fedanswer.common.errors import FedanswerError
+from fedanswer.common.logs import log_error
+
+# Entry n converts format version n to version n + 1.
+_MIGRATIONS = (
+    """
+    CREATE TABLE history (
+        sequence INTEGER PRIMARY KEY, investigator TEXT, answer_id TEXT, asked_at TEXT
+    );
+    CREATE INDEX history_by_investigator ON history (investigator, sequence);
+    """,
+    """
+    -- case_digest is empty for an answer without a case reference, and NULL until it is computed.
+    ALTER TABLE history ADD COLUMN case_digest TEXT;
+    ALTER TABLE history ADD COLUMN request_digest TEXT;
+    CREATE UNIQUE INDEX history_by_answer ON history (answer_id);
+    CREATE INDEX history_by_case ON history (investigator, case_digest);
+    CREATE INDEX history_by_request ON history (request_digest) WHERE request_digest IS NOT NULL;
+    CREATE TABLE key_fingerprint (fingerprint TEXT);
+    CREATE TABLE people (investigator TEXT PRIMARY KEY, encrypted_name BLOB);
+    CREATE TABLE directory_ids (directory_id TEXT PRIMARY KEY, investigator TEXT);
+    CREATE TABLE shares (
+        id INTEGER PRIMARY KEY AUTOINCREMENT, answer_id TEXT, scope TEXT, reader TEXT,
+        UNIQUE (reader, answer_id, scope)
+    );
+    CREATE VIEW shared_answers AS
+        SELECT id AS share_id, reader, scope, answer_id FROM shares WHERE scope = 'answer'
+        UNION ALL
+        SELECT id, reader, scope, other.answer_id
+        FROM shares JOIN history USING (answer_id)
+        JOIN history AS other USING (investigator, case_digest) WHERE scope = 'case';
+    CREATE TABLE watches (
+        answer_id TEXT PRIMARY KEY, investigator TEXT, until TEXT, next_check_at_s REAL,
+        last_answer_id TEXT, error_code TEXT
+    );
+    CREATE TABLE watch_updates (
+        sequence INTEGER PRIMARY KEY AUTOINCREMENT,
+        watch_id TEXT REFERENCES watches ON DELETE CASCADE, answer_id TEXT, is_read INTEGER
+    );
+    CREATE INDEX watch_updates_by_watch ON watch_updates (watch_id);
+    CREATE TABLE screenings (
+        id TEXT PRIMARY KEY, investigator TEXT, started_at TEXT, list_digest TEXT
+    );
+    CREATE TABLE screening_answers (
+        screening_id TEXT REFERENCES screenings ON DELETE CASCADE, key TEXT, answer_id TEXT,
+        PRIMARY KEY (screening_id, key)
+    );
+    """,
+)
+
+
+class Database:
+    """Statements run on one thread, so that fsync does not block the event loop.
+
+    The keys derive from the profile's `private_seed`, so a copy of `data_directory` alone does not
+    let its holder test guesses against a digest.
+    """
+
+    def __init__(self, data_directory: Path, private_seed: bytes) -> None:
+        self.encryption_key = derive_key(private_seed, "gateway encryption")
+        self._digest_key = derive_key(private_seed, "gateway digest")
+        data_directory.mkdir(mode=0o700, parents=True, exist_ok=True)
+        path = data_directory / "history.sqlite"
+        path.touch(PRIVATE_MODE)
+        self._executor = ThreadPoolExecutor(max_workers=1)
+        self._connection = sqlite3.connect(path, isolation_level=None, check_same_thread=False)
+        try:
+            self._migrate_schema(path)
+            self._discard_values_of_other_keys()
+        except sqlite3.Error as error:
+            raise FedanswerError("storage_failed", f"Cannot open {path}: {error}") from None
+
+    def compute_digest(self, value: bytes) -> str:
+        return hmac.digest(self._digest_key, value, "sha256").hex()
+
+    def submit_statement(self, statement: str, *parameters: object) -> Future[list[Any]]:
+        """Queue `statement`. Statements run in order, and `close` waits for them."""
+        return self._executor.submit(self._run_statement, statement, parameters)
+
+    async def execute_statement(self, statement: str, *parameters: object) -> list[Any]:
+        return await asyncio.wrap_future(self.submit_statement(statement, *parameters))
+
+    async def select_column(self, statement: str, *parameters: object) -> list[Any]:
+        return [value for [value] in await self.execute_statement(statement, *parameters)]
+
+    def close(self) -> None:
+        self._executor.shutdown()
+        self._connection.close()
+
+    def _run_statement(self, statement: str, parameters: tuple[object, ...]) -> list[Any]:
+        try:
+            return self._connection.execute(statement, parameters).fetchall()
+        except sqlite3.Error as error:
+            log_error("database_failed", error)
+            raise
+
+    def _migrate_schema(self, path: Path) -> None:
+        [version] = self._connection.execute("PRAGMA user_version").fetchone()
+        if version > len(_MIGRATIONS):
+            message = f"{path} has version={version}; supported={len(_MIGRATIONS)}"
+            raise FedanswerError("unsupported_version", message)
+        self._connection.executescript(
+            "PRAGMA journal_mode = WAL; PRAGMA synchronous = FULL; PRAGMA foreign_keys = ON;"
+        )
+        for new_version, script in enumerate(_MIGRATIONS[version:], version + 1):
+            self._connection.executescript(
+                f"BEGIN; {script} PRAGMA user_version = {new_version}; COMMIT;"
+            )
+
+    def _discard_values_of_other_keys(self) -> None:
+        """After a profile's renewal, case digests are recomputed and names are recorded again."""
+        fingerprint = self.compute_digest(b"")
+        if self._connection.execute("SELECT * FROM key_fingerprint").fetchone() != (fingerprint,):
+            self._connection.executescript(
+                "UPDATE history SET case_digest = NULL; UPDATE people SET encrypted_name = NULL;"
+                "DELETE FROM key_fingerprint;"
+            )
+            self._connection.execute("INSERT INTO key_fingerprint VALUES (?)", (fingerprint,))

@@ -1,0 +1,59 @@
+"""The people who have used this gateway, so that an owner can share with a colleague by name."""
+
+import sqlite3
+
+from fedanswer.common.crypto.symmetric import decrypt_record, encrypt_record
+from fedanswer.common.logs import log_error
+from fedanswer.member.gateway.database import Database
+from fedanswer.member.gateway.sessions import Person
+
+
+class People:
+    def __init__(self, database: Database) -> None:
+        self._database = database
+        self._recorded: set[Person] = set()
+
+    async def record_person(self, person: Person) -> None:
+        """A token without a name keeps the recorded one. A full disk does not fail the request."""
+        if person in self._recorded:
+            return
+        name = encrypt_record(self._database.encryption_key, "name", person.display_name.encode())
+        try:
+            await self._database.execute_statement(
+                "INSERT INTO people VALUES (?1, ?2) ON CONFLICT (investigator) "
+                "DO UPDATE SET encrypted_name = coalesce(?2, encrypted_name)",
+                person.investigator,
+                None if person.display_name == person.investigator else name,
+            )
+            self._recorded.add(person)
+        except sqlite3.Error as error:
+            log_error("person_write_failed", error)
+
+    async def get_person(self, person: Person) -> Person:
+        """Return the authenticated person."""
+        return person
+
+    async def list_colleagues(self, person: Person) -> list[Person]:
+        """List the other people who have used this gateway."""
+        rows = await self._database.execute_statement(
+            "SELECT * FROM people WHERE investigator != ?", person.investigator
+        )
+        key = self._database.encryption_key
+        colleagues = [
+            Person(person_id, decrypt_record(key, "name", name).decode() if name else person_id)
+            for person_id, name in rows
+        ]
+        return sorted(colleagues, key=lambda colleague: colleague.display_name.casefold())
+
+    async def link_directory_id(self, directory_id: str, investigator: str) -> None:
+        """Record the person ID that the provider's user `directory_id` signs in with."""
+        if await self.find_investigator(directory_id) != investigator:
+            await self._database.execute_statement(
+                "REPLACE INTO directory_ids VALUES (?, ?)", directory_id, investigator
+            )
+
+    async def find_investigator(self, directory_id: str) -> str | None:
+        investigators = await self._database.select_column(
+            "SELECT investigator FROM directory_ids WHERE directory_id = ?", directory_id
+        )
+        return next(iter(investigators), None)

@@ -1,0 +1,129 @@
+"""Previews a question, and asks it at most once for each `request_id`."""
+
+import asyncio
+from datetime import UTC, date, datetime, time, timedelta
+from typing import Annotated, Any
+from weakref import WeakValueDictionary
+
+import msgspec
+
+from fedanswer.common.errors import RefusalError
+from fedanswer.common.protocol.answer import Answer
+from fedanswer.common.protocol.plans import create_plan
+from fedanswer.common.protocol.query import MAX_PAGE, Part, Query
+from fedanswer.common.protocol.requests import DEFAULT_PURPOSE
+from fedanswer.member.client.arguments import create_ask
+from fedanswer.member.client.asynchronous import AsyncClient
+from fedanswer.member.disclosure import normalize_text
+from fedanswer.member.gateway.database import Database
+from fedanswer.member.gateway.history import History
+from fedanswer.member.gateway.responses import LimitError, attribute_errors
+from fedanswer.member.gateway.sessions import Person
+from fedanswer.member.query.tokens import Question
+
+_LIMIT_CODES = ("release_limit_exceeded", "lookup_limit_exceeded")
+
+
+class Ask(msgspec.Struct, frozen=True, forbid_unknown_fields=True):
+    """A question, as text or as a typed query. Silos learn `purpose` but not `case_reference`.
+
+    Repeating a request that has a `request_id` returns the first one's answer, without a charge.
+    """
+
+    question: str | Query
+    purpose: str = DEFAULT_PURPOSE
+    case_reference: str = ""
+    since: date | None = None
+    until: date | None = None
+    page: Annotated[int, msgspec.Meta(ge=1, le=MAX_PAGE)] = 1
+    wait_for_all: bool = False
+    exclude_silos: frozenset[str] = frozenset()
+    request_id: Annotated[str, msgspec.Meta(max_length=128)] = ""
+
+
+class ReceivedSubject(msgspec.Struct, frozen=True):
+    parts: tuple[Part, ...]
+    exclusions: tuple[Part, ...]
+
+
+class ReceivedQuery(msgspec.Struct, frozen=True):
+    """Everything that a member learns of a question."""
+
+    asker: str
+    purpose: str
+    subjects: list[ReceivedSubject]
+    terms: tuple[str, ...]
+    is_ranking_only: bool
+    since: date | None
+    until: date | None
+    page: int
+
+
+class Preview(msgspec.Struct, frozen=True):
+    """Send `query`, corrected or not, as the `question` of a request for an answer.
+
+    If `needs_confirmation`, the parser chose among the parties of a narrative.
+    """
+
+    query: Query
+    members_receive: ReceivedQuery
+    needs_confirmation: bool
+
+
+def _create_preview(ask: Ask, asker: str) -> Preview:
+    with attribute_errors("question"):
+        query = create_ask(ask.question).query
+    with attribute_errors("since" if ask.since else "until"):
+        query = create_ask(query, since=ask.since, until=ask.until).query
+    with attribute_errors("purpose"):
+        create_ask(query, purpose=ask.purpose)
+    plan = create_plan(query, ask.page)
+    fields: dict[str, Any] = msgspec.structs.asdict(plan)
+    fields["subjects"] = [ReceivedSubject(each.parts, each.exclusions) for each in plan.subjects]
+    needs_confirmation = isinstance(ask.question, str) and _has_inferred_parties(query)
+    return Preview(query, ReceivedQuery(asker, ask.purpose, **fields), needs_confirmation)
+
+
+def _has_inferred_parties(query: Query) -> bool:
+    has_withheld_party = any(notice.subject for notice in query.not_searched)
+    if Question(normalize_text(query.question)).is_narrative:
+        return bool(query.subjects) or has_withheld_party
+    return bool(query.subjects) and has_withheld_party
+
+
+class Questions:
+    def __init__(self, database: Database, history: History, client: AsyncClient) -> None:
+        self._database = database
+        self._history = history
+        self._client = client
+        self._request_locks: WeakValueDictionary[str, asyncio.Lock] = WeakValueDictionary()
+
+    async def preview_question(self, person: Person, ask: Ask) -> Preview:
+        """Return how a question is read and what members would receive. Nothing is sent."""
+        asker = f"{self._client.member}/{person.investigator}"
+        return await asyncio.to_thread(_create_preview, ask, asker)
+
+    async def ask_question(self, person: Person, ask: Ask) -> Answer:
+        """Ask all members and return the saved answer."""
+        if not ask.request_id:
+            return await self._send_question(person, ask, None)
+        request = msgspec.json.encode([person.investigator, ask], order="deterministic")
+        digest = self._database.compute_digest(request)
+        async with self._request_locks.setdefault(digest, asyncio.Lock()):
+            answer = await self._history.find_answer(person, digest)
+            return answer or await self._send_question(person, ask, digest)
+
+    async def _send_question(self, person: Person, ask: Ask, request_digest: str | None) -> Answer:
+        fields = msgspec.structs.asdict(ask)
+        del fields["request_id"]
+        try:
+            answer = await self._client.ask(investigator=person.investigator, **fields)
+        except RefusalError as error:
+            if error.code not in _LIMIT_CODES:
+                raise
+            policy = self._client.policy
+            remaining_count = len(policy.members) - len(ask.exclude_silos.union(error.silos))
+            resets_at = datetime.combine(datetime.now(UTC) + timedelta(days=1), time(), UTC)
+            raise LimitError(error, resets_at, remaining_count >= policy.quorum) from None
+        await self._history.add_answer(answer, request_digest)
+        return answer

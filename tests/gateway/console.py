@@ -1,0 +1,61 @@
+"""Steps that an investigator takes in the console."""
+
+from axe_playwright_python.sync_playwright import Axe
+from playwright.sync_api import expect
+
+from tests.gateway.provider import register_user
+from tests.gateway.support import ACCOUNT
+
+BROWSER_PROGRAMS = {
+    "chromium": ("chromium", "google-chrome"),
+    "firefox": ("firefox-esr", "firefox"),
+}
+ONE_MATCH = "1 other member has matching records"
+TWO_MATCHES = "2 other members have matching records"
+
+expect.set_options(timeout=30_000)
+
+
+def submit_sign_in(page, subject, **claims):
+    register_user(subject, **claims)
+    page.context.clear_cookies(name="sessionid")  # The provider's session.
+    page.get_by_role("link", name="single sign-on").click()
+    page.locator("input[name=sub]").fill(subject)
+    page.keyboard.press("Enter")
+
+
+def sign_in(page, subject, **claims):
+    submit_sign_in(page, subject, **claims)
+    expect(page.get_by_role("button", name="Sign out")).to_be_visible()
+
+
+def click_button(scope, name):
+    scope.get_by_role("button", name=name).click()
+
+
+def ask_question(page, question=f"account {ACCOUNT}"):
+    page.get_by_label("Question").fill(question)
+    page.get_by_role("button", name="Ask all members").dblclick()
+
+
+def expect_heading(page, text=TWO_MATCHES):
+    expect(page.locator("#answer-heading")).to_have_text(text)
+
+
+def get_history_entries(page):
+    return page.get_by_role("navigation", name="History").locator(".entry")
+
+
+def check_accessibility(page):
+    """Only Chromium emulates the color scheme, so Firefox checks the light one twice."""
+    for color_scheme in ("light", "dark"):
+        page.emulate_media(color_scheme=color_scheme)
+        results = Axe().run(page)
+        assert results.violations_count == 0, results.generate_report()
+
+
+def check_narrow_layout(page):
+    size = page.viewport_size
+    page.set_viewport_size({"width": 320, "height": 640})
+    assert page.evaluate("document.documentElement.scrollWidth") <= 320
+    page.set_viewport_size(size)

@@ -1,0 +1,145 @@
+"""History, cases, shares, watches and screenings in the console."""
+
+import csv
+import secrets
+from urllib.parse import unquote
+
+import openpyxl
+from playwright.sync_api import expect
+
+from tests.gateway.console import (
+    ONE_MATCH,
+    ask_question,
+    check_accessibility,
+    check_narrow_layout,
+    click_button,
+    expect_heading,
+    get_history_entries,
+    sign_in,
+)
+from tests.gateway.provider import create_bearer_header
+from tests.gateway.support import ACCOUNT, import_text, pause_nodes, wait_for_all_silos
+
+
+def save_answers(client, headers, questions, case_reference=""):
+    for question in questions:
+        body = {"question": question, "case_reference": case_reference, "wait_for_all": True}
+        client.post("/api/v1/answers", json=body, headers=headers).raise_for_status()
+
+
+def upload_list(page, path):
+    page.get_by_role("link", name="Screening").click()
+    page.get_by_label("List, as CSV or xlsx").set_input_files(path)
+    click_button(page, "Screen the list")
+
+
+def test_history_is_paged_searched_and_grouped_by_case(page, client, issuer, investigator):
+    headers = create_bearer_header(issuer, investigator)
+    save_answers(client, headers, [ACCOUNT], "FR-1")
+    save_answers(client, headers, map(str, range(8800112200, 8800112220)))
+    save_answers(client, headers, ["Lena Marchetti"], "FR-1")
+    page.reload()
+    entries = get_history_entries(page)
+    expect(entries).to_have_count(20)
+    click_button(page, "Show older")
+    case_entries = page.get_by_role("group", name="FR-1").get_by_role("listitem")
+    expect(case_entries).to_contain_text(["Lena Marchetti", ACCOUNT])
+    entries.first.click()
+    expect_heading(page, ONE_MATCH)
+    page.get_by_label("Search history").fill("773100459921")
+    expect(entries).to_have_count(1)
+    entries.click()
+    expect_heading(page)
+    page.evaluate("history.back()")
+    expect_heading(page, ONE_MATCH)
+
+
+def test_case_is_drawn_shared_and_followed_up(page, client, issuer, investigator):
+    colleague = f"{investigator}-colleague"
+    client.get("/api/v1/person", headers=create_bearer_header(issuer, colleague, name="Sam Okoro"))
+    save_answers(
+        client, create_bearer_header(issuer, investigator), [ACCOUNT, "Lena Marchetti"], "FR-2"
+    )
+    page.reload()
+    page.get_by_role("link", name="Case FR-2").click()
+    expect(page.locator(".graph path")).to_have_count(4)
+    assert set(page.locator(".graph path").all_text_contents()) == {
+        "bank-b holds Lena Marchetti",
+        "bank-c may hold Lena Marchetti",
+        f"bank-b holds {ACCOUNT}",
+        f"bank-c holds {ACCOUNT}",
+    }
+    check_accessibility(page)
+    check_narrow_layout(page)
+    click_button(page, "Share case")
+    page.get_by_label("Colleague").select_option(label=f"Sam Okoro ({colleague})")
+    click_button(page, "Give access")
+    expect(page.get_by_role("dialog")).to_contain_text("Sam Okoro can read this case")
+    check_accessibility(page)
+    click_button(page, "Close")
+    click_button(page, "Sign out")
+
+    sign_in(page, colleague, name="Sam Okoro")
+    expect(page.get_by_role("group", name="FR-2")).to_contain_text("shared by Dana Ortiz")
+    get_history_entries(page).last.click()
+    reference = page.get_by_role("article", name="bank-b").locator("code").inner_text()
+    expect(page.get_by_role("button", name="Share")).to_have_count(0)
+    click_button(page, "Contact bank-b")
+    link = unquote(page.get_by_role("link", name="Open in e-mail").get_attribute("href"))
+    assert link.startswith("mailto:fraud-desk@bank-b.example?")
+    assert reference in link
+    assert ACCOUNT not in link
+
+
+def test_watch_shows_only_new_members_and_records(page, cluster):
+    account = f"44{secrets.randbelow(10**10):010}"
+    import_text(cluster, "bank-b", f"Account {account} was opened.")
+    ask_question(page, f"account {account}")
+    click_button(page, "Watch")
+    click_button(page, "Save watch")
+    page.get_by_role("link", name="Watches").click()
+    expect(page.get_by_role("main")).to_contain_text("Nothing new")
+    import_text(cluster, "bank-b", f"Account {account} was frozen.")
+    import_text(cluster, "bank-c", f"A wire went to account {account}.")
+    click_button(page, "Check now")
+    expect(page.get_by_role("article", name="bank-c")).to_contain_text("New member")
+    excerpts = page.get_by_role("article", name="bank-b").locator("blockquote")
+    expect(excerpts).to_have_text([f"Account {account} was frozen."])
+    expect(page.get_by_role("link", name="Watches")).to_contain_text("1 new")
+    check_accessibility(page)
+    check_narrow_layout(page)
+    click_button(page, "Mark as read")
+    expect(page.get_by_role("main")).to_contain_text("Nothing new")
+    click_button(page, "Remove")
+    expect(page.get_by_role("main")).to_contain_text("You have no watches")
+
+
+def test_screening_stops_resumes_and_is_downloaded(page, cluster, tmp_path):
+    workbook = openpyxl.Workbook()
+    for row in (
+        ["Name", "DOB", "Account"],
+        ["Lena Marchetti", "1984-02-17"],
+        ["", "", ACCOUNT],
+        ["Ann Lee", "soon"],
+    ):
+        workbook.active.append(row)
+    workbook.save(tmp_path / "suspects.xlsx")
+    with pause_nodes(cluster, "bank-b", "bank-c"):
+        upload_list(page, tmp_path / "suspects.xlsx")
+        expect(page.get_by_role("main")).to_contain_text("0 of 2 subjects")
+        expect(page.get_by_role("alert")).to_contain_text("Too few members")
+    wait_for_all_silos(cluster)
+    click_button(page, "Resume")
+    expect(page.get_by_role("row", name="Unreadable row")).to_contain_text("soon")
+    check_accessibility(page)
+    check_narrow_layout(page)
+    table = download_file("Download results", "suspects-hits.csv")
+    rows = csv.DictReader(table.read_text("utf-8-sig").splitlines())
+    hits = [(row["subject"], row["silo"]) for row in rows if row["status"] == "match"]
+    assert hits == [("Lena Marchetti", "bank-b"), (ACCOUNT, "bank-b"), (ACCOUNT, "bank-c")]
+
+
+def test_unreadable_list_is_explained_at_its_field(page, tmp_path):
+    (tmp_path / "list.csv").write_text("colour,size\nred,4\n")
+    upload_list(page, tmp_path / "list.csv")
+    expect(page.locator("#content-error")).to_contain_text("needs a header")

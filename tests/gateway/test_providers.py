@@ -1,0 +1,241 @@
+"""Sign-in with a second real provider, and with mocks of Okta, Entra ID and Keycloak."""
+
+import json
+import shutil
+import subprocess
+import threading
+from contextlib import closing
+from http.server import BaseHTTPRequestHandler, ThreadingHTTPServer
+from pathlib import Path
+from types import SimpleNamespace
+
+import httpx2
+import pytest
+from joserfc.jwk import RSAKey
+
+from fedanswer.cluster.ports import reserve_addresses
+from fedanswer.member.gateway import oidc
+from fedanswer.member.gateway.config import OidcConfig
+from fedanswer.member.gateway.database import Database
+from fedanswer.member.gateway.people import People
+from tests.gateway.provider import (
+    API_AUDIENCE,
+    CLIENT_ID,
+    CLIENT_SECRET,
+    REDIRECT_URI,
+    SIGNING_KEY,
+    sign_token,
+)
+from tests.gateway.support import ACCOUNT, get_error, run_gateway
+from tests.support import expect_error, open_process
+
+ATTEMPT = oidc.SignInAttempt("state", "nonce", "v" * 43)
+
+
+class MockProviderHandler(BaseHTTPRequestHandler):
+    def do_GET(self):
+        server, issuer = self.server, self.server.issuer
+        body = self.rfile.read(int(self.headers.get("Content-Length", 0)))
+        endpoints = ("authorization_endpoint", "token_endpoint", "userinfo_endpoint", "jwks_uri")
+        match self.path:
+            case "/.well-known/openid-configuration":
+                value = {"issuer": issuer} | {name: f"{issuer}/{name}" for name in endpoints}
+            case "/jwks_uri":
+                value = {"keys": [server.key.as_dict(private=False, kid=server.key.thumbprint())]}
+            case "/token_endpoint":
+                claims = {"iss": issuer, "aud": CLIENT_ID, "nonce": ATTEMPT.nonce} | server.claims
+                value = {"access_token": "graph", "token_type": "Bearer"}
+                value["id_token"] = sign_token(claims)
+            case "/v1.0/me/checkMemberGroups" if self.headers["Authorization"] == "Bearer graph":
+                value = {"value": list(server.groups.intersection(json.loads(body)["groupIds"]))}
+        self.send_response(server.status)
+        self.end_headers()
+        self.wfile.write(json.dumps(value).encode())
+
+    def do_POST(self):
+        self.do_GET()
+
+
+@pytest.fixture
+def mock_provider():
+    with ThreadingHTTPServer(("127.0.0.1", 0), MockProviderHandler) as server:
+        server.issuer = f"http://127.0.0.1:{server.server_port}"
+        server.key, server.status = SIGNING_KEY, 200
+        threading.Thread(target=server.serve_forever, args=[0.01], daemon=True).start()
+        yield server
+        server.shutdown()
+
+
+@pytest.fixture
+def create_party(mock_provider, tmp_path):
+    def create_relying_party(required_claims=None, **fields):
+        config = OidcConfig(
+            issuer=mock_provider.issuer,
+            client_id=CLIENT_ID,
+            client_secret_file=tmp_path / "secret",
+            required_claims=required_claims or {},
+            api_audience=API_AUDIENCE,
+            **fields,
+        )
+        relying_party = oidc.RelyingParty(config, REDIRECT_URI, People(database))
+
+        async def sign_in(**claims):
+            mock_provider.claims = {"sub": "ann"} | claims
+            return (await relying_party.redeem_code("code", ATTEMPT)).investigator
+
+        async def send_token(header_type="JWT", **claims):
+            claims = {"iss": mock_provider.issuer, "aud": API_AUDIENCE, "sub": "ann"} | claims
+            token = sign_token(claims, typ=header_type)
+            return (await relying_party.verify_access_token(token)).investigator
+
+        return SimpleNamespace(sign_in=sign_in, send_token=send_token)
+
+    (tmp_path / "secret").write_text(CLIENT_SECRET)
+    with closing(Database(tmp_path, bytes(32))) as database:
+        yield create_relying_party
+
+
+@pytest.fixture
+def clock(monkeypatch):
+    fake_time = SimpleNamespace(now_s=1.0, monotonic=lambda: fake_time.now_s)
+    monkeypatch.setattr(oidc, "time", fake_time)
+    return fake_time
+
+
+async def test_withdrawn_signing_key_is_refused(create_party, mock_provider, clock):
+    party = create_party()
+    assert await party.sign_in() == await party.send_token("at+jwt") == "ann"
+    mock_provider.key = RSAKey.generate_key()
+    clock.now_s += oidc.KEY_REFRESH_INTERVAL_S
+    with expect_error("unauthenticated"):
+        await party.send_token("at+jwt")
+    with expect_error("unauthenticated"):
+        await party.sign_in()
+
+
+async def test_keys_outlast_only_a_short_provider_outage(create_party, mock_provider, clock):
+    party = create_party()
+    await party.send_token("at+jwt")
+    mock_provider.status = 503
+    clock.now_s += oidc.KEY_REFRESH_INTERVAL_S
+    assert await party.send_token("at+jwt") == "ann"
+    clock.now_s += oidc.MAX_KEY_AGE_S
+    with expect_error("unavailable"):
+        await party.send_token("at+jwt")
+
+
+@pytest.mark.parametrize(
+    "fields",
+    [
+        {},
+        {"aud": ["other-client", API_AUDIENCE], "azp": "other-client"},
+        {"nonce": "1", "scp": "openid"},
+        {"at_hash": "1", "scope": "openid"},
+        {"typ": "ID", "scope": "openid"},
+        {"typ": "Refresh", "scope": "openid"},
+        {"token_use": "id", "scope": "openid"},
+        {"header_type": "logout+jwt", "scope": "openid"},
+        {"events": {"http://schemas.openid.net/event/backchannel-logout": {}}, "scope": "openid"},
+    ],
+    ids=str,
+)
+async def test_other_token_type_with_the_api_audience_is_refused(create_party, fields):
+    with expect_error("unauthenticated"):
+        await create_party().send_token(**fields)
+
+
+async def test_okta_token_types_name_one_person(create_party):
+    party = create_party()
+    claims = {"sub": "ann@bank.example", "uid": "00u1", "cid": "0oa1", "scp": ["ask"]}
+    assert await party.send_token(**claims) == await party.sign_in(sub="00u1") == "00u1"
+
+
+async def test_entra_version_1_token_names_the_person_who_signed_in(create_party):
+    directory = {"tid": "tenant", "oid": "object"}
+    claims = directory | {"iss": "https://sts.example/tenant/", "sub": "api-sub", "scp": "ask"}
+    with expect_error("unauthenticated"):
+        await create_party().send_token(**claims)
+    party = create_party(api_issuer=claims["iss"])
+    assert await party.sign_in(**directory) == await party.send_token(**claims) == "ann"
+    assert await party.send_token(**claims | {"oid": "other"}) == "api-sub"
+
+
+async def test_entra_group_overage_is_resolved_at_sign_in(create_party, mock_provider):
+    party = create_party({"groups": "fraud"})
+    overage = {"_claim_names": {"groups": "src1"}}
+    mock_provider.groups = {"fraud", "staff"}
+    assert await party.sign_in(**overage) == "ann"
+    with expect_error("forbidden"):
+        await party.send_token(scp="ask", **overage)
+    mock_provider.groups = {"staff"}
+    with expect_error("forbidden"):
+        await party.sign_in(**overage)
+
+
+async def test_keycloak_nested_roles_are_required(create_party):
+    party = create_party({"realm_access.roles": "staff", "resource_access.ask.bank.roles": "fraud"})
+    realm = {"realm_access": {"roles": ["staff"]}}
+    roles = realm | {"resource_access": {"ask.bank": {"roles": ["fraud"]}}}
+    assert await party.sign_in(**roles) == "ann"
+    assert await party.send_token(typ="Bearer", nonce="1", **roles) == "ann"
+    with expect_error("forbidden"):
+        await party.sign_in(**realm)
+
+
+@pytest.fixture(scope="module")
+def node_package():
+    root = shutil.which("npm") and subprocess.check_output(["npm", "root", "--global"], text=True)
+    if not root or not (path := Path(root.strip(), "oidc-provider")).exists():
+        pytest.skip("the npm package oidc-provider is not installed globally")
+    return path
+
+
+def approve_request(client, url, callback_url):
+    """Submit oidc-provider's sign-in and consent forms, and return the callback with its code."""
+    prompts = iter(["login", "consent"])
+    while not str(url).startswith(callback_url):
+        response = client.get(url)
+        if not response.is_redirect:
+            response = client.post(url, data={"prompt": next(prompts), "login": "ann"})
+        url = response.next_request.url
+    return url
+
+
+def test_sign_in_and_real_access_token_of_a_second_provider(node_package, cluster, tmp_path):
+    with (
+        reserve_addresses(1) as [address],
+        run_gateway(tmp_path, cluster.get_profile_path("bank-a"), f"http://{address}") as gateway,
+        httpx2.Client(base_url=gateway.url, timeout=60) as client,
+    ):
+        callback_url = f"{gateway.url}/auth/callback"
+        settings = {
+            "client_id": CLIENT_ID,
+            "client_secret": CLIENT_SECRET,
+            "redirect_uris": [callback_url],
+        }
+        script = Path(__file__).with_name("node_provider.mjs")
+        command = ["node", script, node_package, address.split(":")[1], json.dumps(settings)]
+        with open_process(command, stdout=subprocess.PIPE) as process:
+            assert "listening\n" in process.stdout
+            client.get(approve_request(client, "/auth/sign-in", callback_url))
+            person = client.get("/api/v1/person").json()
+            query = {"client_id": CLIENT_ID, "response_type": "code", "scope": "openid profile"}
+            url = httpx2.URL(
+                f"http://{address}/auth", params=query | {"redirect_uri": callback_url}
+            )
+            form = {"grant_type": "authorization_code", "redirect_uri": callback_url}
+            form["code"] = approve_request(client, url, callback_url).params["code"]
+            tokens = client.post(
+                f"http://{address}/token", data=form, auth=(CLIENT_ID, CLIENT_SECRET)
+            ).json()
+            accepted, refused = (
+                client.post(
+                    "/api/v1/answers",
+                    json={"question": ACCOUNT},
+                    headers={"Authorization": f"Bearer {tokens[name]}"},
+                )
+                for name in ("access_token", "id_token")
+            )
+    assert person == {"investigator": "ann", "display_name": "Dana Ortiz"}
+    assert accepted.json()["audit"]["investigator"] == "ann"
+    assert get_error(refused) == (401, "unauthenticated")
