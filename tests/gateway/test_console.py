@@ -27,7 +27,7 @@ from tests.gateway.support import (
 from tests.support import COMMAND
 
 
-def test_ask_and_export(page, investigator, cluster):
+def test_ask_and_export(page, investigator, cluster, download_file):
     expect(page.get_by_role("banner")).to_contain_text("Dana Ortiz")
     page.get_by_label("Purpose").fill("mule network")
     page.get_by_label("Case reference").fill("FR/7")

@@ -114,7 +114,7 @@ def test_watch_shows_only_new_members_and_records(page, cluster):
     expect(page.get_by_role("main")).to_contain_text("You have no watches")
 
 
-def test_screening_stops_resumes_and_is_downloaded(page, cluster, tmp_path):
+def test_screening_stops_resumes_and_is_downloaded(page, cluster, tmp_path, download_file):
     workbook = openpyxl.Workbook()
     for row in (
         ["Name", "DOB", "Account"],
