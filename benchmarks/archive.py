@@ -82,7 +82,14 @@ async def run_benchmark(directory, archives, arguments):
                 measure_latency(save_answer, QUERY_RATE, duration_s),
                 measure_latency(history.fetch_old_answer, FETCH_RATE, duration_s),
             )
-            print_result("replace", ready_s=round(replacement_s, 1), saves=saves, fetches=fetches)
+            load_average = round(os.getloadavg()[0])
+            print_result(
+                "replace",
+                ready_s=round(replacement_s, 1),
+                load_average=load_average,
+                saves=saves,
+                fetches=fetches,
+            )
         archived_files = list(Path(archives[0]).glob("*/*.answers.v1"))
         print_result(
             "end",
@@ -91,7 +98,6 @@ async def run_benchmark(directory, archives, arguments):
             segment_count=len(archived_files),
             archived_mib=sum(path.stat().st_size for path in archived_files) >> 20,
             store_rss_mib=psutil.Process(group.pids[1]).memory_info().rss >> 20,
-            load_average=round(os.getloadavg()[0], 1),
         )
         sampler.cancel()
 

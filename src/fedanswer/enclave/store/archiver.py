@@ -66,7 +66,8 @@ class Archiver:
             count = min(request.record_count, archived.end - index)
             path = f"{archived.digest.hex()}/payloads/{ordinal}/{count}/{request.digest.hex()}"
             with suppress(ProtocolError, *_REQUEST_ERRORS):
-                return await asyncio.wrap_future(self._readers.submit(fetch_payloads, path))
+                async with asyncio.timeout(READ_TIMEOUT_S):  # This also removes it from the queue.
+                    return await asyncio.wrap_future(self._readers.submit(fetch_payloads, path))
         return []
 
     async def archive_forever(self) -> None:
