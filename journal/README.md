@@ -16,7 +16,9 @@ have the current ones. Rejected designs are runnable under [experiments/](experi
 | Scale | [separate-machines](separate-machines.md) | Bottlenecks at 2,000 queries a second and 1,000 members, and faults on real machines |
 | | [load-distribution](load-distribution.md) | Filling one aggregator, or spreading queries over all |
 | Store | [store-recovery](store-recovery.md) | Recovery from empty, old and cloned disks, and silo fencing |
-| | [store-disk-format](store-disk-format.md) | A log whose start-up time does not depend on its record count |
+| | [store-disk-format](store-disk-format.md) | A log whose index opens in constant time |
+| | [verified-disks](verified-disks.md) | Verifying a store before it votes, and a silo's files while it runs |
+| | [archive](archive.md) | Moving answers to two archives, and listing them for auditors |
 | Silo | [release-quota](release-quota.md) | Daily limits that survive a lost disk |
 | | [silo-ledger](silo-ledger.md) | Commutative ledger entries, and recognizing a repeated import |
 | | [release-log](release-log.md) | The cost of syncing each release before its reply |

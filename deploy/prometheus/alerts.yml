@@ -52,6 +52,13 @@ groups:
         annotations:
           summary: The disk of {{ $labels.address }} is 80% used, or fills within a week. Enlarge it.
 
+      - alert: FedanswerArchiveFailing
+        expr: max by (address) (fedanswer_store_archive_failing) == 1
+        for: 10m
+        labels: {severity: warning}
+        annotations:
+          summary: The store at {{ $labels.address }} lacks two working archives. See its log.
+
       - alert: FedanswerStoreDiskFull
         expr: min by (address) (fedanswer_store_disk_free_bytes) < 2^30
         labels: {severity: critical}

@@ -36,6 +36,18 @@ tests:
           - exp_labels: {severity: critical}
             exp_annotations: {summary: Answers cannot be saved. Start every replica.}
 
+  - name: A failing archive alerts after 10 minutes
+    interval: 1m
+    input_series:
+      - {series: 'fedanswer_store_archive_failing{address="a"}', values: 1x20}
+      - {series: 'fedanswer_store_archive_failing{address="b"}', values: 0x10 1x10}
+    alert_rule_test:
+      - alertname: FedanswerArchiveFailing
+        eval_time: 15m
+        exp_alerts:
+          - exp_labels: {severity: warning, address: a}
+            exp_annotations: {summary: The store at a lacks two working archives. See its log.}
+
   - name: A half-empty disk that fills within a week alerts, and a steady one does not
     interval: 1m
     input_series:

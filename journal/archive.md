@@ -1,0 +1,37 @@
+# Archiving answers, and listing them
+
+## Problem
+
+Answers are kept forever, and at 100 queries/s a store filled 1 TB in six days. A replacement copies all of it, and
+a restart now [verifies](verified-disks.md) all of it. Members must read the enclave's code, so the solution had to be small.
+
+## Options
+
+Only the chosen designs were built. The others were rejected by the arguments here.
+
+| Question | Rejected | Chosen |
+|---|---|---|
+| What is archived | Each replica's own log files: they differ, so each archive would hold three copies | The answers of a log file that no segment holds yet, by key |
+| Who knows | A replicated table with its own messages | Manifests are records, so recovery, repair and the simulation cover them unchanged |
+| Who uploads | An election | Anyone may. Greater slots wait while another makes progress, and an overlap only wastes space. |
+| Ledger entries in an old file | A second log for every ledger write: two syncs in each mixed commit | One log on the write path. Live entries move once, when their file is deleted. |
+| The index of a truncated log | Garbage collection of tree nodes | Nothing: a copy-on-write node refers only to earlier positions |
+| S3 | A client library in the image | A proxy outside it. The store uses the standard library's HTTP client and hashes what it reads back. |
+| The scrub | Listing both buckets, which cannot notice an object that both lack | The store names each digest, and the proxy moves the bytes |
+
+Dropping superseded ledger entries first used a flag in the payload. That leaves a gap between every two live entries,
+which peers list again every second, and a store must copy a record to learn that it does not need it. Head entries now
+have their own range of indexes, so the dead ones are one range per stream, known from the checkpoint alone.
+
+## Listing
+
+An index that stays on the stores would undo the bound: 40 batches/s is 3.5 million records a day. Each batch's summary
+is therefore a record of the answer stream, in its own range of indexes. It is archived with the answers, and
+summaries are adjacent in a segment, so one byte range holds a page. The enclave only lists ranges and decrypts a page.
+Bisection by date and paging run in the client.
+
+Listing broke an assumption. The aggregator used to save an answer, learn from the acknowledgments that a contributor
+was superseded, and withhold the ID. An auditor could now list that answer, and it may cite a retracted document. A later
+record that cancels or confirms it has a window at every crash, in one direction or the other. The aggregator instead
+reads the fences while the silos search. That costs one message per store and batch, with no sync, and removed the loop
+that saved answers again.
