@@ -45,33 +45,41 @@ def choose_words(generator, count):
     return " ".join(generator.choice(WORDS, count, replace=False, p=PROBABILITIES))
 
 
-def generate_subject(generator):
+def generate_subject(generator, name_length):
     parts = [choose_words(generator, size) for size in generator.integers(1, 3, 3)]
-    name = f"person:{choose_words(generator, 1)} {generator.choice(WORDS)}"
+    surnames = " ".join(generator.choice(WORDS, name_length - 1))
+    name = f"person:{choose_words(generator, 1)} {surnames}"
     return generator.choice([parts[0], name, f"{parts[0]} & {parts[1]}", f"{name} & -{parts[2]}"])
 
 
-def generate_plan(generator):
-    subjects = [generate_subject(generator) for _ in range(generator.choice([0, 0, 0, 1, 1, 4]))]
+def generate_plan(generator, document_count, name_length):
+    subjects = [
+        generate_subject(generator, name_length)
+        for _ in range(generator.choice([0, 0, 0, 1, 1, 4]))
+    ]
     options = {"page": generator.choice([1, 1, 1, 2]), "is_ranking_only": False}
     if generator.random() < 0.3:
-        days = sorted(generator.integers(0, 90_000, 2))
+        days = sorted(generator.integers(0, 3 * document_count, 2))
         options["since"], options["until"] = (get_time(day).date() for day in days)
     term_counts = [0, 1, 2, 4, 8, 32] if subjects else [1, 2, 4, 4, 8, 8, 20, 32]
     return create_plan(choose_words(generator, generator.choice(term_counts)), subjects, **options)
 
 
-def test_pruned_replies_equal_exhaustive_replies(tmp_path, monkeypatch):
+# A part of a longer name is searched only where at most MAX_RARE_PASSAGES passages have it.
+@pytest.mark.parametrize(("document_count", "name_length"), [(30_000, 2), (900, 3)])
+def test_pruned_replies_equal_exhaustive_replies(
+    tmp_path, monkeypatch, document_count, name_length
+):
     monkeypatch.setattr(merging, "choose_merge", lambda sizes, is_idle: [])
     monkeypatch.setattr(searching, "PASSAGES_PER_THREAD", 1)
     for limit in "MAX_SUBJECT_WORK", "MAX_QUERY_WORK", "MAX_REORDERING_WORK":
         monkeypatch.setattr(records, limit, 2**60)
     generator = np.random.default_rng(0)
-    plans = [generate_plan(generator) for _ in range(80)]
+    plans = [generate_plan(generator, document_count, name_length) for _ in range(80)]
     with open_collection(tmp_path, thread_count=3) as collection:
-        for prefix, count in ("a", 30_000), ("b", 3000), ("c", 7):
+        for prefix, count in ("a", document_count), ("b", document_count // 10), ("c", 7):
             collection.add_documents(generate_documents(generator, count, prefix))
-        collection.retract_documents([f"a{index}" for index in range(0, 30_000, 7)])
+        collection.retract_documents([f"a{index}" for index in range(0, document_count, 7)])
         with ThreadPoolExecutor(2) as executor:
             replies = list(executor.map(lambda k: search_plans(collection, plans, k), (1, 10)))
         monkeypatch.setattr(searching, "rank_passages", oracle.rank_passages)

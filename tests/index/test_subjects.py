@@ -90,6 +90,8 @@ def test_birth_date_qualifies_only_its_own_person(collection):
     expected = dict.fromkeys(["equal", "year", "absent", "victim", "customer"], Grade.MATCH)
     grades = find_grades(collection, "name:Lena Marchetti & birth_date:1984-02-17")
     assert grades == expected | {"near": Grade.POSSIBLE}
+    grades = find_grades(collection, "name:Marchetti & birth_date:1984-02-17")
+    assert (grades["equal"], grades["absent"]) == (Grade.MATCH, Grade.POSSIBLE)
     grades = find_grades(collection, "name:Lena Marchetti & -birth_date:1951")
     assert grades == expected | {"near": Grade.MATCH}
 

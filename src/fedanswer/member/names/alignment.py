@@ -129,7 +129,10 @@ class Name(ABC):
 
     @abstractmethod
     def list_required_groups(self, indexes: list[int]) -> tuple[list[int], list[int]]:
-        """Return two subsets of `indexes`, the rarer first. A mention has a word of each."""
+        """Return two subsets of `indexes`, the rarer first.
+
+        A mention has a word of each, and two different words unless the subsets are equal.
+        """
 
     @abstractmethod
     def requires_word(self, index: int) -> bool:

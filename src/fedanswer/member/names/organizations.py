@@ -171,10 +171,7 @@ class OrganizationName(Name):
         return not missing or (
             (self._rarest in indexes or word_count >= _MIN_SUFFICIENT_WORDS)
             and len(missing) <= len(indexes)
-            and (
-                word_count >= _MIN_SUFFICIENT_WORDS
-                or not get_frequencies(self.keys[self._rarest]).is_word
-            )
+            and (word_count > 1 or not get_frequencies(self.keys[self._rarest]).is_word)
             and all(key.isalpha() and len(key) > 1 for key in missing)
             and math.prod(self._shares[index] for index in indexes) <= _MAX_DISTINCTIVE_SHARE
         )

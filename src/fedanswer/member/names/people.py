@@ -60,12 +60,16 @@ class PersonName(Name):
             is_surname = index >= len(words) - comma if comma else surname > 0 or not given_name
             if len(self.keys[index]) > 1 and is_surname:
                 self._surnames.append(index)
-        self._groups = list(map(set, self.list_required_groups(self.core)))
         self._whole_word_count = sum(len(self.keys[index]) > 1 for index in self.core)
 
     def list_synonyms(self, index: int) -> dict[str, int]:
-        if index == self.core[-1]:
-            return {}
+        if index == self.core[-1]:  # The question may have the surname first, without a comma.
+            is_inverted = is_given_name(self.keys[index]) and not is_given_name(self.keys[0])
+            return (
+                list_nicknames(self.keys[index])
+                if is_inverted and self._whole_word_count > 1
+                else {}
+            )
         return list_nicknames(self.keys[index]) | {
             self.keys[index][0]: self._get_initial_cost(index)
         }
@@ -86,15 +90,15 @@ class PersonName(Name):
 
     def list_required_groups(self, indexes: list[int]) -> tuple[list[int], list[int]]:
         surnames = [index for index in indexes if index in self._surnames]
-        given_names = [index for index in indexes if index not in surnames]
-        return surnames or given_names, given_names or surnames
+        # A middle word can be a first surname, or the given name that a person goes by.
+        return surnames or indexes, indexes[:-1] or indexes
 
     def requires_word(self, index: int) -> bool:
-        return {index} in self._groups
+        return len(self.core) <= 2 or self._surnames == [index]
 
     def evaluate_links(self, words: Sequence[Word], links: Sequence[Link]) -> Mention | None:
         linked = [index for link in links for index in link.asked if index in self.core]
-        if any(group.isdisjoint(linked) for group in self._groups):
+        if len(linked) < min(len(self.core), 2) or not set(linked) & set(self._surnames):
             return None
         start, stop = links[0].found.start, links[-1].found.stop
         inner = _list_inner_names(words, links)
@@ -182,7 +186,7 @@ class PersonName(Name):
         is_conflict = (lacks_middle and inner) or (
             (lacks_first or lacks_last) and (before or inner or after)
         )
-        if is_conflict:
+        if is_conflict or (lacks_first and lacks_last):
             return None
         return (
             LOOSE * bool(lacks_first or lacks_last or before or (lacks_middle and after))

@@ -118,7 +118,8 @@ def compare_spellings(asked: str, found: str) -> int | None:
     is_other_name = (
         min(get_frequencies(asked).name, get_frequencies(found).name) >= _MIN_ESTABLISHED_SHARE
     )
-    if is_other_name and distance > 1:
+    is_respelling = is_homophone and asked[0] == found[0] and asked[:shorter] != found[:shorter]
+    if is_other_name and distance > 1 + is_respelling:
         return None
     is_close = 3 * distance < longer and (distance == 1 or is_homophone)
     return CLOSE if is_close and not is_other_name else LOOSE

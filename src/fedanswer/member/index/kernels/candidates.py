@@ -175,6 +175,30 @@ def _intersect_words(
 
 
 @subroutine
+def _mark_pairs(
+    matcher: Struct, segment: Struct, program: Array, condition: int, anchors: int, partners: int
+) -> None:
+    """Mark the passages with the required words, one of `anchors` and one of `partners`."""
+    intersection, required = (
+        get_pointer(matcher.intersection, 0),
+        program[condition + REQUIRED_WORDS],
+    )
+    _fill_bitmap(segment, intersection, -1)
+    for word in range(program[condition + WORD_COUNT]):
+        if required >> word & 1:
+            _intersect_words(matcher, segment, program, condition, 1 << word)
+    for words in (anchors, partners):
+        if not words & required:
+            _intersect_words(matcher, segment, program, condition, words)
+    # A part of a name does not identify it where that part is frequent.
+    if program[CONDITION_COUNT] == 1 and not _is_rare(segment, intersection):
+        for word in range(program[condition + WORD_COUNT]):
+            if not required >> word & 1:
+                _intersect_words(matcher, segment, program, condition, 1 << word)
+    _add_bitmap(segment, get_pointer(matcher.bitmap, 0), intersection)
+
+
+@subroutine
 def mark_hints(matcher: Struct, segment: Struct, program: Array) -> int:
     """Fill `matcher.hints`, and return the least cost of a record that has no such passage."""
     hints, condition, min_cost = get_pointer(matcher.hints, 0), PROGRAM_HEADER_SIZE, 0
@@ -204,20 +228,11 @@ def mark_candidates(
     if count <= _MAX_UNFILTERED_PASSAGES:
         _add_words(matcher, segment, program, condition, program[condition + ANCHOR_WORDS], bitmap)
     elif program[condition + ENTRY_COUNT]:
-        _fill_bitmap(segment, intersection, -1)
-        required = program[condition + REQUIRED_WORDS]
-        for word in range(program[condition + WORD_COUNT]):
-            if required >> word & 1:
-                _intersect_words(matcher, segment, program, condition, 1 << word)
-        for field in (ANCHOR_WORDS, PARTNER_WORDS):
-            if not program[condition + field] & required:
-                _intersect_words(matcher, segment, program, condition, program[condition + field])
-        # A part of a name does not identify it where that part is frequent.
-        if program[CONDITION_COUNT] == 1 and not _is_rare(segment, intersection):
-            for word in range(program[condition + WORD_COUNT]):
-                if not required >> word & 1:
-                    _intersect_words(matcher, segment, program, condition, 1 << word)
-        _add_bitmap(segment, bitmap, intersection)
+        anchors, partners = program[condition + ANCHOR_WORDS], program[condition + PARTNER_WORDS]
+        shared = anchors & partners if anchors != partners else 0
+        _mark_pairs(matcher, segment, program, condition, anchors & ~shared, partners)
+        if shared:
+            _mark_pairs(matcher, segment, program, condition, shared, partners & ~shared)
     start, is_possible = get_phrase_offset(program, condition), True
     for stop in range(start, condition + program[condition + SIZE]):
         if program[stop]:

@@ -214,8 +214,9 @@ def _match_anchor(
             words, cost = words | 1 << word, cost + word_cost
         else:
             omission_cost += 1 if 0 < word < program[condition + WORD_COUNT] - 1 else DOUBTFUL_COST
-    is_lone_variant = omission_cost > 0 and cost > 1 and count_bits(words) == 1
-    if is_lone_variant or program[condition + REQUIRED_WORDS] & ~words:
+    needs_partner = program[condition + ANCHOR_WORDS] != program[condition + PARTNER_WORDS]
+    is_lone = omission_cost > 0 and count_bits(words) == 1
+    if (is_lone and (needs_partner or cost > 1)) or program[condition + REQUIRED_WORDS] & ~words:
         return
     if words & program[condition + ANCHOR_WORDS] and words & program[condition + PARTNER_WORDS]:
         cost += omission_cost

@@ -66,6 +66,10 @@ class CompiledSubject:
             else:
                 self._add_part(Role.REQUIRED, part, 1 << index)
         self.has_name = any(condition.name for condition in self.conditions)
+        # Relatives share a surname, and only the asked birth date tells them apart.
+        self.needs_qualifier = "birth_date" in qualifiers and all(
+            item.name and len(item.name.core) == 1 for item in self.conditions
+        )
         for alternatives in qualifiers.values():
             self._add_qualifiers(alternatives)
         for part in plan.exclusions:

@@ -119,6 +119,8 @@ def grade_record(
 
     namesake_count = population * name_share * other_share * is_ambiguous
     is_match = spelling_cost < LOOSE or other_share <= _MAX_CORROBORATING_SHARE
+    if subject.needs_qualifier and other_share == 1:
+        reasons, is_match = reasons | Reason.INCOMPLETE_NAME.value, False
     if namesake_count > MAX_MATCH_NAMESAKES:
         reasons, is_match = reasons | Reason.NAMESAKES_EXPECTED.value, False
     if namesake_count > MAX_QUOTED_NAMESAKES and is_person:
