@@ -60,8 +60,10 @@ def needles(cluster, secrets):
     reference = bytes.fromhex(answer.citations[0].reference)
     needles = dict(encode_needles(secrets | {"reference": reference}))
     # The enclave's float32 sums can differ from this process's in the last bits.
+    # The same absolute error spans more bit patterns in a score below 1.
     for label in filter(lambda label: label.startswith("scores"), secrets):
-        for errors in itertools.product(range(-32, 33), repeat=2):
+        bounds = 32 / np.abs(np.frombuffer(secrets[label], np.float32)).clip(1 / 8, 1)
+        for errors in itertools.product(*(range(-n, n + 1) for n in bounds.astype(int))):
             needles[(np.frombuffer(secrets[label], np.int32) + np.int32(errors)).tobytes()] = label
     return needles
 

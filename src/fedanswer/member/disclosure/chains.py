@@ -15,6 +15,7 @@ from fedanswer.member.disclosure.lexicon import Phrase
 from fedanswer.member.disclosure.shapes import is_issued_card
 
 MAX_INTERRUPTION_LENGTH = 120
+MAX_CODE_LENGTH = 130
 # The most characters between a label and its number, by the label's category in masks.toml.
 LABEL_DISTANCES = {"card": 80, "tax_id": 80, "pin": 60, "code": 40, "public": 24}
 
@@ -110,7 +111,6 @@ def build_chains(text: str, groups: list[DigitGroup], labels: list[Phrase]) -> l
 
 def _remove_code_fragments(text: str, groups: list[DigitGroup]) -> Iterable[DigitGroup]:
     """Drop the digits of percent escapes, of hexadecimal codes, and of words such as "2nd"."""
-    code_bounds = None
     for group in groups:
         before, after = text[group.start - 1 : group.start], text[group.end : group.end + 1]
         if before == "%" and _PERCENT_ESCAPE.match(text, group.start - 1):
@@ -121,12 +121,18 @@ def _remove_code_fragments(text: str, groups: list[DigitGroup]) -> Iterable[Digi
         if touches_letter and len(group.digits) <= 2:
             continue
         if touches_letter or before in ("-", ":") or after in ("-", ":"):
-            if code_bounds is None:
-                code_bounds = [n for code in _HEXADECIMAL_CODE.finditer(text) for n in code.span()]
             is_track_data = after == "D" and is_issued_card(group.digits)
-            if bisect_right(code_bounds, group.start) % 2 and not is_track_data:
+            if _is_in_hexadecimal_code(text, group) and not is_track_data:
                 continue
         yield group
+
+
+def _is_in_hexadecimal_code(text: str, group: DigitGroup) -> bool:
+    start, end = max(0, group.start - MAX_CODE_LENGTH), group.end + MAX_CODE_LENGTH
+    start = text.rfind(" ", start, group.start) + 1 or start
+    end = text.find(" ", group.end, end) + 1 or end
+    codes = _HEXADECIMAL_CODE.finditer(text, start, end)
+    return any(code.start() <= group.start < code.end() for code in codes)
 
 
 def _choose_label(text: str, labels: list[Phrase], start: int, group: DigitGroup) -> str | None:

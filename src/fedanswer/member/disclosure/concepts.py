@@ -1,6 +1,7 @@
 """Reads a sentence as canonical words, and as the concepts of concepts.toml that they evoke."""
 
 from functools import lru_cache
+from itertools import groupby
 
 from rapidfuzz.distance import OSA
 from rapidfuzz.process import extractOne
@@ -26,6 +27,12 @@ PRIORS: dict[str, float] = {name.upper(): mean for name, mean in _DATA["priors"]
 _TOPICAL_CONCEPTS = frozenset[str]().union(*TOPICS.values())
 _SPELLING: dict[str, list[bytes]] = {
     name: words.encode().split() for name, words in _DATA["spelling"].items()
+}
+
+
+_CORRECTIONS_BY_INITIAL = {
+    initial: list(words)
+    for initial, words in groupby(sorted(_SPELLING["corrected"]), lambda word: word[:1])
 }
 
 
@@ -62,8 +69,9 @@ def _correct_spelling(word: bytes) -> bytes:
         word = letters
     if len(word) < MIN_CORRECTED_LENGTH or word in _SPELLING["uncorrected"]:
         return word
-    nearest = extractOne(word, _SPELLING["corrected"], scorer=OSA.distance, score_cutoff=2)
-    if nearest is None or nearest[0][0] != word[0]:
+    choices = _CORRECTIONS_BY_INITIAL.get(word[:1])
+    nearest = extractOne(word, choices, scorer=OSA.distance, score_cutoff=2) if choices else None
+    if nearest is None:
         return word
     return nearest[0] if nearest[1] <= 1 or len(nearest[0]) >= MIN_TWO_EDIT_LENGTH else word
 

@@ -4,6 +4,7 @@ import re
 import tomllib
 import unicodedata
 from collections.abc import Iterator, Mapping
+from functools import lru_cache
 from importlib.resources import files
 from itertools import product
 from typing import Any
@@ -23,6 +24,7 @@ def read_data(file_name: str) -> dict[str, Any]:
     return tomllib.loads(files(__package__).joinpath(file_name).read_text("utf-8"))
 
 
+@lru_cache(maxsize=1)  # Withholding and masking fold the same text.
 def fold_text(text: str) -> bytes:
     """Return one byte per character: a lower-case ASCII letter, a digit, or else a space."""
     if not text.isascii():

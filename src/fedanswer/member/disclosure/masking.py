@@ -1,6 +1,7 @@
 """Finds everything that is masked in a text: numbers, labelled secrets and health conditions."""
 
 import re
+from bisect import bisect_left
 from collections.abc import Iterator
 from itertools import pairwise
 
@@ -92,14 +93,12 @@ def find_masks(text: str, rules: DisclosureRules) -> list[Mask]:
         masks += _find_foreign_tax_ids(text, fragments)
         if any(text[group.start - 1].isalpha() for group in fragments):
             folded = _ATTACHED_NUMBER.sub(b" ", folded)
-    has_label = False
-    if triggers := _TRIGGERS.find_phrases(folded):
-        masks += _find_word_masks(text, folded, _remove_nested_phrases(triggers))
-        has_label = any(category in LABEL_DISTANCES for category, _, _ in triggers)
+    if triggers := _remove_nested_phrases(_TRIGGERS.find_phrases(folded)):
+        masks += _find_word_masks(text, folded, triggers)
         if dictated := _find_dictated_groups(text, triggers):
             groups = sorted({group.end: group for group in groups + dictated}.values())
     all_groups = sorted(groups + ambiguous_groups)
-    if all_groups and (has_label or _has_long_number(all_groups)):
+    if all_groups and (_has_long_number(all_groups) or _has_labelled_number(all_groups, triggers)):
         labels = _remove_nested_phrases(_LABELS.find_phrases(folded))
         chains = build_chains(text, groups, labels)
         masks[:0] = [mask for chain in chains for mask in find_number_masks(text, chain)]
@@ -126,6 +125,15 @@ def _find_dictated_groups(text: str, triggers: list[Phrase]) -> list[DigitGroup]
     if all(second[1] - first[2] > MAX_DICTATION_GAP for first, second in pairwise(words)):
         return []
     return [group for group in find_digit_groups(text) if text[group.start].isalpha()]
+
+
+def _has_labelled_number(groups: list[DigitGroup], triggers: list[Phrase]) -> bool:
+    """Return whether one of `groups` is near a label among `triggers`."""
+    return any(
+        bisect_left(groups, (start - distance,)) < bisect_left(groups, (end + distance + 1,))
+        for category, start, end in triggers
+        if (distance := LABEL_DISTANCES.get(category))
+    )
 
 
 def _has_long_number(groups: list[DigitGroup]) -> bool:

@@ -36,8 +36,7 @@ _HYPHEN = re.compile("[\u2010-\u2013\u2212]")
 _NON_ASCII_DIGIT = re.compile(r"[^\D0-9]")
 # Unicode normalization sorts consecutive combining marks in quadratic time.
 _EXCESS_MARKS = re.compile(r"([^\w\s\x00-\x7f]{30})[^\w\s\x00-\x7f]+")
-_LABEL = r"[A-Z][\w'-]{0,20}+(?: [A-Z][\w'-]{0,20}+){0,2}(?: \d)?: "
-_SPEAKER_LABEL = re.compile(rf"(?<!\S)({_LABEL})")
+_SPEAKER_LABEL = re.compile(r"([A-Z](?<!\S.)[\w'-]{0,20}+(?: [A-Z][\w'-]{0,20}+){0,2}(?: \d)?: )")
 _ITEM_START = re.compile(r"[A-Za-z][\w'/ -]{0,30}: |[-*\u2022] |\d\d?[.)] |\[?\d\d?[:/]\d\d?\b")
 _SENTENCE_OPENER = re.compile(r"(?:The|This|We|He|She|They|It|An?|On|Customer|Account)\b")
 _INCOMPLETE_END = re.compile(
@@ -112,6 +111,9 @@ def _normalize_unicode(text: str) -> str:
 
 def _remove_repeated_speakers(text: str) -> str:
     """Join one speaker's consecutive captions. A repeated field, such as "Phone:", is kept."""
+    label_ends = [piece[-2:].lstrip() for piece in text.split(": ")[:-1]]
+    if len(set(label_ends)) == len(label_ends):
+        return text
     pieces = _SPEAKER_LABEL.split(text)
     speaker = None
     for index in range(1, len(pieces), 2):

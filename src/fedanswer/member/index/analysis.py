@@ -1,6 +1,6 @@
 """Analysis of documents into passages, sentences and terms. It reads only disclosed text."""
 
-from collections.abc import Sequence
+from collections.abc import Iterable, Sequence
 from dataclasses import dataclass
 
 import numpy as np
@@ -52,7 +52,7 @@ class AnalyzedBatch:
 class _BatchText:
     """The concatenated text of a batch, and the keys that are indexed at its character offsets."""
 
-    def __init__(self, documents: Sequence[Disclosed]) -> None:
+    def __init__(self, documents: Iterable[Disclosed]) -> None:
         self.keys: list[str] = []
         self.key_offsets: list[int] = []
         disclosed, searchable, sentence_starts, sentence_counts, offset = [], [], [], [], 0
@@ -102,7 +102,8 @@ def analyze_documents(
     documents: Sequence[Document], rules: DisclosureRules = DEFAULT_RULES
 ) -> AnalyzedBatch:
     """Return the passages of `documents`. A document's result does not depend on the others."""
-    text = _BatchText([disclose_document(document, rules) for document in documents])
+    # A generator, so that `split_sentences` still has each text in its cache.
+    text = _BatchText(disclose_document(document, rules) for document in documents)
     offsets = text.convert_to_bytes(text.sentence_offsets)
     chunks, *entry_columns = _CHUNK_TABLE.analyze_chunks(text.searchable.encode(), offsets)
     document_offsets = offsets[text.document_sentence_offsets]
