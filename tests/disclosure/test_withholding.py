@@ -44,6 +44,9 @@ def test_restricted_statement_is_deleted_without_a_trace(statement):
         "A supposed FBI agent told her to buy gift cards and keep it secret.",
         "Mrs. Roe reported suspicious charges, so we filed two chargebacks.",
         "Sara Strand wired the closing funds to a spoofed attorney.",
+        "The memo named account 773100459921.",
+        "Beneficiary: Ina Clay, on behalf of Virginia Slivka.",
+        "Alert on counterparty Robyn Washington, acct x8475; the reviewer escalated it.",
         "Harbor Bank sent a 314(b) request about 71100004.",
     ],
 )

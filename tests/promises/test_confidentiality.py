@@ -60,11 +60,12 @@ def needles(cluster, secrets):
     reference = bytes.fromhex(answer.citations[0].reference)
     needles = dict(encode_needles(secrets | {"reference": reference}))
     # The enclave's float32 sums can differ from this process's in the last bits.
-    # The same absolute error spans more bit patterns in a score below 1.
+    # A score below 1 is a difference of larger terms, and has their absolute error.
     for label in filter(lambda label: label.startswith("scores"), secrets):
-        bounds = 32 / np.abs(np.frombuffer(secrets[label], np.float32)).clip(1 / 8, 1)
-        for errors in itertools.product(*(range(-n, n + 1) for n in bounds.astype(int))):
-            needles[(np.frombuffer(secrets[label], np.int32) + np.int32(errors)).tobytes()] = label
+        scores = np.frombuffer(secrets[label], np.float32)
+        steps = np.spacing(np.abs(scores).clip(min=1))
+        for errors in itertools.product(range(-32, 33), repeat=2):
+            needles[(scores + np.float32(errors) * steps).tobytes()] = label
     return needles
 
 
