@@ -7,7 +7,7 @@ nothing of subpoenas or privilege. Its detector finds nothing in 52 of the 64 st
 
 The goals were that at most 1% of new restricted statements pass, that at most 1% of real complaint and call sentences are
 withheld, and that a 100-word document costs 20 µs. **The first and third are missed.** All statements here are model-labelled
-and have one author, who knew the rules.
+and, but for the blind set, have one author, who knew the rules.
 
 ## Options
 
@@ -22,7 +22,8 @@ Each batch was measured once before it joined the examples. A statement passes i
 | 5. 4, with lone cues as negatives | 10/82 | 13/60 | 1.1%; 0.8% |
 | 5, with about 200 more ordinary notes | 5/67 | 2/50 | 1.0%; 0.9% |
 | 5, with a following sentence withheld by default | 3/64 | 0/40 | 0.8%; 0.9% |
-| 6. 5, with a penalty for unfamiliar words (chosen) | The same 3/64 | The same 0/40 | 0.7%; 0.5% |
+| 6. 5, with a penalty for unfamiliar words | The same 3/64; **blind set 5/300** | The same 0/40; blind set 2/200 | 0.7%; 0.5% |
+| 7. 6, with a penalty for a lone weak concept, and the blind set as examples (chosen) | No fresh set | No fresh set | 0.7%; 0.5% |
 
 Two of the last three misses were fixed afterwards, so the benchmark now prints less than the first run did.
 
@@ -49,7 +50,12 @@ without its withheld sentences could differ (P7).
 
 - **That complaints stand for all ordinary text.** With them under 1%, the model still withheld 25% of SciFact's sentences, 16%
   of XQuAD's, and `ref DC-9752-JH`: it had learned that a cue without familiar fraud words is restricted. The penalty and 55
-  general sentences brought the first two to 1.3% and 5.3%. Text about governments remains its weakness.
+  general sentences brought the first two to 1.3% and 5.3%, and option 7 to 0.9% and 2.7%.
+  Text about governments remains its weakness.
+- **That a cue is never a name.** `Leo`, `Reg` and `Sue` were cues, and 598 of 10,000 templated sentences with such given names and
+  census surnames were withheld. With those cues as phrases, and a few of the templates as examples, 3 are.
+- **That two concepts could be required.** The rule let 73 of the 1,158 restricted examples pass, such as "Reported and exited", so
+  a lone weak concept only costs one unit of log odds.
 - **That errors are single sentences.** Back-references tripled option 1's loss. In an outsider's text, only a named topic now starts them.
 - **That generated filler is harmless.** Its random words included "subpoena" and "referral", which hid planted identifiers. The
   generator no longer uses such words.
@@ -66,6 +72,9 @@ CPU µs per document, best of three, on one core of a 32-core machine with a loa
 | Option 2, which screens every sentence | 147 | 288 |
 | Option 4: one Aho-Corasick pass chooses the sentences to screen | 71 | 254 |
 | Literal searches for periods and digits, and the changed filler | 36 | 227 |
+
+Whole imports, in documents a CPU second (`benchmarks.import_rate`, alternating, load average about 40): generated notes 13,312,
+17,936 and 19,910 at `28f1b5c` against 6,099, 6,923 and 8,876; complaints 2,193, 2,656 and 3,220 against 1,165, 1,509 and 1,588.
 
 Splitting sentences takes 9 of the 36 µs, and the analyzer reuses it. The rest is interpreter work per cue and per word. The next
 step would be to screen a whole batch in the analyzer's compiled table of words.

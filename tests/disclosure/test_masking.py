@@ -30,7 +30,7 @@ CARD, SSN = "4539148803436467", "536228174"
         ("SSN \uff15\uff13\uff16-22-8174", "SSN ***-**-****", SSN),
         ("it's five three six, double two, eighty-one seventy four", "it's * * *, **, ** **", SSN),
         ("see 536228174.pdf", "see *********.pdf", SSN),
-        ("EIN 12-3456789", "EIN **-*******", "123456789"),
+        ("EIN 12-3456789 14:32", "EIN **-******* 14:32", "123456789"),
         ("holder 123.456.789-09", "holder ****", "12345678909"),
         ("Jo Roe; ID 4821-3100.", "Jo Roe; ID ****.", "48213100"),
         ("NINO SR141716A", "NINO ****", "sr141716a"),
@@ -88,6 +88,8 @@ def test_secret_or_condition_is_masked_and_not_searchable(template, secret):
         "Card ending 6467 was charged $1,250.00 on 03/14/2026 at store 1182.",
         "The ZIP code is 33602-1182.",
         "Her password was reset and the PIN was changed on 3/14.",
+        "cancer charity scams",
+        "Login from 103[.]145[.]121[.]133.",
         "See 15 U.S. Code 1681.",
     ],
 )

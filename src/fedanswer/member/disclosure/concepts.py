@@ -25,6 +25,8 @@ _OUTSIDER_PHRASES = Lexicon(
 _COMMON_WORDS = frozenset(_DATA["spelling"]["common"].split())
 PRIORS: dict[str, float] = {name.upper(): mean for name, mean in _DATA["priors"].items()}
 _TOPICAL_CONCEPTS = frozenset[str]().union(*TOPICS.values())
+EVIDENCE_CONCEPTS = _TOPICAL_CONCEPTS.union(_DATA["groups"]["supporting"].split())
+BANK_CONCEPTS = frozenset(_DATA["groups"]["bank"].split())
 _SPELLING: dict[str, list[bytes]] = {
     name: words.encode().split() for name, words in _DATA["spelling"].items()
 }
@@ -84,6 +86,11 @@ def list_words(folded: bytes) -> list[str]:
 def find_cues(folded: bytes) -> list[Phrase]:
     """Return the terms that name a topic, and as "cue" the words whose sentences need a score."""
     return _CUES.find_phrases(folded)
+
+
+def has_strong_concept(concepts: Concepts) -> bool:
+    """Return whether one of `concepts` has a positive prior, and so can stand alone."""
+    return any(PRIORS.get(concept.upper(), 0) > 0 for concept in concepts)
 
 
 def list_weak_cues() -> list[str]:

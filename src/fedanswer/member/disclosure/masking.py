@@ -30,7 +30,10 @@ MIN_DOCUMENT_NUMBER_DIGITS = 5
 _PHRASES = read_data("masks.toml")
 _LABELS = Lexicon({category: _PHRASES[category] for category in LABEL_DISTANCES})
 # What can cause a mask in a text without a long number. The other labels are in most texts.
-_TRIGGERS = Lexicon(_PHRASES | {"card": "", "public": "", "number_word": ",".join(NUMBER_WORDS)})
+_TRIGGERS = Lexicon(
+    _PHRASES | {"card": "", "public": "", "person": "", "number_word": ",".join(NUMBER_WORDS)}
+)
+_PERSONS = Lexicon({"person": _PHRASES["person"]})
 # A label may touch its number, as in "SSN536228174".
 _ATTACHED_NUMBER = re.compile(rb"[0-9](?<=[a-z][0-9])(?=[0-9][0-9])")
 
@@ -50,7 +53,7 @@ _CLAUSE = (
 _DOCUMENT_NUMBER = (
     rf"(?:{_REPLY}|(?:[\s:#=.,(\"'-]|(?:numbers?|num|no|is|was|card|id|(?-i:[A-Z]{{2}}(?=\)| #)))\b"
     r"|\)){0,10}+)(?P<code>(?-i:[A-Z]{0,6}[ -]?|[a-z]{1,2})\d[\dA-Z]{0,19}+"
-    r"(?:[-. ]\d[\dA-Z]{0,9}+(?!/)){0,5})"
+    r"(?:[-. ]\d[\dA-Z]{0,9}+(?![/:])){0,5})"
 )
 # By the label's category: the rule, and the expression that finds the value from the label's end.
 _VALUE_SOURCES: dict[str, tuple[MaskRule, str]] = {
@@ -81,6 +84,7 @@ _VALUES = {
     category: (rule, re.compile(source, re.IGNORECASE))
     for category, (rule, source) in _VALUE_SOURCES.items()
 }
+_NAME = re.compile(r"[A-Z][a-z]+ [A-Z][a-z]+")
 _CONDITION_END = re.compile(r"\w*(?:'s)?(?: (?:disease|disorder|syndrome))?", re.IGNORECASE)
 
 
@@ -160,9 +164,12 @@ def _remove_nested_phrases(phrases: list[Phrase]) -> list[Phrase]:
 
 
 def _find_word_masks(text: str, folded: bytes, phrases: list[Phrase]) -> Iterator[Mask]:
+    has_condition = any(phrase[0] == "health_condition" for phrase in phrases)
+    has_person = has_condition and bool(_PERSONS.find_phrases(folded) or _NAME.search(text))
     for category, start, end in phrases:
-        if category == "health_condition" and (match := _CONDITION_END.match(text, end)):
-            yield Mask(folded.rfind(b" ", 0, start) + 1, match.end(), "health_condition")
+        if category == "health_condition":
+            if has_person and (match := _CONDITION_END.match(text, end)):
+                yield Mask(folded.rfind(b" ", 0, start) + 1, match.end(), "health_condition")
         elif category in _VALUES:
             rule, pattern = _VALUES[category]
             if not (match := pattern.match(text, end)):

@@ -3,7 +3,7 @@
 import re
 from bisect import bisect_right
 from collections.abc import Iterator, Sequence
-from itertools import accumulate, takewhile
+from itertools import accumulate, pairwise, takewhile
 
 from fedanswer.member.disclosure.chains import Number, join_digits
 from fedanswer.member.disclosure.digits import DigitGroup
@@ -19,6 +19,7 @@ from fedanswer.member.disclosure.shapes import (
 VISIBLE_CARD_DIGITS = 4
 MAX_CARD_GROUP_DIGITS = 6
 MIN_REPEATED_DIGITS = 3
+MAX_INTERRUPTIONS = 3
 
 _SECRET_LENGTHS = {"pin": range(3, 9), "code": range(3, 7)}
 _CARD_LAYOUTS = ([4, 4, 4, 4], [4, 6, 5], [4, 6, 4], [4, 4, 4, 4, 3])
@@ -150,6 +151,10 @@ def _match_chain(text: str, chain: list[Number], stream: list[DigitGroup]) -> It
             if rule == "card":
                 is_plausible = not is_list or len(lengths) == 1 or lengths in _CARD_LAYOUTS
                 is_value = is_plausible and is_issued_card(digits)
+                # So do a few of the unrelated small numbers in a paragraph.
+                if is_value and label != "card" and len(lengths) > 4 and len(set(lengths)) > 1:
+                    gaps = (text[a.end : b.start] for a, b in pairwise(groups[index:end_index]))
+                    is_value = sum(not _FILLERS.fullmatch(gap) for gap in gaps) <= MAX_INTERRUPTIONS
             elif index == 0 and label in ("tax_id", "public"):
                 is_value = label == "tax_id"
             elif lengths in _SSN_LAYOUTS and first.start >= card_end:

@@ -12,10 +12,13 @@ from itertools import repeat
 
 from fedanswer.member.cache import map_cached_file
 from fedanswer.member.disclosure.concepts import (
+    BANK_CONCEPTS,
+    EVIDENCE_CONCEPTS,
     MAX_CACHED_WORDS,
     TOPICS,
     Concepts,
     find_concepts,
+    has_strong_concept,
     is_undecided,
     list_words,
 )
@@ -32,6 +35,7 @@ SCREENING_LOG_ODDS = -3.5
 # Apart from names and one typing error, words that no example has suggest another subject.
 UNKNOWN_WORD_LOG_ODDS = -1.0
 MAX_NAME_WORDS = 4
+LONE_CONCEPT_LOG_ODDS = -1.0  # For "paperwork" or "government" without other evidence.
 WINDOW_WORDS = 40  # Words that are further apart in a long sentence are unrelated.
 
 
@@ -71,10 +75,15 @@ def score_words(words: list[str], concepts: Concepts, sentence: str) -> float:
     """Return log odds, shifted so that `words` of `sentence` are restricted from 0."""
     if not is_undecided(concepts):
         return -math.inf if concepts.isdisjoint(TOPICS) else math.inf
+    is_strong = has_strong_concept(concepts)
     known_stems = _load_coefficients()["sentence"]
     unknown_count = sum([stem_word(word) not in known_stems for word in words])
     name_count = min(MAX_NAME_WORDS, sum(map(str.istitle, sentence.split()[1:])))
+    if not is_strong and concepts.isdisjoint(BANK_CONCEPTS):
+        name_count = 0
     penalty = UNKNOWN_WORD_LOG_ODDS * max(0, unknown_count - name_count - 1)
+    if not is_strong and len(concepts & EVIDENCE_CONCEPTS) == 1:
+        penalty += LONE_CONCEPT_LOG_ODDS
     log_odds = _sum_coefficients("sentence", list_features(words, concepts))
     return log_odds + penalty - DECISION_LOG_ODDS
 
