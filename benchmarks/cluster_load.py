@@ -4,9 +4,14 @@ One line holds each phase's figures. The exit code is 1 after a wrong answer or 
 """
 
 import argparse
+import asyncio
 import os
 import sys
+import threading
 import time
+from collections import Counter
+from collections.abc import Iterator
+from contextlib import contextmanager
 from dataclasses import replace
 from pathlib import Path
 
@@ -21,6 +26,7 @@ from benchmarks.generated_cluster import (
 )
 from fedanswer.cluster.local import LocalCluster
 from fedanswer.cluster.processes import Supervisor
+from fedanswer.common.protocol.host_client import fetch_enclave_status
 from fedanswer.workload.clocks import read_clock
 from fedanswer.workload.history import Outage, open_recorder, read_history
 from fedanswer.workload.load import run_load
@@ -28,6 +34,7 @@ from fedanswer.workload.promises import check_history
 from fedanswer.workload.report import format_figures, summarize_history
 
 PHASES = ("skewed", "unique", "faults")
+SCRAPE_INTERVAL_S = 0.25
 
 
 def get_process_roles(cluster: LocalCluster) -> dict[int, str]:
@@ -37,6 +44,35 @@ def get_process_roles(cluster: LocalCluster) -> dict[int, str]:
         for node in cluster.get_status().nodes
         for index, process_id in enumerate(node.pids)
     }
+
+
+@contextmanager
+def measure_counter_increases(cluster: LocalCluster) -> Iterator[Counter[str]]:
+    """Yield the increase of each metric, summed over the aggregators and their restarts."""
+    increases: Counter[str] = Counter()
+    last_values: dict[tuple[str, str], float] = {}
+    stop = threading.Event()
+
+    def scrape_metrics() -> None:
+        for address in (each for row in cluster.topology.aggregator_addresses for each in row):
+            for name, value in asyncio.run(fetch_enclave_status(address)).metrics.items():
+                last_value = last_values.get((address, name), value)
+                increases[name] += int(value - last_value if value >= last_value else value)
+                last_values[address, name] = value
+
+    def scrape_until_stopped() -> None:
+        scrape_metrics()
+        while not stop.wait(SCRAPE_INTERVAL_S):
+            scrape_metrics()
+        scrape_metrics()
+
+    thread = threading.Thread(target=scrape_until_stopped)
+    thread.start()
+    try:
+        yield increases
+    finally:
+        stop.set()
+        thread.join()
 
 
 def restart_replicas_and_pause_silo(cluster: LocalCluster, history_directory: Path) -> None:
@@ -68,7 +104,10 @@ def measure_phase(cluster: LocalCluster, options: argparse.Namespace, phase: str
     load = create_load(cluster, options, options.duration_s)
     load = replace(load, is_skewed=phase != "unique", stream_seed=1 + PHASES.index(phase))
     roles = {} if phase == "faults" else get_process_roles(cluster)  # A restart loses CPU times.
-    with run_load(load, cluster.directory / phase, roles):
+    with (
+        run_load(load, cluster.directory / phase, roles),
+        measure_counter_increases(cluster) as totals,
+    ):
         report_progress(f"Measuring for {options.duration_s:g} s.")
         if phase == "faults":
             restart_replicas_and_pause_silo(cluster, cluster.directory / phase)
@@ -86,7 +125,13 @@ def measure_phase(cluster: LocalCluster, options: argparse.Namespace, phase: str
         "violation_count": len(violations),
     }
     report = summarize_history(history)
-    print(format_figures(conditions), report.format_line(), flush=True)
+    costs = {
+        "silo_batches_per_s": round(totals["batches_total"] / options.duration_s, 1),
+        "plan_and_reply_bytes_per_query": totals["batch_bytes_total"] // (report.query_count or 1),
+        "stored_bytes_per_answer": totals["saved_bytes_total"]
+        // (totals["saved_answers_total"] or 1),
+    }
+    print(format_figures(conditions), report.format_line(), format_figures(costs), flush=True)
     return not (violations or report.wrong_answers)
 
 

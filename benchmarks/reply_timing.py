@@ -22,9 +22,10 @@ from fedanswer.common.network.session import Identity
 from fedanswer.common.protocol.answer import Outcome
 from fedanswer.common.protocol.encoding import encode_message
 from fedanswer.common.protocol.fanout import REPLY_HEADER, FanoutKind, SearchBatch
+from fedanswer.common.protocol.plans import Plan, create_plan
 from fedanswer.common.protocol.policy import PolicyChain
-from fedanswer.common.protocol.search import Plan, get_reply_dtype, pack_plans
-from fedanswer.member.text.planning import plan_question
+from fedanswer.common.protocol.replies import PlanBatch, get_reply_dtype
+from fedanswer.member.client.arguments import create_ask
 from fedanswer.platform.attester import Attester
 from fedanswer.platform.config import PlatformConfig
 from fedanswer.workload.corpus import Consortium
@@ -56,17 +57,16 @@ class Probe:
 
     async def measure_reply_us(self, plan: Plan) -> float:
         link = await self._link
-        shape, plans = pack_plans([plan], self._policy.top_k)
+        shape = PlanBatch([plan], self._policy.top_k).shape
         batch = SearchBatch(
             batch_id=1,
             policy_version=self._policy.version,
             timestamp_s=time.time(),
             timeout_s=3.0,
-            shape=shape,
-            plans=plans.tobytes(),
+            top_k=self._policy.top_k,
+            plans=[plan],
             askers=[f"{self._member}/probe"],
             purposes=["fraud"],
-            keywords=[plan.keywords],
             padding=b"",
         )
         sent_at_s = time.perf_counter()
@@ -86,8 +86,11 @@ def create_plans(consortium: Consortium, kind: QuestionKind) -> list[tuple[bool,
     while len(items) < 2 * PAIR_COUNT:
         question = create_question(consortium, kind, serial := serial + 1)
         has_match = consortium.silo_names[0] in question.expected_silos
-        plan = plan_question(question.text).plan
-        counts = len(plan.terms), *(len(item) for phrases in plan.identifiers for item in phrases)
+        plan = create_plan(create_ask(question.text).query)
+        counts = (
+            len(plan.terms),
+            *((part.kind, len(part.value)) for each in plan.subjects for part in each.parts),
+        )
         if other := unpaired.pop((not has_match, counts), None):
             items += [(has_match, plan), (not has_match, other)]
         else:
@@ -101,7 +104,7 @@ def create_identity(cluster: LocalCluster) -> Identity:
     config = read_config(cluster.layout.get_config_file(REPLICA.platform), PlatformConfig)
     claims = encode_message(EnclaveClaims(chain.service_id, "aggregator", 0, keys.signing_key))
     evidence = Attester.from_pem(config.key_file.read_bytes()).sign_document(
-        chain.current.measurements[0], keys.encryption_key, claims, time.time()
+        chain.current.measurements[0], keys.signing_key, claims, time.time()
     )
     return Identity(keys, chain, evidence=evidence)
 

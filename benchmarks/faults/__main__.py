@@ -29,7 +29,6 @@ def main() -> None:
     parser = create_parser(__doc__)
     parser.add_argument("scenarios", nargs="*", default=list(SCENARIOS), help="names")
     parser.add_argument("--history-directory", type=Path, help="keep the histories here")
-    parser.add_argument("--spread-load", action="store_true", help="as on separate machines")
     options = parser.parse_args()
     if unknown_names := set(options.scenarios) - SCENARIOS.keys():
         parser.error(f"unknown scenarios {sorted(unknown_names)}; expected {list(SCENARIOS)}")

@@ -39,7 +39,6 @@ class Trial(ExitStack):
         self.failures: list[str] = []
 
     def start_cluster(self, **settings: object) -> None:
-        settings["concentrates_load"] = False if self.options.spread_load else None
         self.cluster = self.enter_context(start_generated_cluster(self.options, **settings))
         self.history_directory = (
             self.options.history_directory or self.cluster.directory

@@ -34,9 +34,7 @@ SCENARIO_TIMEOUT_S = 300
 MAX_PRINTED_VIOLATIONS = 4
 
 
-async def record_history(
-    scenario: Scenario, seed: int, concentrates_load: bool, log_directory: Path
-) -> History:
+async def record_history(scenario: Scenario, seed: int, log_directory: Path) -> History:
     silos = [f"bank-{letter}" for letter in string.ascii_lowercase[: scenario.silo_count]]
     texts = {
         silo: {document["id"]: document["text"] for document in generate_documents(silo, seed)}
@@ -50,8 +48,6 @@ async def record_history(
             stack.callback(shutil.copytree, logs, log_directory, dirs_exist_ok=True)
             stack.push_async_callback(cluster.stop_cluster)
             await cluster.create_nodes(scenario.replica_count)
-            if concentrates_load:
-                await cluster.concentrate_load()
             recorder = Recorder(cluster, history, seed)
             await recorder.open_clients(stack)
             await run_scenario(scenario, recorder)
@@ -90,11 +86,7 @@ def run_check(arguments: argparse.Namespace, name: str) -> tuple[Counter[str], l
     history_file = arguments.output_directory / f"{name}.json"
     if not arguments.check_only:
         log_directory = arguments.output_directory / f"{name}-logs"
-        history = asyncio.run(
-            record_history(
-                SCENARIOS[name], arguments.seed, arguments.concentrate_load, log_directory
-            )
-        )
+        history = asyncio.run(record_history(SCENARIOS[name], arguments.seed, log_directory))
         history_file.write_bytes(msgspec.json.encode(history))
     counts, problems = check_history(history_file.read_bytes())
     print(format_counts(name, counts, start_s), *problems, sep="\n  VIOLATION ", flush=True)
@@ -112,9 +104,6 @@ def main() -> int:
     parser.add_argument("scenarios", nargs="*", help=f"Default: {' '.join(SCENARIOS)}")
     parser.add_argument("--seed", type=int, default=1)
     parser.add_argument("--cluster-count", type=int, default=3, help="Clusters that run at once")
-    parser.add_argument(
-        "--concentrate-load", action="store_true", help="Set concentrates_load=true"
-    )
     parser.add_argument("--check-only", action="store_true", help="Check the saved histories")
     arguments = parser.parse_args()
     if unknown := set(arguments.scenarios) - set(SCENARIOS):

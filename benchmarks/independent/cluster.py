@@ -12,8 +12,6 @@ from contextlib import suppress
 from pathlib import Path
 from typing import Any
 
-import msgspec
-
 from benchmarks.independent.corpus import get_canary
 from benchmarks.independent.history import NEVER_S, History, Outage, Scan
 
@@ -63,18 +61,6 @@ class Cluster:
         options = ["--replicas", replica_count, "--daily-limit", self._history.daily_limit]
         await self._run_subcommand("up", "--corpus", self.corpus_directory, *options)
         await self.refresh_status()
-
-    async def concentrate_load(self) -> None:
-        """Reopen the cluster with `concentrates_load = true`, the default on few CPUs."""
-        await self._run_subcommand("down")
-        config_files = list(self.directory.glob("nodes/*/replica.toml"))
-        for path in config_files:
-            config = msgspec.toml.decode(path.read_bytes()) | {"concentrates_load": True}
-            path.write_bytes(msgspec.toml.encode(config))
-        await self._run_subcommand("up")
-        await self.refresh_status()
-        if {"concentrates_load = true" in path.read_text() for path in config_files} != {True}:
-            raise RuntimeError(f"{config_files=} do not all have concentrates_load=true")
 
     async def refresh_status(self) -> None:
         status = json.loads(await self._run_subcommand("status", "--json"))

@@ -1,63 +1,71 @@
-from fedanswer.common.protocol.plans import create_plan
-from fedanswer.common.protocol.query import Query, Subject
-from fedanswer.common.protocol.requests import Ask
-from fedanswer.enclave.aggregator.admission import (
-    CONGESTED_QUERY_COUNT,
-    DEFAULT_LANE,
-    MAX_WAIT_S,
-    AdmissionQueue,
-)
+from collections import Counter
+
+import pytest
+
+from fedanswer.common.fair_queue import FairQueue
+from fedanswer.common.protocol.query import MAX_SUBJECTS, Query, Subject
+from fedanswer.common.protocol.requests import TURN_S, Ask
+from fedanswer.enclave.aggregator.admission import MAX_QUEUED_COST, MAX_SERVICE_COST, AdmissionQueue
 from fedanswer.enclave.aggregator.batch import Batch
-from fedanswer.enclave.aggregator.query import AdmittedQuery
+from fedanswer.enclave.aggregator.query import AdmittedQuery, compute_cost
 from tests.consortium import MemoryConsortium
 
 
-def create_query(member="bank-0", investigator="alice", query=None, **options):
-    ask = Ask(query or Query(pattern="mule account"), **options)
-    return AdmittedQuery(None, member, investigator, ask, create_plan(ask.query), 0.0, 2.5)
+def create_query(member="bank-0", investigator="alice", query=None, deadline_s=2.5):
+    ask = Ask(query or Query(pattern="mule account"))
+    cost = compute_cost(ask, 3000)
+    return AdmittedQuery(member, investigator, cost, 0, TURN_S, deadline_s, None, ask)
 
 
-def test_flooding_investigator_is_shed_and_colleagues_are_not():
-    queue = AdmissionQueue()
-    assert sum(queue.admit_query(create_query()) for _ in range(1000)) == CONGESTED_QUERY_COUNT
-    assert queue.admit_query(create_query(investigator="bob"))
+def test_service_is_shared_by_cost_between_members_and_then_investigators():
+    queue, served = FairQueue(), Counter()
+    costs = {("a", "alice"): 16, ("a", "bob"): 1, **{("b", str(n)): 1 for n in range(50)}}
+    for path, cost in costs.items():
+        for index in range(1000):
+            queue.add_item((path, index), path, cost)
+    while served.total() < 2000:
+        path, _ = queue.pop_next()
+        served[path] += costs[path]
+    assert [served["a", "alice"], served["a", "bob"]] == pytest.approx([500, 500], abs=20)
 
 
-def test_member_that_invents_investigators_cannot_fill_the_queue():
-    queue = AdmissionQueue()
-    for index in range(1000):
-        queue.admit_query(create_query(investigator=str(index)))
-    assert not queue.is_full(0)
-    assert queue.admit_query(create_query(member="bank-1"))
-    assert queue.is_full(MAX_WAIT_S + 0.1)
+def test_full_queue_sheds_the_heaviest_investigator_of_the_heaviest_member():
+    queue = AdmissionQueue(1)
+    shed = [each for _ in range(MAX_QUEUED_COST + 5) for each in queue.add_entry(create_query())]
+    assert len(shed) == 5
+    assert queue.add_entry(create_query(investigator="bob"))[0].investigator == "alice"
+    for index in range(MAX_QUEUED_COST):
+        queue.add_entry(create_query(investigator=str(index)))
+    for _ in range(100):
+        assert queue.add_entry(create_query("bank-1"))[0].member == "bank-0"
 
 
-def test_queue_that_drains_slowly_is_full_before_its_wait_is_long():
-    queue = AdmissionQueue()
-    for index in range(500):
-        queue.admit_query(create_query(investigator=str(index)))
-    assert (queue.is_full(0.1), queue.is_full(0.5)) == (False, True)
-    for _ in range(2):
-        queue.pop_batch()
-    assert not queue.is_full(0.5)
+def test_query_expires_after_half_of_its_time():
+    queue, queries = AdmissionQueue(1), [create_query(deadline_s=value) for value in (2.5, 0.4)]
+    for query in queries:
+        queue.add_entry(query)
+    assert [queue.pop_expired(now_s) for now_s in (0.1, 0.3, 1.3)] == [[], queries[1:], queries[:1]]
 
 
-def test_special_lanes_cannot_starve_the_default_lane():
-    queue = AdmissionQueue()
-    for index in range(20):
-        queue.admit_query(create_query(exclude_silos=frozenset({str(index)})))
-    for _ in range(128):
-        queue.admit_query(create_query())
-    assert [len(queue.pop_batch()[1]) for _ in range(5)] == [1, 64, 1, 64, 1]
+def test_idle_aggregator_sends_at_once_and_a_busy_one_after_its_turn():
+    queue, sizes = AdmissionQueue(5), []
+    for _ in range(20):
+        queue.add_entry(create_query())
+        sizes.append(len(queue.pop_batch(0, 0, 120)))
+    assert sizes == [1] * 8 + [0] * 12
+    assert not queue.pop_batch(2 * TURN_S, MAX_SERVICE_COST, 120)
+    assert len(queue.pop_batch(2 * TURN_S, 0, 120)) == 12
 
 
-def test_large_roster_gets_small_batches():
-    queue = AdmissionQueue()
-    for _ in range(200):
-        queue.admit_query(create_query())
-    for silo_count, expected_size in ((1000, 10), (120, 64), (0, 64)):
-        queue.set_silo_count(silo_count)
-        assert len(queue.pop_batch()[1]) == expected_size
+@pytest.mark.parametrize(
+    ("silo_count", "subject_count", "expected_size"),
+    [(120, 1, 64), (3000, 1, 20), (120, MAX_SUBJECTS, 8)],
+)
+def test_large_roster_or_costly_queries_get_small_batches(silo_count, subject_count, expected_size):
+    queue = AdmissionQueue(3)
+    for _ in range(100):
+        queue.add_entry(create_query(query=Query(subjects=[Subject(name="Li")] * subject_count)))
+    assert len(queue.pop_batch(0, 0, silo_count)) == expected_size
 
 
 def test_plan_frame_size_hides_the_question_and_the_asker():
@@ -68,5 +76,4 @@ def test_plan_frame_size_hides_the_question_and_the_asker():
             investigator="a.much.longer.name", query=Query(pattern="romance scam gift cards")
         ),
     ]
-    sizes = {len(Batch(1, DEFAULT_LANE, [query], policy).encode_plans(0.0)) for query in queries}
-    assert len(sizes) == 1
+    assert len({len(Batch(1, [query], policy, {}).encode_plans()) for query in queries}) == 1

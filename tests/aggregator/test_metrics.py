@@ -7,7 +7,7 @@ from fedanswer.enclave.aggregator.metrics import Metrics
 
 def count_outcomes(*outcomes):
     metrics = Metrics()
-    metrics.count_batch(["bank-a", "bank-b"], np.array(outcomes, np.uint8)[:, None])
+    metrics.count_outcomes(["bank-a", "bank-b"], np.array(outcomes, np.uint8)[:, None])
     return vars(metrics)
 
 

@@ -10,7 +10,7 @@ from benchmarks.faults.faulty_coordinator import FaultyCoordinator
 from benchmarks.faults.injection import pause_nodes
 from fedanswer import AsyncClient, Client, RefusalError
 from fedanswer.common.protocol.host_client import fetch_enclave_status
-from fedanswer.member.client import failover, router, window
+from fedanswer.member.client import dispatcher, router
 from tests.support import expect_error, run_command, wait_until
 
 QUESTION = "Who has seen account 4471902238?"
@@ -86,7 +86,7 @@ async def test_paused_node_fails_no_query(cluster, client, node):
 @pytest.mark.parametrize("fault", ["drop", "alter"])
 def test_faulty_coordinator_is_bypassed(cluster, monkeypatch, fault):
     monkeypatch.setattr(router.random, "shuffle", lambda _: None)
-    monkeypatch.setattr(failover, "DEADLINE_S", 30)
+    monkeypatch.setattr(dispatcher, "DEADLINE_S", 30)
     coordinator = FaultyCoordinator(1, (fault,))
     other_url = cluster.topology.coordinator_urls[1]
     with (
@@ -101,7 +101,7 @@ def test_faulty_coordinator_is_bypassed(cluster, monkeypatch, fault):
 async def test_requests_that_wait_for_a_silo_hold_no_slot_and_are_sent_once(
     cluster, client, monkeypatch
 ):
-    monkeypatch.setattr(window, "SLOT_COUNT", 1)
+    monkeypatch.setattr(dispatcher, "WINDOW_SIZE", 1)
     events, send_request = [], client._send_request
 
     async def record_attempt(*arguments):
@@ -120,7 +120,7 @@ async def test_requests_that_wait_for_a_silo_hold_no_slot_and_are_sent_once(
 
 async def test_standby_aggregators_are_verified_before_a_failover(client):
     await client.ask(QUESTION, investigator="alice")
-    routes = client._router._table.routes
+    routes = client._router._rotation.routes
     async with asyncio.timeout(60):
         while len({route.aggregator for route in routes if route._verified}) < 3:
             await asyncio.sleep(0.05)

@@ -2,7 +2,10 @@
 
 import argparse
 import sys
+from collections.abc import AsyncIterator
 from datetime import date
+from functools import partial
+from typing import Any
 
 from fedanswer.cli.output import print_preview
 from fedanswer.cli.request import (
@@ -11,8 +14,11 @@ from fedanswer.cli.request import (
     create_client,
     run_request,
 )
+from fedanswer.common.errors import RefusalError
+from fedanswer.common.protocol.answer import Answer
 from fedanswer.common.protocol.query import MAX_PAGE
 from fedanswer.member.client.arguments import create_ask
+from fedanswer.member.client.asynchronous import AsyncClient
 
 
 def _parse_date(text: str) -> date:
@@ -20,6 +26,23 @@ def _parse_date(text: str) -> date:
         return date.fromisoformat(text)
     except ValueError:
         raise argparse.ArgumentTypeError(f"{text!r} is not a valid YYYY-MM-DD date") from None
+
+
+async def _request_answers(
+    options: argparse.Namespace, question: str, fields: dict[str, Any], client: AsyncClient
+) -> AsyncIterator[Answer]:
+    """Yield the first answer and then, except as JSON, the one that late replies complete."""
+    yield (first := await client.ask(question, investigator=options.investigator, **fields))
+    if options.json:
+        return
+    try:
+        second = await client.wait_for_missed(first, investigator=options.investigator)
+    except RefusalError as error:  # The first answer is saved and stays valid.
+        print(f"Late replies were not added ({error.code}): {error.message}", file=sys.stderr)
+        return
+    if second.id != first.id:
+        print("\nLate replies arrived. The following answer completes the one above.\n")
+        yield second
 
 
 def ask_question(arguments: list[str], prog_name: str) -> None:
@@ -55,10 +78,7 @@ def ask_question(arguments: list[str], prog_name: str) -> None:
         asker = f"{client.member}/{options.investigator or client.credential.investigator}"
         print_preview(create_ask(question, **fields), asker, is_json=options.json)
     else:
-        run_request(
-            options,
-            lambda client: client.ask(question, investigator=options.investigator, **fields),
-        )
+        run_request(options, partial(_request_answers, options, question, fields))
 
 
 app = ask_question

@@ -1,6 +1,10 @@
 """`fedanswer fetch`."""
 
+from collections.abc import AsyncIterator
+
 from fedanswer.cli.request import add_output_options, create_parser, run_request
+from fedanswer.common.protocol.answer import Answer
+from fedanswer.member.client.asynchronous import AsyncClient
 
 
 def fetch_answer(arguments: list[str], prog_name: str) -> None:
@@ -9,9 +13,11 @@ def fetch_answer(arguments: list[str], prog_name: str) -> None:
     add_output_options(parser)
     parser.add_argument("answer_id")
     options = parser.parse_args(arguments)
-    run_request(
-        options, lambda client: client.fetch(options.answer_id, investigator=options.investigator)
-    )
+
+    async def request_answer(client: AsyncClient) -> AsyncIterator[Answer]:
+        yield await client.fetch(options.answer_id, investigator=options.investigator)
+
+    run_request(options, request_answer)
 
 
 app = fetch_answer

@@ -8,7 +8,7 @@ import argparse
 import asyncio
 import os
 import sys
-from collections.abc import Awaitable, Callable
+from collections.abc import AsyncIterator, Callable
 from pathlib import Path
 
 from fedanswer.cli.output import print_answer
@@ -62,21 +62,22 @@ def create_client(options: argparse.Namespace) -> AsyncClient:
 
 
 def run_request(
-    options: argparse.Namespace, request: Callable[[AsyncClient], Awaitable[Answer]]
+    options: argparse.Namespace, request: Callable[[AsyncClient], AsyncIterator[Answer]]
 ) -> None:
-    """Print the answer that `request` returns, and then write its receipt."""
+    """Print each answer that `request` yields, and keep the receipt of the last."""
 
-    async def request_answer() -> Answer:
+    async def print_answers() -> None:
         try:  # Entering the client would load the question parser for `fetch` too.
-            return await request(client)
+            async for answer in request(client):
+                if options.json:
+                    sys.stdout.buffer.write(answer.to_json() + b"\n")
+                else:
+                    print_answer(answer)
+                sys.stdout.flush()
+                if options.receipt:
+                    write_file(options.receipt, client.encode_receipt(answer), PRIVATE_MODE)
         finally:
             await client.close()
 
     client = create_client(options)
-    answer = asyncio.run(request_answer())
-    if options.json:
-        sys.stdout.buffer.write(answer.to_json() + b"\n")
-    else:
-        print_answer(answer)
-    if options.receipt:
-        write_file(options.receipt, client.encode_receipt(answer), PRIVATE_MODE)
+    asyncio.run(print_answers())

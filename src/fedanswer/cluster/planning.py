@@ -1,6 +1,5 @@
 """Turn settings and silo names into the topology of a local cluster."""
 
-import os
 from collections.abc import Iterator
 from contextlib import contextmanager
 from itertools import islice
@@ -13,9 +12,6 @@ from fedanswer.cluster.settings import ClusterSettings, Topology
 from fedanswer.common.config import parse_address
 from fedanswer.common.errors import UsageError
 from fedanswer.common.protocol.policy import MAX_MEMBERS
-
-# More silos need the larger batches of one busy aggregator (journal/load-distribution.md).
-MAX_SILOS_PER_CPU_TO_SPREAD = 4
 
 
 def check_settings(
@@ -54,16 +50,11 @@ def plan_topology(
     )
     first_port = parse_address(previous.coordinator_addresses[0])[1] if previous else None
     silo_names = previous.silo_names if previous else silo_names
-    concentrates_load = settings.concentrates_load
-    if concentrates_load is None:
-        cpu_count = len(os.sched_getaffinity(0))
-        concentrates_load = len(silo_names) > MAX_SILOS_PER_CPU_TO_SPREAD * cpu_count
     with reserve_addresses(count, first_port) as reserved_addresses:
         addresses = iter(reserved_addresses)
         yield Topology(
             settings=settings,
             silo_names=silo_names,
-            concentrates_load=concentrates_load,
             coordinator_addresses=list(islice(addresses, settings.coordinator_count)),
             store_addresses=list(islice(addresses, settings.replica_count)),
             gateway_address=next(addresses) if settings.gateway else None,

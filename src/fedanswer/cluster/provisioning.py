@@ -234,7 +234,6 @@ def _configure_node(layout: Layout, topology: Topology, node: Node) -> None:
             aggregator_listen_addresses=list(node.addresses[1:]),
             store_addresses=topology.store_addresses,
             aggregator_addresses=aggregator_addresses,
-            concentrates_load=topology.concentrates_load,
         )
     elif node.role == "coordinator":
         config = CoordinatorConfig(

@@ -19,10 +19,7 @@ Role = Literal["platform", "replica", "coordinator", "silo", "gateway"]
 
 
 class ClusterSettings(msgspec.Struct, frozen=True, kw_only=True):
-    """`quorum=None` is two thirds of the silos, and `concentrates_load=None` depends on the CPUs.
-
-    Any other None is the silos' own default.
-    """
+    """`quorum=None` is two thirds of the silos. Any other None is the silos' own default."""
 
     replica_count: Annotated[int, msgspec.Meta(ge=1, le=15)] = 3
     aggregator_count: Annotated[int, msgspec.Meta(ge=1, le=32)] = 1  # Per replica.
@@ -37,7 +34,6 @@ class ClusterSettings(msgspec.Struct, frozen=True, kw_only=True):
     gateway: bool = True
     archives: list[str] = []
     archive_after_s: ArchiveDelay = DEFAULT_ARCHIVE_AFTER_S
-    concentrates_load: bool | None = None  # See ReplicaConfig.
 
 
 class Topology(msgspec.Struct, frozen=True, kw_only=True):
@@ -51,7 +47,6 @@ class Topology(msgspec.Struct, frozen=True, kw_only=True):
     coordinator_addresses: list[str]
     gateway_address: str | None = None
     word_vector_digest: str | None = None
-    concentrates_load: bool = False
 
     @property
     def quorum(self) -> int:

@@ -45,7 +45,6 @@ def launch_replica(
                 policies=policies,
                 data_directory="." if role == "store" else "",
                 archive=archive if role == "store" else None,
-                concentrates_load=config.concentrates_load,
             )
             config_file = files.enter_context(create_memory_file(encode_message(enclave_config)))
             descriptors.append(config_file.fileno())

@@ -1,7 +1,7 @@
 """Configuration files of a platform and of the replica that an operator launches on it."""
 
 from pathlib import Path
-from typing import Annotated, Literal
+from typing import Annotated, ClassVar, Literal
 
 import msgspec
 
@@ -37,6 +37,8 @@ class PlatformConfig(msgspec.Struct, frozen=True, kw_only=True, forbid_unknown_f
 class ReplicaConfig(msgspec.Struct, frozen=True, kw_only=True, forbid_unknown_fields=True):
     """One store, and one aggregator for each of `aggregator_listen_addresses`."""
 
+    removed_keys: ClassVar = ("concentrates_load",)
+
     format_version: Literal[1] = 1
     slot: Annotated[int, msgspec.Meta(ge=0)]
     platform_socket_file: Path
@@ -47,9 +49,6 @@ class ReplicaConfig(msgspec.Struct, frozen=True, kw_only=True, forbid_unknown_fi
     aggregator_listen_addresses: _Addresses
     store_addresses: _Addresses  # Of all replicas, by slot.
     aggregator_addresses: _Addresses  # Of all replicas.
-    # Fills one aggregator before the next and makes batches larger, which saves the silos CPU time
-    # but adds latency. Turn it on only where silos share CPUs (journal/load-distribution.md).
-    concentrates_load: bool = False
     archives: list[str] = []  # Two absolute directories or S3 URLs. With none, nothing is deleted.
     archive_after_s: ArchiveDelay = DEFAULT_ARCHIVE_AFTER_S
     # While the log exceeds half of this, the oldest answers are archived whatever their age.

@@ -22,7 +22,7 @@ from fedanswer.workload.subjects import create_identifier, create_pattern
 from fedanswer.workload.vocabulary import format_pseudoword
 
 CHUNK_DOCUMENT_COUNT = 5000
-MAX_SILO_COUNT = 2000
+MAX_SILO_COUNT = 3000
 MAX_RING_SIZE = 100
 RINGS_PER_SILO = 32
 SIZE_RATIO = 10

@@ -62,13 +62,20 @@ class Operation(msgspec.Struct, tag=True, kw_only=True, omit_defaults=True, gc=F
 
 
 class Ask(Operation):
-    """A question. Its latency counts from `scheduled_at`."""
+    """A question. Its latency counts from `scheduled_at`.
+
+    The fields `second_*` describe the call of `wait_for_missed` that follows every answer.
+    `second_answer` is None if that returned the first answer.
+    """
 
     member: str
     investigator: str
     kind: str
     scheduled_at: float
     answer: AnswerSummary | None = None
+    second_answer: AnswerSummary | None = None
+    second_error: str | None = None
+    second_delay_s: float = 0  # After `finished_at`.
 
 
 class Fetch(Operation):
@@ -123,6 +130,16 @@ def select_events(history: Iterable[Event], event_type: type[EventT]) -> list[Ev
 def select_answers(history: Iterable[Event]) -> list[tuple[Ask, AnswerSummary]]:
     """Return every ask that was answered, with its answer."""
     return [(ask, ask.answer) for ask in select_events(history, Ask) if ask.answer]
+
+
+def select_saved_answers(history: Iterable[Event]) -> list[tuple[Ask, AnswerSummary]]:
+    """Also return each second answer, with a copy of its ask that ends when it arrived."""
+    answers = select_answers(history)
+    return answers + [
+        (msgspec.structs.replace(ask, finished_at=ask.finished_at + ask.second_delay_s), second)
+        for ask, _ in answers
+        if (second := ask.second_answer)
+    ]
 
 
 @contextmanager

@@ -18,7 +18,7 @@ from fedanswer.workload.history import (
     Recorder,
     Retraction,
     Usage,
-    select_answers,
+    select_saved_answers,
 )
 from fedanswer.workload.questions import Question
 
@@ -46,14 +46,23 @@ async def ask_question(
     scheduled_at: float | None = None,
     wait_for_all: bool = False,
 ) -> Ask:
-    """Ask `question`, and grade the answer."""
+    """Ask `question`, wait for any missed silos, and grade both answers."""
     ask = Ask(client.member, investigator, question.kind, scheduled_at or read_clock())
     async with _observe_operation(ask):
         answer = await client.ask(
             question.text, investigator=investigator, wait_for_all=wait_for_all
         )
-    if not ask.error:
-        ask.answer = summarize_answer(question, answer)
+    if ask.error:
+        return ask
+    ask.answer = summarize_answer(question, answer)
+    if answer.missed_deadline:
+        async with _observe_operation(wait := Operation()):
+            second = await client.wait_for_missed(answer, investigator=investigator)
+        ask.second_error, ask.second_delay_s = wait.error, wait.finished_at - ask.finished_at
+        if not wait.error and second.id != answer.id:
+            ask.second_answer = summarize_answer(question, second)
+            if second.previous_answer_id != answer.id:
+                ask.second_answer.defect = "wrong_previous_answer_id"
     return ask
 
 
@@ -88,7 +97,7 @@ async def fetch_all_answers(
 ) -> None:
     """After all faults, fetch every answer that a member of `profile_paths` received."""
     answers_by_member = defaultdict(list)
-    for ask, answer in select_answers(history):
+    for ask, answer in select_saved_answers(history):
         answers_by_member[ask.member].append((ask.investigator, answer.id))
 
     async def fetch_remaining(client: AsyncClient, answers: Iterator[tuple[str, str]]) -> None:

@@ -16,6 +16,7 @@ from fedanswer.workload.history import (
     Usage,
     select_answers,
     select_events,
+    select_saved_answers,
 )
 
 TRANSIENT_ERRORS = ("unavailable", "overloaded", "timeout")
@@ -47,7 +48,7 @@ def check_saved_answers(history: Sequence[Event]) -> Verdict:
     digests: dict[str, str] = {}
     violations = [
         f"two answers have the ID {answer.id}"
-        for _, answer in select_answers(history)
+        for _, answer in select_saved_answers(history)
         if digests.setdefault(answer.id, answer.digest) != answer.digest
     ]
     fetches = [fetch for fetch in select_events(history, Fetch) if fetch.answer_id in digests]
@@ -62,7 +63,7 @@ def check_saved_answers(history: Sequence[Event]) -> Verdict:
 
 def check_contributors(history: Sequence[Event], contract: Contract) -> Verdict:
     """P3: the lists of silos are exact, and a quorum contributed. A case is an answer."""
-    roster, answers = sorted(contract.roster), select_answers(history)
+    roster, answers = sorted(contract.roster), select_saved_answers(history)
     outages = select_events(history, Outage)
     violations = []
     for ask, answer in answers:
@@ -96,7 +97,7 @@ def check_retractions(history: Sequence[Event]) -> Verdict:
         for reference in retraction.references
     }
     cited_documents, undecided_documents, violations = set(), set(), []
-    for ask, answer in select_answers(history):
+    for ask, answer in select_saved_answers(history):
         for key in zip(answer.cited_silos, answer.references, strict=False):
             if retraction := first_retractions.get(key):
                 cited_documents.add(key)
@@ -125,8 +126,11 @@ def check_release_limits(history: Sequence[Event], contract: Contract) -> Verdic
     last_received_at: defaultdict[tuple[str, str], float] = defaultdict(float)
     for ask, answer in select_answers(history):
         key = f"{ask.member}/{ask.investigator}", answer.day
-        received[key].update(answer.cited_silos)
-        last_received_at[key] = max(last_received_at[key], ask.finished_at + ask.clock_error_s)
+        # Both answers cite from the same replies.
+        second_counts = Counter(ask.second_answer.cited_silos if ask.second_answer else ())
+        received[key].update(Counter(answer.cited_silos) | second_counts)
+        received_at = ask.finished_at + ask.second_delay_s + ask.clock_error_s
+        last_received_at[key] = max(last_received_at[key], received_at)
     violations = []
     for (asker, day), counts in received.items():
         for silo, count in counts.items():

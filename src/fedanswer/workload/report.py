@@ -17,16 +17,22 @@ from fedanswer.workload.history import (
     Retraction,
     select_answers,
     select_events,
+    select_saved_answers,
 )
 
 WINDOW_S = 10
+DEADLINE_S = 3
+SILO_DEADLINE_S = 2.5
 CLIENT_ROLE = "client"
 
 
 class Report(msgspec.Struct):
     """A refused, failed or wrong answer has infinite latency. A figure without samples is NaN.
 
-    Completeness is the share of (answer, silo) pairs in which the silo contributed.
+    Completeness is the share of (answer, silo) pairs in which the silo contributed to the first
+    answer. `complete_answer_share` is the share of questions whose first or second answer was right
+    and missed no silo, within DEADLINE_S. It excuses only `unhealthy_silos`, and a silo that was
+    still stopped SILO_DEADLINE_S after the question.
     `cpu_ms_per_query` covers every measured role but the load generator's, CLIENT_ROLE.
     """
 
@@ -40,6 +46,10 @@ class Report(msgspec.Struct):
     send_lag_p99_ms: float  # High if the load generator itself lacked CPU time.
     completeness: float
     healthy_completeness: float
+    complete_answer_share: float
+    second_answer_count: int
+    second_answer_p99_ms: float  # From the scheduled send.
+    second_answer_errors: dict[str, int]
     most_missed_silos: dict[str, int]
     member_recall: float
     member_precision: float
@@ -96,7 +106,10 @@ def summarize_history(history: Sequence[Event], unhealthy_silos: Collection[str]
     contributions = Counter(silo for answer in answers for silo in answer.contributed)
     misses = Counter(silo for answer in answers for silo in answer.missed)
     all_silos = {*contributions, *misses}
-    stopped_silos = {outage.silo for outage in select_events(history, Outage)}
+    outages = select_events(history, Outage)
+    stopped_silos = {outage.silo for outage in outages}
+    complete_count = sum(_is_complete(ask, outages, unhealthy_silos) for ask in asks)
+    second_latencies_s = [_get_total_latency_s(ask) for ask in asks if ask.second_answer]
 
     def compute_completeness(silos: set[str]) -> float:
         count = sum(contributions[silo] for silo in silos)
@@ -109,7 +122,7 @@ def summarize_history(history: Sequence[Event], unhealthy_silos: Collection[str]
     found_count = sum(answer.found_match_count for answer in answers)
     expected_count = sum(answer.expected_match_count for answer in answers)
     defects = (
-        f"{ask.kind}/{ask.answer.defect}" for ask in asks if ask.answer and ask.answer.defect
+        f"{ask.kind}/{answer.defect}" for ask, answer in select_saved_answers(asks) if answer.defect
     )
     return Report(
         query_count=len(asks),
@@ -126,6 +139,10 @@ def summarize_history(history: Sequence[Event], unhealthy_silos: Collection[str]
         send_lag_p99_ms=compute_percentile_ms((ask.sent_at - ask.scheduled_at for ask in asks), 99),
         completeness=compute_completeness(all_silos),
         healthy_completeness=compute_completeness(all_silos - {*stopped_silos, *unhealthy_silos}),
+        complete_answer_share=_compute_ratio(complete_count, len(asks), 6),
+        second_answer_count=len(second_latencies_s),
+        second_answer_p99_ms=compute_percentile_ms(second_latencies_s, 99),
+        second_answer_errors=dict(Counter(ask.second_error for ask in asks if ask.second_error)),
         most_missed_silos=dict(misses.most_common(5)),
         member_recall=_compute_ratio(found_count, expected_count, 6),
         member_precision=_compute_precision(answers),
@@ -151,6 +168,19 @@ def summarize_history(history: Sequence[Event], unhealthy_silos: Collection[str]
             role: _compute_ratio(cpu_ms[role], len(asks), 2) for role in cpu_ms
         },
     )
+
+
+def _get_total_latency_s(ask: Ask) -> float:
+    return ask.finished_at + ask.second_delay_s - ask.scheduled_at
+
+
+def _is_complete(ask: Ask, outages: Iterable[Outage], unhealthy_silos: Collection[str]) -> bool:
+    answer = ask.second_answer or ask.answer
+    if answer is None or answer.defect or _get_total_latency_s(ask) > DEADLINE_S:
+        return False
+    deadline = ask.sent_at + SILO_DEADLINE_S
+    stopped_silos = (each.silo for each in outages if each.started_at < deadline < each.finished_at)
+    return not set(answer.missed).difference(unhealthy_silos, stopped_silos)
 
 
 def _compute_ratio(numerator: float, denominator: float, digit_count: int) -> float:

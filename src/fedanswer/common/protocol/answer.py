@@ -12,6 +12,7 @@ from msgspec import UNSET, UnsetType
 from fedanswer.common.protocol.query import NotSearched, Query
 
 DeadlineRule = Literal["all_replied", "responsive_replied", "grace_period", "maximum"]
+EARLY_RULES = ("responsive_replied", "grace_period")  # Missed silos could still reply.
 NoExcerptReason = Literal["match_only", "common_name", "duplicate", "excerpt_limit"]
 
 

@@ -6,7 +6,7 @@ response repeats the ID.
 
 import struct
 from enum import IntEnum
-from typing import Literal
+from typing import Annotated, Literal
 
 import msgspec
 
@@ -44,13 +44,12 @@ class HostError(msgspec.Struct, frozen=True):
 
 
 class Health(msgspec.Struct, frozen=True, array_like=True):
-    """`traffic_share` is the fraction of the queries offered to it that an aggregator asks for."""
+    """What a client needs to choose an aggregator."""
 
-    is_progressing: bool
-    traffic_share: float
-    disconnected_silo_count: int
-    queue_wait_s: float = 0  # Every request older than this has been sent to the silos.
-    concentrates_load: bool = True  # Otherwise clients spread their queries over all aggregators.
+    is_progressing: bool = True
+    unreachable_share: Annotated[float, msgspec.Meta(ge=0, le=1)] = 0  # Of the roster's silos.
+    queue_wait_s: float = 0  # Every request older than this has left the queue.
+    time_s: Annotated[float, msgspec.Meta(ge=0, le=1e12)] = 0  # The clock that clients rotate by.
 
 
 class EnclaveStatus(msgspec.Struct, frozen=True, kw_only=True):

@@ -30,4 +30,3 @@ class EnclaveConfig(msgspec.Struct, frozen=True, kw_only=True):
     policies: list[SignedPolicy]  # From genesis; peers supply newer ones.
     data_directory: str = ""  # Stores only.
     archive: ArchiveSettings | None = None  # Stores only.
-    concentrates_load: bool = False  # See ReplicaConfig.

@@ -15,7 +15,7 @@ from fedanswer.common.protocol.signatures import Signed, verify_signature
 
 POLICY_FORMAT_VERSION: Final = 2
 MAX_TOP_K = 10
-MAX_MEMBERS = 2000
+MAX_MEMBERS = 3000
 DEFAULT_PEOPLE_PER_MEMBER = 5_000_000
 
 # A name is used as a directory name, a metric label and the first half of MEMBER/INVESTIGATOR.
@@ -117,6 +117,10 @@ class Policy(msgspec.Struct, frozen=True, kw_only=True, dict=True, forbid_unknow
     @cached_property
     def member_names(self) -> tuple[str, ...]:
         return tuple(member.name for member in self.members)
+
+    @cached_property
+    def max_name_size(self) -> int:
+        return max(len(name.encode()) for name in self.member_names)
 
     @cached_property
     def member_contacts(self) -> tuple[str, ...]:

@@ -18,6 +18,7 @@ ENVELOPE_CAPACITY = 1548  # Holds a credential with the longest names.
 SESSION_HEADER_BYTES = 1600  # The padded Envelope, with HPKE's encapsulated key and tag.
 SESSION_LIFETIME_S = 600.0
 MAX_CLOCK_SKEW_S = 60.0
+TURN_S = 0.025  # All clients send to one aggregator for this long, and then to the next.
 DEFAULT_PURPOSE = "fraud investigation"
 
 
@@ -39,21 +40,29 @@ class Fetch(msgspec.Struct, frozen=True, tag=True):
     owner: InvestigatorName | None = None
 
 
+class WaitForMissed(Fetch, frozen=True):
+    """Requests the answer that completes `answer_id` with the replies that arrived after it."""
+
+
 class ListAnswers(msgspec.Struct, frozen=True, tag=True):
     """Reads a prefix of `extent`, whose records each summarize a batch. None lists the extents."""
 
     extent: Extent | None = None
 
 
+Operation = Ask | Fetch | WaitForMissed | ListAnswers
+
+
 class Request(msgspec.Struct, frozen=True):
     """Encrypted under a session's key. The random `response_key` also makes it single-use."""
 
-    operation: Ask | Fetch | ListAnswers
+    operation: Operation
     investigator: InvestigatorName
     response_key: Bytes32
     policy_version: int
     issued_at_s: float
     timeout_s: Annotated[float, msgspec.Meta(ge=0, le=60)]
+    turn_remaining_s: Annotated[float, msgspec.Meta(ge=0, le=TURN_S)] = 0
 
 
 class SessionGrant(msgspec.Struct, frozen=True, array_like=True):
@@ -100,7 +109,8 @@ class Refusal(msgspec.Struct, frozen=True, tag=True):
     is_retryable: bool = False
 
 
-OVERLOADED = Refusal("overloaded", "The service is overloaded; ask again shortly")
+OVERLOADED = Refusal("overloaded", "The service is overloaded; ask again shortly", [], True)
+NOT_HELD = Refusal("unavailable", "No aggregator holds this answer's replies any longer", [], True)
 INTERNAL_ERROR = Refusal("internal_error", "The enclave failed to process the request")
 
 

@@ -21,6 +21,7 @@ from fedanswer.common.protocol.requests import (
     Request,
     SavedAnswer,
     SessionGrant,
+    WaitForMissed,
 )
 from fedanswer.common.protocol.signatures import Signed, verify_signature
 from fedanswer.enclave.aggregator.query import Responder
@@ -108,7 +109,7 @@ class Authenticator:
         if self._revocations.is_revoked(credential, request.investigator):
             message = f"member={credential.member} revoked this credential or investigator"
             raise RefusalError("credential_revoked", message)
-        if isinstance(request.operation, Ask):
+        if isinstance(request.operation, Ask | WaitForMissed):
             if credential.role == "auditor":
                 raise RefusalError("forbidden", "An auditor's credential cannot ask")
             if not member.is_active(now_s):

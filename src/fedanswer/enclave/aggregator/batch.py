@@ -3,20 +3,20 @@
 import asyncio
 import math
 import time
+from contextlib import suppress
 
 import numpy as np
 
 from fedanswer.common.network.links import Link
-from fedanswer.common.protocol.answer import Outcome
+from fedanswer.common.protocol.answer import DeadlineRule, Outcome
 from fedanswer.common.protocol.boot import Boot
 from fedanswer.common.protocol.encoding import encode_message
-from fedanswer.common.protocol.fanout import (
-    SearchBatch,
-)
+from fedanswer.common.protocol.fanout import SearchBatch
+from fedanswer.common.protocol.findings import Findings
+from fedanswer.common.protocol.plans import Plan, create_plan
 from fedanswer.common.protocol.policy import Policy
 from fedanswer.common.protocol.replies import PlanBatch, get_reply_dtype
-from fedanswer.enclave.aggregator.admission import Lane
-from fedanswer.enclave.aggregator.deadline import BatchDeadline, Collector
+from fedanswer.enclave.aggregator.deadline import Collector, SiloMonitor
 from fedanswer.enclave.aggregator.query import AdmittedQuery
 
 MIN_PLAN_CAPACITY = 256
@@ -24,9 +24,9 @@ MIN_PLAN_CAPACITY = 256
 MIN_PADDING_BYTES = 256
 
 
-def compute_plan_padding(query: AdmittedQuery, asker: str) -> int:
+def compute_plan_padding(plan: Plan, asker: str, purpose: str) -> int:
     """Return the bytes that pad the plan, asker and purpose to a power of two."""
-    size = len(encode_message((query.plan, asker, query.ask.purpose)))
+    size = len(encode_message((plan, asker, purpose)))
     return max(MIN_PLAN_CAPACITY, 1 << (size - 1).bit_length()) - size
 
 
@@ -36,26 +36,31 @@ class Batch:
     fence_read: asyncio.Task[None]  # Runs while the silos search, and must end before the save.
 
     def __init__(
-        self, batch_id: int, lane: Lane, queries: list[AdmittedQuery], policy: Policy
+        self,
+        batch_id: int,
+        queries: list[AdmittedQuery],
+        policy: Policy,
+        monitors: dict[int, SiloMonitor],
     ) -> None:
-        self.lane = lane
+        self.id = batch_id
         self.queries = queries
         self.askers = [f"{query.member}/{query.investigator}" for query in queries]
         self.policy = policy
         self.timestamp_s = time.time()
-        self.plans = PlanBatch([query.plan for query in queries], policy.top_k)
-        expires_at_s = min(
-            queries[0].received_at_s + policy.max_deadline_ms / 1000,
-            max(query.deadline_s for query in queries),
-        )
-        self.deadline = BatchDeadline(batch_id, expires_at_s)
-        grace_period_s = math.inf if lane.wait_for_all else policy.grace_period_ms / 1000
-        self.collector = Collector(
-            self.deadline, len(policy.members), len(queries), policy.quorum, grace_period_s
-        )
+        self.sent_at_s = time.monotonic()
+        self.expires_at_s = max(query.deadline_s for query in queries)
+        plans = [create_plan(query.ask.query, query.ask.page) for query in queries]
+        self.plans = PlanBatch(plans, policy.top_k)
+        self.collector = Collector(policy, len(queries), monitors, self.sent_at_s)
+        self.outstanding_cost = sum(query.cost for query in queries)
+        self.rule: DeadlineRule = "maximum"  # Why `is_answerable` was set.
+        self.is_answerable = asyncio.Event()
+        self.is_closed = asyncio.Event()
+        self.findings: dict[bytes, list[Findings]] = {}  # By the outcomes that they were made of.
         self.silo_indexes: dict[Link, int] = {}
         self.boots: dict[int, Boot] = {}
         self.timer: asyncio.TimerHandle | None = None
+        self.timer_due_at_s = math.inf
         dtype = get_reply_dtype(self.plans.shape)
         buffer = np.zeros(len(policy.members) * dtype.itemsize, np.uint8)
         self.replies = buffer.view(dtype)
@@ -64,16 +69,25 @@ class Batch:
         outcomes_offset = dict(dtype.fields or {})["outcomes"][1]
         self._outcomes = slice(outcomes_offset, outcomes_offset + len(queries))
 
-    def encode_plans(self, now_s: float) -> bytes:
+    async def wait_for_replies(self, deadline_s: float, wait_for_all: bool) -> DeadlineRule:
+        with suppress(TimeoutError):
+            async with asyncio.timeout(deadline_s - time.monotonic()):
+                await (self.is_closed if wait_for_all else self.is_answerable).wait()
+        return "maximum" if wait_for_all else self.rule
+
+    def encode_plans(self) -> bytes:
+        plans = list(self.plans.plans)
         purposes = [query.ask.purpose for query in self.queries]
-        padding_size = MIN_PADDING_BYTES + sum(map(compute_plan_padding, self.queries, self.askers))
+        padding_size = MIN_PADDING_BYTES + sum(
+            map(compute_plan_padding, plans, self.askers, purposes)
+        )
         batch = SearchBatch(
-            batch_id=self.deadline.batch_id,
+            batch_id=self.id,
             policy_version=self.policy.version,
             timestamp_s=self.timestamp_s,
-            timeout_s=self.deadline.expires_at_s - now_s,
+            timeout_s=self.expires_at_s - self.sent_at_s,
             top_k=self.policy.top_k,
-            plans=[query.plan for query in self.queries],
+            plans=plans,
             askers=self.askers,
             purposes=purposes,
             padding=bytes(padding_size),

@@ -1,12 +1,15 @@
-"""Turn a closed batch into refusals and saved answers."""
+"""Turn the replies to a batch into refusals and saved answers."""
+
+import asyncio
+import time
+from dataclasses import dataclass
 
 import numpy as np
 from numpy.typing import NDArray
 
-from fedanswer.common.errors import RefusalError
+from fedanswer.common.errors import FedanswerError, RefusalError
 from fedanswer.common.logs import log_error
 from fedanswer.common.protocol.answer import DeadlineRule, Outcome
-from fedanswer.common.protocol.boot import Boot
 from fedanswer.common.protocol.encoding import add_padding, encode_message
 from fedanswer.common.protocol.findings import Findings, get_findings_capacity
 from fedanswer.common.protocol.policy import Policy
@@ -16,16 +19,23 @@ from fedanswer.common.protocol.requests import (
     SESSION_HEADER_BYTES,
     AnswerRecord,
     Refusal,
+    SavedAnswer,
+    encode_receipt_statement,
 )
 from fedanswer.common.replication.client import StoreClient
 from fedanswer.enclave.aggregator.archive import save_records
 from fedanswer.enclave.aggregator.batch import Batch
+from fedanswer.enclave.aggregator.key_manager import KeyManager
+from fedanswer.enclave.aggregator.metrics import Metrics
+from fedanswer.enclave.aggregator.query import AdmittedQuery
 from fedanswer.enclave.answering.compose import compose_findings
+from fedanswer.enclave.runtime import Enclave
 
 Outcomes = NDArray[np.uint8]
-Completion = tuple[str, bytes] | Refusal  # An answer ID with its record, or a refusal.
 
 AUDIT_BYTES = 512  # An AnswerRecord's field names and fixed-size fields.
+# Results leave a whole number of ticks after their batch did (journal/complete-answers.md).
+RELEASE_TICK_S = 0.01
 
 # Outcomes that may be caused by this aggregator's own links.
 _LINK_OUTCOMES = [
@@ -43,17 +53,27 @@ _LIMITS = {
 _IS_OVER_LIMIT = np.isin(np.arange(256), list(_LIMITS))
 
 
-def compute_record_capacities(batch: Batch) -> list[int]:
-    """Return each query's padded record size. The padded request covers the query."""
-    names = batch.policy.member_names
-    name_size = max(map(len, map(str.encode, names)))
-    fixed_size = AUDIT_BYTES + name_size + len(names) - SESSION_HEADER_BYTES
-    return [
-        get_findings_capacity(len(names), get_subject_capacity(len(query.plan.subjects)))
+def compute_record_capacity(policy: Policy, query: AdmittedQuery) -> int:
+    """Return the padded size of the query's record. The padded request covers the query."""
+    member_count, subject_count = len(policy.members), len(query.ask.query.subjects)
+    return (
+        get_findings_capacity(member_count, get_subject_capacity(subject_count))
         + len(query.responder.host_request.payload)
-        + fixed_size
-        for query in batch.queries
-    ]
+        + (AUDIT_BYTES + policy.max_name_size + member_count - SESSION_HEADER_BYTES)
+    )
+
+
+def convert_error(error: Exception) -> Refusal:
+    if isinstance(error, FedanswerError):
+        is_retryable = error.code in ("unavailable", "overloaded", "request_expired")
+        return Refusal(error.code, error.message, [], is_retryable)
+    log_error("request_failed", error)
+    return INTERNAL_ERROR
+
+
+def sign_answer(enclave: Enclave, answer_id: str, record: bytes) -> SavedAnswer:
+    signed = enclave.keys.sign_bytes("receipt", encode_receipt_statement(answer_id, record))
+    return SavedAnswer(answer_id, record, signed.signature, enclave.chain.version)
 
 
 def create_quorum_refusal(policy: Policy, absent_silos: list[str], is_retryable: bool) -> Refusal:
@@ -87,66 +107,108 @@ def find_refusals(policy: Policy, outcomes: Outcomes) -> dict[int, Refusal]:
     return refusals
 
 
-class BatchCompleter:
-    """Answers and saves one batch. `completions` holds the result of each query, by index."""
+@dataclass(slots=True, repr=False)
+class Completion:
+    """One answer to `query`. A second answer has the first as `previous`."""
 
-    def __init__(self, batch: Batch, rule: DeadlineRule, measurement: str) -> None:
-        self.outcomes = batch.collector.get_outcomes()
-        self.completions: dict[int, Completion] = {}
-        self.capacities = compute_record_capacities(batch)
-        self._batch = batch
-        self._rule = rule
-        self._measurement = measurement
+    query: AdmittedQuery
+    rule: DeadlineRule
+    previous: SavedAnswer | None = None
+    result: SavedAnswer | Refusal = INTERNAL_ERROR
+    pending_count: int = 0  # The silos that could still reply when `result` was composed.
 
-    async def complete_queries(self, store: StoreClient, keys: list[bytes]) -> bool:
-        """Fill `completions`, and return whether the save succeeded."""
+
+class Completer:
+    """Composes and saves answers. Those of one batch that are due together share one write."""
+
+    def __init__(
+        self, enclave: Enclave, store: StoreClient, key_manager: KeyManager, metrics: Metrics
+    ) -> None:
+        self._save_times_s: list[float] = []  # When each unfinished save started, oldest first.
+        self._enclave = enclave
+        self._store = store
+        self._key_manager = key_manager
+        self._metrics = metrics
+        self._groups: dict[Batch, tuple[list[Completion], asyncio.Task[None]]] = {}
+
+    def get_delay_s(self) -> float:
+        """Return the age of the oldest unfinished save."""
+        return time.monotonic() - self._save_times_s[0] if self._save_times_s else 0.0
+
+    async def complete_query(self, batch: Batch, completion: Completion) -> SavedAnswer | Refusal:
+        """Fill in `completion` from the replies so far, and return its result."""
+        if batch not in self._groups:
+            self._groups[batch] = [], asyncio.create_task(self._complete_group(batch))
+        group, task = self._groups[batch]
+        group.append(completion)
+        await task
+        return completion.result
+
+    async def _complete_group(self, batch: Batch) -> None:
+        group, _ = self._groups.pop(batch)
+        self._save_times_s.append(started_at_s := time.monotonic())
         try:
-            await self._batch.fence_read
-            self._mark_superseded_silos(store.writer.fences)
-            if indexes := self._list_answerable():
-                await self._save_answers(indexes, store, keys)
+            await batch.fence_read
+            await self._save_answers(batch, {batch.queries.index(c.query): c for c in group})
         except Exception as error:
             log_error("batch_failed", error)
-            if isinstance(error, RefusalError):
-                refusal = Refusal(error.code, error.message, is_retryable=True)
-            else:
-                refusal = INTERNAL_ERROR
-            for index in range(len(self._batch.queries)):
-                self.completions.setdefault(index, refusal)
-            return False
-        return True
+            refusal = convert_error(error)
+            for completion in group:
+                if completion.result is INTERNAL_ERROR:
+                    completion.result = refusal
+        self._save_times_s.remove(started_at_s)
+        await asyncio.sleep((batch.sent_at_s - time.monotonic()) % RELEASE_TICK_S)
 
-    def _mark_superseded_silos(self, fences: dict[str, Boot]) -> None:
-        """Such a silo may lack a retraction that its successor acknowledged before the query."""
-        for silo, boot in self._batch.boots.items():
-            if fences.get(self._batch.policy.member_names[silo], boot) > boot:
-                self.outcomes[silo] = Outcome.SUPERSEDED
+    def _get_valid_outcomes(self, batch: Batch) -> Outcomes:
+        """Return the outcomes, without the replies that a fence or the current policy rejects."""
+        outcomes, fences = batch.collector.get_outcomes(), self._store.writer.fences
+        policy, now_s = self._enclave.chain.current, time.time()
+        members = policy.members_by_name if batch.policy.top_k <= policy.top_k else {}
+        for silo, boot in batch.boots.items():
+            old = batch.policy.members[silo]
+            new = members.get(old.name)
+            # It may lack a retraction that its successor acknowledged before the query.
+            if fences.get(old.name, boot) > boot:
+                outcomes[silo] = Outcome.SUPERSEDED
+            elif not (new and new.signing_key == old.signing_key and new.is_active(now_s)):
+                outcomes[silo] = Outcome.POLICY_MISMATCH
+        return outcomes
 
-    def _list_answerable(self) -> list[int]:
-        self.completions = find_refusals(self._batch.policy, self.outcomes) | self.completions
-        return [index for index in range(len(self._batch.queries)) if index not in self.completions]
+    async def _save_answers(self, batch: Batch, group: dict[int, Completion]) -> None:
+        policy, outcomes = batch.policy, self._get_valid_outcomes(batch)
+        first_indexes = [index for index, each in group.items() if not each.previous]
+        self._metrics.count_outcomes(policy.member_names, outcomes[:, first_indexes])
+        for index, refusal in find_refusals(policy, outcomes).items():
+            if index in group:
+                group.pop(index).result = refusal
+        if not group:
+            return
+        if not self._key_manager.can_save:
+            raise RefusalError("unavailable", "The service is waiting for the storage key")
+        if (key := outcomes.tobytes()) not in batch.findings:
+            queries = [query.ask.query for query in batch.queries]
+            has_word_vectors = policy.word_vector_digest is not None
+            batch.findings[key] = compose_findings(
+                queries, batch.plans, batch.replies, outcomes, has_word_vectors
+            )
+        records, padded = [], []
+        for index, completion in group.items():
+            completion.pending_count = len(batch.collector.pending_silos)
+            completion.rule = completion.rule if completion.pending_count else "all_replied"
+            column, findings = outcomes[:, index].tobytes(), batch.findings[key][index]
+            records.append(record := self._encode_record(batch, completion, column, findings))
+            padded.append(add_padding(record, compute_record_capacity(policy, completion.query)))
+        members, keys = [each.query.member for each in group.values()], self._key_manager.keys
+        answer_ids = await save_records(self._store, keys, padded, members, batch.timestamp_s)
+        self._metrics.saved_answer_count += len(padded)
+        self._metrics.saved_byte_count += sum(map(len, padded))
+        for completion, answer_id, record in zip(group.values(), answer_ids, records, strict=True):
+            completion.result = sign_answer(self._enclave, answer_id, record)
 
-    async def _save_answers(
-        self, indexes: list[int], store: StoreClient, keys: list[bytes]
-    ) -> None:
-        batch, policy = self._batch, self._batch.policy
-        queries = [query.ask.query for query in batch.queries]
-        findings = compose_findings(
-            queries,
-            batch.plans,
-            batch.replies,
-            self.outcomes,
-            policy.word_vector_digest is not None,
-        )
-        records = {index: self._encode_record(index, findings[index]) for index in indexes}
-        padded = [add_padding(records[i], self.capacities[i]) for i in indexes]
-        members = [batch.queries[index].member for index in indexes]
-        answer_ids = await save_records(store, keys, padded, members, batch.timestamp_s)
-        for index, answer_id in zip(indexes, answer_ids, strict=True):
-            self.completions[index] = answer_id, records[index]
-
-    def _encode_record(self, index: int, findings: Findings) -> bytes:
-        query = self._batch.queries[index]
+    def _encode_record(
+        self, batch: Batch, completion: Completion, outcomes: bytes, findings: Findings
+    ) -> bytes:
+        query = completion.query
         record = AnswerRecord(
             member=query.member,
             investigator=query.investigator,
@@ -154,11 +216,12 @@ class BatchCompleter:
             page=query.ask.page,
             purpose=query.ask.purpose,
             case_reference=query.ask.case_reference,
-            asked_at_s=int(self._batch.timestamp_s),
-            policy_version=self._batch.policy.version,
-            measurement=self._measurement,
-            deadline_rule=self._rule,
-            outcomes=self.outcomes[:, index].tobytes(),
+            asked_at_s=int(batch.timestamp_s),
+            policy_version=batch.policy.version,
+            measurement=self._enclave.measurement,
+            deadline_rule=completion.rule,
+            outcomes=outcomes,
+            previous_answer_id=completion.previous.answer_id if completion.previous else None,
             findings=findings,
         )
         return encode_message(record)

@@ -1,17 +1,15 @@
 """The aggregator's sessions with silos, and the batches that wait for their replies."""
 
 import asyncio
-import itertools
 import math
 import time
 from collections import Counter
-from collections.abc import Callable
 from dataclasses import dataclass, field
 
 from fedanswer.common.errors import ProtocolError
 from fedanswer.common.network.links import Link
 from fedanswer.common.network.session import VerifiedMember
-from fedanswer.common.protocol.answer import DeadlineRule, Outcome
+from fedanswer.common.protocol.answer import Outcome
 from fedanswer.common.protocol.boot import Boot
 from fedanswer.common.protocol.credentials import RevocationSet
 from fedanswer.common.protocol.encoding import decode_message, encode_message
@@ -24,26 +22,24 @@ from fedanswer.common.protocol.fanout import (
 from fedanswer.common.protocol.policy import PolicyChain
 from fedanswer.common.protocol.signatures import Signed
 from fedanswer.common.replication.client import StoreClient
-from fedanswer.enclave.aggregator.admission import Lane
 from fedanswer.enclave.aggregator.askers import AskerHistory, encode_askers
 from fedanswer.enclave.aggregator.batch import Batch
-from fedanswer.enclave.aggregator.deadline import StallDetector
+from fedanswer.enclave.aggregator.deadline import SiloMonitor
 from fedanswer.enclave.aggregator.freshness import FreshnessChecker
-from fedanswer.enclave.aggregator.health import Stage
 from fedanswer.enclave.aggregator.key_manager import KeyManager
 from fedanswer.enclave.aggregator.query import AdmittedQuery
 
 MAX_SESSIONS_PER_MEMBER = 4
 MAX_QUEUED_PLAN_BYTES = 2**20
+_BATCH_RESPONSE_KINDS = frozenset({FanoutKind.ACKNOWLEDGMENT, FanoutKind.REPLY})
 
 
 @dataclass(slots=True, eq=False)
 class SiloSession:
     link: Link
     member: str
-    boot: Boot | None = None
-    absence: Outcome | None = Outcome.RECOVERING  # Why the silo cannot be asked.
-    stall_detector: StallDetector = field(default_factory=StallDetector)
+    boot: Boot | None = None  # None while the silo recovers.
+    monitor: SiloMonitor = field(default_factory=SiloMonitor)
 
 
 class FanOut:
@@ -56,56 +52,63 @@ class FanOut:
         revocations: RevocationSet,
         freshness: FreshnessChecker,
         store: StoreClient,
-        handle_quorum: Callable[[], None],
-        handle_batch: Callable[[Batch, DeadlineRule], None],
     ) -> None:
         self._revocations = revocations
         self._freshness = freshness
         self._store = store
-        self.last_reply_at_s = 0.0
-        self.quorum_stage = Stage()
+        self.batch_count = self.byte_count = 0
+        self.outstanding_cost = 0  # Of the batches that responsive silos are working on.
         self.batches: dict[int, Batch] = {}
         self.active_sessions: dict[str, SiloSession] = {}
         self.connected_members: set[str] = set()
         self.session_counts: Counter[str] = Counter()
         self._chain = chain
         self._key_manager = key_manager
-        self._handle_quorum = handle_quorum
-        self._handle_batch = handle_batch
         self._sessions: dict[Link, SiloSession] = {}
         self._sessions_by_member: dict[str, list[SiloSession]] = {}
         self._askers = AskerHistory()
-        self._batch_ids = itertools.count(1)
         chain.listeners.append(self._request_shares)
 
-    def send_batch(self, lane: Lane, queries: list[AdmittedQuery]) -> None:
-        now_s = time.monotonic()
-        batch = Batch(next(self._batch_ids), lane, queries, self._chain.current)
-        payload = batch.encode_plans(now_s)
-        collector = batch.collector
-        for silo, member in enumerate(batch.policy.members):
+    def send_batch(self, queries: list[AdmittedQuery]) -> Batch:
+        """Send `queries`, which all exclude the same silos."""
+        policy, excluded, now_s = self._chain.current, queries[0].ask.exclude_silos, time.time()
+        absences, sessions, boots = {}, {}, {}
+        for silo, member in enumerate(policy.members):
             session = self.active_sessions.get(member.name)
-            if member.name in lane.exclude_silos:
-                collector.record_absence(silo, Outcome.EXCLUDED)
-            elif not member.is_active(batch.timestamp_s):
-                collector.record_absence(silo, Outcome.SUSPENDED)
+            if member.name in excluded:
+                absences[silo] = Outcome.EXCLUDED
+            elif not member.is_active(now_s):
+                absences[silo] = Outcome.SUSPENDED
             elif session is None:
-                collector.record_absence(silo, Outcome.DISCONNECTED)
-            elif session.absence or session.boot is None:
-                collector.record_absence(silo, session.absence or Outcome.RECOVERING)
+                absences[silo] = Outcome.DISCONNECTED
+            elif session.boot is None:
+                absences[silo] = Outcome.RECOVERING
             elif session.link.queued_bytes > MAX_QUEUED_PLAN_BYTES:
-                collector.record_absence(silo, Outcome.OVERLOADED)
+                absences[silo] = Outcome.OVERLOADED
             else:
-                collector.expect_reply(silo, session.stall_detector.is_stalled(now_s))
-                session.stall_detector.unanswered.append(batch.deadline)
-                batch.silo_indexes[session.link] = silo
-                batch.boots[silo] = session.boot
-                session.link.send(FanoutKind.BATCH, payload)
-        batch.fence_read = self._store.start_fence_read()
-        self._askers.add_askers(batch.timestamp_s, batch.askers, lane.exclude_silos)
-        self.batches[batch.deadline.batch_id] = batch
-        self.quorum_stage.start_batch(batch, now_s)
-        self._await_deadline(batch)
+                sessions[silo], boots[silo] = session, session.boot
+        self.batch_count += 1
+        monitors = {silo: session.monitor for silo, session in sessions.items()}
+        batch = Batch(self.batch_count, queries, policy, monitors)
+        payload = batch.encode_plans()
+        self.byte_count += len(sessions) * (len(payload) + batch.replies.itemsize)
+        for silo, outcome in absences.items():
+            batch.collector.record_absence(silo, outcome)
+        for silo, session in sessions.items():
+            batch.silo_indexes[session.link] = silo
+            session.monitor.record_send(batch.id, batch.sent_at_s)
+            session.link.send(FanoutKind.BATCH, payload)
+        batch.boots, batch.fence_read = boots, self._store.start_fence_read()
+        self._askers.add_askers(batch.timestamp_s, batch.askers, excluded)
+        self.batches[batch.id] = batch
+        self.outstanding_cost += batch.outstanding_cost
+        self._update_batch(batch)
+        return batch
+
+    def count_reachable_silos(self, since_s: float) -> int:
+        """Omit those that are silent since `since_s`: a link that drops packets stays open."""
+        sessions = map(self.active_sessions.__getitem__, self.connected_members)
+        return sum(session.monitor.silent_since_s > since_s for session in sessions)
 
     def handle_open(self, link: Link) -> None:
         if not isinstance(link.peer, VerifiedMember):
@@ -127,8 +130,8 @@ class FanOut:
         session = self._sessions.get(link)
         if session is None:
             self._key_manager.handle_message(link, kind, payload)
-        elif kind == FanoutKind.REPLY and len(payload) >= REPLY_HEADER.size:
-            self._handle_reply(session, payload)
+        elif kind in _BATCH_RESPONSE_KINDS and len(payload) >= REPLY_HEADER.size:
+            self._handle_batch_response(session, kind, payload)
         elif kind == FanoutKind.SILO_HELLO:
             self._handle_hello(session, decode_message(payload, SiloHello))
         elif kind == FanoutKind.SHARE:
@@ -151,13 +154,12 @@ class FanOut:
             silo = batch.silo_indexes.get(session.link, -1)
             if silo in batch.collector.pending_silos:
                 batch.collector.record_absence(silo, Outcome.DISCONNECTED)
-                self._close_if_complete(batch)
+                self._update_batch(batch)
 
     def _handle_hello(self, session: SiloSession, hello: SiloHello) -> None:
         if hello.boot and not session.boot:
             self._send_askers(session)
         session.boot = hello.boot
-        session.absence = None if hello.boot else Outcome.RECOVERING
         self._select_session(session.member)
         if missing := self._revocations.signed_revocations.difference(hello.revocations):
             session.link.send(FanoutKind.REVOCATIONS, encode_message(missing))
@@ -175,7 +177,7 @@ class FanOut:
         if sessions := self._sessions_by_member[member]:
             active = max(sessions, key=lambda session: session.boot or ())
             self.active_sessions[member] = active
-            if active.absence is None:
+            if active.boot:
                 self.connected_members.add(member)
         self._freshness.set_link(member, active.link if sessions and active.boot else None)
 
@@ -190,51 +192,50 @@ class FanOut:
             for link in self._sessions:
                 link.send(FanoutKind.SHARE_REQUEST)
 
-    def _handle_reply(self, session: SiloSession, payload: bytes) -> None:
-        (batch_id,) = REPLY_HEADER.unpack_from(payload)
-        session.stall_detector.record_reply(batch_id)
-        batch = self.batches.get(batch_id)
-        if batch is None:
-            return
-        silo = batch.silo_indexes.get(session.link, -1)
-        collector = batch.collector
-        if silo not in collector.pending_silos:
-            return
-        now_s = self.last_reply_at_s = time.monotonic()
-        had_quorum = collector.has_quorum
-        batch.record_reply(silo, memoryview(payload)[REPLY_HEADER.size :], now_s)
-        if collector.has_quorum == had_quorum:
-            self._close_if_complete(batch)
+    def _handle_batch_response(self, session: SiloSession, kind: int, payload: bytes) -> None:
+        (batch_id,), now_s = REPLY_HEADER.unpack_from(payload), time.monotonic()
+        if is_reply := kind == FanoutKind.REPLY:
+            session.monitor.record_reply(batch_id)
         else:
-            self.quorum_stage.finish_batch(batch, now_s, has_succeeded=True)
-            self._await_deadline(batch)
-            self._handle_quorum()
+            session.monitor.record_acknowledgment(batch_id, now_s)
+        batch = self.batches.get(batch_id)
+        silo = batch.silo_indexes.get(session.link, -1) if batch else -1
+        if batch is None or silo not in batch.collector.pending_silos:
+            return
+        if is_reply:
+            batch.record_reply(silo, memoryview(payload)[REPLY_HEADER.size :], now_s)
+            self._update_batch(batch)
+        else:
+            batch.collector.record_acknowledgment(silo, now_s)
 
-    def _await_deadline(self, batch: Batch) -> None:
-        if batch.timer:
+    def _handle_timeout(self, batch_id: int) -> None:
+        if batch := self.batches.get(batch_id):
+            due_at_s, batch.timer_due_at_s = batch.timer_due_at_s, math.inf
+            self._update_batch(batch, min(due_at_s, time.monotonic()))
+
+    def _update_batch(self, batch: Batch, now_s: float = -math.inf) -> None:
+        """Only the timer passes `now_s`, so frames that are already received are never late."""
+        collector, due_at_s = batch.collector, batch.expires_at_s
+        is_closed = now_s >= due_at_s or not collector.pending_silos
+        if not batch.is_answerable.is_set():
+            limit_s, rule = collector.get_wait_limit()
+            if now_s < limit_s and not is_closed:
+                due_at_s = min(due_at_s, limit_s)
+            else:
+                self.outstanding_cost -= batch.outstanding_cost
+                batch.outstanding_cost = 0
+                if collector.has_quorum or is_closed:
+                    batch.rule = "maximum" if now_s >= due_at_s else rule
+                    collector.mark_overdue(batch.id)
+                    batch.is_answerable.set()
+        if batch.timer and (is_closed or due_at_s < batch.timer_due_at_s):
             batch.timer.cancel()
-        now_s = time.monotonic()
-        if not self._close_if_complete(batch, now_s):
-            # After a pause of this process, the extra millisecond lets it read the replies that
+        if is_closed:
+            del self.batches[batch.id]
+            batch.is_closed.set()
+        elif due_at_s < batch.timer_due_at_s:
+            # After a pause of this process, the extra millisecond lets it read the frames that
             # arrived in time before it declares their silos late.
-            loop = asyncio.get_running_loop()
-            delay_s = batch.deadline.expires_at_s - now_s
-            batch.timer = loop.call_later(
-                delay_s, loop.call_later, 0.001, self._handle_timeout, batch
-            )
-
-    def _handle_timeout(self, batch: Batch) -> None:
-        if batch.deadline.batch_id in self.batches:
-            self._await_deadline(batch)
-
-    def _close_if_complete(self, batch: Batch, now_s: float = -math.inf) -> bool:
-        """Only the timer passes `now_s`, so replies that are already received are never late."""
-        rule = batch.collector.get_closing_rule(now_s)
-        if rule is None:
-            return False
-        if batch.timer:
-            batch.timer.cancel()
-        del self.batches[batch.deadline.batch_id]
-        self.quorum_stage.finish_batch(batch, time.monotonic(), has_succeeded=False)
-        self._handle_batch(batch, rule)
-        return True
+            call_later, delay_s = asyncio.get_running_loop().call_later, due_at_s - time.monotonic()
+            batch.timer = call_later(delay_s, call_later, 0.001, self._handle_timeout, batch.id)
+            batch.timer_due_at_s = due_at_s

@@ -4,9 +4,9 @@ from collections import Counter
 from collections.abc import Sequence
 
 import numpy as np
+from numpy.typing import NDArray
 
 from fedanswer.common.protocol.answer import Outcome
-from fedanswer.enclave.aggregator.completion import Outcomes
 
 LATENCY_BOUNDS_MS = (100, 250, 500, 3000)
 RESULT_CODES = (
@@ -38,9 +38,9 @@ class Metrics:
 
     def __init__(self) -> None:
         self.missed_counts: Counter[str] = Counter()
+        self.saved_byte_count = self.saved_answer_count = 0
         self._result_counts = Counter(dict.fromkeys(RESULT_CODES, 0))
         self._slow_counts = dict.fromkeys(LATENCY_BOUNDS_MS, 0)
-        self._batch_count = 0
 
     def count_refusal(self, code: str) -> None:
         self._result_counts[code if code in RESULT_CODES else "rejected"] += 1
@@ -50,15 +50,15 @@ class Metrics:
         for bound_ms in LATENCY_BOUNDS_MS:
             self._slow_counts[bound_ms] += 1000 * latency_s > bound_ms
 
-    def count_batch(self, names: Sequence[str], outcomes: Outcomes) -> None:
-        self._batch_count += 1
+    def count_outcomes(self, names: Sequence[str], outcomes: NDArray[np.uint8]) -> None:
         counts = _IS_MISSED[outcomes].sum(axis=1)
         for silo in np.flatnonzero(counts).tolist():
             self.missed_counts[names[silo]] += int(counts[silo])
 
     def get_values(self) -> dict[str, float]:
         return {
-            "batches_total": self._batch_count,
+            "saved_answers_total": self.saved_answer_count,
+            "saved_bytes_total": self.saved_byte_count,
             **{f"queries_{code}_total": count for code, count in self._result_counts.items()},
             **{f"answers_over_{ms}_ms_total": count for ms, count in self._slow_counts.items()},
         }

@@ -4,11 +4,15 @@ from dataclasses import dataclass
 
 from fedanswer.common.crypto.symmetric import encrypt_record
 from fedanswer.common.protocol.encoding import add_padding, encode_message
-from fedanswer.common.protocol.plans import Plan
+from fedanswer.common.protocol.replies import TERM_CAPACITIES, get_subject_capacity
 from fedanswer.common.protocol.requests import AnswerList, Ask, Refusal, Response, SavedAnswer
+from fedanswer.enclave.aggregator.admission import QueueEntry
 from fedanswer.enclave.runtime import HostRequest
 
 RESPONSE_OVERHEAD_BYTES = 512
+SUBJECTS_PER_COST_UNIT = 4
+BYTES_PER_COST_UNIT = 32 * 1024
+EXCLUSION_COST = 2  # Other recipients need another batch.
 
 
 @dataclass(slots=True, repr=False)
@@ -27,14 +31,17 @@ class Responder:
         self.host_request.send_response(encrypt_record(self.response_key, "response", padded))
 
 
-@dataclass(slots=True, repr=False)
-class AdmittedQuery:
-    """An admitted question. Times are on the monotonic clock."""
-
+@dataclass(slots=True, repr=False, eq=False)
+class AdmittedQuery(QueueEntry):
     responder: Responder
-    member: str
-    investigator: str
     ask: Ask
-    plan: Plan
-    received_at_s: float
-    deadline_s: float
+
+
+def compute_cost(ask: Ask, request_size: int) -> int:
+    """Return the work of `ask` in short questions, from its public size classes."""
+    return (
+        max(1, get_subject_capacity(len(ask.query.subjects)) // SUBJECTS_PER_COST_UNIT)
+        + (len(ask.query.pattern.split()) > TERM_CAPACITIES[0])
+        + request_size // BYTES_PER_COST_UNIT
+        + EXCLUSION_COST * bool(ask.exclude_silos)
+    )

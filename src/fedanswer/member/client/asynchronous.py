@@ -16,7 +16,7 @@ from fedanswer.common.config import read_config, read_json
 from fedanswer.common.crypto.keys import PrivateKeys
 from fedanswer.common.crypto.symmetric import KEY_BYTES, decrypt_record
 from fedanswer.common.errors import FedanswerError, RefusalError
-from fedanswer.common.protocol.answer import Answer
+from fedanswer.common.protocol.answer import EARLY_RULES, Answer
 from fedanswer.common.protocol.credentials import Credential, InvestigatorName
 from fedanswer.common.protocol.encoding import decode_message, remove_padding
 from fedanswer.common.protocol.host import HostKind
@@ -28,20 +28,22 @@ from fedanswer.common.protocol.requests import (
     Ask,
     Fetch,
     ListAnswers,
+    Operation,
     Refusal,
     Request,
     Response,
     SavedAnswer,
+    WaitForMissed,
 )
 from fedanswer.member.answers.expansion import expand_answer
 from fedanswer.member.client.arguments import create_ask, load_parser, validate_argument
-from fedanswer.member.client.failover import ResponseLostError, Result
+from fedanswer.member.client.dispatcher import Attempt, Call
 from fedanswer.member.client.listing import ListedAnswer, collect_answers
 from fedanswer.member.client.policy_proof import CachedChain
 from fedanswer.member.client.profile import Profile, get_chain_path
 from fedanswer.member.client.receipt import create_receipt
 from fedanswer.member.client.route import Route
-from fedanswer.member.client.router import Router
+from fedanswer.member.client.router import ResponseLostError, Result, Router
 from fedanswer.member.client.session import RequestSession
 
 if TYPE_CHECKING:
@@ -130,6 +132,24 @@ class AsyncClient:
         )
         return await self._request_answer(operation, investigator)
 
+    async def wait_for_missed(
+        self, answer: Answer, *, investigator: str | None = None, owner: str | None = None
+    ) -> Answer:
+        """Return a second saved answer that adds the replies which came too late for `answer`.
+
+        If none comes by the deadline, the result is `answer`. No silo is asked or charged
+        again, and repeated calls return one ID. The call is `unavailable` from 5 s after `answer`
+        was saved, or if its aggregator has died. `owner` is as for `fetch`.
+        """
+        if not isinstance(answer, Answer):
+            raise RefusalError("invalid_request", f"Invalid answer: got {type(answer).__name__}")
+        if answer.audit.deadline_rule not in EARLY_RULES:
+            return answer
+        operation: Operation = validate_argument(
+            "owner", WaitForMissed(answer.id, owner), WaitForMissed
+        )
+        return await self._request_answer(operation, investigator, vars(answer).get("_aggregator"))
+
     async def screen(
         self,
         subjects: "str | os.PathLike[str] | Iterable[Subject]",
@@ -180,31 +200,32 @@ class AsyncClient:
 
     def encode_receipt(self, answer: Answer) -> bytes:
         """Return the JSON receipt that came with `answer`, for `fedanswer verify`."""
-        saved, evidence = vars(answer)["_result"]
+        saved, evidence, _ = vars(answer)["_result"]
         receipt = create_receipt(answer, saved, evidence, self._chain)
         return msgspec.json.format(msgspec.json.encode(receipt))
 
-    async def _request_answer(self, operation: Ask | Fetch, investigator: str | None) -> Answer:
-        result = await self._run_operation(operation, investigator)
-        answer = expand_answer(cast(SavedAnswer, result[0]), self._chain)
+    async def _request_answer(
+        self, operation: Operation, investigator: str | None, aggregator: str | None = None
+    ) -> Answer:
+        result = await self._run_operation(operation, investigator, aggregator)
+        answer = expand_answer(cast(SavedAnswer, result.content), self._chain)
         vars(answer)["_result"] = result
+        if isinstance(operation, Ask):
+            vars(answer)["_aggregator"] = result.aggregator
         return answer
 
     async def _run_operation(
-        self, operation: Ask | Fetch | ListAnswers, investigator: str | None
+        self, operation: Operation, investigator: str | None, aggregator: str | None = None
     ) -> Result:
         if investigator is None:
             investigator = self.credential.investigator
         name: str = validate_argument("investigator", investigator, InvestigatorName)
         router = self._router = self._router or Router(self._profile, self._chain)
-        return await router.run_request(partial(self._send_request, operation, name))
+        call = Call(name, isinstance(operation, WaitForMissed), aggregator)
+        return await router.run_call(call, partial(self._send_request, operation))
 
     async def _send_request(
-        self,
-        operation: Ask | Fetch | ListAnswers,
-        investigator: str,
-        route: Route,
-        timeout_s: float,
+        self, operation: Operation, route: Route, attempt: Attempt
     ) -> Result | Refusal:
         aggregator = await route.verify_aggregator()
         enclave, key, now_s = aggregator.enclave, aggregator.request_key, time.time()
@@ -212,13 +233,15 @@ class AsyncClient:
         if not (session and session.is_valid(key, now_s)):
             session = RequestSession(self._keys, self._profile.credential, key, now_s)
             self._sessions[route.aggregator] = session
+        elapsed_s = time.monotonic() - attempt.sent_at_s
         request = Request(
             operation=operation,
-            investigator=investigator,
+            investigator=attempt.call.investigator,
             response_key=os.urandom(KEY_BYTES),
             policy_version=self._chain.version,
             issued_at_s=now_s,
-            timeout_s=timeout_s,
+            timeout_s=max(attempt.timeout_s - elapsed_s, attempt.timeout_s / 2),
+            turn_remaining_s=max(attempt.turn_remaining_s - elapsed_s, 0),
         )
         try:
             payload = session.encrypt_request(request)
@@ -236,4 +259,4 @@ class AsyncClient:
         if isinstance(result, SavedAnswer) and result.policy_version > self._chain.version:
             await route.verify_aggregator(result.policy_version)
             enclave.check_approval(self._chain.get_policy(result.policy_version))
-        return result, enclave.evidence
+        return Result(result, enclave.evidence, route.aggregator)

@@ -20,6 +20,7 @@ class Client:
         self.credential = client.credential
         self.member = client.member
         self.ask = self._make_blocking(client.ask)
+        self.wait_for_missed = self._make_blocking(client.wait_for_missed)
         self.screen = self._make_blocking(client.screen)
         self.fetch = self._make_blocking(client.fetch)
         self.list_answers = self._make_blocking(client.list_answers)

@@ -4,7 +4,7 @@ import asyncio
 import contextlib
 import itertools
 import time
-from collections.abc import Coroutine, Sequence
+from collections.abc import Callable, Coroutine, Sequence
 from typing import Any, NamedTuple
 
 import aiohttp
@@ -19,19 +19,16 @@ from fedanswer.common.protocol.host import (
     HostKind,
     get_request_tag,
 )
+from fedanswer.member.client.rotation import TICK_INTERVAL_S, RouteState
 from fedanswer.member.client.verification import AggregatorVerifier, VerifiedAggregator
 
-TICK_INTERVAL_S = 0.05
-# Timeouts count ticks, so a stall of the caller's own event loop does not cause a failover.
 SLOW_PING_TICKS = 2
 BUSY_PING_TICKS = 4
 IDLE_PING_TICKS = 40
-SUSPECT_TICKS = 10
 RECONNECT_TICKS = 200
 RECONNECT_DELAY_S = 0.25
 STANDBY_RETRY_DELAY_S = 5.0
 SLOW_RESPONSE_S = 0.5
-SHORT_QUEUE_S = 0.3
 LOSS_CHECK_INTERVAL_S = 0.25
 LOSS_CHECK_STEP_TIMEOUT_S = 0.75
 LOSS_PENALTY_S = 30.0
@@ -44,8 +41,11 @@ class _PendingRequest(NamedTuple):
     sent_at_s: float
 
 
-class Route:
-    """Connects on first use, verifies the aggregator's evidence, and then monitors it."""
+class Route(RouteState):
+    """Connects on first use, verifies the aggregator's evidence, and then monitors it.
+
+    `handle_loss` receives the task of each request whose message was dropped.
+    """
 
     def __init__(
         self,
@@ -53,36 +53,22 @@ class Route:
         verifier: AggregatorVerifier,
         coordinator: str,
         aggregator: str,
+        handle_loss: Callable[[asyncio.Task[Any]], None],
     ) -> None:
-        self.coordinator = coordinator
-        self.aggregator = aggregator
-        self.health = Health(is_progressing=True, traffic_share=1.0, disconnected_silo_count=0)
-        self.dispatched_until_s = 0.0  # Requests sent before it have passed a short queue.
-        self.overloaded_until_s = 0.0
-        self.lossy_until_s = 0.0
-        self.lost_tasks: set[asyncio.Task[Any] | None] = set()  # Their message was dropped.
+        super().__init__(coordinator, aggregator)
+        self._handle_loss = handle_loss
         self._session = session
         self._verifier = verifier
         self._tasks: dict[str, asyncio.Task[Any]] = {}
         self._websocket: aiohttp.ClientWebSocketResponse[Any] | None = None
         self._first_attempt_done = asyncio.Event()
-        self._is_disconnected = False
         self._pending: dict[int, _PendingRequest] = {}
         self._request_ids = itertools.count(1)  # 0 is the ID of pings.
-        self._silent_ticks = 0
         self._ticks_since_ping = 0
         self._pinged_at_s = 0.0
         self._is_ping_pending = False
         self._attestation_lock = asyncio.Lock()
         self._verified: VerifiedAggregator | None = None
-
-    @property
-    def is_alive(self) -> bool:
-        return not self._is_disconnected and self._silent_ticks < SUSPECT_TICKS
-
-    @property
-    def is_healthy(self) -> bool:
-        return self.is_alive and self.health.is_progressing
 
     async def close(self) -> None:
         tasks = list(self._tasks.values())
@@ -115,7 +101,7 @@ class Route:
         try:
             message = await future if await self._send(kind, request_id, payload) else b""
         finally:
-            self.lost_tasks.discard(self._pending.pop(request_id).task)
+            del self._pending[request_id]
         if not message:
             raise self._create_connection_error()
         response = message[1 + REQUEST_ID.size :]
@@ -126,20 +112,19 @@ class Route:
         code = "overloaded" if is_overloaded else "unavailable"
         raise FedanswerError(code, f"The service is {code}; ask again shortly")
 
-    def handle_tick(self, now_s: float, alternatives: Sequence["Route"]) -> None:
+    def handle_tick(self, now_s: float, alternatives: Sequence["Route"], is_busy: bool) -> None:
         """Monitor the connection. `alternatives` are all routes to this aggregator."""
         if "receive" not in self._tasks:
             return
         self._ticks_since_ping += 1
-        self._silent_ticks += bool(self._pending or self._is_ping_pending)
+        self.silent_ticks += bool(self._pending or self._is_ping_pending)
         if self._is_ping_pending and self._ticks_since_ping == RECONNECT_TICKS:
             self._tasks["receive"].cancel()
         oldest = next(iter(self._pending.values()), None)
         is_slow = oldest is not None and now_s - oldest.sent_at_s > SLOW_RESPONSE_S
-        if is_slow or not self.is_healthy:
+        if is_slow or self.silent_ticks > 1 or not self.is_healthy:
             ping_ticks = SLOW_PING_TICKS
         else:
-            is_busy = oldest or self.health.traffic_share < 1
             ping_ticks = BUSY_PING_TICKS if is_busy else IDLE_PING_TICKS
         if self._ticks_since_ping >= ping_ticks and not self._is_ping_pending:
             # A task, because sending blocks when the coordinator does not read.
@@ -159,10 +144,10 @@ class Route:
         except FedanswerError:  # A request that needs this route reports the cause.
             await asyncio.sleep(STANDBY_RETRY_DELAY_S)
 
-    async def _find_lost_requests(self, witness: "Route") -> None:
+    async def _find_lost_requests(self, probe_route: "Route") -> None:
         """Mark the slow requests that the aggregator is not processing, so none is sent twice.
 
-        The question goes through `witness`, because this route's coordinator could forge the reply.
+        The check uses `probe_route`, because this route's coordinator could forge the reply.
         Messages on a route are ordered, so the pings flush requests and responses in transit.
         """
         sent_before_s = time.monotonic() - LOSS_CHECK_INTERVAL_S
@@ -170,14 +155,14 @@ class Route:
         tags = encode_message([request.tag for request in slow.values()])
         with contextlib.suppress(FedanswerError):
             await self._send_probe(HostKind.PING)
-            response = await witness._send_probe(HostKind.FIND_ABSENT, tags)
+            response = await probe_route._send_probe(HostKind.FIND_ABSENT, tags)
             if absent_tags := decode_message(response, set[bytes]):
                 await self._send_probe(HostKind.PING)
             for request_id, request in slow.items():
                 is_waiting = request_id in self._pending and not request.response.done()
-                if is_waiting and request.tag in absent_tags:
-                    self.lost_tasks.add(request.task)
+                if is_waiting and request.task and request.tag in absent_tags:
                     self.lossy_until_s = time.monotonic() + LOSS_PENALTY_S
+                    self._handle_loss(request.task)
         await asyncio.sleep(LOSS_CHECK_INTERVAL_S)
 
     async def _send_probe(self, kind: HostKind, payload: bytes = b"") -> bytes:
@@ -220,7 +205,7 @@ class Route:
             await asyncio.sleep(RECONNECT_DELAY_S)
 
     async def _receive_responses(self) -> None:
-        self._silent_ticks, self._ticks_since_ping, self._is_ping_pending = 0, 0, True
+        self.silent_ticks, self._ticks_since_ping, self._is_ping_pending = 0, 0, True
         try:
             with contextlib.suppress(aiohttp.ClientError, OSError, ProtocolError):
                 async with self._session.ws_connect(
@@ -236,7 +221,8 @@ class Route:
                         self._handle_response(message.data)
         finally:
             self._websocket = self._verified = None
-            self._is_disconnected = True
+            self.is_disconnected = True
+            self.clock_offsets_s.clear()
             self._first_attempt_done.set()
             for request in self._pending.values():
                 if not request.response.done():
@@ -245,13 +231,12 @@ class Route:
     def _handle_response(self, message: object) -> None:
         if not isinstance(message, bytes) or len(message) <= REQUEST_ID.size:
             raise ProtocolError("malformed_message", "The response has no request ID")
-        self._silent_ticks, self._is_disconnected = 0, False
+        self.silent_ticks, self.is_disconnected = 0, False
         (request_id,) = REQUEST_ID.unpack_from(message, 1)
         if request_id == 0:
             self._is_ping_pending = False
             if message[0] == HostKind.RESPONSE:
-                self.health = decode_message(message[1 + REQUEST_ID.size :], Health)
-                if self.health.queue_wait_s <= SHORT_QUEUE_S:
-                    self.dispatched_until_s = self._pinged_at_s - self.health.queue_wait_s
+                health = decode_message(message[1 + REQUEST_ID.size :], Health)
+                self.record_health(health, self._pinged_at_s)
         elif (request := self._pending.get(request_id)) and not request.response.done():
             request.response.set_result(message)

@@ -1,34 +1,63 @@
-"""Keep the routes to all aggregators, and run requests over them."""
+"""Keep the routes to all aggregators, and run the dispatcher's attempts over them."""
 
 import asyncio
 import contextlib
 import random
 import time
-from typing import Annotated
+from collections.abc import Awaitable, Callable
+from typing import Annotated, Any, NamedTuple, cast
 
 import aiohttp
 import msgspec
 
-from fedanswer.common.errors import RefusalError
+from fedanswer.common.errors import FedanswerError, RefusalError, VerificationError
 from fedanswer.common.protocol.policy import PolicyChain
+from fedanswer.common.protocol.requests import AnswerList, Refusal, SavedAnswer
 from fedanswer.member.client.connector import create_connector
-from fedanswer.member.client.failover import (
+from fedanswer.member.client.dispatcher import (
     DEADLINE_S,
     LATE_DEADLINE_S,
     MIN_ATTEMPT_S,
+    TIMED_OUT,
     Attempt,
-    Failover,
-    Result,
+    Call,
+    Cause,
+    Dispatcher,
+    classify_refusal,
 )
 from fedanswer.member.client.profile import Profile
-from fedanswer.member.client.route import TICK_INTERVAL_S, Route
-from fedanswer.member.client.routing_table import RoutingTable
+from fedanswer.member.client.rotation import TICK_INTERVAL_S, Rotation
+from fedanswer.member.client.route import Route
 from fedanswer.member.client.verification import AggregatorVerifier
-from fedanswer.member.client.window import RequestWindow
 
 DIRECTORY_REFRESH_INTERVAL_S = 10.0
+CLOSED = Refusal("unavailable", "The client was closed")
 
 AggregatorList = Annotated[list[str], msgspec.Meta(min_length=1, max_length=256)]
+
+
+class Result(NamedTuple):
+    """A response, with the evidence and the address of the aggregator that sent it."""
+
+    content: SavedAnswer | AnswerList
+    evidence: bytes
+    aggregator: str
+
+
+SendRequest = Callable[[Route, Attempt], Awaitable[Result | Refusal]]
+
+
+class ResponseLostError(FedanswerError):
+    """A request was sent, and no authentic response came back."""
+
+
+_ERROR_CAUSES = {ResponseLostError: Cause.LOST, VerificationError: Cause.UNVERIFIED}
+
+
+class _Caller(NamedTuple):
+    send_request: SendRequest
+    outcome: asyncio.Future[Result | Refusal | Exception]
+    tasks: list[asyncio.Task[None]]
 
 
 class Router:
@@ -42,9 +71,11 @@ class Router:
         )
         self._coordinators = [url.rstrip("/") for url in profile.coordinators]
         random.shuffle(self._coordinators)
-        self._table = RoutingTable()
-        self._window = RequestWindow()
-        self._requests: dict[Failover, None] = {}  # An ordered set, so the oldest retry first.
+        self._routes: dict[str, list[Route]] = {}  # By aggregator.
+        self._rotation = Rotation(time.time() - time.monotonic())
+        self._dispatcher = Dispatcher(self._rotation, self._start_attempt, self._set_outcome)
+        self._callers: dict[Call, _Caller] = {}
+        self._attempts: dict[asyncio.Task[Any], Attempt] = {}
         self._lists_by_coordinator: dict[str, list[str]] = {}
         self._has_directory = asyncio.Event()
         self._has_finished_request = False
@@ -55,75 +86,106 @@ class Router:
         self._timer.cancel()
         for task in self._tasks:
             task.cancel()
-        for request in self._requests:
-            request.set_outcome(_create_closed_error())
-        rows = self._table.routes_by_aggregator.values()
-        await asyncio.gather(*(route.close() for row in rows for route in row))
+        for call in self._callers:
+            self._set_outcome(call, CLOSED)
+        await asyncio.gather(*(route.close() for row in self._routes.values() for route in row))
         await self._session.close()
 
-    async def run_request(self, attempt: Attempt) -> Result:
-        """Call `attempt(route, timeout_s)` until one succeeds, or raise RefusalError."""
+    async def run_call(self, call: Call, send_request: SendRequest) -> Result:
+        """Call `send_request` for each attempt until one succeeds, or raise RefusalError."""
         if not self._has_directory.is_set():
             try:
                 await asyncio.wait_for(self._has_directory.wait(), DEADLINE_S)
             except TimeoutError:
                 message = f"None of coordinators={self._coordinators} is reachable"
                 raise RefusalError("unavailable", message) from None
-        request = Failover(self._table, attempt)
+        if self._timer.cancelled():
+            raise RefusalError(CLOSED.code, CLOSED.message)
+        future = asyncio.get_running_loop().create_future()
+        caller = self._callers[call] = _Caller(send_request, future, [])
         try:
-            await self._window.start_call(request)
-            if self._timer.cancelled():
-                raise _create_closed_error()
-            self._requests[request] = None
-            return await request.run()
+            self._dispatcher.add_call(call, time.monotonic())
+            outcome = await caller.outcome
         finally:
             self._has_finished_request = True
-            self._requests.pop(request, None)
-            self._window.finish_call(request)
+            for task in self._callers.pop(call).tasks:
+                task.cancel()
+                del self._attempts[task]
+            self._dispatcher.remove_call(call, time.monotonic())
+        if isinstance(outcome, Refusal):
+            raise RefusalError(outcome.code, outcome.message, outcome.silos)
+        if isinstance(outcome, Exception):
+            raise outcome
+        return outcome
+
+    def _set_outcome(self, call: Call, outcome: Result | Refusal | Exception) -> None:
+        if (caller := self._callers.get(call)) and not caller.outcome.done():
+            caller.outcome.set_result(outcome)
+
+    def _start_attempt(self, attempt: Attempt) -> None:
+        caller = self._callers[attempt.call]
+        if not caller.outcome.done():
+            task = asyncio.create_task(self._run_attempt(caller.send_request, attempt))
+            caller.tasks.append(task)
+            self._attempts[task] = attempt
+
+    async def _run_attempt(self, send_request: SendRequest, attempt: Attempt) -> None:
+        outcome: Result | Refusal | Exception
+        try:
+            outcome = await send_request(cast(Route, attempt.route), attempt)
+        except Exception as error:
+            outcome = error
+        if isinstance(outcome, FedanswerError):
+            cause = _ERROR_CAUSES.get(type(outcome), Cause.UNREACHABLE)
+            refusal = Refusal(outcome.code, outcome.message)
+            self._dispatcher.handle_failure(attempt, cause, refusal, time.monotonic())
+        elif isinstance(outcome, Refusal):
+            cause = classify_refusal(outcome, attempt.route)
+            self._dispatcher.handle_failure(attempt, cause, outcome, time.monotonic())
+        else:
+            self._set_outcome(attempt.call, outcome)
+
+    def _handle_loss(self, task: asyncio.Task[Any]) -> None:
+        if attempt := self._attempts.get(task):
+            self._dispatcher.handle_failure(attempt, Cause.LOST, TIMED_OUT, time.monotonic())
 
     def _handle_tick(self) -> None:
         self._timer = asyncio.get_running_loop().call_later(TICK_INTERVAL_S, self._handle_tick)
         now_s = time.monotonic()
-        for routes in self._table.routes_by_aggregator.values():
+        for routes in self._routes.values():
             for route in routes:
-                route.handle_tick(now_s, routes)
-        self._table.handle_tick(now_s)
-        for request in self._requests:
-            request.update_attempts(now_s)
-            if request.is_dispatched:
-                self._window.release_slot(request)
+                route.handle_tick(now_s, routes, is_busy=bool(self._callers))
+        self._dispatcher.handle_tick(now_s)
         if self._has_finished_request:  # A command that asks once needs no standby.
             self._prepare_next_standby()
 
     def _prepare_next_standby(self) -> None:
-        for routes in self._table.routes_by_aggregator.values():
+        for routes in self._routes.values():
             route = next((route for route in routes if route.is_alive), None)
             if route and route.prepare_standby():
                 return
 
     async def _poll_directory(self, url: str) -> None:
         while True:
+            addresses = []
             with contextlib.suppress(aiohttp.ClientError, OSError, ValueError):
                 async with self._session.get(f"{url}/v1/aggregators") as response:
                     addresses = msgspec.json.decode(await response.read(), type=AggregatorList)
-                self._update_routes(url, addresses)
-            is_known = url in self._lists_by_coordinator
-            await asyncio.sleep(DIRECTORY_REFRESH_INTERVAL_S if is_known else MIN_ATTEMPT_S)
+            await self._update_routes(url, addresses)
+            await asyncio.sleep(DIRECTORY_REFRESH_INTERVAL_S if self._routes else MIN_ATTEMPT_S)
 
-    def _update_routes(self, url: str, addresses: list[str]) -> None:
+    async def _update_routes(self, url: str, addresses: list[str]) -> None:
         """Use the union of the lists, so that one coordinator cannot hide an aggregator."""
         self._lists_by_coordinator[url] = addresses
-        lists = [addresses, *self._lists_by_coordinator.values()]
-        aggregators = dict.fromkeys(address for row in lists for address in row)
-        routes = self._table.routes_by_aggregator
-        for address in set(addresses) - routes.keys():
-            routes[address] = [
-                Route(self._session, self._verifier, coordinator, address)
+        listed = {address for row in self._lists_by_coordinator.values() for address in row}
+        if not listed:
+            return
+        for address in listed - self._routes.keys():
+            self._routes[address] = [
+                Route(self._session, self._verifier, coordinator, address, self._handle_loss)
                 for coordinator in self._coordinators
             ]
-        self._table.routes = [route for address in aggregators for route in routes[address]]
+        delisted = [self._routes.pop(address) for address in self._routes.keys() - listed]
+        self._rotation.routes = [route for row in self._routes.values() for route in row]
         self._has_directory.set()
-
-
-def _create_closed_error() -> RefusalError:
-    return RefusalError("unavailable", "The client was closed")
+        await asyncio.gather(*(route.close() for row in delisted for route in row))

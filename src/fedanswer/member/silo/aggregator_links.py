@@ -1,5 +1,6 @@
 """The silo's side of its links to aggregators."""
 
+import asyncio
 import itertools
 import math
 import time
@@ -16,6 +17,7 @@ from fedanswer.common.protocol.boot import Boot
 from fedanswer.common.protocol.credentials import Revocation, RevocationSet
 from fedanswer.common.protocol.encoding import decode_message, encode_message, remove_padding
 from fedanswer.common.protocol.fanout import (
+    REPLY_HEADER,
     Confirmation,
     FanoutKind,
     KnownAskers,
@@ -86,7 +88,11 @@ class AggregatorLinks:
         if kind == FanoutKind.BATCH:
             batch = decode_batch(payload)
             self._record_arrival(link, batch)
-            self._releaser.handle_batch(link, self.measurements[link], batch)
+            link.send(FanoutKind.ACKNOWLEDGMENT, REPLY_HEADER.pack(batch.batch_id))
+            # The loop writes frames between callbacks, and a search may run on the loop.
+            asyncio.get_running_loop().call_soon(
+                self._releaser.handle_batch, link, self.measurements[link], batch
+            )
         elif kind == FanoutKind.ASKERS:
             known = decode_message(remove_padding(payload), KnownAskers)
             self._releaser.quota.add_askers(known.timestamp_s, known.askers)

@@ -41,10 +41,7 @@ class Monitor(Collector):
         await asyncio.gather(*map(self._poll_enclave, self._roles))
 
     def list_aggregators(self) -> list[str]:
-        """Return the aggregators' addresses, the ready ones first and otherwise in fixed order.
-
-        Clients fill them in this order, because one large batch costs silos less than many small.
-        """
+        """Return the aggregators' addresses, the ready ones first and otherwise in fixed order."""
         entries = self._list_entries("aggregator")
         return [entry.address for entry in sorted(entries, key=lambda e: e.state != "ready")]
 

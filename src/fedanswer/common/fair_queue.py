@@ -1,0 +1,85 @@
+"""A queue that shares service by cost: hierarchical deficit round robin. Sans-IO."""
+
+from collections import OrderedDict
+from collections.abc import Hashable, Iterator
+from dataclasses import dataclass, field
+from typing import Any, Generic, TypeVar
+
+T = TypeVar("T", bound=Hashable)
+
+
+@dataclass(slots=True)
+class _Flow:
+    """The items that share a prefix of their paths. A flow holds either `children` or `items`."""
+
+    children: OrderedDict[str, "_Flow"] = field(default_factory=OrderedDict)
+    items: OrderedDict[Any, int] = field(default_factory=OrderedDict)  # With their costs.
+    cost: int = 0
+    credit: int = 0
+
+    def select_item(self) -> tuple[Any, int]:
+        """Give each child in turn one unit of credit, until one can pay for its next item."""
+        while self.children:
+            key, child = next(iter(self.children.items()))
+            item, cost = child.select_item()
+            if child.credit >= cost:
+                return item, cost
+            child.credit += 1
+            self.children.move_to_end(key)
+        return next(iter(self.items.items()))
+
+
+class FairQueue(Generic[T]):
+    """With paths (member, investigator), members share equally, and so do each one's investigators.
+
+    A member therefore gains nothing by inventing investigators. Iteration is in arrival order.
+    """
+
+    def __init__(self) -> None:
+        self._root = _Flow()
+        self._entries: OrderedDict[T, tuple[tuple[str, ...], int]] = OrderedDict()
+
+    def __len__(self) -> int:
+        return len(self._entries)
+
+    def __iter__(self) -> Iterator[T]:
+        return iter(self._entries)
+
+    def __contains__(self, item: T) -> bool:
+        return item in self._entries
+
+    @property
+    def cost(self) -> int:
+        return self._root.cost
+
+    def add_item(self, item: T, path: tuple[str, ...], cost: int = 1) -> None:
+        self._entries[item] = path, cost
+        flow = self._root
+        flow.cost += cost
+        for key in path:
+            flow = flow.children.get(key) or flow.children.setdefault(key, _Flow())
+            flow.cost += cost
+        flow.items[item] = cost
+
+    def remove_item(self, item: T, is_served: bool = False) -> T:
+        path, cost = self._entries.pop(item)
+        flow = self._root
+        flow.cost -= cost
+        for key in path:
+            parent, flow = flow, flow.children[key]
+            flow.cost -= cost
+            flow.credit -= cost * is_served
+            if not flow.cost:
+                del parent.children[key]
+        del flow.items[item]
+        return item
+
+    def pop_next(self) -> T:
+        return self.remove_item(self._root.select_item()[0], is_served=True)
+
+    def pop_excess(self) -> T:
+        """Remove the newest item of the path that has the greatest cost queued."""
+        flow = self._root
+        while flow.children:
+            flow = max(flow.children.values(), key=lambda child: child.cost)
+        return self.remove_item(next(reversed(flow.items)))

@@ -1,0 +1,250 @@
+"""When a client sends, retries and gives up. Sans-IO (docs/architecture.md)."""
+
+import math
+from collections.abc import Callable
+from dataclasses import dataclass, field
+from enum import IntEnum, auto
+
+from msgspec.structs import replace
+
+from fedanswer.common.fair_queue import FairQueue
+from fedanswer.common.protocol.requests import NOT_HELD, OVERLOADED, Refusal
+from fedanswer.member.client.rotation import Rotation, RouteState
+
+DEADLINE_S = 2.8
+# An aggregator that reports progress is awaited this long while nothing fails, as on a slow host.
+LATE_DEADLINE_S = 10.0
+MIN_ATTEMPT_S = 0.35
+# Each may have been charged. With a coordinator and a replica paused, three routes can be silent.
+MAX_UNANSWERED_ATTEMPTS = 4
+RETRY_DELAY_S = 0.25
+UNHEALTHY_RETRY_DELAY_S = 1.5  # Pings show a recovery sooner.
+WINDOW_SIZE = 512
+MAX_RETRY_TOKENS = 2 * WINDOW_SIZE
+RETRY_TOKENS_PER_CALL = 0.25
+STANDING_QUEUE_S = 0.5
+MAX_QUEUE_GROWTH = 1.25
+
+TIMED_OUT = Refusal("unavailable", "No aggregator responded in time")
+
+
+class Cause(IntEnum):
+    """Why an attempt failed. A call that fails reports the greatest cause that it met."""
+
+    NOT_HELD = auto()  # The aggregator lacks the replies that a follow-up needs.
+    UNREACHABLE = auto()  # The request was not sent.
+    LOST = auto()  # It was sent, and no authentic response came back.
+    UNVERIFIED = auto()  # The aggregator's evidence or policy was rejected.
+    UNAVAILABLE = auto()  # The aggregator starts, stops or waits for a dependency.
+    LOCAL = auto()  # Any other refusal that another aggregator may not repeat.
+    BELOW_QUORUM = auto()
+    OVERLOADED = auto()
+    FINAL = auto()  # Every aggregator would refuse.
+
+
+# A coordinator can cause these, so they say nothing of other routes to the aggregator.
+_ROUTE_CAUSES = (Cause.UNREACHABLE, Cause.LOST, Cause.UNVERIFIED)
+
+
+def classify_refusal(refusal: Refusal, route: RouteState) -> Cause:
+    """Return the cause of an authentic `refusal`."""
+    if refusal.code == "request_replayed":  # The coordinator withheld the first response.
+        return Cause.LOST
+    if not refusal.is_retryable:
+        return Cause.FINAL
+    causes = {
+        "unavailable": Cause.NOT_HELD if refusal == NOT_HELD else Cause.UNAVAILABLE,
+        "quorum_not_met": Cause.BELOW_QUORUM,
+        # The queue of an aggregator that makes no progress fills at any load.
+        "overloaded": Cause.OVERLOADED if route.is_healthy else Cause.LOCAL,
+    }
+    return causes.get(refusal.code, Cause.LOCAL)
+
+
+@dataclass(slots=True, eq=False)
+class Call:
+    """One request of a caller.
+
+    A follow-up needs state that only one aggregator holds: `aggregator`, if known. It causes
+    no search, so it needs neither a slot in the window nor retry tokens.
+    """
+
+    investigator: str
+    is_follow_up: bool = False
+    aggregator: str | None = None
+    called_at_s: float = 0.0
+    started_at_s: float = 0.0
+    attempts: list["Attempt"] = field(default_factory=list)  # Those that are awaited.
+    tried_at_s: dict[RouteState, float] = field(default_factory=dict)  # Infinite: never again.
+    lost_count: int = 0
+    cause: Cause | None = None
+    refusal: Refusal = TIMED_OUT
+
+
+@dataclass(slots=True, eq=False)
+class Attempt:
+    call: Call
+    route: RouteState
+    sent_at_s: float
+    timeout_s: float
+    turn_remaining_s: float
+
+
+class Dispatcher:
+    """Calls `send_attempt` and `refuse_call`, which must not call back before they return."""
+
+    def __init__(
+        self,
+        rotation: Rotation,
+        send_attempt: Callable[[Attempt], None],
+        refuse_call: Callable[[Call, Refusal], None],
+    ) -> None:
+        self._rotation = rotation
+        self._send_attempt = send_attempt
+        self._refuse_call = refuse_call
+        self._queue: FairQueue[Call] = FairQueue()
+        self._started: dict[Call, None] = {}  # An ordered set, so the oldest retry first.
+        self._window: set[Call] = set()  # Started calls that may be in an aggregator's queue.
+        self._retry_tokens: float = MAX_RETRY_TOKENS
+        self._burst_size = 0  # The number of calls before the queue became a standing one.
+        self._failing_until_s = -math.inf
+
+    def add_call(self, call: Call, now_s: float) -> None:
+        call.called_at_s = now_s
+        if call.is_follow_up:
+            self._start_call(call, now_s)
+        else:
+            self._queue.add_item(call, (call.investigator,))
+            self._fill_window(now_s)
+
+    def remove_call(self, call: Call, now_s: float) -> None:
+        """Forget a call that was answered, refused or cancelled."""
+        self._forget_call(call)
+        self._fill_window(now_s)
+
+    def handle_failure(
+        self, attempt: Attempt, cause: Cause, refusal: Refusal, now_s: float
+    ) -> None:
+        """An attempt that was reported as LOST may still be answered, or fail again."""
+        call, route = attempt.call, attempt.route
+        if call not in self._started:
+            return
+        if attempt in call.attempts:
+            call.attempts.remove(attempt)
+            call.lost_count += cause is Cause.LOST
+        if call.cause is None or cause > call.cause:
+            call.cause, call.refusal = cause, refusal
+        if cause in _ROUTE_CAUSES:
+            call.tried_at_s[route] = max(call.tried_at_s[route], now_s)
+        else:
+            for other in self._rotation.routes:
+                if other.aggregator == route.aggregator:
+                    call.tried_at_s[other] = now_s if cause is Cause.UNAVAILABLE else math.inf
+        if cause is Cause.UNAVAILABLE:  # Until the next ping.
+            route.health = replace(route.health, is_progressing=False)
+        self._update_call(call, now_s)
+
+    def handle_tick(self, now_s: float) -> None:
+        self._rotation.synchronize_clock()
+        for call in list(self._started):
+            self._update_call(call, now_s)
+        self._shed_queued_calls(now_s)
+        self._fill_window(now_s)
+
+    def _shed_queued_calls(self, now_s: float) -> None:
+        """A burst or a fixed set of callers only waits. A standing queue that grows is overload."""
+        overdue = [call for call in self._queue if now_s - call.called_at_s > STANDING_QUEUE_S]
+        call_count = len(self._queue) + len(self._window)
+        if not overdue or not self._burst_size:
+            self._burst_size = call_count if self._queue else 0
+        elif call_count > MAX_QUEUE_GROWTH * self._burst_size:
+            self._failing_until_s = now_s + DEADLINE_S
+        if now_s < self._failing_until_s:
+            for call in overdue:
+                self._forget_call(call)
+                self._refuse_call(call, OVERLOADED)
+            self._burst_size = call_count
+
+    def _fill_window(self, now_s: float) -> None:
+        while self._queue and len(self._window) < WINDOW_SIZE:
+            self._window.add(call := self._queue.pop_next())
+            self._retry_tokens = min(self._retry_tokens + RETRY_TOKENS_PER_CALL, MAX_RETRY_TOKENS)
+            self._start_call(call, now_s)
+
+    def _start_call(self, call: Call, now_s: float) -> None:
+        call.started_at_s, self._started[call] = now_s, None
+        self._update_call(call, now_s)
+
+    def _forget_call(self, call: Call) -> None:
+        if call in self._queue:
+            self._queue.remove_item(call)
+        self._started.pop(call, None)
+        self._window.discard(call)
+        call.attempts.clear()
+
+    def _update_call(self, call: Call, now_s: float) -> None:
+        """Wait for a healthy attempt, or add an attempt, or refuse the call."""
+        is_failing = now_s < self._failing_until_s
+        is_refused = call.cause is not None and call.cause >= Cause.UNAVAILABLE
+        remaining_s = (call.called_at_s if is_failing else call.started_at_s) + DEADLINE_S - now_s
+        healthy = next((each for each in call.attempts if each.route.is_healthy), None)
+        if call.cause is Cause.FINAL:
+            can_wait = False
+        elif healthy:
+            if healthy.sent_at_s < healthy.route.dispatched_until_s:
+                self._window.discard(call)  # It waits only for silos.
+            may_run_late = not (is_failing or is_refused or healthy.route.is_congested)
+            can_wait = remaining_s > (DEADLINE_S - LATE_DEADLINE_S if may_run_late else 0)
+        elif (
+            remaining_s <= (MIN_ATTEMPT_S if is_refused or call.attempts else 0)
+            or call.lost_count + len(call.attempts) >= MAX_UNANSWERED_ATTEMPTS
+        ):
+            can_wait = bool(call.attempts) and remaining_s > 0
+        else:
+            self._add_attempt(call, max(remaining_s, MIN_ATTEMPT_S) - MIN_ATTEMPT_S / 2, now_s)
+            can_wait = bool(call.attempts) or self._can_recover(call)
+        if not can_wait:
+            is_queued = healthy and healthy.route.is_congested and not is_refused
+            refusal = OVERLOADED if is_queued else call.refusal
+            if not call.is_follow_up and (refusal == OVERLOADED or remaining_s <= MIN_ATTEMPT_S):
+                self._failing_until_s = now_s + DEADLINE_S
+            self._forget_call(call)
+            self._refuse_call(call, refusal)
+
+    def _list_open_routes(self, call: Call) -> list[RouteState]:
+        return [
+            route
+            for route in self._rotation.routes
+            if call.aggregator in (None, route.aggregator)
+            and call.tried_at_s.get(route) != math.inf
+        ]
+
+    def _can_recover(self, call: Call) -> bool:
+        """Once an aggregator has refused for good, only one that is alive is worth a wait."""
+        routes = self._list_open_routes(call)
+        is_open = len(routes) == len(self._rotation.routes) and not call.is_follow_up
+        return call.cause is not Cause.OVERLOADED and (is_open or any(r.is_alive for r in routes))
+
+    def _add_attempt(self, call: Call, timeout_s: float, now_s: float) -> None:
+        """An attempt on a suspect route is hedged, not abandoned."""
+        if call.tried_at_s or call.aggregator:
+            routes = [r for r in self._list_open_routes(call) if self._can_retry(call, r, now_s)]
+            if not routes:
+                return
+            route = self._rotation.choose_route(routes, call.tried_at_s, now_s)
+            self._retry_tokens -= route.is_healthy and not call.is_follow_up
+        else:
+            route = self._rotation.get_current_route(now_s)
+        call.tried_at_s[route] = now_s
+        attempt = Attempt(call, route, now_s, timeout_s, self._rotation.get_turn_remaining_s(now_s))
+        call.attempts.append(attempt)
+        self._send_attempt(attempt)
+
+    def _can_retry(self, call: Call, route: RouteState, now_s: float) -> bool:
+        elapsed_s = now_s - call.tried_at_s.get(route, -math.inf)
+        if call.cause is Cause.OVERLOADED and (route.is_congested or not route.is_healthy):
+            return False
+        if route.is_healthy:
+            return elapsed_s >= RETRY_DELAY_S and (call.is_follow_up or self._retry_tokens >= 1)
+        # It may still serve a fetch, but a hedge to it would only multiply load and charges.
+        return elapsed_s >= UNHEALTHY_RETRY_DELAY_S and not call.attempts

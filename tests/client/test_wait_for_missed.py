@@ -1,0 +1,124 @@
+import asyncio
+import json
+import subprocess
+from contextlib import ExitStack
+
+import pytest
+
+from benchmarks.faults.injection import pause_nodes
+from fedanswer import AsyncClient, Client, SiloAdmin
+from tests.support import COMMAND, expect_error, open_process, run_command
+
+QUESTION = "Who has seen account 4471902238?"
+SILOS = ["bank-a", "bank-b", "bank-c"]
+DAILY_LIMIT = 20
+
+
+@pytest.fixture(scope="module")
+def cluster(start_module_cluster):
+    corpus = dict.fromkeys(SILOS, ({"id": "1", "text": "The branch closed early."},))
+    corpus["bank-c"] = [{"id": "1", "text": "Cash left account 4471902238 within an hour."}]
+    return start_module_cluster(corpus, daily_limit=DAILY_LIMIT)
+
+
+@pytest.fixture
+def client(cluster):
+    with Client.from_profile(cluster.get_profile_path("bank-a")) as client:
+        yield client
+
+
+def ask_while_paused(cluster, client, investigator):
+    with pause_nodes(cluster, "bank-c"):
+        answer = client.ask(QUESTION, investigator=investigator)
+    assert (answer.missed_deadline, answer.matches) == (["bank-c"], [])
+    return answer
+
+
+def test_second_answer_adds_the_late_reply_without_a_second_charge(cluster, client):
+    first = ask_while_paused(cluster, client, "alice")
+    second = client.wait_for_missed(first, investigator="alice")
+    assert (second.previous_answer_id, second.contributed) == (first.id, SILOS)
+    assert [match.silo for match in second.matches] == ["bank-c"]
+    assert second.audit.asked_at == first.audit.asked_at
+    for answer in (first, second):
+        assert client.wait_for_missed(answer, investigator="alice") == second
+        assert client.fetch(answer.id, investigator="alice") == answer
+    admin = SiloAdmin.from_config(cluster.get_silo_config_path("bank-c"))
+    assert admin.get_usage()["bank-a/alice"] == 1
+
+
+async def test_concurrent_calls_of_another_client_on_a_fetched_answer_get_one_id(cluster, client):
+    async with AsyncClient.from_profile(cluster.get_profile_path("bank-a")) as other:
+        for _ in range(6):
+            first = ask_while_paused(cluster, client, "bob")
+            fetched = await other.fetch(first.id, investigator="bob")
+            calls = [other.wait_for_missed(fetched, investigator="bob") for _ in range(5)]
+            calls.append(other.wait_for_missed(fetched, investigator="carol", owner="bob"))
+            answers = await asyncio.gather(*calls)
+            assert len({answer.id for answer in answers}) == 1
+            assert answers[0].contributed == SILOS
+
+
+def test_answer_is_unchanged_if_no_silo_was_missed_or_none_replies(cluster, client):
+    complete = client.ask(QUESTION, investigator="dana", wait_for_all=True)
+    assert client.wait_for_missed(complete, investigator="dana") is complete
+    with pause_nodes(cluster, "bank-c"):
+        first = client.ask(QUESTION, investigator="dana")
+        assert client.wait_for_missed(first, investigator="dana") == first
+    with expect_error("invalid_request"):
+        client.wait_for_missed(first.id, investigator="dana")
+
+
+def test_only_the_asker_gets_the_second_answer(cluster, client):
+    first = ask_while_paused(cluster, client, "erin")
+    with expect_error("forbidden"):
+        client.wait_for_missed(first, investigator="frank")
+    with (
+        Client.from_profile(cluster.get_profile_path("bank-b")) as other,
+        expect_error("forbidden"),
+    ):
+        other.wait_for_missed(first, investigator="erin")
+
+
+def test_revocation_after_the_first_answer_refuses_the_second(cluster, client):
+    first = ask_while_paused(cluster, client, "gina")
+    options = "--config", cluster.get_silo_config_path("bank-a"), "--investigator", "gina"
+    run_command("silo", "revoke", *options, check=True)
+    with expect_error("credential_revoked"):
+        client.wait_for_missed(first, investigator="gina")
+
+
+def test_late_over_limit_reply_refuses_only_the_second_answer(cluster, client):
+    with expect_error("release_limit_exceeded"):
+        for _ in range(DAILY_LIMIT + 1):
+            client.ask(QUESTION, investigator="hana", wait_for_all=True)
+    first = ask_while_paused(cluster, client, "hana")
+    with expect_error("release_limit_exceeded"):
+        client.wait_for_missed(first, investigator="hana")
+    assert client.fetch(first.id, investigator="hana") == first
+
+
+def test_terminal_prints_both_answers_and_json_only_the_first(cluster):
+    profile = str(cluster.get_profile_path("bank-a"))
+    arguments = ["ask", "--profile", profile, "--investigator", "ivan", QUESTION]
+    with pause_nodes(cluster, "bank-c"):
+        assert json.loads(run_command(*arguments, "--json").stdout)["missed_deadline"] == ["bank-c"]
+    with ExitStack() as pause:
+        pause.enter_context(pause_nodes(cluster, "bank-c"))
+        with open_process([*COMMAND, *arguments], stdout=subprocess.PIPE) as process:
+            process.stdout.readline()
+            pause.close()
+            first, second = process.stdout.read().split("Late replies arrived")
+    assert ("Cash left" in first, "Cash left" in second) == (False, True)
+
+
+def test_replies_die_with_their_aggregator(cluster, client):
+    first = ask_while_paused(cluster, client, "jane")
+    slot = cluster.topology.aggregator_addresses.index([vars(first)["_aggregator"]])
+    cluster.kill_node(f"replica-{slot}")
+    try:
+        for answer in (first, client.fetch(first.id, investigator="jane")):
+            with expect_error("unavailable"):
+                client.wait_for_missed(answer, investigator="jane")
+    finally:
+        cluster.start_node(f"replica-{slot}")
