@@ -27,3 +27,13 @@ batches do not take 4 KiB each. That relies on a torn write leaving each sector 
 
 Inside the whole release path, on an overloaded machine, the log cost 130 to 450 µs a batch
 (`release-path.md`). It is the largest part of the path, and the reason that small batches miss their budget.
+
+## Knowing that the log is whole
+
+A truncated file looked like a torn last write, so `export-log` lost rows with exit code 0. A chain inside the files cannot show
+that its own end is gone. The silo instead hashes each file's records in memory, and appends the count, digest and time span to the
+ledger every 3 s and at a clean stop. The file format is unchanged, and files of 0.1 get anchors in the background. One chain
+for each file, and not one for the log, lets a member archive files and still verify any interval.
+
+The first draft anchored the newest file again at each boot, which would have approved a file that was rewritten with more
+records. It now extends only an anchor that still matches. All of 300 seeded bit flips and truncations are named.

@@ -9,9 +9,7 @@ commutative, so recovery is a union, and "what the store lacks" is whatever chan
 The first version wrote a checkpoint only at boot. At 0.45 top-ups/s of about 300 bytes, 90 days of uptime would
 leave 1 GB to replay (extrapolated). The silo now writes a checkpoint whenever the ledger has doubled.
 
-Replay still reads every retracted ID, and the silo keeps them in memory, encrypted. At the ceiling of 50,000 a
-day that is 18 million a year. This was not measured. Skipping the ones that the document store already holds
-would need a token per retraction, as imports have.
+In 0.1, replay still read every retracted ID. [ledger-history](ledger-history.md) has what replaced that.
 
 ## Recognizing a repeated import
 
@@ -25,6 +23,25 @@ A silo with an old disk must know which documents it lacks, and notice when they
 | **The digest and first fingerprint; all fingerprints up to 2,000** | 0.6 MB | Small imports in any form; large ones as a consecutive run anywhere |
 
 Sizes are calculated. A large import in a new order is not recognized, and needs `accept-loss`.
+
+## The order of repeated imports
+
+`status` listed lost imports by name, so following it put March's "confirmed mule" over April's "cleared". Each batch now has a
+sequence, and `status` follows it. That is not enough, because importing a directory also goes by name.
+
+| Design | Result |
+|---|---|
+| Accept repetitions only in order | Not built: it rejects any order of disjoint files, which is the usual case |
+| Skip a document that a later import replaced | Not built: a large batch is recognized only after its commit |
+| A repetition is a new batch with the old one's sequence | Built, and wrong. `april march` with 13,000 documents each made a batch that mixed both, and after a second loss no order satisfied the ledger |
+| **The original entry stays, under the tokens of its repetitions** | Kept. An older batch that overwrites a later one's document makes that one missing again |
+
+A property test imports three overlapping files in random orders, with restarts and disk losses between. It found one more fault:
+after a restart, an already repeated file counted as new, and so as the latest. A recovering silo therefore recognizes stored
+batches too. Unknown content that arrives during recovery counts as newest. The silo cannot tell a daily feed from an old
+export, so if a repetition overwrites it, `status` names it and the administrator decides.
+
+0.1 shuffled imports at each checkpoint, so their order before that checkpoint is unknown.
 
 ## Resuming an import
 
@@ -47,7 +64,7 @@ and 65 ms at worst. 50,000 at once, of 600,000 documents, took 0.6 s. No queries
 
 A superseded silo gets no batches, so it never appends and never learned that it was fenced. It now asks every 3 s.
 
-## Memory after two million retractions
+## Memory after two million retractions, in 0.1
 
 The whole encrypted ledger stayed in memory for the next checkpoint. A payload now leaves memory once the local log holds it,
 and only its salt stays. If the log later lacks one, the silo writes no checkpoint until it restarts, so the stores' copy stays complete.

@@ -2,7 +2,7 @@
 
 The ledger is a head and segments. The head is the last checkpoint and the records after it, and
 every boot reads it from a majority of stores. Segments hold the history. Each is uploaded once, and
-downloaded only by a silo that lacks it (journal/silo-ledger.md).
+downloaded only by a silo that lacks it (journal/ledger-history.md).
 
 The methods are generators of steps, which `DurableLedger` and the simulation execute.
 """
