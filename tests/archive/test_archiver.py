@@ -6,6 +6,7 @@ import os
 import shutil
 import threading
 from contextlib import asynccontextmanager, closing
+from http.client import HTTPException
 from pathlib import Path
 from random import Random
 from unittest.mock import patch
@@ -100,9 +101,10 @@ async def open_group(directory):
 
 
 @pytest.fixture(autouse=True)
-def shorten_delays(monkeypatch):
+def reduce_limits(monkeypatch):
     monkeypatch.setattr(archiver, "MAX_TAKEOVER_DELAY_S", 0)
     monkeypatch.setattr(archiver, "POLL_INTERVAL_S", 0.01)
+    monkeypatch.setattr("fedanswer.operator.archive.proxy.CHUNK_BYTES", 1000)
 
 
 @pytest.fixture
@@ -181,7 +183,7 @@ async def test_store_deletes_nothing_until_it_has_read_both_copies(
         "corrupting": ("write_object", lambda name, content: write_object(name, content[::-1])),
     }[fault]
     with patch.object(backend, method_name, side_effect=side_effect):
-        with pytest.raises(OSError):
+        with pytest.raises((OSError, HTTPException)):
             await group.archive_files(1)
         await group.assert_nothing_is_lost(0)
     assert group.count_on_disk(1, ANSWERS) == len(ANSWERS)

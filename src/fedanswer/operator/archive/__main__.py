@@ -18,7 +18,7 @@ from fedanswer.operator.archive.proxy import Archive, ArchiveProxy
 async def serve_proxy(
     launcher: socket.socket, application: web.Application, stop: asyncio.Event
 ) -> None:
-    runner = web.AppRunner(application, access_log=None)
+    runner = web.AppRunner(application, access_log=None, handler_cancellation=True)
     await runner.setup()
     await web.TCPSite(runner, "127.0.0.1", 0).start()
     launcher.send("{}:{}".format(*runner.addresses[0]).encode())

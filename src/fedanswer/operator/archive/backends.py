@@ -4,7 +4,7 @@ import os
 from collections.abc import Iterator
 from contextlib import contextmanager, suppress
 from pathlib import Path
-from typing import Any, Protocol
+from typing import Protocol
 
 import boto3
 from botocore import UNSIGNED
@@ -25,8 +25,8 @@ class Backend(Protocol):
     def write_object(self, name: str, content: bytes) -> None:
         """Durably create or replace an object."""
 
-    def read_object(self, name: str, byte_range: range | None = None) -> bytes:
-        """Return an object or a part of it. The result is short if the archive lacks any of it."""
+    def read_object(self, name: str, byte_range: range) -> bytes:
+        """Return a part of an object. The result is short if the archive lacks any of it."""
 
 
 class DirectoryBackend:
@@ -36,10 +36,8 @@ class DirectoryBackend:
     def write_object(self, name: str, content: bytes) -> None:
         write_file(self._directory / name, content)
 
-    def read_object(self, name: str, byte_range: range | None = None) -> bytes:
+    def read_object(self, name: str, byte_range: range) -> bytes:
         with suppress(FileNotFoundError), (self._directory / name).open("rb") as file:
-            if byte_range is None:
-                return file.read()
             return os.pread(file.fileno(), len(byte_range), byte_range.start)
         return b""
 
@@ -67,13 +65,11 @@ class S3Backend:
         with _convert_errors():
             self._client.put_object(Bucket=self._bucket, Key=self._prefix + name, Body=content)
 
-    def read_object(self, name: str, byte_range: range | None = None) -> bytes:
-        request: dict[str, Any] = {"Bucket": self._bucket, "Key": self._prefix + name}
-        if byte_range:
-            request["Range"] = f"bytes={byte_range[0]}-{byte_range[-1]}"
+    def read_object(self, name: str, byte_range: range) -> bytes:
+        key, header = self._prefix + name, f"bytes={byte_range[0]}-{byte_range[-1]}"
         with _convert_errors():
             try:
-                response = self._client.get_object(**request)
+                response = self._client.get_object(Bucket=self._bucket, Key=key, Range=header)
             except ClientError as error:
                 if error.response["Error"].get("Code") in ("NoSuchKey", "InvalidRange"):
                     return b""

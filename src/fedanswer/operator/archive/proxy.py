@@ -9,7 +9,7 @@ POST /DIGEST                                   Verify both copies, and repair ei
 import asyncio
 import hashlib
 import struct
-from collections.abc import Callable, Sequence
+from collections.abc import AsyncIterable, AsyncIterator, Callable, Sequence
 from concurrent.futures import ThreadPoolExecutor
 from contextlib import suppress
 from functools import partial
@@ -21,12 +21,13 @@ from aiohttp import web
 from fedanswer.common.logs import log_event
 from fedanswer.common.protocol.encoding import compute_digest, encode_message
 from fedanswer.common.replication.messages import MAX_REPLY_BYTES
-from fedanswer.common.replication.streams import MAX_PAYLOAD_BYTES, SUMMARY_CHECKSUM_BYTES
+from fedanswer.common.replication.streams import SUMMARY_CHECKSUM_BYTES
 from fedanswer.operator.archive.backends import MAX_CONNECTIONS, Backend
 
 T = TypeVar("T")
 
 MAX_SEGMENT_BYTES = 2**32
+CHUNK_BYTES = 8 * 2**20  # Copying a whole segment at once would hold the GIL, and delay fetches.
 PAYLOAD_TIMEOUT_S = 2.0
 
 _OFFSET_BYTES = 4
@@ -43,6 +44,10 @@ def _is_intact(payload: bytes, digest_prefix: bytes) -> bool:
     return bool(payload) and compute_digest(payload).startswith(digest_prefix)
 
 
+async def _join_chunks(chunks: AsyncIterable[bytes]) -> bytes:
+    return await asyncio.to_thread(b"".join, [chunk async for chunk in chunks])
+
+
 class Archive:
     """Each archive has its own threads, so a slow one cannot delay the other."""
 
@@ -53,12 +58,18 @@ class Archive:
     async def write_segment(self, digest: str, content: bytes) -> None:
         await self._run_call(partial(self._backend.write_object, get_object_name(digest), content))
 
-    async def read_segment(self, digest: str, byte_range: range | None = None) -> bytes:
+    async def read_segment(self, digest: str, byte_range: range) -> bytes:
         name = get_object_name(digest)
         return await self._run_call(partial(self._backend.read_object, name, byte_range))
 
+    async def read_chunks(self, digest: str) -> AsyncIterator[bytes]:
+        for start in range(0, MAX_SEGMENT_BYTES, CHUNK_BYTES):
+            yield (chunk := await self.read_segment(digest, range(start, start + CHUNK_BYTES)))
+            if len(chunk) < CHUNK_BYTES:
+                return
+
     async def read_intact_segment(self, digest: str) -> bytes | None:
-        content = await self.read_segment(digest)
+        content = await _join_chunks(self.read_chunks(digest))
         hasher = await asyncio.to_thread(hashlib.sha256, content)
         return content if hasher.hexdigest() == digest else None
 
@@ -101,8 +112,8 @@ class ArchiveProxy:
         return application
 
     async def _write_segment(self, request: web.Request) -> web.Response:
-        chunks = [chunk async for chunk in request.content.iter_any()]
-        digest, content = request.match_info["digest"], await asyncio.to_thread(b"".join, chunks)
+        digest = request.match_info["digest"]
+        content = await _join_chunks(request.content.iter_any())
         writes = [
             asyncio.create_task(each.write_segment(digest, content)) for each in self._archives
         ]
@@ -112,11 +123,14 @@ class ArchiveProxy:
 
     async def _read_copy(self, request: web.Request) -> web.StreamResponse:
         archive = self._archives[int(request.match_info["index"])]
-        content = await archive.read_segment(request.match_info["digest"])
-        response = web.StreamResponse(headers={"Content-Length": str(len(content))})
+        response = web.StreamResponse()
         await response.prepare(request)
-        for start in range(0, len(content), MAX_PAYLOAD_BYTES):  # Fetches pass between the parts.
-            await response.write(memoryview(content)[start : start + MAX_PAYLOAD_BYTES])
+        try:
+            async for chunk in archive.read_chunks(request.match_info["digest"]):
+                await response.write(chunk)
+        except (web.HTTPBadGateway, ConnectionError):
+            if request.transport:  # A complete response would read as a corrupt copy.
+                request.transport.abort()
         return response
 
     async def _read_payloads(self, request: web.Request) -> web.Response:
