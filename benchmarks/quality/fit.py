@@ -57,25 +57,25 @@ TUNING_SETS = [
 # By kind of case: the cost of missing a holder, and that of naming another member, each as a match
 # and as a possible match. Kinds that no matcher of words can answer well cost less.
 COSTS = {
-    "intent": ((1, 1.3), (1, 0.45)),
-    "pattern": ((4, 8), (1.4, 0.15)),
-    "short_pattern": ((0.6, 0.8), (0.3, 0.05)),
-    "loose_pattern": ((0.1, 0.3), (0.1, 0.03)),
+    "intent": ((1, 2), (1.15, 0.7)),
+    "pattern": ((5, 8), (1.5, 0.15)),
+    "short_pattern": ((0.8, 3), (0.3, 0.05)),
+    "loose_pattern": ((0.1, 2.5), (0.1, 0.03)),
     "narrative": ((1, 1.3), (0.3, 0.07)),
     "scattered_narrative": ((0.3, 0.3), (0.1, 0.02)),
     "absent_intent": ((0, 0), (0.02, 0.005)),
-    "unplanted_scheme": ((0, 0), (0.15, 0.02)),
-    "near_miss": ((0, 0), (0.8, 0)),
-    **dict.fromkeys(("absent_keywords", "claim", "trivia", "unanswerable"), ((0, 0), (2, 0.05))),
+    "unplanted_scheme": ((0, 0), (0.15, 0.01)),
+    "near_miss": ((0, 0), (1, 0)),
+    **dict.fromkeys(("absent_keywords", "claim", "trivia", "unanswerable"), ((0, 0), (3, 0.03))),
     # A text that bears on a question need not state it, so it is only expected as a lead.
-    "ranking": ((0, 8), (0.02, 0.001)),
+    "ranking": ((0, 14), (0.02, 0.001)),
     "reading": ((0, 30), (0.02, 0.001)),
 }
 # A record that shares a part of the scheme is a useful lead.
-_SHARED_PART_COSTS = {"pattern": ((3, 1), (2.2, 0.005)), "narrative": ((0.3, 0.3), (0.15, 0.001))}
+_SHARED_PART_COSTS = {"pattern": ((4, 1), (3.2, 0.005)), "narrative": ((0.3, 0.3), (0.15, 0.001))}
 SET_COSTS = {
     **dict.fromkeys(("composites", "variants"), _SHARED_PART_COSTS),
-    "reworded": _SHARED_PART_COSTS | {"pattern": ((5, 2), (2, 0.005))},
+    "reworded": _SHARED_PART_COSTS | {"pattern": ((7, 2), (2.5, 0.005))},
     "paraphrased": {"pattern": ((1, 1), (0.4, 0.005)), "near_miss": ((0, 0), (0.05, 0))},
     "workload": dict.fromkeys(("pattern", "narrative"), ((1, 10), (1, 0.5))),
 }

@@ -11,7 +11,8 @@ HIDDEN_UNIT_COUNT = 16
 STEP_COUNT = 10_000
 BATCH_SIZE = 2048
 LEARNING_RATE = 0.03
-WEIGHT_DECAY = 5e-5
+WEIGHT_DECAY = 7e-5
+OUTPUT_WEIGHTS = (4, 1)  # The outputs share the hidden units, and a match matters more.
 
 _DECREASING = ("missing_term", "missing_share", "missing_run", "missing_part", "length")
 _UNCONSTRAINED = "literalness pattern_weight term_count unknown_share familiarity passage_count"
@@ -50,14 +51,15 @@ def _compute_gradients(model: Model, examples: Examples) -> Model:
 
 def train_model(examples: Examples, seed: int = 0) -> Model:
     """Return a model whose parameters have FEATURE_SIGNS."""
-    generator, totals = np.random.default_rng(seed), examples.weights.sum(axis=1)
+    generator, weights = np.random.default_rng(seed), examples.weights * OUTPUT_WEIGHTS
+    totals = weights.sum(axis=1)
     batches = generator.choice(len(totals), (STEP_COUNT, BATCH_SIZE), p=totals / totals.sum())
     sample = examples.inputs[batches[:50].ravel(), 0, 1:]
     standardization = np.diag([1, *(1 / (sample.std(axis=0) + 0.01))]).astype(np.float32)
     standardization[1:, 0] = -sample.mean(axis=0) * standardization.diagonal()[1:]
     examples = examples._replace(
         inputs=examples.inputs @ standardization.T,
-        weights=(examples.weights / totals[:, None] / BATCH_SIZE).astype(np.float32),
+        weights=(weights / totals[:, None] / BATCH_SIZE).astype(np.float32),
     )
     signs = Model(
         np.float32([0, *FEATURE_SIGNS]), np.float32([0, *FEATURE_SIGNS, *[1] * HIDDEN_UNIT_COUNT])

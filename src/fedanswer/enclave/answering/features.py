@@ -23,6 +23,10 @@ TYPICAL_IDF = 6
 UNRELATED_SIMILARITY = 0.35
 RELATED_SIMILARITY = 0.55
 SYNONYM_SIMILARITY = 0.8
+MAX_SURPRISAL = 3
+CONCENTRATION_BOUNDS = (1.5, 12)  # A lower one is noise.
+KNOWN_TERM_FREQUENCY = 3  # A missing term counts half if this many passages hold it.
+FULL_SUPPORT_WEIGHT = 2  # Of the other terms with which a passage fully corroborates a term.
 BM25_K1, BM25_B = 1.2, 0.75
 
 
@@ -40,6 +44,7 @@ class Features(NamedTuple, Generic[Value]):
     concentration: Value  # Of the terms in its silo.
     bm25: Value
     surprisal: Value  # The IDF of its terms. At 1, about one passage holds them all by chance.
+    exclusivity: Value  # High if only a few passages hold one of its terms.
     missing_term: Value  # The weight of the heaviest term that it lacks, and other passages hold.
     missing_share: Value  # The share of the squared weights in all such terms.
     missing_run: Value  # The weight of the worst run of consecutive terms.
@@ -107,29 +112,27 @@ class PassageGroup:
         phrase_weights = sum_terms(self._pair_weights, self._find_phrases(closeness))
         literalness = phrase_weights / (covered_weights + 0.5)
         missing_phrases = self._weigh_missing_phrases(closeness)
-        known_weights = weights * statistics.frequencies / (statistics.frequencies + 3)
-        known_squares = known_weights[..., None] ** 2
+        known_shares = statistics.frequencies / (statistics.frequencies + KNOWN_TERM_FREQUENCY)
+        known_squares = (weights * known_shares)[..., None] ** 2
         missing_squares = (1 - is_literal) * known_squares
-        concentrations = sum_terms(shares, np.log(statistics.concentrations.clip(1.5, 12)))
+        concentrations = np.log(statistics.concentrations.clip(*CONCENTRATION_BOUNDS))
         lengths = self.read_slots("lengths").astype(np.float32)
         log_counts = np.log(statistics.passage_counts.clip(100, MAX_FITTED_PASSAGE_COUNT))
+        is_held = np.minimum(self.term_frequencies, 1)
+        rarities = statistics.rarities * self._is_term / TYPICAL_IDF
         return Features(
             similarity=self.read_slots("similarities") / np.float32(255),
             sentence_coverage=self.read_slots("sentence_coverages") / np.float32(255),
             coverage=covered_weights / total_weights,
             covered_weight=np.log1p(covered_weights),
-            covered_rarity=np.log1p(
-                sum_terms(statistics.rarities * self._is_term / TYPICAL_IDF, closeness)
-            ),
+            covered_rarity=np.log1p(sum_terms(rarities, closeness)),
             covered_run=np.log1p(covered_runs),
             phrase_weight=np.log1p(phrase_weights),
             corroboration=np.log1p(self._weigh_corroboration(is_literal, literal_weights)),
-            concentration=concentrations.repeat(self._top_k, axis=1),
+            concentration=sum_terms(shares, concentrations).repeat(self._top_k, axis=1),
             bm25=self._compute_bm25(lengths),
-            surprisal=sum_terms(self._idfs, np.minimum(self.term_frequencies, 1)).clip(
-                0, 3 * log_counts
-            )
-            / log_counts,
+            surprisal=np.minimum(sum_terms(self._idfs, is_held) / log_counts, MAX_SURPRISAL),
+            exclusivity=np.tanh(sum_terms((2 - 2 * known_shares) * self._is_term, is_held)),
             missing_term=np.sqrt(missing_squares.max(axis=1)),
             missing_share=missing_squares.sum(axis=1) / (known_squares.sum(axis=1) + 0.1),
             missing_run=np.log1p(missing_runs * (term_counts / total_weights)),
@@ -168,15 +171,18 @@ class PassageGroup:
         The words of such a phrase have similar frequencies.
         """
         left, right = self.statistics.frequencies[:, :-1], self.statistics.frequencies[:, 1:]
-        weights = self._pair_weights * np.minimum(left, right) / (np.maximum(left, right) + 3)
+        weights = self._pair_weights * np.minimum(left, right)
+        weights /= np.maximum(left, right) + KNOWN_TERM_FREQUENCY
         absences = 1 - np.maximum(closeness[:, 1:], closeness[:, :-1])
         return np.sqrt(sum_terms(weights**2, absences**2))
 
     def _weigh_corroboration(self, is_literal: Floats, literal_weights: Floats) -> Floats:
         """Weigh each term by the share of its passages that are released with other terms."""
-        supports = np.minimum(literal_weights[:, None] - self.weights[..., None], 2)
+        supports = np.minimum(
+            literal_weights[:, None] - self.weights[..., None], FULL_SUPPORT_WEIGHT
+        )
         supports *= is_literal
-        counts = np.vecdot(supports, supports) / 4
+        counts = np.vecdot(supports, supports) / FULL_SUPPORT_WEIGHT**2
         shares = np.minimum(counts / (self.statistics.frequencies + 2), 1)
         return sum_terms(self.weights * shares, is_literal)
 

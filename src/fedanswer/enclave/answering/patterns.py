@@ -48,15 +48,11 @@ def grade_patterns(
     silo_count, _, top_k = shape = replies["kinds"].shape
     results = PatternGrades(np.zeros(shape, "u1"), np.zeros(shape, "f4"), np.zeros(shape, "u4"))
     model = load_model(has_word_vectors)
+    negated_terms = np.zeros(len(queries), np.uint32)
+    for index, (query, plan) in enumerate(zip(queries, batch.plans, strict=True)):
+        negated_terms[index] = sum({1 << plan.terms.index(term) for term in query.negated_terms})
     for group, term_bits in group_passages(queries, batch, replies, is_contributed):
-        negated_terms = [
-            sum(
-                1 << batch.plans[index].terms.index(term)
-                for term in {*queries[index].negated_terms}
-            )
-            for index in group.query_indexes
-        ]
-        arrays = _grade_group(group, term_bits, np.array(negated_terms, np.uint32), model)
+        arrays = _grade_group(group, term_bits, negated_terms[group.query_indexes], model)
         for name, values in arrays._asdict().items():
             cells = values.reshape(-1, silo_count, top_k).swapaxes(0, 1)
             getattr(results, name)[:, group.query_indexes] = cells
