@@ -37,7 +37,7 @@ def test_three_silos_of_two_documents_match_in_other_words_and_not_by_one_word(a
 def test_unanswerable_question_has_no_match(ask):
     question = "Who has seen funds raised for asteroid mining shares?"
     assert not get_matching_silos(ask([[ROUTINE_NOTE, CLOSE_RECORD]] * 3, question))
-    answer = ask([[ROUTINE_NOTE] * 300 + [CLOSE_RECORD] * 3] * 3, question)
+    answer = ask([[ROUTINE_NOTE] * 300 + [CLOSE_RECORD] * 50] * 3, question)
     assert (answer.matches, answer.citations) == ([], [])
 
 
@@ -137,7 +137,7 @@ def test_one_sentence_of_a_narrative_finds_one_sentence_of_a_long_transcript(ask
     )
     transcript = f"{ROUTINE_NOTE} " * 300 + CLOSE_RECORD + f" {ROUTINE_NOTE}" * 250
     answer = ask([[ROUTINE_NOTE], [transcript], ["The landlord resigned."]], narrative)
-    assert get_grades(answer) == {1: "match"}
+    assert get_matching_silos(answer) == {1}
     assert CLOSE_RECORD in answer.citations[0].excerpt
 
 
