@@ -2,6 +2,8 @@ from datetime import UTC, datetime, timedelta
 
 import pytest
 
+from fedanswer import parse_question
+from fedanswer.common.protocol import plans
 from fedanswer.common.protocol.answer import Outcome
 from fedanswer.common.protocol.document import Document
 from fedanswer.common.protocol.grades import Grade, PassageKind, Reason
@@ -242,3 +244,17 @@ def test_match_only_silo_gives_no_spelling_and_searches_no_fragment(tmp_path):
         reply = search_subjects(collection, *subjects)
     assert reply["subject_spellings"][0].tobytes().rstrip(b"\0") == b"Lena Marcheti"
     assert reply["subject_reasons"][0] == Reason.VARIANT_SPELLING
+
+
+@pytest.mark.parametrize(
+    ("question", "holder", "other"),
+    [
+        ("KH0660845", "Linked passport: KH0660845.", "Linked passport: KH0660846."),
+        ("ZQ/8118/FD/120", "Reference ZQ-8118-FD-120.", "Reference ZQ/8128/FD/120."),
+    ],
+)
+def test_unlabelled_code_finds_only_its_holder(collection, question, holder, other):
+    add_texts(collection, holder=holder, other=other)
+    assert find_ids(collection, "", plans.create_plan(parse_question(question)).subjects) == [
+        "holder"
+    ]

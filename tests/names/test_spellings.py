@@ -36,6 +36,10 @@ EQUIVALENT_FORMS = [
     "John Banks | john banks | Banks, John",
     "Will West | will west | West, Will",
     "Stella Plumb | stella plumb",
+    "Müller | Mueller",
+    "Böhm | Boehm",
+    "Orvanta Intl Mfg | Orvanta International Manufacturing",
+    "P.U.P. Orvanta Ltd | PUP Orvanta Ltd",
     "Minh Le | LE, MINH",
     "王伟 | 王 伟",
     "Blue Harbor Trading LLC | BLUE HARBOR TRADING, L.L.C. | blue harbor trading"
@@ -103,6 +107,7 @@ def test_each_form_matches_each_other_form(collection, forms):
         ("Lena Marchetti", "Zelle Wells Fargo Lena Marchetti"),
         ("Lena Marchetti", "Bene Lena Marcheti Acct 5"),
         ("wojtaszek jennifer", "Jenny Wojtaszek came in."),
+        ("Tamsin Okereke", "Joint owners: Tamsin and Obi Okereke."),
         ("Marchetti", "Lena Marchetti came in."),
         ("A1 Towing LLC", "Paid A-1 Towing LLC."),
         ("Kestrel Motors", "Paid Orvanta LLC d/b/a Kestrel Motors."),

@@ -20,8 +20,8 @@ FOREIGN_TAX_ID = re.compile(
 _ISSUED_CARD = re.compile(
     r"(?:4\d|5[0-8]|2[2-7]|35|6[02457])\d{14}|3[47]\d{13}|3[068]\d{12}", re.ASCII
 )
-# Nine digits, a card's length, or a passport's or driver's license's letter and digits.
-_MASKED_SHAPE = re.compile(r"\d{9}|[1-9]\d{12,18}|[a-z]\d{7,14}")
+# Nine digits, a card's length, or a passport's or driver's license's letters and digits.
+_MASKED_SHAPE = re.compile(r"\d{9}|[1-9]\d{12,18}|[a-z]\d{7,14}|[a-z]{2}\d{7}")
 _DOUBLED_DIGITS = str.maketrans("0123456789", "0246813579")
 
 

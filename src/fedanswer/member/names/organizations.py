@@ -34,6 +34,7 @@ _SYNONYMS = {
     key: {other: MINOR for pair in _ABBREVIATIONS if key in pair for other in pair}
     for key in chain(*_ABBREVIATIONS)
 }
+ABBREVIATED_WORDS = frozenset(short for short, _ in _ABBREVIATIONS)
 
 _ORGANIZATIONS_PER_PERSON = 0.1
 _SHARE_PER_WORD_FREQUENCY, _MIN_WORD_SHARE, _MAX_WORD_SHARE = 20, 1e-8, 0.03

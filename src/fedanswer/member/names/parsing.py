@@ -8,6 +8,7 @@ from fedanswer.member.names.alignment import Name, Word, split_name
 from fedanswer.member.names.frequencies import get_frequencies
 from fedanswer.member.names.keys import PARTICLES
 from fedanswer.member.names.organizations import (
+    ABBREVIATED_WORDS,
     OrganizationName,
     count_legal_prefix,
     count_legal_words,
@@ -51,7 +52,7 @@ def _is_organization(words: Sequence[Word]) -> bool:
             (can_be_name(words[-1].key) and surname_share > 0)
             or (len(words[-1].key) == 1 and " " in words[-1].separator)
         )
-    if count_legal_prefix(words):
+    if count_legal_prefix(words) or (words[-1].key in ABBREVIATED_WORDS and not surname_share):
         return True
     is_given = len(words[0].key) == 1 or is_given_name(words[0].key)
     if is_given and len(words) <= 2 + (surname_share > 0):

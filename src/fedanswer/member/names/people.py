@@ -32,6 +32,8 @@ _INITIAL_SHARE = 0.07
 _MIN_GIVEN_NAME_SHARE, _MIN_SURNAME_SHARE = 1e-5, 2e-7
 _SHARE_PER_WORD_FREQUENCY, _MAX_INFERRED_SHARE = 40, 3e-4
 
+_UMLAUT_EXPANSIONS = str.maketrans({"ä": "ae", "ö": "oe", "ü": "ue"})
+_EXPANDED_UMLAUT = re.compile(r"(?<=[aou])e(?=..)")
 _ADJACENT = re.compile(r"[ \xa0]{1,2}|[-\u2010\u2011]")
 _AFTER_INITIAL = re.compile(r"\. ?")
 _SEPARATES_NAMES = re.compile(r"[;:!?&+]|\.\s")
@@ -63,6 +65,9 @@ class PersonName(Name):
         self._whole_word_count = sum(len(self.keys[index]) > 1 for index in self.core)
 
     def list_synonyms(self, index: int) -> dict[str, int]:
+        if len(self.keys) == 1:  # A lone surname is often too short for a misspelling.
+            expanded = get_spelling_key(self.text.lower().translate(_UMLAUT_EXPANSIONS))
+            return dict.fromkeys((expanded, _EXPANDED_UMLAUT.sub("", expanded)), CLOSE)
         if index == self.core[-1]:  # The question may have the surname first, without a comma.
             is_inverted = is_given_name(self.keys[index]) and not is_given_name(self.keys[0])
             return (
@@ -275,7 +280,7 @@ def _list_inner_names(words: Sequence[Word], links: Sequence[Link]) -> list[Word
         last = words[right.found.start]
         between = words[left.found.stop : right.found.start]
         if between and between[0].key == "and":  # "Jose and Ana Munoz"
-            is_couple = len(between) == 2 and is_given_name(between[1].key)
+            is_couple = len(between) == 2 and can_be_name(between[1].key)
             if not is_couple or right.asked[0] < left.asked[0]:
                 return None
             continue

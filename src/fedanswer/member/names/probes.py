@@ -71,14 +71,16 @@ def create_probe(name: Name) -> NameProbe | None:
     is_unfiltered = anchors == partners or set(partners) <= set(initials)
 
     entries = [
-        (hash_spelling(key), words * _WHOLE | (MINOR if len(span) > 1 else EXACT) << COST_SHIFT)
+        (hash_spelling(key), words * _WHOLE | MINOR << COST_SHIFT)
         for key, span in name.joined_keys.items()
-        if len(key) <= MAX_KEY_LENGTH and (words := sum(bits.get(index, 0) for index in span))
+        if len(span) > 1
+        and len(key) <= MAX_KEY_LENGTH
+        and (words := sum(bits.get(index, 0) for index in span))
     ]
     terms, all_flags = array("Q"), array("Q")
     for index, bit in bits.items():
         key = name.keys[index]
-        for synonym, cost in name.list_synonyms(index).items():
+        for synonym, cost in (name.list_synonyms(index) | {key: EXACT}).items():
             entries.append((hash_spelling(synonym), bit * _WHOLE | cost << COST_SHIFT))
         for minor, major in _list_splits(key, is_person):
             entries.append((hash_spelling(minor), bit | MINOR << COST_SHIFT))

@@ -111,7 +111,12 @@ def _trim_words(tokens: Run, codes: list[str]) -> Run:
     first, last = indexes[0], indexes[-1]
     core = "".join(codes[first : last + 1])
     if is_complete_code(core) or (first == last and len(core) >= MIN_WHOLE_LENGTH):
-        first -= first > 0 and bool(_IBAN_START.match(tokens[0].string, tokens[first - 1].start()))
+        # "ZQ/8118/FD/120", whose first number is not an identifier by itself.
+        is_attached = _get_separator(tokens, first) == "/" and len(codes[first]) < MIN_WHOLE_LENGTH
+        first -= first > 0 and (
+            (is_attached and _is_code_group(tokens[first - 1][0]))
+            or bool(_IBAN_START.match(tokens[0].string, tokens[first - 1].start()))
+        )
     else:
         for _ in range(MAX_EDGE_GROUPS):
             first -= first > 0 and _is_code_group(tokens[first - 1][0])
