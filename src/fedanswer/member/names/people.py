@@ -8,7 +8,7 @@ from itertools import pairwise
 
 from fedanswer.member.names.alignment import Link, Mention, Name, Word, get_reasons, get_span
 from fedanswer.member.names.frequencies import get_frequencies
-from fedanswer.member.names.keys import PARTICLES
+from fedanswer.member.names.keys import PARTICLES, get_spelling_key
 from fedanswer.member.names.variants import (
     CLOSE,
     LOOSE,
