@@ -8,6 +8,7 @@ from msgspec.structs import replace
 from benchmarks.quality.parties import read_case_narratives
 from fedanswer import Query, RefusalError, Subject
 from fedanswer.common.protocol.plans import create_plan
+from fedanswer.common.protocol.query import Part
 from fedanswer.member.client.arguments import create_ask
 from fedanswer.member.query import prepare_query
 from tests.query.support import NARRATIVE, format_subjects, parse_text
@@ -143,3 +144,39 @@ def test_purpose_with_private_text_is_refused(purpose):
 )
 def test_general_purpose_is_accepted(purpose):
     assert create_ask("mule accounts", purpose=purpose).purpose == purpose
+
+
+@pytest.mark.parametrize(
+    ("sentence", "expected"),
+    [
+        ("Her daughter Nina Calloway noticed the withdrawals.", "-"),
+        ("She came in with Nina Calloway, her niece.", "-"),
+        ("Her niece Nina Calloway has been making ATM withdrawals.", "Nina Calloway"),
+        ("The money went to her neighbor, Nina Calloway.", "Nina Calloway"),
+        ("They violated FCRA 609a and section 611, and 15 USC 1681b.", "-"),
+    ],
+)
+def test_bystanders_and_statutes_are_not_subjects(sentence, expected):
+    assert format_subjects(NARRATIVE + sentence) == expected
+
+
+@pytest.mark.parametrize("question", ["AML is writing one up.", "Reported and exited."])
+def test_suspected_statement_is_withheld_as_a_whole_question(question):
+    with pytest.raises(RefusalError, match="restricted topic"):
+        parse_text(question)
+
+
+@pytest.mark.parametrize(
+    ("kind", "value"),
+    [
+        *[(kind, "x") for kind in ("ip_range", "amount", "last_four", "card_last_four", "prefix")],
+        ("birth_date", "1984-02-30"),
+        ("birth_date", "02/17/1984"),
+        ("phrase", "of the"),
+        ("account", "--"),
+    ],
+)
+def test_part_that_nothing_can_match_is_refused(kind, value):
+    subject = Subject(name="Ann Lee", identifiers=[Part(kind, value)])
+    with pytest.raises(RefusalError, match=f"The {kind} .* cannot be searched"):
+        prepare_query(Query(subjects=[subject]))

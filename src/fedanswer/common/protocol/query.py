@@ -69,6 +69,7 @@ class Subject(msgspec.Struct, frozen=True, kw_only=True, forbid_unknown_fields=T
     A record must hold every part that is not a qualifier, and no exclusion. A qualifier never
     matches alone: a conflicting one is no match, and an absent one neither helps nor excludes.
     A string among `identifiers` or `exclusions` stands for `Part("identifier", string)`.
+    If `is_partial`, it is only a part of what is asked, so its holders are possible matches.
     """
 
     name: str | None = None
@@ -76,6 +77,7 @@ class Subject(msgspec.Struct, frozen=True, kw_only=True, forbid_unknown_fields=T
     birth_date: date | None = None
     identifiers: Sequence[str | Part] = []
     exclusions: Sequence[str | Part] = []
+    is_partial: bool = False
 
     def list_parts(self) -> list[Part]:
         """Return the name, the birth date and the identifiers, in that order."""

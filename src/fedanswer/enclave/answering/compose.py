@@ -47,8 +47,10 @@ def compose_findings(
     is_contributed = outcomes == Outcome.CONTRIBUTED.value
     patterns = grade_patterns(queries, batch, replies, is_contributed, has_word_vectors)
     return [
-        _QueryComposer(batch, replies, index, is_contributed[:, index], patterns).compose_findings()
-        for index in range(len(queries))
+        _QueryComposer(
+            query, batch, replies, index, is_contributed[:, index], patterns
+        ).compose_findings()
+        for index, query in enumerate(queries)
     ]
 
 
@@ -57,6 +59,7 @@ class _QueryComposer:
 
     def __init__(
         self,
+        query: Query,
         batch: PlanBatch,
         replies: Records,
         index: int,
@@ -73,10 +76,11 @@ class _QueryComposer:
         # [silo, slot]: the grade of each passage, and the bitmap of its record's subjects.
         self._grades = patterns.grades[:, index] * is_released
         self._subject_bitmaps = np.zeros(self._grades.shape, np.uint64)
+        max_grades = np.array([_POSSIBLE if s.is_partial else _MATCH for s in query.subjects], "u1")
         # [silo, subject]: the grade of each subject's best record.
-        self._subject_grades = np.minimum(replies["subject_grades"][:, columns], _MATCH)
+        self._subject_grades = np.minimum(replies["subject_grades"][:, columns], max_grades)
         if plan.subjects:
-            claims = np.minimum(replies["passage_grades"][:, :, columns], _MATCH)
+            claims = np.minimum(replies["passage_grades"][:, :, columns], max_grades)
             claims *= (claims >= _POSSIBLE) & is_released[:, :, None]
             self._subject_bitmaps = (claims > 0) @ _SUBJECT_BITS[: len(plan.subjects)]
             pattern_grades = np.minimum(self._grades, 0 if plan.is_ranking_only else _POSSIBLE)

@@ -1,9 +1,12 @@
 """Proposes birth dates, periods that bound the records' dates, and the dates of events."""
 
+from __future__ import annotations
+
 import re
 from collections.abc import Iterator
 from datetime import date, timedelta
 from functools import cache
+from typing import TYPE_CHECKING
 
 from dateutil.relativedelta import relativedelta
 
@@ -11,10 +14,12 @@ from fedanswer.common.errors import RefusalError
 from fedanswer.member.query.spans import Span
 from fedanswer.member.query.tokens import Question
 from fedanswer.member.query.vocabulary import PERSONAL_PRONOUNS, WEEKDAYS
-from fedanswer.member.text.dates import DATE_PATTERN, LATEST_BIRTH_YEAR, MONTHS, parse_date
+from fedanswer.member.text.dates import DATE_PATTERN, MONTHS, parse_date
 from fedanswer.member.text.lexicon import parse_words
-from fedanswer.member.text.values import Value
 from fedanswer.member.text.words import join_alternatives
+
+if TYPE_CHECKING:
+    from fedanswer.member.text.values import Value
 
 _ORDINALS = ("first", "second", "third", "fourth")
 _NUMERALS = "one two three four five six seven eight nine ten eleven twelve"
@@ -126,7 +131,7 @@ def _compile_expression() -> re.Pattern[str]:
 
 def _read_unlabelled_birth_date(text: str, today: date) -> tuple[str, ...]:
     """A whole date that is too old for a record is an adult's birth date."""
-    readings = parse_date(text, LATEST_BIRTH_YEAR) if re.search(_YEAR, text) else []
+    readings = parse_date(text, today.year + 10)
     return tuple(day.isoformat() for day in readings if day.year <= today.year - 18)
 
 
@@ -142,6 +147,10 @@ def _is_filter(question: Question, span: Span, match: re.Match[str]) -> bool:
     is_bound = relation not in ("", "in", "during", "for", "from") or match["unit"] or match["open"]
     if not is_bound:
         is_day = match["period"] and not relation and re.search(rf"\b{_DAY}", match[0])
+        is_day = is_day or (
+            match[0].lower() in ("today", "yesterday")
+            and _SEARCH_WORDS.isdisjoint(token.word.key for token in before)
+        )
         # "Who won in 2015?" asks about the event.
         is_factual = keys.isdisjoint(_SEARCH_WORDS) and not keys.isdisjoint(_FACTUAL_WORDS)
         # "I am working a case this week" is about the asker.

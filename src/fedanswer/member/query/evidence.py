@@ -1,25 +1,15 @@
-"""Estimates whether a candidate name is a party, and not a scheme, brand, agency or location.
+"""Describes a candidate name by binary features: public data on its words, and their role."""
 
-A network with one hidden layer reads binary features: what public data says about the words, and
-their role in the sentence. `python -m benchmarks.quality.fit_name_weights` fits its weights.
-"""
-
-import math
 import re
-from functools import cache, lru_cache
+from functools import lru_cache
 from itertools import pairwise, takewhile
-from pathlib import Path
-
-import msgspec
 
 from fedanswer.member.query import vocabulary
 from fedanswer.member.query.lexicon import get_word, is_collocation, is_misspelling
 from fedanswer.member.query.tokens import Question, Token
 
-WEIGHTS_PATH = Path(__file__).with_name("name_weights.json")
-
 _ACTIVITY_SUFFIXES = ("ing", "ion", "ions", "ment")
-_STATE_CODE = re.compile(r", [A-Z]{2}\b(?! ?[A-Z#])")
+_STATE_CODE = re.compile(r", [A-Z]{2}\b(?! ?[A-Z#])| [A-Z]{2} \d{5}\b")
 # Money moves to or from a party, and a party employs or owns.
 _PARTY_RELATION = re.compile(
     r"(?:\b(?:wire|transfer|payment|pmt|debit|credit|charge|invoice|forward|ach|check|fund|money"
@@ -51,24 +41,19 @@ def list_features(question: Question, candidates: list[list[Token]]) -> list[lis
         if token.word.is_content and not token.is_consumed and token not in covered
     }
     shared = {
-        "bias": True,
         "narrative": question.is_narrative,
-        "general_prose": question.is_general,
         "no_other_content": not content,
-        "beside_value": any(token.is_consumed for token in question.tokens),
         "much_other_content": len(content) > 3,
     }
-    lower_case_count = sum(tokens[0].text.islower() for tokens in candidates)
-    rows = []
-    for tokens in candidates:
-        values = shared | _describe_context(question, tokens, content)
-        values["several_unfamiliar"] = (
-            lower_case_count > 1 and tokens[0].text.islower() and bool(content)
-        )
-        names = [name for name, value in values.items() if value]
-        names += _describe_spelling(tuple(token.text for token in tokens))
-        rows.append(names)
-    return rows
+    return [
+        [
+            name
+            for name, value in (shared | _describe_context(question, tokens, content)).items()
+            if value
+        ]
+        + _describe_spelling(tuple(token.text for token in tokens))
+        for tokens in candidates
+    ]
 
 
 @lru_cache(maxsize=1 << 14)
@@ -76,7 +61,7 @@ def _describe_spelling(texts: tuple[str, ...]) -> list[str]:
     words = list(map(get_word, texts))
     keys, first, last = [word.key for word in words], words[0], words[-1]
     head = keys[keys.index("of") - 1] if "of" in keys else keys[-1]
-    collocations = [is_collocation(*pair) for pair in pairwise(words)]
+    collocations = [is_collocation(*pair) for pair in pairwise(words) if "of" not in keys]
     text = " ".join(texts)
     is_unlisted = not any(last.frequencies)
     frequency = min(word.frequencies.word for word in words)
@@ -85,37 +70,26 @@ def _describe_spelling(texts: tuple[str, ...]) -> list[str]:
         f"last_{last.word_class}": len(words) > 1,
         "lower_case": text.islower(),
         "upper_case": text.isupper(),
-        "caseless": first.is_caseless,
         "inner_capital": re.search("(?<!Mc)(?<=[A-Za-z])[A-Z][a-z]", text),
-        "acronym": any(
-            t.isupper() and 1 < len(t) < 6 and not get_word(t).may_be_name for t in texts
-        ),
         "initial": any(len(key) == 1 for key in keys),
         "short": len(text) < 6,
         "one_word": len(words) == 1,
-        "has_of": "of" in keys,
         "three_words": len(words) > 2,
         "unlisted": is_unlisted,
         "misspelling": is_unlisted and len(words) == 1 and is_misspelling(last.key),
         "frequency_over_1e-7": frequency > 1e-7,
         "frequency_over_1e-6": frequency > 1e-6,
         "frequency_over_1e-5": frequency > 1e-5,
-        "all_english": all(word.is_english for word in words),
-        "lower_case_english": text.islower() and all(word.is_english for word in words),
         "all_personal": all(word.may_be_name or word.word_class == "rare" for word in words),
         "any_name": any(w.word_class == "name" and not w.is_english for w in words),
-        "any_rare": any(word.word_class == "rare" for word in words),
-        "any_famous": any(word.word_class == "famous" for word in words),
         "any_banking": any(key.removesuffix("s") in vocabulary.BANKING_WORDS for key in keys),
         "first_given_name": first.is_given_name,
         "any_given_name": any(w.frequencies.given_name and w.may_be_name for w in words),
         "first_surname": first.frequencies.surname,
         "last_frequent_surname": last.frequencies.surname > 1e-4,
-        "any_collocation": any(collocations),
         "all_collocations": collocations and all(collocations),
         "business_head": head in vocabulary.BUSINESS_WORDS,
         "public_head": head in vocabulary.PUBLIC_WORDS or head in vocabulary.TITLES,
-        "banking_head": head.removesuffix("s") in vocabulary.BANKING_WORDS,
         "activity_head": last.is_english
         and head.endswith(_ACTIVITY_SUFFIXES)
         and head not in vocabulary.BUSINESS_WORDS,
@@ -126,8 +100,8 @@ def _describe_spelling(texts: tuple[str, ...]) -> list[str]:
         and len(texts[-1]) == 2
         and texts[-1].isupper()
         and texts[0].istitle(),
+        "acronym_head": len(texts) > 1 and texts[0].istitle() and texts[-1][:3].isupper(),
         "trade_word": not vocabulary.TRADE_WORDS.isdisjoint(keys),
-        "legal_form": not vocabulary.LEGAL_FORMS.isdisjoint(keys),
     }
     return [name for name, value in values.items() if value]
 
@@ -154,28 +128,26 @@ def _describe_context(
     )
     is_opening = content.isdisjoint(before) or tokens[0].gap.strip() in (":", "-")
     is_in_focus = is_opening and (tokens[0].is_request or not question.is_narrative)
+    is_bank = any(token.is_consumed for token in before[cue == "at" :][:1]) and (
+        cue == "at" or tokens[0].gap == " ("
+    )
+    is_in_focus &= not is_bank
     is_marked = bool(before) and before[0].text.islower() and tokens[0].word.is_capitalized
     return {
-        f"after_{_CUE_CLASSES.get(cue, 'other')}": not is_in_focus
-        or cue not in vocabulary.PREPOSITIONS,
+        f"after_{_CUE_CLASSES.get(cue)}": cue in _CUE_CLASSES
+        and not (is_in_focus and cue in vocabulary.PREPOSITIONS),
+        "bank_of_account": is_bank,
         "in_focus": is_in_focus,
         "marked_by_case": is_marked,
         "marked_in_focus": is_in_focus and bool(before) and tokens[0].word.is_capitalized,
+        "marked_phrase_in_focus": is_in_focus and is_marked and len(tokens) > 1,
         "opening_english": not before and tokens[0].word.is_english,
-        "marked_in_narrative": question.is_narrative and tokens[0].word.is_capitalized,
         "party_relation": cue in vocabulary.PREPOSITIONS
         and bool(_PARTY_RELATION.search(text[max(0, start - 24) : start].lower())),
         "imitated": not _IMITATION_WORDS.isdisjoint(keys[:4]),
-        "possessive": is_possessive,
         "before_verb": has_verb,
         "modifies_noun": any(token in content for token in modified[:1]),
         "modifies_scheme": any(token.word.key in vocabulary.SCHEME_WORDS for token in modified),
-        "modifies_location": any(token.word.key in ("branch", "area") for token in modified[:1]),
-        "labels_value": any(
-            token.is_consumed and token.gap.strip(" #:") == "" for token in after[:1]
-        )
-        and tokens[-1].text.isupper(),
-        "parenthesized": tokens[0].gap == " (" and before[0].is_consumed,
         "before_account": any(t.is_consumed and len(t.text) > 5 for t in adjacent[1:2])
         and adjacent[0].word.key.startswith("acc"),
         "before_region": bool(_STATE_CODE.match(text, end))
@@ -184,17 +156,3 @@ def _describe_context(
             and any(t.gap == ", " and t.word.word_class == "famous" for t in after[:1])
         ),
     }
-
-
-@cache
-def _load_weights() -> dict[str, list[float]]:
-    """Return each feature's weights into the hidden units, and theirs under "output"."""
-    return msgspec.json.decode(WEIGHTS_PATH.read_bytes(), type=dict[str, list[float]])
-
-
-def compute_probability(features: list[str]) -> float:
-    """Return the probability that a candidate with `features` is a party."""
-    weights = _load_weights()
-    inputs = map(sum, zip(*[weights[name] for name in features if name in weights], strict=True))
-    logit = sum(w * value for w, value in zip(weights["output"], inputs, strict=True) if value > 0)
-    return 1 / (1 + math.exp(-logit))

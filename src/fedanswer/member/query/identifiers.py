@@ -1,17 +1,23 @@
 """Proposes whole and partial identifiers, addresses, amounts and quoted phrases."""
 
+from __future__ import annotations
+
 import ipaddress
 import re
 from collections.abc import Iterator
 from contextlib import suppress
 from itertools import pairwise
+from typing import TYPE_CHECKING
 
+from fedanswer.common.protocol.query import Part
 from fedanswer.member.query import vocabulary
 from fedanswer.member.query.lexicon import get_word
 from fedanswer.member.query.spans import Confidence, Span
 from fedanswer.member.query.tokens import Question
 from fedanswer.member.text.dates import MONTHS
-from fedanswer.member.text.values import Value
+
+if TYPE_CHECKING:
+    from fedanswer.member.text.values import Value
 
 MIN_PHRASE_WORDS = 3
 
@@ -36,7 +42,13 @@ _QUOTATION = re.compile(
     r"""(?<!\w)(?:"(\S[^"\n]{1,120})"|(?<!')'(\w\w[^'\n]{1,120})(?<! )'"""
     r"""|\u00ab([^\n]{2,200}?)\u00bb)(?!\w)"""
 )
-_SHARED_NUMBER = re.compile(r"[A-Z]{2} \d{5}|\d{1,3}0{4}")
+_POSTAL_CODE = re.compile(r"[A-Z]\w+,? [A-Z]{2} \d{5}\Z")
+_ROUND_NUMBER = re.compile(r"\d{1,3}0{4}")
+# A section of a law, after the word or after an acronym that ends with the A of "Act".
+_STATUTE = re.compile(
+    r"(?:\b[A-Z]{3,4}A(?<!VISA)|\b(?i:sec(?:tion)?s?\.?|rule|u\.?s\.?c\.?)|\u00a7) ?"
+    r"(?:\d{3}[a-zA-Z]?|1\d{3}[a-z]?)(?:-\d)?\b(?![- ]?\d\d|-\w)"
+)
 _SORT_CODE = re.compile(r"(?<=sort code)\W{1,3}(\d\d[- ]?\d\d[- ]?\d\d)\b", re.IGNORECASE)
 _UNQUOTED_MEMO = re.compile(r"\bmemo(?: line| field)?: ?(\w[^\n\x22;,.?]{2,80})", re.IGNORECASE)
 _PHRASE_LABELS = frozenset(
@@ -48,7 +60,7 @@ _CARD_LABELS = frozenset(["card", "cards", "visa", "mastercard", "amex", "debit"
 _QUANTITY = re.compile(
     r"\d{1,4}(?:-?[a-z]{1,2}|(?:st|nd|rd|th) \w+|days|months|years|(?:-[a-z]{3,})+)"
     r"|\d\d?:\d\d(?::\d\d)?\D*|(?:1\d|20)\d\d ?[-/] ?(?:19|20)?\d\d"
-    r"|\d\d?/\d\d?(?:\d\d)?|.*(?:\bXX|XX\b).*|.*\( ?\w ?\).*"
+    r"|\d\d?/\d\d?(?:\d\d)?|.*(?:\bXX|XX\b).*|\d{1,4}[a-z]? ?\( ?\w\b.*"
     r"|.*\b(?:U\.?S\.?C|C\.?F\.?R)\b.*"
 )
 
@@ -149,10 +161,24 @@ def _convert_value(question: Question, value: Value) -> Span | None:
             ):
                 span.confidence = Confidence.TENTATIVE  # A well-known site: "Amazon.com".
         case "identifier":
-            if len(value.readings[0]) < 3 or _QUANTITY.fullmatch(text):
+            if (
+                len(value.readings[0]) < 3
+                or _QUANTITY.fullmatch(text)
+                or _is_statute(question, span)
+            ):
                 return None
             span.confidence = _grade_code(question, span, value.readings[0])
+    is_suffix = not {"ending", "ends", "last"}.isdisjoint(question.list_keys_before(span, 2))
+    if is_suffix and re.fullmatch(r"\d{5,8}", text):  # Only the last four digits are indexed.
+        span.confidence, span.partial_reading = Confidence.CERTAIN, Part("last_four", text[-4:])
     return span
+
+
+def _is_statute(question: Question, span: Span) -> bool:
+    return any(
+        match.start() < span.end and span.start < match.end()
+        for match in _STATUTE.finditer(question.text, max(0, span.start - 16), span.end + 4)
+    )
 
 
 def _grade_code(question: Question, span: Span, code: str) -> Confidence:
@@ -163,10 +189,16 @@ def _grade_code(question: Question, span: Span, code: str) -> Confidence:
     is_labelled = label in vocabulary.LABELS or question.text[: span.start].endswith("#")
     # Check numbers, postal codes and round figures are shared by unrelated records.
     if (label in ("check", "chk", "cheque", "zip") and code.isdigit() and len(code) < 7) or (
-        not is_labelled and _SHARED_NUMBER.fullmatch(span.values[0])
+        not is_labelled
+        and (
+            _ROUND_NUMBER.fullmatch(span.values[0])
+            or _POSTAL_CODE.search(question.text, max(0, span.start - 24), span.end)
+        )
     ):
         return Confidence.TENTATIVE
     if digit_count >= 6 or (is_labelled and len(code) >= 4):
+        return Confidence.CERTAIN
+    if digit_count == 5 and len(code) > 6 and not question.is_narrative:
         return Confidence.CERTAIN
     if code.isdigit() or len(code) < (8 if question.is_narrative else 6):
         return Confidence.TENTATIVE

@@ -48,8 +48,8 @@ _MIN_POSSIBLE_NAME_PROBABILITY = 0.01
 _FOREIGN_LANGUAGES = ("es", "pt", "fr", "de", "it")
 
 # _SPELLED marks a spelling dictionary's words, which include proper nouns.
-_LISTED, _VERB, _FOREIGN, _SPELLED, _DELETION = 1, 2, 4, 8, 16
-_FLAG_MASK = 31
+_LISTED, _VERB, _FOREIGN, _SPELLED, _DELETION, _LEGAL = 1, 2, 4, 8, 16, 32
+_FLAG_MASK = 63
 _REQUEST_WORDS = vocabulary.REQUEST_WORDS.union(
     vocabulary.FRAME_WORDS,
     vocabulary.SUBJECT_NOUNS,
@@ -110,7 +110,9 @@ def _read_package_file(package: str, path: str) -> bytes:
 def _build_table() -> bytes:
     import wordfreq
 
-    flags: dict[int, int] = defaultdict(int)
+    from fedanswer.member.names.organizations import LEGAL_FORMS
+
+    flags: dict[int, int] = defaultdict(int, dict.fromkeys(map(_hash_entry, LEGAL_FORMS), _LEGAL))
     lemmas = gzip.decompress(_read_package_file("lemminflect", "resources/lemma_lu.csv.gz"))
     for word, part_of_speech in re.findall(r"^([a-z]+),(\w+),", lemmas.decode(), re.MULTILINE):
         flags[_hash_entry(word)] |= _LISTED | _VERB * (part_of_speech == "verb")
@@ -142,6 +144,11 @@ def _get_flags(entry: str) -> int:
     table, digest = _load_table(), _hash_entry(entry)
     flags = table[bisect_left(table, digest, hi=len(table) - 1)] ^ digest
     return flags if flags <= _FLAG_MASK else 0
+
+
+def is_legal_form(text: str) -> bool:
+    """Return whether `text` is a company's legal form in any country."""
+    return bool(_get_flags(get_spelling_key(text)) & _LEGAL)
 
 
 def is_collocation(first: Word, second: Word) -> bool:

@@ -285,6 +285,12 @@ def _adjust_bounds(sentence: list[Token], first: int, last: int) -> tuple[int, i
         else:
             is_title |= is_opener and key.endswith(("ed", "ly", "ing"))
             is_title &= not rest[0].word.is_english
+        is_title |= (
+            is_opener
+            and token.text == token.text.capitalize()
+            and len(rest) > 1
+            and not any(t.text.istitle() for t in rest)
+        )
         if is_title and len(key) > 1:
             first = index + 1
             break

@@ -3,18 +3,22 @@
 import re
 from bisect import bisect
 from collections.abc import Iterator
+from itertools import combinations, takewhile
 
+from fedanswer.common.protocol.query import Part, PartKind
 from fedanswer.member.query import vocabulary
-from fedanswer.member.query.evidence import compute_probability, list_features
-from fedanswer.member.query.lexicon import is_collocation
+from fedanswer.member.query.evidence import list_features
+from fedanswer.member.query.lexicon import is_collocation, is_legal_form
 from fedanswer.member.query.name_runs import is_introduction, list_candidates
-from fedanswer.member.query.spans import Confidence, Span, SpanKind
+from fedanswer.member.query.scoring import compute_probability
+from fedanswer.member.query.spans import Confidence, Span
 from fedanswer.member.query.tokens import Question, Token
 
 # The least probability of each Confidence after the first.
 _CONFIDENCE_BOUNDS = (0.25, 0.5, 0.8)
 # Missing a narrative's party costs this many needless lookups.
 _MISS_COST = 8
+_MAX_HEAD_FREQUENCY = 5e-5
 # Without spaces or case, a name is short or has a legal form.
 _UNSPACED_NAME = re.compile(r".{2,5}|.+(?:公司|会社)|株式会社.+")
 _PERSONAL_LABELS = vocabulary.NAMING_WORDS | {"dob", "born", "ending", "last", "acct"}
@@ -62,18 +66,20 @@ def find_names(question: Question) -> Iterator[Span]:
     """Yield a span for each candidate."""
     if candidates := list_name_candidates(question):
         for tokens, features in zip(candidates, list_features(question, candidates), strict=True):
-            probability = 1 if is_explicit_name(question, tokens) else compute_probability(features)
-            if (
-                question.is_narrative
-                and len(tokens) > 1
-                and not tokens[-1].text.islower()
-                and (tokens[-1].text.istitle() or not tokens[-1].word.is_english)
-            ):
-                odds = _MISS_COST * probability
-                probability = odds / (odds + 1 - probability)
-            yield _create_span(
-                question, tokens, Confidence(bisect(_CONFIDENCE_BOUNDS, probability))
-            )
+            yield _create_span(question, tokens, _grade_name(question, tokens, features))
+
+
+def _grade_name(question: Question, tokens: list[Token], features: list[str]) -> Confidence:
+    if is_explicit_name(question, tokens):
+        return Confidence.CERTAIN
+    probability, last = compute_probability(features), tokens[-1]
+    is_marked = last.text.istitle() or not (last.text.islower() or last.word.is_english)
+    if question.is_narrative and len(tokens) > 1 and is_marked:
+        odds = _MISS_COST * probability
+        probability = odds / (odds + 1 - probability)
+    confidence = Confidence(bisect(_CONFIDENCE_BOUNDS, probability))
+    may_be_jargon = last.text.islower() and {"no_other_content", "any_name"}.isdisjoint(features)
+    return min(confidence, Confidence.LIKELY) if may_be_jargon else confidence
 
 
 def is_explicit_name(question: Question, tokens: list[Token]) -> bool:
@@ -112,8 +118,10 @@ def is_explicit_name(question: Question, tokens: list[Token]) -> bool:
 def _is_proper_noun(question: Question, tokens: list[Token]) -> bool:
     """Return whether capitals set `tokens` apart, and one of them is a name or an institution."""
     words = [token.word for token in tokens]
-    is_set_apart = words[0].is_capitalized and words[-1].is_capitalized and any(
-        token.text.islower() for token in question.list_tokens_before(tokens[0].start, 1)
+    is_set_apart = (
+        words[0].is_capitalized
+        and words[-1].is_capitalized
+        and any(token.text.islower() for token in question.list_tokens_before(tokens[0].start, 1))
     )
     has_name = words[-1].key in _INSTITUTION_WORDS or any(
         word.word_class in ("name", "rare") and not word.is_english for word in words
@@ -123,9 +131,11 @@ def _is_proper_noun(question: Question, tokens: list[Token]) -> bool:
 
 def _create_span(question: Question, tokens: list[Token], confidence: Confidence) -> Span:
     start, end, word = tokens[0].start, tokens[-1].end, tokens[-1].word
+    if word.is_capitalized and (form_end := _find_legal_form_end(question, tokens[-1])) > end:
+        return Span(start, form_end, "organization", (question.text[start:form_end],))
     end += question.text.count('"', start, end) % 2 and question.text.startswith('"', end)
     value = re.sub(r"'[sS]$", "", question.text[start:end])
-    kind: SpanKind = "name"
+    kind: PartKind = "name"
     if len(tokens) > 1:
         kind = "organization" if word.key in vocabulary.LEGAL_FORMS else "name"
         value = _FIELD_LABEL.sub(lambda match: "," if match[1] else "", value)
@@ -135,7 +145,44 @@ def _create_span(question: Question, tokens: list[Token], confidence: Confidence
         kind = "name" if is_surname and not word.is_unpronounceable else "identifier"
     elif word.is_given_name and (surname := _find_shared_surname(question, end)):
         value, confidence = f"{value} {surname}", Confidence.CERTAIN
+    if (
+        len(tokens) == 1
+        and confidence >= Confidence.LIKELY
+        and (noun := _find_head(question, tokens[0]))
+    ):
+        whole, part = question.text[start : noun.end], Part(kind, value)
+        return Span(start, noun.end, "name", (whole,), confidence, partial_reading=part)
     return Span(start, end, kind, (value,), confidence)
+
+
+def _find_legal_form_end(question: Question, last: Token) -> int:
+    """Return the end of a punctuated legal form at or after `last`: "Sp. z o.o.", "Pvt. Ltd"."""
+    tokens, end = question.get_tokens(last.start, last.end + 24)[:5], last.end
+    for first, stop in combinations(range(len(tokens) + 1), 2):
+        if first and (tokens[first - 1].end != end or tokens[first].gap.strip("., \n")):
+            continue
+        text = question.text[tokens[first].start : tokens[stop - 1].end]
+        is_second_form = text.istitle() and {last.word.key, text.lower()} <= vocabulary.LEGAL_FORMS
+        if is_second_form or ("." in text and is_legal_form(text)):
+            end = max(end, tokens[stop - 1].end)
+    return end
+
+
+def _find_head(question: Question, token: Token) -> Token | None:
+    """Return the word that may complete an uncased lone name: "pacheco excavating"."""
+    after = question.list_tokens_after(token.end, 2)
+    content = list(takewhile(lambda each: each.gap == " " and each.word.is_content, after))
+    if len(content) != 1 or token.word.is_unpronounceable or question.is_narrative:
+        return None
+    head, text = content[0], token.text + content[0].text
+    is_noun = (
+        head.word.word_class != "rare"
+        and len(head.text) > 3
+        and not (head.is_consumed or head.word.is_financial or head.word.key.endswith(("ed", "ly")))
+    )
+    is_specific = head.word.frequencies.word < _MAX_HEAD_FREQUENCY
+    is_uncased = text.isalpha() and (text.islower() or text.isupper())
+    return head if is_noun and is_specific and is_uncased else None
 
 
 def _find_shared_surname(question: Question, offset: int) -> str | None:

@@ -15,6 +15,7 @@ class Reason(StrEnum):
     MASKED = f"Cards, tax IDs and identity numbers in a description are not sent. {_SELECTION_HINT}"
     CUSTOMER = f"It appears to identify your own customer. {_SELECTION_HINT}"
     VICTIM = f"It appears to identify a victim. {_SELECTION_HINT}"
+    BYSTANDER = f"It appears to identify a relative who has no part in it. {_SELECTION_HINT}"
     STAFF = f"It appears to identify your own staff or case. {_SELECTION_HINT}"
     INCIDENTAL = f"It was read as a detail, and not as a party. {_SELECTION_HINT}"
     EVENT_DATE = 'The date of an event is no filter. For one, put "since" in the request.'

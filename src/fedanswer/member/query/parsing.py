@@ -6,11 +6,21 @@ from functools import lru_cache
 from msgspec.structs import replace
 
 from fedanswer.common.errors import RefusalError
-from fedanswer.common.protocol.query import MAX_QUESTION_LENGTH, Query, validate_query
+from fedanswer.common.protocol.query import MAX_QUESTION_LENGTH, Part, Query, validate_query
 from fedanswer.member.disclosure import normalize_text
 from fedanswer.member.query.resolver import Resolver
 
 MAX_QUESTION_WORDS = 3000
+
+_REQUIREMENTS = {
+    "birth_date": "the form YYYY-MM-DD or YYYY",
+    "amount": "a number",
+    "last_four": "four digits",
+    "card_last_four": "four digits",
+    "prefix": "at least four characters",
+    "ip_range": "CIDR notation, no wider than /8, or /16 for IPv6",
+    "phrase": 'a number, or a word other than the likes of "the" and "of"',
+}
 
 
 def _create_resolver(text: str, today: date | None = None) -> Resolver:
@@ -37,6 +47,22 @@ def _validate_query(query: Query) -> None:
         )
         raise RefusalError("invalid_question", f"The question has nothing to search.{reasons}")
     validate_query(query)
+    for subject in query.subjects:
+        for part in subject.list_parts() + subject.list_exclusions():
+            if not _is_searchable(part):
+                requirement = _REQUIREMENTS.get(part.kind, "a letter or digit")
+                message = (
+                    f'The {part.kind} "{part.label}" cannot be searched. It needs {requirement}.'
+                )
+                raise RefusalError("invalid_question", message)
+
+
+def _is_searchable(part: Part) -> bool:
+    if part.kind not in _REQUIREMENTS:
+        return any(map(str.isalnum, part.value))
+    from fedanswer.member.text.parts import list_phrases  # Few queries need this slow import.
+
+    return bool(list_phrases(part))
 
 
 def prepare_query(

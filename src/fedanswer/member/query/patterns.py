@@ -11,7 +11,6 @@ from fedanswer.member.query import vocabulary
 from fedanswer.member.query.lexicon import get_word
 from fedanswer.member.query.tokens import Question, Token
 from fedanswer.member.text.lexicon import ABBREVIATIONS, CLAUSE_OPENERS
-from fedanswer.member.text.values import LABEL_LINKS
 
 # Rarer words weigh no more than this, since many of them are typing errors.
 _MIN_FREQUENCY = 1e-6
@@ -19,6 +18,7 @@ _NUMBER_FREQUENCY = 1e-3
 _ADDRESSEES = frozenset(["your", "our", "other", "any", "which", "these", "this"])
 _GENERIC_MODIFIERS = frozenset(["fraud", "call", "suspicious", "aml"])
 _NUMBER_AFTER_SIGN = re.compile(r"[.:#] ?\w?\d| [\d-]{5}")
+_LABEL_LINKS = frozenset(["no", "date", "digits", "is", "was", "are", "in", "on", "of", "with"])
 _CLAUSE_ENDS = CLAUSE_OPENERS | {"and"}
 
 
@@ -96,7 +96,7 @@ def _is_label(sentence: list[Token], index: int) -> bool:
     for token in sentence[index + 1 : index + 5]:
         if token.is_consumed:
             return True
-        if token.word.word_class != "request" and token.word.key not in LABEL_LINKS:
+        if token.word.word_class != "request" and token.word.key not in _LABEL_LINKS:
             break
     return False
 

@@ -17,11 +17,11 @@ from fedanswer.member.query.notices import Notices, Reason
 from fedanswer.member.query.spans import Confidence, Span, SpanKind
 from fedanswer.member.query.tokens import Question
 from fedanswer.member.text.dictation import NUMBER_WORDS
-from fedanswer.member.text.values import find_values
 
 MIN_MASKED_LENGTH = 5
 CERTAIN_LOG_ODDS = 3
 
+_TECHNICAL_FREQUENCY = 1e-5
 _WHOLE_KINDS = ("identifier", "phone", "account")
 _PLAIN_WORDS = re.compile(r"(?:[A-Za-z'-]++[,.?]?(?: |$))++")
 # Between spans of equal length, any other kind is more specific than these.
@@ -32,7 +32,7 @@ def _list_redactions(question: Question) -> Sequence[tuple[int, int, str, bool]]
     """Return the redactions to apply, and mark the sentences that are withheld only in doubt.
 
     Such a sentence gives no pattern terms, but its subjects are sent. It is not withheld if it is
-    the request, or the whole question, and does not speak for the asker's institution.
+    the request, or a list of search terms, and does not speak for the asker's institution.
     """
     redactions = find_redactions(question.text)
     if not any(each.is_withheld for each in redactions):
@@ -41,13 +41,26 @@ def _list_redactions(question: Question) -> Sequence[tuple[int, int, str, bool]]
     applied = []
     for redaction in redactions:
         if redaction[:2] not in certain and (tokens := question.get_tokens(*redaction[:2])):
-            is_request = tokens[-1].is_request or len(question.sentences) == 1
+            is_request = tokens[-1].is_request or (
+                len(question.sentences) == 1 and not _is_statement(question)
+            )
             if is_request and not any(token.word.key in ("we", "our", "us") for token in tokens):
                 continue
             for token in tokens:
                 token.is_doubtful = True
         applied.append(redaction)
     return applied
+
+
+def _is_statement(question: Question) -> bool:
+    """Return whether a lone sentence reads as a case note, and not as search terms or a claim."""
+    is_sentence = question.text.endswith(".") or not question.keys.isdisjoint(
+        vocabulary.AUXILIARIES
+    )
+    technical_count = sum(
+        0 < token.word.frequencies.word < _TECHNICAL_FREQUENCY for token in question.tokens
+    )
+    return is_sentence and not (question.is_general and technical_count > 1)
 
 
 def mark_redactions(question: Question, notices: Notices, identifiers: list[Span]) -> list[Span]:
@@ -83,7 +96,11 @@ def mark_redactions(question: Question, notices: Notices, identifiers: list[Span
 def propose_spans(question: Question, notices: Notices, today: date) -> list[Span]:
     """Return the longest of overlapping proposals, in order, and consume the redacted tokens."""
     is_plain = question.keys.isdisjoint(NUMBER_WORDS) and _PLAIN_WORDS.fullmatch(question.text)
-    values = [] if is_plain and "dot" not in question.keys else find_values(question.text)
+    values = []
+    if not is_plain or "dot" in question.keys:
+        from fedanswer.member.text.values import find_values  # Its patterns compile slowly.
+
+        values = find_values(question.text)
     proposals = [*find_identifiers(question, values), *find_dates(question, values, today)]
     whole = [s for s in proposals if s.kind in _WHOLE_KINDS and s.confidence == Confidence.CERTAIN]
     masked = mark_redactions(question, notices, whole)

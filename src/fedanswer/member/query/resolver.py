@@ -8,7 +8,12 @@ from datetime import date
 
 from fedanswer.common.protocol.query import NAME_KINDS, QUALIFIER_KINDS, Query, Subject
 from fedanswer.member.query import patterns, vocabulary
-from fedanswer.member.query.conjunctions import create_subjects, find_excluding_token, group_spans
+from fedanswer.member.query.conjunctions import (
+    create_subjects,
+    find_excluding_token,
+    group_spans,
+    list_readings,
+)
 from fedanswer.member.query.dates import resolve_period
 from fedanswer.member.query.notices import Notices, Reason
 from fedanswer.member.query.proposals import mark_redactions, propose_spans
@@ -175,10 +180,10 @@ class Resolver:
             start = (find_excluding_token(question, span.start) or span).start
             self._notices.add_notice(start, span.end, Reason.LONE_EXCLUSION)
         subjects = []
-        for group in groups:
+        for group, is_partial in list_readings(question, groups):
             # An exclusion applies to the subjects before it, or to all if it comes first.
             applied = [s for s in exclusions if not groups[0][0].start < s.start < group[0].start]
-            subjects += create_subjects(group, applied)
+            subjects += create_subjects(group, applied, is_partial)
         return list({repr(subject).lower(): subject for subject in subjects}.values())
 
     def _list_frame_tokens(self) -> list[Token]:

@@ -16,6 +16,7 @@ class Role(Enum):
     COUNTERPARTY = auto()
     CUSTOMER = auto()
     VICTIM = auto()
+    BYSTANDER = auto()
     STAFF = auto()
 
 
@@ -30,6 +31,9 @@ _ROLES = {
     **dict.fromkeys(vocabulary.VICTIM_WORDS, Role.VICTIM),
     **dict.fromkeys(vocabulary.STAFF_WORDS, Role.STAFF),
 }
+
+_INVOLVING_WORDS = _SUSPECT_WORDS | {"to", "by", "as", "paid", "added", "believe"}
+_REPORTING_WORDS = parse_words("reported noticed discovered found alerted confirmed us stopped")
 
 _CONTACT_REQUEST = re.compile(
     r"(?:(?:^|[.,?!(\n] ?|\b(?:please|pls|so) )"
@@ -51,7 +55,7 @@ _AUTHORSHIP = re.compile(
     re.IGNORECASE,
 )
 _SIGNATURE = re.compile(
-    r"(?:\b(?:thanks|thank you|thx|regards|cheers|sincerely)\W{1,4}|\?\s--? ?"
+    r"(?:\b(?:thanks|thank you|thx|regards|cheers|sincerely)\W{1,4}|[.?\n] ?best,\s|\?\s--? ?"
     r"|(?:^|[.,?!\n] ?)(?:this is|i am|i'm|my name is|from:) )\Z",
     re.IGNORECASE,
 )
@@ -80,6 +84,9 @@ def assign_roles(question: Question, spans: list[Span]) -> dict[Span, Role]:
     """
     stated = {span: _find_stated_role(question, span) for span in spans}
     names = {span: list_name_keys(question, span) for span in spans if span.kind in NAME_KINDS}
+    for span in names:
+        if not stated[span] and _is_bystander(question, span):
+            stated[span] = Role.BYSTANDER
     known = [(keys, role) for span, keys in names.items() if (role := stated[span])]
     roles: dict[Span, Role] = {}
     previous = None
@@ -100,6 +107,28 @@ def assign_roles(question: Question, spans: list[Span]) -> dict[Span, Role]:
 def list_name_keys(question: Question, span: Span) -> frozenset[str]:
     tokens = question.get_span_tokens(span)
     return frozenset(token.word.key for token in tokens)
+
+
+def _is_bystander(question: Question, span: Span) -> bool:
+    """Return whether `span` is a relative whom no clause ties to money or to the request."""
+    words = question.list_keys_before(span, 1)
+    if match := _APPOSITION.match(question.text, span.end):
+        words += match["words"].lower().split()[:3]
+    if vocabulary.RELATIVE_WORDS.isdisjoint(words):
+        return False
+    for token in question.tokens:
+        if token.word.key == question.get_span_tokens(span)[0].word.key:
+            before = {each.word.key for each in question.list_tokens_before(token.start, 5)}
+            after = question.list_tokens_after(token.end, 14)
+            is_reporter = not _REPORTING_WORDS.isdisjoint(
+                before.union(t.word.key for t in after[:6])
+            )
+            is_involved = before & _INVOLVING_WORDS or any(
+                t.word.is_financial or "$" in t.gap for t in after
+            )
+            if token.is_request or (is_involved and not is_reporter):
+                return False
+    return True
 
 
 def _find_stated_role(question: Question, span: Span) -> Role | None:

@@ -12,13 +12,19 @@ from fedanswer.member.query.tokens import Question
 # Among more content words than this, a round amount or a price is part of a description.
 MAX_AMOUNT_CONTEXT = 2
 
+_PHRASE = re.compile(r"[A-Z].* [A-Z].*")
+_CITY = re.compile(r"(?:[a-z]{2}\. )?[a-z]+(?:,? [a-z]{2})?", re.IGNORECASE)
 _LIST_SEPARATOR = re.compile(r"\W*(?:\b(?:or|and|aka|vs)\b\W*)+|\s*[,;/|\n][\W\d]*", re.IGNORECASE)
 
 
 def limit_confidence(question: Question, spans: list[Span]) -> None:
-    """In general prose, let only a long number or an address restrict the search."""
+    """Lower the confidence of an address's city, and of the words of general prose."""
+    for first, second in pairwise(spans):
+        is_adjacent = question.text[first.end : second.start] in (" ", ", ", " in ")
+        if is_adjacent and first.kind == "address" and _CITY.fullmatch(second.values[0]):
+            second.confidence = Confidence.DESCRIPTIVE
     for span in spans if question.is_general else ():
-        is_word = span.kind == "identifier" and not re.search(r"[@$.]|(?:\d\D*){6}", span.values[0])
+        is_word = span.kind == "identifier" and not re.search(r"[@$.]|(?:\d\D*){5}", span.values[0])
         if span.kind == "name" or (
             is_word and not question.get_span_tokens(span)[0].word.is_unpronounceable
         ):
@@ -37,11 +43,23 @@ def select_spans(question: Question, spans: list[Span]) -> list[Span]:
         for span in tentative:
             if span.kind != "name":
                 span.confidence = Confidence.CERTAIN
+    elif not (selected or question.is_narrative):
+        for span in filter(_is_distinctive, tentative):
+            span.confidence = Confidence.LIKELY
+    elif selected and question.is_narrative:
+        # One more lookup changes nothing else, and its holders are only possible matches.
+        selected += [s for s in tentative if s.kind == "name" and _PHRASE.fullmatch(s.values[0])]
     pairs = [pair for pair in pairwise(spans) if _is_list(question, *pair)]
     for first, second in pairs + [pair[::-1] for pair in reversed(pairs)]:
-        if second.confidence == Confidence.TENTATIVE:
+        if second.confidence >= Confidence.TENTATIVE:
             second.confidence = max(first.confidence, second.confidence)
-    return [span for span in spans if span.confidence >= Confidence.LIKELY]
+    return [span for span in spans if span.confidence >= Confidence.LIKELY or span in selected]
+
+
+def _is_distinctive(span: Span) -> bool:
+    """Return whether `span` is an amount that few unrelated records share: "$8,744.59"."""
+    digits = re.sub(r"\D", "", span.values[0]).rstrip("0")
+    return span.kind == "amount" and len(digits) > 4 and not digits.endswith(("99", "95"))
 
 
 def _is_sole_topic(question: Question, spans: list[Span]) -> bool:

@@ -4,7 +4,7 @@ from dataclasses import dataclass
 from enum import IntEnum
 from typing import Literal
 
-from fedanswer.common.protocol.query import PartKind
+from fedanswer.common.protocol.query import Part, PartKind
 
 # A "period" bounds the records' dates, and a "date" only dates an event.
 SpanKind = PartKind | Literal["period", "date"]
@@ -29,3 +29,4 @@ class Span:
     values: tuple[str, ...]
     confidence: Confidence = Confidence.CERTAIN
     is_masked: bool = False
+    partial_reading: Part | None = None  # A part of the value, whose holders are possible matches.

@@ -35,7 +35,7 @@ REQUEST_WORDS = parse_words(
     mentions mentioned mentioning describing describes involving involve involves involved related
     relating linked tied connected associated consistent appear appears appeared investigating
     reviewing pattern patterns typology named aka dba fka intel codeword happening happened
-    experienced experiencing appreciated matches"""
+    experienced experiencing appreciated together naming crossreference"""
 )
 FRAME_ADJECTIVES = parse_words("all quick good urgent recent prior previous")
 # Words that frame a request, but can also describe a pattern: "check your files", "check washing".
@@ -116,6 +116,10 @@ SUSPECT_WORDS = parse_words(
     "suspect fraudster scammer caller impostor imposter perpetrator recruiter"
 )
 VICTIM_WORDS = parse_words("victim victims complainant widow widower retiree")
+RELATIVE_WORDS = parse_words(
+    """daughter son wife husband spouse mother father sister brother niece nephew aunt uncle cousin
+    granddaughter grandson grandmother grandfather neighbor neighbour"""
+)
 STAFF_WORDS = parse_words(
     """teller analyst investigator banker manager officer colleague supervisor employee specialist
     representative rep"""

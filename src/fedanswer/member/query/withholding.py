@@ -19,7 +19,7 @@ def find_withheld_spans(question: Question, spans: list[Span]) -> dict[Span, Rea
         is_masked = question.is_narrative and (span.is_masked or span.kind in MASKED_KINDS)
         if any(t.is_restricted and not t.is_doubtful for t in question.get_span_tokens(span)):
             withheld[span] = Reason.IN_RESTRICTED
-        elif role in (Role.VICTIM, Role.STAFF):
+        elif role in (Role.VICTIM, Role.BYSTANDER, Role.STAFF):
             withheld[span] = Reason[role.name]
         elif (role is Role.CUSTOMER or is_masked) and not _is_requested(question, span):
             withheld[span] = Reason.MASKED if is_masked else Reason.CUSTOMER

@@ -24,7 +24,7 @@ DICTATION_WORDS = _FILLERS.union(NUMBER_WORDS, _ZERO_COUNTS, _REPEAT_COUNTS)
 _SPELLING = r",? (?:as in|for) [a-z]+"
 _ITEM = (
     rf"(?:\d{{1,4}}(?![.,/]\d)|{join_alternatives(DICTATION_WORDS - _FILLERS)}"
-    rf"|[a-z]{_SPELLING}|o|(?-i:[A-HJ-Z]))\b"
+    rf"|[a-z]{_SPELLING}(?:,? \d{{5,12}})?|o|(?-i:[A-HJ-Z]))\b"
 )
 _PAUSE = (
     rf"(?:(?:[-,\s\[\]]|\.\.\.|(?<=[a-z])\.){{1,4}}+"

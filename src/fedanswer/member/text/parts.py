@@ -15,6 +15,7 @@ from fedanswer.member.disclosure import (
 from fedanswer.member.text import internet
 from fedanswer.member.text.addresses import find_addresses
 from fedanswer.member.text.chunks import list_word_terms
+from fedanswer.member.text.dates import parse_date
 from fedanswer.member.text.identifiers import (
     MIN_WALLET_LENGTH,
     MIN_WHOLE_LENGTH,
@@ -63,7 +64,7 @@ def _create_lookup(part: Part) -> _Lookup:
     phrases, check = _create_unmasked_lookup(part.kind, normalize_text(part.value))
     phrases = list(dict.fromkeys(phrases))
     # This is the only source of masked terms, and exactly these lookups are charged.
-    if is_masked_lookup(part):
+    if is_masked_lookup(part) and (phrases or part.kind != "card_last_four"):
         get_key = get_masked_last_four_key if part.kind == "card_last_four" else get_masked_key
         masked_phrases = _hash_keys([get_key(canonicalize_value(part.value))])
         return masked_phrases + (phrases[:1] if check else phrases), None
@@ -84,7 +85,8 @@ def _create_unmasked_lookup(kind: str, text: str) -> _Lookup:
         case "ip_range":
             return _create_range_lookup(text)
         case "birth_date":
-            keys = [f"date:{text}"]
+            is_valid = re.fullmatch(r"\d{4}", text) or text in map(str, parse_date(text))
+            keys = [f"date:{text}"] if is_valid else []
         case "last_four" | "card_last_four":
             keys = [f"{kind}:{digits}" for digits in re.findall(r"(?<!\d)\d{4}$", text)]
         case "amount":

@@ -1,6 +1,6 @@
-"""Fit the weights that tell a party from a scheme, brand or location (member/query/evidence.py).
+"""Print the terms of the score that tells a party from a description (member/query/scoring.py).
 
-python -m benchmarks.quality.fit_name_weights DATA_DIRECTORY
+python -m benchmarks.quality.fit_name_score DATA_DIRECTORY
 """
 
 import csv
@@ -9,8 +9,10 @@ import json
 import re
 import sys
 import tomllib
-from collections import defaultdict
+from collections import Counter, defaultdict
 from collections.abc import Callable, Iterator
+from itertools import combinations
+from multiprocessing import Pool
 from pathlib import Path
 from random import Random
 from typing import NamedTuple
@@ -25,11 +27,13 @@ from fedanswer.member.query.lexicon import get_word
 from fedanswer.workload.corpus import Consortium
 from fedanswer.workload.questions import create_question
 
-HIDDEN_UNITS = 12
-PENALTY = 8.0
-STEP_COUNT = 1000
+TERM_COUNT = 80
+PENALTY = 2.0
+PAIR_DISCOUNT = 0.5  # A pair of features must gain more than a single one to be selected.
+MIN_PAIR_SUPPORT = 200  # A rarer pair would describe a few examples, and not a kind.
 SAMPLES_PER_TEMPLATE = 120
 DESCRIPTION_COUNT = 100
+PHRASINGS_PATH = Path(__file__).parents[1] / "identifier_formats/sets.toml"
 
 
 class Example(NamedTuple):
@@ -43,7 +47,7 @@ class Example(NamedTuple):
 
 def list_written_examples() -> Iterator[Example]:
     for question, subjects in parties.read_questions("questions.txt"):
-        yield Example(question, re.split(r" [|+] ", subjects), 10)
+        yield Example(question, re.split(r" [|+] ", subjects), 40)
     for narrative in parties.read_case_narratives("case_narratives.txt"):
         yield Example(narrative.text, narrative.subjects + narrative.private_values, 4)
 
@@ -67,17 +71,26 @@ def generate_examples(data_directory: Path, random: Random) -> Iterator[Example]
     for kind in ("party", "brand", "location", "scheme"):
         opening = lists["narrative_opening"][0]
         lists[f"{kind}_templates"] += [f"{opening} {each}" for each in lists[f"{kind}_sentences"]]
-    for template in lists["party_templates"] * SAMPLES_PER_TEMPLATE:
+
+    def choose_name() -> str:
         person, company = random.choice(asked["person"]), random.choice(asked["company"])
-        shop = f"{random.choice(lists['company_prefixes'])} {random.choice(lists['company_heads'])}"
-        surname = random.choice(
-            [person.split()[-1], surnames[int(len(surnames) ** random.random() ** 0.4) - 1]]
-        ).title()
-        name = random.choice([person, person, company, shop, shop, surname, surname])
-        name = random.choice(
-            [name, name, name, name.upper(), name.lower() if name != shop else name]
-        )
-        yield Example(template.format(name), [name], 1)
+        surname = surnames[int(len(surnames) ** random.random() ** 0.4) - 1].title()
+        prefix = random.choice([surname, *random.sample(lists["company_prefixes"], 2)])
+        shop = f"{prefix} {random.choice(lists['company_heads'])}"
+        *given_names, last_name = person.title().split()
+        inverted = ", ".join([random.choice([surname, last_name]), *given_names[:1]])
+        return random.choice([person, person, inverted, company, shop, shop, surname, last_name])
+
+    # The odd sets of phrasings are kept for evaluation.
+    phrasings = [
+        question.format(k="payee", v="{}")
+        for source in tomllib.loads(PHRASINGS_PATH.read_text())["sets"][::2]
+        for question in source["questions"]
+    ]
+    for template in lists["party_templates"] * SAMPLES_PER_TEMPLATE + phrasings * 15:
+        set_case = random.choice([str, str, str, str.upper, str.lower])
+        chosen = [set_case(choose_name()) for _ in range(template.count("{}"))]
+        yield Example(template.format(*chosen), chosen, 1)
     for kind in ("brand", "location", "scheme"):
         for template in lists[f"{kind}_templates"]:
             for name in lists[f"{kind}_names"]:
@@ -105,10 +118,14 @@ def is_plain_prose(features: list[str]) -> bool:
     return bool(is_ordinary) and "business_head" not in features
 
 
+def is_phrase(features: list[str]) -> bool:
+    return "one_word" not in features
+
+
 def list_public_examples(data_directory: Path) -> Iterator[Example]:
     """Yield labelled web text, and prose without personal names as negative examples."""
     for narrative in parties.read_web_texts(data_directory, "tuning"):
-        yield Example(narrative.text, narrative.subjects, 2, lambda row: "one_word" not in row)
+        yield Example(narrative.text, narrative.subjects, 2, is_phrase)
     for line in (data_directory / "scifact/corpus.jsonl").read_text().splitlines()[:800]:
         yield Example(json.loads(line)["title"], [], 0.3)
     for path, row_count in (("clinc150/train.csv", 8000), ("cfpb/complaints.csv", 2000)):
@@ -147,24 +164,42 @@ def label_candidates(example: Example) -> list[tuple[list[str], bool, float]]:
     return labelled
 
 
-def fit_weights(rows: list[tuple[list[str], bool, float]]) -> dict[str, list[float]]:
-    """Minimize the weighted logistic loss plus a quadratic penalty, with Adam."""
-    feature_lists, labels, weights = zip(*rows, strict=True)
-    columns = sorted({name for features in feature_lists for name in features})
-    matrix = np.array([[name in features for name in columns] for features in feature_lists], float)
-    # The last row holds the output weights.
-    parameters = np.random.default_rng(0).normal(0, 0.1, (len(columns) + 1, HIDDEN_UNITS))
-    momentum = variance = np.zeros_like(parameters)
-    for rate in np.linspace(0.02, 0, STEP_COUNT):
-        hidden = np.maximum(matrix @ parameters[:-1], 0)
-        predicted = 1 / (1 + np.exp(-hidden @ parameters[-1]))
-        errors = (predicted - labels) * weights
-        input_gradient = matrix.T @ (np.outer(errors, parameters[-1]) * (hidden > 0))
-        gradient = np.vstack([input_gradient, errors @ hidden]) + PENALTY * parameters
-        momentum, variance = 0.9 * momentum + 0.1 * gradient, 0.99 * variance + 0.01 * gradient**2
-        parameters -= rate * momentum / (np.sqrt(variance) + 1e-8)
-    print(f"{len(rows)} candidates; training accuracy {np.mean((predicted > 0.5) == labels):.3f}")
-    return dict(zip([*columns, "output"], (parameters.round(2) + 0).tolist(), strict=True))
+def fit_terms(rows: list[tuple[list[str], bool, float]]) -> dict[str, float]:
+    """Select features and pairs of them stepwise by the score test, and return their log odds."""
+    totals, supports = Counter(), Counter()
+    for features, label, weight in rows:
+        totals[tuple(sorted(features)), label] += weight
+    term_lists = [[(), *combinations(row, 1), *combinations(row, 2)] for row, _ in totals]
+    for row_terms, weight in zip(term_lists, totals.values(), strict=True):
+        supports.update(dict.fromkeys(row_terms, weight))
+    terms = sorted(
+        term for term, support in supports.items() if len(term) < 2 or support >= MIN_PAIR_SUPPORT
+    )
+    columns = {term: index for index, term in enumerate(terms)}
+    matrix = np.zeros((len(totals), len(terms)), np.float32)
+    for row, row_terms in zip(matrix, term_lists, strict=True):
+        row[[columns[term] for term in row_terms if term in columns]] = 1
+    labels, weights = np.array([label for _, label in totals]), np.array([*totals.values()], "f4")
+    discounts = np.array([PAIR_DISCOUNT if len(term) == 2 else 1 for term in terms])
+    selected, gains = [], np.ones(1)
+    for count in range(1, TERM_COUNT + 1):
+        selected.append(gains.argmax())
+        design, log_odds = matrix[:, selected], np.zeros(count, np.float32)
+        for _ in range(8):  # Newton's method.
+            predicted = 1 / (1 + np.exp(-design @ log_odds))
+            errors, curvatures = (
+                weights * (predicted - labels),
+                weights * predicted * (1 - predicted),
+            )
+            hessian = design.T * curvatures @ design + PENALTY * np.eye(count)
+            log_odds -= np.linalg.solve(hessian, errors @ design + PENALTY * log_odds)
+        overlaps = design.T * curvatures @ matrix
+        explained = (overlaps * np.linalg.solve(hessian, overlaps)).sum(axis=0)
+        gains = discounts * (errors @ matrix) ** 2 / (curvatures @ matrix + PENALTY - explained)
+        gains[selected] = 0
+    accuracy = np.average((predicted > 0.5) == labels, weights=weights)
+    print(f"{len(rows)} candidates; training accuracy {accuracy:.3f}", file=sys.stderr)
+    return {" ".join(terms[i]): value for i, value in zip(selected, log_odds, strict=True)}
 
 
 def main() -> None:
@@ -174,9 +209,10 @@ def main() -> None:
         *generate_examples(data_directory, Random(0)),
         *list_public_examples(data_directory),
     ]
-    weights = fit_weights([row for example in examples for row in label_candidates(example)])
-    lines = [f'  "{name}": {row}' for name, row in weights.items()]
-    evidence.WEIGHTS_PATH.write_text("{\n" + ",\n".join(lines) + "\n}\n")
+    with Pool(4) as pool:
+        terms = fit_terms([row for rows in pool.map(label_candidates, examples) for row in rows])
+    for term in sorted(terms, key=terms.get, reverse=True):
+        print(f'    "{term}": {terms[term]:.1f},')
 
 
 if __name__ == "__main__":
