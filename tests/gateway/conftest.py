@@ -63,14 +63,18 @@ def browser(request, download_directory):
 
 
 @pytest.fixture
-def signed_out_page(gateway, browser):
+def blank_page(browser):
     with browser.new_context() as context:
         script_errors = []
         context.on("weberror", lambda event: script_errors.append(event.error))
-        page = context.new_page()
-        page.goto(gateway.url)
-        yield page
+        yield context.new_page()
         assert script_errors == []
+
+
+@pytest.fixture
+def signed_out_page(gateway, blank_page):
+    blank_page.goto(gateway.url)
+    return blank_page
 
 
 @pytest.fixture

@@ -1,10 +1,14 @@
 """Questions and answers in the console, with real browsers, a cluster and an identity provider."""
 
 import subprocess
+from typing import get_args
 
 import pytest
 from playwright.sync_api import Error, expect
 
+from fedanswer.common.protocol.answer import NoExcerptReason, Outcome
+from fedanswer.common.protocol.grades import Reason
+from fedanswer.common.protocol.query import PartKind
 from tests.gateway.console import (
     ONE_MATCH,
     ask_question,
@@ -62,7 +66,9 @@ def test_preview_shows_the_reading_and_the_editor_corrects_it(page):
     birth_date.fill("1984-02-17")
     click_button(page, "Add a subject")
     page.keyboard.type(ACCOUNT)
-    page.get_by_role("group", name="Subject 2").get_by_label("Kind").select_option("Account")
+    kind = page.get_by_role("group", name="Subject 2").get_by_label("Kind")
+    expect(kind).to_have_value("identifier")
+    kind.select_option("Account")
     expected_lines = ["Lena Marchetti; Birth date: 1984-02-17", f"Account: {ACCOUNT}"]
     expect(page.locator("#members-receive li")).to_contain_text(expected_lines)
     click_button(page, "Confirm and ask")
@@ -218,3 +224,19 @@ def test_answer_is_shown_without_attestation_claims_if_verification_fails(page):
     expect(page.get_by_role("article", name="bank-b")).to_contain_text("quokkacanary")
     expect(page.get_by_label("Attestation")).to_contain_text("Receipt not verified")
     expect(page.get_by_label("Attestation")).not_to_contain_text("approved")
+
+
+def test_every_code_of_an_answer_has_words(signed_out_page):
+    keys = signed_out_page.evaluate(
+        """async () => Object.entries(await import("/console/messages.js"))
+          .map(([name, table]) => [name, Object.keys(table)])"""
+    )
+    # An answer lists no silo under these: they are a success and two refusals.
+    unlisted = {Outcome.CONTRIBUTED, Outcome.LIMIT_EXCEEDED, Outcome.LOOKUP_LIMIT_EXCEEDED}
+    expected = {
+        "OUTCOMES": {outcome.name.lower() for outcome in set(Outcome) - unlisted},
+        "REASONS": {reason.name.lower() for reason in Reason},
+        "PART_KINDS": set(get_args(PartKind)),
+        "NO_EXCERPT_REASONS": {*get_args(NoExcerptReason), "unrecorded"},
+    }
+    assert {name: set(codes) for name, codes in keys if name in expected} == expected

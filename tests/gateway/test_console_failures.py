@@ -100,6 +100,17 @@ def test_failed_sign_out_is_reported(page):
     expect(page.get_by_role("alert")).to_contain_text("You are still signed in")
 
 
+def test_expired_session_keeps_the_typed_question(page, gateway, investigator):
+    page.context.clear_cookies()
+    ask_question(page)
+    expect(page.locator("#ask-error")).to_contain_text("Your session has ended")
+    sign_in(open_tab(page, gateway.url), investigator)
+    page.bring_to_front()
+    expect(page.get_by_role("alert")).to_have_count(0)
+    page.get_by_label("Question").press("Control+Enter")
+    expect_heading(page)
+
+
 def test_link_opens_its_answer_after_sign_in(page, investigator):
     ask_question(page)
     expect_heading(page)

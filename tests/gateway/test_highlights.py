@@ -1,6 +1,6 @@
 import pytest
 
-from fedanswer.member.gateway.highlights import find_highlights
+from fedanswer.member.gateway.highlights import find_highlights, split_excerpt
 from fedanswer.member.query import parse_question
 
 
@@ -20,3 +20,13 @@ from fedanswer.member.query import parse_question
 def test_highlights_follow_the_analyzer(question, excerpt, expected):
     spans = find_highlights(excerpt, parse_question(question))
     assert [excerpt[start:end] for start, end in spans] == expected
+
+
+def test_segments_separate_subjects_from_identifiers_to_ask_next():
+    excerpt = "🙂 Leni Marchetti wired $1,250,000 on 2026-03-01 to acct 5501288170, card **** 1111."
+    segments = split_excerpt(excerpt, parse_question("Has Lena Marchetti wired money?"), ["Leni"])
+    assert "".join(segment.text for segment in segments) == excerpt
+    assert [(each.text, each.role, each.kind) for each in segments if each.role != "text"] == [
+        ("Leni Marchetti", "subject", None),
+        ("5501288170", "identifier", "account"),
+    ]

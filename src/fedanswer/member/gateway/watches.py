@@ -204,7 +204,8 @@ class Watches:
         earlier_answers = [first, *await self._history.fetch_answers(person, update_ids)]
         assert first.query
         answer = await self._client.ask(
-            msgspec.structs.replace(first.query, is_ranking_only=True, until=None),
+            # Without a pattern to rank by, each member releases its newest records.
+            msgspec.structs.replace(first.query, pattern="", negated_terms=[], until=None),
             investigator=person.investigator,
             purpose=first.audit.purpose,
             case_reference=first.audit.case_reference,

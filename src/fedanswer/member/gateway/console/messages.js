@@ -79,8 +79,10 @@ const ERRORS = {
 };
 const UNKNOWN_ERROR = ["The request failed.", "If it fails again, tell your administrator."];
 
+const formatSentence = (text) => text.charAt(0).toUpperCase() + text.slice(1).replace(/\.?$/, ".");
+
 export function describeError(error) {
-  const [title, text = error.message.replace(/\.?$/, ".")] = ERRORS[error.code] ?? UNKNOWN_ERROR;
+  const [title, text = formatSentence(error.message)] = ERRORS[error.code] ?? UNKNOWN_ERROR;
   return { title, text: typeof text === "function" ? text(error) : text };
 }
 
@@ -153,6 +155,10 @@ export const SCREENING_STATUSES = {
   not_searched: "Not searched everywhere",
   rejected: "Unreadable row",
 };
+
+/** Returns the words for a match's reason, or a rejection's cause without command-line options. */
+export const describeScreeningReason = (reason) =>
+  REASONS[reason] ?? reason.replace(/set --date-order.*/, "choose how dates are read");
 
 /** Returns the result in one line. It is no all-clear while a member or a part was not searched. */
 export function summarizeAnswer({ matches, contributed, audit, not_searched = [], page = 1 }) {

@@ -110,7 +110,10 @@ async function waitForMissed(answer) {
   );
   if (state.route.id !== answer.id) return;
   const outcome = await runRequest("lateAnswer", () => response);
-  if (isSuccess(outcome) && outcome.value.id !== answer.id) showAnswer(outcome.value);
+  if (!isSuccess(outcome) || outcome.value.id === answer.id) return;
+  const hadFocus = document.activeElement.id === "answer-heading";
+  showAnswer(outcome.value);
+  if (hadFocus) document.getElementById("answer-heading").focus({ preventScroll: true });
 }
 
 /** Asks what the form shows, or opens the review if its parties need confirmation. */

@@ -2,7 +2,15 @@
 
 import { ApiError, getPath, sendRequest, sessionChanges } from "../api.js";
 import { focusElement } from "../dom.js";
-import { getPerson, getRequest, isSuccess, resetState, runRead, runRequest } from "../state.js";
+import {
+  getPerson,
+  getRequest,
+  isSuccess,
+  resetState,
+  runRead,
+  runRequest,
+  state,
+} from "../state.js";
 import { loadColleagues, loadHistory, loadWatches } from "./casework.js";
 import { openRoute } from "./navigation.js";
 
@@ -17,6 +25,13 @@ async function fetchPerson() {
   }
 }
 
+function loadWorkspace() {
+  openRoute();
+  loadHistory();
+  loadWatches();
+  loadColleagues();
+}
+
 /** Shows the workspace, or else the sign-in page with the message of `failureCode`. */
 async function loadSession(failureCode) {
   const outcome = await runRead("session", async () => ({
@@ -29,10 +44,7 @@ async function loadSession(failureCode) {
   otherTabs.postMessage("signed-in");
   if (sessionStorage.returnFragment) history.replaceState(null, "", sessionStorage.returnFragment);
   sessionStorage.removeItem("returnFragment");
-  openRoute();
-  loadHistory();
-  loadWatches();
-  loadColleagues();
+  loadWorkspace();
 }
 
 function restartSession() {
@@ -49,7 +61,11 @@ function endSession() {
 /** If another person has signed in, the gateway's response dispatches a session change. */
 async function checkSession() {
   const person = await fetchPerson().catch(() => null);
+  const hasExpired = Object.values(state.requests).some(
+    ({ error }) => error?.code === "unauthenticated",
+  );
   if (person && !getPerson()) loadSession();
+  else if (person && hasExpired) loadWorkspace();
 }
 
 export function startSession() {

@@ -86,6 +86,11 @@ export function renderMatch(match, answer, { segments = {}, badge } = {}) {
       span({ class: "print-only small" }, contact),
       renderContactButton(match, citations, answer.audit),
     ),
+    !citations.length &&
+      p(
+        { class: "muted small" },
+        "These records are beyond the cited ones. Ask for one subject alone, or for the next page.",
+      ),
     explanation && p({ class: "muted small" }, explanation),
     identifiers.length &&
       p(

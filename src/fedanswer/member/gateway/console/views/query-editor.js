@@ -7,8 +7,16 @@ import { renderButton, renderField } from "./components.js";
 
 const { div, fieldset, h3, input, label, legend, option, p, select, textarea } = tags;
 
+const NUMBER = /^[\d\s().+-]{9,}$/;
+
 function renderPart(part, replacePart) {
   const updatePart = (changes) => replacePart({ ...part, ...changes });
+  // A new subject starts as a name, and a card or tax ID that is searched as a name finds nothing.
+  const setValue = (value) =>
+    updatePart({
+      value,
+      kind: part.kind === "name" && NUMBER.test(value) ? "identifier" : part.kind,
+    });
   return div(
     { class: "part" },
     select(
@@ -33,7 +41,7 @@ function renderPart(part, replacePart) {
       maxlength: 512,
       placeholder: part.kind === "birth_date" && "YYYY-MM-DD or YYYY",
       value: part.value,
-      oninput: (event) => updatePart({ value: event.target.value }),
+      oninput: (event) => setValue(event.target.value),
     }),
   );
 }

@@ -10,11 +10,11 @@ import {
 import { getFragment } from "../actions/navigation.js";
 import { tags } from "../dom.js";
 import {
+  describeScreeningReason,
   formatCount,
   formatList,
   formatMonth,
   formatTime,
-  REASONS,
   SCREENING_STATUSES,
 } from "../messages.js";
 import { getRequest, state } from "../state.js";
@@ -95,7 +95,7 @@ function renderRow({
   const notes = [
     month && formatMonth(month),
     not_searched.length && `lacks ${formatCount(not_searched.length, "member")}`,
-    ...reasons.map((reason) => REASONS[reason] ?? reason),
+    ...reasons.map(describeScreeningReason),
   ];
   return tr(
     td(`${row}`),
