@@ -46,7 +46,7 @@ have the current ones. Rejected designs are runnable under [experiments/](experi
 | | [request-frames](request-frames.md) | The words around a described pattern |
 | | [synonyms](synonyms.md) | Synonyms and irregular forms |
 | Service | [failover-and-overload](failover-and-overload.md) | Client failover and load shedding |
-| | [gateway](gateway.md) | The web server, sign-in, history and highlights |
+| | [gateway](gateway.md) | The web server, sign-in, history, watches, highlights and the console's state |
 | | [local-cluster](local-cluster.md) | Starting and reopening 130 processes with one command |
 | | [deployment](deployment.md) | Running the operator guide as a test |
 | Speed | [baseline](baseline.md) | The commit that later speed is compared with |

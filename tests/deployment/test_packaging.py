@@ -29,7 +29,7 @@ def test_installed_package_runs_the_demo_outside_the_checkout(install_command, t
     run_shell(install_command, timeout_s=TIMEOUT_S, cwd=tmp_path)
     check_demo_output(run_shell("env -u PYTHONPATH environment/bin/fedanswer demo", cwd=tmp_path))
     [package_directory] = tmp_path.glob("environment/lib/*/site-packages/fedanswer")
-    assert (package_directory / "gateway/console/index.html").exists()
+    assert (package_directory / "member/gateway/console/index.html").exists()
 
 
 def test_first_readme_command_runs_in_a_fresh_clone(tmp_path):
