@@ -17,6 +17,7 @@ from fedanswer.cluster.processes import Supervisor
 from fedanswer.cluster.provisioning import create_storage_key, provision_cluster
 from fedanswer.cluster.settings import ClusterSettings, Layout, Node, Topology
 from fedanswer.common.config import write_json
+from fedanswer.member.vectors.model import HUB_DIGEST
 from fedanswer.platform.builder import build_image
 from fedanswer.workload.corpus import Consortium
 
@@ -42,13 +43,21 @@ def provision_directory(
     aggregator_count: Annotated[int, Option(help="Per replica.")] = 1,
     first_port: int = 7000,
     daily_limit: int = DAILY_LIMIT,
+    population: Annotated[int | None, Option(help="About one person a document.")] = None,
+    word_vector_directory: Annotated[str | None, Option(help="Default: the hub.")] = None,
 ) -> None:
     """Write the enclave image, keys, genesis policy and configurations."""
     layout = Layout(directory.resolve())
     layout.run_directory.mkdir(parents=True)
     aggregator_ports = range(first_port + 2, first_port + 2 + aggregator_count)
     topology = Topology(
-        settings=ClusterSettings(daily_limit=daily_limit, gateway=False),
+        settings=ClusterSettings(
+            daily_limit=daily_limit,
+            gateway=False,
+            population=population,
+            word_vector_directory=word_vector_directory,
+        ),
+        word_vector_digest=HUB_DIGEST,
         silo_names=list(Consortium(0, silo_count).silo_names),
         coordinator_addresses=[f"{host}:{first_port}" for host in coordinator_host],
         store_addresses=[f"{host}:{first_port + 1}" for host in replica_host],
