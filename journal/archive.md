@@ -23,6 +23,16 @@ Dropping superseded ledger entries first used a flag in the payload. That leaves
 which peers list again every second, and a store must copy a record to learn that it does not need it. Head entries now
 have their own range of indexes, so the dead ones are one range per stream, known from the checkpoint alone.
 
+## Tail latency
+
+[The benchmark](../docs/archive.md#measurements) met its disk and replacement targets, but a fetch p99 of 200 ms in
+only 2 of 6 runs. Its first row predates two changes: a store now drops a read that has queued for 2 s, and the proxy reads
+8 MiB at a time. Between the two, a run with 25 KiB answers refused a fetch.
+
+The shared disk was the first suspect, but a run on tmpfs had p99s of 269 to 802 ms, at a load average of 60 on 32 cores.
+In isolation, archiving one 256 MiB file takes 2.4 to 2.8 s and stalls the store's event loop once for 46 to 65 ms,
+against 6 ms without it. The rest of the tail is unexplained, and may be contention for the CPUs.
+
 ## Listing
 
 An index that stays on the stores would undo the bound: 40 batches/s is 3.5 million records a day. Each batch's summary
