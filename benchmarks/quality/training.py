@@ -7,8 +7,8 @@ import numpy as np
 from fedanswer.enclave.answering.features import Features
 from fedanswer.enclave.answering.model import OUTPUT_COUNT, Model
 
-HIDDEN_UNIT_COUNT = 16
-STEP_COUNT = 10_000
+HIDDEN_UNIT_COUNT = 24
+STEP_COUNT = 20_000
 BATCH_SIZE = 2048
 LEARNING_RATE = 0.03
 WEIGHT_DECAY = 7e-5

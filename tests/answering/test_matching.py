@@ -43,7 +43,9 @@ def test_unanswerable_question_has_no_match(ask):
 
 def test_possible_match_names_the_missing_words(ask):
     silos = [[ROUTINE_NOTE] * 20 + ["Students were recruited on social media."], [CLOSE_RECORD]]
-    full, possible = ask(silos, QUESTION).matches
+    silos += [[ROUTINE_NOTE] * 20 + ["Funds were forwarded to a crypto exchange."]] * 4
+    matches = {match.silo: match for match in ask(silos, QUESTION).matches}
+    possible, full = matches["bank-0"], matches["bank-1"]
     assert (full.is_partial, full.missing_terms) == (False, [])
     assert possible.is_partial
     assert possible.missing_terms == ["crypto", "exchange", "forward", "funds"]
