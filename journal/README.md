@@ -28,7 +28,9 @@ have the current ones. Rejected designs are runnable under [experiments/](experi
 | | [import-parsing](import-parsing.md) | Parsing speed, and ambiguous input |
 | Retrieval | [retrieval-engine](retrieval-engine.md) | 400 searches a second on 20 million documents |
 | | [document-store](document-store.md) | Storing documents in the index's segments |
-| | [hybrid-retrieval](hybrid-retrieval.md) | What embeddings gain, and why they are off by default |
+| | [hybrid-retrieval](hybrid-retrieval.md) | What embeddings gain and cost (removed) |
+| | [subject-search](subject-search.md) | Name variants, conjunctions and rarity, up to 20 million documents |
+| | [search-cost](search-cost.md) | The term limit, and why a search costs more than in 0.1.0 |
 | Text | [analyzer](analyzer.md) | Terms for values and words, and what they cost |
 | | [analyzer-speed](analyzer-speed.md) | Analyzing 10,000 documents a second on one core |
 | | [identifier-matching](identifier-matching.md) | Matching identifiers and names across formats |
