@@ -14,7 +14,7 @@ from functools import partial
 from random import Random
 
 from fedanswer.common.protocol.host import Health
-from fedanswer.common.protocol.requests import OVERLOADED, Refusal
+from fedanswer.common.protocol.requests import OVERLOADED, TURN_S, Refusal
 from fedanswer.enclave.aggregator.admission import AdmissionQueue, QueueEntry
 from fedanswer.member.client.dispatcher import (
     TIMED_OUT,
@@ -31,6 +31,7 @@ FAULTS = ("killed", "paused", "cut_off", "starting")
 WARM_UP_S, END_S = 3.0, 12.0
 CAPACITY = 800  # The silos' cost units a second.
 BATCH_OVERHEAD_S = 0.002
+PEAK_RATE = CAPACITY * (1 - BATCH_OVERHEAD_S / TURN_S)
 MAX_SILO_WAIT_S = 2.5
 STALL_TIMEOUT_S = 0.6
 UNAVAILABLE = Refusal("unavailable", "", is_retryable=True)
@@ -108,19 +109,25 @@ class Aggregator:
         for request in self._queue.pop_expired(now_s):
             request.client.send_response(request, OVERLOADED)
         while batch := self._queue.pop_batch(now_s, self._outstanding_cost, 120):
-            if world.get_faults(self._name):
-                for each in batch:
-                    delay_s = each.deadline_s - now_s
-                    world.schedule_event(delay_s, each.client.send_response, each, BELOW_QUORUM)
-                continue
+            self._search_batch(batch)
+        self._is_polling = bool(self._queue.entries)
+        if self._is_polling:
+            world.schedule_event(max(self._queue.due_at_s - now_s, 0.005), self._send_batches)
+
+    def _search_batch(self, batch: list[Request]) -> None:
+        """As over TCP, a batch arrives when the fault ends."""
+        world, now_s = self._world, self._world.now_s
+        if now_s > max(request.deadline_s for request in batch):
+            for request in batch:
+                request.client.send_response(request, BELOW_QUORUM)
+        elif world.get_faults(self._name):
+            world.schedule_event(TICK_INTERVAL_S, self._search_batch, batch)
+        else:
             self._outstanding_cost += (cost := sum(request.cost for request in batch))
             world.batch_count += WARM_UP_S < now_s < END_S
             started_at_s = max(world.silos_busy_until_s, now_s)
             world.silos_busy_until_s = started_at_s + BATCH_OVERHEAD_S + cost / CAPACITY
             world.schedule_event(world.silos_busy_until_s - now_s + 0.04, self._answer_batch, batch)
-        self._is_polling = bool(self._queue.entries)
-        if self._is_polling:
-            world.schedule_event(max(self._queue.due_at_s - now_s, 0.005), self._send_batches)
 
     def _answer_batch(self, batch: list[Request]) -> None:
         for request in batch:
@@ -276,7 +283,7 @@ def find_violations(scenario: str, seed: int) -> list[str]:
     if not has_faults:
         figures["batches_per_s"] = world.batch_count / duration_s, 50
     if is_overloaded:
-        figures["unused_percent"] = 100 - 100 * answered_cost / duration_s / CAPACITY, 10
+        figures["unused_percent"] = 100 - 100 * answered_cost / duration_s / PEAK_RATE, 10
     return [
         f"{scenario=} {seed=}: {name}={value:.4g} exceeds {limit}"
         for name, (value, limit) in figures.items()

@@ -17,17 +17,6 @@ class _Flow:
     cost: int = 0
     credit: int = 0
 
-    def select_item(self) -> tuple[Any, int]:
-        """Give each child in turn one unit of credit, until one can pay for its next item."""
-        while self.children:
-            key, child = next(iter(self.children.items()))
-            item, cost = child.select_item()
-            if child.credit >= cost:
-                return item, cost
-            child.credit += 1
-            self.children.move_to_end(key)
-        return next(iter(self.items.items()))
-
 
 class FairQueue(Generic[T]):
     """With paths (member, investigator), members share equally, and so do each one's investigators.
@@ -61,21 +50,30 @@ class FairQueue(Generic[T]):
             flow.cost += cost
         flow.items[item] = cost
 
-    def remove_item(self, item: T, is_served: bool = False) -> T:
+    def remove_item(self, item: T) -> T:
         path, cost = self._entries.pop(item)
         flow = self._root
         flow.cost -= cost
         for key in path:
             parent, flow = flow, flow.children[key]
             flow.cost -= cost
-            flow.credit -= cost * is_served
             if not flow.cost:
                 del parent.children[key]
         del flow.items[item]
         return item
 
     def pop_next(self) -> T:
-        return self.remove_item(self._root.select_item()[0], is_served=True)
+        """Give out credit a unit at a time, in turn at each level, until an item is paid for."""
+        while True:
+            flow = self._root
+            while children := flow.children:
+                children.move_to_end(key := next(iter(children)))
+                flow = children[key]
+            flow.credit += 1
+            item, cost = next(iter(flow.items.items()))
+            if flow.credit >= cost:
+                flow.credit -= cost
+                return self.remove_item(item)
 
     def pop_excess(self) -> T:
         """Remove the newest item of the path that has the greatest cost queued."""

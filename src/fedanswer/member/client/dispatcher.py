@@ -234,7 +234,7 @@ class Dispatcher:
             route = self._rotation.choose_route(routes, call.tried_at_s, now_s)
             self._retry_tokens -= route.is_healthy and not call.is_follow_up
         else:
-            route = self._rotation.get_current_route(now_s)
+            route = self._rotation.choose_first_route(now_s)
         call.tried_at_s[route] = now_s
         attempt = Attempt(call, route, now_s, timeout_s, self._rotation.get_turn_remaining_s(now_s))
         call.attempts.append(attempt)

@@ -5,6 +5,7 @@ from collections import deque
 from collections.abc import Collection, Iterable
 from dataclasses import dataclass, field
 
+from fedanswer.common.protocol.fanout import MAX_BATCH_QUERIES
 from fedanswer.common.protocol.host import Health
 from fedanswer.common.protocol.requests import TURN_S
 
@@ -57,7 +58,8 @@ class Rotation:
     def __init__(self, clock_offset_s: float) -> None:
         self.routes: list[RouteState] = []  # Of equal routes to an aggregator, the first is used.
         self._clock_offset_s = clock_offset_s  # From the caller's clock to the aggregators'.
-        self._current: tuple[int, RouteState | None] = 0, None
+        self._current_route: RouteState | None = None
+        self._turn = self._turn_call_count = 0
 
     def synchronize_clock(self) -> None:
         if offsets_s := [min(r.clock_offsets_s) for r in self.routes if r.clock_offsets_s]:
@@ -69,13 +71,15 @@ class Rotation:
     def get_turn_remaining_s(self, now_s: float) -> float:
         return -(now_s + self._clock_offset_s) % TURN_S
 
-    def get_current_route(self, now_s: float) -> RouteState:
-        """Return the route of this turn's first attempts."""
-        turn, route = self._current
-        if turn != self.get_turn(now_s) or not (route and route.is_healthy):
-            route = self.choose_route(self.routes, (), now_s)
-            self._current = self.get_turn(now_s), route
-        return route
+    def choose_first_route(self, now_s: float) -> RouteState:
+        """Return a new call's route. A burst beyond one batch goes on to the next aggregators."""
+        if self._turn != (turn := self.get_turn(now_s)):
+            self._turn, self._turn_call_count = turn, 0
+        batch_index, position = divmod(self._turn_call_count, MAX_BATCH_QUERIES)
+        self._turn_call_count += 1
+        if not (position and self._current_route and self._current_route.is_healthy):
+            self._current_route = self.choose_route(self.routes, (), now_s + batch_index * TURN_S)
+        return self._current_route
 
     def choose_route(
         self, candidates: Iterable[RouteState], tried: Collection[RouteState], now_s: float
