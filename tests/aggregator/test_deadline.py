@@ -72,6 +72,7 @@ def test_silo_that_only_acknowledges_is_stalled_until_it_catches_up():
         states.append(monitor.is_stalled)
     assert states == [False, False, True, True, True]
     monitor.record_reply(1)
+    monitor.record_reply(5)
     assert monitor.is_stalled
     monitor.record_reply(4)
     assert not monitor.is_stalled

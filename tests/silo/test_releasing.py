@@ -289,3 +289,25 @@ async def test_full_queue_sheds_its_oldest_batches(harness):
     search.released.set()
     await asyncio.gather(*queued)
     assert harness.get_usage() == {ALICE: 3 * MAX_QUEUED_BATCHES}
+
+
+@pytest.mark.parametrize(("has_expired_batch", "expected_order"), [(False, [0, 1]), (True, [1, 0])])
+async def test_backlog_is_served_oldest_first_until_a_batch_expires(
+    harness, has_expired_batch, expected_order
+):
+    searches, replies, order = [], [], []
+    for _ in range(WORKER_THREAD_COUNT):
+        searches.append(BlockedMethod(harness.collection, "search"))
+        replies.append(harness.ask(MISS))
+        await searches[-1].wait_for_call()
+    if has_expired_batch:
+        replies.append(harness.ask(MISS, timeout_s=0.01))
+        await asyncio.sleep(0.02)
+    for index in range(2):
+        harness.ask(HIT).add_done_callback(lambda _, index=index: order.append(index))
+    searches[0].released.set()
+    await asyncio.to_thread(wait_until, lambda: len(order) == 2)
+    for search in searches:
+        search.released.set()
+    await asyncio.gather(*replies)
+    assert order == expected_order

@@ -9,6 +9,7 @@ from fedanswer.common.protocol.answer import DeadlineRule, Outcome
 from fedanswer.common.protocol.policy import Policy
 
 STALL_THRESHOLD = 3
+MAX_TRACKED_BATCHES = 256
 INITIAL_ROUND_TRIP_S = 0.1
 MAX_SAMPLE_EXCESS_S = 0.1  # Over the estimate, so that a pause is not taken for distance.
 
@@ -23,7 +24,7 @@ class SiloMonitor:
     def __init__(self) -> None:
         self.round_trip_s = INITIAL_ROUND_TRIP_S  # The mean plus four deviations.
         self.silent_since_s = math.inf  # Finite while an acknowledgment is outstanding.
-        self.overdue_ids: deque[int] = deque(maxlen=STALL_THRESHOLD)
+        self.overdue_ids: deque[int] = deque(maxlen=MAX_TRACKED_BATCHES)
         self._mean_s = self._deviation_s = self._timed_at_s = 0.0
         self._sent_id = self._acknowledged_id = self._timed_id = 0
 
@@ -31,7 +32,7 @@ class SiloMonitor:
     def is_stalled(self) -> bool:
         """Whether it is still silent after it was given up, or is several batches behind."""
         ids = self.overdue_ids
-        return bool(ids) and (len(ids) == STALL_THRESHOLD or ids[-1] > self._acknowledged_id)
+        return bool(ids) and (len(ids) >= STALL_THRESHOLD or ids[-1] > self._acknowledged_id)
 
     def record_send(self, batch_id: int, now_s: float) -> None:
         self._sent_id, self.silent_since_s = batch_id, min(self.silent_since_s, now_s)
@@ -49,8 +50,8 @@ class SiloMonitor:
             self._timed_id, self.round_trip_s = 0, self._mean_s + 4 * self._deviation_s
 
     def record_reply(self, batch_id: int) -> None:
-        while self.overdue_ids and self.overdue_ids[0] <= batch_id:
-            self.overdue_ids.popleft()
+        if batch_id in self.overdue_ids:
+            self.overdue_ids.remove(batch_id)
 
 
 class Collector:

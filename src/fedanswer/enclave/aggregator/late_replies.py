@@ -1,13 +1,17 @@
 """Second answers, from replies that arrive after the first. They exist only in this process."""
 
 import asyncio
+import time
 from dataclasses import dataclass
+from weakref import WeakKeyDictionary
 
 from fedanswer.common.protocol.requests import Refusal, SavedAnswer
 from fedanswer.enclave.aggregator.batch import Batch
 from fedanswer.enclave.aggregator.completion import Completer, Completion
 
 RETENTION_S = 5.0
+# A silo that resumes completes seconds of batches at once, which must not delay first answers.
+MAX_SERVICE_BATCHES_PER_S = 50
 
 
 @dataclass(slots=True, repr=False)
@@ -17,17 +21,37 @@ class IncompleteAnswer:
     batch: Batch
     first: Completion
     saved: SavedAnswer
-    _second: asyncio.Task[SavedAnswer | Refusal] | None = None
+    second: asyncio.Task[SavedAnswer | Refusal] | None = None
 
-    async def wait_for_second(self, completer: Completer) -> SavedAnswer | Refusal:
+
+class LateReplies:
+    """`answers` holds each incomplete answer by its ID, for RETENTION_S."""
+
+    def __init__(self, completer: Completer, aggregator_count: int) -> None:
+        self.answers: dict[str, IncompleteAnswer] = {}
+        self._completer = completer
+        self._interval_s = aggregator_count / MAX_SERVICE_BATCHES_PER_S
+        self._next_start_s = 0.0
+        self._delays: WeakKeyDictionary[Batch, asyncio.Task[None]] = WeakKeyDictionary()
+
+    def add_answer(self, batch: Batch, first: Completion, saved: SavedAnswer) -> None:
+        self.answers[saved.answer_id] = IncompleteAnswer(batch, first, saved)
+        asyncio.get_running_loop().call_later(RETENTION_S, self.answers.pop, saved.answer_id)
+
+    async def wait_for_second(self, answer: IncompleteAnswer) -> SavedAnswer | Refusal:
         """Return one result to every caller: the first answer if no silo has replied since."""
-        await self.batch.is_closed.wait()
-        if len(self.batch.collector.pending_silos) == self.first.pending_count:
-            return self.saved
-        if self._second is None:
-            completion = Completion(self.first.query, "maximum", self.saved)
-            self._second = asyncio.create_task(completer.complete_query(self.batch, completion))
-        result = await (task := self._second)
-        if isinstance(result, Refusal) and result.is_retryable and self._second is task:
-            self._second = None
+        await (batch := answer.batch).is_closed.wait()
+        if len(batch.collector.pending_silos) == answer.first.pending_count:
+            return answer.saved
+        if batch not in self._delays:
+            start_s = max(min(self._next_start_s, batch.expires_at_s), now_s := time.monotonic())
+            self._next_start_s = start_s + self._interval_s
+            self._delays[batch] = asyncio.create_task(asyncio.sleep(start_s - now_s))
+        await self._delays[batch]
+        if answer.second is None:
+            completion = Completion(answer.first.query, "maximum", answer.saved)
+            answer.second = asyncio.create_task(self._completer.complete_query(batch, completion))
+        result = await (task := answer.second)
+        if isinstance(result, Refusal) and result.is_retryable and answer.second is task:
+            answer.second = None
         return result

@@ -42,7 +42,7 @@ from fedanswer.enclave.aggregator.completion import (
 from fedanswer.enclave.aggregator.fanout import FanOut
 from fedanswer.enclave.aggregator.freshness import FreshnessChecker
 from fedanswer.enclave.aggregator.key_manager import KeyManager
-from fedanswer.enclave.aggregator.late_replies import RETENTION_S, IncompleteAnswer
+from fedanswer.enclave.aggregator.late_replies import LateReplies
 from fedanswer.enclave.aggregator.metrics import Metrics
 from fedanswer.enclave.aggregator.query import AdmittedQuery, Responder, compute_cost
 from fedanswer.enclave.aggregator.scheduler import BatchScheduler
@@ -86,13 +86,14 @@ class Aggregator:
             self._chain, self._key_manager, revocations, self._freshness, self._store
         )
         self._completer = Completer(enclave, self._store, self._key_manager, self._metrics)
+        aggregator_count = len(enclave.config.aggregator_addresses) or 1
+        self._late_replies = LateReplies(self._completer, aggregator_count)
         self._scheduler = BatchScheduler(
             self._fan_out,
-            len(enclave.config.aggregator_addresses) or 1,
+            aggregator_count,
             lambda: self._completer.get_delay_s() < MAX_SAVE_DELAY_S,
         )
         self._authenticator = Authenticator(self._chain, enclave.keys, revocations)
-        self._incomplete_answers: dict[str, IncompleteAnswer] = {}
         self._questions: set[asyncio.Task[None]] = set()
         self._reads: set[asyncio.Task[None]] = set()
         self._joined_at_s = math.inf
@@ -255,20 +256,18 @@ class Aggregator:
             self._authenticator.record_confirmed_time(batch.timestamp_s)
             self._metrics.count_answer(time.monotonic() - now_s)
             if first.rule in EARLY_RULES:
-                answers = self._incomplete_answers
-                answers[result.answer_id] = IncompleteAnswer(batch, first, result)
-                asyncio.get_running_loop().call_later(RETENTION_S, answers.pop, result.answer_id)
+                self._late_replies.add_answer(batch, first, result)
         return result, compute_record_capacity(batch.policy, query)
 
     async def _answer_again(
         self, credential: Credential, investigator: str, request: WaitForMissed
     ) -> PaddedResult:
-        answer = self._incomplete_answers.get(request.answer_id)
+        answer = self._late_replies.answers.get(request.answer_id)
         if answer is None:
             return NOT_HELD, 0
         _check_reader(credential, investigator, request, answer.first.query)
         await self._prepare_read(credential.member)
-        result = await answer.wait_for_second(self._completer)
+        result = await self._late_replies.wait_for_second(answer)
         return result, compute_record_capacity(answer.batch.policy, answer.first.query)
 
     async def _prepare_read(self, member: str) -> None:

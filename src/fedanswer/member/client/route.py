@@ -28,6 +28,7 @@ IDLE_PING_TICKS = 40
 RECONNECT_TICKS = 200
 RECONNECT_DELAY_S = 0.25
 STANDBY_RETRY_DELAY_S = 5.0
+LONG_RESPONSE_S = 0.15
 SLOW_RESPONSE_S = 0.5
 LOSS_CHECK_INTERVAL_S = 0.25
 LOSS_CHECK_STEP_TIMEOUT_S = 0.75
@@ -112,8 +113,11 @@ class Route(RouteState):
         code = "overloaded" if is_overloaded else "unavailable"
         raise FedanswerError(code, f"The service is {code}; ask again shortly")
 
-    def handle_tick(self, now_s: float, alternatives: Sequence["Route"], is_busy: bool) -> None:
-        """Monitor the connection. `alternatives` are all routes to this aggregator."""
+    def handle_tick(self, now_s: float, alternatives: Sequence["Route"], is_degraded: bool) -> None:
+        """Monitor the connection. `alternatives` are all routes to this aggregator.
+
+        `is_degraded` means that some route's health is imperfect, so ranking needs that of all.
+        """
         if "receive" not in self._tasks:
             return
         self._ticks_since_ping += 1
@@ -121,10 +125,12 @@ class Route(RouteState):
         if self._is_ping_pending and self._ticks_since_ping == RECONNECT_TICKS:
             self._tasks["receive"].cancel()
         oldest = next(iter(self._pending.values()), None)
-        is_slow = oldest is not None and now_s - oldest.sent_at_s > SLOW_RESPONSE_S
-        if is_slow or self.silent_ticks > 1 or not self.is_healthy:
+        wait_s = now_s - oldest.sent_at_s if oldest else 0
+        is_slow = wait_s > SLOW_RESPONSE_S
+        if is_slow or self.silent_ticks > 2 or not self.is_healthy:
             ping_ticks = SLOW_PING_TICKS
         else:
+            is_busy = is_degraded or wait_s > LONG_RESPONSE_S or len(self.clock_offsets_s) < 3
             ping_ticks = BUSY_PING_TICKS if is_busy else IDLE_PING_TICKS
         if self._ticks_since_ping >= ping_ticks and not self._is_ping_pending:
             # A task, because sending blocks when the coordinator does not read.

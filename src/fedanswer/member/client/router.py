@@ -152,9 +152,13 @@ class Router:
     def _handle_tick(self) -> None:
         self._timer = asyncio.get_running_loop().call_later(TICK_INTERVAL_S, self._handle_tick)
         now_s = time.monotonic()
+        is_degraded = bool(self._callers) and any(
+            route.is_alive and (route.is_congested or route.health.unreachable_share)
+            for route in self._rotation.routes
+        )
         for routes in self._routes.values():
             for route in routes:
-                route.handle_tick(now_s, routes, is_busy=bool(self._callers))
+                route.handle_tick(now_s, routes, is_degraded)
         self._dispatcher.handle_tick(now_s)
         if self._has_finished_request:  # A command that asks once needs no standby.
             self._prepare_next_standby()

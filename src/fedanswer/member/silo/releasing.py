@@ -37,6 +37,7 @@ from fedanswer.member.silo.release_log import ReleaseRecord
 # The kernel shares the CPUs between this many batches, so that a costly one delays no other.
 WORKER_THREAD_COUNT = 8
 MAX_UNSENT_BYTES = 8 * 2**20
+OVERLOAD_HOLD_S = 1.0  # After a batch has expired in the queue.
 POLL_INTERVAL_S = 0.001
 ERROR_LOG_INTERVAL_S = 10.0
 # The search of so few queries is padded in time, which hides a match (journal/silo-latency.md).
@@ -105,6 +106,7 @@ class Releaser:
         self._jobs: set[_Job] = set()
         self._unreserved_jobs: deque[_Job] = deque()
         self._queued_jobs: deque[_Job] = deque()
+        self._overloaded_until_s = 0.0
         self._error_logged_s = -ERROR_LOG_INTERVAL_S
 
     @property
@@ -161,7 +163,7 @@ class Releaser:
             return
         self._queued_jobs.append(job)
         if not self._shed_oldest(self._queued_jobs):
-            self._workers.submit(self._run_newest_job)
+            self._workers.submit(self._run_next_job)
 
     def _shed_oldest(self, jobs: deque[_Job]) -> bool:
         """Each queued job but the newest has a task, so the workers cannot empty `jobs` now."""
@@ -203,9 +205,12 @@ class Releaser:
 
     # The remaining methods may run on worker threads.
 
-    def _run_newest_job(self) -> None:
-        """Under overload, oldest-first order would make every reply late."""
-        job = self._queued_jobs.pop()
+    def _run_next_job(self) -> None:
+        """Oldest-first order meets every deadline after a pause, and none under overload."""
+        is_overloaded = time.monotonic() < self._overloaded_until_s
+        job = self._queued_jobs.pop() if is_overloaded else self._queued_jobs.popleft()
+        if (now_s := time.monotonic()) >= job.deadline_s:
+            self._overloaded_until_s = now_s + OVERLOAD_HOLD_S
         self._loop.call_soon_threadsafe(self._finish_job, job, self._run_job(job))
 
     def _run_job(self, job: _Job) -> bytes | Outcome | None:
