@@ -34,6 +34,7 @@ BATCH_OVERHEAD_S = 0.002
 PEAK_RATE = CAPACITY * (1 - BATCH_OVERHEAD_S / TURN_S)
 MAX_SILO_WAIT_S = 2.5
 STALL_TIMEOUT_S = 0.6
+LOSS_DETECTION_S = 0.6
 UNAVAILABLE = Refusal("unavailable", "", is_retryable=True)
 BELOW_QUORUM = Refusal("quorum_not_met", "", is_retryable=True)
 
@@ -221,7 +222,8 @@ class Client:
                 health = world.aggregators[route.aggregator].get_health(self._sample_delay_s())
                 route.record_health(health, world.now_s)
         for attempt, is_dropped in list(self._pending.items()):
-            is_checked = attempt.route.is_healthy and world.now_s - attempt.sent_at_s > 0.6
+            is_responsive = attempt.route.is_healthy and not attempt.route.silent_ticks
+            is_checked = is_responsive and world.now_s - attempt.sent_at_s > LOSS_DETECTION_S
             if attempt.route.is_disconnected or (is_dropped and is_checked):
                 del self._pending[attempt]
                 self._dispatcher.handle_failure(attempt, Cause.LOST, TIMED_OUT, world.now_s)

@@ -11,8 +11,8 @@ from fedanswer.enclave.aggregator.query import AdmittedQuery, compute_cost
 from tests.consortium import MemoryConsortium
 
 
-def create_query(member="bank-0", investigator="alice", query=None, deadline_s=2.5):
-    ask = Ask(query or Query(pattern="mule account"))
+def create_query(member="bank-0", investigator="alice", query=None, deadline_s=2.5, **options):
+    ask = Ask(query or Query(pattern="mule account"), **options)
     cost = compute_cost(ask, 3000)
     return AdmittedQuery(member, investigator, cost, 0, TURN_S, deadline_s, None, ask)
 
@@ -38,6 +38,16 @@ def test_full_queue_sheds_the_heaviest_investigator_of_the_heaviest_member():
         queue.add_entry(create_query(investigator=str(index)))
     for _ in range(100):
         assert queue.add_entry(create_query("bank-1"))[0].member == "bank-0"
+
+
+def test_queries_with_distinct_exclusions_cannot_starve_the_others():
+    queue = AdmissionQueue(3)
+    for index in range(200):
+        queue.add_entry(create_query(exclude_silos=frozenset({str(index)})))
+    for _ in range(200):
+        queue.add_entry(create_query(investigator="bob"))
+    counts = Counter(query.investigator for query in queue.pop_batch(0, 0, 120))
+    assert [counts["alice"], counts["bob"]] == pytest.approx([16, 48], abs=1)
 
 
 def test_query_expires_after_half_of_its_time():

@@ -9,7 +9,9 @@ import pytest
 from benchmarks.faults.faulty_coordinator import FaultyCoordinator
 from benchmarks.faults.injection import pause_nodes
 from fedanswer import AsyncClient, Client, RefusalError
-from fedanswer.common.protocol.host_client import fetch_enclave_status
+from fedanswer.common.protocol.encoding import decode_message
+from fedanswer.common.protocol.host import Health, HostKind
+from fedanswer.common.protocol.host_client import call_enclave, fetch_enclave_status
 from fedanswer.member.client import dispatcher, router
 from tests.support import expect_error, run_command, wait_until
 
@@ -136,6 +138,23 @@ def test_idle_aggregator_notices_silent_stores(cluster):
         wait_until(lambda: fetch_dependency() == "a majority of stores")
         assert "idle_timeout" not in log_path.read_text()
     wait_until(lambda: not fetch_dependency())
+
+
+def test_aggregator_reports_no_progress_while_a_quorum_is_silent(cluster):
+    def list_progress():
+        pings = (
+            call_enclave(row[0], HostKind.PING) for row in cluster.topology.aggregator_addresses
+        )
+        return [decode_message(asyncio.run(ping), Health).is_progressing for ping in pings]
+
+    with (
+        Client.from_profile(cluster.get_profile_path("bank-a")) as client,
+        pause_nodes(cluster, "bank-b", "bank-c"),
+    ):
+        with expect_error("quorum_not_met"):
+            client.ask(QUESTION, investigator="alice")
+        assert not all(list_progress())
+    wait_until(lambda: all(list_progress()))
 
 
 def test_default_output_names_references_and_drops_terminal_escapes(cluster):

@@ -15,7 +15,7 @@ def test_requirements_hold(scenario, seed):
     ("owner", "name", "value", "scenario", "expected_figure"),
     [
         (rotation.Rotation, "synchronize_clock", lambda self: None, "steady", "batches_per_s"),
-        (rotation, "SUSPECT_TICKS", 1000, "faults", "max_latency_s"),
+        (rotation, "SUSPECT_TICKS", 1000, "faults", "wrongful_refusal_count"),
         (dispatcher, "MAX_UNANSWERED_ATTEMPTS", 1, "faults", "wrongful_refusal_count"),
         (admission, "MAX_SERVICE_COST", 10**6, "costly", "unused_percent"),
     ],

@@ -48,6 +48,8 @@ class FairQueue(Generic[T]):
         for key in path:
             flow = flow.children.get(key) or flow.children.setdefault(key, _Flow())
             flow.cost += cost
+        if not flow.items:  # Costly flows in step would all be served in one long round.
+            flow.credit = -(len(self) % cost)
         flow.items[item] = cost
 
     def remove_item(self, item: T) -> T:

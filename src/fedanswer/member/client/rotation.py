@@ -78,11 +78,15 @@ class Rotation:
         batch_index, position = divmod(self._turn_call_count, MAX_BATCH_QUERIES)
         self._turn_call_count += 1
         if not (position and self._current_route and self._current_route.is_healthy):
-            self._current_route = self.choose_route(self.routes, (), now_s + batch_index * TURN_S)
+            self._current_route = self.choose_route(self.routes, (), now_s, batch_index)
         return self._current_route
 
     def choose_route(
-        self, candidates: Iterable[RouteState], tried: Collection[RouteState], now_s: float
+        self,
+        candidates: Iterable[RouteState],
+        tried: Collection[RouteState],
+        now_s: float,
+        turn_offset: int = 0,
     ) -> RouteState:
         """Return one of `candidates` for a call that has already used the routes `tried`."""
         # Either end of a failed route may be at fault, so a retry avoids both.
@@ -105,6 +109,6 @@ class Rotation:
         best_rank = min(ranks.values())
         best = {route.aggregator: route for route in reversed(ranks) if ranks[route] == best_rank}
         aggregators = sorted({route.aggregator for route in self.routes})
-        cycle, index = divmod(self.get_turn(now_s), len(aggregators))
+        cycle, index = divmod(self.get_turn(now_s) + turn_offset, len(aggregators))
         # The others keep their own turns, and share those of an aggregator that is passed over.
         return best.get(aggregators[index]) or best[sorted(best)[(cycle + index) % len(best)]]

@@ -141,7 +141,8 @@ class Router:
             self._dispatcher.handle_failure(attempt, cause, refusal, time.monotonic())
         elif isinstance(outcome, Refusal):
             cause = classify_refusal(outcome, attempt.route)
-            self._dispatcher.handle_failure(attempt, cause, outcome, time.monotonic())
+            refusal = TIMED_OUT if cause is Cause.LOST else outcome
+            self._dispatcher.handle_failure(attempt, cause, refusal, time.monotonic())
         else:
             self._set_outcome(attempt.call, outcome)
 
