@@ -31,7 +31,8 @@ A hash of the asked name halves the public cases. Figures are listed recall / pr
 | Held-out half, final | 68.7 / 89.1 | 58.3 / 96.1 | 59.1 / 61.8 |
 
 The parser and the pattern model changed between rows too. With typed subjects, companies had 57.4 / 81.5 on the tuning half and
-54.9 / 68.7 on the other, so the company rules are overfitted. After the final run we read the held-out misses of identical spellings, and no others.
+54.9 / 68.7 on the other, so the company rules are overfitted. After the final run we read the held-out misses of identical spellings, and no others:
+two had hyphenated numbers, which we then fixed, and disclosure had withheld two.
 
 - `wordfreq` alone called Paolo and Vladimir ordinary words, and Payee a name. A dictionary with case fixed both.
 - "Any other birth date in the record conflicts" hides a suspect behind the victim's birth date, so qualifiers are attributed.

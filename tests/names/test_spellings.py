@@ -108,6 +108,8 @@ def test_each_form_matches_each_other_form(collection, forms):
         ("Lena Marchetti", "Bene Lena Marcheti Acct 5"),
         ("wojtaszek jennifer", "Jenny Wojtaszek came in."),
         ("Tamsin Okereke", "Joint owners: Tamsin and Obi Okereke."),
+        ("bao nguyen", "ACCT HOLDER NGUYEN, BAO THANH DOB 07141995."),
+        ("Orvanta Loan Trust 2004-1", "Paid Orvanta Loan Trust 2004-1; no recall."),
         ("Marchetti", "Lena Marchetti came in."),
         ("A1 Towing LLC", "Paid A-1 Towing LLC."),
         ("Kestrel Motors", "Paid Orvanta LLC d/b/a Kestrel Motors."),

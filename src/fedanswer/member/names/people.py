@@ -117,8 +117,12 @@ class PersonName(Name):
         is_doubtful = bool(missing or is_inverted or initials)
         before = _list_adjacent_names(words, start, -1, is_doubtful)
         after = _list_adjacent_names(words, stop - 1, 1, is_doubtful)
-        if before and not is_doubtful and not _is_given_or_initial(before[-1]):
-            before = []  # "Wells Fargo Lena Marchetti"
+        # "Wells Fargo Lena Marchetti", "ACCT HOLDER NGUYEN, BAO THANH"
+        is_complete = not (
+            missing or initials or (is_inverted and after and not _is_given_or_initial(after[0]))
+        )
+        if before and is_complete and not _is_given_or_initial(before[-1]):
+            before = []
         cost = order_cost + sum(link.cost for link in links)
         if len(self.core) > 1:
             # "Paolo L. Marchetti" is no "L. Marchetti", nor "Ana Lopez, Jose Ruiz" a "Jose Lopez".

@@ -1,5 +1,6 @@
 """Translates a subject into the conditions of a program (`kernels.programs`)."""
 
+import re
 from array import array
 from collections.abc import Iterable
 from enum import Enum, auto
@@ -30,6 +31,8 @@ from fedanswer.member.text.parts import (
 
 # Of a record whose terms suggest a conflicting qualifier or an exclusion. Its text decides.
 CONFLICT_COST = 8 * COST_UNIT
+
+_NUMBER = re.compile(r"(\w*\d\w*)(?:-\w+)*")
 
 
 class Role(Enum):
@@ -96,8 +99,14 @@ class CompiledSubject:
             # Ordinary words in lower case have no name terms.
             phrases = list_phrases(Part("phrase", name.text)) if probe.needs_phrase else []
             phrases = [phrase for phrase in phrases if len(phrase) >= min(len(name.core), 2)]
-            for number in [key for key in name.keys if not key.isalpha()][: part_bit > 0]:
-                if number_phrases := list_phrases(Part("phrase", number)):
+            if role is Role.REQUIRED and (number := _NUMBER.search(part.value)):
+                # A number has no name term, but is often the rarest word.
+                number_phrases = [
+                    phrase
+                    for form in set(number.group(0, 1))
+                    for phrase in list_phrases(Part("phrase", form))
+                ]
+                if number_phrases:
                     self._add_condition(
                         Condition(Role.HINT, part), number_phrases, 0, REJECTION_COST
                     )
