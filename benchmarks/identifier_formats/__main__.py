@@ -52,6 +52,7 @@ def is_question_match(question: str, record: str) -> bool:
     return any(
         all(is_match(part.kind, part.value, record) for part in subject.list_parts())
         for subject in subjects
+        if not subject.is_partial
     )
 
 

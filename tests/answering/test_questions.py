@@ -119,6 +119,13 @@ def list_grades(question, *records):
         ("Ilka Brodzinski", "The payee was Ilka Brod-\nzinski again.", "The payee was Ilka Novak."),
         ("310 County Road 7", "Lives at 310 County Road 7.", "Lives at 310 County Road 22."),
         ("2210457 Ontario Inc", "Paid 2210457 Ontario Inc.", "Paid 8841902 Ontario Inc."),
+        ("NMLS# 3792407", "Broker NMLS 3792407.", "Broker NMLS 3792409."),
+        ("taruken#4540", "Chat user taruken#4540.", "Chat user taruken#4940."),
+        ('"tel:+1-679-404-6437"', "Call 679-404-6437.", "Call 679-404-6438."),
+        ("313-555-01??", "Call 313-555-0164.", "Call 313-555-0264."),
+        ("pruitte x4460", "Pruitte has acct x4460.", "Novak has acct x4460."),
+        ("88 harbor way unit 3", "At 88 Harbor Way #3.", "At 88 Harbor Way #9."),
+        ("reference KD48213", "K as in kilo, D as in delta, 48213", "KD48214"),
         ("4 Mill Row", "Lives at 4 Mill Row.", "Lives at 61 Mill Row."),
         ("re: who paid O'Brien (wire", "A wire was paid to O'Brien.", "A wire was paid to Okafor."),
         (
@@ -159,6 +166,7 @@ def test_alternatives_match_the_holders_of_either(question):
     [
         "Corvane Freight with Ilka Brodzinski",
         "corvane freight + brodzinski",
+        "Corvane Freight + 772-045-1983",
         "Any wires from Corvane Freight to Ilka Brodzinski?",
         "Corvane Freight w/ acct 7720451983",
     ],
@@ -166,6 +174,13 @@ def test_alternatives_match_the_holders_of_either(question):
 def test_name_without_the_subject_related_to_it_is_possible(question):
     both = "Corvane Freight paid Ilka Brodzinski, acct 7720451983."
     assert list_grades(question, both, "Corvane Freight paid rent.") == ["match", "possible"]
+
+
+@pytest.mark.parametrize("part", ["ssn last 4 6789", "or wallet ending 0wlh77q", "this summer"])
+def test_part_that_cannot_be_searched_is_reported_and_hides_no_holder(part):
+    answer = ask_records(f"Ilka Brodzinski {part}", "Ilka Brodzinski, SSN 219-09-6789.")
+    assert get_matching_silos(answer) == {1}
+    assert [part.endswith(each.text) for each in answer.not_searched] == [True]
 
 
 def test_long_suffix_is_a_possible_match_by_its_last_four_digits():

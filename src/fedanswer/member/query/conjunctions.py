@@ -1,14 +1,12 @@
 """Groups the selected spans into subjects: conjunctions of parts, with exclusions."""
 
 import re
-from dataclasses import replace
 from datetime import date
-from itertools import pairwise
 from typing import Literal, cast
 
 from fedanswer.common.protocol.query import NAME_KINDS, QUALIFIER_KINDS, Part, PartKind, Subject
 from fedanswer.member.query import vocabulary
-from fedanswer.member.query.spans import Confidence, Span
+from fedanswer.member.query.spans import Span
 from fedanswer.member.query.tokens import Question, Token
 
 MAX_EXCLUDED_PHRASE_WORDS = 3
@@ -22,7 +20,6 @@ NARROWING_KINDS = {
     "birth_date": frozenset({"name"}),
     "routing_number": _NUMBER_KINDS,
 }
-_RELATING_WORDS = frozenset(["with", "w", "to", "by", "where", "who", "whose", "that", "using"])
 _ALTERNATIVE = re.compile(r"\bor\b|[;\n]|[a-z\d]{3}[.?] [A-Z]", re.IGNORECASE)
 _SAME_RECORD = re.compile(
     r"\btogether\b|\b(?:same|one|single) (?:record|case|note|file|document|report|account)\b"
@@ -119,8 +116,9 @@ def _is_contrast(question: Question, token: Token, span: Span) -> bool:
     if token.word.key not in ("not", "without"):
         return True
     is_referent = bool(question.text[token.end : span.start].strip()) or span.values[0].istitle()
+    follows_subject = any(each.is_consumed for each in question.list_tokens_before(token.start, 1))
     return is_referent and bool(
-        _CONTRAST.search(question.text, max(0, token.start - 5), token.start)
+        follows_subject or _CONTRAST.search(question.text, max(0, token.start - 5), token.start)
     )
 
 
@@ -152,7 +150,8 @@ def _find_hosts(
     candidates = [
         host
         for host in (*reversed(spans[max(0, index - 8) : index]), *spans[index + 1 : index + 3])
-        if host.kind in host_kinds and all(part.kind != span.kind for part in groups[host])
+        if ("name" if host.values[0].isalpha() else host.kind) in host_kinds
+        and all(part.kind != span.kind for part in groups[host])
     ]
     if span.kind == "routing_number":
         candidates = [host for host in candidates if not re.search(r"[@(]|[a-z]\.", host.values[0])]
@@ -198,48 +197,6 @@ def _join_conjunctions(question: Question, groups: list[list[Span]]) -> list[lis
         else:
             joined.append(group)
     return joined
-
-
-def list_readings(question: Question, groups: list[list[Span]]) -> list[tuple[list[Span], bool]]:
-    """Return the conjunctions to search, each with whether it is only a part of what is asked.
-
-    "X with Y" asks for both, but is often meant as either. So a record with both matches, and one
-    with only a name is a possible match. So is one with only a doubtful word beside a sure subject.
-    """
-    spans = [span for group in groups for span in group]
-    is_short = not question.is_narrative and 1 < len(groups) <= MAX_RELATED_SUBJECTS
-    is_related = is_short and all(_is_related(question, *pair) for pair in pairwise(groups))
-    readings = []
-    for group in groups:
-        head, is_partial = group[0], group[0].confidence < Confidence.LIKELY
-        if is_short and len(group) == 1:
-            other_confidence = max(span.confidence for span in spans if span is not head)
-            is_word = head.values[0].isalpha()
-            if is_related and (is_word or head.kind in NAME_KINDS):
-                is_partial = head.confidence <= other_confidence
-            else:
-                is_partial = is_word and head.confidence < other_confidence
-        readings.append((group, is_partial))
-        if part := head.partial_reading:
-            readings.append(
-                ([replace(head, kind=part.kind, values=(part.value,)), *group[1:]], True)
-            )
-    if is_related and all(is_partial for group, is_partial in readings if group in groups):
-        readings.insert(0, (spans, False))
-    return readings
-
-
-def _is_related(question: Question, first: list[Span], second: list[Span]) -> bool:
-    """Return whether the request links two subjects by a relation, and does not list them."""
-    start, end = max(span.end for span in first), second[0].start
-    keys = {token.word.key for token in question.get_tokens(start, end)}
-    is_requested = len(question.sentences) == 1 or question.get_span_tokens(first[0])[0].is_request
-    is_listed = question.get_sentence(start - 1) is not question.get_sentence(end) or bool(
-        keys & {"and", "or", "as", "vs", "aka", "dba"}
-        or re.search("[,;(]", question.text[start:end])
-    )
-    is_linked = bool(keys & _RELATING_WORDS) or question.text[start:end].strip() == "+"
-    return is_requested and is_linked and not is_listed
 
 
 def _list_parts(spans: list[Span]) -> list[Part]:

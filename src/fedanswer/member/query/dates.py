@@ -62,6 +62,7 @@ _EXPRESSION = rf"""(?<![\w$#/.-])(?:
       (?P<period>{_PERIOD})(?P<open>\ (?:onwards?|forward|or\ later|to\ (?:date|now|present)))?
     | (?:since|before|after|until|(?:in|over)\ the\ (?:last|past))\ (?:\w+\ ){{0,2}}?
       (?:{"|".join(_SEASONS)}|days|weeks|months|years)\b
+    | (?:this|last|(?:in|during|over)\ the)\ (?:{"|".join(_SEASONS)})\b
     )"""
 # A date after one of these words describes an event, and not the record.
 _EVENT_WORDS = parse_words(
@@ -149,6 +150,7 @@ def _is_filter(question: Question, span: Span, match: re.Match[str]) -> bool:
         is_day = match["period"] and not relation and re.search(rf"\b{_DAY}", match[0])
         is_day = is_day or (
             match[0].lower() in ("today", "yesterday")
+            and span.end < sentence[-1].end
             and _SEARCH_WORDS.isdisjoint(token.word.key for token in before)
         )
         # "Who won in 2015?" asks about the event.

@@ -35,7 +35,7 @@ _PREFIX = re.compile(
     r"""\b(?:(?:start|begin)(?:s|n?ing)(?: with| in| w/)?|prefix(?:ed)?:?) ["']?"""
     r"(?P<labelled>(?=[\w-]{0,12}(?:\d|(?-i:[a-z][A-Z])))\w[\w-]{3,100}+)(?![/.]\d)"
     r"|(?<![\w.-])(?P<truncated>(?=\w{0,12}\d)\w{5,100}+)(?:\.\.\.(?:\w{3,8}\b)?|\*(?![\w*]))"
-    r"|(?<![\w.-])(?P<wildcard>\d[\d-]{3,20}\d)-?x{2,6}\b",
+    r"|(?<![\w.-])(?P<wildcard>\d[\d-]{3,20}\d)-?(?:[x*]{2,6}|(?<=-\d\d)\?\?)(?!\w)",
     re.IGNORECASE,
 )
 _QUOTATION = re.compile(
@@ -140,6 +140,17 @@ def _convert_value(question: Question, value: Value) -> Span | None:
     day_or_year = re.match(r"(?:20)?\d\d? (?=\w{3})", text)
     if day_or_year and MONTHS.keys() & question.list_keys_before(span, 1):
         span.start, span.values = span.start + day_or_year.end(), (text[day_or_year.end() :],)
+    previous = question.list_tokens_before(span.start, 1)
+    if previous and text.startswith("+ "):  # "Ann Lee + 614-555-0188"
+        return Span(span.start + 2, span.end, "identifier", (text[2:],))
+    if (
+        previous
+        and question.text[previous[0].end : span.start] == "#"
+        and len(text) == 4
+        and previous[0].word.word_class == "rare"
+    ):
+        start = previous[0].start  # A handle with a discriminator: "taruken#4540".
+        return Span(start, span.end, "identifier", (question.text[start : span.end],))
     match value.kind:
         case "account" | "phone" | "routing_number" | "address":
             span.kind = value.kind

@@ -205,7 +205,10 @@ def get_word(text: str) -> Word:
     elif not key.isalpha():
         word_class = "number"
     elif "-" in text:
-        classes = {get_word(component).word_class for component in text.split("-")}
+        components = list(map(get_word, text.split("-")))
+        classes = {
+            "name" if w.may_be_name and not w.is_english else w.word_class for w in components
+        }
         word_class = "name" if "name" in classes else "rare" if "rare" in classes else "common"
     elif is_english:
         is_name = probability >= _MIN_COMMON_NAME_PROBABILITY and frequencies.name > 1e-5

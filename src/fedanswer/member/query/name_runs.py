@@ -229,7 +229,13 @@ def _mark_company(sentence: list[Token], flags: list[bool], last: int, is_cased:
         # A word that is not English opens the name. Else nothing but the request may precede it.
         proper = [i for i in range(first, last) if flags[i] or _is_borne(sentence[i].word)]
         if proper and (not is_legal_form or sentence[first].word.is_verb):
-            first = proper[0]
+            # So does an infrequent noun before it: "cobalt finch logistics".
+            word = sentence[proper[0] - 1].word
+            first = max(
+                first,
+                proper[0]
+                - (word.frequencies.word < 1e-5 and not (word.is_verb or word.is_financial)),
+            )
         elif not is_legal_form and not _is_brand_like(sentence, first, last):
             return
     if first < last and (

@@ -41,7 +41,9 @@ def list_name_candidates(question: Question) -> list[list[Token]]:
         tokens
         for sentence in question.sentences
         for tokens in list_candidates(sentence, is_jargon)
-        if not any(map(_is_clause, tokens)) and (not is_jargon or _is_distinct(question, tokens))
+        if not any(map(_is_clause, tokens))
+        and not question.text.startswith("=", tokens[-1].end)
+        and (not is_jargon or _is_distinct(question, tokens))
     ]
 
 
@@ -70,6 +72,8 @@ def find_names(question: Question) -> Iterator[Span]:
 
 
 def _grade_name(question: Question, tokens: list[Token], features: list[str]) -> Confidence:
+    if _is_label(question, tokens):
+        return Confidence.DESCRIPTIVE
     if is_explicit_name(question, tokens):
         return Confidence.CERTAIN
     probability, last = compute_probability(features), tokens[-1]
@@ -80,6 +84,17 @@ def _grade_name(question: Question, tokens: list[Token], features: list[str]) ->
     confidence = Confidence(bisect(_CONFIDENCE_BOUNDS, probability))
     may_be_jargon = last.text.islower() and {"no_other_content", "any_name"}.isdisjoint(features)
     return min(confidence, Confidence.LIKELY) if may_be_jargon else confidence
+
+
+def _is_label(question: Question, tokens: list[Token]) -> bool:
+    """Return whether `tokens` are acronyms directly before a value: "NMLS# 3792407"."""
+    following = question.list_tokens_after(tokens[-1].end, 1)
+    return any(token.is_consumed and not token.gap.strip(" #:") for token in following) and all(
+        token.text.isupper()
+        and len(token.text) < 6
+        and not (token.word.may_be_name or token.word.key in vocabulary.LEGAL_FORMS)
+        for token in tokens
+    )
 
 
 def is_explicit_name(question: Question, tokens: list[Token]) -> bool:

@@ -29,7 +29,9 @@ def list_content_tokens(question: Question) -> list[Token]:
 
 def _filter_sentence(sentence: list[Token]) -> Iterator[Token]:
     """A frame word counts if it modifies a content word, or follows one within a description."""
-    is_description, category = False, _find_category(sentence)
+    # A customer's own words have no frame: "a hold on my account".
+    is_description = any(token.word.key == "my" for token in sentence)
+    category = _find_category(sentence)
     for index, token in enumerate(sentence):
         key, word_class = token.word.key, token.word.word_class
         if index and token.is_request and not sentence[index - 1].is_request:

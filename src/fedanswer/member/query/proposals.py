@@ -22,6 +22,7 @@ MIN_MASKED_LENGTH = 5
 CERTAIN_LOG_ODDS = 3
 
 _TECHNICAL_FREQUENCY = 1e-5
+_TAX_LABELS = frozenset(["ssn", "social", "ein", "tin", "itin"])
 _WHOLE_KINDS = ("identifier", "phone", "account")
 _PLAIN_WORDS = re.compile(r"(?:[A-Za-z'-]++[,.?]?(?: |$))++")
 # Between spans of equal length, any other kind is more specific than these.
@@ -104,6 +105,12 @@ def propose_spans(question: Question, notices: Notices, today: date) -> list[Spa
     proposals = [*find_identifiers(question, values), *find_dates(question, values, today)]
     whole = [s for s in proposals if s.kind in _WHOLE_KINDS and s.confidence == Confidence.CERTAIN]
     masked = mark_redactions(question, notices, whole)
+    for span in proposals:
+        if span.kind == "last_four" and _TAX_LABELS.intersection(
+            question.list_keys_before(span, 4)
+        ):
+            question.get_span_tokens(span)[-1].is_secret = True
+            notices.add_notice(span.start, span.end, Reason.PARTIAL_VALUE)
     redacted = [token for token in question.tokens if token.is_restricted or token.is_secret]
     covered = [token for span in proposals + masked for token in question.get_span_tokens(span)]
     for token in covered + [token for token in redacted if token.is_secret]:
@@ -118,7 +125,12 @@ def propose_spans(question: Question, notices: Notices, today: date) -> list[Spa
         if span.confidence == Confidence.CERTAIN
         or (span.kind != "name" and not span.values[0].isalpha())
     }
-    proposals += [span for span in find_phrases(question) if span.values not in certain]
+    proposals += [
+        span
+        for span in find_phrases(question)
+        if span.values not in certain
+        and (" " in span.values[0] or not any(span.start < v.start < span.end for v in values))
+    ]
     proposals.sort(key=lambda span: (span.start - span.end, _GENERALITY.get(span.kind, 0)))
     occupied, spans = bytearray(len(question.text)), []
     for span in masked + proposals:

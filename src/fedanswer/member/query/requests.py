@@ -5,6 +5,8 @@ from fedanswer.member.query.patterns import list_content_tokens
 from fedanswer.member.query.spans import Confidence, Span
 from fedanswer.member.query.tokens import Question
 
+MIN_DESCRIPTION_WORDS = 8
+
 _SUBJECT_REFERENCES = vocabulary.SUBJECT_NOUNS | vocabulary.PERSONAL_PRONOUNS | {"customer"}
 
 
@@ -24,4 +26,7 @@ def is_pattern_requested(question: Question, selected: list[Span]) -> bool:
     is_in_request = any(question.get_span_tokens(span)[0].is_request for span in selected)
     if not question.request_keys.isdisjoint(vocabulary.PATTERN_NOUNS):
         return not is_in_request or "similar" in question.request_keys
-    return question.is_narrative and not (is_in_request or is_subject_requested(question))
+    is_description = question.is_narrative or (
+        not question.request_keys and len(list_content_tokens(question)) >= MIN_DESCRIPTION_WORDS
+    )
+    return is_description and not (is_in_request or is_subject_requested(question))

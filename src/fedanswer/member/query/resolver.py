@@ -4,6 +4,7 @@ Every span ends in one of three states: part of a subject or of the date bounds,
 pattern, or an entry of `not_searched`.
 """
 
+import re
 from datetime import date
 
 from fedanswer.common.protocol.query import NAME_KINDS, QUALIFIER_KINDS, Query, Subject
@@ -12,11 +13,11 @@ from fedanswer.member.query.conjunctions import (
     create_subjects,
     find_excluding_token,
     group_spans,
-    list_readings,
 )
 from fedanswer.member.query.dates import resolve_period
 from fedanswer.member.query.notices import Notices, Reason
 from fedanswer.member.query.proposals import mark_redactions, propose_spans
+from fedanswer.member.query.readings import list_readings
 from fedanswer.member.query.requests import is_pattern_requested
 from fedanswer.member.query.roles import list_name_keys
 from fedanswer.member.query.selection import limit_confidence, select_spans
@@ -27,6 +28,9 @@ from fedanswer.member.query.withholding import find_withheld_spans, select_withh
 # A sentence this short that holds the asker's contact details describes nothing else.
 MAX_ASIDE_WORDS = 3
 
+_FRAGMENT_CUE = re.compile(
+    r"\b(?:(?:start|begin|end)(?:s|n?ing)(?: with| in)?|bin) \Z", re.IGNORECASE
+)
 _DATE_KINDS = ("period", "date")
 
 
@@ -174,6 +178,10 @@ class Resolver:
             mentions = {s for s, keys in names.items() if any(keys < k for k in names.values())}
             spans = [span for span in spans if span not in mentions]
         groups, exclusions, unattached = group_spans(question, spans)
+        for span in spans:
+            cue = _FRAGMENT_CUE.search(question.text, max(0, span.start - 20), span.start)
+            if cue and span.kind in ("identifier", "name") and not span.partial_reading:
+                self._notices.add_notice(cue.start(), span.end, Reason.FRAGMENT)
         for span in unattached:
             self._add_notice(span, Reason.LONE_QUALIFIER)
         for span in [] if groups else exclusions:

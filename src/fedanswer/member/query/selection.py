@@ -35,10 +35,13 @@ def select_spans(question: Question, spans: list[Span]) -> list[Span]:
     """Return the likely `spans`, and the tentative ones that are alone or listed beside those."""
     selected = [span for span in spans if span.confidence >= Confidence.LIKELY]
     tentative = [span for span in spans if span.confidence == Confidence.TENTATIVE]
-    if not tentative:
-        return selected
     is_narrowing = all(span.kind in NARROWING_KINDS for span in selected)
-    if is_narrowing and not question.is_narrative and _is_sole_topic(question, tentative):
+    if (
+        tentative
+        and is_narrowing
+        and not question.is_narrative
+        and _is_sole_topic(question, tentative)
+    ):
         # The model that grades a name has already weighed the rest of the question.
         for span in tentative:
             if span.kind != "name":

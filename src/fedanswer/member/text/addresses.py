@@ -92,7 +92,8 @@ def find_addresses(text: str) -> Iterator[Address]:
         street = f"{fields['number']} {fields['street']}"
         yield Address(
             *match.span(),
-            is_ambiguous=street.rpartition(" ")[2] in _AMBIGUOUS_TYPES,
+            is_ambiguous=street.rpartition(" ")[2] in _AMBIGUOUS_TYPES
+            and not (fields["unit"] or fields["postal_code"]),
             street=f"box {fields['box']}" if fields["box"] else _normalize_spelling(street),
             direction=_normalize_spelling(compact_text(fields["direction"] or fields["suffix"])),
             route=fields["route"],
