@@ -21,6 +21,8 @@ have the current ones. Rejected designs are runnable under [experiments/](experi
 | | [archive](archive.md) | Moving answers to two archives, and listing them for auditors |
 | Silo | [release-quota](release-quota.md) | Daily limits that survive a lost disk |
 | | [silo-ledger](silo-ledger.md) | Commutative ledger entries, and recognizing a repeated import |
+| | [ledger-history](ledger-history.md) | Restarts and checkpoints that do not grow with retractions |
+| | [ledger-rollback](ledger-rollback.md) | The high-water mark, and controls in the ledger |
 | | [release-log](release-log.md) | The cost of syncing each release before its reply |
 | | [release-path](release-path.md) | A small silo's CPU time for each batch |
 | | [silo-latency](silo-latency.md) | A large silo's tail latency, and what its reply time reveals |

@@ -44,7 +44,8 @@ The harder load also showed an 8 s step in a restart that had nothing to do with
 all accounts once for each release record, and now are once for each day.
 
 An empty disk with 20M recovered at 75% of the link in the first version, and at 66%, 60% and 67% on the busier machine, applying
-8 MiB of segments at a time. Figures with groups of up to 28 MiB are in [performance](../docs/performance.md#a-long-retraction-history).
+8 MiB of segments at a time. Groups of up to 28 MiB should cost less for each ID, but their one run, at a load average over 100,
+gave 46% and 541 MiB. With no evidence of a gain, the change was reverted.
 
 ## What still grows
 

@@ -36,9 +36,10 @@ sequence, and `status` follows it. That is not enough, because importing a direc
 | A repetition is a new batch with the old one's sequence | Built, and wrong. `april march` with 13,000 documents each made a batch that mixed both, and after a second loss no order satisfied the ledger |
 | **The original entry stays, under the tokens of its repetitions** | Kept. An older batch that overwrites a later one's document makes that one missing again |
 
-A property test imports three overlapping files in random orders, with restarts and disk losses between. It found one more fault:
-after a restart, an already repeated file counted as new, and so as the latest. A recovering silo therefore recognizes stored
-batches too. Unknown content that arrives during recovery counts as newest. The silo cannot tell a daily feed from an old
+A property test imports three overlapping files in random orders, with restarts and disk losses between. It found two more faults, both
+after a restart: an already repeated file counted as new, and an overwritten one was forgotten. A recovering silo therefore recognizes
+stored batches too, and records in the ledger those that it requires again.
+ Unknown content that arrives during recovery counts as newest. The silo cannot tell a daily feed from an old
 export, so if a repetition overwrites it, `status` names it and the administrator decides.
 
 0.1 shuffled imports at each checkpoint, so their order before that checkpoint is unknown.

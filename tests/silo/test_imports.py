@@ -2,7 +2,7 @@ import os
 import random
 
 import pytest
-from hypothesis import given, settings
+from hypothesis import example, given, settings
 from hypothesis import strategies as st
 
 from fedanswer.common.protocol.document import Document
@@ -111,6 +111,7 @@ def test_lost_imports_in_the_wrong_order_reinstate_no_replaced_text(document_cou
 
 
 @settings(deadline=None, max_examples=500)
+@example([{"1"}] * 3, ["bc", "restart", "a", "restart"])
 @given(
     st.lists(st.sets(st.sampled_from("123"), min_size=1), min_size=3, max_size=3),
     st.lists(st.text("abc", min_size=1, max_size=3) | st.sampled_from(["restart", "lose"])),

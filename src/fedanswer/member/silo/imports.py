@@ -182,7 +182,9 @@ class ImportTracker:
             if self.is_complete:
                 return [_describe_documents(entry, fingerprints)]
             self._window.add_batch(token, fingerprints, id_digests)
-            was_missing = [batch.is_missing for batch in self._batches]
+            # The ledger must learn that a stored batch is missing, or a restart would forget it.
+            stored = self._stored_tokens
+            was_missing = [b.is_missing and b.entry.token not in stored for b in self._batches]
             new_indexes = self._recognize_repetitions(_compute_batch_digest(fingerprints))
             changes = self._record_changes(was_missing, token)
             if new_indexes:  # These documents are newer than all lost ones.

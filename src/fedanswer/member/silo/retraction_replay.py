@@ -5,11 +5,10 @@ from collections.abc import Mapping
 from typing import Any
 
 from fedanswer.member.index.collection import Collection
-from fedanswer.member.silo.durable_ledger import DurableLedger
+from fedanswer.member.silo.durable_ledger import READ_GROUP_BYTES, DurableLedger
 from fedanswer.member.silo.ledger import Retraction, Segment, split_by_size
 
 DOWNLOAD_POLL_INTERVAL_S = 0.3
-MAX_GROUP_BYTES = 28 * 2**20  # A backlog is applied in large groups, which cost less for each ID.
 
 
 class RetractionReplayer:
@@ -24,7 +23,7 @@ class RetractionReplayer:
             local_digests = await asyncio.to_thread(files.list_segments)
             segments = [item for item in self._list_unapplied() if item.digest in local_digests]
             delay = asyncio.create_task(asyncio.wait([recovery], timeout=DOWNLOAD_POLL_INTERVAL_S))
-            for group in split_by_size(segments, lambda item: item.size, MAX_GROUP_BYTES):
+            for group in split_by_size(segments, lambda item: item.size, READ_GROUP_BYTES):
                 payloads = await asyncio.to_thread(files.read_segments, [s.digest for s in group])
                 await asyncio.to_thread(self._apply_payloads, payloads)
             await delay
