@@ -31,6 +31,7 @@ def main() -> None:
     parser.add_argument("data_directory", type=Path, help="public corpora; see docs/quality.md")
     options = Options(parser.parse_args().data_directory, documents_per_silo=100)
     dataset = list_datasets(options)["complaints"]()
+    search_silos(dataset.silos[:1], ["kernel loading"], has_word_vectors=True)
     for kind in ("pattern", "scattered_narrative"):
         questions = 2 * [case.question for case in dataset.cases if case.kind == kind]
         profile = cProfile.Profile()

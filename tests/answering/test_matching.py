@@ -1,4 +1,5 @@
 from functools import partial
+from itertools import chain
 
 import numpy as np
 import pytest
@@ -6,6 +7,9 @@ import pytest
 from benchmarks.quality.in_process import evaluate_in_process
 from benchmarks.quality.metrics import compute_metrics
 from benchmarks.quality.planted import CorpusBuilder, build_scheme_dataset
+from fedanswer.common.protocol.query import MAX_PATTERN_TERMS
+from fedanswer.member.index.typologies import TYPOLOGIES_BY_FIRST_TERM
+from fedanswer.member.text.terms import hash_word
 from tests.answering.support import (
     ROUTINE_NOTE,
     ask_question,
@@ -209,3 +213,33 @@ def test_record_with_every_distinctive_word_is_listed_however_far_apart_they_are
     record = f"A courier came. {ROUTINE_NOTES} He paid bail. {ROUTINE_NOTES} He sold his gold."
     answer = ask([[record], [ROUTINE_NOTE] * 500, [ROUTINE_NOTE] * 500], "gold for a bail courier")
     assert list(get_grades(answer)) == [0]
+
+
+@pytest.mark.parametrize(
+    ("question", "description"),
+    [
+        ("pig butchering", "A friend from a dating app showed him profits on a crypto platform."),
+        ("Any grandparent scams?", "Her nephew supposedly needed bail."),
+        ("check kiting", "He lives on the float between two banks' deposits."),
+    ],
+)
+def test_typology_name_lists_a_record_that_only_describes_it(ask, question, description):
+    distractors = ["A check for a scam awareness course.", "Her nephew has a crypto float."] * 3
+    record = f"{ROUTINE_NOTES} {ROUTINE_NOTES} {ROUTINE_NOTES} {description}"
+    answer = ask([[*distractors, record], distractors], question)
+    (citation,) = [item for item in answer.citations if description in (item.excerpt or "")]
+    assert (citation.silo, citation.is_partial) == ("bank-0", True)
+    assert len({item.reference for item in answer.citations}) == len(answer.citations)
+
+
+def test_typology_leads_follow_the_dates_and_displace_no_record_with_the_name(ask):
+    silos = [["Her nephew needed bail."] * 5 + ["A grandparent scam."]]
+    citations = ask(silos, "grandparent scams").citations
+    assert [citation.is_partial for citation in citations] == [False, True, True]
+    assert not ask(silos, "grandparent scams since 2026-01-01").citations
+
+
+def test_every_typology_fits_a_plan_and_needs_a_distinct_word_for_each_group():
+    for typology in chain.from_iterable(TYPOLOGIES_BY_FIRST_TERM.values()):
+        assert len(set(map(hash_word, typology.cues))) == len(typology.cues) <= MAX_PATTERN_TERMS
+        assert len(typology.groups) > 1

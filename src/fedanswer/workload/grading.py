@@ -53,7 +53,9 @@ def find_defect(question: Question, answer: Answer) -> str | None:
     if question.kind in _DESCRIPTIVE_KINDS:
         words = set(_WORD.findall(question.text.lower())).difference(FUNCTION_WORDS)
         for citation in answer.citations:
-            if citation.excerpt and not _has_any_word(citation.excerpt.lower(), words):
+            # A possible match may describe a named typology entirely in other words.
+            excerpt = "" if citation.is_partial else citation.excerpt
+            if excerpt and not _has_any_word(excerpt.lower(), words):
                 return "irrelevant_excerpt"
     return None
 

@@ -56,6 +56,7 @@ _COLUMNS: tuple[tuple[str, str, tuple[str | int, ...]], ...] = (
     ("term_rarities", "u1", ("term",)),  # RARITY_SCALE times the term's IDF in general English.
     ("similarities", "u1", ("query", "slot")),  # 255 * cosine of the best sentence.
     ("sentence_coverages", "u1", ("query", "slot")),  # 255 * its share that the pattern covers.
+    ("has_typology_cues", "u1", ("query", "slot")),  # It describes a typology that the terms name.
     ("term_frequencies", "u1", ("slot", "term")),  # In the whole passage.
     ("term_similarities", "u1", ("slot", "term")),  # Of the window's closest word; 255 if equal.
     ("term_positions", "u1", ("slot", "term")),  # Of that word in the passage, modulo 256.

@@ -98,7 +98,8 @@ def _grade_group(
     is_match = ((match_odds >= 0) & has_enough_terms) | (is_phrase & is_distinctive)
     is_listed = is_match | (possible_odds >= 0) | is_phrase | (is_complete & is_distinctive)
     is_listed &= features.coverage > 0
-    grades = is_listed * _POSSIBLE
+    has_cues = group.is_released & (group.read_slots("has_typology_cues") > 0)
+    grades = (is_listed | has_cues) * _POSSIBLE
     queries, passages = cells = (is_match & is_listed).nonzero()
     is_contradicted = _find_contradictions(
         group.weights[queries] * is_held[queries, :, passages],

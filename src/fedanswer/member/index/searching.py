@@ -17,6 +17,7 @@ from fedanswer.member.index.kernels.scoring import rank_passages
 from fedanswer.member.index.search import Search
 from fedanswer.member.index.snapshot import Snapshot
 from fedanswer.member.index.subjects.replying import search_subjects
+from fedanswer.member.index.typologies import add_typology_leads
 from fedanswer.member.vectors.table import load_word_table
 
 # Queries times passages: about 5 ms. A batch waits for every thread that it uses, and a hypervisor
@@ -48,6 +49,7 @@ class Searcher:
             self._run_on_threads(
                 partial(self._search_subjects, iter(indexes)), search, len(indexes)
             )
+        add_typology_leads(search)
         fill_pattern_features(search.batch, snapshot.table, self.word_table, get_workspace())
         if not fill_passages(search.batch, snapshot.table, self._is_quoting, get_workspace()):
             raise ProtocolError("corrupt_segment", "A block of records fails its checksum.")

@@ -17,6 +17,7 @@ from fedanswer.member.index.kernels.intrinsics import (
     get_columns,
     get_fields,
     get_pointer,
+    prefetch_line,
 )
 from fedanswer.member.index.kernels.layout import ABSENT, INDEX_MASK, Array, Struct
 from fedanswer.member.vectors.table import DIMENSION_COUNT, SLOT_COUNT, UNLISTED_WORD, VECTOR_SCALE
@@ -24,6 +25,7 @@ from fedanswer.member.vectors.table import DIMENSION_COUNT, SLOT_COUNT, UNLISTED
 WINDOW_RADIUS = 2  # Sentences on each side of the best one.
 EQUAL_SIMILARITY = 255
 MIN_COSINE = 0.25  # Of two words. Nearly all unrelated pairs are below it.
+_CACHE_LINE_BYTES = 64
 # A word match packs, in descending priority: the similarity, whether it is in the best sentence,
 # the number of its sides on which another term is near, whether it is affirmed, and its position.
 _SIMILARITY_SHIFT, _IN_BEST_SENTENCE, _NEIGHBOR, _AFFIRMED = 12, 1 << 11, 1 << 9, 1 << 8
@@ -113,7 +115,7 @@ def _find_terms(
             negated_terms |= terms * (passage.negations[sentence] >> min(offset, 63) & 1)
             _count_terms(get_pointer(fields.term_frequencies, first_cell), terms)
         rarity = _sum_rarities(pattern, table, held_terms)
-        if rarity > best_rarity:
+        if rarity > best_rarity and not fields.has_typology_cues[row]:
             best_rarity, fields.best_sentences[row] = rarity, sentence
         rarity = _sum_rarities(pattern, table, negated_terms)
         if rarity > best_denied_rarity:
@@ -159,6 +161,17 @@ def _match_sentence(
 
 
 @subroutine
+def _prefetch_vectors(
+    passage: Struct, table: Struct, term_hashes: Array, start: int, stop: int
+) -> None:
+    """Overlap the cache misses of the words in sentences `start` to `stop`."""
+    for position in range(passage.token_offsets[start], passage.token_offsets[stop]):
+        word = _find_word(table, term_hashes[passage.tokens[position]])
+        for offset in range(0, DIMENSION_COUNT * table.has_vectors, _CACHE_LINE_BYTES):
+            prefetch_line(get_pointer(table.vectors, word * DIMENSION_COUNT + offset))
+
+
+@subroutine
 def _describe_window(
     batch: Array, workspace: Struct, table: Struct, term_hashes: Array, row: int, first_cell: int
 ) -> None:
@@ -167,6 +180,7 @@ def _describe_window(
     pattern.matches[:], pattern.sentence_vector[:], pattern.position = 0, 0, 0
     best = fields.best_sentences[row]
     stop = min(best + WINDOW_RADIUS + 1, workspace.passage.sentence_count)
+    _prefetch_vectors(workspace.passage, table, term_hashes, max(best - WINDOW_RADIUS, 0), stop)
     for sentence in range(max(best - WINDOW_RADIUS, 0), stop):
         coverage = _match_sentence(workspace, table, term_hashes, sentence, sentence == best)
         fields.sentence_coverages[row] += coverage * (sentence == best)
