@@ -126,6 +126,7 @@ def list_grades(question, *records):
         ("pruitte x4460", "Pruitte has acct x4460.", "Novak has acct x4460."),
         ("88 harbor way unit 3", "At 88 Harbor Way #3.", "At 88 Harbor Way #9."),
         ("reference KD48213", "K as in kilo, D as in delta, 48213", "KD48214"),
+        ("summit ridge plumbing", "Paid Summit Ridge Plumbing.", "Paid Summit Ridge Consulting."),
         ("4 Mill Row", "Lives at 4 Mill Row.", "Lives at 61 Mill Row."),
         ("re: who paid O'Brien (wire", "A wire was paid to O'Brien.", "A wire was paid to Okafor."),
         (

@@ -153,10 +153,11 @@ def test_general_purpose_is_accepted(purpose):
         ("She came in with Nina Calloway, her niece.", "-"),
         ("Her niece Nina Calloway has been making ATM withdrawals.", "Nina Calloway"),
         ("The money went to her neighbor, Nina Calloway.", "Nina Calloway"),
+        ("Deposits by day:" + " 35 47 5 11 60" * 10, "-"),
         ("They violated FCRA 609a and section 611, and 15 USC 1681b.", "-"),
     ],
 )
-def test_bystanders_and_statutes_are_not_subjects(sentence, expected):
+def test_bystanders_counts_and_statutes_are_not_subjects(sentence, expected):
     assert format_subjects(NARRATIVE + sentence) == expected
 
 

@@ -228,7 +228,9 @@ def _mark_company(sentence: list[Token], flags: list[bool], last: int, is_cased:
     if not (is_cased and head.is_capitalized):
         # A word that is not English opens the name. Else nothing but the request may precede it.
         proper = [i for i in range(first, last) if flags[i] or _is_borne(sentence[i].word)]
-        if proper and (not is_legal_form or sentence[first].word.is_verb):
+        if proper and (
+            not is_legal_form or any(t.word.is_verb for t in sentence[first : proper[0]])
+        ):
             # So does an infrequent noun before it: "cobalt finch logistics".
             word = sentence[proper[0] - 1].word
             first = max(
@@ -249,7 +251,9 @@ def _is_brand_like(sentence: list[Token], first: int, last: int) -> bool:
     words = [token.word for token in sentence[first:last]]
     has_article = first and sentence[first - 1].word.key in vocabulary.DETERMINERS
     # The words that companies choose are also the words that became surnames.
-    return len(words) > 1 and not has_article and all(word.frequencies.surname for word in words)
+    others = [word for word in words if not word.frequencies.surname]
+    is_descriptive = any(w.is_financial or w.frequencies.word > 3e-5 for w in others)
+    return len(words) > max(1, len(others)) and not (has_article or is_descriptive)
 
 
 def _list_runs(sentence: list[Token], flags: list[bool]) -> list[tuple[int, int]]:

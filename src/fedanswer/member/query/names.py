@@ -19,6 +19,11 @@ _CONFIDENCE_BOUNDS = (0.25, 0.5, 0.8)
 # Missing a narrative's party costs this many needless lookups.
 _MISS_COST = 8
 _MAX_HEAD_FREQUENCY = 5e-5
+# Ordinary words in the form of a company's name are searched as one: "summit ridge roofing".
+_COMPANY_FEATURES = frozenset(["business_head", "three_words"])
+_DESCRIPTION_FEATURES = frozenset(
+    ["any_banking", "trade_word", "all_collocations", "imitated", "modifies_scheme", "narrative"]
+)
 # Without spaces or case, a name is short or has a legal form.
 _UNSPACED_NAME = re.compile(r".{2,5}|.+(?:公司|会社)|株式会社.+")
 _PERSONAL_LABELS = vocabulary.NAMING_WORDS | {"dob", "born", "ending", "last", "acct"}
@@ -54,7 +59,7 @@ def _is_distinct(question: Question, tokens: list[Token]) -> bool:
         return True
     if is_introduction([t.word.key for t in question.list_tokens_before(tokens[0].start, 2)]):
         return True
-    is_person = first.is_given_name and (not first.is_english or last.frequencies.surname > 1e-5)
+    is_person = first.is_given_name and (not first.is_english or last.word_class == "name")
     return len(tokens) > 1 and (is_person or last.key in vocabulary.LEGAL_FORMS)
 
 
@@ -82,6 +87,8 @@ def _grade_name(question: Question, tokens: list[Token], features: list[str]) ->
         odds = _MISS_COST * probability
         probability = odds / (odds + 1 - probability)
     confidence = Confidence(bisect(_CONFIDENCE_BOUNDS, probability))
+    if _COMPANY_FEATURES.issubset(features) and _DESCRIPTION_FEATURES.isdisjoint(features):
+        confidence = max(confidence, Confidence.LIKELY)
     may_be_jargon = last.text.islower() and {"no_other_content", "any_name"}.isdisjoint(features)
     return min(confidence, Confidence.LIKELY) if may_be_jargon else confidence
 

@@ -24,6 +24,8 @@ CERTAIN_LOG_ODDS = 3
 _TECHNICAL_FREQUENCY = 1e-5
 _TAX_LABELS = frozenset(["ssn", "social", "ein", "tin", "itin"])
 _WHOLE_KINDS = ("identifier", "phone", "account")
+# More small numbers than any identifier has groups are a pasted table.
+_SERIES = re.compile(r"\b\d\d?(?: \d\d?\b){34,}+")
 _PLAIN_WORDS = re.compile(r"(?:[A-Za-z'-]++[,.?]?(?: |$))++")
 # Between spans of equal length, any other kind is more specific than these.
 _GENERALITY = {"date": 1, "identifier": 2}
@@ -101,7 +103,7 @@ def propose_spans(question: Question, notices: Notices, today: date) -> list[Spa
     if not is_plain or "dot" in question.keys:
         from fedanswer.member.text.values import find_values  # Its patterns compile slowly.
 
-        values = find_values(question.text)
+        values = find_values(_SERIES.sub(lambda match: ";" * len(match[0]), question.text))
     proposals = [*find_identifiers(question, values), *find_dates(question, values, today)]
     whole = [s for s in proposals if s.kind in _WHOLE_KINDS and s.confidence == Confidence.CERTAIN]
     masked = mark_redactions(question, notices, whole)
@@ -120,7 +122,7 @@ def propose_spans(question: Question, notices: Notices, today: date) -> list[Spa
         token.is_consumed = token.is_restricted or token.is_secret
     # A quoted name or identifier keeps its variants, so it is not a phrase.
     certain = {
-        span.values
+        (span.values[0].rstrip("."),)
         for span in proposals
         if span.confidence == Confidence.CERTAIN
         or (span.kind != "name" and not span.values[0].isalpha())
