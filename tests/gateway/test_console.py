@@ -3,19 +3,23 @@
 import subprocess
 from typing import get_args
 
+import msgspec
 import pytest
 from playwright.sync_api import Error, expect
 
+from fedanswer import Query, parse_question
 from fedanswer.common.protocol.answer import NoExcerptReason, Outcome
 from fedanswer.common.protocol.grades import Reason
 from fedanswer.common.protocol.query import PartKind
 from tests.gateway.console import (
     ONE_MATCH,
+    TWO_MATCHES,
     ask_question,
     check_accessibility,
     check_narrow_layout,
     click_button,
     expect_heading,
+    get_history_entries,
     sign_in,
 )
 from tests.gateway.support import (
@@ -78,6 +82,28 @@ def test_preview_shows_the_reading_and_the_editor_corrects_it(page):
     page.reload()
     click_button(page, "Refine")
     expect(birth_date).to_have_value("1984-02-17")
+
+
+@pytest.mark.parametrize(
+    "question",
+    [
+        f"Lena Marchetti with account {ACCOUNT} since March 2026",
+        "Lena Marchetti but not the one born 1951",
+        "wire fraud with no callback",
+        NARRATIVE,
+    ],
+    ids=["conjunction", "exclusion", "negation", "narrative"],
+)
+def test_unedited_draft_equals_its_query(signed_out_page, question):
+    query = parse_question(question)
+    result = signed_out_page.evaluate(
+        """async (query) => {
+          const { createDraft, createQuery } = await import("/console/query.js");
+          return JSON.stringify(createQuery(createDraft(query), query.question));
+        }""",
+        msgspec.to_builtins(query),
+    )
+    assert msgspec.json.decode(result, type=Query) == query
 
 
 def test_narrative_is_sent_only_after_its_parties_are_confirmed(page, investigator, cluster):
@@ -215,6 +241,23 @@ def test_missed_silo_is_not_an_all_clear_and_can_be_asked_again(page, cluster):
     click_button(page, "Ask again and wait for all")
     expected_cells = ["bank-a: No match", "bank-b: Matched", "bank-c: No match"]
     expect(page.locator(".coverage li")).to_contain_text(expected_cells)
+
+
+def test_late_reply_completes_the_answer_without_a_second_charge(page, cluster, investigator):
+    held_routes = []
+    page.route("**/wait-for-missed", lambda route: held_routes.append(route))
+    page.get_by_label("Question").fill(f"account {ACCOUNT}")
+    with pause_nodes(cluster, "bank-b"), page.expect_request("**/wait-for-missed"):
+        click_button(page, "Ask all members")
+    expect_heading(page, ONE_MATCH)
+    expect(page.get_by_label("Summary")).to_contain_text("Waiting for late replies")
+    held_routes[0].continue_()
+    expect_heading(page)
+    expect(get_history_entries(page)).to_contain_text([TWO_MATCHES])
+    expect(get_history_entries(page)).to_have_count(1)
+    assert get_usage(cluster)[f"bank-a/{investigator}"] == 1
+    page.get_by_role("link", name="the first answer").click()
+    expect_heading(page, ONE_MATCH)
 
 
 def test_answer_is_shown_without_attestation_claims_if_verification_fails(page):

@@ -72,6 +72,7 @@ class Api:
                 "POST", "/api/v1/history/search", history.search_history, HistoryPage, HistorySearch
             ),
             Operation("GET", answer, history.fetch_answer, Answer),
+            Operation("POST", f"{answer}/wait-for-missed", questions.wait_for_missed, Answer),
             Operation("GET", f"{answer}/receipt", self.fetch_receipt, Receipt),
             Operation("GET", f"{answer}/details", self.fetch_details, AnswerDetails),
             Operation("GET", f"{answer}/case", history.fetch_case, list[Answer]),

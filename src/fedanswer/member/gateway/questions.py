@@ -113,6 +113,13 @@ class Questions:
             answer = await self._history.find_answer(person, digest)
             return answer or await self._send_question(person, ask, digest)
 
+    async def wait_for_missed(self, person: Person, answer_id: str) -> Answer:
+        """Return a second saved answer with the late replies, or the same one if there are none."""
+        first = await self._history.fetch_own_answer(person, answer_id)
+        answer = await self._client.wait_for_missed(first, investigator=person.investigator)
+        await self._history.add_answer(answer)
+        return answer
+
     async def _send_question(self, person: Person, ask: Ask, request_digest: str | None) -> Answer:
         fields = msgspec.structs.asdict(ask)
         del fields["request_id"]

@@ -1,4 +1,4 @@
-// Converts between the API's Query and the editor's draft, in which a subject is a list of parts.
+// Converts between the API's Query and the editor's draft, in which a subject has one list of parts.
 
 import { ApiError } from "./api.js";
 import { PART_KINDS } from "./messages.js";
@@ -6,7 +6,7 @@ import { PART_KINDS } from "./messages.js";
 const NAME_KINDS = ["name", "person", "organization"];
 const MASKED_KINDS = ["card", "tax_id", "identity_document"];
 
-export function listParts({ name, name_kind, birth_date, identifiers = [], exclusions = [] }) {
+function listParts({ name, name_kind, birth_date, identifiers = [], exclusions = [] }) {
   const convertPart = (part) => (part.kind ? part : { kind: "identifier", value: part });
   return [
     name && { kind: name_kind, value: name },
@@ -29,9 +29,9 @@ export const describeSubject = (subject) => describeParts(listParts(subject));
 const isValidDay = (text) => new Date(text).toJSON()?.slice(0, 10) === text;
 
 /** Returns the API's Subject, or null if every part is blank. */
-export function createSubject(parts) {
+export function createSubject({ parts, is_partial }) {
   const filledParts = parts.filter((part) => part.value.trim());
-  const subject = { identifiers: [], exclusions: [] };
+  const subject = { identifiers: [], exclusions: [], is_partial };
   for (const { kind, value: text, isExcluded } of filledParts) {
     const value = text.trim();
     if (isExcluded) {
@@ -47,13 +47,18 @@ export function createSubject(parts) {
   return filledParts.length ? subject : null;
 }
 
+export const createDraftSubject = (subject) => ({
+  parts: listParts(subject),
+  is_partial: subject.is_partial,
+});
+
 export function createDraft({ subjects = [], negated_terms = [], since, until, ...fields }) {
   return {
     pattern: "",
     is_ranking_only: false,
     not_searched: [],
     ...fields,
-    subjects: subjects.map(listParts),
+    subjects: subjects.map(createDraftSubject),
     negated_terms: negated_terms.join(" "),
     since: since ?? "",
     until: until ?? "",
@@ -62,7 +67,7 @@ export function createDraft({ subjects = [], negated_terms = [], since, until, .
 
 /** Throws ApiError if a birth date is neither a valid day nor a year. */
 export function validateDraft(draft) {
-  for (const { kind, value } of draft.subjects.flat()) {
+  for (const { kind, value } of draft.subjects.flatMap((subject) => subject.parts)) {
     if (kind === "birth_date" && !/^\s*(\d{4})?\s*$/.test(value) && !isValidDay(value.trim())) {
       const message = `Write the birth date "${value}" as year-month-day, such as 1984-02-17.`;
       throw new ApiError({ code: "invalid_question", field: "question", message });

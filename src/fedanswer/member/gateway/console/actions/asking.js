@@ -4,10 +4,10 @@ import { getPath, sendRequest } from "../api.js";
 import { focusElement } from "../dom.js";
 import {
   createDraft,
+  createDraftSubject,
   createQuery,
   createSubject,
   describeParts,
-  listParts,
   validateDraft,
 } from "../query.js";
 import {
@@ -84,7 +84,7 @@ export async function selectParty(text) {
   const notice = not_searched.find((item) => item.text === text && item.subject);
   if (!notice) return;
   updateDraft({
-    subjects: [...subjects, listParts(notice.subject)],
+    subjects: [...subjects, createDraftSubject(notice.subject)],
     not_searched: not_searched.filter((item) => item !== notice),
   });
 }
@@ -93,7 +93,11 @@ export async function selectParty(text) {
 export function removeSubject(index) {
   const { subjects, not_searched } = state.form.draft;
   const subject = createSubject(subjects[index]);
-  const notice = { text: describeParts(subjects[index]), reason: "The asker removed it.", subject };
+  const notice = {
+    text: describeParts(subjects[index].parts),
+    reason: "The asker removed it.",
+    subject,
+  };
   updateDraft({
     subjects: subjects.toSpliced(index, 1),
     not_searched: subject ? [...not_searched, notice] : not_searched,
@@ -185,7 +189,7 @@ export function editQuestion(answer) {
 
 export function askAboutSubject({ audit }, subject) {
   const draft = createDraft({ subjects: [subject] });
-  fillForm(audit, { question: describeParts(draft.subjects[0]), draft });
+  fillForm(audit, { question: describeParts(draft.subjects[0].parts), draft });
   submitForm();
 }
 

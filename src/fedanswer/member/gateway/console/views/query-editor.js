@@ -46,9 +46,10 @@ function renderPart(part, replacePart) {
   );
 }
 
-function renderSubject(parts, subjectIndex, subjects) {
+function renderSubject({ parts, is_partial }, subjectIndex, subjects) {
   const id = `subject-${subjectIndex}`;
-  const setParts = (newParts) => updateDraft({ subjects: subjects.with(subjectIndex, newParts) });
+  const setParts = (newParts) =>
+    updateDraft({ subjects: subjects.with(subjectIndex, { parts: newParts, is_partial }) });
   const addPart = () => {
     setParts([...parts, { kind: "birth_date", value: "" }]);
     focusElement(`#${id} .part:last-child input`);
@@ -56,6 +57,7 @@ function renderSubject(parts, subjectIndex, subjects) {
   return fieldset(
     { id, class: "card stack compact" },
     legend({ class: "visually-hidden" }, `Subject ${subjectIndex + 1}`),
+    is_partial && p({ class: "muted small" }, "Its holders are listed only as possible matches."),
     div(
       { class: "stack compact" },
       parts.map((part, index) =>
@@ -73,7 +75,7 @@ function renderSubject(parts, subjectIndex, subjects) {
 export function renderQueryEditor(draft) {
   const { subjects } = draft;
   const addSubject = () => {
-    updateDraft({ subjects: [...subjects, [{ kind: "name", value: "" }]] });
+    updateDraft({ subjects: [...subjects, { parts: [{ kind: "name", value: "" }] }] });
     focusElement(`#subject-${subjects.length} input`);
   };
   const renderInput = (text, id) => {
