@@ -11,6 +11,7 @@ import sys
 from collections.abc import Callable
 from dataclasses import dataclass, field
 from functools import partial
+from multiprocessing import Pool
 from random import Random
 
 from fedanswer.common.protocol.host import Health
@@ -26,7 +27,7 @@ from fedanswer.member.client.dispatcher import (
 )
 from fedanswer.member.client.rotation import TICK_INTERVAL_S, Rotation, RouteState
 
-SCENARIOS = ("steady", "faults", "overload", "costly", "outage")
+SCENARIOS = ("steady", "burst", "faults", "overload", "costly", "outage")
 FAULTS = ("killed", "paused", "cut_off", "starting")
 WARM_UP_S, END_S = 3.0, 12.0
 CAPACITY = 800  # The silos' cost units a second.
@@ -62,6 +63,7 @@ class World:
     faults: dict[str, tuple[str, float]] = field(default_factory=dict)  # Kind and start, by node.
     questions: list[Question] = field(default_factory=list)
     batch_count: int = 0
+    capacity: float = CAPACITY
     silos_busy_until_s: float = 0.0
     _events: list[tuple[float, int, Callable[[], object]]] = field(default_factory=list)
     _serials: "itertools.count[int]" = field(default_factory=itertools.count)
@@ -127,10 +129,13 @@ class Aggregator:
             self._outstanding_cost += (cost := sum(request.cost for request in batch))
             world.batch_count += WARM_UP_S < now_s < END_S
             started_at_s = max(world.silos_busy_until_s, now_s)
-            world.silos_busy_until_s = started_at_s + BATCH_OVERHEAD_S + cost / CAPACITY
-            world.schedule_event(world.silos_busy_until_s - now_s + 0.04, self._answer_batch, batch)
+            world.silos_busy_until_s = started_at_s + BATCH_OVERHEAD_S + cost / world.capacity
+            world.schedule_event(
+                world.silos_busy_until_s - now_s + 0.04, self._answer_batch, batch, now_s
+            )
 
-    def _answer_batch(self, batch: list[Request]) -> None:
+    def _answer_batch(self, batch: list[Request], sent_at_s: float) -> None:
+        self._queue.record_duration(self._world.now_s - sent_at_s)
         for request in batch:
             self._outstanding_cost -= request.cost
             request.question.search_count += 1
@@ -152,12 +157,15 @@ class Client:
         self._pending: dict[Attempt, bool] = {}  # Whether its message was dropped.
         world.schedule_event(random.uniform(0, TICK_INTERVAL_S), self._handle_tick, 0)
 
+    def ask_question(self, investigator: str, cost: int = 1) -> None:
+        self._world.questions.append(question := Question(investigator, cost=cost))
+        self._questions[question] = question
+        self._dispatcher.add_call(question, self._world.now_s)
+
     def ask_questions(self, investigator: str, rate: float, cost: int = 1) -> None:
         world = self._world
         if world.now_s > 2 * TICK_INTERVAL_S:
-            world.questions.append(question := Question(investigator, cost=cost))
-            self._questions[question] = question
-            self._dispatcher.add_call(question, world.now_s)
+            self.ask_question(investigator, cost)
         if world.now_s < END_S:
             delay_s = world.random.expovariate(rate)
             world.schedule_event(delay_s, self.ask_questions, investigator, rate, cost)
@@ -239,6 +247,10 @@ def run_scenario(scenario: str, seed: int) -> World:
     rate: float = random.choice([10, 45, 100, 400]) if scenario == "steady" else 400
     if scenario in ("overload", "costly"):
         rate = 3 * CAPACITY / cost
+    elif scenario == "burst":  # Five seconds of work at once.
+        rate, world.capacity = 1, random.choice([100, 300, CAPACITY])
+        for _ in range(5 * int(world.capacity)):
+            world.schedule_event(WARM_UP_S, clients[0].ask_question, "heavy")
     for client in clients:
         client.ask_questions("heavy", rate / len(clients), cost)
         client.ask_questions("light", 5 / len(clients))
@@ -281,6 +293,7 @@ def find_violations(scenario: str, seed: int) -> list[str]:
     }
     if scenario != "outage":
         figures["wrongful_refusal_count"] = wrongful_count, 0
+    if scenario not in ("outage", "burst"):
         figures["max_latency_s"] = max(question.latency_s for question in questions), 3
     if not has_faults:
         figures["batches_per_s"] = world.batch_count / duration_s, 50
@@ -297,9 +310,11 @@ def main() -> None:
     parser = argparse.ArgumentParser(description=__doc__)
     parser.add_argument("--first-seed", type=int, default=0)
     parser.add_argument("--seed-count", type=int, default=20)
+    parser.add_argument("--process-count", type=int, default=4)
     options = parser.parse_args()
     seeds = range(options.first_seed, options.first_seed + options.seed_count)
-    results = [find_violations(scenario, seed) for seed in seeds for scenario in SCENARIOS]
+    with Pool(options.process_count) as pool:
+        results = pool.starmap(find_violations, itertools.product(SCENARIOS, seeds), 1)
     failure_count = sum(map(bool, results))
     print(*itertools.chain(*results), f"{failure_count} of {len(results)} runs failed", sep="\n")
     sys.exit(bool(failure_count))

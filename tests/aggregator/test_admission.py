@@ -41,7 +41,7 @@ def test_full_queue_sheds_the_heaviest_investigator_of_the_heaviest_member():
 
 
 def test_queries_with_distinct_exclusions_cannot_starve_the_others():
-    queue = AdmissionQueue(3)
+    queue = AdmissionQueue(1)
     for index in range(200):
         queue.add_entry(create_query(exclude_silos=frozenset({str(index)})))
     for _ in range(200):
@@ -72,10 +72,20 @@ def test_idle_aggregator_sends_at_once_and_a_busy_one_after_its_turn():
     [(120, 1, 64), (3000, 1, 20), (120, MAX_SUBJECTS, 8)],
 )
 def test_large_roster_or_costly_queries_get_small_batches(silo_count, subject_count, expected_size):
-    queue = AdmissionQueue(3)
+    queue = AdmissionQueue(1)
     for _ in range(100):
         queue.add_entry(create_query(query=Query(subjects=[Subject(name="Li")] * subject_count)))
     assert len(queue.pop_batch(0, 0, silo_count)) == expected_size
+
+
+def test_window_follows_the_silos_speed():
+    queue, sizes = AdmissionQueue(8), []
+    for _ in range(1000):
+        queue.add_entry(create_query())
+    for duration_s in (0.05, 0.05, 2, 2, 2, 2, 2):
+        sizes.append(len(queue.pop_batch(0, 0, 120)))
+        queue.record_duration(duration_s)
+    assert sizes == [16, 24, 36, 18, 9, 5, 4]
 
 
 def test_plan_frame_size_hides_the_question_and_the_asker():

@@ -29,7 +29,9 @@ class Harness:
         policy = MemoryConsortium().chain.current
         policy = replace(policy, members=policy.members[:3], quorum=2, grace_period_ms=60_000)
         self.chain = SimpleNamespace(current=policy, listeners=[])
-        self.fan_out = FanOut(self.chain, mock.Mock(), RevocationSet(), mock.Mock(), mock.Mock())
+        self.fan_out = FanOut(
+            self.chain, mock.Mock(), RevocationSet(), mock.Mock(), mock.Mock(), mock.Mock()
+        )
         peers = [VerifiedMember(member.name, b"") for member in policy.members]
         self.links = [mock.Mock(peer=peer, queued_bytes=0) for peer in peers]
         for link in self.links:

@@ -2,6 +2,7 @@ import asyncio
 import contextlib
 import json
 import signal
+import time
 from pathlib import Path
 
 import pytest
@@ -47,6 +48,16 @@ async def test_burst_of_concurrent_calls_is_answered(client):
     assert len({answer.id for answer in answers}) == 2000
     for answer in answers:
         assert list_matches(answer) == [silo for silo in answer.contributed if silo != "bank-a"]
+
+
+@pytest.mark.parametrize("has_directory", [False, True])
+async def test_caller_that_blocks_its_event_loop_is_not_refused(client, has_directory):
+    task = asyncio.create_task(client.ask(QUESTION, investigator="alice", wait_for_all=True))
+    await asyncio.sleep(0)
+    while has_directory and not client._router._callers:
+        await asyncio.sleep(0)
+    asyncio.get_running_loop().call_soon(time.sleep, dispatcher.LATE_DEADLINE_S + 0.5)
+    assert list_matches(await task) == ["bank-b", "bank-c"]
 
 
 async def test_only_the_asker_fetches(cluster, client):
@@ -103,7 +114,8 @@ def test_faulty_coordinator_is_bypassed(cluster, monkeypatch, fault):
 async def test_requests_that_wait_for_a_silo_hold_no_slot_and_are_sent_once(
     cluster, client, monkeypatch
 ):
-    monkeypatch.setattr(dispatcher, "WINDOW_SIZE", 1)
+    monkeypatch.setattr(dispatcher, "MIN_WINDOW_SIZE", 1)
+    monkeypatch.setattr(dispatcher, "INTERACTIVE_CALL_COUNT", 0)
     events, send_request = [], client._send_request
 
     async def record_attempt(*arguments):

@@ -90,7 +90,8 @@ def test_few_broken_links_of_a_large_roster_change_no_turn(harness):
 
 
 def test_burst_is_spread_over_the_aggregators(harness):
-    harness.add_calls(384)
+    for index in range(384):
+        harness.add_calls(1, str(index))
     assert set(Counter(attempt.route for attempt in harness.attempts).values()) == {128}
 
 

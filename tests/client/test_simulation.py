@@ -17,7 +17,7 @@ def test_requirements_hold(scenario, seed):
         (rotation.Rotation, "synchronize_clock", lambda self: None, "steady", "batches_per_s"),
         (rotation, "SUSPECT_TICKS", 1000, "faults", "wrongful_refusal_count"),
         (dispatcher, "MAX_UNANSWERED_ATTEMPTS", 1, "faults", "wrongful_refusal_count"),
-        (admission, "MAX_SERVICE_COST", 10**6, "costly", "unused_percent"),
+        (admission, "MAX_SERVICE_COST", 8, "overload", "unused_percent"),
     ],
 )
 def test_disabled_safeguard_is_reported(monkeypatch, owner, name, value, scenario, expected_figure):

@@ -11,7 +11,9 @@ from fedanswer.common.protocol.requests import TURN_S
 TURN_MARGIN_S = 0.004  # For requests that are in transit when their turn ends.
 IDLE_BURST_S = 1.0  # An idle service sends this many seconds' worth of batches without a wait.
 MAX_QUEUED_COST = 2048
-MAX_SERVICE_COST = 384  # What all aggregators together may have outstanding at the silos.
+# The window is the cost outstanding at the silos. These sizes are of all aggregators together.
+MIN_SERVICE_COST, INITIAL_SERVICE_COST, MAX_SERVICE_COST = 32, 128, 1024
+TARGET_BATCH_DURATION_S = 0.5
 MAX_BATCH_REPLY_COST = 60_000  # A batch's cost times the number of silos: about 100 MB.
 
 
@@ -36,7 +38,10 @@ class AdmissionQueue(Generic[E]):
     def __init__(self, aggregator_count: int) -> None:
         self.entries: FairQueue[E] = FairQueue()
         self.due_at_s = math.inf
-        self._window = MAX_SERVICE_COST / aggregator_count
+        self._aggregator_count = aggregator_count
+        self._window = INITIAL_SERVICE_COST / aggregator_count
+        self._is_window_full = False
+        self._last_duration_s = 0.0
         self._rotation_s = TURN_S * aggregator_count
         self._busy_until_s = -math.inf  # A leaky bucket that drains one query per rotation.
 
@@ -57,8 +62,14 @@ class AdmissionQueue(Generic[E]):
         return next((now_s - entry.received_at_s for entry in self.entries), 0.0)
 
     def pop_expired(self, now_s: float) -> list[E]:
-        """A query may spend half of its time here. The silos and the save need the rest."""
-        expired = [e for e in self.entries if 2 * now_s > e.received_at_s + e.deadline_s]
+        """A query needs half of its time, and as much as the last batch took, for the silos."""
+        expired = [
+            entry
+            for entry in self.entries
+            if entry.deadline_s - now_s < max(now_s - entry.received_at_s, self._last_duration_s)
+        ]
+        if len(expired) == len(self.entries):  # Otherwise no batch would correct the estimate.
+            self._last_duration_s /= 2
         return [self.entries.remove_item(entry) for entry in expired]
 
     def pop_batch(self, now_s: float, outstanding_cost: int, silo_count: int) -> list[E]:
@@ -71,4 +82,16 @@ class AdmissionQueue(Generic[E]):
             while self.entries and budget > 0 and len(batch) < MAX_BATCH_QUERIES:
                 batch.append(self.entries.pop_next())
                 budget -= batch[-1].cost
+        self._is_window_full |= now_s >= self.due_at_s and bool(self.entries)
         return batch
+
+    def record_duration(self, duration_s: float) -> None:
+        """Resize the window by the time that silos took for a batch. Only a full window grows."""
+        self._last_duration_s = min(duration_s, 2 * TARGET_BATCH_DURATION_S)
+        max_factor = 1.5 if self._is_window_full else 1
+        factor = min(math.sqrt(TARGET_BATCH_DURATION_S / max(duration_s, 0.001)), max_factor)
+        service_cost = self._window * factor * self._aggregator_count
+        self._window = (
+            min(max(service_cost, MIN_SERVICE_COST), MAX_SERVICE_COST) / self._aggregator_count
+        )
+        self._is_window_full = False

@@ -4,6 +4,7 @@ import asyncio
 import math
 import time
 from collections import Counter
+from collections.abc import Callable
 from dataclasses import dataclass, field
 
 from fedanswer.common.errors import ProtocolError
@@ -52,10 +53,12 @@ class FanOut:
         revocations: RevocationSet,
         freshness: FreshnessChecker,
         store: StoreClient,
+        record_duration: Callable[[float], None],
     ) -> None:
         self._revocations = revocations
         self._freshness = freshness
         self._store = store
+        self._record_duration = record_duration
         self.batch_count = self.byte_count = 0
         self.outstanding_cost = 0  # Of the batches that responsive silos are working on.
         self.batches: dict[int, Batch] = {}
@@ -222,6 +225,8 @@ class FanOut:
             if now_s < limit_s and not is_closed:
                 due_at_s = min(due_at_s, limit_s)
             else:
+                if batch.outstanding_cost:
+                    self._record_duration(time.monotonic() - batch.sent_at_s)
                 self.outstanding_cost -= batch.outstanding_cost
                 batch.outstanding_cost = 0
                 if collector.has_quorum or is_closed:

@@ -19,9 +19,9 @@ class BatchScheduler:
     """Sends no batch while `can_save` returns False, so slow stores also fill the queue."""
 
     def __init__(
-        self, fan_out: FanOut, aggregator_count: int, can_save: Callable[[], bool]
+        self, fan_out: FanOut, queue: AdmissionQueue[AdmittedQuery], can_save: Callable[[], bool]
     ) -> None:
-        self.queue: AdmissionQueue[AdmittedQuery] = AdmissionQueue(aggregator_count)
+        self.queue = queue
         self._fan_out = fan_out
         self._can_save = can_save
         self._futures: dict[AdmittedQuery, asyncio.Future[Batch | None]] = {}

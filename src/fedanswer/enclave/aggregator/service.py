@@ -29,6 +29,7 @@ from fedanswer.common.protocol.requests import (
     WaitForMissed,
 )
 from fedanswer.common.replication.client import StoreClient
+from fedanswer.enclave.aggregator.admission import AdmissionQueue
 from fedanswer.enclave.aggregator.archive import LIST_CAPACITY, fetch_record, list_answers
 from fedanswer.enclave.aggregator.authentication import Authenticator, AuthorizedResponder
 from fedanswer.enclave.aggregator.completion import (
@@ -82,16 +83,20 @@ class Aggregator:
         self._freshness = FreshnessChecker(self._chain)
         self._key_manager = KeyManager(enclave, self._freshness)
         self._store = StoreClient(self._chain.current.store_slot_count, enclave.keys.signing_key)
+        aggregator_count = len(enclave.config.aggregator_addresses) or 1
+        queue = AdmissionQueue[AdmittedQuery](aggregator_count)
         self._fan_out = FanOut(
-            self._chain, self._key_manager, revocations, self._freshness, self._store
+            self._chain,
+            self._key_manager,
+            revocations,
+            self._freshness,
+            self._store,
+            queue.record_duration,
         )
         self._completer = Completer(enclave, self._store, self._key_manager, self._metrics)
-        aggregator_count = len(enclave.config.aggregator_addresses) or 1
         self._late_replies = LateReplies(self._completer, aggregator_count)
         self._scheduler = BatchScheduler(
-            self._fan_out,
-            aggregator_count,
-            lambda: self._completer.get_delay_s() < MAX_SAVE_DELAY_S,
+            self._fan_out, queue, lambda: self._completer.get_delay_s() < MAX_SAVE_DELAY_S
         )
         self._authenticator = Authenticator(self._chain, enclave.keys, revocations)
         self._questions: set[asyncio.Task[None]] = set()

@@ -50,6 +50,7 @@ if TYPE_CHECKING:
     from fedanswer.member.screening.results import ScreeningRow
 
 MAX_ANSWER_ID_LENGTH = 256
+MAX_INLINE_PARSE_LENGTH = 4000  # A longer question could block the event loop for over 50 ms.
 
 
 class AsyncClient:
@@ -65,6 +66,7 @@ class AsyncClient:
         self._keys = PrivateKeys(profile.private_seed)
         self._chain = chain or PolicyChain(profile.service_id)
         self._router: Router | None = None
+        self._parser_lock = asyncio.Lock()
         self._sessions: dict[str, RequestSession] = {}
 
     @classmethod
@@ -120,7 +122,8 @@ class AsyncClient:
         issued to. `since` and `until` bound the documents' dates, inclusively. A later `page` is a
         new query for the next records. `wait_for_all` waits up to 2.5 s for slow silos.
         """
-        operation = create_ask(
+        create_operation = partial(
+            create_ask,
             question,
             since=since,
             until=until,
@@ -130,6 +133,12 @@ class AsyncClient:
             wait_for_all=wait_for_all,
             exclude_silos=exclude_silos if isinstance(exclude_silos, str) else [*exclude_silos],
         )
+        text = question.question if isinstance(question, Query) else question
+        if isinstance(text, str) and len(text) > MAX_INLINE_PARSE_LENGTH:
+            async with self._parser_lock:  # More threads would take the GIL from the event loop.
+                operation = await asyncio.to_thread(create_operation)
+        else:
+            operation = create_operation()
         return await self._request_answer(operation, investigator)
 
     async def wait_for_missed(
@@ -221,7 +230,8 @@ class AsyncClient:
             investigator = self.credential.investigator
         name: str = validate_argument("investigator", investigator, InvestigatorName)
         router = self._router = self._router or Router(self._profile, self._chain)
-        call = Call(name, isinstance(operation, WaitForMissed), aggregator)
+        wait_for_all = isinstance(operation, Ask) and operation.wait_for_all
+        call = Call(name, isinstance(operation, WaitForMissed), aggregator, wait_for_all)
         return await router.run_call(call, partial(self._send_request, operation))
 
     async def _send_request(

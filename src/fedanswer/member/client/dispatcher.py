@@ -1,6 +1,7 @@
 """When a client sends, retries and gives up. Sans-IO (docs/architecture.md)."""
 
 import math
+from collections import Counter
 from collections.abc import Callable
 from dataclasses import dataclass, field
 from enum import IntEnum, auto
@@ -19,10 +20,15 @@ MIN_ATTEMPT_S = 0.35
 MAX_UNANSWERED_ATTEMPTS = 4
 RETRY_DELAY_S = 0.25
 UNHEALTHY_RETRY_DELAY_S = 1.5  # Pings show a recovery sooner.
-WINDOW_SIZE = 512
-MAX_RETRY_TOKENS = 2 * WINDOW_SIZE
+# The window is sized so that its calls take at most TARGET_LATENCY_S.
+MIN_WINDOW_SIZE, MAX_WINDOW_SIZE = 64, 512
+TARGET_LATENCY_S = 0.9
+INTERACTIVE_CALL_COUNT = 8  # So many calls of each investigator may pass a full window.
+MAX_RETRY_TOKENS = 2 * MAX_WINDOW_SIZE
 RETRY_TOKENS_PER_CALL = 0.25
 STANDING_QUEUE_S = 0.5
+OUTAGE_S = 2.0
+MAX_TICK_GAP_S = 0.3
 MAX_QUEUE_GROWTH = 1.25
 
 TIMED_OUT = Refusal("unavailable", "No aggregator responded in time")
@@ -72,6 +78,7 @@ class Call:
     investigator: str
     is_follow_up: bool = False
     aggregator: str | None = None
+    wait_for_all: bool = False
     called_at_s: float = 0.0
     started_at_s: float = 0.0
     attempts: list["Attempt"] = field(default_factory=list)  # Those that are awaited.
@@ -104,21 +111,39 @@ class Dispatcher:
         self._refuse_call = refuse_call
         self._queue: FairQueue[Call] = FairQueue()
         self._started: dict[Call, None] = {}  # An ordered set, so the oldest retry first.
-        self._window: set[Call] = set()  # Started calls that may be in an aggregator's queue.
+        self._window: set[Call] = set()  # Started calls that load the service.
+        self._window_counts: Counter[str] = Counter()  # By investigator.
+        self._answered_at_s = -math.inf
+        self._window_size: float = MIN_WINDOW_SIZE
         self._retry_tokens: float = MAX_RETRY_TOKENS
         self._burst_size = 0  # The number of calls before the queue became a standing one.
         self._failing_until_s = -math.inf
+        self._failure = OVERLOADED  # Of the last call that set `_failing_until_s`.
+        self._ticked_at_s = math.inf
 
     def add_call(self, call: Call, now_s: float) -> None:
-        call.called_at_s = now_s
+        call.called_at_s, self._ticked_at_s = now_s, min(self._ticked_at_s, now_s)
         if call.is_follow_up:
             self._start_call(call, now_s)
+        elif (
+            self._window_counts[call.investigator] < INTERACTIVE_CALL_COUNT
+            and len(self._window) < self._window_size + MAX_WINDOW_SIZE
+        ):
+            self._admit_call(call, now_s)
         else:
             self._queue.add_item(call, (call.investigator,))
             self._fill_window(now_s)
 
     def remove_call(self, call: Call, now_s: float) -> None:
         """Forget a call that was answered, refused or cancelled."""
+        if call in self._started:
+            self._answered_at_s = now_s
+        if call in self._window:
+            # Per round trip, the window halves or doubles.
+            if (latency_s := now_s - call.started_at_s) > TARGET_LATENCY_S:
+                self._window_size = max(self._window_size - 0.5, MIN_WINDOW_SIZE)
+            elif self._queue and 2 * latency_s < TARGET_LATENCY_S:
+                self._window_size = min(self._window_size + 1, MAX_WINDOW_SIZE)
         self._forget_call(call)
         self._fill_window(now_s)
 
@@ -145,31 +170,58 @@ class Dispatcher:
         self._update_call(call, now_s)
 
     def handle_tick(self, now_s: float) -> None:
+        self._extend_deadlines_after_stall(now_s)
         self._rotation.synchronize_clock()
         for call in list(self._started):
             self._update_call(call, now_s)
         self._shed_queued_calls(now_s)
         self._fill_window(now_s)
 
+    def _extend_deadlines_after_stall(self, now_s: float) -> None:
+        """While the caller blocked its own event loop, no request could be sent or received."""
+        stall_s, self._ticked_at_s = now_s - self._ticked_at_s, now_s
+        if stall_s > MAX_TICK_GAP_S:
+            for call in (*self._queue, *self._started):
+                call.called_at_s = min(call.called_at_s + stall_s, now_s)
+                call.started_at_s = min(call.started_at_s + stall_s, now_s)
+
     def _shed_queued_calls(self, now_s: float) -> None:
         """A burst or a fixed set of callers only waits. A standing queue that grows is overload."""
         overdue = [call for call in self._queue if now_s - call.called_at_s > STANDING_QUEUE_S]
         call_count = len(self._queue) + len(self._window)
-        if not overdue or not self._burst_size:
+        is_down = not any(route.is_healthy for route in self._rotation.routes)
+        # A queue also grows, at any load, during a failover or an outage.
+        is_interrupted = (
+            now_s - self._answered_at_s > RETRY_DELAY_S
+            and call_count < MAX_WINDOW_SIZE
+            and not any(route.is_congested for route in self._rotation.routes)
+        )
+        if not (overdue and self._burst_size) or is_down or is_interrupted:
             self._burst_size = call_count if self._queue else 0
         elif call_count > MAX_QUEUE_GROWTH * self._burst_size:
             self._failing_until_s = now_s + DEADLINE_S
         if now_s < self._failing_until_s:
             for call in overdue:
                 self._forget_call(call)
-                self._refuse_call(call, OVERLOADED)
+                self._refuse_call(call, self._failure if is_down else OVERLOADED)
             self._burst_size = call_count
 
     def _fill_window(self, now_s: float) -> None:
-        while self._queue and len(self._window) < WINDOW_SIZE:
-            self._window.add(call := self._queue.pop_next())
-            self._retry_tokens = min(self._retry_tokens + RETRY_TOKENS_PER_CALL, MAX_RETRY_TOKENS)
-            self._start_call(call, now_s)
+        while self._queue and len(self._window) < self._window_size:
+            self._admit_call(self._queue.pop_next(), now_s)
+
+    def _admit_call(self, call: Call, now_s: float) -> None:
+        self._window.add(call)
+        self._window_counts[call.investigator] += 1
+        self._retry_tokens = min(self._retry_tokens + RETRY_TOKENS_PER_CALL, MAX_RETRY_TOKENS)
+        self._start_call(call, now_s)
+
+    def _release_slot(self, call: Call) -> None:
+        if call in self._window:
+            self._window.remove(call)
+            self._window_counts[call.investigator] -= 1
+            if not self._window_counts[call.investigator]:
+                del self._window_counts[call.investigator]
 
     def _start_call(self, call: Call, now_s: float) -> None:
         call.started_at_s, self._started[call] = now_s, None
@@ -179,7 +231,7 @@ class Dispatcher:
         if call in self._queue:
             self._queue.remove_item(call)
         self._started.pop(call, None)
-        self._window.discard(call)
+        self._release_slot(call)
         call.attempts.clear()
 
     def _update_call(self, call: Call, now_s: float) -> None:
@@ -191,8 +243,8 @@ class Dispatcher:
         if call.cause is Cause.FINAL:
             can_wait = False
         elif healthy:
-            if healthy.sent_at_s < healthy.route.dispatched_until_s:
-                self._window.discard(call)  # It waits only for silos.
+            if call.wait_for_all and healthy.sent_at_s < healthy.route.dispatched_until_s:
+                self._release_slot(call)  # Its long wait is no sign of load.
             may_run_late = not (is_failing or is_refused or healthy.route.is_congested)
             can_wait = remaining_s > (DEADLINE_S - LATE_DEADLINE_S if may_run_late else 0)
         elif (
@@ -204,10 +256,10 @@ class Dispatcher:
             self._add_attempt(call, max(remaining_s, MIN_ATTEMPT_S) - MIN_ATTEMPT_S / 2, now_s)
             can_wait = bool(call.attempts) or self._can_recover(call)
         if not can_wait:
-            is_queued = healthy and healthy.route.is_congested and not is_refused
-            refusal = OVERLOADED if is_queued else call.refusal
-            if not call.is_follow_up and (refusal == OVERLOADED or remaining_s <= MIN_ATTEMPT_S):
-                self._failing_until_s = now_s + DEADLINE_S
+            refusal = OVERLOADED if healthy and not is_refused else call.refusal
+            is_outage = remaining_s <= MIN_ATTEMPT_S and now_s - self._answered_at_s > OUTAGE_S
+            if (is_outage or is_failing) and not call.is_follow_up:
+                self._failure, self._failing_until_s = refusal, now_s + DEADLINE_S
             self._forget_call(call)
             self._refuse_call(call, refusal)
 

@@ -5,7 +5,6 @@ from collections import deque
 from collections.abc import Collection, Iterable
 from dataclasses import dataclass, field
 
-from fedanswer.common.protocol.fanout import MAX_BATCH_QUERIES
 from fedanswer.common.protocol.host import Health
 from fedanswer.common.protocol.requests import TURN_S
 
@@ -16,6 +15,7 @@ SUSPECT_TICKS = 10
 SHORT_QUEUE_S = 0.3
 # On a large roster some link is always down, and that must not send all load to one aggregator.
 UNREACHABLE_SHARE_STEP = 0.005
+MAX_TURN_CALLS = 32
 CLOCK_SAMPLE_COUNT = 8
 
 
@@ -72,10 +72,10 @@ class Rotation:
         return -(now_s + self._clock_offset_s) % TURN_S
 
     def choose_first_route(self, now_s: float) -> RouteState:
-        """Return a new call's route. A burst beyond one batch goes on to the next aggregators."""
+        """Return a new call's route. The rest of a large burst goes to the next aggregators."""
         if self._turn != (turn := self.get_turn(now_s)):
             self._turn, self._turn_call_count = turn, 0
-        batch_index, position = divmod(self._turn_call_count, MAX_BATCH_QUERIES)
+        batch_index, position = divmod(self._turn_call_count, MAX_TURN_CALLS)
         self._turn_call_count += 1
         if not (position and self._current_route and self._current_route.is_healthy):
             self._current_route = self.choose_route(self.routes, (), now_s, batch_index)

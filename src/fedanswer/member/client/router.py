@@ -31,6 +31,7 @@ from fedanswer.member.client.route import Route
 from fedanswer.member.client.verification import AggregatorVerifier
 
 DIRECTORY_REFRESH_INTERVAL_S = 10.0
+DIRECTORY_TICK_S = 0.1
 CLOSED = Refusal("unavailable", "The client was closed")
 
 AggregatorList = Annotated[list[str], msgspec.Meta(min_length=1, max_length=256)]
@@ -94,11 +95,7 @@ class Router:
     async def run_call(self, call: Call, send_request: SendRequest) -> Result:
         """Call `send_request` for each attempt until one succeeds, or raise RefusalError."""
         if not self._has_directory.is_set():
-            try:
-                await asyncio.wait_for(self._has_directory.wait(), DEADLINE_S)
-            except TimeoutError:
-                message = f"None of coordinators={self._coordinators} is reachable"
-                raise RefusalError("unavailable", message) from None
+            await self._wait_for_directory()
         if self._timer.cancelled():
             raise RefusalError(CLOSED.code, CLOSED.message)
         future = asyncio.get_running_loop().create_future()
@@ -117,6 +114,15 @@ class Router:
         if isinstance(outcome, Exception):
             raise outcome
         return outcome
+
+    async def _wait_for_directory(self) -> None:
+        """The timeout counts ticks, so that a stall of the event loop does not use it up."""
+        for _ in range(int(DEADLINE_S / DIRECTORY_TICK_S)):
+            with contextlib.suppress(TimeoutError):
+                async with asyncio.timeout(DIRECTORY_TICK_S):
+                    await self._has_directory.wait()
+                    return
+        raise RefusalError("unavailable", f"None of coordinators={self._coordinators} is reachable")
 
     def _set_outcome(self, call: Call, outcome: Result | Refusal | Exception) -> None:
         if (caller := self._callers.get(call)) and not caller.outcome.done():
