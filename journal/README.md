@@ -43,7 +43,8 @@ have the current ones. Rejected designs are runnable under [experiments/](experi
 | Disclosure | [disclosure-topics](disclosure-topics.md) | Withholding by topic: six models and their first-run leak rates |
 | | [masked-values](masked-values.md) | Masking on the digit stream, and the lookup budget |
 | Answers | [rescoring](rescoring.md) | One score scale for all silos, and the size of a record |
-| | [match-decision](match-decision.md) | Deciding which members match a pattern |
+| | [pattern-decision](pattern-decision.md) | One fitted model for patterns, word vectors, and names of typologies |
+| | [match-decision](match-decision.md) | Deciding which members match a pattern (replaced) |
 | | [shared-parts](shared-parts.md) | Comparing a passage with the other silos' passages (replaced) |
 | | [monotone-matching](monotone-matching.md) | A match decision that no reply can reverse |
 | | [narrative-recall](narrative-recall.md) | Narratives in real text and at scale, and claims |
