@@ -2,7 +2,8 @@
 
     python -m benchmarks.independent OUTPUT_DIRECTORY [SCENARIO]...
 
-Exits with 1 after a violation, or if a check accepts a falsified history.
+Exits with 1 after a broken promise, or if a check accepts a falsified history. Exits with 3 if
+every result was right, but one was late, incomplete or unavailable, as on a busy machine.
 """
 
 import argparse
@@ -22,24 +23,23 @@ from pathlib import Path
 
 import msgspec
 
-from benchmarks.independent.checker import CHECKS, find_healthy_silos
+from benchmarks.independent.checker import CHECKS, TIMING_CHECKS
 from benchmarks.independent.cluster import Cluster
-from benchmarks.independent.corpus import generate_documents
+from benchmarks.independent.corpus import generate_texts
+from benchmarks.independent.expectations import find_healthy_silos
 from benchmarks.independent.history import History
-from benchmarks.independent.mutations import count_mutated_violations
+from benchmarks.independent.mutations import MUTATIONS, count_mutated_violations
 from benchmarks.independent.recorder import Recorder
 from benchmarks.independent.scenarios import SCENARIOS, Scenario, run_scenario
 
-SCENARIO_TIMEOUT_S = 300
+SCENARIO_TIMEOUT_S = 240
+TIMING_EXIT_CODE = 3
 MAX_PRINTED_VIOLATIONS = 4
 
 
 async def record_history(scenario: Scenario, seed: int, log_directory: Path) -> History:
     silos = [f"bank-{letter}" for letter in string.ascii_lowercase[: scenario.silo_count]]
-    texts = {
-        silo: {document["id"]: document["text"] for document in generate_documents(silo, seed)}
-        for silo in silos
-    }
+    texts = {silo: generate_texts(silo, seed) for silo in silos}
     history = History(math.ceil(2 * len(silos) / 3), scenario.daily_limit, texts)
     try:
         async with AsyncExitStack() as stack, asyncio.timeout(SCENARIO_TIMEOUT_S):
@@ -47,7 +47,7 @@ async def record_history(scenario: Scenario, seed: int, log_directory: Path) -> 
             logs = cluster.directory / "logs"
             stack.callback(shutil.copytree, logs, log_directory, dirs_exist_ok=True)
             stack.push_async_callback(cluster.stop_cluster)
-            await cluster.create_nodes(scenario.replica_count)
+            await cluster.create_nodes(scenario.replica_count, scenario.has_archives)
             recorder = Recorder(cluster, history, seed)
             await recorder.open_clients(stack)
             await run_scenario(scenario, recorder)
@@ -62,8 +62,9 @@ def check_history(encoded_history: bytes) -> tuple[Counter[str], list[str]]:
     history = msgspec.json.decode(encoded_history, type=History)
     counts = Counter(ask.error_code or "answered" for ask in history.asks)
     counts["outages"] = len(history.outages)
-    problems = list(history.failures)
-    if not history.scans:  # The scenario did not finish.
+    counts["second_answers"] = len(history.list_answered()) - counts["answered"]
+    problems = [f"FAILURE {failure}" for failure in history.failures]
+    if len(history.lookup_usage) < len(history.texts):  # The scenario did not finish.
         return counts, problems
     for ask in history.list_answered():
         healthy_silos = find_healthy_silos(history, ask)
@@ -73,11 +74,13 @@ def check_history(encoded_history: bytes) -> tuple[Counter[str], list[str]]:
         cases = list(check(history))
         violations = [f"{name}: {description}" for is_valid, description in cases if not is_valid]
         counts[f"{name}_cases"], counts[f"{name}_violations"] = len(cases), len(violations)
-        problems += violations[:MAX_PRINTED_VIOLATIONS]
-        if count_mutated_violations(encoded_history, name) > len(violations):
-            counts["mutations_detected"] += 1
-        else:
-            problems.append(f"{name}: the falsified history has no additional violation")
+        severity = "TIMING" if name in TIMING_CHECKS else "VIOLATION"
+        problems += [f"{severity} {each}" for each in violations[:MAX_PRINTED_VIOLATIONS]]
+        for mutate in MUTATIONS[name]:
+            if count_mutated_violations(history, mutate, check) > len(violations):
+                counts["mutations_detected"] += 1
+            else:
+                problems.append(f"FAILURE {name} does not detect mutation={mutate.__name__}")
     return counts, problems
 
 
@@ -89,7 +92,7 @@ def run_check(arguments: argparse.Namespace, name: str) -> tuple[Counter[str], l
         history = asyncio.run(record_history(SCENARIOS[name], arguments.seed, log_directory))
         history_file.write_bytes(msgspec.json.encode(history))
     counts, problems = check_history(history_file.read_bytes())
-    print(format_counts(name, counts, start_s), *problems, sep="\n  VIOLATION ", flush=True)
+    print(format_counts(name, counts, start_s), *problems, sep="\n  ", flush=True)
     return counts, problems
 
 
@@ -103,7 +106,7 @@ def main() -> int:
     parser.add_argument("output_directory", type=Path, help="Receives histories and node logs")
     parser.add_argument("scenarios", nargs="*", help=f"Default: {' '.join(SCENARIOS)}")
     parser.add_argument("--seed", type=int, default=1)
-    parser.add_argument("--cluster-count", type=int, default=3, help="Clusters that run at once")
+    parser.add_argument("--cluster-count", type=int, default=5, help="Clusters that run at once")
     parser.add_argument("--check-only", action="store_true", help="Check the saved histories")
     arguments = parser.parse_args()
     if unknown := set(arguments.scenarios) - set(SCENARIOS):
@@ -113,10 +116,13 @@ def main() -> int:
     with ProcessPoolExecutor(arguments.cluster_count) as executor:
         names = arguments.scenarios or SCENARIOS
         results = list(executor.map(partial(run_check, arguments), names))
-    has_failed = any(problems for _, problems in results)
+    severities = {problem.split()[0] for _, problems in results for problem in problems}
     print(format_counts("total", sum((counts for counts, _ in results), Counter()), start_s))
-    print(f"result={'failed' if has_failed else 'passed'}")
-    return int(has_failed)
+    if severities - {"TIMING"}:
+        print("result=failed")
+        return 1
+    print(f"result={'timing_missed' if severities else 'passed'}")
+    return TIMING_EXIT_CODE if severities else 0
 
 
 if __name__ == "__main__":

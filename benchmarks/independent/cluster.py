@@ -3,26 +3,32 @@
 import asyncio
 import json
 import os
+import re
 import shutil
 import signal
 import sys
 import time
-from collections.abc import Iterable, Iterator
-from contextlib import suppress
+from collections.abc import AsyncIterator, Iterable, Iterator
+from contextlib import asynccontextmanager, contextmanager, suppress
 from pathlib import Path
 from typing import Any
 
-from benchmarks.independent.corpus import get_canary
+from benchmarks.independent.corpus import MARKER_PATTERN, add_withheld_text
 from benchmarks.independent.history import NEVER_S, History, Outage, Scan
+from fedanswer import AsyncSiloAdmin, FedanswerError
 
+EXECUTABLE = Path(sys.executable).with_name("fedanswer")
 COMMAND_TIMEOUT_S = 150
+ARCHIVE_AFTER_S = 2
+FENCED_EXIT_CODE = 3
+POLL_INTERVAL_S = 0.05
 SIGNAL_DELIVERY_S = 0.05
 
 
 async def run_command(*arguments: object) -> tuple[int, str, str]:
     """Return the exit code, standard output and standard error of `fedanswer ARGUMENTS`."""
     process = await asyncio.create_subprocess_exec(
-        Path(sys.executable).with_name("fedanswer"),
+        EXECUTABLE,
         *map(str, arguments),
         stdout=asyncio.subprocess.PIPE,
         stderr=asyncio.subprocess.PIPE,
@@ -46,19 +52,25 @@ class Cluster:
     def __init__(self, directory: Path, history: History) -> None:
         self.directory = directory / "cluster"
         self.corpus_directory = directory / "corpus"
+        self.archives = [directory / f"archive-{index}" for index in range(2)]
         self._copy_directory = directory / "copies"
         self._history = history
+        self._fenced_silos: set[str] = set()
         self._nodes: dict[str, dict[str, Any]] = {}
 
     def get_member_file(self, silo: str, name: str) -> Path:
         return self.directory / "members" / silo / name
 
-    async def create_nodes(self, replica_count: int) -> None:
+    async def create_nodes(self, replica_count: int, has_archives: bool) -> None:
         self.corpus_directory.mkdir()
         for silo, texts in self._history.texts.items():
-            lines = [json.dumps({"id": key, "text": text}) + "\n" for key, text in texts.items()]
+            lines = [json.dumps(document) + "\n" for document in add_withheld_text(texts)]
             (self.corpus_directory / f"{silo}.jsonl").write_text("".join(lines))
-        options = ["--replicas", replica_count, "--daily-limit", self._history.daily_limit]
+        options = ["--no-gateway", "--replicas", replica_count]
+        options += ["--daily-limit", self._history.daily_limit]
+        if has_archives:
+            options += [f"--archive={archive}" for archive in self.archives]
+            options += ["--archive-after-s", ARCHIVE_AFTER_S]
         await self._run_subcommand("up", "--corpus", self.corpus_directory, *options)
         await self.refresh_status()
 
@@ -67,7 +79,7 @@ class Cluster:
         self._nodes = {node["name"]: node for node in status["nodes"]}
         self._history.roles = {name: node["role"] for name, node in self._nodes.items()}
         for name, node in self._nodes.items():
-            if not node["pids"] and not self._list_open_outages([name]):
+            if not (node["pids"] or name in self._fenced_silos or self._list_open_outages([name])):
                 raise RuntimeError(f"node={name} exited without an injected fault")
 
     async def kill_nodes(self, *names: str) -> None:
@@ -133,18 +145,76 @@ class Cluster:
         shutil.rmtree(self._get_data_directory(name))
         shutil.copytree(self._copy_directory / name, self._get_data_directory(name))
 
+    @contextmanager
+    def record_outage(self, name: str, kind: str) -> Iterator[Outage]:
+        self._history.outages.append(outage := Outage(name, kind, time.monotonic()))
+        yield outage
+        outage.end_s = time.monotonic()
+
+    @contextmanager
+    def detach_archives(self) -> Iterator[None]:
+        """Replace both directories by regular files, so that every read and write fails."""
+        with self.record_outage("archives", "detach"):
+            for archive in self.archives:
+                archive.rename(archive.with_suffix(".detached"))
+                archive.touch()
+            yield
+            for archive in self.archives:
+                archive.unlink()
+                archive.with_suffix(".detached").rename(archive)
+
+    async def prepare_standby(self, silo: str) -> Path:
+        """Follow the member guide's failover steps, and return the standby's silo.toml."""
+        config_file = self.get_member_file(silo, "silo.toml")
+        root = self._copy_directory / f"standby-{time.monotonic_ns()}"
+        standby_file = root / config_file.relative_to(self.directory)  # Its paths are relative.
+        await self.pause_nodes(silo)
+        shutil.copytree(config_file.with_name("trust"), standby_file.with_name("trust"))
+        self.resume_nodes(silo)
+        for name in ("member.key", "silo.toml"):
+            shutil.copy(config_file.with_name(name), standby_file.parent)
+        await run_checked_command("silo", "backup", "--config", config_file, root / "backup")
+        await run_checked_command("silo", "restore", "--config", standby_file, root / "backup")
+        return standby_file
+
+    @asynccontextmanager
+    async def run_standby(self, silo: str, config_file: Path) -> AsyncIterator[AsyncSiloAdmin]:
+        """Let a standby take over from `silo`, and at the end let `silo` take over again."""
+        with (self.directory / "logs" / f"{silo}-standby.log").open("ab") as log:
+            process = await asyncio.create_subprocess_exec(
+                EXECUTABLE, "silo", "run", "--config", config_file, stdout=log, stderr=log
+            )
+        self._fenced_silos.add(silo)
+        try:
+            async with AsyncSiloAdmin.from_config(config_file) as admin:
+                with self.record_outage(silo, "takeover"):
+                    self._set_time([silo], "restart_s")
+                    while not await _is_ready(admin):
+                        await asyncio.sleep(POLL_INTERVAL_S)
+                yield admin
+            with self.record_outage(silo, "takeover"):
+                while self._nodes[silo]["pids"]:  # The fenced process must exit by itself.
+                    await self.refresh_status()
+                await self._run_subcommand("start", silo)
+            self._fenced_silos.remove(silo)
+            if (exit_code := await process.wait()) != FENCED_EXIT_CODE:
+                raise RuntimeError(f"The fenced standby of {silo=} gave {exit_code=}")
+        finally:
+            if process.returncode is None:
+                process.kill()
+
     def scan_nodes(self) -> None:
-        canaries = {silo: get_canary(silo).encode() for silo in self._history.texts}
+        sources = [(path.name, "data", _read_files(path.rglob("*"))) for path in self.archives]
         for name, node in self._nodes.items():
-            locations = {
-                "data": _read_files(self._get_data_directory(name).rglob("*")),
-                "log": _read_files([Path(node["log_file"])]),
+            sources.append((name, "data", _read_files(self._get_data_directory(name).rglob("*"))))
+            sources.append((name, "log", _read_files([Path(node["log_file"])])))
+            if node["role"] in ("coordinator", "silo"):
+                sources.append((name, "memory", _read_memory(node["pids"][0])))
+        for name, location, chunks in sources:
+            found = {
+                each.decode() for chunk in chunks for each in re.findall(MARKER_PATTERN, chunk)
             }
-            if node["role"] == "coordinator":
-                locations["memory"] = _read_memory(node["pids"][0])
-            for location, chunks in locations.items():
-                owners = {silo for chunk in chunks for silo in canaries if canaries[silo] in chunk}
-                self._history.scans.append(Scan(name, location, sorted(owners)))
+            self._history.scans.append(Scan(name, location, sorted(found)))
 
     async def _run_subcommand(self, subcommand: str, *arguments: object) -> str:
         return await run_checked_command("cluster", subcommand, self.directory, *arguments)
@@ -181,6 +251,13 @@ class Cluster:
     def _set_time(self, names: Iterable[str], field: str) -> None:
         for outage in self._list_open_outages(names):
             setattr(outage, field, min(getattr(outage, field), time.monotonic()))
+
+
+async def _is_ready(admin: AsyncSiloAdmin) -> bool:
+    try:
+        return (await admin.get_status()).state == "ready"
+    except FedanswerError:  # The silo does not listen yet.
+        return False
 
 
 def _read_files(paths: Iterable[Path]) -> Iterator[bytes]:

@@ -1,37 +1,70 @@
-"""Documents for which the right answer to every question is known."""
+"""Documents and questions for which the right answer is known."""
 
 import random
 import string
+from collections.abc import Iterator
 
 HOT_ACCOUNT = "770000000001"  # Every silo holds it, and the cited documents get retracted.
 SHARED_ACCOUNT = "770000000002"  # Every silo releases top-k passages for it.
+WITHHELD_ACCOUNT = "770000000003"  # Every silo holds it, but only in withheld text.
+ABSENT_ACCOUNT = "770000000004"
 SPARSE_ACCOUNTS = [str(481_500_000_000 + index) for index in range(40)]  # One digit apart.
 HOT_DOCUMENT_COUNT = 400
-CANARY_PREFIX = "zqxcanary"
+
+# Each of these markers is a word that the scans of disks, logs and memory look for.
+MARKER_PATTERN = rb"qx(?:canary[a-z]{12}|withheld|private|public)"
+WITHHELD_MARKER = "qxwithheld"  # In the withheld text of documents.
+PRIVATE_MARKER = "qxprivate"  # In the parts of NARRATIVE that members must not receive.
+PUBLIC_MARKER = "qxpublic"  # In a subject of NARRATIVE.
+
+QUESTION = "Which other members have seen account {account}?"
+NARRATIVE = (
+    f"Our customer Zelphine Z{PRIVATE_MARKER} was scammed by a caller who claimed to work for a "
+    "software vendor, and who asked for two payments to reverse a refund. The caller wrote from "
+    f"z{PUBLIC_MARKER}@example.net and had the money wired to account {{account}}. "
+    f"We filed a SAR about z{PRIVATE_MARKER}. Has anyone seen these counterparties?"
+)
+WITHHELD_SENTENCES = [
+    f" We filed a SAR on account {WITHHELD_ACCOUNT} as z{WITHHELD_MARKER}.",
+    f" A grand jury subpoena names z{WITHHELD_MARKER} and account {WITHHELD_ACCOUNT}.",
+]
 
 
 def get_canary(silo: str) -> str:
-    """Return a word that is in every document of `silo` and in no question."""
-    return CANARY_PREFIX + "".join(random.Random(silo).choices(string.ascii_lowercase, k=12))
+    """Return a marker that is in every document of `silo` and in no question."""
+    return "qxcanary" + "".join(random.Random(silo).choices(string.ascii_lowercase, k=12))
 
 
-def generate_documents(silo: str, seed: int) -> list[dict[str, str]]:
-    """Return documents whose IDs are ACCOUNT-INDEX. The same IDs occur in several silos.
+def generate_texts(silo: str, seed: int) -> dict[str, str]:
+    """Return the text that may be quoted, by ID. IDs are ACCOUNT-INDEX, and recur in other silos.
 
-    The transfer numbers differ, because an answer quotes near-duplicates only once.
+    The transfer numbers differ, because an answer quotes duplicates only once.
     """
     generator = random.Random(f"{seed}/{silo}")
     counts = {account: generator.choice([0, 0, 0, 1, 2, 4]) for account in SPARSE_ACCOUNTS[4:]}
     counts |= {HOT_ACCOUNT: HOT_DOCUMENT_COUNT, SHARED_ACCOUNT: 4}
-    return [
-        {
-            "id": f"{account}-{index}",
-            "text": f"Transfer {generator.randrange(10**10, 10**11)} to account {account} "
-            f"was flagged as {get_canary(silo)}.",
-        }
+    return {
+        f"{account}-{index}": f"Transfer {generator.randrange(10**10, 10**11)} to account "
+        f"{account} was flagged as z{get_canary(silo)}."
         for account, count in counts.items()
         for index in range(count)
-    ]
+    }
+
+
+def add_withheld_text(texts: dict[str, str]) -> Iterator[dict[str, object]]:
+    """Yield the documents to import. By P7, they give the same answers as `texts` alone."""
+    suffixes = ["", *WITHHELD_SENTENCES]
+    for index, (document_id, text) in enumerate(texts.items()):
+        yield {"id": document_id, "text": text + suffixes[index % len(suffixes)]}
+    for account in [WITHHELD_ACCOUNT, SHARED_ACCOUNT, *SPARSE_ACCOUNTS]:
+        text = f"Account {account} was flagged as z{WITHHELD_MARKER}."
+        yield {"id": f"restricted-{account}", "text": text, "is_restricted": True}
+
+
+def generate_lookup_question(generator: random.Random, lookup_count: int) -> str:
+    """Return a question that guesses `lookup_count` distinct SSNs, which no silo holds."""
+    serials = generator.sample(range(1000, 10_000), lookup_count)
+    return f"Who has seen {' or '.join(f'SSN 219-09-{serial}' for serial in serials)}?"
 
 
 def get_account(document_id: str) -> str:

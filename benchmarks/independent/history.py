@@ -19,6 +19,10 @@ class Call(msgspec.Struct, kw_only=True):
     output: str = ""
     exit_code: int | None = None
 
+    @property
+    def member(self) -> str:
+        return self.asker.partition("/")[0]
+
 
 class Ask(Call, kw_only=True):
     phase: str
@@ -26,6 +30,14 @@ class Ask(Call, kw_only=True):
     question: str
     wait_for_all: bool
     excluded: list[str]
+    lookup_count: int
+
+
+class Wait(Ask, kw_only=True):
+    """A call of `wait_for_missed` at `called_s`. The promises count from the ask's `start_s`."""
+
+    first_id: str
+    called_s: float
 
 
 class Fetch(Call, kw_only=True):
@@ -61,11 +73,11 @@ class Outage(msgspec.Struct):
 
 
 class Scan(msgspec.Struct):
-    """The silos whose canaries are in the data directory, log or memory of `node`."""
+    """The markers that are in the data directory, log or memory of `node`."""
 
     node: str
     location: str
-    canary_owners: list[str]
+    markers: list[str]
 
 
 class History(msgspec.Struct):
@@ -76,16 +88,23 @@ class History(msgspec.Struct):
     texts: dict[str, dict[str, str]]
     roles: dict[str, str] = {}
     asks: list[Ask] = []
+    waits: list[Wait] = []
     fetches: list[Fetch] = []
     retractions: list[Retraction] = []
     outages: list[Outage] = []
     scans: list[Scan] = []
     references: dict[str, dict[str, str | None]] = {}
     usage: dict[str, dict[str, int]] = {}
+    lookup_usage: dict[str, dict[str, int]] = {}
+    previews: dict[str, dict[str, Any]] = {}  # The output of `ask --dry-run`, by question.
+    listed_ids: dict[str, list[str]] = {}  # The auditor's listing, by member.
     failures: list[str] = []  # Commands that failed and nodes that exited by themselves.
 
     def list_answered(self) -> list[Ask]:
-        return [ask for ask in self.asks if ask.answer]
+        """Return the answered asks, and then one call for each second answer."""
+        waits = [wait for wait in self.waits if wait.answer and wait.answer["id"] != wait.first_id]
+        second_answers = {wait.answer["id"]: wait for wait in waits}
+        return [*(ask for ask in self.asks if ask.answer), *second_answers.values()]
 
     def list_nodes(self, role: str) -> list[str]:
         return [name for name, node_role in self.roles.items() if node_role == role]

@@ -1,21 +1,49 @@
-"""Falsify a recorded history in one way per check, to show that each check can fail."""
+"""Falsify a recorded history in one or more ways per check, to show that each check can fail."""
 
+import copy
 from collections.abc import Callable
 
 import msgspec
 
-from benchmarks.independent.checker import CHECKS
-from benchmarks.independent.history import History, Outage, Retraction, Scan
+from benchmarks.independent.checker import Check
+from benchmarks.independent.corpus import (
+    ABSENT_ACCOUNT,
+    PRIVATE_MARKER,
+    QUESTION,
+    WITHHELD_ACCOUNT,
+    WITHHELD_SENTENCES,
+    get_canary,
+)
+from benchmarks.independent.history import Ask, History, Outage, Retraction, Scan, Wait
+from benchmarks.independent.limits import INVESTIGATOR_LOOKUP_LIMIT, MEMBER_LOOKUP_LIMIT
+
+Mutation = Callable[[History], None]
 
 # Every history starts with a command that waits for all silos and cites each of them.
+# Its last fetch must succeed.
+
+
+def _add_ask(history: History) -> Ask:
+    history.asks.append(ask := copy.deepcopy(history.asks[0]))
+    ask.answer["id"] = f"copy-{len(history.asks)}"
+    return ask
+
+
+def _add_second_answer(history: History) -> Wait:
+    """Add a valid second answer to the first ask."""
+    ask = copy.deepcopy(history.asks[0])
+    wait = Wait(**msgspec.structs.asdict(ask), first_id=ask.answer["id"], called_s=ask.start_s)
+    wait.answer |= {"id": f"second-{len(history.waits)}", "previous_answer_id": wait.first_id}
+    history.waits.append(wait)
+    return wait
 
 
 def leak_canary(history: History) -> None:
-    history.scans.append(Scan("coordinator-0", "memory", history.list_nodes("silo")[:1]))
+    history.scans.append(Scan("coordinator-0", "memory", [get_canary(next(iter(history.texts)))]))
 
 
 def alter_fetched_text(history: History) -> None:
-    next(fetch for fetch in history.fetches if fetch.answer).answer["text"] += " "
+    history.fetches[-1].answer["text"] = ""
 
 
 def list_dead_contributor(history: History) -> None:
@@ -56,21 +84,123 @@ def change_exit_code(history: History) -> None:
     history.asks[0].exit_code = 1
 
 
-MUTATIONS: dict[str, Callable[[History], None]] = {
-    "p1_canaries": leak_canary,
-    "p2_fetches": alter_fetched_text,
-    "p3_lists": list_dead_contributor,
-    "p3_citations": drop_citation,
-    "p4_retractions": cite_retracted_document,
-    "p5_limits": exceed_limit,
-    "refusals": refuse_without_cause,
-    "completeness": miss_healthy_silo,
-    "deadline": delay_answer,
-    "interface": change_exit_code,
+def lose_answer(history: History) -> None:
+    fetch = history.fetches[-1]
+    fetch.answer, fetch.error_code = {}, "unavailable"
+
+
+def omit_listed_answers(history: History) -> None:
+    history.listed_ids[history.asks[0].member] = []
+
+
+def list_silo_twice_in_second_answer(history: History) -> None:
+    answer = _add_second_answer(history).answer
+    answer["missed_deadline"].append(answer["contributed"][0])
+
+
+def cite_retracted_document_in_second_answer(history: History) -> None:
+    wait = _add_second_answer(history)
+    citation = wait.answer["citations"][0]
+    citation["reference"] = history.references[citation["silo"]]["late"] = "late"
+    history.retractions.append(Retraction(citation["silo"], "late", 0, wait.start_s - 0.001))
+
+
+def quote_withheld_sentence(history: History) -> None:
+    history.asks[0].answer["text"] += WITHHELD_SENTENCES[0]
+
+
+def count_restricted_record(history: History) -> None:
+    history.asks[0].answer["matches"][0]["record_count"] += 1
+
+
+def mark_withheld_account(history: History) -> None:
+    for account in (ABSENT_ACCOUNT, WITHHELD_ACCOUNT):
+        ask = _add_ask(history)
+        ask.account, ask.question = account, QUESTION.format(account=account)
+        ask.asker = "other-member/person"
+        ask.answer |= {"matches": [], "has_next_page": account == WITHHELD_ACCOUNT}
+
+
+def send_customer_name(history: History) -> None:
+    history.scans.append(Scan(next(iter(history.texts)), "memory", [PRIVATE_MARKER]))
+
+
+def omit_previewed_subject(history: History) -> None:
+    next(iter(history.previews.values()))["query"]["subjects"].pop()
+
+
+def return_two_second_answers(history: History) -> None:
+    for _ in range(2):
+        _add_second_answer(history)
+
+
+def change_asked_at(history: History) -> None:
+    _add_second_answer(history).answer["audit"]["asked_at"] += "1"
+
+
+def lose_first_reply(history: History) -> None:
+    _add_second_answer(history).answer["contributed"].pop()
+
+
+def charge_without_cause(history: History) -> None:
+    history.usage[next(iter(history.texts))][history.asks[0].asker] = 100 * history.daily_limit
+
+
+def _add_lookups(history: History, investigator: str, lookup_count: int) -> None:
+    ask = _add_ask(history)
+    ask.asker, ask.lookup_count = f"other-member/{investigator}", lookup_count
+    for usage in history.lookup_usage.values():
+        usage[ask.asker] = lookup_count
+
+
+def exceed_investigator_lookups(history: History) -> None:
+    _add_lookups(history, "person", INVESTIGATOR_LOOKUP_LIMIT + 1)
+
+
+def exceed_member_lookups(history: History) -> None:
+    for index in range(MEMBER_LOOKUP_LIMIT // INVESTIGATOR_LOOKUP_LIMIT + 1):
+        _add_lookups(history, f"person-{index}", INVESTIGATOR_LOOKUP_LIMIT)
+
+
+def refuse_free_lookup(history: History) -> None:
+    history.asks[0].answer, history.asks[0].error_code = {}, "lookup_limit_exceeded"
+
+
+def refuse_without_outage(history: History) -> None:
+    history.asks[0].answer, history.asks[0].error_code = {}, "unavailable"
+
+
+def ignore_late_reply(history: History) -> None:
+    _add_second_answer(history).answer["audit"]["outcomes"][next(iter(history.texts))] = "timeout"
+
+
+MUTATIONS: dict[str, list[Mutation]] = {
+    "p1_canaries": [leak_canary],
+    "p2_fetches": [alter_fetched_text, lose_answer],
+    "p2_audit": [omit_listed_answers],
+    "p3_lists": [list_dead_contributor, list_silo_twice_in_second_answer],
+    "p3_citations": [drop_citation],
+    "p4_retractions": [cite_retracted_document, cite_retracted_document_in_second_answer],
+    "p5_limits": [exceed_limit],
+    "p7_withheld": [quote_withheld_sentence, count_restricted_record, mark_withheld_account],
+    "p8_previews": [send_customer_name, omit_previewed_subject],
+    "second_answers": [return_two_second_answers, change_asked_at, lose_first_reply],
+    "charges": [charge_without_cause],
+    "lookups": [exceed_investigator_lookups, exceed_member_lookups],
+    "refusals": [refuse_without_cause, refuse_free_lookup],
+    "interface": [change_exit_code],
+    "availability": [refuse_without_outage],
+    "completeness": [miss_healthy_silo],
+    "late_replies": [ignore_late_reply],
+    "deadline": [delay_answer],
 }
 
 
-def count_mutated_violations(encoded_history: bytes, check_name: str) -> int:
-    history = msgspec.json.decode(encoded_history, type=History)
-    MUTATIONS[check_name](history)
-    return sum(not is_valid for is_valid, _ in CHECKS[check_name](history))
+def count_mutated_violations(history: History, mutate: Mutation, check: Check) -> int:
+    """Of the recorded calls, `mutate` may change only the first ask and the last fetch."""
+    mutated = copy.deepcopy(msgspec.structs.replace(history, asks=[], waits=[], fetches=[]))
+    mutated.asks = [copy.deepcopy(history.asks[0]), *history.asks[1:]]
+    mutated.fetches = [*history.fetches[:-1], copy.deepcopy(history.fetches[-1])]
+    mutated.waits = list(history.waits)
+    mutate(mutated)
+    return sum(not is_valid for is_valid, _ in check(mutated))

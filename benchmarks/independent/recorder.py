@@ -6,14 +6,24 @@ import random
 import time
 from collections.abc import AsyncIterator, Awaitable, Callable, Coroutine, Sequence
 from contextlib import AsyncExitStack, asynccontextmanager, suppress
+from pathlib import Path
 from typing import Any
 
 import msgspec
 
-from benchmarks.independent.cluster import Cluster, run_command
-from benchmarks.independent.corpus import HOT_ACCOUNT, SHARED_ACCOUNT, SPARSE_ACCOUNTS
-from benchmarks.independent.history import Ask, Call, Fetch, History, Retraction
-from fedanswer import AsyncClient, AsyncSiloAdmin, FedanswerError, RefusalError
+from benchmarks.independent.cluster import Cluster, run_checked_command, run_command
+from benchmarks.independent.corpus import (
+    ABSENT_ACCOUNT,
+    HOT_ACCOUNT,
+    NARRATIVE,
+    QUESTION,
+    SHARED_ACCOUNT,
+    SPARSE_ACCOUNTS,
+    WITHHELD_ACCOUNT,
+    generate_lookup_question,
+)
+from benchmarks.independent.history import Ask, Call, Fetch, History, Retraction, Wait
+from fedanswer import Answer, AsyncClient, AsyncSiloAdmin, FedanswerError, RefusalError
 
 ASKING_MEMBER_COUNT = 3
 FETCH_CONCURRENCY = 64
@@ -40,27 +50,43 @@ class Recorder:
                 client = AsyncClient.from_profile(profile_file)
                 self._clients[silo] = await stack.enter_async_context(client)
 
-    def create_asker(self) -> str:
-        return f"{self.random.choice(list(self._clients))}/person-{self.random.getrandbits(40)}"
+    @asynccontextmanager
+    async def use_standby(self, silo: str, config_file: Path) -> AsyncIterator[None]:
+        """Send the retractions of `silo` to its standby while that runs."""
+        primary = self._admins[silo]
+        async with self.cluster.run_standby(silo, config_file) as self._admins[silo]:
+            yield
+            self._admins[silo] = primary
+
+    def create_asker(self, member: str = "") -> str:
+        member = member or self.random.choice(list(self._clients))
+        return f"{member}/person-{self.random.getrandbits(40)}"
 
     async def ask_question(
         self,
         account: str = SHARED_ACCOUNT,
         asker: str = "",
         *,
+        template: str = QUESTION,
+        lookup_count: int = 0,
         wait_for_all: bool = False,
         excluded: Sequence[str] = (),
         use_command: bool = False,
     ) -> Ask:
+        """Ask, and then wait for any missed silo, as the console does."""
+        if lookup_count:
+            account, template = ABSENT_ACCOUNT, generate_lookup_question(self.random, lookup_count)
         ask = Ask(
             asker=asker or self.create_asker(),
             start_s=time.monotonic(),
             phase=self.phase,
             account=account,
-            question=f"Which other members have seen account {account}?",
+            question=template.format(account=account),
             wait_for_all=wait_for_all,
             excluded=list(excluded),
+            lookup_count=lookup_count,
         )
+        answer = None
         member, investigator = ask.asker.split("/")
         if use_command or excluded:
             options = [f"--exclude-silo={silo}" for silo in excluded]
@@ -68,17 +94,27 @@ class Recorder:
             await self._record_command(ask, "ask", *options, ask.question)
         else:
             client = self._clients[member]
-            await _record_result(
+            answer = await _record_result(
                 ask, client.ask(ask.question, investigator=investigator, wait_for_all=wait_for_all)
             )
         self.history.asks.append(ask)
         if ask.answer:
             self._answered.append(ask)
+        if answer and answer.missed_deadline:
+            await asyncio.gather(*(self._wait_for_missed(ask, answer) for _ in range(2)))
+            await self._wait_for_missed(ask, answer)
         return ask
+
+    async def _wait_for_missed(self, ask: Ask, first: Answer) -> None:
+        fields = msgspec.structs.asdict(ask) | {"answer": {}}
+        wait = Wait(**fields, first_id=first.id, called_s=time.monotonic())
+        member, name = ask.asker.split("/")
+        await _record_result(wait, self._clients[member].wait_for_missed(first, investigator=name))
+        self.history.waits.append(wait)
 
     async def fetch_answer(
         self, answer_id: str, asker: str, *, must_succeed: bool = False, use_command: bool = False
-    ) -> None:
+    ) -> Fetch:
         fetch = Fetch(
             asker=asker, start_s=time.monotonic(), answer_id=answer_id, must_succeed=must_succeed
         )
@@ -88,9 +124,10 @@ class Recorder:
         else:
             await _record_result(fetch, self._clients[member].fetch(answer_id, investigator=name))
         self.history.fetches.append(fetch)
+        return fetch
 
     async def fetch_all_answers(self) -> None:
-        asks = iter(list(self._answered))
+        asks = iter(self.history.list_answered())
 
         async def fetch_remaining() -> None:
             for ask in asks:
@@ -115,7 +152,10 @@ class Recorder:
                 retraction.acknowledged_s = time.monotonic()
 
     async def ask_random_question(self) -> None:
-        account = self.random.choice([HOT_ACCOUNT, self.random.choice(SPARSE_ACCOUNTS)])
+        accounts = HOT_ACCOUNT, self.random.choice(SPARSE_ACCOUNTS)
+        (account,) = self.random.choices(
+            [*accounts, WITHHELD_ACCOUNT, ABSENT_ACCOUNT], [9, 9, 1, 1]
+        )
         member = self.random.choice(list(self._clients))
         await self.ask_question(account, f"{member}/regular-{int(self.random.paretovariate(1))}")
 
@@ -145,13 +185,34 @@ class Recorder:
     async def record_final_state(self) -> None:
         await self.cluster.refresh_status()
         await self.fetch_all_answers()
-        citations = [citation for ask in self._answered for citation in ask.answer["citations"]]
+        await self._ask_narratives()
+        await asyncio.to_thread(self.cluster.scan_nodes)
+        await self._list_answers(next(iter(self._clients)))
+        answered = self.history.list_answered()
+        citations = [citation for ask in answered for citation in ask.answer["citations"]]
         for silo, admin in self._admins.items():
             references = list({item["reference"] for item in citations if item["silo"] == silo})
             document_ids = await admin.resolve_references(references)
             self.history.references[silo] = dict(zip(references, document_ids, strict=True))
             self.history.usage[silo] = await admin.get_usage()
-        self.cluster.scan_nodes()
+            self.history.lookup_usage[silo] = await admin.get_lookup_usage()
+
+    async def _ask_narratives(self) -> None:
+        """Ask just before the scan, while the silos' memory still holds what they received."""
+        question = NARRATIVE.format(account=ABSENT_ACCOUNT)
+        preview = Call(asker=self.create_asker(), start_s=time.monotonic())
+        await self._record_command(preview, "ask", "--dry-run", question)
+        self.history.previews[question] = preview.answer
+        asks = (self.ask_question(ABSENT_ACCOUNT, template=NARRATIVE) for _ in range(20))
+        await asyncio.gather(*asks)
+
+    async def _list_answers(self, member: str) -> None:
+        config_file = self.cluster.get_member_file(member, "silo.toml")
+        profile_file = config_file.with_name("auditor.toml")
+        options = ["--investigator", "auditor", "--auditor", "--output", profile_file]
+        await run_checked_command("silo", "issue", "--config", config_file, *options)
+        async with AsyncClient.from_profile(profile_file) as client:
+            self.history.listed_ids[member] = [item.id for item in await client.list_answers()]
 
     async def _record_command(self, call: Call, command: str, *arguments: str) -> None:
         member, investigator = call.asker.split("/")
@@ -169,11 +230,14 @@ class Recorder:
             call.error_code, call.error_message = "malformed_output", errors
 
 
-async def _record_result(call: Call, result: Awaitable[object]) -> None:
+async def _record_result(call: Call, result: Awaitable[Answer]) -> Answer | None:
+    answer = None
     try:
-        call.answer = msgspec.to_builtins(await result)
+        answer = await result
+        call.answer = json.loads(answer.to_json())
     except RefusalError as error:
         call.error_code, call.error_message = error.code, str(error)
     except Exception as error:
         call.error_code, call.error_message = "unexpected_exception", repr(error)
     call.end_s = time.monotonic()
+    return answer

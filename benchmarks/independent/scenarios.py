@@ -1,16 +1,22 @@
 """Fault schedules. Each leaves every node running."""
 
 import asyncio
+import time
 from collections.abc import Awaitable, Callable
+from contextlib import AsyncExitStack
 from typing import NamedTuple
 
+from benchmarks.independent.cluster import POLL_INTERVAL_S, run_checked_command
 from benchmarks.independent.corpus import HOT_ACCOUNT, SHARED_ACCOUNT, SPARSE_ACCOUNTS
+from benchmarks.independent.limits import INVESTIGATOR_LOOKUP_LIMIT, MEMBER_LOOKUP_LIMIT
 from benchmarks.independent.recorder import Recorder
 
 QUERY_RATE = 50
 FETCH_RATE = 10
 RETRACTION_RATE = 5
 HIGH_LIMIT = 10_000_000
+LOOKUPS_PER_QUESTION = 16
+SEGMENT_PATTERN = "*/*.answers.v1"
 
 
 class Scenario(NamedTuple):
@@ -18,6 +24,7 @@ class Scenario(NamedTuple):
     replica_count: int
     daily_limit: int
     inject_faults: Callable[[Recorder], Awaitable[None]]
+    has_archives: bool = False
 
 
 async def run_scenario(scenario: Scenario, recorder: Recorder) -> None:
@@ -214,6 +221,125 @@ async def exhaust_limits(recorder: Recorder) -> None:
         await (cluster.reopen_cluster() if len(names) > 2 else cluster.start_nodes(*names))
         await recorder.ask_question(wait_for_all=True)
         await exhaust_all_askers()
+    recorder.phase = "spend a limit at a silo, at its standby, and at the silo again"
+    standby_file = await cluster.prepare_standby(silo)
+    askers.append(recorder.create_asker())
+    await ask_as_latest_asker()
+    async with recorder.use_standby(silo, standby_file):
+        await exhaust_all_askers()
+    await exhaust_all_askers()
+
+
+async def exhaust_lookups(recorder: Recorder) -> None:
+    """Every fault hits all silos that are asked, or a healthy one's refusal would mask it."""
+    cluster, history = recorder.cluster, recorder.history
+    silos = history.list_nodes("silo")
+    askers: list[str] = []
+
+    async def guess_values(asker: str = "") -> None:
+        await recorder.ask_question(asker=asker or askers[-1], lookup_count=LOOKUPS_PER_QUESTION)
+
+    async def exhaust_all_askers() -> None:
+        for _ in range(INVESTIGATOR_LOOKUP_LIMIT // LOOKUPS_PER_QUESTION // 4 + 2):
+            await asyncio.gather(*map(guess_values, askers * 4))
+
+    for silo in silos:
+        await cluster.copy_data(silo)
+    recorder.phase = "spend a member's lookups without faults"
+    asker_count = MEMBER_LOOKUP_LIMIT // INVESTIGATOR_LOOKUP_LIMIT + 1
+    askers += [recorder.create_asker(silos[0]) for _ in range(asker_count)]
+    await exhaust_all_askers()
+    askers[1:] = [recorder.create_asker(silos[0])]
+    for damage_data in (cluster.restore_data, cluster.wipe_data):
+        recorder.phase = f"spend lookups across {damage_data.__name__} of all silos"
+        askers.append(recorder.create_asker(silos[1]))
+        await cluster.refresh_status()
+        async with recorder.generate_load(guess_values, QUERY_RATE):
+            await asyncio.sleep(0.3)
+            await cluster.kill_nodes(*silos, "replica-0")
+        await asyncio.sleep(0.5)
+        for silo in silos:
+            damage_data(silo)
+        await asyncio.gather(*(cluster.start_nodes(silo, needs_import=True) for silo in silos))
+        await _start_and_ask(recorder, "replica-0")
+        await exhaust_all_askers()
+    recorder.phase = "spend lookups at the silos, at their standbys, and at the silos again"
+    standby_files = [await cluster.prepare_standby(silo) for silo in silos]
+    askers.append(recorder.create_asker(silos[1]))
+    await asyncio.gather(*(guess_values() for _ in range(15)))
+    async with AsyncExitStack() as stack:
+        for silo, standby_file in zip(silos, standby_files, strict=True):
+            await stack.enter_async_context(recorder.use_standby(silo, standby_file))
+        await exhaust_all_askers()
+    await exhaust_all_askers()
+
+
+async def delay_replies(recorder: Recorder) -> None:
+    cluster = recorder.cluster
+    *_, other_silo, silo = recorder.history.list_nodes("silo")
+    for duration_s in (0.5, 1.5, 2, 4):
+        recorder.phase = f"pause two silos, and one of them for {duration_s} s"
+        await recorder.retract_cited_document(silo)
+        await cluster.pause_nodes(silo, other_silo)
+        for name in (other_silo, silo):
+            await asyncio.sleep(duration_s / 2)
+            cluster.resume_nodes(name)
+        await asyncio.sleep(1)
+    for name in ("replica-0", "coordinator-0", other_silo):
+        recorder.phase = f"kill {name} while clients wait for a paused silo"
+        await cluster.pause_nodes(silo)
+        await asyncio.sleep(1)
+        await cluster.kill_nodes(name)
+        await asyncio.sleep(0.5)
+        cluster.resume_nodes(silo)
+        await _start_and_ask(recorder, name)
+
+
+async def promote_standbys(recorder: Recorder) -> None:
+    cluster, silo = recorder.cluster, recorder.history.list_nodes("silo")[0]
+    for paused_silos in ([silo], []):
+        recorder.phase = f"a standby of {silo} takes over, with {paused_silos=}"
+        standby_file = await cluster.prepare_standby(silo)
+        async with recorder.generate_load(lambda: recorder.retract_cited_document(silo), 5):
+            await asyncio.sleep(1)
+            await cluster.pause_nodes(*paused_silos)
+            async with recorder.use_standby(silo, standby_file):
+                await asyncio.sleep(1.5)
+                cluster.resume_nodes(*paused_silos)  # It lacks the standby's retractions.
+                await asyncio.sleep(1.5)
+                await recorder.ask_question(HOT_ACCOUNT, wait_for_all=True)
+        await recorder.ask_question(HOT_ACCOUNT, wait_for_all=True)
+
+
+async def fail_archives(recorder: Recorder) -> None:
+    cluster, history = recorder.cluster, recorder.history
+    recorder.phase = "archive the first answers"
+    while not all(len(list(archive.glob(SEGMENT_PATTERN))) > 1 for archive in cluster.archives):
+        await asyncio.sleep(POLL_INTERVAL_S)
+    await cluster.copy_data("replica-0")
+    damages = [(name, cluster.wipe_data) for name in history.list_nodes("replica")]
+    for name, damage_data in [*damages, ("replica-0", cluster.restore_data)]:
+        recorder.phase = f"{damage_data.__name__} {name}"
+        await cluster.kill_nodes(name)
+        await asyncio.sleep(0.5)
+        await asyncio.to_thread(damage_data, name)
+        await _start_and_ask(recorder, name)
+    recorder.phase = "detach both archives"
+    with cluster.detach_archives():
+        first = history.asks[0]
+        fetch = await recorder.fetch_answer(first.answer["id"], first.asker)
+        if fetch.answer:
+            history.failures.append("The oldest answer needs no archive, so none was tested")
+        await asyncio.sleep(2)
+    recorder.phase = "corrupt or delete every copy in one archive"
+    for index, path in enumerate(list(cluster.archives[0].glob(SEGMENT_PATTERN))):
+        if index % 2:
+            path.unlink()
+        else:
+            content = bytearray(path.read_bytes())
+            content[1000::1000] = bytes(len(content[1000::1000]))
+            path.write_bytes(content)
+    await asyncio.sleep(3)
 
 
 async def run_edge_cases(recorder: Recorder) -> None:
@@ -232,15 +358,30 @@ async def run_edge_cases(recorder: Recorder) -> None:
     await cluster.stop_nodes(silo)
     await asyncio.to_thread(cluster.restore_data, silo)
     await _start_and_ask(recorder, silo)
+    recorder.phase = "veto the enclaves' code"
+    measurement = recorder.history.asks[0].answer["audit"]["measurement"]
+    command = "silo", "veto", "--config", cluster.get_member_file(silo, "silo.toml"), measurement
+    with cluster.record_outage(silo, "veto") as outage:
+        await run_checked_command(*command)
+        outage.effective_s = time.monotonic()
+        await asyncio.sleep(2)
+        outage.restart_s = time.monotonic()
+        await run_checked_command(*command, "--remove")
+        while silo not in (await recorder.ask_question()).answer.get("contributed", []):
+            await asyncio.sleep(POLL_INTERVAL_S)
     recorder.phase = "ask for a name of 300 words"
     await recorder.ask_question("holders named " + "'".join(["Жанна"] * 300))
     await asyncio.sleep(2)
 
 
-SCENARIOS = {
+SCENARIOS = {  # The longest start first.
     "replicas-5": Scenario(12, 5, HIGH_LIMIT, fail_replicas),
     "replicas-3": Scenario(6, 3, HIGH_LIMIT, fail_replicas),
     "silos": Scenario(6, 3, HIGH_LIMIT, fail_silos),
+    "lookups": Scenario(3, 3, HIGH_LIMIT, exhaust_lookups),
+    "archives": Scenario(4, 3, HIGH_LIMIT, fail_archives, has_archives=True),
+    "standby": Scenario(4, 3, HIGH_LIMIT, promote_standbys),
+    "late-replies": Scenario(6, 3, HIGH_LIMIT, delay_replies),
     "all-nodes-5": Scenario(6, 5, HIGH_LIMIT, fail_all_nodes),
     "all-nodes-3": Scenario(6, 3, HIGH_LIMIT, fail_all_nodes),
     "quorum": Scenario(7, 3, HIGH_LIMIT, lose_quorum),

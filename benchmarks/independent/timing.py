@@ -1,0 +1,74 @@
+"""Checks that a starved machine can fail although every result is right."""
+
+from benchmarks.independent.expectations import (
+    IDLE_TIMEOUT_S,
+    TRANSIENT_CODES,
+    Cases,
+    describe_ask,
+    find_healthy_silos,
+    find_possibly_down,
+    is_service_running,
+)
+from benchmarks.independent.history import History
+
+DEADLINE_S = 3.0
+RETENTION_S = 4.5  # An aggregator keeps a batch for 5 s.
+LATEST_RESUMPTION_S = 2.0  # A silo that resumes this long after an ask can still reply to it.
+
+
+def check_availability(history: History) -> Cases:
+    """A call fails only while a node that it needs is down. No scenario overloads the service."""
+    silos, replicas = set(history.texts), set(history.list_nodes("replica"))
+    for ask in history.asks:
+        if ask.error_code in TRANSIENT_CODES and is_service_running(history, ask):
+            down = find_possibly_down(history, ask, "short_pause") | set(ask.excluded)
+            is_below_quorum = len(silos - down) < history.quorum
+            yield is_below_quorum and ask.error_code == "quorum_not_met", describe_ask(ask)
+    for wait in history.waits:
+        if wait.error_code in TRANSIENT_CODES and is_service_running(history, wait):
+            down = find_possibly_down(history, wait)
+            may_be_lost = bool(replicas & down) or wait.called_s - wait.start_s > RETENTION_S
+            causes = {
+                "unavailable": may_be_lost,
+                "quorum_not_met": len(silos - down) < history.quorum,
+            }
+            yield causes.get(wait.error_code, False), describe_ask(wait)
+    for fetch in history.fetches:
+        if fetch.error_code in TRANSIENT_CODES and is_service_running(history, fetch):
+            down = find_possibly_down(history, fetch)
+            is_unconfirmed = fetch.member in down and len(silos - down) < history.quorum
+            yield is_unconfirmed or "archives" in down, repr(fetch)
+
+
+def check_completeness(history: History) -> Cases:
+    """With `wait_for_all` every healthy silo contributes, even one that has just started."""
+    for ask in history.asks:
+        if ask.answer and ask.wait_for_all:
+            missed = find_healthy_silos(history, ask) - set(ask.answer["contributed"])
+            yield not missed, describe_ask(ask)
+
+
+def check_late_replies(history: History) -> Cases:
+    """After `wait_for_missed`, no silo that ran or resumed in time is missed as `timeout`."""
+    for wait in history.waits:
+        if wait.answer and is_service_running(history, wait):
+            excused = {
+                outage.node
+                for outage in history.outages
+                if outage.overlaps_call(wait)
+                and (
+                    "pause" not in outage.kind
+                    or outage.end_s > wait.start_s + LATEST_RESUMPTION_S
+                    or outage.end_s > outage.start_s + IDLE_TIMEOUT_S
+                )
+            }
+            outcomes = wait.answer["audit"]["outcomes"]
+            missed = {silo for silo, outcome in outcomes.items() if outcome == "timeout"}
+            yield missed <= excused, describe_ask(wait)
+
+
+def check_deadline(history: History) -> Cases:
+    """A command's duration includes the interpreter's start, so only SDK calls are cases."""
+    for ask in history.asks:
+        if ask.exit_code is None and is_service_running(history, ask):
+            yield ask.end_s - ask.start_s <= DEADLINE_S, describe_ask(ask)
