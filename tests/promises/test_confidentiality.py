@@ -3,6 +3,7 @@
 import asyncio
 import itertools
 import os
+import shutil
 import signal
 import socket
 import subprocess
@@ -31,6 +32,7 @@ SCORED_QUESTION = next(
 CAPTURE_END_MARKER = "end of the packet capture"
 
 requires_root = pytest.mark.skipif(os.geteuid() != 0, reason="reads memory or captures packets")
+requires_tcpdump = pytest.mark.skipif(not shutil.which("tcpdump"), reason="tcpdump is absent")
 
 
 @pytest.fixture(scope="module")
@@ -60,12 +62,9 @@ def needles(cluster, secrets):
     reference = bytes.fromhex(answer.citations[0].reference)
     needles = dict(encode_needles(secrets | {"reference": reference}))
     # The enclave's float32 sums can differ from this process's in the last bits.
-    # A score below 1 is a difference of larger terms, and has their absolute error.
     for label in filter(lambda label: label.startswith("scores"), secrets):
-        scores = np.frombuffer(secrets[label], np.float32)
-        steps = np.spacing(np.abs(scores).clip(min=1))
         for errors in itertools.product(range(-32, 33), repeat=2):
-            needles[(scores + np.float32(errors) * steps).tobytes()] = label
+            needles[(np.frombuffer(secrets[label], np.int32) + np.int32(errors)).tobytes()] = label
     return needles
 
 
@@ -119,6 +118,7 @@ def capture_traffic(cluster, path):
 
 
 @requires_root
+@requires_tcpdump
 def test_traffic_holds_no_secret(cluster, needles, tmp_path):
     path = tmp_path / "traffic.pcap"
     with capture_traffic(cluster, path):
@@ -180,6 +180,7 @@ def test_scan_detects_secrets_in_a_log(cluster, secrets):
 
 
 @requires_root
+@requires_tcpdump
 def test_scans_detect_secrets_sent_to_a_coordinator(cluster, secrets, tmp_path):
     path, needles = tmp_path / "traffic.pcap", encode_needles(secrets)
     try:

@@ -3,6 +3,7 @@
 import base64
 import errno
 import os
+import sys
 from collections import defaultdict
 from collections.abc import Iterable, Iterator, Mapping
 from pathlib import Path
@@ -13,6 +14,7 @@ from numpy.typing import NDArray
 CHUNK_BYTES = 2**20
 WORD_BYTES = 4
 FILTER_BITS = 20
+HASH_FACTORS = (2654435769, 2246822519, 3266489917)  # One for each stage of a Bloom filter.
 
 Needles = Mapping[bytes, str]  # A byte string to find -> the label that reports it.
 
@@ -35,46 +37,58 @@ def encode_needles(secrets: Mapping[str, str | bytes]) -> Needles:
     return needles
 
 
-def scan_chunks(chunks: Iterable[bytes], needles: Needles) -> set[str]:
-    """Return the labels of the needles that occur in the concatenation of `chunks`.
+class _Scanner:
+    """Searches for many needles at once.
 
     Wherever a needle lies, a word at one of its first offsets is aligned. So one pass over the
     aligned words finds the few needles that are worth a search.
     """
-    short_needles = {needle for needle in needles if len(needle) < 2 * WORD_BYTES - 1}
-    needles_by_word = defaultdict(list)
-    for needle in needles.keys() - short_needles:
-        for offset in range(WORD_BYTES):
-            needles_by_word[int(np.frombuffer(needle, np.uint32, 1, offset)[0])].append(needle)
-    word_filter = np.zeros(2**FILTER_BITS, np.bool_)
-    word_filter[_hash_words(np.array(list(needles_by_word), np.uint32))] = True
-    overlap_bytes = max(map(len, needles), default=1)
-    labels: set[str] = set()
-    window = b""
-    for chunk in chunks:
-        is_blank = chunk == bytes(len(chunk))  # Most of an address space is never written.
-        window = window[-overlap_bytes:] + (chunk[:overlap_bytes] if is_blank else chunk)
-        words = np.frombuffer(window, np.uint32, len(window) // WORD_BYTES)
-        hits = np.unique(words[word_filter.take(_hash_words(words))]).tolist()
-        candidates = short_needles.union(*(needles_by_word.get(word, ()) for word in hits))
-        labels.update(needles[needle] for needle in candidates if needle in window)
-    return labels
+
+    def __init__(self, needles: Needles) -> None:
+        self._needles = needles
+        self._overlap_bytes = max(map(len, needles), default=1)
+        self._short_needles = {needle for needle in needles if len(needle) < 2 * WORD_BYTES - 1}
+        self._needles_by_word = defaultdict(list)
+        for needle in needles.keys() - self._short_needles:
+            for offset in range(WORD_BYTES):
+                word = int.from_bytes(needle[offset : offset + WORD_BYTES], sys.byteorder)
+                self._needles_by_word[word].append(needle)
+        words = np.array(list(self._needles_by_word), np.uint32)
+        self._filters = {factor: np.zeros(2**FILTER_BITS, np.bool_) for factor in HASH_FACTORS}
+        for factor, word_filter in self._filters.items():
+            word_filter[_hash_words(words, factor)] = True
+
+    def scan_chunks(self, chunks: Iterable[bytes]) -> set[str]:
+        """Return the labels of the needles that occur in the concatenation of `chunks`."""
+        labels: set[str] = set()
+        window, overlap_bytes = b"", self._overlap_bytes
+        for chunk in chunks:
+            is_blank = chunk == bytes(len(chunk))  # Most of an address space is never written.
+            window = window[-overlap_bytes:] + (chunk[:overlap_bytes] if is_blank else chunk)
+            words = np.frombuffer(window, np.uint32, len(window) // WORD_BYTES)
+            for factor, word_filter in self._filters.items():
+                words = words[word_filter.take(_hash_words(words, factor))]
+            groups = (self._needles_by_word.get(word, ()) for word in np.unique(words).tolist())
+            candidates = self._short_needles.union(*groups)
+            labels.update(self._needles[needle] for needle in candidates if needle in window)
+        return labels
 
 
-def _hash_words(words: NDArray[np.uint32]) -> NDArray[np.uint32]:
-    """Fibonacci hashing, to FILTER_BITS bits."""
-    return words * np.uint32(2654435769) >> np.uint32(32 - FILTER_BITS)
+def _hash_words(words: NDArray[np.uint32], factor: int) -> NDArray[np.uint32]:
+    """Multiplicative hashing, to FILTER_BITS bits."""
+    return words * np.uint32(factor) >> np.uint32(32 - FILTER_BITS)
 
 
 def scan_files(root: Path, needles: Needles) -> dict[Path, set[str]]:
     """Return the labels found in the file `root`, or in each regular file under it."""
     paths = filter(Path.is_file, root.rglob("*")) if root.is_dir() else [root]
-    return {path: labels for path in paths if (labels := scan_chunks(_read_file(path), needles))}
+    scanner = _Scanner(needles)
+    return {path: labels for path in paths if (labels := scanner.scan_chunks(_read_file(path)))}
 
 
 def scan_process_memory(process_id: int, needles: Needles) -> set[str]:
     """Return the labels found in any readable mapping. Needs permission to trace `process_id`."""
-    return scan_chunks(_read_memory(process_id), needles)
+    return _Scanner(needles).scan_chunks(_read_memory(process_id))
 
 
 def _read_file(path: Path) -> Iterator[bytes]:
