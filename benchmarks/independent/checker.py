@@ -148,6 +148,15 @@ def check_previews(history: History) -> Cases:
     yield any(PUBLIC_MARKER in scan.markers for scan in history.scans), "No silo holds the subject"
 
 
+def check_subjects(history: History) -> Cases:
+    """Nothing is dropped silently: every account and SSN of a question is searched."""
+    for ask in history.list_answered():
+        subjects = ask.answer["query"]["subjects"]
+        searched = {part["value"] for subject in subjects for part in subject["identifiers"]}
+        dropped = set(re.findall(r"\d[\d-]+", ask.question)) - searched
+        yield not dropped, f"{dropped=} {describe_ask(ask)}"
+
+
 def check_second_answers(history: History) -> Cases:
     """All calls return one answer: the first, or one that names it and loses no valid reply."""
     first_answers = {ask.answer["id"]: ask.answer for ask in history.asks if ask.answer}
@@ -219,6 +228,7 @@ CHECKS: dict[str, Check] = {
     "p5_limits": limits.check_release_limit,
     "p7_withheld": check_withheld_text,
     "p8_previews": check_previews,
+    "subjects": check_subjects,
     "second_answers": check_second_answers,
     "charges": limits.check_charges,
     "lookups": limits.check_lookup_budget,

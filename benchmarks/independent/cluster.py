@@ -90,7 +90,7 @@ class Cluster:
 
     def resume_nodes(self, *names: str) -> None:
         for outage in self._list_open_outages(names):
-            outage.restart_s = time.monotonic()
+            outage.restart_s = min(outage.restart_s, time.monotonic())
             self._send_signal(outage.node, signal.SIGCONT)
             outage.end_s = time.monotonic()
 

@@ -129,6 +129,10 @@ def omit_previewed_subject(history: History) -> None:
     next(iter(history.previews.values()))["query"]["subjects"].pop()
 
 
+def drop_subject(history: History) -> None:
+    history.asks[0].answer["query"]["subjects"].pop()
+
+
 def return_two_second_answers(history: History) -> None:
     for _ in range(2):
         _add_second_answer(history)
@@ -149,6 +153,7 @@ def charge_without_cause(history: History) -> None:
 def _add_lookups(history: History, investigator: str, lookup_count: int) -> None:
     ask = _add_ask(history)
     ask.asker, ask.lookup_count = f"other-member/{investigator}", lookup_count
+    ask.answer["query"]["subjects"] *= lookup_count
     for usage in history.lookup_usage.values():
         usage[ask.asker] = lookup_count
 
@@ -184,6 +189,7 @@ MUTATIONS: dict[str, list[Mutation]] = {
     "p5_limits": [exceed_limit],
     "p7_withheld": [quote_withheld_sentence, count_restricted_record, mark_withheld_account],
     "p8_previews": [send_customer_name, omit_previewed_subject],
+    "subjects": [drop_subject],
     "second_answers": [return_two_second_answers, change_asked_at, lose_first_reply],
     "charges": [charge_without_cause],
     "lookups": [exceed_investigator_lookups, exceed_member_lookups],

@@ -16,6 +16,7 @@ FETCH_RATE = 10
 RETRACTION_RATE = 5
 HIGH_LIMIT = 10_000_000
 LOOKUPS_PER_QUESTION = 16
+DELETION_TIMEOUT_S = 60
 SEGMENT_PATTERN = "*/*.answers.v1"
 
 
@@ -325,12 +326,15 @@ async def fail_archives(recorder: Recorder) -> None:
         await asyncio.to_thread(damage_data, name)
         await _start_and_ask(recorder, name)
     recorder.phase = "detach both archives"
-    with cluster.detach_archives():
-        first = history.asks[0]
-        fetch = await recorder.fetch_answer(first.answer["id"], first.asker)
-        if fetch.answer:
-            history.failures.append("The oldest answer needs no archive, so none was tested")
-        await asyncio.sleep(2)
+    oldest = history.asks[0]
+    async with asyncio.timeout(DELETION_TIMEOUT_S):  # The rolled-back store must delete it again.
+        while True:
+            await asyncio.sleep(2)
+            with cluster.detach_archives():
+                fetch = await recorder.fetch_answer(oldest.answer["id"], oldest.asker)
+                if not fetch.answer:
+                    await asyncio.sleep(2)
+                    break
     recorder.phase = "corrupt or delete every copy in one archive"
     for index, path in enumerate(list(cluster.archives[0].glob(SEGMENT_PATTERN))):
         if index % 2:
