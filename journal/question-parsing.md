@@ -46,7 +46,7 @@ terms, 90.3% with 40, 92.0% with 60 and 93.1% with 80 or 90, against the network
 |---|---|---|
 | `questions.txt` (training) | 587 of 594 | 587 of 597 |
 | `questions_held_out.txt` | 48 of 50 | 49 (47 to 49 over eight fits) |
-| `questions_fresh.txt`, first run | 49 of 58 | 49 (47 to 49 over later fits) |
+| `questions_fresh.txt`, first run | 49 of 58 | 49 (47 to 50 later) |
 | 500 real complaints with any subject (fewer is better) | 154 | 144 |
 | 809 SciFact claims with any subject (fewer is better) | 144 | 202 |
 
@@ -121,7 +121,7 @@ subject, and a narrative's doubtful name. Treating every preposition as a link w
 ## Other checks
 
 The names, code words and pairs of the sets at `28f1b5c` were run through real indexes, one phrasing for each form. Right answers rose from
-3,355 to 3,397 of 3,431, with changes to the name matcher; half of the phrasings are now training templates. Whole identifiers in a question
+3,355 to 3,399 of 3,431, with changes to the name matcher; half of the phrasings are now training templates. Whole identifiers in a question
 (`benchmarks.identifier_formats`) are at 98.3% found and 0.30% false. As typed parts they are at 98.6% and 0.11%, so most of the
 loss is in masked records. One false match was a label: `NMLS 3792407` matched every record with `NMLS`.
 

@@ -181,3 +181,10 @@ def test_part_that_nothing_can_match_is_refused(kind, value):
     subject = Subject(name="Ann Lee", identifiers=[Part(kind, value)])
     with pytest.raises(RefusalError, match=f"The {kind} .* cannot be searched"):
         prepare_query(Query(subjects=[subject]))
+
+
+@pytest.mark.parametrize("secret", ["PIN 7291", "CVV 482", "OTP 771204"])
+def test_secret_is_not_sent_as_a_code_with_its_label(secret):
+    query = parse_text(f"The caller got {secret} and used account 5501288170")
+    assert [subject.label for subject in query.subjects] == ["5501288170"]
+    assert secret.split()[1] not in list_sent_words(query)

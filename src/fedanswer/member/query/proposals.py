@@ -69,12 +69,12 @@ def _is_statement(question: Question) -> bool:
 def mark_redactions(question: Question, notices: Notices, identifiers: list[Span]) -> list[Span]:
     """Mark the restricted and secret tokens, and return the searchable masked values.
 
-    A mask that covers only part of one of `identifiers`, such as nine digits of a telephone number,
-    makes all of it a masked value.
+    A searchable mask that covers only part of one of `identifiers`, such as nine digits of a
+    telephone number, makes all of it a masked value. No span that overlaps a secret is sent.
     """
     spans, starts = [], [each.start for each in identifiers]
     for start, end, rule, is_withheld in _list_redactions(question):
-        outer = None if is_withheld or not starts else identifiers[bisect(starts, start) - 1]
+        outer = identifiers[bisect(starts, start) - 1] if starts and rule in MASKED_KINDS else None
         if (
             outer
             and outer.start <= start < end <= outer.end
