@@ -112,7 +112,8 @@ of the code. Its first run, on a real cluster of 12 silos and 6,450 documents, h
 | `after 12/1/2026` is refused | 1 | Kept |
 | An area code beside last four digits only ranks | 1 | None |
 
-The set now has 110 right in one process, and is no longer blind.
+With these changes 110 were right, in one process. With later changes to pattern grading, 120 are right on the real cluster.
+The set is no longer blind.
 
 For `X with Y`, a conjunction hides the holders of one, and alternatives assert them. `Subject.is_partial` lets the parser send both
 readings and has the enclave cap the looser one at possible. The same field serves a long suffix, a doubtful word beside a sure

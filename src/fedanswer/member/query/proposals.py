@@ -26,6 +26,7 @@ _TAX_LABELS = frozenset(["ssn", "social", "ein", "tin", "itin"])
 _WHOLE_KINDS = ("identifier", "phone", "account")
 # More small numbers than any identifier has groups are a pasted table.
 _SERIES = re.compile(r"\b\d\d?(?: \d\d?\b){34,}+")
+_GROUPED_NUMBER = re.compile(r"\d{3,4}(?:[- ]\d{3,4}){2,}")
 _PLAIN_WORDS = re.compile(r"(?:[A-Za-z'-]++[,.?]?(?: |$))++")
 # Between spans of equal length, any other kind is more specific than these.
 _GENERALITY = {"date": 1, "identifier": 2}
@@ -69,16 +70,17 @@ def _is_statement(question: Question) -> bool:
 def mark_redactions(question: Question, notices: Notices, identifiers: list[Span]) -> list[Span]:
     """Mark the restricted and secret tokens, and return the searchable masked values.
 
-    A searchable mask that covers only part of one of `identifiers`, such as nine digits of a
-    telephone number, makes all of it a masked value. No span that overlaps a secret is sent.
+    A mask that covers only part of one of `identifiers`, such as nine digits of a telephone number,
+    makes all of it a masked value. A secret's mask does so only for one group of a long number.
     """
     spans, starts = [], [each.start for each in identifiers]
     for start, end, rule, is_withheld in _list_redactions(question):
-        outer = identifiers[bisect(starts, start) - 1] if starts and rule in MASKED_KINDS else None
+        outer = None if is_withheld or not starts else identifiers[bisect(starts, start) - 1]
         if (
             outer
             and outer.start <= start < end <= outer.end
             and outer.end - outer.start > end - start
+            and (rule in MASKED_KINDS or _GROUPED_NUMBER.fullmatch(outer.values[0]))
         ):
             spans.append(replace(outer, is_masked=True))
         elif rule in MASKED_KINDS and end - start >= MIN_MASKED_LENGTH:
