@@ -87,7 +87,7 @@ def test_preview_shows_the_reading_and_the_editor_corrects_it(page):
 @pytest.mark.parametrize(
     "question",
     [
-        f"Lena Marchetti with account {ACCOUNT} since March 2026",
+        "Lena Marchetti with Thaddeus Oyelaran since March 2026",
         "Lena Marchetti but not the one born 1951",
         "wire fraud with no callback",
         NARRATIVE,
@@ -139,6 +139,12 @@ def test_answer_begins_with_each_holder_and_its_grade(page):
     expect(page.get_by_role("row", name="9988776655")).to_contain_text("At no searched member")
     expect(page.get_by_title("bank-c: Possible match")).to_be_visible()
     check_accessibility(page)
+
+
+def test_holder_of_one_part_of_a_conjunction_is_explained(page):
+    ask_question(page, "Lena Marchetti with Thaddeus Oyelaran")
+    expect_heading(page, "Only possible matches")
+    expect(page.get_by_role("table")).to_contain_text("only part of what was asked")
 
 
 def test_records_have_months_counts_and_further_pages(page):

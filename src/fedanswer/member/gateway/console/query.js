@@ -101,7 +101,8 @@ export function listHoldings(answers) {
         const label = labels[finding.subject] ?? finding.label;
         const holders = addSubject(label).get(label);
         const isBetter = !holders.has(silo) || holders.get(silo).is_partial > finding.is_partial;
-        if (isBetter) holders.set(silo, { ...finding, silo });
+        const isPartOfQuestion = query?.subjects[finding.subject].is_partial;
+        if (isBetter) holders.set(silo, { ...finding, silo, isPartOfQuestion });
       }
     }
   }

@@ -188,7 +188,7 @@ export function editQuestion(answer) {
 }
 
 export function askAboutSubject({ audit }, subject) {
-  const draft = createDraft({ subjects: [subject] });
+  const draft = createDraft({ subjects: [{ ...subject, is_partial: false }] });
   fillForm(audit, { question: describeParts(draft.subjects[0].parts), draft });
   submitForm();
 }

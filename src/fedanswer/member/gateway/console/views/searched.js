@@ -37,7 +37,14 @@ export function renderNotSearched(notices, renderAction) {
 }
 
 /** Returns why `holder` has its grade. */
-function describeHolder({ record_count, spelling, reasons = [], found = [], not_found = [] }) {
+function describeHolder({
+  record_count,
+  spelling,
+  reasons = [],
+  found = [],
+  not_found = [],
+  isPartOfQuestion,
+}) {
   const isRespelled =
     spelling && !found.some((part) => part.toLowerCase() === spelling.toLowerCase());
   const notes = [
@@ -45,6 +52,7 @@ function describeHolder({ record_count, spelling, reasons = [], found = [], not_
     isRespelled && `as “${spelling}”`,
     found.length > 1 && `with ${formatList(found.slice(1))}`,
     not_found.length && `without ${formatList(not_found)}`,
+    isPartOfQuestion && "only part of what was asked",
     ...reasons.map((reason) => REASONS[reason]),
   ];
   return notes.filter(Boolean).join(" · ");
