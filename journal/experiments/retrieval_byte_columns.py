@@ -9,7 +9,6 @@ Both scorers run the same questions of frequent words on the largest segment of 
 import math
 import sys
 import time
-from functools import partial
 from pathlib import Path
 
 import numba
@@ -21,9 +20,9 @@ from fedanswer.member.index.indexing import decode_passages
 from fedanswer.member.index.kernels.query import prepare_batch
 from fedanswer.member.index.kernels.scoring import rank_passages
 from fedanswer.member.index.search import Search
-from fedanswer.member.text.terms import hash_word
 from fedanswer.member.index.segment import Segment
 from fedanswer.member.index.snapshot import SegmentView, Snapshot
+from fedanswer.member.text.terms import hash_word
 
 BLOCK_PASSAGES = 16_384
 MAX_PROBED_PASSAGES = 64

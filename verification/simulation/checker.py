@@ -54,7 +54,10 @@ class Checker:
 
     def _check_durability(self, key):
         # A store that has lost its disk still counts until its successor votes.
-        copy_count = sum(key in storage.inventory or key in storage.archived for _, storage in self.latest_voters.values())
+        copy_count = sum(
+            key in storage.inventory or key in storage.archived
+            for _, storage in self.latest_voters.values()
+        )
         if copy_count < self._majority:
             raise InvariantError(f"durability: a saved answer has copy_count={copy_count}")
 

@@ -5,11 +5,11 @@ from unittest.mock import patch
 
 from fedanswer.common.replication import messages
 from fedanswer.common.replication.operations import QuorumOperation
+from fedanswer.common.replication.streams import Extent
 from fedanswer.enclave.store import replica
+from fedanswer.enclave.store.storage import Storage
 from fedanswer.enclave.store.synchronizer import Synchronizer
 from fedanswer.member.silo.quota import Quota
-from fedanswer.common.replication.streams import Extent
-from fedanswer.enclave.store.storage import Storage
 from verification.simulation.archiving import read_answer
 from verification.simulation.checker import InvariantError
 from verification.simulation.faults import MAX_FAULT_DURATION_S, FaultInjector
@@ -72,7 +72,8 @@ def _check_convergence(world, injector):
 
     def is_fully_replicated():
         return all(
-            store.replica.is_operational and not store.replica.storage.list_missing(Extent(*key, key.record_index + 1))
+            store.replica.is_operational
+            and not store.replica.storage.list_missing(Extent(*key, key.record_index + 1))
             for store in world.stores
             for key in world.checker.saved_answers
         )

@@ -18,6 +18,7 @@ from fedanswer.common.errors import ProtocolError
 from fedanswer.common.protocol.encoding import Buffer, decode_message, encode_message
 from fedanswer.common.replication.messages import NO_BOOT, LedgerHead, Vector, merge_vectors
 from fedanswer.common.replication.streams import (
+    FIRST_HEAD_INDEX,
     FIRST_KEY,
     INDEX_BITS,
     LEDGER_PREFIX_BYTES,
@@ -25,7 +26,6 @@ from fedanswer.common.replication.streams import (
     Record,
     RecordKey,
     get_ledger_prefix,
-    FIRST_HEAD_INDEX,
 )
 from fedanswer.enclave.store.inventory import ChangeHistory, Inventory, iterate_keys
 from fedanswer.enclave.store.manifests import MANIFEST_PREFIX, ManifestIndex
