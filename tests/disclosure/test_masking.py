@@ -60,6 +60,16 @@ def test_identity_value_is_masked_and_searchable(text, expected_text, expected_v
         ("Her password is {} and was reused.", "sunshine"),
         ("He used password {} to log in.", "Tr0ub4dor&3"),
         ("pw: {}", "hunter2"),
+        ("Her password is now {}.", "sunshine"),
+        ("Her password is also {}.", "Tulip2291"),
+        ("She used {} as her online banking password.", "Tulip#2291"),
+        ("The password that she typed into the form, {}, is old.", "tulip2291"),
+        ('{{"password": "{}"}}', "sunshine"),
+        ("Her login is jroe / {}.", "Tulip#2291"),
+        ("Creds: jroe@mail.example:{}", "Tulip2291"),
+        ("https://jroe:{}@portal.example/login", "sunshine"),
+        ("Her passphrase is {}.", "purple monkey dishwasher"),
+        ("The one-time code was {}.", "X7K2PQ"),
         ('The password was changed to "{}" on Monday.', "blue horse staple"),
         ("Mother's maiden name is {}.", "Van Dyke"),
         ("Security answer: {}.", "Rusty"),
@@ -89,12 +99,31 @@ def test_secret_or_condition_is_masked_and_not_searchable(template, secret):
         "The ZIP code is 33602-1182.",
         "Her password was reset and the PIN was changed on 3/14.",
         "cancer charity scams",
+        "The password was reset by jroe1984 from device ab12cd34ef.",
+        "A password reset link went to crook77@mail.example from secure24.example.",
+        "The password reset preceded a payment to $mule2291.",
+        "The password reset came from user tulip2291.",
+        "Password reset, then Zelle to jdoe77.",
+        "Login from Chrome/Windows10 at noon.",
         "Login from 103[.]145[.]121[.]133.",
         "See 15 U.S. Code 1681.",
     ],
 )
 def test_ordinary_number_stays_readable(text):
     assert disclose_text(text) == (text, [], [])
+
+
+@pytest.mark.parametrize(
+    ("text", "expected"),
+    [
+        ("PIN changed from 7316 to 5530.", "PIN changed from **** to ****."),
+        ("Password changed from Tulip2291 to Daisy5530.", "Password changed from **** to ****."),
+        (f"{CARD}, exp 09/28, sec 731", "************6467, exp 09/28, sec ****"),
+        (f"{CARD} CID 731", "************6467 CID ****"),
+    ],
+)
+def test_second_value_after_one_label_is_masked(text, expected):
+    assert disclose_text(text).text == expected
 
 
 def test_no_generated_card_or_tax_id_leaks():

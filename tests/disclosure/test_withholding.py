@@ -20,6 +20,8 @@ BEFORE, AFTER = "Account 48392017 received three wires.", "The customer withdrew
     [
         "Account 71100004 is in SAR 4471.",
         "We told FinCEN about 71100004.",
+        "SAR2026-114 for 71100004.",
+        "SARFiled=Y for 71100004.",
         "The BSA officer submitted the report.",
         "We filed a SAR on 2 May. The report names 71100004.",
         "A Suspicious&nbsp;Activity<br>Report covers 71100004.",
@@ -45,6 +47,7 @@ def test_restricted_statement_is_deleted_without_a_trace(statement):
         "Mrs. Roe reported suspicious charges, so we filed two chargebacks.",
         "Sara Strand wired the closing funds to a spoofed attorney.",
         "The memo named account 773100459921.",
+        "The request came from Paralegal.324343@Mail.Example.",
         "Beneficiary: Ina Clay, on behalf of Virginia Slivka.",
         "Alert on counterparty Robyn Washington, acct x8475; the reviewer escalated it.",
         "Harbor Bank sent a 314(b) request about 71100004.",

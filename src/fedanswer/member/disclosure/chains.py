@@ -99,6 +99,13 @@ def build_chains(text: str, groups: list[DigitGroup], labels: list[Phrase]) -> l
                 is_listed = _LIST_SEPARATOR.fullmatch(text, previous_end, group.start)
                 chains.append([Number("public" if is_listed else label, [group])])
             elif is_near and label in (None, chain_label):
+                previous = chains[-1][-1]
+                if (  # "PIN changed from 7316 to 5530"
+                    previous.label == "pin"
+                    and len(group.digits) == len(previous.groups[0].digits)
+                    and _LIST_SEPARATOR.fullmatch(text, previous_end, group.start)
+                ):
+                    label = "pin"
                 chains[-1].append(Number(label, [group]))
             else:
                 chains.append([Number(label, [group])])

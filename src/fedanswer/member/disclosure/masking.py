@@ -14,6 +14,11 @@ from fedanswer.member.disclosure.chains import (
 from fedanswer.member.disclosure.digits import NUMBER_WORDS, DigitGroup, find_digit_groups
 from fedanswer.member.disclosure.lexicon import Lexicon, Phrase, fold_text, read_data
 from fedanswer.member.disclosure.numbers import find_leading_masks, find_number_masks
+from fedanswer.member.disclosure.passwords import (
+    find_nearby_passwords,
+    find_paired_password,
+    find_url_passwords,
+)
 from fedanswer.member.disclosure.rules import DisclosureRules
 from fedanswer.member.disclosure.shapes import (
     CARD_LENGTHS,
@@ -38,7 +43,10 @@ _PERSONS = Lexicon({"person": _PHRASES["person"]})
 _ATTACHED_NUMBER = re.compile(rb"[0-9](?<=[a-z][0-9])(?=[0-9][0-9])")
 
 _REPLY = r"[^.?\n]{0,40}\?\s(?:[\w ]{1,24}: )?(?:(?:yes|yeah|sure|ok|okay|uh|um|it's|it is)\W+)*+"
-_COPULA = r"(?: [\w']+){0,5}?(?: (?:is|was|are|were|(?:changed|reset|set) to):? | ?[:=] ?| - )"
+_COPULA = (
+    r"(?: [\w']+){0,5}?(?: (?:is|was|are|were|(?:changed|reset|set) to):? | ?[:=] ?| - )"
+    r"(?:(?:now|also|still|just) )?+"
+)
 # What a note says about a secret, as opposed to the secret itself.
 _PREDICATE = (
     r"(?!(?-i:[a-z]+(?:ed|ly)|reset|stolen|given|taken|sent|set|known|written|forgotten|weak|wrong"
@@ -46,7 +54,7 @@ _PREDICATE = (
     r"|and|or|of|by|for|at|with|been"
     r"|unsuccessful|what|I|s?he|they|it|we|you)\b(?![\d@#$%*_]))"
 )
-_QUOTED = r"""[\w ]{0,16}[ :=(,]{1,3}["'](?P<quoted>[^"\n]{1,120}?)["'](?!\w)"""
+_QUOTED = r"""(?:["'](?=:)|[\w ]{0,16})[ :=(,]{1,3}["'](?P<quoted>[^"\n]{1,120}?)["'](?!\w)"""
 _CLAUSE = (
     r"(?P<clause>[^\s.,;:!?]++(?: (?!(?:and|but|so|which|who|in|on|since|last)\b)[^\s.,;:!?]++)"
 )
@@ -70,6 +78,8 @@ _VALUE_SOURCES: dict[str, tuple[MaskRule, str]] = {
         r"(?=\S{0,64}[\d@#$%*_]|\S{1,64}!\S|(?-i:[A-Za-z]*[a-z][A-Z]|[A-Z][a-z]+[!.,;)])))"
         r"(?P<token>\S{0,256}[^\s.,;)](?: \d{1,4}\b)?)",
     ),
+    # A code of digits alone is masked on the digit stream.
+    "pin": ("secret", rf"(?:{_COPULA}|,? )(?P<token>(?-i:(?=\d*[A-Z]+\d)[A-Z\d]{{5,8}}))(?!-?\w)"),
     "security_answer": (
         "secret",
         rf"(?:(?:{_REPLY}|(?: \([^)]{{1,40}}\))?{_COPULA}){_PREDICATE}|,? \(?(?=(?-i:[A-Z][a-z])))"
@@ -92,7 +102,7 @@ def find_masks(text: str, rules: DisclosureRules) -> list[Mask]:
     """Return the disjoint masks of normalized `text`, in order."""
     folded = fold_text(text)
     groups, ambiguous_groups = find_written_groups(text)
-    masks: list[Mask] = []
+    masks = list(find_url_passwords(text))
     if fragments := [g for g in groups if text[g.start - 1] != " " or len(g.digits) <= 3]:
         masks += _find_foreign_tax_ids(text, fragments)
         if any(text[group.start - 1].isalpha() for group in fragments):
@@ -167,7 +177,11 @@ def _find_word_masks(text: str, folded: bytes, phrases: list[Phrase]) -> Iterato
     has_condition = any(phrase[0] == "health_condition" for phrase in phrases)
     has_person = has_condition and bool(_PERSONS.find_phrases(folded) or _NAME.search(text))
     for category, start, end in phrases:
-        if category == "health_condition":
+        if category == "password":
+            yield from find_nearby_passwords(text, start, end)
+        if category == "login":
+            yield from find_paired_password(text, end)
+        elif category == "health_condition":
             if has_person and (match := _CONDITION_END.match(text, end)):
                 yield Mask(folded.rfind(b" ", 0, start) + 1, match.end(), "health_condition")
         elif category in _VALUES:

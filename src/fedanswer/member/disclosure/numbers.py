@@ -42,6 +42,7 @@ _PAYMENT_WORD = re.compile(r"\b(?:ach|bank|transfer|(?:fed)?wire)", re.IGNORECAS
 _CARD_SUFFIX = re.compile(
     r"(?:[=D]|\^[^^]{0,30}\^)(\d{7,}+)"
     r"|\W{1,3}(?:exp\w*\W{1,3})?\d\d[/|]\d{2,4}[ |,;:/]{1,3}(\d{3,4})\b"
+    r"|[^.\n]{0,24}?\b(?i:cid|sec)\W{1,3}(\d{3,4})\b"
 )
 
 

@@ -33,6 +33,8 @@ _OWN_SUBJECT = re.compile(
 )
 # "GJ" is no cue in "TS-0157-GJ".
 _CODE_FRAGMENT = re.compile(rb"[a-z]{1,3} \d|(?<=\d )[a-z]{1,3}\b")
+# Nor is "paralegal" in "paralegal.24@mail.example". A term that names a topic withholds even there.
+_MAILBOX_END = re.compile(r"[\w.+-]{0,64}@\w")
 _NAME = re.compile("[A-Z][a-z]+ [A-Z][a-z]")
 
 Spans = Sequence[tuple[int, int]]
@@ -84,7 +86,7 @@ def _classify_sentences(
     for rule, start, end in matches:
         first_index = bisect_right(spans, (start + 1,)) - 1
         if rule == "cue":
-            if not _CODE_FRAGMENT.match(folded, start):
+            if not (_CODE_FRAGMENT.match(folded, start) or _MAILBOX_END.match(text, end)):
                 candidates.add(first_index)
         else:  # A line break may divide the match.
             verdicts |= dict.fromkeys(range(first_index, bisect_right(spans, (end,))), rule)
