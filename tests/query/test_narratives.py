@@ -51,6 +51,10 @@ def test_victim_and_incidental_details_are_no_subjects():
         "Tunde Oyelaran, 82, withdrew his savings.",
         "Tunde Oyelaran, a customer of ours, withdrew his savings.",
         "Teller Tunde Oyelaran stopped a withdrawal.",
+        "The scammer convinced Tunde Oyelaran to buy gold.",
+        "Tunde Oyelaran's account was taken over. The thief changed Oyelaran's address.",
+        "Someone used the identity of Tunde Oyelaran to open a loan.",
+        "A check written by Tunde Oyelaran was altered. Oyelaran noticed it on his statement.",
     ],
 )
 @pytest.mark.parametrize("continuation", [NARRATIVE, "It was a courier scam."])
@@ -58,6 +62,14 @@ def test_askers_own_party_is_not_sent(opening, continuation):
     assert list_sent_words(parse_text(f"{opening} {continuation}")).isdisjoint(
         ["tunde", "oyelaran"]
     )
+
+
+def test_victims_home_is_not_sent_when_a_suspect_visits_it():
+    question = (
+        "Tunde Oyelaran was told to buy gold. A courier named Wei Zhang collected it from his "
+        "home at 48 Larch Street. Has anyone seen similar?"
+    )
+    assert format_subjects(question) == "Wei Zhang"
 
 
 def test_restricted_sentence_sends_no_word_and_no_party():

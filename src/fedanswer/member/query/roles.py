@@ -71,9 +71,25 @@ _VICTIM_PREDICATE = re.compile(
     r"|complained|disputed|(?:called|contacted|told) us|(?:was|got|has been) (?:\w+ly )?"
     r"(?:scammed|defrauded|tricked|conned|deceived|duped|told|contacted|persuaded|instructed"
     r"|targeted|victimized|diagnosed)"
-    r"|(?:received|got|had) an? (?:\w+ )?(?:call|text|e-?mail|pop-?up))\b",
+    r"|(?:received|got|had) an? (?:\w+ )?(?:call|text|e-?mail|pop-?up)"
+    r"|noticed|discovered|realized|(?:did not|didn't|never) (?:authorize|recognize)d?)\b"
+    # The owner of what a fraudster took or misused.
+    r"|(?:'s?|(?<='s)| had (?:his|her|their))(?: [\w-]+){1,5} (?:taken over|stolen|compromised"
+    r"|hacked|hijacked|drained|emptied|skimmed|cloned|washed|forged|ported|sim.swapped|spoofed)\b",
     re.IGNORECASE,
 )
+# What a fraudster does to a victim, before the victim's name.
+_VICTIMIZATION = re.compile(
+    r"\b(?:(?<!\bwas )(?<!\bis )(?<!\bam )(?<!\bare )(?<!\bwere )"
+    r"(?:convinced|persuaded|tricked|scammed|defrauded|conned|duped|deceived|pressured|coached"
+    r"|threatened|targeted|exploited|befriended|extorted|phished)"
+    rf"|(?:{'|'.join(sorted(vocabulary.SUSPECT_WORDS))})s? (?:then )?"
+    r"(?:told|instructed|asked|contacted|texted|e-?mailed|talked)"
+    r"|(?:used|using|stole|stolen|assumed) (?:the )?identity of"
+    r"|(?:stole|stolen)(?: \S+){0,3} from) (?:(?:mr|mrs|ms|dr)\.? )?\Z",
+    re.IGNORECASE,
+)
+_VISITED_HOME = re.compile(r"\b(?:from|to|at) (?:his|her|their) (?:home|house)(?:,| at| on) \Z")
 
 
 def assign_roles(question: Question, spans: list[Span]) -> dict[Span, Role]:
@@ -146,7 +162,7 @@ def _find_stated_role(question: Question, span: Span) -> Role | None:
         is_impostor = role is Role.STAFF and not _is_own_staff(head, modifiers)
         if is_impostor or "your" in modifiers[:1] or (head == "members" and "our" not in modifiers):
             return Role.COUNTERPARTY
-        is_victim = role is Role.CUSTOMER and is_name and _VICTIM_PREDICATE.match(text, span.end)
+        is_victim = role is Role.CUSTOMER and is_name and _is_victim(question, span)
         return Role.VICTIM if is_victim else role
     if head in _OWN_DETERMINERS and (labels or not is_name):
         return Role.CUSTOMER if span.kind in ("account", "last_four") else Role.STAFF
@@ -173,7 +189,15 @@ def _find_stated_role(question: Question, span: Span) -> Role | None:
                 role is not Role.STAFF or _is_own_staff(word, match[0].split())
             ):
                 return role
-    return Role.VICTIM if is_name and _VICTIM_PREDICATE.match(text, span.end) else None
+    return Role.VICTIM if is_name and _is_victim(question, span) else None
+
+
+def _is_victim(question: Question, span: Span) -> bool:
+    """Return whether the name `span` is the subject or the object of a clause about a victim."""
+    is_object = not question.get_span_tokens(span)[0].is_request and _VICTIMIZATION.search(
+        question.text, max(0, span.start - 64), span.start
+    )
+    return bool(is_object or _VICTIM_PREDICATE.match(question.text, span.end))
 
 
 def _is_sender(question: Question, span: Span) -> bool:
@@ -237,6 +261,11 @@ def _find_possessor(question: Question, span: Span, roles: dict[Span, Role]) -> 
     pronoun = next((key for key in keys if key not in _LINKS), "")
     if pronoun not in ("her", "his", "she", "he") or "gave" in keys:
         return None
+    # In "the courier took it from his home at ...", the pronoun is not the sentence's subject.
+    if Role.VICTIM in roles.values() and _VISITED_HOME.search(
+        question.text, max(0, span.start - 24), span.start
+    ):
+        return Role.VICTIM
     mentions: dict[Token, Role] = {
         question.get_span_tokens(other)[0]: role
         for other, role in roles.items()
