@@ -1,4 +1,7 @@
+import pytest
+
 from fedanswer import Client
+from fedanswer.importers import ImportOptions, read_documents
 from tests.importers.test_formats import SUBJECT, create_batch, create_block
 
 NARRATIVE = "Cash deposits were wired abroad on the day that they arrived."
@@ -34,3 +37,20 @@ def test_subject_identifiers_match_and_are_quoted_like_any_text(start_cluster, t
             assert expected in excerpt, topic
             assert "X48213" not in excerpt
             assert "6789" not in excerpt
+
+
+@pytest.mark.parametrize(
+    ("name", "default_type", "expected_type"),
+    [
+        ("SAR_2026_114_narrative.txt", None, "sar"),
+        ("SARs/2026/114.txt", None, "sar"),
+        ("SAR_2026_114_narrative.txt", "case_note", "case_note"),
+        ("Sara Roe/non-SAR note.txt", None, "case_note"),
+    ],
+)
+def test_path_marks_a_file_as_a_sar(tmp_path, name, default_type, expected_type):
+    path = tmp_path / name
+    path.parent.mkdir(parents=True, exist_ok=True)
+    path.write_text("Cash was split across account 71100094.")
+    (document,) = read_documents([tmp_path], ImportOptions(default_type=default_type))
+    assert document.type == expected_type

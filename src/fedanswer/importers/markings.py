@@ -1,7 +1,8 @@
-"""The columns that mark a record as a SAR or as restricted. In doubt, a record is marked."""
+"""The columns and paths that mark a record as a SAR or as restricted. In doubt, it is marked."""
 
 import re
 from collections.abc import Sequence
+from pathlib import PurePath
 from typing import NamedTuple
 
 from fedanswer.importers.options import ColumnMap
@@ -20,7 +21,8 @@ _PROHIBITION = re.compile(
     r"|(?:donot|dont|not?|notfor)(?:shar|disclos|releas)\w*)(?:flag|ind|yn)?"
 )
 _PERMISSION = re.compile(r"(?:is|can|may|okto)?(?:share|share?able|sharingallowed)(?:flag|ind|yn)?")
-_SAR_VALUE = re.compile(r"(?<![a-z])sarx?(?![a-z])|suspicious.?activity.?report|fincen", re.I)
+_SAR_VALUE = re.compile(r"(?<![a-z])sar[sx]?(?![a-z])|suspicious.?activity.?report|fincen", re.I)
+_NEGATED_SAR = re.compile(r"(?<![a-z])(?:no[nt]?|without).?sar", re.I)
 _RESTRICTED_VALUE = re.compile(r"\b(?:restricted|privileged|do.?not.?share)", re.I)
 _NEGATIVE_VALUES = ("0", "n", "no", "f", "false")
 _FALSE_VALUES = (*_NEGATIVE_VALUES, "", "none", "null", "na")
@@ -30,6 +32,14 @@ _TRUE_VALUES = ("1", "y", "yes", "t", "true")
 def normalize_name(name: object) -> str:
     """Return `name` in lower case with only its letters and digits."""
     return _SEPARATORS.sub("", name).casefold() if isinstance(name, str) else ""
+
+
+def is_sar_path(path: str) -> bool:
+    """Return whether a file's name says SAR, or one of its directories has just that name."""
+    *directories, name = PurePath(path).parts
+    return bool(_SAR_VALUE.search(_NEGATED_SAR.sub("", name))) or any(
+        map(_SAR_VALUE.fullmatch, directories)
+    )
 
 
 class MarkingColumns(NamedTuple):

@@ -6,6 +6,7 @@ from pathlib import PurePath
 from fedanswer.common.protocol.document import MAX_DOCUMENT_LENGTH, Document
 from fedanswer.importers.columns import find_layout
 from fedanswer.importers.fields import build_document
+from fedanswer.importers.markings import is_sar_path
 from fedanswer.importers.source import Rows, Source
 from fedanswer.importers.tables import MAX_HEADER_ROW
 
@@ -17,7 +18,9 @@ def read_rows(source: Source) -> Rows:
 
 
 def build_file_document(source: Source, text: str) -> Document:
-    return build_document({"text": text.strip()}, source.options, get_id_prefix(source))
+    is_sar = not source.options.default_type and is_sar_path(source.path)
+    fields = {"text": text.strip(), "type": "sar" if is_sar else None}
+    return build_document(fields, source.options, get_id_prefix(source))
 
 
 def is_table(source: Source) -> bool:

@@ -1,7 +1,7 @@
 """FinCEN SAR batch XML: one document per Activity element.
 
-The text is the narrative. The subjects' identifiers are the title, which is searched but never
-quoted: their layout would tell a reader that a report exists. The filer and filing date are unread.
+The text is the narrative. The subjects' identifiers are the title, which is quoted in the layout
+of a table's party columns. The filer and filing date are unread.
 """
 
 from collections.abc import Iterator
