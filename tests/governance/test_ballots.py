@@ -5,7 +5,7 @@ from fedanswer import Client, SiloAdmin
 from fedanswer.common.attestation.enclave import verify_enclave
 from fedanswer.common.config import read_json
 from fedanswer.common.protocol.policy import PolicyChain
-from fedanswer.common.protocol.proposals import Approval, Ballot, Proposal
+from fedanswer.common.protocol.proposals import Approval, Ballot, Proposal, combine_approvals
 from fedanswer.operator.coordinator.proposals import MAX_PENDING_PROPOSALS, ProposalRegistry
 from tests.consortium import OTHER_MEASUREMENT, MemoryConsortium
 from tests.governance.commands import invoke_command
@@ -68,6 +68,19 @@ def test_unsigned_proposals_and_forged_approvals_displace_nothing():
     ballots = registry.list_ballots(consortium.chain)
     assert len(ballots) == MAX_PENDING_PROPOSALS
     assert [ballot for ballot in ballots if ballot.approvals] == [expected]
+
+
+def test_approval_without_its_share_does_not_block_a_key_rotation():
+    consortium, registry = MemoryConsortium(), ProposalRegistry()
+    consortium.rotate_key()
+    signed = consortium.sign_successor(storage_key=consortium.create_storage_key())
+    proposal = Proposal(signed.body)
+    for name, keys in consortium.keys.items():
+        share = b"" if name == "bank-0" else signed.approval_shares[name]
+        approval = Approval(name, keys.sign_bytes("policy", proposal.digest), share)
+        ballot = registry.merge_ballot(Ballot(proposal, [approval]), consortium.chain)
+    consortium.chain.extend([combine_approvals(proposal, ballot.approvals)])
+    assert consortium.chain.current.key_manifest.epoch == 1
 
 
 def test_old_code_is_approved_only_until_its_retirement():

@@ -4,10 +4,18 @@ from contextlib import suppress
 
 from fedanswer.common.errors import VerificationError
 from fedanswer.common.protocol.credentials import verify_member_signature
-from fedanswer.common.protocol.policy import PolicyChain
+from fedanswer.common.protocol.policy import Policy, PolicyChain, is_valid_share
 from fedanswer.common.protocol.proposals import Approval, Ballot, Proposal
 
 MAX_PENDING_PROPOSALS = 8
+
+
+def _has_valid_share(approval: Approval, policy: Policy) -> bool:
+    """The signature does not cover the share, and one invalid share would block the policy."""
+    manifest = policy.key_manifest
+    if manifest and manifest.approval_shares and manifest.policy_digest == policy.previous_digest:
+        return is_valid_share(manifest.approval_shares, approval.member, approval.approval_share)
+    return not approval.approval_share
 
 
 class ProposalRegistry:
@@ -25,13 +33,13 @@ class ProposalRegistry:
     def merge_ballot(self, ballot: Ballot, chain: PolicyChain) -> Ballot:
         """Add `ballot`, and return it with every known approval. Raises VerificationError."""
         self.list_ballots(chain)
-        chain.validate_successor(ballot.proposal.policy)
+        policy = chain.validate_successor(ballot.proposal.policy)
         approvals = dict(self._approvals.get(ballot.proposal, {}))
         digest = ballot.proposal.digest
         # One coordinator's forged approval must not void the valid ones that a member sends on.
-        # The signature does not cover the share, so a later copy never replaces an approval.
         for approval in ballot.approvals[: len(chain.current.members) + 1]:
-            if approval.member not in approvals and approval.signed.body == digest:
+            is_new = approval.member not in approvals
+            if is_new and approval.signed.body == digest and _has_valid_share(approval, policy):
                 with suppress(VerificationError):
                     verify_member_signature(
                         chain.current, approval.member, "policy", approval.signed
