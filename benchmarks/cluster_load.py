@@ -11,9 +11,11 @@ import threading
 import time
 from collections import Counter
 from collections.abc import Iterator
-from contextlib import contextmanager
+from contextlib import ExitStack, contextmanager
 from dataclasses import replace
 from pathlib import Path
+
+from msgspec import structs
 
 from benchmarks.faults.injection import pause_nodes
 from benchmarks.generated_cluster import (
@@ -24,9 +26,12 @@ from benchmarks.generated_cluster import (
     report_progress,
     start_generated_cluster,
 )
+from benchmarks.shaped_link import open_shaped_link
 from fedanswer.cluster.local import LocalCluster
 from fedanswer.cluster.processes import Supervisor
+from fedanswer.common.config import read_config, write_config
 from fedanswer.common.protocol.host_client import fetch_enclave_status
+from fedanswer.member.silo.config import SiloConfig
 from fedanswer.workload.clocks import read_clock
 from fedanswer.workload.history import Outage, open_recorder, read_history
 from fedanswer.workload.load import run_load
@@ -34,6 +39,8 @@ from fedanswer.workload.promises import check_history
 from fedanswer.workload.report import format_figures, summarize_history
 
 PHASES = ("skewed", "unique", "faults")
+SILOS_PER_PROXY = 12
+LINK_MBIT_S = 10_000
 SCRAPE_INTERVAL_S = 0.25
 
 
@@ -90,8 +97,27 @@ def restart_replicas_and_pause_silo(cluster: LocalCluster, history_directory: Pa
                 record(Outage(silo, started_at, read_clock()))
 
 
+@contextmanager
+def delay_silo_links(cluster: LocalCluster, round_trip_ms: float) -> Iterator[None]:
+    """Restart the cluster with every silo's connections passing through a delaying proxy."""
+    addresses = {each for node in cluster.topology.list_nodes() for each in node.addresses}
+    with ExitStack() as links:
+        if round_trip_ms:
+            cluster.down()
+            for index, path in enumerate(map(cluster.get_silo_config_path, cluster.silo_names)):
+                if index % SILOS_PER_PROXY == 0:
+                    link = open_shaped_link(addresses, LINK_MBIT_S, round_trip_ms / 1000)
+                    url = links.enter_context(link).url
+                write_config(path, structs.replace(read_config(path, SiloConfig), https_proxy=url))
+            cluster.up()
+        yield
+
+
 def run_benchmark(options: argparse.Namespace) -> bool:
-    with start_generated_cluster(options) as cluster:
+    with (
+        start_generated_cluster(options) as cluster,
+        delay_silo_links(cluster, options.round_trip_ms),
+    ):
         warm_up = replace(create_load(cluster, options, options.warmup_s), silo_config_paths=())
         with run_load(warm_up, cluster.directory / "warm-up"):
             report_progress(f"Warming up for {options.warmup_s:g} s.")
@@ -140,6 +166,7 @@ def main() -> None:
     parser = create_parser(__doc__)
     parser.add_argument("--duration-s", type=float, default=30, help="of the measurement")
     parser.add_argument("--warmup-s", type=float, default=5, help="before the measurement")
+    parser.add_argument("--round-trip-ms", type=float, default=0, help="added to silos' links")
     parser.add_argument(
         "--phases",
         nargs="+",

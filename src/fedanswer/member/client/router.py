@@ -17,6 +17,7 @@ from fedanswer.member.client.connector import create_connector
 from fedanswer.member.client.dispatcher import (
     DEADLINE_S,
     LATE_DEADLINE_S,
+    MAX_TICK_GAP_S,
     MIN_ATTEMPT_S,
     TIMED_OUT,
     Attempt,
@@ -31,7 +32,6 @@ from fedanswer.member.client.route import Route
 from fedanswer.member.client.verification import AggregatorVerifier
 
 DIRECTORY_REFRESH_INTERVAL_S = 10.0
-DIRECTORY_TICK_S = 0.1
 CLOSED = Refusal("unavailable", "The client was closed")
 
 AggregatorList = Annotated[list[str], msgspec.Meta(min_length=1, max_length=256)]
@@ -116,12 +116,15 @@ class Router:
         return outcome
 
     async def _wait_for_directory(self) -> None:
-        """The timeout counts ticks, so that a stall of the event loop does not use it up."""
-        for _ in range(int(DEADLINE_S / DIRECTORY_TICK_S)):
+        """A stall of the event loop uses up at most MAX_TICK_GAP_S of the timeout."""
+        remaining_s = DEADLINE_S
+        while remaining_s > TICK_INTERVAL_S:
+            started_at_s = time.monotonic()
             with contextlib.suppress(TimeoutError):
-                async with asyncio.timeout(DIRECTORY_TICK_S):
+                async with asyncio.timeout(2 * TICK_INTERVAL_S):
                     await self._has_directory.wait()
                     return
+            remaining_s -= min(time.monotonic() - started_at_s, MAX_TICK_GAP_S)
         raise RefusalError("unavailable", f"None of coordinators={self._coordinators} is reachable")
 
     def _set_outcome(self, call: Call, outcome: Result | Refusal | Exception) -> None:
