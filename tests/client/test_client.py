@@ -4,6 +4,7 @@ import json
 import signal
 import time
 from pathlib import Path
+from random import Random
 
 import pytest
 
@@ -204,3 +205,9 @@ async def test_overlong_name_crashes_nothing(client):
         await client.ask("named " + "'".join(["Мария"] * 300), investigator="alice")
     answer = await client.ask(QUESTION, investigator="alice", wait_for_all=True)
     assert list_matches(answer) == ["bank-b", "bank-c"]
+
+
+async def test_long_pasted_table_is_answered(client):
+    table = " ".join(map(str, Random(0).choices(range(100), k=2900)))
+    answer = await client.ask(f"Deposits by day: {table}", investigator="alice")
+    assert not answer.query.subjects

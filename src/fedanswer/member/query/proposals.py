@@ -74,7 +74,12 @@ def mark_redactions(question: Question, notices: Notices, identifiers: list[Span
     makes all of it a masked value. A secret's mask does so only for one group of a long number.
     """
     spans, starts = [], [each.start for each in identifiers]
+    tables = [match.span() for match in _SERIES.finditer(question.text)]
     for start, end, rule, is_withheld in _list_redactions(question):
+        if not is_withheld and any(first <= start < last for first, last in tables):
+            for token in question.get_tokens(start, end):  # A checksum holds by chance there.
+                token.is_secret = True
+            continue
         outer = None if is_withheld or not starts else identifiers[bisect(starts, start) - 1]
         if (
             outer
