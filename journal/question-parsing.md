@@ -126,6 +126,10 @@ The names, code words and pairs of the sets at `28f1b5c` were run through real i
 (`benchmarks.identifier_formats`) are at 98.3% found and 0.30% false. As typed parts they are at 98.6% and 0.11%, so most of the
 loss is in masked records. One false match was a label: `NMLS 3792407` matched every record with `NMLS`.
 
+About 2.5% of lists of 8-digit accounts, or of SSNs, passed a card's checksum across their separator and were searched as one card.
+Complete numbers joined by `or` or `and` now stay apart. In a record, unlabelled `52370483, 58440769` and `4839-2017, 5501-2881` are still
+masked, and so not found, because a card is also written that way.
+
 Disabling 16 rules one at a time changed between 0 and 6 of 1,530 labelled inputs each. They were kept, because the set has few of the narratives and
 lower-case customer names that the silent ones exist for.
 

@@ -184,6 +184,16 @@ def test_part_that_cannot_be_searched_is_reported_and_hides_no_holder(part):
     assert [part.endswith(each.text) for each in answer.not_searched] == [True]
 
 
+@pytest.mark.parametrize("separator", [" or ", ", "])
+@pytest.mark.parametrize(
+    "values", [("27056970", "65969062"), ("SSN 389-11-3473", "SSN 201-15-8046")]
+)
+def test_listed_numbers_that_pass_a_cards_checksum_together_stay_apart(values, separator):
+    assert list_grades(f"Who has seen {separator.join(values)}?", *values) == ["match", "match"]
+    record = f"He used {' and '.join(values)}."
+    assert [list_grades(value, record) for value in values] == [["match"]] * 2
+
+
 def test_long_suffix_is_a_possible_match_by_its_last_four_digits():
     records = "VIN ending 704412", "VIN 1HGCV9F38NA704412", "VIN 1HGCV9F38NA704413"
     assert list_grades("vin ending 704412", *records) == ["match", "possible", None]

@@ -20,11 +20,17 @@ VISIBLE_CARD_DIGITS = 4
 MAX_CARD_GROUP_DIGITS = 6
 MIN_REPEATED_DIGITS = 3
 MAX_INTERRUPTIONS = 3
+MIN_ITEM_DIGITS = 7
+MAX_ITEM_GROUPS = 3
 
 _SECRET_LENGTHS = {"pin": range(3, 9), "code": range(3, 7)}
 _CARD_LAYOUTS = ([4, 4, 4, 4], [4, 6, 5], [4, 6, 4], [4, 4, 4, 4, 3])
 _VALUE_LENGTHS = (16, 15, 14, TAX_ID_LENGTH)
 _SSN_LAYOUTS = ([3, 2, 4], [3, 6], [5, 4])
+# After an unbroken number, a comma alone can be a pause between the halves of a card.
+_LIST_SEPARATOR = re.compile(
+    r"(?:,? (?:or|and) |(?:(?<=-\d\d-\d{4})|(?<=-\d{7}))[,;]?\s)(?:[A-Z]{3} )?"
+)
 _ZIP_CODE = re.compile(r"\d{5}-\d{4}")
 # Without a label or a checksum, only these may interrupt a value.
 _FILLERS = re.compile(
@@ -152,6 +158,8 @@ def _match_chain(text: str, chain: list[Number], stream: list[DigitGroup]) -> It
             if rule == "card":
                 is_plausible = not is_list or len(lengths) == 1 or lengths in _CARD_LAYOUTS
                 is_value = is_plausible and is_issued_card(digits)
+                if is_value and label != "card":
+                    is_value = not _joins_list_items(text, groups, index, end_index)
                 # So do a few of the unrelated small numbers in a paragraph.
                 if is_value and label != "card" and len(lengths) > 4 and len(set(lengths)) > 1:
                     gaps = (text[a.end : b.start] for a, b in pairwise(groups[index:end_index]))
@@ -169,6 +177,26 @@ def _match_chain(text: str, chain: list[Number], stream: list[DigitGroup]) -> It
                 span = slice(bisect_right(stream, first) - 1, bisect_right(stream, last))
                 yield _create_mask(text, stream[span], rule, digits)
                 card_end = last.end if rule == "card" else card_end
+
+
+def _joins_list_items(text: str, groups: list[DigitGroup], first: int, stop: int) -> bool:
+    """Return whether `groups[first:stop]` has parts of several complete numbers: "A or B"."""
+    nearby = groups[max(0, first - MAX_ITEM_GROUPS) : stop + MAX_ITEM_GROUPS]
+    items = [nearby[:1]]
+    for previous, group in pairwise(nearby):
+        if _LIST_SEPARATOR.fullmatch(text, previous.end, group.start):
+            items.append([])
+        items[-1].append(group)
+    layouts = [
+        [len(group.digits) for group in item]
+        for item in items
+        if groups[first] <= item[-1] and item[0] <= groups[stop - 1]
+    ]
+    # Two groups of four can be half of a card.
+    return len(layouts) > 1 and all(
+        sum(layout) >= MIN_ITEM_DIGITS and len(layout) <= MAX_ITEM_GROUPS and layout != [4, 4]
+        for layout in layouts
+    )
 
 
 def _match_misheard_value(text: str, chain: list[Number]) -> Iterator[Mask]:

@@ -93,6 +93,10 @@ def mark_redactions(question: Question, notices: Notices, identifiers: list[Span
             # Without a label it can equally be an account number.
             if not vocabulary.MASKED_LABELS.isdisjoint(question.list_keys_before(span, 4)):
                 span.kind = cast(SpanKind, rule)
+            elif len(items := [s for s in identifiers if start <= s.start < s.end <= end]) > 1:
+                # "4839-2017, 5501-2881" is likelier to be two accounts than one card.
+                spans += [replace(item, is_masked=True) for item in items]
+                continue
             spans.append(span)
         else:
             for token in question.get_tokens(start, end):
