@@ -71,10 +71,10 @@ def test_silo_that_only_acknowledges_is_stalled_until_it_catches_up():
         create_collector(monitor).mark_overdue(batch_id)
         states.append(monitor.is_stalled)
     assert states == [False, False, True, True, True]
-    monitor.record_reply(1)
-    monitor.record_reply(5)
+    monitor.clear_overdue(1)
+    monitor.clear_overdue(5)
     assert monitor.is_stalled
-    monitor.record_reply(4)
+    monitor.clear_overdue(4)
     assert not monitor.is_stalled
 
 

@@ -80,6 +80,15 @@ async def test_stalled_silo_is_awaited_only_by_wait_for_all(harness):
     assert second.is_closed.is_set()
 
 
+async def test_batches_that_never_got_a_reply_do_not_stall_a_silo_forever(harness):
+    for batch in (batches := [harness.send_batch(timeout_s=0.1) for _ in range(5)]):
+        harness.send_acknowledgment(batch, 2)
+        harness.send_replies(batch, 0, 1)
+    await asyncio.gather(*(batch.is_closed.wait() for batch in batches))
+    harness.send_replies(batch := harness.send_batch(), 0, 1)
+    assert not batch.is_answerable.is_set()
+
+
 async def test_silence_below_the_quorum_frees_the_window_but_ends_no_wait(harness):
     harness.send_replies(batch := harness.send_batch(), 0)
     while harness.fan_out.outstanding_cost:

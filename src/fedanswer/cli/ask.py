@@ -40,7 +40,7 @@ async def _request_answers(
     except RefusalError as error:  # The first answer is saved and stays valid.
         print(f"Late replies were not added ({error.code}): {error.message}", file=sys.stderr)
         return
-    if second.id != first.id:
+    if second.contributed != first.contributed:
         print("\nLate replies arrived. The following answer completes the one above.\n")
         yield second
 

@@ -49,7 +49,7 @@ class SiloMonitor:
             self._mean_s = mean_s + (sample_s - mean_s) / 8
             self._timed_id, self.round_trip_s = 0, self._mean_s + 4 * self._deviation_s
 
-    def record_reply(self, batch_id: int) -> None:
+    def clear_overdue(self, batch_id: int) -> None:
         if batch_id in self.overdue_ids:
             self.overdue_ids.remove(batch_id)
 
@@ -123,6 +123,10 @@ class Collector:
     def mark_overdue(self, batch_id: int) -> None:
         for silo in self.pending_silos:
             self._monitors[silo].overdue_ids.append(batch_id)
+
+    def clear_overdue(self, batch_id: int) -> None:
+        for silo in self.pending_silos:
+            self._monitors[silo].clear_overdue(batch_id)
 
     def get_outcomes(self) -> np.typing.NDArray[np.uint8]:
         """Return a new array indexed by silo and query."""

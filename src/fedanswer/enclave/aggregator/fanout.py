@@ -198,7 +198,7 @@ class FanOut:
     def _handle_batch_response(self, session: SiloSession, kind: int, payload: bytes) -> None:
         (batch_id,), now_s = REPLY_HEADER.unpack_from(payload), time.monotonic()
         if is_reply := kind == FanoutKind.REPLY:
-            session.monitor.record_reply(batch_id)
+            session.monitor.clear_overdue(batch_id)
         else:
             session.monitor.record_acknowledgment(batch_id, now_s)
         batch = self.batches.get(batch_id)
@@ -237,6 +237,7 @@ class FanOut:
             batch.timer.cancel()
         if is_closed:
             del self.batches[batch.id]
+            collector.clear_overdue(batch.id)
             batch.is_closed.set()
         elif due_at_s < batch.timer_due_at_s:
             # After a pause of this process, the extra millisecond lets it read the frames that

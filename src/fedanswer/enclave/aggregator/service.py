@@ -3,6 +3,7 @@
 import asyncio
 import math
 import time
+from functools import lru_cache
 
 from fedanswer.common.errors import RefusalError
 from fedanswer.common.protocol.answer import EARLY_RULES
@@ -93,6 +94,7 @@ class Aggregator:
             self._store,
             queue.record_duration,
         )
+        self._count_reachable_silos = lru_cache(2)(self._fan_out.count_reachable_silos)
         self._completer = Completer(enclave, self._store, self._key_manager, self._metrics)
         self._late_replies = LateReplies(self._completer, aggregator_count)
         self._scheduler = BatchScheduler(
@@ -170,12 +172,13 @@ class Aggregator:
 
     def _handle_ping(self, request: HostRequest) -> None:
         now_s, policy = time.monotonic(), self._chain.current
+        tick_s = round(now_s, 1)  # Pings share the counts, which take a pass over the roster.
         is_stalled = (
-            self._fan_out.count_reachable_silos(now_s - STALL_TIMEOUT_S) < policy.quorum
+            self._count_reachable_silos(tick_s - STALL_TIMEOUT_S) < policy.quorum
             or self._completer.get_delay_s() > STALL_TIMEOUT_S
             or self._enclave.stop.is_set()
         )
-        reachable_count = self._fan_out.count_reachable_silos(now_s - SILENT_LINK_S)
+        reachable_count = self._count_reachable_silos(tick_s - SILENT_LINK_S)
         health = Health(
             is_progressing=not (is_stalled or self._find_missing_dependency()),
             unreachable_share=max(0, 1 - reachable_count / len(policy.members)),
@@ -192,7 +195,10 @@ class Aggregator:
             lambda: self._authenticator.authorize(session, request, time.time()),
         )
         try:
-            if self._enclave.stop.is_set() or request.policy_version > self._chain.version:
+            is_new = not isinstance(request.operation, WaitForMissed)
+            if (
+                is_new and self._enclave.stop.is_set()
+            ) or request.policy_version > self._chain.version:
                 raise RefusalError("unavailable", "The aggregator is stopping or out of date")
             now_s = time.time()
             self._chain.get_unexpired(now_s)
