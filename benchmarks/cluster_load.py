@@ -135,8 +135,10 @@ def measure_phase(cluster: LocalCluster, options: argparse.Namespace, phase: str
         measure_counter_increases(cluster) as totals,
     ):
         report_progress(f"Measuring for {options.duration_s:g} s.")
+        ends_at_s = time.monotonic() + options.duration_s
         if phase == "faults":
             restart_replicas_and_pause_silo(cluster, cluster.directory / phase)
+        time.sleep(max(ends_at_s - time.monotonic(), 0))
     history = read_history(cluster.directory / phase)
     verdicts = check_history(history, get_contract(cluster))
     violations = [violation for verdict in verdicts.values() for violation in verdict.violations]
