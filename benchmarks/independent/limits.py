@@ -74,10 +74,20 @@ def check_lookup_budget(history: History) -> Cases:
 
 
 def _count_attempts(history: History, ask: Ask) -> int:
-    """Return how often the client may have sent `ask`. A paused silo causes no retry."""
-    may_repeat = ask.end_s - ask.start_s > FAILOVER_DELAY_S or any(
-        outage.overlaps_call(ask) and not (outage.node in history.texts and outage.kind == "pause")
+    """Return how often the client may have sent `ask`.
+
+    Paused silos cause a retry only below the quorum, where aggregators report no progress. The
+    client learns of a recovery from its next ping.
+    """
+    outages = [
+        outage
         for outage in history.outages
+        if outage.start_s <= ask.end_s and ask.start_s <= outage.end_s + FAILOVER_DELAY_S
+    ]
+    may_repeat = (
+        ask.end_s - ask.start_s > FAILOVER_DELAY_S
+        or len(history.texts) - len({outage.node for outage in outages}) < history.quorum
+        or any(outage.node not in history.texts or outage.kind != "pause" for outage in outages)
     )
     return MAX_ATTEMPT_COUNT if may_repeat else 1
 

@@ -204,7 +204,8 @@ MUTATIONS: dict[str, list[Mutation]] = {
 
 def count_mutated_violations(history: History, mutate: Mutation, check: Check) -> int:
     """Of the recorded calls, `mutate` may change only the first ask and the last fetch."""
-    mutated = copy.deepcopy(msgspec.structs.replace(history, asks=[], waits=[], fetches=[]))
+    without_calls = msgspec.structs.replace(history, asks=[], waits=[], fetches=[])
+    mutated = msgspec.json.decode(msgspec.json.encode(without_calls), type=History)
     mutated.asks = [copy.deepcopy(history.asks[0]), *history.asks[1:]]
     mutated.fetches = [*history.fetches[:-1], copy.deepcopy(history.fetches[-1])]
     mutated.waits = list(history.waits)

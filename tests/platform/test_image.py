@@ -1,6 +1,7 @@
 import ast
 import filecmp
 import io
+import re
 import shutil
 import sys
 import zipfile
@@ -36,9 +37,11 @@ def test_image_depends_only_on_enclave_code(image_file, tmp_path, monkeypatch):
 
 
 def test_image_holds_every_package_that_enclave_code_imports(image_file):
-    imported_names = set()
+    imported_names, module_names = set(), set()
     with zipfile.ZipFile(image_file) as archive:
         for name in archive.namelist():
+            if match := re.search(r"/(fedanswer/.*?)(/__init__)?\.py$", name):
+                module_names.add(match[1].replace("/", "."))
             if name.endswith(".py") and name.partition("/fedanswer/")[2] not in ("", "__init__.py"):
                 for node in ast.walk(ast.parse(archive.read(name))):
                     if isinstance(node, ast.Import):
@@ -47,6 +50,7 @@ def test_image_holds_every_package_that_enclave_code_imports(image_file):
                         imported_names.add(node.module)
     packages = {name.removeprefix("fedanswer.").partition(".")[0] for name in imported_names}
     sources = {name.partition("/")[0] for name in builder.ENCLAVE_SOURCES}
+    assert {name for name in imported_names if name.startswith("fedanswer.")} <= module_names
     assert "cryptography" in packages
     assert packages - sys.stdlib_module_names - sources <= set(builder.ENCLAVE_DEPENDENCIES)
 
