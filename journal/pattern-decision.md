@@ -20,8 +20,7 @@ Its hybrid option reranked by `potion-retrieval-32M` at 90 times the search CPU,
 | **The model** | 50 / 71 | 82 / 98 | 92 / 96; 88 / 93; 100 / 92 | 11 | 0.949 |
 
 So the hybrid option is gone. Most of the gain comes from the model and its data; word vectors add 1 to 5 points of recall.
-SciFact lost 4 points. An earlier fit had 0.96 to 0.99 on the claims that were searched as patterns, so most of that loss is from claims
-whose gene names are read as subjects.
+SciFact lost 4 points. One of them is from claims whose gene names are read as subjects, with no pattern.
 
 ## Silo: one table keyed by term
 
@@ -33,6 +32,8 @@ of a machine map one file. The kernel reads the forward index, so a search needs
 | Compare every word of the three passages, and choose the best sentence by cosine | 36 |
 | **Choose the best sentence by equal words, and compare only five sentences** | 9 |
 | The same without vectors | 6 |
+
+On complaints, with cold caches on an overloaded machine, the kernel took 43 to 47 µs. Prefetching the vectors gave 41 to 43.
 
 ## Enclave: which features
 
@@ -60,6 +61,8 @@ Removing one group at a time from 1.49: the pattern's weight 1.57, length 1.56, 
 and the silo's other passages 1.47. Word order matters more than the sentence's cosine, which I had expected to dominate.
 
 A network with sign constraints is three matrix products in numpy, and is smooth outside its data. Boosted trees were not tried.
+The goal was 200 µs a query, and an overloaded machine measured 340 to 580. The profile is flat, and the network is 5% of it. Gathering the
+replies slot by slot gained nothing.
 
 ## What went wrong
 

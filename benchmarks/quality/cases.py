@@ -14,6 +14,7 @@ Item = TypeVar("Item")
 Split = Literal["tuning", "held-out"]
 # By kind of case, the bound on each figure. `metrics.py` defines the figures.
 Targets = Mapping[str, Mapping[str, float]]
+ALL_KINDS = "all"  # A target of this kind applies to all cases together.
 
 
 class Options(NamedTuple):

@@ -1,9 +1,9 @@
 """The data sets of the evaluation, by name."""
 
-from benchmarks.quality import parties, patterns, subjects
+from benchmarks.quality import labelled, parties, patterns, subjects
 from benchmarks.quality.cases import Builders, Options
 
-MODULES = (parties, patterns, subjects)
+MODULES = (labelled, parties, patterns, subjects)
 
 
 def list_datasets(options: Options) -> Builders:

@@ -1,16 +1,17 @@
 """Measure the CPU time of the pattern decision, in a silo and in the enclave at 120 silos."""
 
 import argparse
-import cProfile
-import pstats
 import time
 import timeit
 from pathlib import Path
+from unittest import mock
 
 from benchmarks.quality.cases import Options
 from benchmarks.quality.in_process import SearchedBatch, search_silos
 from benchmarks.quality.patterns import list_datasets
 from fedanswer.enclave.answering.patterns import grade_patterns
+from fedanswer.member.index import searching
+from fedanswer.member.index.kernels.patterns import fill_pattern_features
 
 QUESTION_COUNT = 60
 
@@ -32,12 +33,19 @@ def main() -> None:
     options = Options(parser.parse_args().data_directory, documents_per_silo=100)
     dataset = list_datasets(options)["complaints"]()
     search_silos(dataset.silos[:1], ["kernel loading"], has_word_vectors=True)
+    durations_s = []
+
+    def time_kernel(*arguments: object) -> None:
+        start_s = time.thread_time()
+        fill_pattern_features(*arguments)
+        durations_s.append(time.thread_time() - start_s)
+
     for kind in ("pattern", "scattered_narrative"):
         questions = 2 * [case.question for case in dataset.cases if case.kind == kind]
-        profile = cProfile.Profile()
-        results = profile.runcall(search_silos, dataset.silos, questions[:QUESTION_COUNT], True, 10)
-        kernel = pstats.Stats(profile).get_stats_profile().func_profiles["fill_pattern_features"]
-        silo_us = kernel.tottime * 1e6 / QUESTION_COUNT / len(dataset.silos)
+        durations_s.clear()
+        with mock.patch.object(searching, "fill_pattern_features", time_kernel):
+            results = search_silos(dataset.silos, questions[:QUESTION_COUNT], True, batch_size=10)
+        silo_us = sum(durations_s) * 1e6 / QUESTION_COUNT / len(dataset.silos)
         print(f"{kind:20} {silo_us=:.0f} enclave_us={measure_enclave_us(results.batches)}")
 
 

@@ -1,14 +1,15 @@
 """A data set that is read from a JSON file. `docs/quality.md` describes the format."""
 
+from functools import partial
 from pathlib import Path
 
 import msgspec
 
-from benchmarks.quality.cases import Case, Dataset, Options
+from benchmarks.quality.cases import ALL_KINDS, Builders, Case, Dataset, Options
 from benchmarks.quality.planted import CorpusBuilder
 from fedanswer.common.protocol.document import Document
 
-TARGETS = {"question": {"right_answers": 0.8, "listed_recall": 0.85, "precision": 0.95}}
+TARGETS = {ALL_KINDS: {"right_answers": 0.8, "listed_recall": 0.85, "precision": 0.95}}
 
 
 class _Question(msgspec.Struct):
@@ -42,3 +43,9 @@ def load_dataset(path: Path, options: Options) -> Dataset:
         for item in content.questions
     ]
     return Dataset(silos, cases, TARGETS)
+
+
+def list_datasets(options: Options) -> Builders:
+    """Return a builder for each JSON file of `data/`."""
+    paths = sorted((Path(__file__).parent / "data").glob("*.json"))
+    return {path.stem: partial(load_dataset, path, options) for path in paths}

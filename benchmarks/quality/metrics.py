@@ -8,7 +8,7 @@ from statistics import fmean
 
 import numpy as np
 
-from benchmarks.quality.cases import Case, Dataset, Observation
+from benchmarks.quality.cases import ALL_KINDS, Case, Dataset, Observation
 from benchmarks.quality.reference import rank_centrally
 from fedanswer.common.protocol.document import Document
 from fedanswer.member.disclosure import DEFAULT_RULES, disclose_document
@@ -26,6 +26,8 @@ def compute_metrics(
     results = defaultdict(list)
     for case, observation in zip(dataset.cases, observations, strict=True):
         results[case.kind].append((case, observation))
+        if ALL_KINDS in dataset.targets:
+            results[ALL_KINDS].append((case, observation))
     metrics = {}
     for kind in sorted(results):
         metrics[kind] = {"count": len(results[kind]), **_measure_kind(dataset, results[kind])}
