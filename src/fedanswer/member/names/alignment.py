@@ -3,7 +3,7 @@
 import unicodedata
 from abc import ABC, abstractmethod
 from collections.abc import Iterator, Sequence
-from functools import cached_property, lru_cache
+from functools import lru_cache
 from itertools import islice
 from typing import ClassVar, NamedTuple
 
@@ -105,15 +105,14 @@ class Name(ABC):
         self._joined_text = "".join(keys)
         self._mentions: dict[str, Mention | None] = {}
         self._costs: dict[str, list[tuple[int, int]]] = {}
-
-    @cached_property
-    def joined_keys(self) -> dict[str, range]:
-        """The words that each key spans, for one word and for several without spaces."""
-        return {
+        self._required_indexes: list[int] | None = None
+        # The words that each key spans, for one word and for several without spaces.
+        self.joined_keys = {
             "".join(self.keys[start:stop]): range(start, stop)
             for start in range(len(self.keys))
             for stop in range(start + 1, min(start + MAX_JOINED_WORDS, len(self.keys)) + 1)
         }
+        self._joined_key_list = " " + " ".join(self.joined_keys)
 
     @abstractmethod
     def list_synonyms(self, index: int) -> dict[str, int]:
@@ -142,11 +141,17 @@ class Name(ABC):
     def evaluate_links(self, words: Sequence[Word], links: Sequence[Link]) -> Mention | None:
         """Return the mention that `links` describe, unless the words around them contradict it."""
 
+    def list_required_indexes(self) -> list[int]:
+        """Return the words that every mention has."""
+        if self._required_indexes is None:
+            self._required_indexes = list(filter(self.requires_word, self.core))
+        return self._required_indexes
+
     def find_mentions(self, text: str) -> Iterator[Mention]:
         """Yield the best reading of each run of `text` that is this name. The least is the best."""
         for start, end in self._list_runs(text):
             if (run := text[start:end]) not in self._mentions:
-                self._mentions[run] = self._read_run(split_words(run))
+                self._mentions[run] = self._read_run(run) if self._can_be_in(run) else None
             if mention := self._mentions[run]:
                 yield Mention(*mention[:3], start + mention.start, start + mention.end)
 
@@ -164,8 +169,21 @@ class Name(ABC):
         if start < end:
             yield start, end
 
-    def _read_run(self, words: Sequence[Word]) -> Mention | None:
-        best = None
+    def _can_be_in(self, run: str) -> bool:
+        """Return whether `run` has a form of every required word. Most runs do not."""
+        keys = list(filter(None, map(get_spelling_key, WORD.findall(run))))
+        joined_text = "".join(keys)
+        for index in self.list_required_indexes():
+            if self.keys[index] not in joined_text:
+                for key in set(keys):
+                    if self.compare_word(index, key) is not None:
+                        break
+                else:
+                    return False
+        return True
+
+    def _read_run(self, run: str) -> Mention | None:
+        words, best = split_words(run), None
         for links in islice(self._list_alignments(words), MAX_ALIGNMENTS):
             if (mention := self.evaluate_links(words, links)) and (not best or mention < best):
                 best = mention
@@ -197,7 +215,7 @@ class Name(ABC):
                 if index not in used:
                     best = Link(range(index, index + 1), range(position, position + 1), cost)
                     break
-        if word.key not in self._prefixes or (best and best.cost == EXACT):
+        if (best and best.cost == EXACT) or " " + word.key not in self._joined_key_list:
             return best
         key = ""
         for stop, following in enumerate(
@@ -207,10 +225,6 @@ class Name(ABC):
             if (asked := self.joined_keys.get(key)) and not any(index in used for index in asked):
                 return Link(asked, range(position, stop), MINOR)
         return best
-
-    @cached_property
-    def _prefixes(self) -> set[str]:
-        return {key[: index + 1] for key in self.joined_keys for index in range(len(key))}
 
     def _list_costs(self, key: str) -> list[tuple[int, int]]:
         if key not in self._costs:

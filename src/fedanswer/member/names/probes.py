@@ -104,7 +104,7 @@ def create_probe(name: Name) -> NameProbe | None:
             len(indexes),
             sum(bits[index] for index in anchors),
             sum(bits[index] for index in partners),
-            sum(bit for index, bit in bits.items() if name.requires_word(index)),
+            sum(bits.get(index, 0) for index in name.list_required_indexes()),
             sum(get_initial(name.keys[index]) << 8 * indexes.index(index) for index in initials),
         ),
         not all(has_spelling_term(name.keys[index], index in initials) for index in indexes),

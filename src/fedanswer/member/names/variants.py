@@ -1,6 +1,7 @@
 """How one word of a name can differ between a question and a record."""
 
 import re
+import string
 from functools import cache, lru_cache
 
 import numpy as np
@@ -13,6 +14,8 @@ from fedanswer.member.names.keys import (
     HASH_MODULUS,
     INITIAL_MASK,
     INITIAL_SHIFT,
+    LENGTH_SHIFT,
+    NAME_TERM_BITS,
     get_sound_key,
     hash_spelling,
 )
@@ -27,12 +30,7 @@ MIN_EDITED_LENGTH, MAX_EDITED_LENGTH = 3, 20
 _MIN_ESTABLISHED_SHARE = 3e-5
 _MIN_FREQUENT_SHARE = 1e-4
 _MIN_NAME_RATIO = 30  # Of a name's share of people to its share of running text.
-_LETTERS = np.arange(26, dtype=np.uint64)
-# Row i has what each letter adds to a hash, compared with "a", if i letters follow it.
-_LETTER_HASHES = np.array(
-    [_LETTERS * pow(256, index, HASH_MODULUS) for index in range(MAX_EDITED_LENGTH + 1)]
-)
-_HASH_MASK = np.uint64(2**32 - 1)
+_ALPHABET = string.ascii_lowercase.encode()
 _SILENT_LETTERS = re.compile(r"(.)(?=\1)|(?<=[^cps])h|(?<=[aou])e|c(?=k)|(?<=[^l])e$")
 _EQUIVALENT_LETTERS = str.maketrans("ycz", "iks")
 
@@ -54,20 +52,43 @@ def list_nicknames(key: str) -> dict[str, int]:
     return {name: cost for name, cost in sorted(costs.items()) if name.isalpha() and name != key}
 
 
+@cache
+def _create_edit_table(length: int) -> tuple[Terms, Terms, Terms, NDArray[np.intp]]:
+    """Describe each edit of a key of `length` letters. Its hash is linear in those letters.
+
+    Return the letters' coefficients, the constant, the term's fixed bits, and the index of the
+    first letter in the key followed by the alphabet.
+    """
+    key = bytes(range(length))
+    splits = [(key[:index], key[index:]) for index in range(length)]
+    gaps = [(left, right[skip:]) for left, right in splits for skip in (0, 1)] + [(key, b"")]
+    letters = [bytes([length + index]) for index in range(len(_ALPHABET))]
+    edits = [left + letter + right for left, right in gaps for letter in letters]
+    edits += [left + right[1:] for left, right in splits]
+    edits += [left + right[1::-1] + right[2:] for left, right in splits[:-1]]
+    # A last column absorbs the padding of the shorter edits.
+    padding = length + len(_ALPHABET)
+    sources = np.frombuffer(b"".join(e.rjust(length + 1, bytes([padding])) for e in edits), "u1")
+    coefficients = np.zeros((len(edits), padding + 1), np.uint64)
+    powers = [pow(256, exponent, HASH_MODULUS) for exponent in range(length, -1, -1)]
+    np.put_along_axis(coefficients, sources.reshape(len(edits), -1), powers, axis=1)
+    return (
+        coefficients[:, :length].copy(),
+        coefficients[:, length:padding] @ np.frombuffer(_ALPHABET, "u1"),
+        np.array([NAME_TERM_BITS | len(edit) << LENGTH_SHIFT for edit in edits], np.uint64),
+        np.array([edit[0] for edit in edits], np.intp),
+    )
+
+
 def list_edit_terms(key: str) -> Terms:
     """Return the spelling term of each key one insertion, deletion, change or swap from `key`."""
     if not MIN_EDITED_LENGTH <= len(key) <= MAX_EDITED_LENGTH:
         return np.empty(0, np.uint64)
-    splits = [(key[:index], key[index:]) for index in range(len(key))]
-    gaps = [(left, right[skip:]) for left, right in splits for skip in (0, 1)] + [(key, "")]
-    bases = np.array([[hash_spelling(f"{left}a{right}")] for left, right in gaps], np.uint64)
-    hashes = (bases & _HASH_MASK) + _LETTER_HASHES[[len(right) for _, right in gaps]]
-    terms = bases & ~_HASH_MASK | hashes % HASH_MODULUS
-    terms[:2] += _LETTERS << INITIAL_SHIFT
-    keys = [left + right[1:] for left, right in splits]
-    keys += [left + right[1] + right[0] + right[2:] for left, right in splits[:-1]]
-    terms = np.concatenate((terms.ravel(), np.fromiter(map(hash_spelling, keys), np.uint64)))
-    return np.compress(terms != hash_spelling(key), terms)
+    coefficients, constants, fixed_bits, first_indexes = _create_edit_table(len(key))
+    letters = np.frombuffer(key.encode() + _ALPHABET, "u1").astype(np.uint64)
+    terms: Terms = (coefficients @ letters[: len(key)] + constants) % HASH_MODULUS | fixed_bits
+    terms |= ((letters & INITIAL_MASK) << INITIAL_SHIFT)[first_indexes]
+    return terms.compress(terms != hash_spelling(key))
 
 
 @cache
@@ -105,12 +126,12 @@ def get_initial(key: str) -> int:
 
 def compare_spellings(asked: str, found: str) -> int | None:
     """Return the cost of a typing error or transliteration between two different keys, or None."""
-    shorter, longer = sorted((len(asked), len(found)))
-    distance = OSA.distance(asked, found)
+    distance, longer = OSA.distance(asked, found), max(len(asked), len(found))
     if longer < MIN_EDITED_LENGTH or 2 * distance > longer or not (asked + found).isalpha():
         return None
     if _remove_silent_letters(asked) == _remove_silent_letters(found):
         return CLOSE
+    shorter = min(len(asked), len(found))
     is_homophone = get_sound_key(asked) == get_sound_key(found)
     if distance > max(1, 2 * longer // 5 if is_homophone else (shorter + 1) // 4):
         return None

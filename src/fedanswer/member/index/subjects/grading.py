@@ -1,7 +1,6 @@
 """Confirms a candidate on its text, and grades it by spelling and rarity."""
 
 from collections.abc import Callable, Sequence
-from functools import cached_property
 from typing import NamedTuple
 
 from fedanswer.common.protocol.grades import Grade, Reason
@@ -61,14 +60,11 @@ class RecordText:
 
     def __init__(self, read_text: Callable[[], tuple[memoryview, int]]) -> None:
         self._read_text = read_text
-
-    @cached_property
-    def _content(self) -> tuple[memoryview, int]:
-        return self._read_text()
+        self._content: tuple[memoryview, int] | None = None
 
     def decode_hit(self, hit: Hit, margin: int = 0) -> str:
         """Return the sentences of `hit`, with `margin` further bytes on each side."""
-        text, offset = self._content
+        text, offset = self._content = self._content or self._read_text()
         start, stop = max(hit.start - margin - offset, 0), hit.stop + margin - offset
         return str(text[start:stop], "utf-8", "ignore")
 
