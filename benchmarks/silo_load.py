@@ -1,9 +1,10 @@
 """Measure the CPU time and latency of batches in the silo processes of a running local cluster.
 
-A probe with valid evidence replaces the cluster's first replica, which stays stopped. It sends
-every silo the same batches, open-loop, from 3,000 skewed investigators. The questions are the
-standard mix, for a `bank-000` generated with `--seed 1 --silo-count 120`. With --question-file they
-are that file's lines, each of which must match in every silo.
+A probe with valid evidence replaces the cluster's first replica. That replica and the coordinators
+stay stopped. The probe sends every silo the same batches, open-loop, from 3,000 skewed
+investigators. The questions are the standard mix, for a `bank-000` generated with
+`--seed 1 --silo-count 120`, and only its matches are checked. With --question-file they are that
+file's lines, each of which must match in `bank-000`.
 """
 
 import argparse
@@ -71,6 +72,7 @@ class Probe:
             self.latencies_ms.setdefault(link.peer.name, []).append(latency_ms)
             reply = np.ndarray((), dtype, payload, REPLY_HEADER.size)
             is_wrong = (reply["kinds"][:, 0] != 0) == wrong_matches
+            is_wrong &= link.peer.name == CONSORTIUM.silo_names[SILO_INDEX]
             is_wrong |= reply["outcomes"] != Outcome.CONTRIBUTED.value
             self.failure_counts[link.peer.name] += int(np.count_nonzero(is_wrong))
             self.pending_count -= 1
@@ -179,7 +181,10 @@ def main() -> None:
     parser.add_argument("--seed", type=int, default=0)
     options = parser.parse_args()
     cluster = LocalCluster(options.cluster_directory)
-    cluster.stop_node(REPLICA.name)
+    for node in cluster.get_status().nodes:
+        # The probe does not serve the coordinators' health checks.
+        if node.role == "coordinator" or node.name == REPLICA.name:
+            cluster.stop_node(node.name)
     # Without a listener, the silos' redials of the stopped store would count as CPU time.
     with socket.create_server(parse_address(cluster.topology.store_addresses[0]), backlog=4096):
         uvloop.run(print_measurements(cluster, options))
