@@ -12,7 +12,7 @@ import pytest
 from fedanswer.common.protocol.answer import Outcome
 from fedanswer.common.protocol.document import Document
 from fedanswer.member.index import merging, searching
-from fedanswer.member.index.subjects import records
+from fedanswer.member.index.subjects import compiling, records, replying
 from tests.index import oracle
 from tests.index.support import create_plan, find_ids, open_collection, search_plans
 
@@ -84,6 +84,7 @@ def test_pruned_replies_equal_exhaustive_replies(
             replies = list(executor.map(lambda k: search_plans(collection, plans, k), (1, 10)))
         monkeypatch.setattr(searching, "rank_passages", oracle.rank_passages)
         monkeypatch.setattr(records, "find_records", oracle.find_records)
+        monkeypatch.setattr(replying, "compile_subject", compiling.CompiledSubject)  # Uncached.
         for top_k, reply in zip((1, 10), replies, strict=True):
             expected = search_plans(collection, plans, top_k)
             assert (expected["outcomes"] == Outcome.CONTRIBUTED).all()

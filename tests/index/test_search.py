@@ -9,7 +9,7 @@ from fedanswer.common.protocol.document import Document
 from fedanswer.common.protocol.grades import PassageKind
 from fedanswer.common.protocol.replies import PlanBatch
 from fedanswer.member.index import merging
-from fedanswer.member.index.subjects import records
+from fedanswer.member.index.subjects import compiling, records, replying
 from tests.index.support import (
     add_texts,
     create_plan,
@@ -186,6 +186,7 @@ def test_costly_phrase_truncates_only_its_query(tmp_path, monkeypatch):
         assert reply["outcomes"].tolist() == [Outcome.CONTRIBUTED] * 3
         assert reply["kinds"].sum(axis=1).tolist() == [3, 0, 1]
         monkeypatch.setattr(records, "MAX_SUBJECT_WORK", 20_000)
+        monkeypatch.setattr(replying, "compile_subject", compiling.CompiledSubject)  # Uncached.
         reply = search_plans(collection, plans)
         assert (reply["outcomes"] == Outcome.TRUNCATED).tolist() == [False, True, False]
 

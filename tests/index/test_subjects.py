@@ -1,4 +1,7 @@
+import math
 from datetime import UTC, datetime, timedelta
+from itertools import count
+from random import Random
 
 import pytest
 
@@ -7,8 +10,9 @@ from fedanswer.common.protocol import plans
 from fedanswer.common.protocol.answer import Outcome
 from fedanswer.common.protocol.document import Document
 from fedanswer.common.protocol.grades import Grade, PassageKind, Reason
+from fedanswer.common.protocol.replies import PlanBatch
 from fedanswer.member.index import merging
-from fedanswer.member.index.subjects import records
+from fedanswer.member.index.subjects import compiling, grading, records, replying
 from tests.index.support import (
     add_texts,
     create_plan,
@@ -258,3 +262,36 @@ def test_unlabelled_code_finds_only_its_holder(collection, question, holder, oth
     assert find_ids(collection, "", plans.create_plan(parse_question(question)).subjects) == [
         "holder"
     ]
+
+
+def test_cached_candidates_equal_a_fresh_search_after_every_write(collection, monkeypatch):
+    monkeypatch.setattr(merging, "choose_merge", lambda sizes, is_idle: [])
+    random, days = Random(0), count()
+    names = ["Tunde Oyelaran", "Tunde Oyeleran", "Lena Marchetti", "Clearwater Freight LLC"]
+    verbs = ["paid", "wired", "called"]
+    for step in range(120):
+        document_id = str(step // 2 + random.randrange(20))
+        if step % 40 == 39:
+            collection.compact()
+        elif step % 4 == 3:
+            collection.retract_documents([str(random.randrange(step // 2))])
+        else:
+            text = " ".join(f"{random.choice(names)} {verb}." for verb in random.sample(verbs, 2))
+            created_at = datetime(2025, 1, 1, tzinfo=UTC) + timedelta(next(days) * 37 % 127)
+            collection.add_documents([Document(document_id, text, created_at=created_at)])
+        batch = PlanBatch([create_plan(random.choice(verbs), [f"name:{n}"]) for n in names], 3)
+        # Both searches read one snapshot, since segments are rewritten in the background.
+        arguments = collection._store.snapshot, batch, bytearray([True] * len(names)), math.inf
+        reply = collection._searcher.search_batch(*arguments)
+        with monkeypatch.context() as patch:
+            patch.setattr(replying, "compile_subject", compiling.CompiledSubject)
+            assert reply.tobytes() == collection._searcher.search_batch(*arguments).tobytes()
+    assert reply["subject_grades"].any()
+
+
+def test_repeated_name_is_not_searched_or_read_again(collection, monkeypatch):
+    add_history(collection, [f"Tunde Oyelaran {verb}." for verb in ("wired", "paid", "left")])
+    assert find_ids(collection, "paid", ["name:Tunde Oyelaran"], top_k=2) == ["2", "1"]
+    monkeypatch.delattr(records, "find_records")
+    monkeypatch.delattr(grading.RecordText, "decode_hit")
+    assert find_ids(collection, "wired", ["name:Tunde Oyelaran"], top_k=2) == ["2", "0"]

@@ -1,6 +1,7 @@
 """Immutable views of a collection. A search reads one snapshot and takes no lock."""
 
 import math
+import weakref
 from collections.abc import Sequence
 from typing import Self
 
@@ -21,6 +22,8 @@ from fedanswer.member.index.segment import Segment
 BM25_K1, BM25_B = 1.2, 0.75
 # Eight classes for each doubling, which is the resolution of Lucene's length norms.
 LENGTH_CLASS_LIMITS = 16 * 2 ** (np.arange(LENGTH_CLASS_COUNT + 1) / 8) - 16
+
+SegmentKey = weakref.ref[Segment]  # It does not keep a merged segment's file open.
 
 
 class SegmentView:
@@ -67,6 +70,8 @@ class Snapshot:
 
     def __init__(self, views: Sequence[SegmentView]) -> None:
         self.views = tuple(views)
+        self.segment_keys = tuple(weakref.ref(view.segment) for view in views)
+        self.segment_indexes = {key: index for index, key in enumerate(self.segment_keys)}
         self.table = np.array([view.table_row for view in views], SEGMENT_DTYPE)
         self.table["location"] = np.arange(len(views)) << 32
         self.passage_count = sum(view.segment.passage_count for view in views)

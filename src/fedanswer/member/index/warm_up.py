@@ -12,8 +12,10 @@ from fedanswer.common.protocol.grades import REFERENCE_BYTES
 from fedanswer.common.protocol.plans import Plan, SubjectPlan
 from fedanswer.common.protocol.query import Part
 from fedanswer.common.protocol.replies import PlanBatch
+from fedanswer.member.index.arrays import get_workspace
 from fedanswer.member.index.building import SegmentBuilder
 from fedanswer.member.index.kernels.compiler import fill_cache
+from fedanswer.member.index.kernels.subjects import score_candidates
 from fedanswer.member.index.search import Search
 from fedanswer.member.index.searching import Searcher
 from fedanswer.member.index.snapshot import SegmentView, Snapshot
@@ -52,6 +54,9 @@ def _load_subject_kernels() -> None:
     plans = PlanBatch([Plan((SubjectPlan((Part("name", "Ana Lopez"),)),))], top_k=1)
     search = Search(Snapshot([]), plans, _IS_ACTIVE, math.inf)
     search_subjects(search, query_index=0, population=1, is_quoting=True)
+    workspace = get_workspace()
+    rows, hits = workspace["candidates"][0, :0], workspace["hits"][0, :0]
+    score_candidates(search.batch, 0, rows, hits, search.snapshot.table, workspace)
 
 
 _GROUPS = {

@@ -150,10 +150,14 @@ class Name(ABC):
     def find_mentions(self, text: str) -> Iterator[Mention]:
         """Yield the best reading of each run of `text` that is this name. The least is the best."""
         for start, end in self._list_runs(text):
-            if (run := text[start:end]) not in self._mentions:
-                self._mentions[run] = self._read_run(run) if self._can_be_in(run) else None
-            if mention := self._mentions[run]:
+            if (run := text[start:end]) not in (mentions := self._mentions):
+                mentions[run] = self._read_run(run) if self._can_be_in(run) else None
+            if mention := mentions[run]:
                 yield Mention(*mention[:3], start + mention.start, start + mention.end)
+
+    def clear_caches(self) -> None:
+        """Drop what was remembered of texts. Another thread may be in `find_mentions`."""
+        self._mentions, self._costs = {}, {}
 
     def _list_runs(self, text: str) -> Iterator[tuple[int, int]]:
         """Yield the spans between ordinary lower-case words that cannot be in the name."""
@@ -227,10 +231,10 @@ class Name(ABC):
         return best
 
     def _list_costs(self, key: str) -> list[tuple[int, int]]:
-        if key not in self._costs:
+        if key not in (cache := self._costs):
             costs = [
                 (EXACT if key == asked else self.compare_word(index, key), index)
                 for index, asked in enumerate(self.keys)
             ]
-            self._costs[key] = sorted((cost, index) for cost, index in costs if cost is not None)
-        return self._costs[key]
+            cache[key] = sorted((cost, index) for cost, index in costs if cost is not None)
+        return cache[key]

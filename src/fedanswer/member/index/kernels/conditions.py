@@ -47,16 +47,6 @@ _MAX_FURTHER_WORDS = 3  # Possible names between the words of a name.
 
 
 @subroutine
-def sum_weights(workspace: Struct, start: int, stop: int) -> int:
-    """Return the weight of the pattern's terms that occur among the tokens `start` to `stop`."""
-    query, weight = workspace.query, 0
-    for column in range(query.term_count):
-        if count_term(workspace.passage, query.term_indexes[column], start, stop):
-            weight += query.weights[column]
-    return weight
-
-
-@subroutine
 def _find_sentence(passage: Struct, position: int) -> int:
     sentence = 0
     while position >= passage.token_offsets[sentence + 1]:
@@ -79,9 +69,6 @@ def _add_hit(workspace: Struct, number: int, cost: int, first: int, last: int) -
     hit.condition, hit.cost = number, cost
     hit.start = passage.text_offset + passage.text_offsets[first]
     hit.stop = passage.text_offset + passage.text_offsets[last + 1]
-    hit.score = sum_weights(
-        workspace, passage.token_offsets[first], passage.token_offsets[last + 1]
-    )
     matcher.hit_counts[number] += 1
     matcher.hit_count += 1
 

@@ -6,6 +6,8 @@ merges rebuild postings from it. Frequent terms have small indexes, so most take
 
 from typing import NamedTuple
 
+import numpy as np
+
 from fedanswer.member.index.kernels.compiler import kernel, subroutine
 from fedanswer.member.index.kernels.intrinsics import get_columns, get_pointer
 from fedanswer.member.index.kernels.layout import Array, Struct
@@ -124,7 +126,8 @@ def decode_segment(
 @subroutine
 def count_term(passage: Struct, term_index: int, start: int, stop: int) -> int:
     """Return the number of tokens from `start` to `stop` that equal `term_index`."""
-    tokens, count = get_pointer(passage.tokens, 0), 0
+    # 32-bit values double the number of tokens in a vector register.
+    tokens, count = get_pointer(passage.tokens, 0), np.int32(0)
     for position in range(start, stop):
-        count += tokens[position] == term_index
-    return count
+        count = np.int32(count + (tokens[position] == np.int32(term_index)))
+    return int(count)

@@ -6,15 +6,22 @@ evaluated on all passages of such a passage's document, so a conjunction holds w
 
 from fedanswer.member.index.kernels.candidates import bind_condition, mark_candidates, mark_hints
 from fedanswer.member.index.kernels.compiler import kernel, subroutine
-from fedanswer.member.index.kernels.conditions import match_name, match_phrases, sum_weights
-from fedanswer.member.index.kernels.forward import count_tokens, decode_passage
+from fedanswer.member.index.kernels.conditions import match_name, match_phrases
+from fedanswer.member.index.kernels.forward import count_term, count_tokens, decode_passage
 from fedanswer.member.index.kernels.intrinsics import (
     find_lowest_bit,
     get_columns,
     get_pointer,
     prefetch_line,
 )
-from fedanswer.member.index.kernels.layout import ABSENT, MAX_SCORE, MIN_DAY, Array, Struct
+from fedanswer.member.index.kernels.layout import (
+    ABSENT,
+    INDEX_MASK,
+    MAX_SCORE,
+    MIN_DAY,
+    Array,
+    Struct,
+)
 from fedanswer.member.index.kernels.programs import (
     ABSENT_COST,
     BY_SCORE,
@@ -57,6 +64,16 @@ def _bind_program(
 
 
 @subroutine
+def _sum_weights(workspace: Struct, start: int, stop: int) -> int:
+    """Return the weight of the pattern's terms that occur among the tokens `start` to `stop`."""
+    query, weight = workspace.query, 0
+    for column in range(query.term_count):
+        if count_term(workspace.passage, query.term_indexes[column], start, stop):
+            weight += query.weights[column]
+    return weight
+
+
+@subroutine
 def _match_condition(
     workspace: Struct, segment: Struct, program: Array, condition: int, number: int
 ) -> None:
@@ -71,7 +88,7 @@ def _match_condition(
 def _match_passage(
     workspace: Struct, segment: Struct, program: Array, index: int, is_last: bool
 ) -> int:
-    """Add the hits of passage `index`, and return its score if it has any."""
+    """Add the hits of passage `index`, and return its score if that orders the candidates."""
     matcher, condition = workspace.matcher, PROGRAM_HEADER_SIZE
     decode_passage(workspace.passage, segment, index)
     token_count, first_hit = count_tokens(workspace.passage), matcher.hit_count
@@ -85,7 +102,8 @@ def _match_passage(
         condition += program[condition + SIZE]
     for hit in range(first_hit, matcher.hit_count):
         workspace.hits[hit].passage = segment.location | index
-    return sum_weights(workspace, 0, token_count) if first_hit < matcher.hit_count else 0
+    is_scored = program[ORDER] == BY_SCORE and first_hit < matcher.hit_count
+    return _sum_weights(workspace, 0, token_count) if is_scored else 0
 
 
 @subroutine
@@ -154,7 +172,7 @@ def offer_document(
         row -= 1
     candidate = candidates[row]
     candidate.key, candidate.document = key, segment.location | columns.passage_documents[index]
-    candidate.day, candidate.cost, candidate.score = day, cost, score
+    candidate.day, candidate.cost = day, cost
     candidate.first_hit, candidate.hit_count = first_hit, matcher.hit_count - first_hit
     return stop + (not is_full)
 
@@ -251,3 +269,34 @@ def find_records(
         program[CAPACITY], program[MAX_WORK] = stop - start, matcher.remaining_work
         offset += program[SIZE]
     return stop
+
+
+@kernel
+def score_candidates(
+    batch: Array, query_index: int, rows: Array, hits: Array, segments: Array, workspaces: Array
+) -> None:
+    """Copy candidate `rows` and their consecutive `hits` to the workspace, with their scores."""
+    workspace, position, bound_index = workspaces[0], 0, ABSENT
+    passage = workspace.passage
+    load_query(workspace.query, batch, query_index)
+    for row in range(len(rows)):
+        workspace.candidates[row] = rows[row]
+        candidate = workspace.candidates[row]
+        candidate.first_hit, candidate.score = position, 0
+        for _ in range(candidate.hit_count):
+            workspace.hits[position] = hits[position]
+            hit, position = workspace.hits[position], position + 1
+            hit.score = start = stop = 0
+            if not workspace.query.term_count:
+                continue
+            if hit.passage >> 32 != bound_index:
+                bound_index = hit.passage >> 32
+                bind_query(workspace.query, segments[bound_index])
+            decode_passage(passage, segments[bound_index], hit.passage & INDEX_MASK)
+            for bound in range(passage.sentence_count + 1):
+                offset = passage.text_offset + passage.text_offsets[bound]
+                start = passage.token_offsets[bound] if offset <= hit.start else start
+                stop = passage.token_offsets[bound] if offset <= hit.stop else stop
+            hit.score = _sum_weights(workspace, start, stop)
+            score = _sum_weights(workspace, 0, count_tokens(passage))
+            candidate.score = max(candidate.score, score)

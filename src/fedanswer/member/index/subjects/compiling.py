@@ -16,6 +16,7 @@ from fedanswer.member.index.kernels.programs import (
     PROGRAM_HEADER_SIZE,
     REJECTION_COST,
 )
+from fedanswer.member.index.subjects.candidates import CandidateList
 from fedanswer.member.index.subjects.qualifiers import list_near_dates
 from fedanswer.member.names.alignment import Name
 from fedanswer.member.names.parsing import has_exact_script, parse_name
@@ -31,6 +32,7 @@ from fedanswer.member.text.parts import (
 
 # Of a record whose terms suggest a conflicting qualifier or an exclusion. Its text decides.
 CONFLICT_COST = 8 * COST_UNIT
+CACHED_SUBJECT_COUNT = 1024  # A name takes about 30 KB.
 
 _NUMBER = re.compile(r"(\w*\d\w*)(?:-\w+)*")
 
@@ -56,10 +58,14 @@ class Condition(NamedTuple):
 
 
 class CompiledSubject:
-    """A subject's conditions, numbered as the kernel's hits number them."""
+    """A subject's conditions, numbered as the kernel's hits number them.
+
+    `cached_candidates` are from earlier searches, by order, capacity and whether they are a sample.
+    """
 
     def __init__(self, plan: SubjectPlan) -> None:
         self.conditions: list[Condition] = []
+        self.cached_candidates: dict[tuple[int, int, bool], CandidateList] = {}
         self._content = array("Q")
         qualifiers: dict[str, list[Condition]] = {}
         for index, part in enumerate(plan.parts):
@@ -170,4 +176,11 @@ class CompiledSubject:
         self.conditions.append(condition)
 
 
-compile_subject = lru_cache(maxsize=64)(CompiledSubject)
+_compile_name = lru_cache(CACHED_SUBJECT_COUNT)(CompiledSubject)
+_compile_identifier = lru_cache(CACHED_SUBJECT_COUNT)(CompiledSubject)
+
+
+def compile_subject(plan: SubjectPlan) -> CompiledSubject:
+    """Return the cached subject of `plan`. Lists of identifiers do not evict the costlier names."""
+    has_name = not NAME_KINDS.isdisjoint([part.kind for part in plan.parts])
+    return _compile_name(plan) if has_name else _compile_identifier(plan)

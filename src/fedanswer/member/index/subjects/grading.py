@@ -4,6 +4,7 @@ from collections.abc import Callable, Sequence
 from typing import NamedTuple
 
 from fedanswer.common.protocol.grades import Grade, Reason
+from fedanswer.member.index.subjects.candidates import Mentions
 from fedanswer.member.index.subjects.compiling import CompiledSubject, Condition, Role
 from fedanswer.member.index.subjects.qualifiers import (
     list_near_dates,
@@ -58,8 +59,8 @@ class Evidence(NamedTuple):
 class RecordText:
     """A record's disclosed text. `read_text` returns it and its offset, and runs on first use."""
 
-    def __init__(self, read_text: Callable[[], tuple[memoryview, int]]) -> None:
-        self._read_text = read_text
+    def __init__(self, read_text: Callable[[], tuple[memoryview, int]], mentions: Mentions) -> None:
+        self._read_text, self._mentions = read_text, mentions
         self._content: tuple[memoryview, int] | None = None
 
     def decode_hit(self, hit: Hit, margin: int = 0) -> str:
@@ -67,6 +68,17 @@ class RecordText:
         text, offset = self._content = self._content or self._read_text()
         start, stop = max(hit.start - margin - offset, 0), hit.stop + margin - offset
         return str(text[start:stop], "utf-8", "ignore")
+
+    def find_mention(self, name: Name, hit: Hit) -> tuple[Mention, str] | None:
+        """Return the best mention of `name` in the sentences of `hit`, and its spelling."""
+        if (key := (hit.condition, hit.start, hit.stop)) not in self._mentions:
+            sentences = self.decode_hit(hit)
+            best = min(name.find_mentions(sentences), default=None)
+            self._mentions[key] = best and (
+                best,
+                " ".join(sentences[best.start : best.end].split()),
+            )
+        return self._mentions[key]
 
 
 def grade_record(
@@ -138,11 +150,10 @@ def _find_mention(name: Name, hits: list[Hit], text: RecordText) -> tuple[Mentio
     """Return the best mention among `hits`, its hit and its spelling."""
     best = None
     for hit in {(hit.start, hit.stop): hit for hit in hits}.values():
-        sentences = text.decode_hit(hit)
-        mention = min(name.find_mentions(sentences), default=None)
-        if mention and (not best or mention.cost < best[0].cost):
-            best = mention, hit, " ".join(sentences[mention.start : mention.end].split())
-            if mention.cost <= hit.cost:
+        found = text.find_mention(name, hit)
+        if found and (not best or found[0].cost < best[0].cost):
+            best = found[0], hit, found[1]
+            if found[0].cost <= hit.cost:
                 break
     return best
 
