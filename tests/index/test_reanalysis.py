@@ -1,9 +1,11 @@
 """Stored documents follow the current analyzer and disclosure rules before any search."""
 
+import threading
+
 import pytest
 
 from fedanswer.member.disclosure import DisclosureRules
-from fedanswer.member.index import analysis, building, importing
+from fedanswer.member.index import analysis, building, importing, merging
 from tests.index.support import (
     add_texts,
     create_plan,
@@ -44,3 +46,28 @@ def test_large_document_is_not_analyzed_in_the_searching_process(tmp_path, monke
         monkeypatch.delattr(building, "analyze_documents")
         add_texts(collection, table=" ".join(f"acct {number}" for number in numbers))
         assert find_ids(collection, subjects=[f"account:{numbers[-1]}"]) == ["table"]
+
+
+def test_compatible_index_serves_and_retracts_while_it_is_rebuilt(tmp_path, monkeypatch):
+    with open_collection(tmp_path) as collection:
+        add_texts(collection, kept=TEXT, retracted=TEXT)
+    monkeypatch.setattr(building, "ANALYZER_VERSION", building.ANALYZER_VERSION + 1)
+    started, resumed, build_segments = threading.Event(), threading.Event(), merging.build_segments
+
+    def build_slowly(*arguments):
+        started.set()
+        assert resumed.wait(60)
+        return build_segments(*arguments)
+
+    monkeypatch.setattr(merging, "build_segments", build_slowly)
+    with open_collection(tmp_path) as collection:
+        assert started.wait(60)
+        collection.retract_documents(["retracted"])
+        assert find_ids(collection, subjects=["account:48392017"]) == ["kept"]
+        resumed.set()
+        collection.compact()
+    started.clear()
+    with open_collection(tmp_path) as collection:
+        collection.compact()
+        assert not started.is_set()
+        assert find_ids(collection, subjects=["account:48392017"]) == ["kept"]

@@ -15,7 +15,12 @@ from xxhash import xxh3_64_intdigest
 
 from fedanswer.common.protocol.document import Document, DocumentType
 from fedanswer.member.disclosure import DEFAULT_RULES, DisclosureRules
-from fedanswer.member.index.analysis import ANALYZER_VERSION, AnalyzedBatch, analyze_documents
+from fedanswer.member.index.analysis import (
+    ANALYZER_VERSION,
+    MIN_SEARCHABLE_VERSION,
+    AnalyzedBatch,
+    analyze_documents,
+)
 from fedanswer.member.index.arrays import compute_offsets
 from fedanswer.member.index.indexing import build_index, build_vocabulary, decode_passages
 from fedanswer.member.index.kernels.forward import Passages
@@ -70,7 +75,15 @@ class SegmentBuilder:
     @property
     def fingerprint(self) -> str:
         """The settings that determine a segment's index."""
-        versions = ANALYZER_VERSION, NAME_TERMS_VERSION
+        return self._format_fingerprint(ANALYZER_VERSION)
+
+    def is_searchable(self, segment: Segment) -> bool:
+        """Return whether `segment` has the current disclosure, and terms that lookups produce."""
+        versions = range(MIN_SEARCHABLE_VERSION, ANALYZER_VERSION + 1)
+        return segment.fingerprint in map(self._format_fingerprint, versions)
+
+    def _format_fingerprint(self, analyzer_version: int) -> str:
+        versions = analyzer_version, NAME_TERMS_VERSION
         return repr((*versions, sorted(self.excluded_types), self.rules.fingerprint))
 
     def open_segment(self, name: str) -> Segment:

@@ -5,6 +5,7 @@ import threading
 import time
 from collections.abc import Iterable, Iterator, Sequence
 from contextlib import ExitStack, contextmanager, nullcontext
+from itertools import filterfalse
 
 import numpy as np
 
@@ -75,9 +76,9 @@ class Merger:
         self._claims_lock = threading.Lock()
         self._stopped = threading.Event()
         self._has_failed = False
-        fingerprint, names = store.builder.fingerprint, self._list_segments()
+        is_searchable, names = store.builder.is_searchable, self._list_segments()
         self._rebuild_segments(
-            [name for name in names if self._get_view(name).segment.fingerprint != fingerprint]
+            [name for name in names if not is_searchable(self._get_view(name).segment)]
         )
         self._thread = threading.Thread(target=self._run_merges, name="merge", daemon=True)
         self._thread.start()
@@ -134,11 +135,16 @@ class Merger:
         views = self._store.snapshot.views
         return [view for view in views if view.segment.name not in self._claimed_names]
 
+    def _is_outdated(self, view: SegmentView) -> bool:
+        return view.segment.fingerprint != self._store.builder.fingerprint
+
     def _claim_sources(self, is_idle: bool) -> list[SegmentView]:
         with self._claims_lock:
-            views = self._list_unclaimed_views()
+            # A merge copies terms, so a segment of an earlier analyzer is rebuilt by itself.
+            outdated = list(filter(self._is_outdated, self._list_unclaimed_views()))
+            views = list(filterfalse(self._is_outdated, self._list_unclaimed_views()))
             indexes = choose_merge([_measure_size(view) for view in views], is_idle)
-            sources = [views[index] for index in sorted(indexes)]
+            sources = [views[index] for index in sorted(indexes)] or outdated[:1]
             sources = sources or [view for view in views if _needs_compaction(view)][:1]
             self._claimed_names.update(view.segment.name for view in sources)
             return sources
@@ -180,6 +186,10 @@ class Merger:
             return False
         builder = self._store.builder
         try:
+            if self._is_outdated(sources[0]):
+                self._rebuild_segment(sources[0])
+                log_event("segment_upgraded")
+                return True
             for view in sources:  # Kernels do not check the offsets that they read.
                 view.segment.verify_mapping()
             with self._store.stage_segments() as outputs:
