@@ -63,3 +63,17 @@ def test_missing_or_truncated_history_is_an_error(tmp_path):
     path.write_bytes(path.read_bytes()[:-12])
     with pytest.raises(UsageError, match="truncated"):
         read_history(tmp_path)
+
+
+@pytest.mark.parametrize(
+    ("second_missed", "second_delay_s", "outage_end_s", "expected_share"),
+    [([], 2, 2, 1), ([], 3, 2, 0), (["b"], 2.4, 2, 0), (["b"], 2.4, 10, 1)],
+)
+def test_complete_answer_holds_every_running_silo_in_time(
+    second_missed, second_delay_s, outage_end_s, expected_share
+):
+    ask = create_ask(0, missed=["b"])
+    ask.second_answer = create_ask(0, missed=second_missed).answer
+    ask.second_delay_s = second_delay_s
+    report = summarize_history([ask, Outage("b", 0, outage_end_s)])
+    assert (report.complete_answer_share, report.p99_ms) == (expected_share, 100)

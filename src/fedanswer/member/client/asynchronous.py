@@ -50,6 +50,7 @@ if TYPE_CHECKING:
     from fedanswer.member.screening.results import ScreeningRow
 
 MAX_ANSWER_ID_LENGTH = 256
+LATE_REPLY_WAIT_S = 2.0  # Probing routes during this wait would multiply the number of messages.
 MAX_INLINE_PARSE_LENGTH = 4000  # A longer question could block the event loop for over 50 ms.
 
 
@@ -257,8 +258,9 @@ class AsyncClient:
             payload = session.encrypt_request(request)
         except RefusalError as error:
             return Refusal(error.code, error.message)
+        delay_s = LATE_REPLY_WAIT_S if attempt.call.is_follow_up else 0
         try:
-            ciphertext = await route.send_request(HostKind.ENCRYPTED_REQUEST, payload)
+            ciphertext = await route.send_request(HostKind.ENCRYPTED_REQUEST, payload, delay_s)
             plaintext = decrypt_record(request.response_key, "response", ciphertext)
         except FedanswerError as error:
             code = "overloaded" if error.code == "overloaded" else "unavailable"

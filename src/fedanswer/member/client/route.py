@@ -39,7 +39,7 @@ class _PendingRequest(NamedTuple):
     response: asyncio.Future[bytes]
     task: asyncio.Task[Any] | None
     tag: bytes
-    sent_at_s: float
+    due_at_s: float  # From then on, waiting for its response is monitored.
 
 
 class Route(RouteState):
@@ -93,11 +93,16 @@ class Route(RouteState):
             self._start_task("verify", self._verify_standby())
         return is_due
 
-    async def send_request(self, kind: HostKind, payload: bytes = b"") -> bytes:
+    async def send_request(
+        self, kind: HostKind, payload: bytes = b"", expected_delay_s: float = 0
+    ) -> bytes:
         """Return the unauthenticated response, or raise FedanswerError."""
         request_id, future = next(self._request_ids), asyncio.get_running_loop().create_future()
         self._pending[request_id] = _PendingRequest(
-            future, asyncio.current_task(), get_request_tag(payload), time.monotonic()
+            future,
+            asyncio.current_task(),
+            get_request_tag(payload),
+            time.monotonic() + expected_delay_s,
         )
         try:
             message = await future if await self._send(kind, request_id, payload) else b""
@@ -121,11 +126,10 @@ class Route(RouteState):
         if "receive" not in self._tasks:
             return
         self._ticks_since_ping += 1
-        self.silent_ticks += bool(self._pending or self._is_ping_pending)
+        wait_s = now_s - min((each.due_at_s for each in self._pending.values()), default=now_s)
+        self.silent_ticks += wait_s > 0 or self._is_ping_pending
         if self._is_ping_pending and self._ticks_since_ping == RECONNECT_TICKS:
             self._tasks["receive"].cancel()
-        oldest = next(iter(self._pending.values()), None)
-        wait_s = now_s - oldest.sent_at_s if oldest else 0
         is_slow = wait_s > SLOW_RESPONSE_S
         if is_slow or self.silent_ticks > 2 or not self.is_healthy:
             ping_ticks = SLOW_PING_TICKS
@@ -156,8 +160,8 @@ class Route(RouteState):
         The check uses `probe_route`, because this route's coordinator could forge the reply.
         Messages on a route are ordered, so the pings flush requests and responses in transit.
         """
-        sent_before_s = time.monotonic() - LOSS_CHECK_INTERVAL_S
-        slow = {key: each for key, each in self._pending.items() if each.sent_at_s < sent_before_s}
+        due_before_s = time.monotonic() - LOSS_CHECK_INTERVAL_S
+        slow = {key: each for key, each in self._pending.items() if each.due_at_s < due_before_s}
         tags = encode_message([request.tag for request in slow.values()])
         with contextlib.suppress(FedanswerError):
             await self._send_probe(HostKind.PING)
