@@ -50,7 +50,8 @@ have the current ones. Rejected designs are runnable under [experiments/](experi
 | | [narrative-recall](narrative-recall.md) | Narratives in real text and at scale, and claims |
 | | [request-frames](request-frames.md) | The words around a described pattern |
 | | [synonyms](synonyms.md) | Synonyms and irregular forms |
-| Service | [failover-and-overload](failover-and-overload.md) | Client failover and load shedding |
+| Service | [failover-and-overload](failover-and-overload.md) | Client failover, rotation and load shedding |
+| | [complete-answers](complete-answers.md) | Silent silos, second answers and the release tick |
 | | [gateway](gateway.md) | The web server, sign-in, history, watches, highlights and the console's state |
 | | [local-cluster](local-cluster.md) | Starting and reopening 130 processes with one command |
 | | [deployment](deployment.md) | Running the operator guide as a test |

@@ -139,3 +139,73 @@ Below the quorum, the silos' links timed out while 2,000 requests waited. All we
 and 69 ended as `overloaded`; their timing points to a fair-share refusal that replaced `quorum_not_met`.
 Overload at an aggregator that reports no progress no longer replaces it.
 Skipping unhealthy aggregators after any refusal was rejected, because such an aggregator can still serve a fetch.
+
+## Fourth version: one model
+
+Three versions of repairs had left five places that refused, two routing modes, and a client whose logic read the clock, so that only
+a running cluster could test it. 128 concurrent costly questions got no answers at all, and five aggregators sent each silo 155 batches a second.
+The replacement is [rotation, one fair queue and one dispatcher](../docs/architecture.md#failover-and-overload), all sans-IO.
+
+Cluster figures are single runs on a 32-core machine whose load average was 20 to 110 from other work. Only large differences mean anything.
+
+### Who keeps the schedule
+
+| Option | Verdict |
+|---|---|
+| Each aggregator sends only in its own slot | The batch rate is bounded by construction, but a request that is 1 ms late waits a whole rotation: 375 ms with 15 aggregators. Not built. |
+| **Clients rotate, and each request says when its turn ends** | A late request costs one extra batch. Aggregators need no index and no common clock. |
+
+At 400 queries/s, 3 aggregators sent 43 to 47 batches a second. With a restart and a pause every 6 s, 5 sent about 44 and 15 about 55,
+because clients then disagree about who is healthy.
+
+### What the simulation found
+
+The first version passed every cluster test, and failed 17 of 100 runs of `verification.routing`. Four of those were errors in its model of a short partition.
+
+| Failure | Cause | Change |
+|---|---|---|
+| A light user was refused beside a colleague's 64-subject questions | The member saved up credit for the costly query that it had already selected | Credit goes to investigators one unit at a time |
+| The same, more rarely | Twelve costly flows that start together are all paid for in one round, which lasts over a second | A new costly flow starts at a varying debt |
+| A light user waited in the client's queue | 400 freed calls went to one of 15 aggregators in one turn | A turn takes 32 calls of a client |
+
+A real cluster then refused a burst of 700 calls that it answers in 4 s: 512 at once exceeded the queue's 1.25 s. No fixed window
+suits both a laptop and 120 machines, so both windows now follow latency. The first attempt made 19 of 120 runs fail, and these were wrong guesses:
+
+- Freeing a call's slot once it had left the aggregator's queue, as before. With busy silos that admits ever more. Only `wait_for_all` does so now.
+- Shrinking the window by one for each slow answer. Nothing was admitted for a whole round trip, so a light user was refused. It shrinks by a half.
+- Letting one `overloaded` refusal start the client's shedding. It turned one refusal into that of half a burst.
+
+3 of 120 runs still failed, at seeds 5 and 17, with 15 aggregators and a capacity of 50 to 100 questions a second: one call of a burst of 500 is refused, or refusals take
+up to 3.3 s because a call waits in two queues.
+
+### Overload on a cluster
+
+8 silos of 300 documents and 3 replicas on 2 shared CPUs, open loop for 8 s. One investigator sends the load, and a colleague 5 short questions a second.
+
+| Offered, a second | Answered, a second | Slowest refusal, s |
+|---|---|---|
+| 700; 1,000 short questions | 456; 434 | 0.9 |
+| 2,100; 3,000 | 646; 571 | 1.0 |
+| 70; 70; 100 of 64 subjects | 45; 56; 60 | 2.7 |
+| 200; 200; 300 | 44; 49; 47 | 2.9 |
+
+The colleague was never refused. The costly pairs kept 97%, 87% and 78%, within the spread of equal runs.
+
+### The caller's own event loop
+
+700 concurrent first calls parse their questions before the loop runs anything else. The client's timers then expired, and it reported that no coordinator
+was reachable. Such stalls no longer count toward a deadline. A pasted table of 2,900 numbers takes 80 ms to parse, so long questions are parsed on a thread.
+With 2, 8, 32, 128 and 300 concurrent callers, 140, 163, 201, 168 and 200 such questions were answered in 20 s, and all of a colleague's.
+
+### CPU time
+
+24 silos of 1,000 long documents at 400 queries/s with 20% narratives, from 24 clients.
+
+| Change | Aggregators; coordinators; clients, CPU ms a query |
+|---|---|
+| Every route of a busy client is pinged every 200 ms | 1.99; 0.44; 2.91 |
+| Only a route with a late response, or all while one is degraded | 1.77; 0.34; 2.75 |
+
+The aggregator's profile is flat: composing 35%, receiving 23%, saving 15%, sending batches 11%. Half of the client's time is the parser, a
+seventh expands the answer, and a tenth sends the request. Composing for 120 silos takes 1.1 ms a query, half of it in the pattern model.
+Slicing excerpts from a memoryview instead of an array looked like a third of it under `cProfile`, gained nothing in three alternating runs, and was dropped.

@@ -40,3 +40,5 @@ Both stay. A replica spreads load by default, and `fedanswer cluster up` turns c
 
 So at 6 silos a CPU, spreading is faster on a quiet machine but has no reserve.
 An aggregator cannot infer that from reply times: a long round trip and a CPU queue look alike, and need opposite responses.
+
+Both modes were later replaced by [rotation](failover-and-overload.md#fourth-version-one-model), which bounds the batch rate without filling one aggregator.

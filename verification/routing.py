@@ -247,6 +247,8 @@ def run_scenario(scenario: str, seed: int) -> World:
     rate: float = random.choice([10, 45, 100, 400]) if scenario == "steady" else 400
     if scenario in ("overload", "costly"):
         rate = 3 * CAPACITY / cost
+    elif scenario == "outage":
+        rate = 55
     elif scenario == "burst":  # Five seconds of work at once.
         rate, world.capacity = 1, random.choice([100, 300, CAPACITY])
         for _ in range(5 * int(world.capacity)):
@@ -291,7 +293,9 @@ def find_violations(scenario: str, seed: int) -> list[str]:
         "max_refusal_s": (max((question.latency_s for question in refused), default=0), 3),
         "max_search_count": (max(each.search_count for each in questions), 4 if has_faults else 1),
     }
-    if scenario != "outage":
+    if scenario == "outage":
+        figures["overloaded_count"] = sum(each.result == "overloaded" for each in refused), 0
+    else:
         figures["wrongful_refusal_count"] = wrongful_count, 0
     if scenario not in ("outage", "burst"):
         figures["max_latency_s"] = max(question.latency_s for question in questions), 3

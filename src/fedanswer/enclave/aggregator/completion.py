@@ -35,7 +35,8 @@ Outcomes = NDArray[np.uint8]
 
 AUDIT_BYTES = 512  # An AnswerRecord's field names and fixed-size fields.
 # Results leave a whole number of ticks after their batch did (journal/complete-answers.md).
-RELEASE_TICK_S = 0.01
+# The duration of a small batch is that of few queries, so it needs the longer tick.
+RELEASE_TICK_S, SMALL_BATCH_TICK_S, MAX_SMALL_BATCH_QUERIES = 0.005, 0.025, 4
 
 # Outcomes that may be caused by this aggregator's own links.
 _LINK_OUTCOMES = [
@@ -157,7 +158,9 @@ class Completer:
                 if completion.result is INTERNAL_ERROR:
                     completion.result = refusal
         self._save_times_s.remove(started_at_s)
-        await asyncio.sleep((batch.sent_at_s - time.monotonic()) % RELEASE_TICK_S)
+        is_small = len(batch.queries) <= MAX_SMALL_BATCH_QUERIES
+        tick_s = SMALL_BATCH_TICK_S if is_small else RELEASE_TICK_S
+        await asyncio.sleep((batch.sent_at_s - time.monotonic()) % tick_s)
 
     def _get_valid_outcomes(self, batch: Batch) -> Outcomes:
         """Return the outcomes, without the replies that a fence or the current policy rejects."""

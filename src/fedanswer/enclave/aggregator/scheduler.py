@@ -5,8 +5,6 @@ import time
 from collections import defaultdict
 from collections.abc import Callable
 
-from fedanswer.common.errors import RefusalError
-from fedanswer.common.protocol.requests import OVERLOADED
 from fedanswer.enclave.aggregator.admission import AdmissionQueue
 from fedanswer.enclave.aggregator.batch import Batch
 from fedanswer.enclave.aggregator.fanout import FanOut
@@ -27,15 +25,13 @@ class BatchScheduler:
         self._futures: dict[AdmittedQuery, asyncio.Future[Batch | None]] = {}
         self._has_queries = asyncio.Event()
 
-    async def send_query(self, query: AdmittedQuery) -> Batch:
-        """Return the batch in which `query` was sent, or raise RefusalError."""
+    async def send_query(self, query: AdmittedQuery) -> Batch | None:
+        """Return the batch in which `query` was sent, or None if the queue dropped it."""
         future = self._futures[query] = asyncio.Future[Batch | None]()
         for excess in self.queue.add_entry(query):
             self._futures.pop(excess).set_result(None)
         self._has_queries.set()
-        if batch := await future:
-            return batch
-        raise RefusalError(OVERLOADED.code, OVERLOADED.message)
+        return await future
 
     async def send_forever(self) -> None:
         while await self._has_queries.wait():

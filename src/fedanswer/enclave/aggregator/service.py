@@ -150,6 +150,10 @@ class Aggregator:
             return "the storage key"
         return self._store.find_missing_dependency()
 
+    def _check_dependencies(self) -> None:
+        if dependency := self._find_missing_dependency():
+            raise RefusalError("unavailable", f"The service is waiting for {dependency}")
+
     def _get_status(self) -> EnclaveStatus:
         dependency = self._find_missing_dependency()
         is_stopping = self._enclave.stop.is_set()
@@ -248,8 +252,7 @@ class Aggregator:
                 n for n in policy.member_names if n in ask.exclude_silos or n not in connected
             ]
             return create_quorum_refusal(policy, absent, is_retryable=True), 0
-        if dependency := self._find_missing_dependency():
-            raise RefusalError("unavailable", f"The service is waiting for {dependency}")
+        self._check_dependencies()
         query = AdmittedQuery(
             member=credential.member,
             investigator=request.investigator,
@@ -261,6 +264,9 @@ class Aggregator:
             ask=ask,
         )
         batch = await self._scheduler.send_query(query)
+        if batch is None:
+            self._check_dependencies()
+            return OVERLOADED, 0
         first = Completion(query, await batch.wait_for_replies(query.deadline_s, ask.wait_for_all))
         result = await self._completer.complete_query(batch, first)
         if isinstance(result, SavedAnswer):

@@ -118,7 +118,7 @@ class Dispatcher:
         self._retry_tokens: float = MAX_RETRY_TOKENS
         self._burst_size = 0  # The number of calls before the queue became a standing one.
         self._failing_until_s = -math.inf
-        self._failure = OVERLOADED  # Of the last call that set `_failing_until_s`.
+        self._failure = OVERLOADED  # What queued calls are refused with until then.
         self._ticked_at_s = math.inf
 
     def add_call(self, call: Call, now_s: float) -> None:
@@ -199,11 +199,11 @@ class Dispatcher:
         if not (overdue and self._burst_size) or is_down or is_interrupted:
             self._burst_size = call_count if self._queue else 0
         elif call_count > MAX_QUEUE_GROWTH * self._burst_size:
-            self._failing_until_s = now_s + DEADLINE_S
+            self._failure, self._failing_until_s = OVERLOADED, now_s + DEADLINE_S
         if now_s < self._failing_until_s:
             for call in overdue:
                 self._forget_call(call)
-                self._refuse_call(call, self._failure if is_down else OVERLOADED)
+                self._refuse_call(call, self._failure)
             self._burst_size = call_count
 
     def _fill_window(self, now_s: float) -> None:
@@ -256,10 +256,12 @@ class Dispatcher:
             self._add_attempt(call, max(remaining_s, MIN_ATTEMPT_S) - MIN_ATTEMPT_S / 2, now_s)
             can_wait = bool(call.attempts) or self._can_recover(call)
         if not can_wait:
-            refusal = OVERLOADED if healthy and not is_refused else call.refusal
+            is_queued = healthy and healthy.route.is_congested and not is_refused
+            refusal = OVERLOADED if is_queued else call.refusal
             is_outage = remaining_s <= MIN_ATTEMPT_S and now_s - self._answered_at_s > OUTAGE_S
             if (is_outage or is_failing) and not call.is_follow_up:
-                self._failure, self._failing_until_s = refusal, now_s + DEADLINE_S
+                self._failing_until_s = now_s + DEADLINE_S
+                self._failure = refusal if is_outage else self._failure
             self._forget_call(call)
             self._refuse_call(call, refusal)
 
