@@ -19,7 +19,8 @@ The expected round trip is TCP's estimate. A sample is clipped, or one pause wou
 from the quorum's acknowledgments, because a stall of the aggregator or of its machine delays all of them together.
 
 With 12 silos behind 40 ms links, and with 24 on loopback, at 400 queries/s, no first answer missed a healthy silo. One 4 s phase with 12 silos, in which
-latency jumped to 700 ms for an unknown reason, had 99.81% of them.
+latency jumped to 700 ms for an unknown reason, had 99.81% of them. 120 silos on CPUs that could not sustain the load had
+99.77%, 99.84%, 99.97% and 99.98%.
 
 ## Second answers
 

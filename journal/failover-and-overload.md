@@ -175,7 +175,7 @@ suits both a laptop and 120 machines, so both windows now follow latency. The fi
 - Shrinking the window by one for each slow answer. Nothing was admitted for a whole round trip, so a light user was refused. It shrinks by a half.
 - Letting one `overloaded` refusal start the client's shedding. It turned one refusal into that of half a burst.
 
-3 of 120 runs still failed, at seeds 5 and 17, with 15 aggregators and a capacity of 50 to 100 questions a second: one call of a burst of 500 is refused, or refusals take
+3 of 120 runs still failed, at seeds 5 and 17, with 15 aggregators and a capacity of 50 to 100 questions a second: one call is wrongly refused, or refusals take
 up to 3.3 s because a call waits in two queues.
 
 ### Overload on a cluster
@@ -194,7 +194,8 @@ The colleague was never refused. The costly pairs kept 97%, 87% and 78%, within 
 ### The caller's own event loop
 
 700 concurrent first calls parse their questions before the loop runs anything else. The client's timers then expired, and it reported that no coordinator
-was reachable. Such stalls no longer count toward a deadline. A pasted table of 2,900 numbers takes 80 ms to parse, so long questions are parsed on a thread.
+was reachable. Such a stall no longer counts toward a deadline. Excusing every stall was wrong: a load generator that got too little CPU time
+then refused calls only after 23 s, so at most two in a row are excused. A pasted table of 2,900 numbers takes 80 ms to parse, so long questions are parsed on a thread.
 With 2, 8, 32, 128 and 300 concurrent callers, 140, 163, 201, 168 and 200 such questions were answered in 20 s, and all of a colleague's.
 
 ### CPU time
@@ -209,3 +210,4 @@ With 2, 8, 32, 128 and 300 concurrent callers, 140, 163, 201, 168 and 200 such q
 The aggregator's profile is flat: composing 35%, receiving 23%, saving 15%, sending batches 11%. Half of the client's time is the parser, a
 seventh expands the answer, and a tenth sends the request. Composing for 120 silos takes 1.1 ms a query, half of it in the pattern model.
 Slicing excerpts from a memoryview instead of an array looked like a third of it under `cProfile`, gained nothing in three alternating runs, and was dropped.
+With 120 silos on a machine at load average 150, which answered only 292 of 400 queries/s, aggregators used 2.5 ms a query and the silos 62.

@@ -107,3 +107,11 @@ def test_budget_bounds_the_retries(harness):
     assert len(harness.refused) == call_count
     expected_retry_count = MAX_RETRY_TOKENS + RETRY_TOKENS_PER_CALL * call_count
     assert attempt_count - call_count == pytest.approx(expected_retry_count, abs=2)
+
+
+@pytest.mark.parametrize(("stall_count", "expected_refusal_count"), [(2, 0), (3, 1)])
+def test_only_isolated_stalls_extend_a_deadline(harness, stall_count, expected_refusal_count):
+    harness.add_calls(1)
+    for index in range(1, stall_count + 1):
+        harness.dispatcher.handle_tick(20 * index)
+    assert len(harness.refused) == expected_refusal_count

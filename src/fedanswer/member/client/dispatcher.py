@@ -29,6 +29,7 @@ RETRY_TOKENS_PER_CALL = 0.25
 STANDING_QUEUE_S = 0.5
 OUTAGE_S = 2.0
 MAX_TICK_GAP_S = 0.3
+MAX_CONSECUTIVE_STALLS = 2  # More mean that the caller is overloaded, and must shed calls.
 MAX_QUEUE_GROWTH = 1.25
 
 TIMED_OUT = Refusal("unavailable", "No aggregator responded in time")
@@ -120,6 +121,7 @@ class Dispatcher:
         self._failing_until_s = -math.inf
         self._failure = OVERLOADED  # What queued calls are refused with until then.
         self._ticked_at_s = math.inf
+        self._stall_count = 0
 
     def add_call(self, call: Call, now_s: float) -> None:
         call.called_at_s, self._ticked_at_s = now_s, min(self._ticked_at_s, now_s)
@@ -180,7 +182,8 @@ class Dispatcher:
     def _extend_deadlines_after_stall(self, now_s: float) -> None:
         """While the caller blocked its own event loop, no request could be sent or received."""
         stall_s, self._ticked_at_s = now_s - self._ticked_at_s, now_s
-        if stall_s > MAX_TICK_GAP_S:
+        self._stall_count = self._stall_count + 1 if stall_s > MAX_TICK_GAP_S else 0
+        if 0 < self._stall_count <= MAX_CONSECUTIVE_STALLS:
             for call in (*self._queue, *self._started):
                 call.called_at_s = min(call.called_at_s + stall_s, now_s)
                 call.started_at_s = min(call.started_at_s + stall_s, now_s)
