@@ -1,6 +1,6 @@
 PYTHON ?= python3
 BIN := .venv/bin
-PIP := $(BIN)/python -m pip install --quiet
+PIP := $(BIN)/python -m pip install --quiet --no-compile
 # A test file may start a dozen processes, so each worker gets three cores.
 TEST_WORKERS ?= $(shell echo $$(( ($$(nproc) + 2) / 3 )))
 
@@ -12,9 +12,9 @@ install: .venv/.installed
 	$(PYTHON) -m venv .venv
 	$(PIP) --require-hashes --no-deps --requirement requirements.txt
 	$(PIP) --no-deps --no-build-isolation --editable .
-	@# Compiling now takes this work out of the first start of a cluster.
-	$(BIN)/python -m compileall -q src
-	$(BIN)/python -c 'from fedanswer.member.index import warm_up; warm_up.prepare_kernels()'
+	@# Unlike pip, this uses every core. Like pip, it skips a file that does not compile.
+	$(BIN)/python -m compileall -qq -j 0 src .venv/lib || true
+	$(BIN)/python -m fedanswer.member.preparation
 	touch $@
 
 demo: install

@@ -38,16 +38,23 @@ MAX_NAME_WORDS = 4
 LONE_CONCEPT_LOG_ODDS = -1.0  # For "paperwork" or "government" without other evidence.
 WINDOW_WORDS = 40  # Words that are further apart in a long sentence are unrelated.
 
+_TOPIC_FEATURES = frozenset(map(str.upper, TOPICS))
 
-@cache
-def _load_coefficients() -> dict[str, dict[str, float]]:
+
+def map_topic_model() -> memoryview:
+    """Return the coefficients as JSON. The first call on a machine fits them, in seconds."""
+
     def encode_coefficients() -> bytes:
         from fedanswer.member.disclosure.fitting import fit_models, read_examples  # Loads numpy.
 
         return json.dumps(fit_models(read_examples())).encode()
 
-    content = map_cached_file(f"topics-{hash_built_in_rules()[:16]}.json", encode_coefficients)
-    return dict(json.loads(bytes(content)))
+    return map_cached_file(f"topics-{hash_built_in_rules()[:16]}.json", encode_coefficients)
+
+
+@cache
+def _load_coefficients() -> dict[str, dict[str, float]]:
+    return dict(json.loads(bytes(map_topic_model())))
 
 
 def _sum_coefficients(model: str, features: list[str]) -> float:
@@ -63,7 +70,7 @@ class _ScreeningScores(dict[bytes, float]):
         if len(self) >= MAX_CACHED_WORDS:
             self.clear()
         features = list_word_features(word)
-        is_topic_name = any(topic.upper() in features for topic in TOPICS)
+        is_topic_name = not _TOPIC_FEATURES.isdisjoint(features)
         score = self[word] = math.inf if is_topic_name else _sum_coefficients("screening", features)
         return score
 
@@ -77,7 +84,7 @@ def score_words(words: list[str], concepts: Concepts, sentence: str) -> float:
         return -math.inf if concepts.isdisjoint(TOPICS) else math.inf
     is_strong = has_strong_concept(concepts)
     known_stems = _load_coefficients()["sentence"]
-    unknown_count = sum([stem_word(word) not in known_stems for word in words])
+    unknown_count = len(words) - sum(map(known_stems.__contains__, map(stem_word, words)))
     name_count = min(MAX_NAME_WORDS, sum(map(str.istitle, sentence.split()[1:])))
     if not is_strong and concepts.isdisjoint(BANK_CONCEPTS):
         name_count = 0

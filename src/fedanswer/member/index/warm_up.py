@@ -12,6 +12,7 @@ from fedanswer.common.protocol.grades import REFERENCE_BYTES
 from fedanswer.common.protocol.plans import Plan, SubjectPlan
 from fedanswer.common.protocol.query import Part
 from fedanswer.common.protocol.replies import PlanBatch
+from fedanswer.member.disclosure.topics import map_topic_model
 from fedanswer.member.index.arrays import get_workspace
 from fedanswer.member.index.building import SegmentBuilder
 from fedanswer.member.index.kernels.compiler import fill_cache
@@ -29,6 +30,7 @@ _IS_ACTIVE = bytearray([True])
 def prepare_kernels() -> None:
     """Compile what this machine has not compiled, and load what the query path uses."""
     fill_cache(__name__, tuple(_GROUPS))
+    map_topic_model()  # Otherwise the first import would wait for the fit.
     _load_pattern_kernels()
     _load_subject_kernels()
 
