@@ -103,7 +103,7 @@ def test_comparison_detects_a_removed_rule(tmp_path, monkeypatch, name, replacem
 def test_comparison_detects_a_trace_of_withheld_text(tmp_path, monkeypatch):
     def withhold_with_marker(text, rules):
         remainder, withheld = withholding.withhold_sentences(text, rules)
-        return remainder + " Redacted." * bool(withheld), withheld
+        return pipeline.scan_texts([remainder.text + " Redacted." * bool(withheld)])[0], withheld
 
     monkeypatch.setattr(pipeline, "withhold_sentences", withhold_with_marker)
     with pytest.raises(AssertionError, match="the replies differ"):
@@ -111,11 +111,11 @@ def test_comparison_detects_a_trace_of_withheld_text(tmp_path, monkeypatch):
 
 
 def test_comparison_detects_a_rule_that_depends_on_the_type(tmp_path, monkeypatch):
-    def disclose_by_type(document, rules):
-        title = "Filed" if document.type == "sar" else "Note"
-        return pipeline.disclose_document(replace(document, title=title), rules)
+    def disclose_by_type(documents, rules):
+        titled = [replace(d, title="Filed" if d.type == "sar" else "Note") for d in documents]
+        return pipeline.disclose_documents(titled, rules)
 
-    monkeypatch.setattr(analysis, "disclose_document", disclose_by_type)
+    monkeypatch.setattr(analysis, "disclose_documents", disclose_by_type)
     documents, _ = generate_corpora(0)
     with pytest.raises(AssertionError, match="the replies differ"):
         assert_same_replies(tmp_path, documents, change_types(documents, 0))

@@ -110,7 +110,7 @@ def test_secret_or_condition_is_masked_and_not_searchable(template, secret):
     ],
 )
 def test_ordinary_number_stays_readable(text):
-    assert disclose_text(text) == (text, [], [])
+    assert disclose_text(text)[:3] == (text, [], [])
 
 
 @pytest.mark.parametrize(

@@ -7,6 +7,7 @@ from fedanswer.member.disclosure.pipeline import (
     MaskedValue,
     Redaction,
     disclose_document,
+    disclose_documents,
     disclose_text,
     find_redactions,
 )
@@ -27,6 +28,7 @@ __all__ = [
     "Redaction",
     "canonicalize_value",
     "disclose_document",
+    "disclose_documents",
     "disclose_text",
     "find_digit_groups",
     "find_redactions",

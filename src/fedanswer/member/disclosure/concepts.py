@@ -3,9 +3,6 @@
 from functools import lru_cache
 from itertools import groupby
 
-from rapidfuzz.distance import OSA
-from rapidfuzz.process import extractOne
-
 from fedanswer.member.disclosure.lexicon import Lexicon, Phrase, expand_phrases, read_data
 
 MAX_CACHED_WORDS = 200_000
@@ -24,11 +21,12 @@ _OUTSIDER_PHRASES = Lexicon(
 )
 _COMMON_WORDS = frozenset(_DATA["spelling"]["common"].split())
 PRIORS: dict[str, float] = {name.upper(): mean for name, mean in _DATA["priors"].items()}
+_STRONG_CONCEPTS = frozenset(name for name, mean in _DATA["priors"].items() if mean > 0)
 _TOPICAL_CONCEPTS = frozenset[str]().union(*TOPICS.values())
 EVIDENCE_CONCEPTS = _TOPICAL_CONCEPTS.union(_DATA["groups"]["supporting"].split())
 BANK_CONCEPTS = frozenset(_DATA["groups"]["bank"].split())
-_SPELLING: dict[str, list[bytes]] = {
-    name: words.encode().split() for name, words in _DATA["spelling"].items()
+_SPELLING: dict[str, set[bytes]] = {
+    name: set(words.encode().split()) for name, words in _DATA["spelling"].items()
 }
 
 
@@ -71,8 +69,12 @@ def _correct_spelling(word: bytes) -> bytes:
         word = letters
     if len(word) < MIN_CORRECTED_LENGTH or word in _SPELLING["uncorrected"]:
         return word
-    choices = _CORRECTIONS_BY_INITIAL.get(word[:1])
-    nearest = extractOne(word, choices, scorer=OSA.distance, score_cutoff=2) if choices else None
+    if not (choices := _CORRECTIONS_BY_INITIAL.get(word[:1])):
+        return word
+    import rapidfuzz  # A question without a cue does not need it.
+
+    scorer = rapidfuzz.distance.OSA.distance
+    nearest = rapidfuzz.process.extractOne(word, choices, scorer=scorer, score_cutoff=2)
     if nearest is None:
         return word
     return nearest[0] if nearest[1] <= 1 or len(nearest[0]) >= MIN_TWO_EDIT_LENGTH else word
@@ -90,12 +92,12 @@ def find_cues(folded: bytes) -> list[Phrase]:
 
 def has_strong_concept(concepts: Concepts) -> bool:
     """Return whether one of `concepts` has a positive prior, and so can stand alone."""
-    return any(PRIORS.get(concept.upper(), 0) > 0 for concept in concepts)
+    return not concepts.isdisjoint(_STRONG_CONCEPTS)
 
 
 def list_weak_cues() -> list[str]:
     """Return the single words of the topical concepts that have no positive prior."""
-    names = sorted(name for name in _TOPICAL_CONCEPTS if PRIORS.get(name.upper(), 0) <= 0)
+    names = sorted(_TOPICAL_CONCEPTS - _STRONG_CONCEPTS)
     phrases = expand_phrases(",".join(_DATA["concepts"][name] for name in names))
     return [phrase.rstrip("*") for phrase in phrases if " " not in phrase]
 
@@ -113,6 +115,8 @@ def is_undecided(concepts: Concepts) -> bool:
 def find_concepts(words: list[str]) -> Concepts:
     """Return the concepts of `words`, except those of words that an ordinary phrase explains."""
     phrases = _LEXICON.find_phrases(" ".join(words).encode())
+    if not phrases:
+        return frozenset()
     explained: set[int] = set()
     for concept, start, end in phrases:
         if concept == "ordinary":

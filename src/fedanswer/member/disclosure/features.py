@@ -14,11 +14,13 @@ from fedanswer.member.disclosure.concepts import (
 
 INTERCEPT = "<intercept>"
 
+# PyStemmer holds the GIL during a call, and without its cache a call keeps no state.
+_STEMMER = Stemmer("english", 0)
+
 
 @lru_cache(maxsize=MAX_CACHED_WORDS)
 def stem_word(word: str) -> str:
-    # A shared Stemmer would not be thread-safe.
-    return str(Stemmer("english", 0).stemWord(word)) if word.isalpha() else "0"
+    return str(_STEMMER.stemWord(word)) if word.isalpha() else "0"
 
 
 def list_features(words: list[str], concepts: Concepts) -> list[str]:

@@ -4,7 +4,7 @@ import re
 import tomllib
 import unicodedata
 from collections.abc import Iterator, Mapping
-from functools import lru_cache
+from functools import cached_property
 from importlib.resources import files
 from itertools import product
 from typing import Any
@@ -24,7 +24,6 @@ def read_data(file_name: str) -> dict[str, Any]:
     return tomllib.loads(files(__package__).joinpath(file_name).read_text("utf-8"))
 
 
-@lru_cache(maxsize=1)  # Withholding and masking fold the same text.
 def fold_text(text: str) -> bytes:
     """Return one byte per character: a lower-case ASCII letter, a digit, or else a space."""
     if not text.isascii():
@@ -39,8 +38,8 @@ def _fold_character(match: re.Match[str]) -> str:
 
 def expand_phrases(source: str) -> Iterator[str]:
     """Yield the comma-separated phrases of `source`. "a|b_c d" stands for "a d" and "b c d"."""
-    for entry in filter(str.strip, source.split(",")):
-        choices = [word.split("|") for word in re.sub(r"\s+\|", "|", entry).split()]
+    for entry in filter(str.strip, re.sub(r"\s+\|", "|", source).split(",")):
+        choices = [word.split("|") for word in entry.split()]
         for words in product(*choices):
             yield " ".join(words).replace("_", " ")
 
@@ -49,17 +48,24 @@ class Lexicon:
     """Phrases of whole words, by category. A "*" at either end of a phrase matches any letters."""
 
     def __init__(self, sources: Mapping[str, str]) -> None:
+        self._sources = sources
+
+    @cached_property
+    def _matcher(self) -> tuple[BytesAhoCorasick, list[str]]:
+        """The automaton, and the category of each of its patterns."""
         entries = [
             (category, f" {phrase} ".removeprefix(" *").removesuffix("* ").encode())
-            for category, source in sources.items()
+            for category, source in self._sources.items()
             for phrase in expand_phrases(source)
         ]
-        self._categories = [category for category, _ in entries]
         patterns = [pattern for _, pattern in entries]
-        self._automaton = BytesAhoCorasick(patterns, implementation=Implementation.DFA)
+        automaton = BytesAhoCorasick(patterns, implementation=Implementation.DFA)
+        return automaton, [category for category, _ in entries]
 
     def find_phrases(self, folded: bytes) -> list[Phrase]:
         """Return all phrases, even overlapping ones, in the order of their ends."""
-        matches = self._automaton.find_matches_as_indexes(b" %b " % folded, overlapping=True)
-        categories = self._categories
+        automaton, categories = self._matcher
+        matches = automaton.find_matches_as_indexes(b" %b " % folded, overlapping=True)
+        if not matches:
+            return []
         return [(categories[index], start, end - 2) for index, start, end in matches]

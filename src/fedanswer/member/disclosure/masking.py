@@ -3,6 +3,7 @@
 import re
 from bisect import bisect_left
 from collections.abc import Iterator
+from functools import cache
 from itertools import pairwise
 
 from fedanswer.member.disclosure.chains import (
@@ -12,7 +13,7 @@ from fedanswer.member.disclosure.chains import (
     find_written_groups,
 )
 from fedanswer.member.disclosure.digits import NUMBER_WORDS, DigitGroup, find_digit_groups
-from fedanswer.member.disclosure.lexicon import Lexicon, Phrase, fold_text, read_data
+from fedanswer.member.disclosure.lexicon import Lexicon, Phrase, read_data
 from fedanswer.member.disclosure.numbers import find_leading_masks, find_number_masks
 from fedanswer.member.disclosure.passwords import (
     find_nearby_passwords,
@@ -20,6 +21,7 @@ from fedanswer.member.disclosure.passwords import (
     find_url_passwords,
 )
 from fedanswer.member.disclosure.rules import DisclosureRules
+from fedanswer.member.disclosure.scanning import ScannedText
 from fedanswer.member.disclosure.shapes import (
     CARD_LENGTHS,
     FOREIGN_TAX_ID,
@@ -90,17 +92,13 @@ _VALUE_SOURCES: dict[str, tuple[MaskRule, str]] = {
         rf"(?:(?<!sis|ion) |:? ?(?<=: )| (?:of|is|was) )(?!th(?:e|is|at) ){_CLAUSE}{{0,4}})",
     ),
 }
-_VALUES = {
-    category: (rule, re.compile(source, re.IGNORECASE))
-    for category, (rule, source) in _VALUE_SOURCES.items()
-}
 _NAME = re.compile(r"[A-Z][a-z]+ [A-Z][a-z]+")
 _CONDITION_END = re.compile(r"\w*(?:'s)?(?: (?:disease|disorder|syndrome))?", re.IGNORECASE)
 
 
-def find_masks(text: str, rules: DisclosureRules) -> list[Mask]:
-    """Return the disjoint masks of normalized `text`, in order."""
-    folded = fold_text(text)
+def find_masks(scanned: ScannedText, rules: DisclosureRules) -> list[Mask]:
+    """Return the disjoint masks of `scanned`, in order."""
+    text, folded = scanned.text, scanned.folded
     groups, ambiguous_groups = find_written_groups(text)
     masks = list(find_url_passwords(text))
     if fragments := [g for g in groups if text[g.start - 1] != " " or len(g.digits) <= 3]:
@@ -173,6 +171,13 @@ def _remove_nested_phrases(phrases: list[Phrase]) -> list[Phrase]:
     return kept
 
 
+@cache
+def _compile_value_rule(category: str) -> tuple[MaskRule, re.Pattern[str]]:
+    """Compile on demand, because most questions have no label."""
+    rule, source = _VALUE_SOURCES[category]
+    return rule, re.compile(source, re.IGNORECASE)
+
+
 def _find_word_masks(text: str, folded: bytes, phrases: list[Phrase]) -> Iterator[Mask]:
     has_condition = any(phrase[0] == "health_condition" for phrase in phrases)
     has_person = has_condition and bool(_PERSONS.find_phrases(folded) or _NAME.search(text))
@@ -184,8 +189,8 @@ def _find_word_masks(text: str, folded: bytes, phrases: list[Phrase]) -> Iterato
         elif category == "health_condition":
             if has_person and (match := _CONDITION_END.match(text, end)):
                 yield Mask(folded.rfind(b" ", 0, start) + 1, match.end(), "health_condition")
-        elif category in _VALUES:
-            rule, pattern = _VALUES[category]
+        elif category in _VALUE_SOURCES:
+            rule, pattern = _compile_value_rule(category)
             if not (match := pattern.match(text, end)):
                 continue
             if match.lastgroup != "code":

@@ -83,8 +83,9 @@ def normalize_text(text: str) -> str:
         )
         extractor.close()
         text = "".join(extractor.pieces)
-    if "\\" in text or "*" in text:
+    if "\\" in text:
         text = _ESCAPED_WHITESPACE.sub(lambda m: "\n" if m[1] else " " if m[2] else m[0], text)
+    if "\\" in text or "*" in text:
         text = _MARKDOWN.sub(lambda match: match[1] or match[2], text)
     if not text.isascii():
         text = _normalize_unicode(text)

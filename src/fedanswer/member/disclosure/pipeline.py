@@ -3,13 +3,18 @@
 Masking sees only the text that withholding leaves, so no mask depends on a withheld sentence (P7).
 """
 
+from collections.abc import Iterator, Sequence
 from typing import Literal, NamedTuple, cast
 
 from fedanswer.common.protocol.document import Document
 from fedanswer.member.disclosure.masking import find_masks
 from fedanswer.member.disclosure.normalization import normalize_text
 from fedanswer.member.disclosure.rules import DEFAULT_RULES, DisclosureRules
+from fedanswer.member.disclosure.scanning import ScannedText, scan_texts
+from fedanswer.member.disclosure.sentences import Spans, split_sentences
 from fedanswer.member.disclosure.withholding import withhold_sentences
+
+_BATCH_SIZE = 256  # A larger batch is no faster (journal/import-cost.md).
 
 MaskedKind = Literal["card", "tax_id", "identity_document"]
 
@@ -52,21 +57,29 @@ class Disclosed(NamedTuple):
     text: str
     masked_values: list[MaskedValue]
     redactions: list[Redaction]
+    sentence_spans: Spans
 
 
 def disclose_text(text: str, rules: DisclosureRules = DEFAULT_RULES) -> Disclosed:
     """Apply the built-in rules and `rules` to `text`."""
-    return _disclose_normalized(normalize_text(text), rules)
+    return _disclose_normalized([normalize_text(text)], rules)[0]
 
 
 def disclose_document(document: Document, rules: DisclosureRules = DEFAULT_RULES) -> Disclosed:
     """Disclose the title as a first line, and the text. The document's type has no effect."""
-    text = normalize_text(document.text)
-    if document.title:
-        text = f"{normalize_text(document.title)}\n{text}".strip()
-    if document.is_restricted:
-        return Disclosed("", [], [Redaction("restricted_record", text, True)])
-    return _disclose_normalized(text, rules)
+    return next(disclose_documents([document], rules))
+
+
+def disclose_documents(
+    documents: Sequence[Document], rules: DisclosureRules = DEFAULT_RULES
+) -> Iterator[Disclosed]:
+    """Yield the `disclose_document` of each of `documents`, in less time."""
+    for start in range(0, len(documents), _BATCH_SIZE):
+        batch = documents[start : start + _BATCH_SIZE]
+        texts = [_normalize_document(each) for each in batch if not each.is_restricted]
+        results = iter(_disclose_normalized(texts, rules))
+        for document in batch:
+            yield _withhold_document(document) if document.is_restricted else next(results)
 
 
 def find_redactions(
@@ -76,21 +89,46 @@ def find_redactions(
 
     A negative `max_prior` lowers the log odds of each sentence by at least that much.
     """
-    spans = [Span(*span, True) for span in withhold_sentences(text, rules, max_prior)[1]]
+    [scanned] = scan_texts([text])
+    spans = [Span(*span, True) for span in withhold_sentences(scanned, rules, max_prior)[1]]
     return spans + [
-        Span(mask.start, mask.end, mask.rule, False) for mask in find_masks(text, rules)
+        Span(mask.start, mask.end, mask.rule, False) for mask in find_masks(scanned, rules)
     ]
 
 
-def _disclose_normalized(original: str, rules: DisclosureRules) -> Disclosed:
-    text, withheld = withhold_sentences(original, rules)
-    redactions = [Redaction(rule, original[start:end], True) for start, end, rule in withheld]
+def _normalize_document(document: Document) -> str:
+    text = normalize_text(document.text)
+    return f"{normalize_text(document.title)}\n{text}".strip() if document.title else text
+
+
+def _withhold_document(document: Document) -> Disclosed:
+    redaction = Redaction("restricted_record", _normalize_document(document), True)
+    return Disclosed("", [], [redaction], [])
+
+
+def _disclose_normalized(texts: list[str], rules: DisclosureRules) -> list[Disclosed]:
+    remainders = [withhold_sentences(scanned, rules) for scanned in scan_texts(texts)]
+    results = []
+    for text, (remainder, withheld) in zip(texts, remainders, strict=True):
+        redactions = [Redaction(rule, text[start:end], True) for start, end, rule in withheld]
+        results.append(_mask_text(remainder, rules, redactions))
+    return results
+
+
+def _mask_text(
+    scanned: ScannedText, rules: DisclosureRules, redactions: list[Redaction]
+) -> Disclosed:
+    """Mask `scanned`, which is what remains of a text after `redactions`."""
+    text, masks = scanned.text, find_masks(scanned, rules)
+    if not masks and not redactions:
+        return Disclosed(text, [], redactions, scanned.spans)
     pieces, values, end, length = [], [], 0, 0
-    for mask in find_masks(text, rules):
+    for mask in masks:
         pieces += [text[end : mask.start], mask.replacement]
         start = length + mask.start - end
         end, length = mask.end, start + len(mask.replacement)
         redactions.append(Redaction(mask.rule, text[mask.start : end], False))
         if mask.value:
             values.append(MaskedValue(start, length, cast(MaskedKind, mask.rule), mask.value))
-    return Disclosed("".join([*pieces, text[end:]]), values, redactions)
+    text = "".join([*pieces, text[end:]])
+    return Disclosed(text, values, redactions, split_sentences(text))

@@ -2,8 +2,9 @@
 
 import re
 from collections.abc import Sequence
-from functools import lru_cache
 from itertools import groupby
+
+Spans = Sequence[tuple[int, int]]
 
 # After one of these or an initial, a period does not end a sentence.
 _ABBREVIATIONS = """mr mrs ms dr prof st mt ft det sgt lt ofc atty asst vs approx acct susp subp
@@ -29,8 +30,7 @@ _BOUNDARY = re.compile(rf"[.!?\n\u3002]{_AFTER_TERMINATOR}", re.VERBOSE)
 _PERIOD_BOUNDARY = re.compile(rf"\.{_AFTER_TERMINATOR}", re.VERBOSE)  # A literal is found faster.
 
 
-@lru_cache(maxsize=1)  # The analyzer splits the text that disclosure has just split.
-def split_sentences(text: str) -> Sequence[tuple[int, int]]:
+def split_sentences(text: str) -> Spans:
     """Return the (start, end) of each sentence of normalized `text`, without whitespace."""
     spans, start = [], 0
     has_other_terminator = "\n" in text or "?" in text or "!" in text or not text.isascii()

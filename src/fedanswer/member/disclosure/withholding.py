@@ -2,19 +2,18 @@
 
 import re
 from bisect import bisect_right
-from collections.abc import Sequence
 
 from fedanswer.member.disclosure.concepts import (
     Concepts,
     find_concepts,
-    find_cues,
     find_outsider_offsets,
     is_undecided,
     list_words,
 )
 from fedanswer.member.disclosure.lexicon import fold_text
 from fedanswer.member.disclosure.rules import DisclosureRules
-from fedanswer.member.disclosure.sentences import split_sentences
+from fedanswer.member.disclosure.scanning import ScannedText, scan_texts
+from fedanswer.member.disclosure.sentences import Spans
 from fedanswer.member.disclosure.topics import choose_topic, score_sentence, score_words
 
 # Once a sentence reaches CERTAIN_SCORE, less evidence suffices for the other sentences of its text.
@@ -37,28 +36,28 @@ _CODE_FRAGMENT = re.compile(rb"[a-z]{1,3} \d|(?<=\d )[a-z]{1,3}\b")
 _MAILBOX_END = re.compile(r"[\w.+-]{0,64}@\w")
 _NAME = re.compile("[A-Z][a-z]+ [A-Z][a-z]")
 
-Spans = Sequence[tuple[int, int]]
-
 
 def withhold_sentences(
-    text: str, rules: DisclosureRules, max_prior: int = 0
-) -> tuple[str, list[tuple[int, int, str]]]:
-    """Return what remains of normalized `text`, and each withheld sentence's (start, end, rule).
+    original: ScannedText, rules: DisclosureRules, max_prior: int = 0
+) -> tuple[ScannedText, list[tuple[int, int, str]]]:
+    """Return what remains of `original`, and each withheld sentence's (start, end, rule).
 
     The remainder is a fixed point, so a text that never had those sentences gives the same (P7).
     """
-    remainder = text
+    remainder = original
     withheld: list[tuple[int, int, str]] = []
-    spans = original_spans = split_sentences(text)
+    original_spans = original.spans
     for _ in range(MAX_PASS_COUNT):
-        if not (verdicts := _classify_sentences(remainder, spans, rules, max_prior)):
+        if not (verdicts := _classify_sentences(remainder, rules, max_prior)):
             return remainder, sorted(withheld)
         withheld += [(*original_spans[index], rule) for index, rule in verdicts.items()]
         original_spans = [
             span for index, span in enumerate(original_spans) if index not in verdicts
         ]
-        remainder, spans = _join_sentences(text, original_spans)
-    return "", sorted(withheld + [(*span, "back_reference") for span in original_spans])
+        text, spans = _join_sentences(original.text, original_spans)
+        [remainder] = scan_texts([text], [spans])
+    withheld += [(*span, "back_reference") for span in original_spans]
+    return scan_texts([""])[0], sorted(withheld)
 
 
 def _join_sentences(text: str, spans: Spans) -> tuple[str, Spans]:
@@ -74,13 +73,14 @@ def _join_sentences(text: str, spans: Spans) -> tuple[str, Spans]:
 
 
 def _classify_sentences(
-    text: str, spans: Spans, rules: DisclosureRules, max_prior: int
+    scanned: ScannedText, rules: DisclosureRules, max_prior: int
 ) -> dict[int, str]:
     """Return the rule that withholds each sentence, by index."""
-    folded = fold_text(text)
-    matches = find_cues(folded)
+    text, folded, spans, matches = scanned.text, scanned.folded, scanned.spans, scanned.cues.copy()
     for expression in rules.withhold_expressions:
         matches += [("member_rule", *match.span()) for match in expression.finditer(text)]
+    if not matches:
+        return {}
     verdicts: dict[int, str] = {}
     candidates = set()
     for rule, start, end in matches:
@@ -91,7 +91,7 @@ def _classify_sentences(
         else:  # A line break may divide the match.
             verdicts |= dict.fromkeys(range(first_index, bisect_right(spans, (end,))), rule)
     is_certain = bool(verdicts)
-    offsets = find_outsider_offsets(folded) if matches else []
+    offsets = find_outsider_offsets(folded)
     prior = max(MIN_OUTSIDER_PRIOR, min(max_prior, 1 - len(offsets)))
     line_end, line_prior = -1, prior
     for index in sorted(candidates.difference(verdicts)):

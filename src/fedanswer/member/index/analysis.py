@@ -10,8 +10,7 @@ from fedanswer.member.disclosure import (
     DEFAULT_RULES,
     Disclosed,
     DisclosureRules,
-    disclose_document,
-    split_sentences,
+    disclose_documents,
 )
 from fedanswer.member.index.arrays import compute_offsets
 from fedanswer.member.index.chunk_table import ChunkTable
@@ -60,7 +59,7 @@ class _BatchText:
         self.key_offsets: list[int] = []
         disclosed, searchable, sentence_starts, sentence_counts, offset = [], [], [], [], 0
         for document in documents:
-            spans = split_sentences(document.text)
+            spans = document.sentence_spans
             sentence_counts.append(len(spans))
             if spans:
                 sentence_starts += [offset, *[offset + start for start, _ in spans[1:]]]
@@ -77,6 +76,8 @@ class _BatchText:
 
     def _remove_masks(self, document: Disclosed, offset: int) -> str:
         """Index masked values, and blank their masks, whose digits must yield no term."""
+        if not document.masked_values:
+            return document.text
         pieces, previous_end = [], 0
         for start, end, kind, value in document.masked_values:
             pieces += [
@@ -105,8 +106,7 @@ def analyze_documents(
     documents: Sequence[Document], rules: DisclosureRules = DEFAULT_RULES
 ) -> AnalyzedBatch:
     """Return the passages of `documents`. A document's result does not depend on the others."""
-    # A generator, so that `split_sentences` still has each text in its cache.
-    text = _BatchText(disclose_document(document, rules) for document in documents)
+    text = _BatchText(disclose_documents(documents, rules))
     offsets = text.convert_to_bytes(text.sentence_offsets)
     chunks, *entry_columns = _CHUNK_TABLE.analyze_chunks(text.searchable.encode(), offsets)
     document_offsets = offsets[text.document_sentence_offsets]

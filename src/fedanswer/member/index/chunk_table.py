@@ -66,12 +66,14 @@ class ChunkTable:
 
     def _add_entries(self, chunks: list[str]) -> None:
         flags, offsets, terms = array("i"), array("i"), array("Q")
-        for chunk in chunks:
+        # A separate pass keeps the name table in cache. Garbage collection skips tuples of ints.
+        name_terms = list(map(tuple, map(list_name_terms, chunks)))
+        for chunk, chunk_name_terms in zip(chunks, name_terms, strict=True):
             chunk_flags, word_terms, auxiliary_terms = analyze_chunk(chunk)
             flags.append(chunk_flags)
             terms.fromlist(word_terms)
             offsets.append(len(terms))
-            terms.fromlist(list_name_terms(chunk) + auxiliary_terms)
+            terms.fromlist([*chunk_name_terms, *auxiliary_terms])
             offsets.append(len(terms))
         self._flags = np.concatenate([self._flags, flags])
         self._offsets = np.concatenate([self._offsets, np.asarray(offsets) + len(self._terms)])

@@ -1,5 +1,6 @@
 """Builds segments from documents, in this process or in worker processes."""
 
+import gc
 import multiprocessing
 import os
 import signal
@@ -23,6 +24,7 @@ def _initialize_worker() -> None:
             parent.join()
         os._exit(1)
 
+    gc.freeze()  # Full collections no longer traverse the imported modules.
     os.nice(5)  # Searches come first.
     signal.signal(signal.SIGINT, signal.SIG_IGN)
     threading.Thread(target=exit_with_parent, daemon=True).start()

@@ -52,6 +52,7 @@ class Frequencies(NamedTuple):
 
 
 _FIELD_COUNT = len(Frequencies._fields)
+_UNLISTED = Frequencies()
 
 
 def _read_census_file(path: str) -> Iterator[tuple[str, float]]:
@@ -109,7 +110,13 @@ def load_table() -> tuple[memoryview, "memoryview[float]"]:
 @lru_cache(maxsize=1 << 13)
 def get_frequencies(key: str) -> Frequencies:
     """Return the frequencies of a non-empty spelling key."""
-    (terms, values), term = load_table(), keys.hash_spelling(key)
-    index = bisect_left(terms, term, hi=len(terms) - 1)
-    start = index * _FIELD_COUNT
-    return Frequencies(*values[start : start + _FIELD_COUNT] if terms[index] == term else ())
+    return find_frequencies(keys.hash_spelling(key))
+
+
+def find_frequencies(term: int) -> Frequencies:
+    """Return the frequencies of the key with the spelling `term`."""
+    terms, values = load_table()
+    index = bisect_left(terms, term, 0, len(terms) - 1)
+    if terms[index] != term:
+        return _UNLISTED
+    return Frequencies._make(values[index * _FIELD_COUNT : (index + 1) * _FIELD_COUNT])

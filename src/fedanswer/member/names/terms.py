@@ -2,7 +2,7 @@
 
 from functools import lru_cache
 
-from fedanswer.member.names.frequencies import get_frequencies
+from fedanswer.member.names.frequencies import Frequencies, find_frequencies
 from fedanswer.member.names.keys import (
     MAX_KEY_LENGTH,
     PARTICLES,
@@ -21,35 +21,36 @@ _MIN_FUNCTION_WORD_FREQUENCY = 1e-3
 
 def has_spelling_term(key: str, is_capitalized: bool = True) -> bool:
     """Return whether a word with the spelling key `key` is indexed as a possible name."""
-    if not key.isalpha() or len(key) > MAX_KEY_LENGTH:
-        return False
-    if len(key) == 1:
-        return is_capitalized or key not in "ai"
-    frequencies = get_frequencies(key)
+    return bool(_list_key_terms(key, is_capitalized))
+
+
+@lru_cache(maxsize=1 << 12)  # Rare words have few distinct frequencies.
+def _choose_terms(frequencies: Frequencies, is_capitalized: bool) -> tuple[bool, bool, bool]:
+    """Return whether a word has a spelling term, has one if it is a particle, and has a sound."""
     is_name = frequencies.name >= (
         _MIN_CAPITALIZED_SHARE if is_capitalized else _MIN_LOWER_CASE_SHARE
     )
+    has_sound = not frequencies.is_word and (is_capitalized or frequencies.name > 0)
     if frequencies.word >= _MIN_FUNCTION_WORD_FREQUENCY:
-        return is_capitalized and is_name
-    return is_capitalized or is_name or not frequencies.is_ordinary or key in PARTICLES
+        return is_capitalized and is_name, False, has_sound
+    return is_capitalized or is_name or not frequencies.is_ordinary, True, has_sound
 
 
-def has_sound_term(key: str, is_capitalized: bool = True) -> bool:
-    """Return whether a word that has a spelling term is also indexed by its sound."""
-    frequencies = get_frequencies(key)
-    return len(key) > 2 and not frequencies.is_word and (is_capitalized or frequencies.name > 0)
-
-
-@lru_cache(maxsize=1 << 13)
-def _list_word_terms(word: str) -> tuple[int, ...]:
-    key, is_capitalized = get_spelling_key(word), not word.islower()
-    if not has_spelling_term(key, is_capitalized):
-        return ()
-    if has_sound_term(key, is_capitalized):
-        return hash_spelling(key), hash_sound(key)
-    return (hash_spelling(key),)
+def _list_key_terms(key: str, is_capitalized: bool) -> list[int]:
+    if not key.isalpha() or len(key) > MAX_KEY_LENGTH:
+        return []
+    term = hash_spelling(key)
+    if len(key) == 1:
+        return [term] if is_capitalized or key not in "ai" else []
+    is_indexed, can_be_particle, has_sound = _choose_terms(find_frequencies(term), is_capitalized)
+    if not (is_indexed or (can_be_particle and key in PARTICLES)):
+        return []
+    return [term, hash_sound(key)] if has_sound and len(key) > 2 else [term]
 
 
 def list_name_terms(text: str) -> list[int]:
     """Return the name terms of one chunk in order. A sound term follows its spelling term."""
-    return [term for word in WORD.findall(text) for term in _list_word_terms(word)]
+    terms = []
+    for word in (text,) if text.isalnum() else WORD.findall(text):
+        terms += _list_key_terms(get_spelling_key(word), not word.islower())
+    return terms
