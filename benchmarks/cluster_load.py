@@ -1,5 +1,6 @@
 """Open-loop fraud questions against a whole consortium on this machine.
 
+A screening phase ends with its list, so give it a longer duration than that takes.
 One line holds each phase's figures. The exit code is 1 after a wrong answer or a broken promise.
 """
 
@@ -15,6 +16,7 @@ from contextlib import ExitStack, contextmanager
 from dataclasses import replace
 from pathlib import Path
 
+import psutil
 from msgspec import structs
 
 from benchmarks.faults.injection import pause_nodes
@@ -26,6 +28,7 @@ from benchmarks.generated_cluster import (
     report_progress,
     start_generated_cluster,
 )
+from benchmarks.screening import ROW_FACTORIES, screen_rows
 from benchmarks.shaped_link import open_shaped_link
 from fedanswer.cluster.local import LocalCluster
 from fedanswer.cluster.processes import Supervisor
@@ -38,9 +41,9 @@ from fedanswer.workload.load import run_load
 from fedanswer.workload.promises import check_history
 from fedanswer.workload.report import format_figures, summarize_history
 
-PHASES = ("skewed", "unique", "faults")
 SILOS_PER_PROXY = 12
 LINK_MBIT_S = 10_000
+PHASES = ("skewed", "unique", "faults", *ROW_FACTORIES)
 SCRAPE_INTERVAL_S = 0.25
 
 
@@ -113,6 +116,18 @@ def delay_silo_links(cluster: LocalCluster, round_trip_ms: float) -> Iterator[No
         yield
 
 
+def count_loopback_bytes() -> int:
+    return psutil.net_io_counters(pernic=True)["lo"].bytes_sent
+
+
+def parse_phase(text: str) -> tuple[str, dict[str, float]]:
+    """Return the name in NAME[:NARRATIVE_PERCENT[:DURATION_S]], and the options that it sets."""
+    name, *values = text.split(":", 2)
+    if name not in PHASES:
+        raise argparse.ArgumentTypeError(f"expected one of {', '.join(PHASES)}, got {name!r}")
+    return name, dict(zip(("narrative_percent", "duration_s"), map(float, values), strict=False))
+
+
 def run_benchmark(options: argparse.Namespace) -> bool:
     with (
         start_generated_cluster(options) as cluster,
@@ -121,25 +136,35 @@ def run_benchmark(options: argparse.Namespace) -> bool:
         warm_up = replace(create_load(cluster, options, options.warmup_s), silo_config_paths=())
         with run_load(warm_up, cluster.directory / "warm-up"):
             report_progress(f"Warming up for {options.warmup_s:g} s.")
-        results = [measure_phase(cluster, options, phase) for phase in options.phases]
+        results = [measure_phase(cluster, options, index) for index in range(len(options.phases))]
     return all(results)
 
 
-def measure_phase(cluster: LocalCluster, options: argparse.Namespace, phase: str) -> bool:
+def measure_phase(cluster: LocalCluster, options: argparse.Namespace, index: int) -> bool:
     """Print the figures, and return whether every answer was right and every promise held."""
+    phase, overrides = options.phases[index]
+    options = argparse.Namespace(**vars(options) | overrides)
+    history_directory = cluster.directory / f"phase-{index}"
     load = create_load(cluster, options, options.duration_s)
-    load = replace(load, is_skewed=phase != "unique", stream_seed=1 + PHASES.index(phase))
+    load = replace(load, is_skewed=phase in ("skewed", "faults"), stream_seed=1 + index)
+    create_rows = ROW_FACTORIES.get(phase)
+    rows = create_rows(load.consortium, options.document_count) if create_rows else []
     roles = {} if phase == "faults" else get_process_roles(cluster)  # A restart loses CPU times.
     with (
-        run_load(load, cluster.directory / phase, roles),
+        run_load(load, history_directory, roles) as stop,
         measure_counter_increases(cluster) as totals,
     ):
         report_progress(f"Measuring for {options.duration_s:g} s.")
         ends_at_s = time.monotonic() + options.duration_s
+        sent_bytes = count_loopback_bytes()
+        screening = asyncio.run(screen_rows(load.profile_paths[-1], rows)) if rows else {}
+        if screening:
+            stop.set()
         if phase == "faults":
-            restart_replicas_and_pause_silo(cluster, cluster.directory / phase)
-        time.sleep(max(ends_at_s - time.monotonic(), 0))
-    history = read_history(cluster.directory / phase)
+            restart_replicas_and_pause_silo(cluster, history_directory)
+        stop.wait(max(ends_at_s - time.monotonic(), 0))
+    sent_bytes = count_loopback_bytes() - sent_bytes
+    history = read_history(history_directory)
     verdicts = check_history(history, get_contract(cluster))
     violations = [violation for verdict in verdicts.values() for violation in verdict.violations]
     for violation in violations[:10]:
@@ -153,14 +178,17 @@ def measure_phase(cluster: LocalCluster, options: argparse.Namespace, phase: str
         "violation_count": len(violations),
     }
     report = summarize_history(history)
+    duration_s = screening.get("screening_s", options.duration_s)
     costs = {
-        "silo_batches_per_s": round(totals["batches_total"] / options.duration_s, 1),
+        "silo_batches_per_s": round(totals["batches_total"] / duration_s, 1),
         "plan_and_reply_bytes_per_query": totals["batch_bytes_total"] // (report.query_count or 1),
         "stored_bytes_per_answer": totals["saved_bytes_total"]
         // (totals["saved_answers_total"] or 1),
+        "loopback_bytes_per_query": sent_bytes // (report.query_count or 1),
+        **screening,
     }
     print(format_figures(conditions), report.format_line(), format_figures(costs), flush=True)
-    return not (violations or report.wrong_answers)
+    return not (violations or report.wrong_answers or screening.get("missing_hit_count"))
 
 
 def main() -> None:
@@ -172,9 +200,10 @@ def main() -> None:
     parser.add_argument(
         "--phases",
         nargs="+",
-        choices=PHASES,
-        default=PHASES[:1],
-        help="`unique` repeats no question",
+        type=parse_phase,
+        default=[parse_phase(PHASES[0])],
+        metavar="NAME[:NARRATIVE_PERCENT[:DURATION_S]]",
+        help=f"of {', '.join(PHASES)}; only `skewed` and `faults` repeat questions",
     )
     sys.exit(0 if run_benchmark(parser.parse_args()) else 1)
 
