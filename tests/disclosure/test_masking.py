@@ -126,6 +126,12 @@ def test_second_value_after_one_label_is_masked(text, expected):
     assert disclose_text(text).text == expected
 
 
+def test_table_of_small_numbers_holds_a_card_only_in_a_cards_layout():
+    table = " ".join(map(str, random.Random(1).choices(range(100), k=1000)))
+    disclosed = disclose_text(f"Deposits by day: {table} 4539 1488 0343 6467 {table}")
+    assert [each.value for each in disclosed.masked_values] == [CARD]
+
+
 def test_no_generated_card_or_tax_id_leaks():
     generator = random.Random(1)
     generated = [values.create_sensitive_value(generator) for _ in range(2000)]

@@ -22,6 +22,7 @@ MIN_REPEATED_DIGITS = 3
 MAX_INTERRUPTIONS = 3
 MIN_ITEM_DIGITS = 7
 MAX_ITEM_GROUPS = 3
+MIN_TABLE_GROUPS = 60
 
 _SECRET_LENGTHS = {"pin": range(3, 9), "code": range(3, 7)}
 _CARD_LAYOUTS = ([4, 4, 4, 4], [4, 6, 5], [4, 6, 4], [4, 4, 4, 4, 3])
@@ -145,6 +146,7 @@ def _match_chain(text: str, chain: list[Number], stream: list[DigitGroup]) -> It
     label, groups = chain[0].label, [group for number in chain for group in number.groups]
     # Among the groups of a list of numbers, two pass a card's checks by chance.
     is_list = label == "public" or sum([len(group.digits) >= 7 for group in groups]) > 2
+    is_list |= label != "card" and all(map(_is_table, chain))
     all_digits, all_lengths = join_digits(groups), [len(group.digits) for group in groups]
     indexes = {offset: index for index, offset in enumerate(accumulate(all_lengths, initial=0))}
     card_end = 0
@@ -177,6 +179,12 @@ def _match_chain(text: str, chain: list[Number], stream: list[DigitGroup]) -> It
                 span = slice(bisect_right(stream, first) - 1, bisect_right(stream, last))
                 yield _create_mask(text, stream[span], rule, digits)
                 card_end = last.end if rule == "card" else card_end
+
+
+def _is_table(number: Number) -> bool:
+    """Return whether `number` has more groups of uneven length than anyone dictates at once."""
+    groups = number.groups
+    return len(groups) >= MIN_TABLE_GROUPS and len({len(group.digits) for group in groups}) > 1
 
 
 def _joins_list_items(text: str, groups: list[DigitGroup], first: int, stop: int) -> bool:
