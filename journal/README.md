@@ -62,5 +62,6 @@ have the current ones. Rejected designs are runnable under [experiments/](experi
 | Verification | [workload](workload.md) | A generated workload whose right answers are known |
 | | [fault-campaign](fault-campaign.md) | Eleven fault scenarios under load, and the requirements missed |
 | | [independent-check](independent-check.md) | A second recorder and checker of the promises, and its findings |
+| | [auditor-review](auditor-review.md) | A second reader's findings in keys, policy and disclosure |
 | Import | [complete-imports](complete-imports.md) | Headers, keys and retraction lists without silent guesses |
 | Operation | [governance](governance.md) | Votes through the coordinators, retirement dates, and WebSocket links |
