@@ -3,9 +3,10 @@
 The project's own checker shares the product's assumptions. A model that wrote none of the product
 listed the promises, wrote a second recorder and checker, and read the trusted code.
 
-    .venv/bin/python -m benchmarks.independent [--concentrate-load] OUTPUT_DIRECTORY [SCENARIO]...
+    .venv/bin/python -m benchmarks.independent OUTPUT_DIRECTORY [SCENARIO]...
 
-`--concentrate-load` sets `concentrates_load = true`, which is the default only of a local cluster with few CPUs for its silos.
+Exit code 1 means a broken promise. Exit code 3 means that every result was right, but one was late, incomplete or
+unavailable, which a busy machine can cause. [The last section](#release-020) covers release 0.2.0, and the others 0.1.0.
 
 ## Promises
 

@@ -8,6 +8,7 @@ every result was right, but one was late, incomplete or unavailable, as on a bus
 
 import argparse
 import asyncio
+import gc
 import math
 import shutil
 import string
@@ -85,6 +86,8 @@ def check_history(encoded_history: bytes) -> tuple[Counter[str], list[str]]:
 
 
 def run_check(arguments: argparse.Namespace, name: str) -> tuple[Counter[str], list[str]]:
+    gc.collect()
+    gc.disable()  # A full collection of a long history would pause the clients.
     start_s = time.monotonic()
     history_file = arguments.output_directory / f"{name}.json"
     if not arguments.check_only:

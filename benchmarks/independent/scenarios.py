@@ -265,12 +265,12 @@ async def exhaust_lookups(recorder: Recorder) -> None:
         await _start_and_ask(recorder, "replica-0")
         await exhaust_all_askers()
     recorder.phase = "spend lookups at the silos, at their standbys, and at the silos again"
-    standby_files = [await cluster.prepare_standby(silo) for silo in silos]
+    standby_files = await asyncio.gather(*map(cluster.prepare_standby, silos))
     askers.append(recorder.create_asker(silos[1]))
     await asyncio.gather(*(guess_values() for _ in range(15)))
     async with AsyncExitStack() as stack:
-        for silo, standby_file in zip(silos, standby_files, strict=True):
-            await stack.enter_async_context(recorder.use_standby(silo, standby_file))
+        standbys = map(recorder.use_standby, silos, standby_files)
+        await asyncio.gather(*(stack.enter_async_context(standby) for standby in standbys))
         await exhaust_all_askers()
     await exhaust_all_askers()
 

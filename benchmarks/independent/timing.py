@@ -34,10 +34,13 @@ def check_availability(history: History) -> Cases:
             }
             yield causes.get(wait.error_code, False), describe_ask(wait)
     for fetch in history.fetches:
-        if fetch.error_code in TRANSIENT_CODES and is_service_running(history, fetch):
+        if fetch.error_code in TRANSIENT_CODES:
             down = find_possibly_down(history, fetch)
             is_unconfirmed = fetch.member in down and len(silos - down) < history.quorum
-            yield is_unconfirmed or "archives" in down, repr(fetch)
+            has_cause = (
+                is_unconfirmed or "archives" in down or not is_service_running(history, fetch)
+            )
+            yield has_cause and fetch.error_code == "unavailable", repr(fetch)
 
 
 def check_completeness(history: History) -> Cases:
