@@ -34,7 +34,7 @@ from fedanswer.workload.questions import (
 )
 from fedanswer.workload.report import CLIENT_ROLE
 
-MAX_QUERIES_PER_S_PER_PROCESS = 125  # About half of a CPU.
+MAX_QUERIES_PER_S_PER_PROCESS = 100  # About half of a CPU.
 STOP_POLL_INTERVAL_S = 0.5
 
 
