@@ -39,3 +39,18 @@ a client that could call `James Smith` rare to get excerpts. A silo that lies ab
 Format 1 stored the wording as segments, and was padded to the worst case. Format 2 stores only facts, compressed inside a fixed slot.
 The wording is a function of the format's version at the member, which a test pins. The grades of all members are stored uncompressed,
 so an overflow can drop details but never a member.
+
+### Fitting the slot
+
+The first version halved the surplus and compressed again until it fitted. That looked cheap on small silos. On 120 machines with 72M
+documents, py-spy put 25% of an aggregator's samples in zlib and 9% in reading every cited text. The selection now starts
+from estimated sizes, and compares only the best 40 texts. On 200 recorded queries of 120 small silos, on a busy machine:
+
+| Variant | Compressions an answer | µs an answer, three runs | Citations; excerpts kept |
+|---|---|---|---|
+| Halving | 1.60 | 2,095, 1,089, 1,209 | 27.7; 6.2 |
+| Typical sizes | 1.00 | 987, 951, 1,004 | 26.5; 6.0 |
+| The same with a smaller zlib window | 1.00 | 976, 818, 891 | 26.5; 6.0 |
+| **Low estimates, with that window** | 1.07 | 1,141, 978, 952 | 27.4; 6.3 |
+
+Typical sizes were faster, but dropped citations that would have fitted.

@@ -85,7 +85,8 @@ def get_findings_capacity(silo_count: int, subject_capacity: int) -> int:
 
 def compress_details(details: Details) -> bytes:
     """Return `details` as a zlib stream. It is padded later, so its size reveals nothing."""
-    return zlib.compress(encode_message(details), 1)
+    compressor = zlib.compressobj(1, wbits=13, memLevel=6)  # A quarter of the default's memory.
+    return compressor.compress(encode_message(details)) + compressor.flush()
 
 
 def decompress_details(findings: Findings) -> Details:

@@ -23,7 +23,9 @@ from fedanswer.common.protocol.replies import (
     get_subject_capacity,
 )
 from fedanswer.enclave.answering.patterns import PatternGrades, grade_patterns
-from fedanswer.enclave.answering.truncation import compress_to_capacity, rank_citations
+from fedanswer.enclave.answering.truncation import compress_to_capacity
+
+MAX_COMPARED_EXCERPTS = 4 * MAX_EXCERPTS  # Later passages are not checked for duplicate text.
 
 # Plain integers, because numpy converts an enumeration's member slowly.
 _POSSIBLE, _MATCH = Grade.POSSIBLE.value, Grade.MATCH.value
@@ -96,7 +98,7 @@ class _QueryComposer:
         citations = self._list_citations()
         details = Details(citations, self._list_subjects(), self._select_excerpts(citations))
         capacity = get_details_capacity(get_subject_capacity(len(self._plan.subjects)))
-        compressed = compress_to_capacity(details, capacity)
+        compressed = compress_to_capacity(details, self._ranks, capacity)
         return Findings(packed.tobytes(), compressed, bool(citations) and self._has_next_page())
 
     def _list_citations(self) -> list[CitationFinding]:
@@ -107,7 +109,7 @@ class _QueryComposer:
         """
         replies, index = self._replies, self._index
         silos, slots = self._grades.nonzero()
-        self._slots: list[int] = []
+        self._ranks: list[int] = []
         if not len(silos):
             return []
         scores = self._patterns.scores[:, index]
@@ -120,7 +122,14 @@ class _QueryComposer:
         tiers = self._grades + has_subject
         order = np.lexsort((-scores[silos, slots], ~tiers[silos, slots]))
         silos, slots = cells = silos[order], slots[order]
-        self._slots = slots.tolist()
+        ranks = np.empty_like(silos)
+        by_silo = silos.argsort(kind="stable")
+        ranks[by_silo] = np.arange(len(silos)) - silos[by_silo].searchsorted(silos[by_silo])
+        self._slots, self._ranks = slots.tolist(), ranks.tolist()
+        # Within a tier, each member's first excerpt precedes any second one.
+        order = np.lexsort((ranks, ~tiers[cells]))
+        is_quotable = replies["kinds"][silos, index, slots] == PassageKind.EXCERPT.value
+        self._excerpt_order = order[is_quotable[order]][:MAX_COMPARED_EXCERPTS].tolist()
         references = replies["references"][silos, index, slots]
         columns = (
             silos,
@@ -158,17 +167,11 @@ class _QueryComposer:
         if not citations:
             return []
         texts = self._replies["texts"][:, self._text_columns]
-        text_ends = self._replies["text_ends"][:, self._index].tolist()
-        ranks = rank_citations(citations)
-        priorities = [
-            (not each.subjects, -each.grade, rank, position)
-            for position, (each, rank) in enumerate(zip(citations, ranks, strict=True))
-            if each.kind == PassageKind.EXCERPT
-        ]
         indexes: dict[str, int] = {}
-        for *_, position in sorted(priorities):
+        text_ends = self._replies["text_ends"][:, self._index]
+        for position in self._excerpt_order:
             citation, slot = citations[position], self._slots[position]
-            ends = text_ends[citation.silo]
+            ends = text_ends[citation.silo].tolist()
             content = texts[citation.silo, ends[slot - 1] if slot else 0 : ends[slot]].tobytes()
             text = content[:MAX_EXCERPT_BYTES].decode(errors="ignore").strip()
             if text and (len(indexes) < MAX_EXCERPTS or text in indexes):

@@ -1,51 +1,54 @@
 """Reduction of an answer's details to the fixed size of its record."""
 
-from collections import Counter
-from collections.abc import Iterator
+from bisect import bisect_right
+from itertools import accumulate
 
 from msgspec.structs import replace
 
-from fedanswer.common.protocol.findings import CitationFinding, Details, compress_details
+from fedanswer.common.protocol.findings import Details, compress_details
 
 MIN_EXCERPTS = 3
-# No compressed citation is smaller, so more than `capacity / MIN_CITATION_BYTES` are never tried.
-MIN_CITATION_BYTES = 18
+# Low estimates of compressed sizes. They only save attempts, because the result's size is checked.
+CITATION_BYTES = 19
+SUBJECT_BYTES = 4
+TEXT_RATIO = 0.5
+RETRY_FACTOR = 0.95
 
 
-def rank_citations(citations: list[CitationFinding]) -> list[int]:
-    """Return the position of each citation among those of its own silo."""
-    counts: Counter[int] = Counter()
-    ranks = []
-    for citation in citations:
-        ranks.append(rank := counts.get(citation.silo, 0))
-        counts[citation.silo] = rank + 1
-    return ranks
+def compress_to_capacity(details: Details, ranks: list[int], capacity: int) -> bytes:
+    """Return as much of `details` as compresses into `capacity` bytes.
 
-
-def compress_to_capacity(details: Details, capacity: int) -> bytes:
-    """Return as much of `details` as compresses into `capacity` bytes."""
-    candidates = (
-        compress_details(each)
-        for each in _list_reductions(details)
-        if len(each.citations) * MIN_CITATION_BYTES <= capacity
-    )
-    return next(compressed for compressed in candidates if len(compressed) <= capacity)
-
-
-def _list_reductions(details: Details) -> Iterator[Details]:
-    """Yield ever smaller details, ending with none.
-
-    Members' later citations go first, then the worse excerpts, then the descriptions of subjects,
-    and last the first citations of the worst members.
+    `ranks` has the position of each citation among those of its own silo. Members' later citations
+    go first, then the worse excerpts, then the descriptions of subjects, and last the first
+    citations of the worst members.
     """
-    yield details
-    ranks = rank_citations(details.citations)
+    first_count = ranks.count(0)
+    excerpt_sizes = [TEXT_RATIO * len(text) for text in details.excerpts]
+    groups: tuple[list[float], ...] = (
+        [CITATION_BYTES] * first_count,
+        excerpt_sizes[:MIN_EXCERPTS],
+        [SUBJECT_BYTES] * len(details.subjects),
+        excerpt_sizes[MIN_EXCERPTS:],
+        [CITATION_BYTES] * (len(ranks) - first_count),
+    )
+    ends = list(accumulate(size for group in groups for size in group))
+    starts = list(accumulate(map(len, groups), initial=0))
     order = sorted(range(len(ranks)), key=ranks.__getitem__)
-    counts = [len(order), len(details.excerpts), len(details.subjects)]
-    for index, minimum in ((0, ranks.count(0)), (1, MIN_EXCERPTS), (2, 0), (0, 0)):
-        while counts[index] > minimum:
-            counts[index] = (counts[index] + minimum) // 2
-            yield _select_details(details, sorted(order[: counts[0]]), *counts[1:])
+    budget = min([capacity, *ends[-1:]])
+    while True:
+        count = bisect_right(ends, budget)
+        firsts, best, subjects, others, laters = (
+            min(max(count - start, 0), len(group))
+            for start, group in zip(starts, groups, strict=False)
+        )
+        selected = details
+        if count < len(ends):
+            selected = _select_details(
+                details, sorted(order[: firsts + laters]), best + others, subjects
+            )
+        if len(compressed := compress_details(selected)) <= capacity:
+            return compressed
+        budget *= RETRY_FACTOR * capacity / len(compressed)
 
 
 def _select_details(

@@ -80,7 +80,7 @@ class SegmentBuilder:
     def is_searchable(self, segment: Segment) -> bool:
         """Return whether `segment` has the current disclosure, and terms that lookups produce."""
         versions = range(MIN_SEARCHABLE_VERSION, ANALYZER_VERSION + 1)
-        return segment.fingerprint in map(self._format_fingerprint, versions)
+        return segment.fingerprint in set(map(self._format_fingerprint, versions))
 
     def _format_fingerprint(self, analyzer_version: int) -> str:
         versions = analyzer_version, NAME_TERMS_VERSION
