@@ -7,7 +7,6 @@ from datetime import date
 from functools import partial
 from typing import Any
 
-import fedanswer.member.query  # noqa: F401  (Imported here, while garbage collection is off.)
 from fedanswer.cli.output import print_preview
 from fedanswer.cli.request import (
     add_output_options,

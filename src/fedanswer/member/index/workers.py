@@ -16,6 +16,7 @@ from fedanswer.member.index.kernels.layout import Array
 from fedanswer.member.index.segment import Segment
 
 WORKER_IDLE_TIMEOUT_S = 3.0
+_GC_THRESHOLD = 100_000  # Most objects of a batch are then freed before a collection visits them.
 
 
 def _initialize_worker() -> None:
@@ -25,6 +26,7 @@ def _initialize_worker() -> None:
         os._exit(1)
 
     gc.freeze()  # Full collections no longer traverse the imported modules.
+    gc.set_threshold(_GC_THRESHOLD)
     os.nice(5)  # Searches come first.
     signal.signal(signal.SIGINT, signal.SIG_IGN)
     threading.Thread(target=exit_with_parent, daemon=True).start()
