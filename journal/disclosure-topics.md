@@ -6,8 +6,8 @@
 nothing of subpoenas or privilege. Its detector finds nothing in 52 of the 64 statements in `benchmarks/disclosure/data/`.
 
 The goals were that at most 1% of new restricted statements pass, that at most 1% of real complaint and call sentences are
-withheld, and that a 100-word document costs 20 µs. **The first and third are missed.** All statements here are model-labelled
-and, but for the blind set, have one author, who knew the rules.
+withheld, and that a 100-word document costs 20 µs. **The first is just met, by one set of 300, and the third is missed.** All statements here are model-labelled
+and, but for the two blind sets, have one author, who knew the rules.
 
 ## Options
 
@@ -23,9 +23,12 @@ Each batch was measured once before it joined the examples. A statement passes i
 | 5, with about 200 more ordinary notes | 5/67 | 2/50 | 1.0%; 0.9% |
 | 5, with a following sentence withheld by default | 3/64 | 0/40 | 0.8%; 0.9% |
 | 6. 5, with a penalty for unfamiliar words | The same 3/64; **blind set 5/300** | The same 0/40; blind set 2/200 | 0.7%; 0.5% |
-| 7. 6, with a penalty for a lone weak concept, and the blind set as examples (chosen) | No fresh set | No fresh set | 0.7%; 0.5% |
+| 7. 6, with a penalty for a lone weak concept, and the blind set as examples | **Second blind set 3/300** | Second blind set 1/200 | 0.7%; 0.5% |
+| 8. 7, with the second blind set as examples (chosen) | No fresh set | No fresh set | 0.76%; 0.58% |
 
 Two of the last three misses were fixed afterwards, so the benchmark now prints less than the first run did.
+The second blind set, first run at `ac6912b`, passed a bare "the warrant", "a warrent" and "Natl security ltr", and withheld
+"We counseled the member". Option 8 gets all 500 right, which measures nothing, since they are its examples.
 
 **Features.** Trained on 429 statements, at the threshold that withholds 0.5% of real sentences, these missed, of 105 others:
 hand-set weights 45, stems 29, concepts 30, both 15, both with pairs 10, potion-base-8M vectors alone 56, and everything 13. We
