@@ -38,7 +38,8 @@ The hard part is the moment when a silo resumes. It has 80 batches to search, an
 | Second answers are paced at 50 batches a second, but not past their deadline | 187 | 2,590 | 39 |
 
 The first change was a wrong guess about the cause: first answers were not waiting for the silo, but for the aggregators' and clients' CPUs.
-Newest-first order had suited a service that could use no late reply. Without faults, p99 was 102 to 133 ms.
+Newest-first order had suited a service that could use no late reply. Without faults, p99 was 102 to 148 ms.
+Three later runs of the faults, at load averages of 45 to 75, had a p99 of 275, 353 and 1,211 ms. In the last, only 88% of answers were complete within 3 s.
 
 ## Release tick
 

@@ -155,8 +155,8 @@ Cluster figures are single runs on a 32-core machine whose load average was 20 t
 | Each aggregator sends only in its own slot | The batch rate is bounded by construction, but a request that is 1 ms late waits a whole rotation: 375 ms with 15 aggregators. Not built. |
 | **Clients rotate, and each request says when its turn ends** | A late request costs one extra batch. Aggregators need no index and no common clock. |
 
-At 400 queries/s, 3 aggregators sent 43 to 47 batches a second. With a restart and a pause every 6 s, 5 sent about 44 and 15 about 55,
-because clients then disagree about who is healthy.
+At 400 queries/s, 3 aggregators sent 43 to 47 batches a second, and once 59 just after their start; 15 sent 48. With a restart and a pause every 6 s, 3 sent 47 to 56,
+5 about 44 and 15 about 55. The likely causes are clients that send late, and clients that disagree about who is healthy.
 
 ### What the simulation found
 
@@ -211,3 +211,4 @@ The aggregator's profile is flat: composing 35%, receiving 23%, saving 15%, send
 seventh expands the answer, and a tenth sends the request. Composing for 120 silos takes 1.1 ms a query, half of it in the pattern model.
 Slicing excerpts from a memoryview instead of an array looked like a third of it under `cProfile`, gained nothing in three alternating runs, and was dropped.
 With 120 silos on a machine at load average 150, which answered only 292 of 400 queries/s, aggregators used 2.5 ms a query and the silos 62.
+Expanding an answer of 120 silos with 55 citations takes 0.37 ms, and the workload's digest of it 0.07 ms.
