@@ -230,3 +230,57 @@ Probes found these:
 | Can reranking release too much? | 2,000 queries on two engines returned 7,592 passages: none retracted, excluded, out of the date range, or beyond `top_k` |
 | Does health reveal a match? | Read: it has no new field. Its new inputs are a request count and the loop's lag, and the share is still rounded to 0.1 |
 | Do smaller copy requests lose records? | The scenarios that wipe and roll back stores |
+
+## Release 0.2.0
+
+A fourth model that wrote none of the product added the new promises to the check.
+
+| Promise | Check |
+|---|---|
+| A second answer names the first, keeps its `asked_at` and valid replies, and has one ID for concurrent and repeated calls | `second_answers` |
+| It has exact lists, obeys P4 from the first ask, and is saved | The checks of P2 to P4 |
+| It is not charged again: usage never exceeds what the asks and crashes explain | `charges` |
+| It includes a silo that resumed within 2 s, and is `unavailable` only if a replica failed | `late_replies`, `availability` |
+| Lookups stay within both budgets across rollbacks, empty disks and standbys, and accounts are free | `lookups`, `refusals` |
+| P7: withheld sentences and restricted records are not quoted, counted or charged, and their account reads like an absent one | `p7_withheld`, `p3_citations`, `charges` |
+| P8: the previewed query is the one searched, and no silo's memory, disk or log holds the asker's customer | `p8_previews` |
+| No identifier of a question is dropped | `subjects` |
+| P1 holds for archives and other silos' memory | `p1_canaries` |
+| P2 holds after every store is wiped in turn and one archive is damaged; an auditor's listing is complete | `p2_fetches`, `p2_audit` |
+| P4 and P5 hold when a standby takes over and when the silo returns; the fenced standby exits with 3 | `p4_retractions`, `p5_limits` |
+| P6: a silo contributes nothing after a veto | `p3_lists` |
+| The rest of P6, a late over-limit reply, P7 for pattern statistics, the order of pattern terms, S3, partitions, `fsync`, clock skew, 400 queries/s | Not checked here |
+
+The recorder calls `wait_for_missed` three times after every incomplete SDK answer. The four new scenarios are `lookups`, `archives`,
+`standby` and `late-replies`. In `lookups` each fault hits all silos, because one healthy silo's refusal would hide another's lost count.
+`archives` proceeds only once a fetch fails without the archives, which proves that the stores have deleted an answer.
+
+Each run had 14 scenarios of 3 to 12 silos with about 500 documents, five at once on 32 shared cores. Each had 482 node outages,
+and detected 406 of 406 falsified histories.
+
+| Commit | Load average | Duration | First answers | Second answers | Broken promises | Timing misses |
+|---|---|---|---|---|---|---|
+| Before 992e203 | 60 to 108 | 353 s | 36,519 | 1,569 | 134 (finding 30) | 10 waits timed out |
+| 41212c1 | 42 to 65 | 338 s | 32,699 | 1,749 | 114 (finding 30) | 10 asks took 6 s, while the recorder itself sent nothing for 4 s; 1 fetch (finding 31) |
+| 6f7de0e | 19 to 47 | 273 s | 26,661 | 1,392 | None | None |
+
+| | Finding | State |
+|---|---|---|
+| 30 | Two listed identifiers became one subject if their digits together passed as a card, so neither was searched: 72 of 2,000 pairs of 8-digit accounts, and 115 of 338 lists of 16 SSNs | Fixed |
+| 31 | While the replicas restarted, a fetch and hundreds of asks were `overloaded` instead of `unavailable` | The last run had no such fetch, and still 402 such asks. The check allows an ask either code during an outage. |
+| 32 | A wider score tolerance in the confidentiality test stepped by the spacing of 1.0, and skipped up to 31 of 32 nearby values. Two of the enclave's scores were one ulp off, so the scan could not have seen them leak | Fixed. With a scanner that is built once, the file takes 49 s instead of 250 |
+| 33 | The new routing model deleted the tests of six overload and deadline rules that still hold | Fixed: new tests |
+| 34 | The image test compared only top-level packages, although the image now omits single modules | Fixed |
+
+Finding 30 first looked like a broken budget, with 4,032 lookups of 4,000. The silos had charged correctly for fewer subjects than
+were typed. Two other reports were the checker's own errors: it counted a silo as down while its standby served, and it allowed no retry just after
+a lost quorum, when aggregators still report no progress.
+
+Four faults were also planted in copies of the product:
+
+| Fault | Result |
+|---|---|
+| A silo forgets lookups at a restart | 45 `lookups` violations |
+| Restricted records are indexed | 1,341 `p7_withheld` violations |
+| Each call saves its own second answer | 55 `second_answers` violations |
+| The aggregator ignores silos' fences | **Not detected** by `standby`. The resumed silo probably learns of its fence from the stores before it replies. Exposing this needs a partition between it and the stores. |
