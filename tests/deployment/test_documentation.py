@@ -49,7 +49,8 @@ def test_reference_lists_every_command(group):
 
 def test_reference_lists_every_error_code_outcome_and_answer_field():
     source = "".join(path.read_text() for path in PACKAGE_DIRECTORY.rglob("*.py"))
-    names = set(re.findall(r'(?:Error|Refusal)\(\s*"([a-z_]+)",', source))
+    # The first argument of a FieldError is a field's name and not a code.
+    names = set(re.findall(r'(?:(?<!Field)Error|Refusal)\(\s*"([a-z_]+)",', source))
     assert "quorum_not_met" in names
     names.update(get_args(DeadlineRule), (outcome.name.lower() for outcome in Outcome))
     names.update(*(struct.__struct_fields__ for struct in (Answer, Audit, Citation, Match)))

@@ -25,8 +25,8 @@ def compress_to_capacity(details: Details, ranks: list[int], capacity: int) -> b
     first_count = ranks.count(0)
     excerpt_sizes = [TEXT_RATIO * len(text) for text in details.excerpts]
     groups: tuple[list[float], ...] = (
-        [CITATION_BYTES] * first_count,
         excerpt_sizes[:MIN_EXCERPTS],
+        [CITATION_BYTES] * first_count,
         [SUBJECT_BYTES] * len(details.subjects),
         excerpt_sizes[MIN_EXCERPTS:],
         [CITATION_BYTES] * (len(ranks) - first_count),
@@ -37,7 +37,7 @@ def compress_to_capacity(details: Details, ranks: list[int], capacity: int) -> b
     budget = min([capacity, *ends[-1:]])
     while True:
         count = bisect_right(ends, budget)
-        firsts, best, subjects, others, laters = (
+        best, firsts, subjects, others, laters = (
             min(max(count - start, 0), len(group))
             for start, group in zip(starts, groups, strict=False)
         )
@@ -48,7 +48,9 @@ def compress_to_capacity(details: Details, ranks: list[int], capacity: int) -> b
             )
         if len(compressed := compress_details(selected)) <= capacity:
             return compressed
-        budget *= RETRY_FACTOR * capacity / len(compressed)
+        # The last group may be far above its estimate, so one step drops no more than that group.
+        kept_count = max(start for start in starts if start < count)
+        budget = max([budget * RETRY_FACTOR * capacity / len(compressed), *ends[:kept_count]])
 
 
 def _select_details(
