@@ -308,3 +308,15 @@ def test_filing_statement_of_a_record_is_neither_searched_nor_quoted():
     assert list_grades("account 3310928475", record) == [None]
     (citation,) = ask_records("account 7720451983", record).citations
     assert citation.excerpt == "Account 7720451983 is a mule."
+
+
+@pytest.mark.parametrize(
+    ("question", "record", "other_record"),
+    [
+        ("Has anyone come across KH 6902387?", "Passport kh6902387.", "Passport kh6902388."),
+        ("EJ 5849862", "Sent to account 5849862.", "Passport EK 5849862."),
+        ("routing number 0232-1392-7", "Funds went to 023213927.", "Funds went to 023213928."),
+    ],
+)
+def test_value_that_a_record_masks_is_found(question, record, other_record):
+    assert get_matching_silos(ask_records(question, record, other_record)) == {1}

@@ -48,6 +48,7 @@ _HEXADECIMAL_CODE = re.compile(
     r"\b(?:0x|(?!cc\d{13,19}\b)(?=[-:\d]{0,40}+[a-f])(?!\d++e\d++\b))[-:\da-f]{12,}+\b",
     re.IGNORECASE,
 )
+_MAILBOX_SUFFIX = re.compile(r"(?:(?<=[a-z])|(?<=[a-z][._]))\d{1,8}@[a-z]", re.IGNORECASE)
 _LETTER = re.compile(r"[^\W\d_]")
 _LIST_SEPARATOR = re.compile(r",? (?:and|or|to|into|from|&) ")
 _SENTENCE_END = re.compile(r"[a-z]{3}(?<!acct)[.!]\s")
@@ -117,12 +118,14 @@ def build_chains(text: str, groups: list[DigitGroup], labels: list[Phrase]) -> l
 
 
 def _remove_code_fragments(text: str, groups: list[DigitGroup]) -> Iterable[DigitGroup]:
-    """Drop the digits of percent escapes, of hexadecimal codes, and of words such as "2nd"."""
+    """Drop the digits of percent escapes, mailboxes, hexadecimal codes and words like "2nd"."""
     for group in groups:
         before, after = text[group.start - 1 : group.start], text[group.end : group.end + 1]
         if before == "%" and _PERCENT_ESCAPE.match(text, group.start - 1):
             if digits := group.digits[2:]:
                 yield DigitGroup(group.start + 2, group.end, digits)
+            continue
+        if after == "@" and _MAILBOX_SUFFIX.match(text, group.start):
             continue
         touches_letter = before.isalpha() or after.isalpha()
         if touches_letter and len(group.digits) <= 2:

@@ -42,6 +42,8 @@ _FILLERS = re.compile(
 )
 _CODE_BEFORE = re.compile(r"(?:[A-Za-z]-?|\d[-.:])\Z")
 _CODE_AFTER = re.compile(r"-?[A-Za-z]|[-:]\d|\.\d\d|@")
+# Digits of a code with letters, or of a country code.
+_OTHER_IDENTIFIER = re.compile(r"(?<=[A-Z])\d|(?<=[A-Z]-)\d|(?<=\+)(?<!\w\+)\d")
 _LAST_FOUR_LABEL = re.compile(r"\b(?:last|end)|(?:[x*]-? ?|ssn\W*)\Z", re.IGNORECASE)
 _ROUTING_PREFIX = re.compile("0[1-9]|1[0-2]|2[1-9]|3[0-2]")
 _PAYMENT_WORD = re.compile(r"\b(?:ach|bank|transfer|(?:fed)?wire)", re.IGNORECASE)
@@ -161,11 +163,10 @@ def _match_chain(text: str, chain: list[Number], stream: list[DigitGroup]) -> It
                 is_plausible = not is_list or len(lengths) == 1 or lengths in _CARD_LAYOUTS
                 is_value = is_plausible and is_issued_card(digits)
                 if is_value and label != "card":
-                    is_value = not _joins_list_items(text, groups, index, end_index)
-                # So do a few of the unrelated small numbers in a paragraph.
-                if is_value and label != "card" and len(lengths) > 4 and len(set(lengths)) > 1:
-                    gaps = (text[a.end : b.start] for a, b in pairwise(groups[index:end_index]))
-                    is_value = sum(not _FILLERS.fullmatch(gap) for gap in gaps) <= MAX_INTERRUPTIONS
+                    is_value = not (
+                        _joins_list_items(text, groups, index, end_index)
+                        or _joins_unrelated_numbers(text, groups[index:end_index])
+                    )
             elif index == 0 and label in ("tax_id", "public"):
                 is_value = label == "tax_id"
             elif lengths in _SSN_LAYOUTS and first.start >= card_end:
@@ -179,6 +180,17 @@ def _match_chain(text: str, chain: list[Number], stream: list[DigitGroup]) -> It
                 span = slice(bisect_right(stream, first) - 1, bisect_right(stream, last))
                 yield _create_mask(text, stream[span], rule, digits)
                 card_end = last.end if rule == "card" else card_end
+
+
+def _joins_unrelated_numbers(text: str, groups: list[DigitGroup]) -> bool:
+    """Return whether prose separates `groups`, and they pass a card's checks only by chance."""
+    lengths = [len(group.digits) for group in groups]
+    if len(set(lengths)) == 1 or lengths in _CARD_LAYOUTS:
+        return False
+    gap_count = sum(not _FILLERS.fullmatch(text, a.end, b.start) for a, b in pairwise(groups))
+    if any(_OTHER_IDENTIFIER.match(text, group.start) for group in groups):
+        return gap_count > 0
+    return len(groups) > 4 and gap_count > MAX_INTERRUPTIONS
 
 
 def _is_table(number: Number) -> bool:

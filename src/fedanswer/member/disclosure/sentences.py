@@ -12,6 +12,8 @@ cont orig prev reg cust dept attn ste apt soc"""
 # After one of these or an ellipsis, it does so only before a capital letter.
 _FINAL_ABBREVIATIONS = """inc ltd llc corp co jr sr no nos ref ext exp tel etc ave rd blvd sec act
 rpt jan feb mar apr jun jul aug sep sept oct nov dec"""
+# No name continues with one of these, so a sentence ends before it: "in the U.S. The wire".
+_OPENERS = "The|An?|This|These|Several|Some(?:one)?|Our|We|She|They|It|His|Her|Their"
 
 
 def _create_lookbehinds(words: str) -> str:
@@ -25,6 +27,7 @@ _AFTER_TERMINATOR = rf"""(?:
     | (?<=[\n\u3002])\s? | \n | ["')\]]{{1,3}}\s
     | (?<!(?<![\w'/@-])[A-Za-z]\.){_create_lookbehinds(_ABBREVIATIONS)}
       (?:\ (?=[A-Z]) | (?<!\.\.){_create_lookbehinds(_FINAL_ABBREVIATIONS)}\ )
+    | (?<=[A-Z]\.)\ (?=(?:{_OPENERS})\ [a-z])
     )"""
 _BOUNDARY = re.compile(rf"[.!?\n\u3002]{_AFTER_TERMINATOR}", re.VERBOSE)
 _PERIOD_BOUNDARY = re.compile(rf"\.{_AFTER_TERMINATOR}", re.VERBOSE)  # A literal is found faster.

@@ -15,6 +15,7 @@ from fedanswer.member.disclosure.rules import DisclosureRules
 from fedanswer.member.disclosure.scanning import ScannedText, scan_texts
 from fedanswer.member.disclosure.sentences import Spans
 from fedanswer.member.disclosure.topics import choose_topic, score_sentence, score_words
+from fedanswer.member.names.frequencies import get_frequencies
 
 # Once a sentence reaches CERTAIN_SCORE, less evidence suffices for the other sentences of its text.
 CERTAIN_SCORE = 0.5
@@ -22,6 +23,9 @@ CONTEXT_SCORE = -1.0
 NEIGHBOR_SCORE = -3.0
 MAX_FRAGMENT_WORDS = 7
 MAX_PASS_COUNT = 8
+MAX_SUBJECT_WORDS = 3
+MAX_REPLACED_NAMES = 8
+MIN_NAME_SHARE = 1e-5
 # Customers and scam callers speak of filings, agents and lawyers, but know nothing restricted. Each
 # of their phrases after the first lowers a text's log odds by 1, down to these bounds.
 MIN_OUTSIDER_PRIOR = -3
@@ -30,10 +34,15 @@ MIN_UNMARKED_LINE_PRIOR = -2  # A line without such a phrase may be an employee'
 _OWN_SUBJECT = re.compile(
     r"(?:the |our )?(?:customer|member|victim|suspect|caller)\b", re.IGNORECASE
 )
+_INDEFINITE_SUBJECT = re.compile(r"(?:an?|another|several|some(?:one)?|many|multiple) ", re.I)
+_PASSIVE_OR_PRONOUN = re.compile(r"\b(?:is|are|was|were|been|its?|they|them|there)\b", re.I)
 # "GJ" is no cue in "TS-0157-GJ".
 _CODE_FRAGMENT = re.compile(rb"[a-z]{1,3} \d|(?<=\d )[a-z]{1,3}\b")
-# Nor is "paralegal" in "paralegal.24@mail.example". A term that names a topic withholds even there.
-_MAILBOX_END = re.compile(r"[\w.+-]{0,64}@\w")
+# A mailbox, or the letters between two numbers of a code.
+_OPAQUE_TEXT = re.compile(
+    r"(?<![\w.+-])[\w.+-]{1,64}+(?=@\w)|(?<=\d{3}[-/])(?<!20\d\d[-/])[A-Za-z]{1,3}(?=[-/]\d)"
+)
+_CAPITALIZED_PAIR = re.compile(r"\b(?=([A-Z][a-z]++) ([A-Z][a-z]++))")
 _NAME = re.compile("[A-Z][a-z]+ [A-Z][a-z]")
 
 
@@ -86,7 +95,7 @@ def _classify_sentences(
     for rule, start, end in matches:
         first_index = bisect_right(spans, (start + 1,)) - 1
         if rule == "cue":
-            if not (_CODE_FRAGMENT.match(folded, start) or _MAILBOX_END.match(text, end)):
+            if not _CODE_FRAGMENT.match(folded, start):
                 candidates.add(first_index)
         else:  # A line break may divide the match.
             verdicts |= dict.fromkeys(range(first_index, bisect_right(spans, (end,))), rule)
@@ -101,12 +110,31 @@ def _classify_sentences(
             line_start = text.rfind("\n", 0, start)
             is_marked = bisect_right(offsets, line_start) < bisect_right(offsets, line_end)
             line_prior = prior if is_marked else min(max_prior, MIN_UNMARKED_LINE_PRIOR)
-        if (score := score_sentence(folded[start:end].split(), text[start:end], line_prior)) >= 0:
+        sentence = text[start:end]
+        score = score_sentence(folded[start:end].split(), sentence, line_prior)
+        if score >= 0 and (prose := _replace_identifiers(sentence)) != sentence:
+            score = score_sentence(fold_text(prose).split(), prose, line_prior)
+        if score >= 0:
             verdicts[index] = choose_topic(find_concepts(list_words(folded[start:end])))
             is_certain |= score >= CERTAIN_SCORE and prior >= MIN_UNMARKED_LINE_PRIOR
     if is_certain:
         _add_references([text[start:end] for start, end in spans], verdicts, prior)
     return verdicts
+
+
+def _replace_identifiers(sentence: str) -> str:
+    """Return `sentence` with "0" for each mailbox, inner group of a code and personal name.
+
+    "Virginia Smith" is no evidence of a topic. A term that names a topic withholds even there.
+    """
+    concepts = find_concepts(list_words(fold_text(sentence)))
+    for words in _CAPITALIZED_PAIR.findall(sentence)[:MAX_REPLACED_NAMES]:
+        first, last = (get_frequencies(word.lower()) for word in words)
+        if min(first.given_name, last.surname) >= MIN_NAME_SHARE:
+            replaced = sentence.replace(" ".join(words), "0")
+            if (remaining := find_concepts(list_words(fold_text(replaced)))) < concepts:
+                sentence, concepts = replaced, remaining
+    return _OPAQUE_TEXT.sub("0", sentence)
 
 
 def _add_references(sentences: list[str], verdicts: dict[int, str], prior: float) -> None:
@@ -120,19 +148,30 @@ def _add_references(sentences: list[str], verdicts: dict[int, str], prior: float
             is_neighbor = index - 1 in verdicts or index + 1 in verdicts
             is_fact = not concepts.isdisjoint(("transaction", "ordinary"))
             min_score = NEIGHBOR_SCORE if is_neighbor and not is_fact else CONTEXT_SCORE
-            is_continuation = index - 1 in verdicts and (
-                sentences[index - 1].endswith(("?", ":"))
-                or _is_dependent(sentence, concepts, has_speaker, verdicts[index - 1])
+            is_reference = (index > first_index and "document_reference" in concepts) or (
+                index - 1 in verdicts
+                and _is_dependent(sentence, concepts, has_speaker, verdicts[index - 1])
             )
             if (
                 is_under_legend
-                or is_continuation
+                or (index - 1 in verdicts and sentences[index - 1].endswith(("?", ":")))
                 or prior + score_words(words, concepts, sentence) >= min_score
-                or (index > first_index and "document_reference" in concepts)
+                or (is_reference and not _introduces_event(sentence, words, concepts))
             ):
                 verdicts[index] = "back_reference"
         is_under_legend |= "legend" in concepts
         has_speaker = index in verdicts and (has_speaker or "official" in concepts)
+
+
+def _introduces_event(sentence: str, words: list[str], concepts: Concepts) -> bool:
+    """Return whether `sentence` tells what a new party did in a scheme: "A victim reported..."."""
+    subject_concepts = find_concepts(words[:MAX_SUBJECT_WORDS])
+    return (
+        _INDEFINITE_SUBJECT.match(sentence) is not None
+        and not _PASSIVE_OR_PRONOUN.search(sentence)
+        and not concepts.isdisjoint(("scheme", "ordinary"))
+        and subject_concepts.isdisjoint(("anaphor", "document_reference", "official", "records"))
+    )
 
 
 def _is_dependent(sentence: str, concepts: Concepts, has_speaker: bool, previous_rule: str) -> bool:

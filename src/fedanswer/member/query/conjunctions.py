@@ -81,7 +81,8 @@ def group_spans(
                 and all(s.kind == kind for s in spans)
                 and not question.is_narrative
             ):
-                groups[span] = [Span(span.start, span.end, "account", span.values)]
+                # A record that does not label it masks it as a tax ID, so both kinds are searched.
+                groups[span] = [Span(span.start, span.end, "identifier", span.values)]
             elif not hosts and kind in QUALIFIER_KINDS:
                 unattached.append(groups.pop(span)[0])
     distinct = list({id(group): group for group in groups.values()}.values())

@@ -10,10 +10,11 @@ from itertools import pairwise
 from typing import TYPE_CHECKING
 
 from fedanswer.common.protocol.query import Part
+from fedanswer.member.disclosure import has_masked_shape
 from fedanswer.member.query import vocabulary
 from fedanswer.member.query.lexicon import get_word
 from fedanswer.member.query.spans import Confidence, Span
-from fedanswer.member.query.tokens import Question
+from fedanswer.member.query.tokens import Question, Token
 from fedanswer.member.text.dates import MONTHS
 
 if TYPE_CHECKING:
@@ -54,6 +55,8 @@ _UNQUOTED_MEMO = re.compile(r"\bmemo(?: line| field)?: ?(\w[^\n\x22;,.?]{2,80})"
 _PHRASE_LABELS = frozenset(
     ["memo", "memos", "phrase", "wording", "reference", "descriptor", "line", "exact", "username"]
 )
+_SPACED_SERIES = re.compile(r"(?:[A-Z]{1,2}|[b-df-hj-np-tv-z]{2}) \d+")
+_WORDS_BEFORE_NUMBERS = vocabulary.PREPOSITIONS | {"a", "i", "is", "no", "or"}
 _CARD_LABELS = frozenset(["card", "cards", "visa", "mastercard", "amex", "debit", "pan"])
 # An ordinal, a time of day, a measure such as "24-hour", a range of years, a redacted value
 # or a section of a statute.
@@ -178,11 +181,21 @@ def _convert_value(question: Question, value: Value) -> Span | None:
                 or _is_statute(question, span)
             ):
                 return None
+            if previous and _is_series_prefix(question, previous[0], span):
+                start = previous[0].start
+                return Span(start, span.end, "identifier", (question.text[start : span.end],))
             span.confidence = _grade_code(question, span, value.readings[0])
     is_suffix = not {"ending", "ends", "last"}.isdisjoint(question.list_keys_before(span, 2))
     if is_suffix and re.fullmatch(r"\d{5,8}", text):  # Only the last four digits are indexed.
         span.confidence, span.partial_reading = Confidence.CERTAIN, Part("last_four", text[-4:])
     return span
+
+
+def _is_series_prefix(question: Question, token: Token, span: Span) -> bool:
+    """Return whether `token` and the number `span` have a passport's shape: "KH 6902387"."""
+    text = question.text[token.start : span.end]
+    is_word = token.word.word_class == "request" or token.word.key in _WORDS_BEFORE_NUMBERS
+    return bool(_SPACED_SERIES.fullmatch(text)) and has_masked_shape(text) and not is_word
 
 
 def _is_statute(question: Question, span: Span) -> bool:
