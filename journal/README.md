@@ -3,22 +3,37 @@
 One entry per design decision: the problem, the options with their figures, and what failed. Figures are of
 the commit at which they were measured; [performance](../docs/performance.md) and [quality](../docs/quality.md)
 have the current ones. Rejected designs are runnable under [experiments/](experiments/).
+In each area, entries about replaced designs come last.
 
 | Area | Entry | Subject |
 |---|---|---|
-| Trust | [measured-launch](measured-launch.md) | Measuring and confining a Python enclave |
-| | [link-handshake](link-handshake.md) | One attested handshake for every link, with one quote per boot |
-| | [client-session](client-session.md) | Public-key operations once per session, with no handshake |
-| | [storage-key-and-revocation](storage-key-and-revocation.md) | Where the key manifest and revoked investigators are stored |
-| | [key-succession](key-succession.md) | Binding a storage key to its predecessor, and sharing it with a roster that is not yet signed |
-| | [freshness](freshness.md) | Trusting no host's clock for revocations, vetoes and policies |
-| | [untrusted-requests](untrusted-requests.md) | Listener bounds, addresses from a coordinator, and long policy chains |
-| Scale | [separate-machines](separate-machines.md) | Bottlenecks at 2,000 queries a second and 1,000 members, and faults on real machines |
-| | [load-distribution](load-distribution.md) | Filling one aggregator, or spreading queries over all |
-| Store | [store-recovery](store-recovery.md) | Recovery from empty, old and cloned disks, and silo fencing |
-| | [store-disk-format](store-disk-format.md) | A log whose index opens in constant time |
-| | [verified-disks](verified-disks.md) | Verifying a store before it votes, and a silo's files while it runs |
-| | [archive](archive.md) | Moving answers to two archives, and listing them for auditors |
+| Questions | [query-formats](query-formats.md) | Typed queries, and what plans, replies and records hold |
+| | [question-parsing](question-parsing.md) | One resolver, and a fitted model for whether words name a party |
+| | [request-frames](request-frames.md) | The words around a described pattern (replaced) |
+| | [code-words](code-words.md) | When a rare word or a short code restricts a search (replaced) |
+| | [staff-phrasings](staff-phrasings.md) | Nine fresh sets: dictated numbers, chatty questions and names of ordinary words (replaced) |
+| Text | [analyzer](analyzer.md) | Terms for values and words, and what they cost |
+| | [synonyms](synonyms.md) | Synonyms and irregular forms |
+| | [analyzer-speed](analyzer-speed.md) | Analyzing 10,000 documents a second on one core (replaced) |
+| | [identifier-matching](identifier-matching.md) | Matching identifiers and names across formats (replaced) |
+| | [independent-text-evaluation](independent-text-evaluation.md) | The analyzer on phrasings that it was not built from (replaced) |
+| Disclosure | [disclosure-topics](disclosure-topics.md) | Withholding by topic: six models and their first-run leak rates |
+| | [masked-values](masked-values.md) | Masking on the digit stream, and the lookup budget |
+| Retrieval | [retrieval-engine](retrieval-engine.md) | 400 searches a second on 20 million documents |
+| | [document-store](document-store.md) | Storing documents in the index's segments |
+| | [subject-search](subject-search.md) | Name variants, conjunctions and rarity, up to 20 million documents |
+| | [search-cost](search-cost.md) | The term limit, and why a search costs more than in 0.1.0 |
+| | [hybrid-retrieval](hybrid-retrieval.md) | What embeddings gain and cost (replaced) |
+| Answers | [pattern-decision](pattern-decision.md) | One fitted model for patterns, word vectors, and names of typologies |
+| | [complete-answers](complete-answers.md) | Silent silos, second answers and the release tick |
+| | [rescoring](rescoring.md) | One score scale for all silos, and the size of a record |
+| | [match-decision](match-decision.md) | Deciding which members match a pattern (replaced) |
+| | [shared-parts](shared-parts.md) | Comparing a passage with the other silos' passages (replaced) |
+| | [monotone-matching](monotone-matching.md) | A match decision that no reply can reverse (replaced) |
+| | [narrative-recall](narrative-recall.md) | Narratives in real text and at scale, and claims (replaced) |
+| Import | [import-identity](import-identity.md) | IDs for records that have none |
+| | [import-parsing](import-parsing.md) | Parsing speed, and ambiguous input |
+| | [complete-imports](complete-imports.md) | Headers, keys and retraction lists without silent guesses |
 | Silo | [release-quota](release-quota.md) | Daily limits that survive a lost disk |
 | | [silo-ledger](silo-ledger.md) | Commutative ledger entries, and recognizing a repeated import |
 | | [ledger-history](ledger-history.md) | Restarts and checkpoints that do not grow with retractions |
@@ -26,42 +41,28 @@ have the current ones. Rejected designs are runnable under [experiments/](experi
 | | [release-log](release-log.md) | The cost of syncing each release before its reply |
 | | [release-path](release-path.md) | A small silo's CPU time for each batch |
 | | [silo-latency](silo-latency.md) | A large silo's tail latency, and what its reply time reveals |
-| | [import-identity](import-identity.md) | IDs for records that have none |
-| | [import-parsing](import-parsing.md) | Parsing speed, and ambiguous input |
-| Retrieval | [retrieval-engine](retrieval-engine.md) | 400 searches a second on 20 million documents |
-| | [document-store](document-store.md) | Storing documents in the index's segments |
-| | [hybrid-retrieval](hybrid-retrieval.md) | What embeddings gain and cost (removed) |
-| | [subject-search](subject-search.md) | Name variants, conjunctions and rarity, up to 20 million documents |
-| | [search-cost](search-cost.md) | The term limit, and why a search costs more than in 0.1.0 |
-| Text | [analyzer](analyzer.md) | Terms for values and words, and what they cost |
-| | [analyzer-speed](analyzer-speed.md) | Analyzing 10,000 documents a second on one core |
-| | [identifier-matching](identifier-matching.md) | Matching identifiers and names across formats |
-| | [question-parsing](question-parsing.md) | One resolver, and a fitted model for whether words name a party |
-| | [code-words](code-words.md) | When a rare word or a short code restricts a search |
-| | [staff-phrasings](staff-phrasings.md) | Nine fresh sets: dictated numbers, chatty questions and names of ordinary words |
-| | [independent-text-evaluation](independent-text-evaluation.md) | The analyzer on phrasings that it was not built from |
-| Disclosure | [disclosure-topics](disclosure-topics.md) | Withholding by topic: six models and their first-run leak rates |
-| | [masked-values](masked-values.md) | Masking on the digit stream, and the lookup budget |
-| Answers | [rescoring](rescoring.md) | One score scale for all silos, and the size of a record |
-| | [pattern-decision](pattern-decision.md) | One fitted model for patterns, word vectors, and names of typologies |
-| | [match-decision](match-decision.md) | Deciding which members match a pattern (replaced) |
-| | [shared-parts](shared-parts.md) | Comparing a passage with the other silos' passages (replaced) |
-| | [monotone-matching](monotone-matching.md) | A match decision that no reply can reverse |
-| | [narrative-recall](narrative-recall.md) | Narratives in real text and at scale, and claims |
-| | [request-frames](request-frames.md) | The words around a described pattern |
-| | [synonyms](synonyms.md) | Synonyms and irregular forms |
-| Service | [failover-and-overload](failover-and-overload.md) | Client failover, rotation and load shedding |
-| | [complete-answers](complete-answers.md) | Silent silos, second answers and the release tick |
+| Store | [store-recovery](store-recovery.md) | Recovery from empty, old and cloned disks, and silo fencing |
+| | [store-disk-format](store-disk-format.md) | A log whose index opens in constant time |
+| | [verified-disks](verified-disks.md) | Verifying a store before it votes, and a silo's files while it runs |
+| | [archive](archive.md) | Moving answers to two archives, and listing them for auditors |
+| Trust | [measured-launch](measured-launch.md) | Measuring and confining a Python enclave |
+| | [link-handshake](link-handshake.md) | One attested handshake for every link, with one quote per boot |
+| | [client-session](client-session.md) | Public-key operations once per session, with no handshake |
+| | [storage-key-and-revocation](storage-key-and-revocation.md) | Where the key manifest and revoked investigators are stored |
+| | [key-succession](key-succession.md) | Binding a storage key to its predecessor, and sharing it with a roster that is not yet signed |
+| | [freshness](freshness.md) | Trusting no host's clock for revocations, vetoes and policies |
+| | [untrusted-requests](untrusted-requests.md) | Listener bounds, addresses from a coordinator, and long policy chains |
+| Operation | [governance](governance.md) | Votes through the coordinators, retirement dates, and WebSocket links |
 | | [gateway](gateway.md) | The web server, sign-in, history, watches, highlights and the console's state |
 | | [local-cluster](local-cluster.md) | Starting and reopening 130 processes with one command |
 | | [deployment](deployment.md) | Running the operator guide as a test |
-| Speed | [baseline](baseline.md) | The commit that later speed is compared with |
+| Load | [failover-and-overload](failover-and-overload.md) | Client failover, rotation and load shedding |
+| | [separate-machines](separate-machines.md) | Bottlenecks at 2,000 queries a second and 1,000 members, and faults on real machines |
+| | [baseline](baseline.md) | The commit that later speed is compared with |
 | | [throughput](throughput.md) | What each change gained on ten CPUs |
 | | [start-up](start-up.md) | Start-up time and idle memory |
-| Formats | [query-formats](query-formats.md) | Typed queries, and what plans, replies and records hold |
+| | [load-distribution](load-distribution.md) | Filling one aggregator, or spreading queries over all (replaced) |
 | Verification | [workload](workload.md) | A generated workload whose right answers are known |
 | | [fault-campaign](fault-campaign.md) | Eleven fault scenarios under load, and the requirements missed |
 | | [independent-check](independent-check.md) | A second recorder and checker of the promises, and its findings |
 | | [auditor-review](auditor-review.md) | A second reader's findings in keys, policy and disclosure |
-| Import | [complete-imports](complete-imports.md) | Headers, keys and retraction lists without silent guesses |
-| Operation | [governance](governance.md) | Votes through the coordinators, retirement dates, and WebSocket links |

@@ -1,4 +1,6 @@
-# Hybrid retrieval, and why it is off by default
+# Hybrid retrieval, and why it was off by default
+
+This entry describes an option of `28f1b5c`. [Word vectors](pattern-decision.md) replaced it, and [search-cost](search-cost.md) has what its removal lost.
 
 Quality is nDCG@10 over central BM25 on SciFact's tuning half, at 120 silos. Cost is one run on one core, with one
 silo of 100,000 generated documents, the numba engine and pattern questions.

@@ -1,6 +1,8 @@
 # A match decision that no reply can reverse
 
-The design says that a dishonest reply cannot displace another member's match. [The previous rule](shared-parts.md)
+This entry describes the model of `28f1b5c`, and its experiments run at that commit. [Its replacement](pattern-decision.md) has its own entry.
+
+A dishonest reply must not displace another member's match. [The previous rule](shared-parts.md)
 broke that in three ways. One silo could supply the second-best passage, which set a reference level; it could be the
 second holder that made a part required; and it could fill three of the ten positions for partial matches.
 `tests/answering/test_displacement.py` fails on that rule for all five kinds of question.

@@ -91,7 +91,7 @@ A glossary of 36 typologies, each with groups of cue words, gave 13 and 77%. It 
 this is an upper bound. The silo searches the cues at query time. Indexing them instead would slow every import, and an edit would need a rebuild.
 
 The load generator's random words named a typology in 5% of its descriptions. Now a pattern that is mostly other words must share a cue
-with the lead, which gave 2% and changed nothing in the blind set.
+with the record, which gave 2% and changed nothing in the blind set.
 
 ## Left open
 

@@ -16,8 +16,44 @@ README = (REPOSITORY / "README.md").read_text()
 REFERENCE = (REPOSITORY / "docs/reference.md").read_text()
 README_BLOCKS = {
     language: re.findall(rf"```{language}\n(.*?)```", README, re.DOTALL)
-    for language in ("sh", "python")
+    for language in ("sh", "python", "text")
 }
+PAGES = [
+    page for pattern in ("*.md", "docs/*.md", "journal/*.md") for page in REPOSITORY.glob(pattern)
+]
+
+
+def read_prose(page):
+    return re.sub(r"```.*?```", "", page.read_text(), flags=re.DOTALL)
+
+
+def list_anchors(page):
+    headings = re.findall(r"^#+ (.+)$", read_prose(page), re.MULTILINE)
+    return [re.sub(r"[^\w -]", "", heading).lower().replace(" ", "-") for heading in headings]
+
+
+def test_relative_links_and_anchors_resolve():
+    links = [
+        (page, *link)
+        for page in PAGES
+        for link in re.findall(r"\]\((?!https?:)([^)#]*)#?([^)]*)\)", read_prose(page))
+    ]
+    broken_links = []
+    for page, path, anchor in links:
+        target = page.parent / path if path else page
+        if not target.exists() or (anchor and anchor not in list_anchors(target)):
+            broken_links.append(f"{page.name}: {path}#{anchor}")
+    assert links
+    assert broken_links == []
+
+
+@pytest.mark.parametrize(
+    ("index", "directory"), [("README.md", "docs"), ("journal/README.md", "journal")]
+)
+def test_index_links_every_page(index, directory):
+    linked_names = re.findall(r"([\w-]+\.md)\)", (REPOSITORY / index).read_text())
+    page_names = {page.name for page in (REPOSITORY / directory).glob("*.md")}
+    assert page_names - {"README.md", *linked_names} == set()
 
 
 def test_readme_commands_run(tmp_path):
@@ -34,6 +70,8 @@ def test_readme_commands_run(tmp_path):
         ]
         assert all(silo in output for output in outputs for silo in DEMO_MATCHING_SILOS)
         assert "3 other members have matching records" in outputs[0]
+        [preview] = README_BLOCKS["text"]
+        assert preview in outputs[0]
         run_shell(stop_block, **options)
         assert {node.state for node in cluster.get_status().nodes} == {"stopped"}
 
