@@ -15,6 +15,7 @@ In each area, entries about replaced designs come last.
 | Text | [analyzer](analyzer.md) | Terms for values and words, and what they cost |
 | | [synonyms](synonyms.md) | Synonyms and irregular forms |
 | | [analyzer-speed](analyzer-speed.md) | Analyzing 10,000 documents a second on one core (replaced) |
+| | [import-cost](import-cost.md) | The cost of disclosure at import and at start-up |
 | | [identifier-matching](identifier-matching.md) | Matching identifiers and names across formats (replaced) |
 | | [independent-text-evaluation](independent-text-evaluation.md) | The analyzer on phrasings that it was not built from (replaced) |
 | Disclosure | [disclosure-topics](disclosure-topics.md) | Withholding by topic: six models and their first-run leak rates |

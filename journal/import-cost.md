@@ -1,0 +1,63 @@
+# The cost of disclosure at import and at start-up
+
+## Problem
+
+With the [new analyzer](analyzer.md) and disclosure rules, import ran at 0.4 times the rate of `28f1b5c`. The goal was 0.8,
+with no result changed. **It is missed.** The same rules also slowed `ask`, the first demo and a fresh silo's first import.
+
+Every figure is from a shared 32-core machine whose load average varied from 14 to 80.
+
+## Import
+
+Documents per CPU second of `SegmentBuilder.build_segment` on one core, with empty caches and compression. Whole runs in
+turn varied by 25%, so three processes took turns on each 4 MiB batch. All called `gc.freeze`, and the last had its workers' threshold.
+
+| Documents | `28f1b5c` | Before, `03ac176` | After, `36732f0` | Ratio before; after |
+|---|---|---|---|---|
+| 200,000 generated, 642 bytes | 16,967, 16,443, 15,696 | 6,972, 6,647, 6,549 | 7,247, 6,986, 6,925 | 0.41; 0.43 |
+| 40,000 with CFPB sentences, 1,702 bytes | 3,326, 3,055, 3,069 | 1,408, 1,216, 1,262 | 1,694, 1,542, 1,450 | 0.41; 0.49 |
+
+`python -m benchmarks.analysis_digests` printed the same digests of disclosed text, redactions and terms before and after, for 10,000 generated
+notes, 10,000 complaints, 1,433 robocalls, 6,052 texts of the topic examples and 194 hand-written cases.
+
+Each change alone. Disclosure times are µs for a long document, with warm word caches.
+
+| Change | Before | After | Kept |
+|---|---|---|---|
+| Each pass over 200 documents before the next pass (256 is used) | 373, 395, 404 | 272, 320, 310; no clear gain on short ones | Yes |
+| The same with 48 documents; with 600 | | 316, 361, 357; 351, 329, 332 | No |
+| One hash and one table lookup for a new word's name terms, µs a word | 15.5, 12.8, 12.9 | 7.0, 5.2, 7.4 | Yes |
+| `gc.freeze` in workers: seconds of collection for 100,000 short documents, one run | 2.2 | 1.3 | Yes |
+| Then a collection threshold of 100,000 | 1.3 | 0.07 | Yes |
+| Dummy patterns that turn off the Aho-Corasick prefilter, which stops at every space | 336, 333, 309 | 272, 320, 310 | No: within the noise |
+| Dictionaries in place of `lru_cache` for stems and spelling | 371, 310, 342 | 272, 320, 310 | No: likewise |
+| A contiguous NFA, which is smaller than the DFA | 272, 320, 310 | 403, 316, 308 | No |
+
+We expected a few hot loops that a prefilter could skip. Sampled shares of CPU time, with batches of 48, are flat:
+
+| Stage, % | Short | Long |
+|---|---|---|
+| Normalization, sentences and cues | 14 | 12 |
+| Withholding, mostly topic scores | 8 | 26 |
+| Masking | 13 | 15 |
+| New chunks | 11 | 14 |
+| Values | 15 | 15 |
+| The rest: compiled kernels, index, compression and batch code | 39 | 18 |
+
+So free disclosure, which is 38% of a short document, would give only 0.7. The rest grew too, with more terms to index.
+A long document has eight cues, so a prefilter by document would skip few of them.
+
+Reaching 0.8 needs compiled sentence splitting, digit formats, screening and identifier keys. That was not built. The
+question parser shares those rules and does not load numba, so each would be written twice, and a difference would be a leak.
+
+## Start-up
+
+| Change | Measure | Before | After |
+|---|---|---|---|
+| A silo fits the topic model before it opens its collection | Adding the first document with a cue | 2.4 s, one run | 0.15, 0.16, 0.14 s |
+| `make install` builds the topic model (5.7 s), question lexicon (2.4 s) and word table (5.4 s) while kernels compile | First `make demo`, 2 CPUs | 28.9 s | 18.2 s, then 17.0 and 20.2. `28f1b5c` took 15.6. |
+| Also bytecode compiled on every core, and not by pip | `make install`, 2 CPUs, one run | 184 s | 135 s, of which pip takes 79 |
+| Automata, label expressions and rapidfuzz load on first use | CPU time of the imports and parse of `ask`: median (maximum) of 12 | 0.69 (0.83) s | 0.63 (0.69) s. `28f1b5c` imports in 0.41 (0.49). |
+
+`ask` therefore remains about 0.2 s slower than the release. Its largest new items are two expressions, for values and
+dates, at under 20 ms each. Importing the parser while garbage collection is off saved 3 ms and was dropped.
