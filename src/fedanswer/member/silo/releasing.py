@@ -30,7 +30,7 @@ from fedanswer.common.protocol.replies import PlanBatch, Records, get_reply_dtyp
 from fedanswer.member.index.collection import Collection
 from fedanswer.member.silo.budgets import Budgets, Charge
 from fedanswer.member.silo.gate import Gate
-from fedanswer.member.silo.inline_budget import InlineBudget
+from fedanswer.member.silo.inline_budget import InlineBudget, estimate_work
 from fedanswer.member.silo.record_log import RecordLog
 from fedanswer.member.silo.release_log import ReleaseRecord
 
@@ -155,8 +155,7 @@ class Releaser:
         await asyncio.to_thread(self._workers.shutdown)
 
     def _enqueue_job(self, job: _Job) -> None:
-        shape = job.plans.shape
-        work = self._collection.passage_count * (shape.term_count + shape.subject_count)
+        work = estimate_work(job.plans, self._collection.passage_count)
         if self._inline_budget.admit_work(work, time.monotonic()):
             self._finish_job(job, self._run_job(job))
             self._inline_budget.charge_work(time.monotonic())
