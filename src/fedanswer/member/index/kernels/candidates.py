@@ -175,6 +175,24 @@ def _intersect_words(
 
 
 @subroutine
+def _intersect_minor_parts(
+    matcher: Struct, segment: Struct, program: Array, condition: int, words: int
+) -> None:
+    """Require a minor part of `words` if a major part is frequent, as the "A" of "U.S.A." is."""
+    start, entry_count = condition + CONDITION_HEADER_SIZE, program[condition + ENTRY_COUNT]
+    major_count = 0
+    for entry in range(start, start + entry_count):
+        term, flags = matcher.term_indexes[entry], program[entry + entry_count]
+        if term != ABSENT and flags >> MAJOR_SHIFT & words & ~flags:
+            major_count += get_columns(segment).passage_frequencies[term]
+    if major_count > _MAX_UNFILTERED_PASSAGES and not program[condition + INITIALS]:
+        for entry in range(start, start + entry_count):
+            if program[entry + entry_count] & words:
+                _add_term(segment, get_pointer(matcher.union, 0), matcher.term_indexes[entry])
+        _intersect_union(matcher, segment)
+
+
+@subroutine
 def _mark_pairs(
     matcher: Struct, segment: Struct, program: Array, condition: int, anchors: int, partners: int
 ) -> None:
@@ -195,6 +213,12 @@ def _mark_pairs(
         for word in range(program[condition + WORD_COUNT]):
             if not required >> word & 1:
                 _intersect_words(matcher, segment, program, condition, 1 << word)
+    for word in range(program[condition + WORD_COUNT]):
+        if required >> word & 1:
+            _intersect_minor_parts(matcher, segment, program, condition, 1 << word)
+    for words in (program[condition + ANCHOR_WORDS], program[condition + PARTNER_WORDS]):
+        if not words & required:
+            _intersect_minor_parts(matcher, segment, program, condition, words)
     _add_bitmap(segment, get_pointer(matcher.bitmap, 0), intersection)
 
 

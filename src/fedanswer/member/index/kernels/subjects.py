@@ -178,21 +178,25 @@ def offer_document(
 
 
 @subroutine
-def _prefetch_passages(matcher: Struct, segment: Struct, word: int, depth: int) -> int:
+def _prefetch_passages(
+    matcher: Struct, segment: Struct, word: int, depth: int, min_day: int
+) -> int:
     """Prefetch for the next marked word below `word`, and return it. Depth 1 reads depth 0's."""
     columns = get_columns(segment)
     word -= 1
     while word >= 0 and not matcher.bitmap[word]:
         word -= 1
-    if word >= 0:
-        index = word * 64 + find_lowest_bit(matcher.bitmap[word])
+    bits = matcher.bitmap[word] if word >= 0 else 0
+    while bits:
+        index, bits = word * 64 + find_lowest_bit(bits), bits & bits - 1
         if depth == 0:
             prefetch_line(get_pointer(columns.forward_offsets, index))
             prefetch_line(get_pointer(columns.passage_days, index))
             prefetch_line(get_pointer(columns.next_passages, index))
-        else:
-            for offset in range(0, 192, 64):
-                prefetch_line(get_pointer(columns.forward, columns.forward_offsets[index] + offset))
+        elif columns.passage_days[index] >= min_day:
+            offsets = get_pointer(columns.forward_offsets, index)
+            for offset in range(offsets[0], offsets[1] + 63, 64):
+                prefetch_line(get_pointer(columns.forward, offset))
     return word
 
 
@@ -208,14 +212,17 @@ def _search_segment(
     next_passages, (start, stop) = get_columns(segment).next_passages, rows
     near_word = far_word = segment.word_count
     for _ in range(4):
-        far_word = _prefetch_passages(matcher, segment, far_word, 0)
+        far_word = _prefetch_passages(matcher, segment, far_word, 0, MIN_DAY)
     for _ in range(2):
-        near_word = _prefetch_passages(matcher, segment, near_word, 1)
+        near_word = _prefetch_passages(matcher, segment, near_word, 1, MIN_DAY)
     for word in range(segment.word_count - 1, -1, -1):
         if not matcher.bitmap[word]:
             continue
-        far_word = _prefetch_passages(matcher, segment, far_word, 0)
-        near_word = _prefetch_passages(matcher, segment, near_word, 1)
+        min_day = MIN_DAY  # Of a passage that will probably be decoded.
+        if stop - start == program[CAPACITY] and not workspace.candidates[stop - 1].cost:
+            min_day = workspace.candidates[stop - 1].day
+        far_word = _prefetch_passages(matcher, segment, far_word, 0, min_day)
+        near_word = _prefetch_passages(matcher, segment, near_word, 1, min_day)
         matcher.bitmap[word] &= find_eligible_passages(workspace.query, segment, word)
         while matcher.bitmap[word] and matcher.remaining_work >= 0:
             index = word * 64 + find_lowest_bit(matcher.bitmap[word])
