@@ -66,4 +66,4 @@ In each area, entries about replaced designs come last.
 | Verification | [workload](workload.md) | A generated workload whose right answers are known |
 | | [fault-campaign](fault-campaign.md) | Eleven fault scenarios under load, and the requirements missed |
 | | [independent-check](independent-check.md) | A second recorder and checker of the promises, and its findings |
-| | [auditor-review](auditor-review.md) | A second reader's findings in keys, policy and disclosure |
+| | [auditor-review](auditor-review.md) | An independent review's findings in keys, policy and disclosure |

@@ -1,5 +1,7 @@
 # Analyzer speed
 
+This entry describes the analyzer of `28f1b5c`. [Its replacement](analyzer.md) has its own entry.
+
 ## Problem
 
 Import must reach 10,000 documents/s on a core, which leaves the analyzer about 55 µs for 100 words.

@@ -1,6 +1,6 @@
 # An auditor's review of keys, policy and disclosure
 
-A reader who had not written the code compared it with promises P1 to P8, and tried each suspicion with
+This model-written review, independent of the code's development, compared it with promises P1 to P8, and tried each suspicion with
 ordinary input, in process or on a cluster of three silos. The review began at commit `0a5d89c`. All probes are
 model-written and were chosen to be difficult, so their counts are not error rates.
 

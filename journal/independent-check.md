@@ -1,7 +1,7 @@
 # Independent check of the promises
 
-The project's own checker shares the product's assumptions. A model that wrote none of the product
-listed the promises, wrote a second recorder and checker, and read the trusted code.
+The project's own checker shares the product's assumptions. A model-written review, independent of the product's development,
+listed the promises, added a second recorder and checker, and read the trusted code.
 
     .venv/bin/python -m benchmarks.independent OUTPUT_DIRECTORY [SCENARIO]...
 
@@ -104,7 +104,7 @@ failed. For its first minute, the run of 13f6490 shared its cores with a 120-sil
 
 Finding 12 is a conflict between two rules: quote near-duplicates once, and spread ten excerpts over
 the members. Grouping only in the text would satisfy both. It was first misjudged as a regression.
-The corpus now has distinct documents under the same assertion, and a second reader accepted that.
+The corpus now has distinct documents under the same assertion, and a separate review accepted that.
 
 During finding 14 the machine stalled: the two other clusters went from 0.1 s to 1.3 s and 1.4 s. That
 is the likely cause, but it is not proved. In the same run, a burst of 3,000 asks by one investigator
@@ -146,7 +146,7 @@ commit: 16,384 answers, 20,918 fetches, 1,341 retractions, and 100 of 100 falsif
 
 ## Review of sessions, the new quota and the new kernels
 
-Another model that wrote none of the product read the changes since 5257311 to the client, aggregator, store, silo and
+A second independent review read the changes since 5257311 to the client, aggregator, store, silo and
 the kernels' input and output. It probed the text analysis and the match model, and did not read them in full.
 The runs had three clusters at once on 10 cores of a busy machine.
 
@@ -202,7 +202,7 @@ and the order of syncs had no fault.
 
 ## Review of retries, partial matches and request frames
 
-A third model that wrote none of the product read the changes since 71a4fe6, except the match model's features. Each run
+A third independent review read the changes since 71a4fe6, except the match model's features. Each run
 had three clusters at once on 11 cores and 393 node outages, caught 100 of 100 falsified histories, and had no violation.
 The columns count checked cases. P6 was not checked again, because its code did not change.
 
@@ -217,7 +217,7 @@ Probes found these:
 
 | | Finding | State |
 |---|---|---|
-| 26 | The frame took any three words between "this" and a colon, so "this Zelle scam: ..." was searched without `zelle`. "Check or wire fraud" lost `check` | Fixed by the reviewer; the in-process held-out quality output is unchanged |
+| 26 | The frame took any three words between "this" and a colon, so "this Zelle scam: ..." was searched without `zelle`. "Check or wire fraud" lost `check` | Fixed in the review; the in-process held-out quality output is unchanged |
 | 27 | The frame still takes request words that start a description: "fraud alerts by text" is searched as `text`, and "Has anyone seen calls from the IRS?" as `irs` | Open |
 | 28 | With one aggregator `unavailable` and two below the quorum after their fan-out, one refused query made 15 attempts that silos would charge (mock routes) | Fixed: at most 6 |
 | 29 | Since that fix, a request does not return to an aggregator that regains its quorum. If both others stay `unavailable`, it is refused after 2.5 s, where it was answered before (mock routes) | Open |
@@ -233,7 +233,7 @@ Probes found these:
 
 ## Release 0.2.0
 
-A fourth model that wrote none of the product added the new promises to the check.
+A fourth independent review added the new promises to the check.
 
 | Promise | Check |
 |---|---|

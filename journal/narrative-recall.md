@@ -1,5 +1,7 @@
 # Narratives in real text and at scale
 
+This entry describes the match model of `28f1b5c`. [Its replacement](pattern-decision.md) has its own entry.
+
 Three faults of [the monotone model](monotone-matching.md) came from its tuning data. Figures are recall/precision in
 percent on the tuning split, in one process, unless marked.
 

@@ -1,5 +1,7 @@
 # The words around a described pattern
 
+This entry describes the question parser of `28f1b5c`. [Its replacement](question-parsing.md) has its own entry.
+
 The first held-out run of [the monotone model](monotone-matching.md) found 64% of the members of real robocall
 campaigns, where the rule before it had found 90%. Two of six phrasings matched almost nothing. In "Please check whether
 other institutions have ..." and "Is that happening at your bank too?", `check` and `bank` were the question's rarest

@@ -1,7 +1,7 @@
 # Synonyms and irregular forms
 
 Stemming does not join "stolen" with "theft", or "car" with "vehicle", and many missed records differed from their
-question in such words. `text/synonyms.py` has about 90 model-written groups. These figures are recall/precision in
+question in such words. We added about 90 model-written groups, which are now in `member/text/lexicon.py`. These figures are recall/precision in
 percent on the tuning split, with [the previous match rule](shared-parts.md) and no other change.
 
 | | Description | Narrative | Label | In other words | Unplanted schemes matched |
