@@ -86,3 +86,9 @@ def test_typed_and_explicit_bounds_intersect():
     assert (query.since, query.until) == (date(1970, 1, 11), date(1970, 12, 31))
     with pytest.raises(RefusalError, match="is after the last date"):
         prepare_query("mule", date(2026, 2, 1), date(2026, 1, 1))
+
+
+@pytest.mark.parametrize("text", ["since new year", "since New Year's", "since the new year"])
+def test_new_year_is_the_first_of_january(text):
+    query = parse_text(f"614-555-0142 {text}")
+    assert (str(query.since), query.pattern, query.not_searched) == ("2026-01-01", "", [])

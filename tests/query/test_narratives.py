@@ -200,3 +200,46 @@ def test_secret_is_not_sent_as_a_code_with_its_label(secret):
     query = parse_text(f"The caller got {secret} and used account 5501288170")
     assert [subject.label for subject in query.subjects] == ["5501288170"]
     assert secret.split()[1] not in list_sent_words(query)
+
+
+@pytest.mark.parametrize(
+    "sentence",
+    [
+        "15 U.S.C 1681 section 602 A. States I have the right to privacy.",
+        "According to FCRA Section 605B and 15 U.S. Code 1681s-2, they must block it.",
+        "Account Number XXXX Date Opened : XX/XX/2021 Balance Owed : $400.00.",
+        "I spoke to them on the phone on XX/XX/2023 and to Comenity Bank as well.",
+        "They have taken my ENTIRE PAYCHECK!",
+    ],
+)
+def test_law_heading_bank_or_redaction_mark_is_no_subject(sentence):
+    assert format_subjects(NARRATIVE + sentence) == "-"
+
+
+@pytest.mark.parametrize(
+    ("sentence", "expected"),
+    [
+        ("Most credits come from Tri-County Auto Auction.", "Tri-County Auto Auction"),
+        ("She wired the rest to Apex Courier Service.", "Apex Courier Service"),
+        ("Under section 602 we closed account 55012881.", "55012881"),
+        ("The seller was in Costa RICA 415-555-0134 is his number.", "415-555-0134"),
+    ],
+)
+def test_party_of_ordinary_words_or_beside_a_law_is_a_subject(sentence, expected):
+    assert expected in format_subjects(NARRATIVE + sentence).split(" | ")
+
+
+def test_question_inside_a_narrative_is_no_request():
+    query = parse_text(f"{PARTIES}Why did they pay Thanh Nguyen last year? {NARRATIVE}It is odd.")
+    assert (query.is_ranking_only, query.since, query.until) == (False, None, None)
+
+
+def test_general_statement_with_a_code_is_searched_as_a_pattern():
+    query = parse_text("Coating A-7696621 slows the corrosion of steel pipes.")
+    assert query.subjects
+    assert not query.is_ranking_only
+
+
+@pytest.mark.parametrize("request_text", ["You can call", "Please ring", "Feel free to call"])
+def test_callback_number_is_not_sent(request_text):
+    assert format_subjects(f"{NARRATIVE}{request_text} 207-555-0108.") == "-"

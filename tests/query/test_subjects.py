@@ -168,3 +168,28 @@ def test_bad_question_is_refused(question, expected_code):
     with pytest.raises(RefusalError) as error:
         parse_text(question)
     assert error.value.code == expected_code
+
+
+@pytest.mark.parametrize(
+    "question",
+    ["device d9f2-77ab-41c0 AND ip 198.51.100.24", "Kestrel Motors with acct 7730418265 only"],
+)
+def test_one_part_of_an_explicit_conjunction_is_a_possible_match(question):
+    subjects = parse_text(question).subjects
+    expected = [(2, False), (1, True), (1, True)]
+    assert [(len(each.list_parts()), each.is_partial) for each in subjects] == expected
+
+
+@pytest.mark.parametrize(
+    ("question", "expected_text", "expected_is_partial"),
+    [
+        ("account starts 773041 and ends 65", "ends 65", True),
+        ("bail scam using 312-555-0177, need both", "need both", False),
+        ("614-555-0142 since the merger", "since the merger", False),
+        ("account 483920174", "483920174", False),
+    ],
+)
+def test_unapplied_condition_is_reported(question, expected_text, expected_is_partial):
+    query = parse_text(question)
+    assert [notice.text for notice in query.not_searched] == [expected_text]
+    assert [subject.is_partial for subject in query.subjects] == [expected_is_partial]

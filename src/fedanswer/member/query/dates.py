@@ -56,7 +56,7 @@ _EXPRESSION = rf"""(?<![\w$#/.-])(?:
     | (?:(?:in|within|over|during|from|for)\ )?
       (?:(?:the\ )?(?:past|previous)|the\ last|last(?=\ {_COUNT}))
       \ (?:(?P<count>{_COUNT})\ ?)?(?P<unit>{_UNIT}|(?<=\d)[dh]\b)
-    | (?P<ytd>ytd|year[ -]to[ -]date)\b
+    | (?P<ytd>ytd|year[ -]to[ -]date|since\ (?:the\ )?new\ year(?:'?s(?:\ day)?)?+(?!\ \d|\ eve))\b
     | (?:(?P<relation>on\ or\ after|on\ or\ before|since|after|before|prior\ to|until|till|through
           |thru|up\ to|starting|(?:older|newer|earlier|later)\ than|in|during|from|for|on|dated)\ )?
       (?P<period>{_PERIOD})(?P<open>\ (?:onwards?|forward|or\ later|to\ (?:date|now|present)))?

@@ -45,16 +45,12 @@ _QUOTATION = re.compile(
 )
 _POSTAL_CODE = re.compile(r"[A-Z]\w+,? [A-Z]{2} \d{5}\Z")
 _ROUND_NUMBER = re.compile(r"\d{1,3}0{4}")
-# A section of a law, after the word or after an acronym that ends with the A of "Act".
-_STATUTE = re.compile(
-    r"(?:\b[A-Z]{3,4}A(?<!VISA)|\b(?i:sec(?:tion)?s?\.?|rule|u\.?s\.?c\.?)|\u00a7) ?"
-    r"(?:\d{3}[a-zA-Z]?|1\d{3}[a-z]?)(?:-\d)?\b(?![- ]?\d\d|-\w)"
-)
 _SORT_CODE = re.compile(r"(?<=sort code)\W{1,3}(\d\d[- ]?\d\d[- ]?\d\d)\b", re.IGNORECASE)
 _UNQUOTED_MEMO = re.compile(r"\bmemo(?: line| field)?: ?(\w[^\n\x22;,.?]{2,80})", re.IGNORECASE)
 _PHRASE_LABELS = frozenset(
     ["memo", "memos", "phrase", "wording", "reference", "descriptor", "line", "exact", "username"]
 )
+_REDACTED_VALUE = re.compile(r"XX/XX/.*|(?!.*\d{3}).*XXXX.*")
 _SPACED_SERIES = re.compile(r"(?:[A-Z]{1,2}|[b-df-hj-np-tv-z]{2}) \d+")
 _WORDS_BEFORE_NUMBERS = vocabulary.PREPOSITIONS | {"a", "i", "is", "no", "or"}
 _CARD_LABELS = frozenset(["card", "cards", "visa", "mastercard", "amex", "debit", "pan"])
@@ -139,6 +135,8 @@ def _find_networks(text: str) -> Iterator[Span]:
 
 def _convert_value(question: Question, value: Value) -> Span | None:
     text = question.text[value.start : value.end]
+    if value.kind not in ("email", "url", "last_four") and _REDACTED_VALUE.fullmatch(text):
+        return None
     span = Span(value.start, value.end, "identifier", (text,))
     day_or_year = re.match(r"(?:20)?\d\d? (?=\w{3})", text)
     if day_or_year and MONTHS.keys() & question.list_keys_before(span, 1):
@@ -175,11 +173,7 @@ def _convert_value(question: Question, value: Value) -> Span | None:
             ):
                 span.confidence = Confidence.TENTATIVE  # A well-known site: "Amazon.com".
         case "identifier":
-            if (
-                len(value.readings[0]) < 3
-                or _QUANTITY.fullmatch(text)
-                or _is_statute(question, span)
-            ):
+            if len(value.readings[0]) < 3 or _QUANTITY.fullmatch(text):
                 return None
             if previous and _is_series_prefix(question, previous[0], span):
                 start = previous[0].start
@@ -196,13 +190,6 @@ def _is_series_prefix(question: Question, token: Token, span: Span) -> bool:
     text = question.text[token.start : span.end]
     is_word = token.word.word_class == "request" or token.word.key in _WORDS_BEFORE_NUMBERS
     return bool(_SPACED_SERIES.fullmatch(text)) and has_masked_shape(text) and not is_word
-
-
-def _is_statute(question: Question, span: Span) -> bool:
-    return any(
-        match.start() < span.end and span.start < match.end()
-        for match in _STATUTE.finditer(question.text, max(0, span.start - 16), span.end + 4)
-    )
 
 
 def _grade_code(question: Question, span: Span, code: str) -> Confidence:

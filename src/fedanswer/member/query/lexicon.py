@@ -188,9 +188,8 @@ def get_word(text: str) -> Word:
     is_english |= (
         key[-1] == "s" and frequencies.name < 1e-5 and bool(_get_flags(key[:-1]) & _LISTED)
     )
-    if key in vocabulary.GRAMMAR_WORDS or (
-        len(key) > 1 and not key.strip("x")
-    ):  # Or a redaction mark.
+    is_redaction_mark = (len(key) > 1 and not key.strip("x")) or ("XXXX" in text and key.isalpha())
+    if key in vocabulary.GRAMMAR_WORDS or is_redaction_mark:
         word_class = "grammar"
     elif key in _REQUEST_WORDS:
         word_class = "request"

@@ -291,7 +291,7 @@ def _adjust_bounds(sentence: list[Token], first: int, last: int) -> tuple[int, i
         is_title = key in vocabulary.TITLES and (index == first or not is_company)
         is_opener = index == 0 and token.word.is_english and not token.word.may_be_name
         if _is_person(rest) and not is_company:
-            is_title |= is_opener or (_is_acronym(token) and not rest[0].text.isupper())
+            is_title |= is_opener or (is_acronym(token) and not rest[0].text.isupper())
         else:
             is_title |= is_opener and key.endswith(("ed", "ly", "ing"))
             is_title &= not rest[0].word.is_english
@@ -306,7 +306,7 @@ def _adjust_bounds(sentence: list[Token], first: int, last: int) -> tuple[int, i
             break
     while last - first > 1 and sentence[last - 1].word.key in vocabulary.PREPOSITIONS:
         last -= 1
-    if _is_acronym(sentence[last - 1]) and not is_company and sentence[first].text.istitle():
+    if is_acronym(sentence[last - 1]) and not is_company and sentence[first].text.istitle():
         last -= _is_person(sentence[first : last - 1])
     return first, last
 
@@ -320,7 +320,7 @@ def _add_particles(sentence: list[Token], first: int, last: int) -> tuple[int, i
     return first, last
 
 
-def _is_acronym(token: Token) -> bool:
+def is_acronym(token: Token) -> bool:
     is_name = token.word.frequencies.name > _MIN_SURNAME_SHARE / 10 or token.word.key in _SUFFIXES
     return token.text.isupper() and token.text.isalpha() and 2 < len(token.text) < 6 and not is_name
 
@@ -394,7 +394,7 @@ def _is_inverted(left: list[Token], right: list[Token], is_listed: bool) -> bool
         return False
     if left[-1].word.key in _COMPANY_WORDS or (len(right[0].text) == 2 and right[0].text.isupper()):
         return False
-    if left[-1].text.isupper() and right[0].text.istitle() and not _is_acronym(left[0]):
+    if left[-1].text.isupper() and right[0].text.istitle() and not is_acronym(left[0]):
         return given.frequencies.given_name > 0 or given.word_class == "rare"
     if len(left) > 1 and surname.is_given_name and surname.key not in PARTICLES:
         return False

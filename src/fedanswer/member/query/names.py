@@ -9,7 +9,7 @@ from fedanswer.common.protocol.query import Part, PartKind
 from fedanswer.member.query import vocabulary
 from fedanswer.member.query.evidence import list_features
 from fedanswer.member.query.lexicon import is_collocation, is_legal_form
-from fedanswer.member.query.name_runs import is_introduction, list_candidates
+from fedanswer.member.query.name_runs import is_acronym, is_introduction, list_candidates
 from fedanswer.member.query.scoring import compute_probability
 from fedanswer.member.query.spans import Confidence, Span
 from fedanswer.member.query.tokens import Question, Token
@@ -24,6 +24,12 @@ _COMPANY_FEATURES = frozenset(["business_head", "three_words"])
 _DESCRIPTION_FEATURES = frozenset(
     ["any_banking", "trade_word", "all_collocations", "imitated", "modifies_scheme", "narrative"]
 )
+_PARTY_FEATURES = {"after_party_noun", "party_relation", "business_head", "first_given_name"}
+_NOUN_FEATURES = {"after_agent_preposition", "after_channel_preposition", "before_verb"}
+# The other public words also end the names of companies.
+_PUBLIC_HEADS = vocabulary.PUBLIC_WORDS - {"agency", "program", "reserve", "security", "service"}
+_HEADING_END = re.compile(r" ?:")
+_ORDINARY_CLASSES = ("common", "grammar", "request")
 # Without spaces or case, a name is short or has a legal form.
 _UNSPACED_NAME = re.compile(r".{2,5}|.+(?:公司|会社)|株式会社.+")
 _PERSONAL_LABELS = vocabulary.NAMING_WORDS | {"dob", "born", "ending", "last", "acct"}
@@ -87,10 +93,29 @@ def _grade_name(question: Question, tokens: list[Token], features: list[str]) ->
         odds = _MISS_COST * probability
         probability = odds / (odds + 1 - probability)
     confidence = Confidence(bisect(_CONFIDENCE_BOUNDS, probability))
+    if confidence and question.is_narrative and _is_incidental(question, tokens, set(features)):
+        return Confidence.TENTATIVE
     if _COMPANY_FEATURES.issubset(features) and _DESCRIPTION_FEATURES.isdisjoint(features):
         confidence = max(confidence, Confidence.LIKELY)
     may_be_jargon = last.text.islower() and {"no_other_content", "any_name"}.isdisjoint(features)
     return min(confidence, Confidence.LIKELY) if may_be_jargon else confidence
+
+
+def _is_incidental(question: Question, tokens: list[Token], features: set[str]) -> bool:
+    """Return whether `tokens` are a bank, a law, a heading or emphasis, in no party's role."""
+    if tokens[0].is_request or features & _PARTY_FEATURES:
+        return False
+    if "public_head" in features and not _PUBLIC_HEADS.isdisjoint(t.word.key for t in tokens):
+        return True
+    is_ordinary = all(
+        token.word.word_class in _ORDINARY_CLASSES or is_acronym(token) for token in tokens
+    )
+    if not is_ordinary or len(tokens) == 1:
+        return False
+    if _HEADING_END.match(question.text, tokens[-1].end):
+        return True
+    is_proper_noun = "marked_by_case" in features and "upper_case" not in features
+    return not (is_proper_noun or features & _NOUN_FEATURES)
 
 
 def _is_label(question: Question, tokens: list[Token]) -> bool:

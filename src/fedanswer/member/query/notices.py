@@ -20,6 +20,13 @@ class Reason(StrEnum):
     STAFF = f"It appears to identify your own staff or case. {_SELECTION_HINT}"
     INCIDENTAL = f"It was read as a detail, and not as a party. {_SELECTION_HINT}"
     EVENT_DATE = 'The date of an event is no filter. For one, put "since" in the request.'
+    UNREAD_DATE = "It was not read as a date, so it is no filter. Write a day, month or year."
+    SHORT_SUFFIX = "So short an ending is not searched, so holders are only possible matches."
+    RANKING_ONLY = "Words beside a subject only rank its records, which need not hold them."
+    UNLABELLED_ACCOUNT = (
+        "A record that gives this number without a label can mask it as a card or tax ID. Ask for "
+        "the number alone to search those records too."
+    )
     DISJOINT_DATES = "The dates do not form one range, so they are no filter."
     LONE_QUALIFIER = "A birth date or routing number is searched only with its name or account."
     LONE_EXCLUSION = "An exclusion applies only to a name or identifier."

@@ -10,6 +10,7 @@ from typing import cast
 from fedanswer.common.protocol.query import MASKED_KINDS
 from fedanswer.member.disclosure import find_redactions
 from fedanswer.member.query import vocabulary
+from fedanswer.member.query.citations import list_citation_tokens
 from fedanswer.member.query.dates import find_dates
 from fedanswer.member.query.identifiers import find_identifiers, find_phrases
 from fedanswer.member.query.names import find_names
@@ -27,6 +28,7 @@ _WHOLE_KINDS = ("identifier", "phone", "account")
 # More small numbers than any identifier has groups are a pasted table.
 _SERIES = re.compile(r"\b\d\d?(?: \d\d?\b){34,}+")
 _GROUPED_NUMBER = re.compile(r"\d{3,4}(?:[- ]\d{3,4}){2,}")
+_LONG_NUMBER = re.compile(r"\d{5}|\d{3}\W\d{4}")
 _PLAIN_WORDS = re.compile(r"(?:[A-Za-z'-]++[,.?]?(?: |$))++")
 # Between spans of equal length, any other kind is more specific than these.
 _GENERALITY = {"date": 1, "identifier": 2}
@@ -115,7 +117,13 @@ def propose_spans(question: Question, notices: Notices, today: date) -> list[Spa
         from fedanswer.member.text.values import find_values  # Its patterns compile slowly.
 
         values = find_values(_SERIES.sub(lambda match: ";" * len(match[0]), question.text))
-    proposals = [*find_identifiers(question, values), *find_dates(question, values, today)]
+    cited = list_citation_tokens(question)
+    proposals = [
+        span
+        for span in find_identifiers(question, values)
+        if cited.isdisjoint(question.get_span_tokens(span)) or _LONG_NUMBER.search(span.values[0])
+    ]
+    proposals += find_dates(question, values, today)
     whole = [s for s in proposals if s.kind in _WHOLE_KINDS and s.confidence == Confidence.CERTAIN]
     masked = mark_redactions(question, notices, whole)
     for span in proposals:
@@ -126,6 +134,7 @@ def propose_spans(question: Question, notices: Notices, today: date) -> list[Spa
             notices.add_notice(span.start, span.end, Reason.PARTIAL_VALUE)
     redacted = [token for token in question.tokens if token.is_restricted or token.is_secret]
     covered = [token for span in proposals + masked for token in question.get_span_tokens(span)]
+    covered += cited
     for token in covered + [token for token in redacted if token.is_secret]:
         token.is_consumed = True  # No name continues into a value.
     proposals += find_names(question)

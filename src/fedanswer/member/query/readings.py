@@ -61,7 +61,7 @@ def list_readings(question: Question, groups: list[list[Span]]) -> list[Reading]
 def _find_link(question: Question, first: list[Span], second: list[Span]) -> _Link:
     start, end = max(span.end for span in first), second[0].start
     gap, sentence = question.text[start:end], question.get_sentence(first[0].start)
-    if gap == " + ":
+    if gap == " + " or (gap.startswith(" AND ") and not question.text.isupper()):
         return _Link.JOINED
     is_requested = len(question.sentences) == 1 or question.get_span_tokens(first[0])[0].is_request
     if not is_requested or sentence[-1].end < end or _LISTING.search(gap):
@@ -69,4 +69,6 @@ def _find_link(question: Question, first: list[Span], second: list[Span]) -> _Li
     keys = {token.word.key for token in question.get_tokens(start, end)}
     # After "at" or "on", one word is likelier to be a bank or a payment system.
     is_located = keys & {"at", "on"} and not second[0].values[0].isalpha()
-    return _Link.RELATED if keys & _RELATING_WORDS or is_located else _Link.LISTED
+    if not (keys & _RELATING_WORDS or is_located):
+        return _Link.LISTED
+    return _Link.JOINED if "only" in question.keys else _Link.RELATED

@@ -26,7 +26,9 @@ def is_pattern_requested(question: Question, selected: list[Span]) -> bool:
     is_in_request = any(question.get_span_tokens(span)[0].is_request for span in selected)
     if not question.request_keys.isdisjoint(vocabulary.PATTERN_NOUNS):
         return not is_in_request or "similar" in question.request_keys
+    # Every word of a general statement describes, since none is a label or a request's frame.
+    words = question.tokens if question.is_general else list_content_tokens(question)
     is_description = question.is_narrative or (
-        not question.request_keys and len(list_content_tokens(question)) >= MIN_DESCRIPTION_WORDS
+        not question.request_keys and len(words) >= MIN_DESCRIPTION_WORDS
     )
     return is_description and not (is_in_request or is_subject_requested(question))

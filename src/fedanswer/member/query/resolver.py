@@ -7,7 +7,8 @@ pattern, or an entry of `not_searched`.
 import re
 from datetime import date
 
-from fedanswer.common.protocol.query import NAME_KINDS, QUALIFIER_KINDS, Query, Subject
+from fedanswer.common.protocol.query import NAME_KINDS, QUALIFIER_KINDS, Part, Query, Subject
+from fedanswer.member.disclosure.shapes import TAX_ID_LENGTH, canonicalize_value, has_card_checksum
 from fedanswer.member.query import patterns, vocabulary
 from fedanswer.member.query.conjunctions import (
     create_subjects,
@@ -27,11 +28,24 @@ from fedanswer.member.query.withholding import find_withheld_spans, select_withh
 
 # A sentence this short that holds the asker's contact details describes nothing else.
 MAX_ASIDE_WORDS = 3
+MAX_DATE_WORDS = 3
 
 _FRAGMENT_CUE = re.compile(
     r"\b(?:(?:start|begin|end)(?:s|n?ing)(?: with| in)?|bin) \Z", re.IGNORECASE
 )
+_SHORT_SUFFIX = re.compile(r",? (?:and )?(end(?:s|ing)(?: with| in)? \w{0,2}\d)\b", re.IGNORECASE)
+_BOTH_REQUIRED = re.compile(r"\b(?:need|want|requires?|must (?:have|match)) both\W*$", re.I)
 _DATE_KINDS = ("period", "date")
+
+
+def _may_be_masked(account: str) -> bool:
+    """Return whether a record masks the unbroken digits of `account` unless it labels them."""
+    digits = canonicalize_value(account)
+    return (
+        digits.isdecimal()
+        and digits.isascii()
+        and (len(digits) == TAX_ID_LENGTH or has_card_checksum(digits))
+    )
 
 
 class Resolver:
@@ -57,6 +71,8 @@ class Resolver:
             content = [] if subjects else self._list_frame_tokens()
         is_ranking_only = bool(subjects) and not is_pattern_requested(question, selected)
         terms, negated_terms = self._create_pattern(content, is_ranking_only)
+        if len(selected) == 1 and (requirement := _BOTH_REQUIRED.search(question.text)):
+            self._notices.add_notice(*requirement.span(), Reason.RANKING_ONLY)
         for span in spans:
             tokens = [token for token in question.get_span_tokens(span) if not token.is_consumed]
             if span not in selected and not set(patterns.list_terms(tokens)).issubset(terms):
@@ -130,6 +146,11 @@ class Resolver:
                 self._add_notice(span, Reason.DISJOINT_DATES)
             else:
                 periods[span] = resolve_period(span.values[0], self._today)
+        for token in question.tokens if "since" in question.keys else ():
+            is_bound = token.word.key == "since" and (token.is_request or not question.is_narrative)
+            if is_bound and not (token.is_consumed or token.is_restricted):
+                for last in question.list_tokens_after(token.end, MAX_DATE_WORDS)[-1:]:
+                    self._notices.add_notice(token.start, last.end, Reason.UNREAD_DATE)
         since = min((first for first, _ in periods.values() if first), default=None)
         until = max((last for _, last in periods.values() if last), default=None)
         if len(periods) > 1 and since and until and since > until:
@@ -182,6 +203,11 @@ class Resolver:
             cue = _FRAGMENT_CUE.search(question.text, max(0, span.start - 20), span.start)
             if cue and span.kind in ("identifier", "name") and not span.partial_reading:
                 self._notices.add_notice(cue.start(), span.end, Reason.FRAGMENT)
+            if span.kind == "account" and _may_be_masked(span.values[0]):
+                unlabelled = Subject(identifiers=[Part("identifier", span.values[0])])
+                self._notices.add_notice(
+                    span.start, span.end, Reason.UNLABELLED_ACCOUNT, unlabelled
+                )
         for span in unattached:
             self._add_notice(span, Reason.LONE_QUALIFIER)
         for span in [] if groups else exclusions:
@@ -189,6 +215,10 @@ class Resolver:
             self._notices.add_notice(start, span.end, Reason.LONE_EXCLUSION)
         subjects = []
         for group, is_partial in list_readings(question, groups):
+            suffix = _SHORT_SUFFIX.match(question.text, group[-1].end)
+            if suffix and group[-1].kind == "prefix":
+                self._notices.add_notice(*suffix.span(1), Reason.SHORT_SUFFIX)
+                is_partial = True
             # An exclusion applies to the subjects before it, or to all if it comes first.
             applied = [s for s in exclusions if not groups[0][0].start < s.start < group[0].start]
             subjects += create_subjects(group, applied, is_partial)

@@ -36,8 +36,8 @@ _INVOLVING_WORDS = _SUSPECT_WORDS | {"to", "by", "as", "paid", "added", "believe
 _REPORTING_WORDS = parse_words("reported noticed discovered found alerted confirmed us stopped")
 
 _CONTACT_REQUEST = re.compile(
-    r"(?:(?:^|[.,?!(\n] ?|\b(?:please|pls|so) )"
-    r"(?:call|contact|reply|respond|questions|send results)"
+    r"(?:(?:^|[.,?!(\n] ?|\b(?:please|pls|so|you (?:can|may)|feel free to) )"
+    r"(?:call|(?<=[a-z] )ring|contact|reply|respond|questions|send results)"
     r"|\b(?:call|contact|reach|e-?mail|text) (?:me|us)|\b(?:i|we) can be reached)"
     r"(?: (?:back|at|on|to|me|ext|directly|(?-i:[A-Z][a-z]+)))*\W{1,3}\Z",
     re.IGNORECASE,

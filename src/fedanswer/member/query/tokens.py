@@ -13,6 +13,7 @@ from fedanswer.member.query.lexicon import Word, get_word
 from fedanswer.member.query.spans import Span
 
 MIN_NARRATIVE_WORDS = 45
+MAX_FRAME_SENTENCES = 3  # At each end of a narrative: a request, and a greeting or signature.
 
 _LETTER = r"[\w\u0300-\u036f\u0591-\u05c7\u064b-\u065f\u0900-\u0963\u0970-\u109f\u1780-\u17d3]"
 _TOKEN = re.compile(
@@ -58,12 +59,22 @@ class Question:
         self.sentences = [self._split_tokens(*span) for span in split_sentences(text)]
         self.tokens = [token for sentence in self.sentences for token in sentence]
         self.keys = {token.word.key for token in self.tokens}
-        self.request_keys = {token.word.key for token in self.tokens if token.is_request}
         self._starts = [token.start for token in self.tokens]
         # A long list of names or numbers has few grammar words, and is no narrative.
         self.is_narrative = len(self.tokens) >= MIN_NARRATIVE_WORDS and (
             len(self.keys & vocabulary.GRAMMAR_WORDS) > 3
         )
+        if self.is_narrative:
+            self._unmark_quoted_questions()
+        self.request_keys = {token.word.key for token in self.tokens if token.is_request}
+
+    def _unmark_quoted_questions(self) -> None:
+        """Deep inside a narrative, a question is a request only if it addresses the members."""
+        for tokens in self.sentences[MAX_FRAME_SENTENCES:-MAX_FRAME_SENTENCES]:
+            if tokens and tokens[-1].is_request:
+                request = _REQUEST.search(self.text[tokens[0].start : tokens[-1].end + 1].lower())
+                for token in tokens if not request or request["you"] else ():
+                    token.is_request = False
 
     @cached_property
     def is_general(self) -> bool:

@@ -130,7 +130,7 @@ TITLES = (
     | VICTIM_WORDS
     | PARTY_WORDS - {"company", "business", "guy", "man"}
 ) | parse_words(
-    """agent detective deputy sergeant captain general attorney barrister counsel president
+    """agent detective deputy sergeant captain colonel general attorney barrister counsel president
     director administrator secretary ceo cfo owner senior vice associate"""
 )
 MASKED_LABELS = parse_words(

@@ -283,6 +283,8 @@ def _read_last_four(token: re.Match[str], label: ValueKind | None) -> Value:
 def _read_run(run: Run, labels: dict[int, ValueKind]) -> list[Value]:
     """Return the likeliest identifiers of `run`. The first has the keys of all other readings."""
     first = run[0]
+    if first.lastgroup == "letters" and all(token.lastgroup == "letters" for token in run):
+        return []
     label = labels.get(first.start())
     if label == "birth_date" and (value := _read_date(first, is_birth_date=True)):
         return [value, *(_read_run(run[1:], labels) if run[1:] else ())]
