@@ -110,8 +110,9 @@ class Benchmark:
             answer = json.loads(output)
             check_equal(answer["contributed"], self.cluster.silo_names)
             check_equal(self.measure_command("cli_fetch", "fetch", *identity, answer["id"]), output)
-            output = self.measure_command("cli_retract", "silo", "retract", *config, index)
-            check_equal(json.loads(output)["unknown_ids"], [str(index)])
+            document_id = self.consortium.create_retractable_document(index).id
+            output = self.measure_command("cli_retract", "silo", "retract", *config, document_id)
+            check_equal(json.loads(output)["unknown_ids"], [])
             output = self.measure_command("cli_usage", "silo", "usage", *config)
             check_equal(json.loads(output), SiloAdmin.from_config(self.config_path).get_usage())
             arguments = ("cluster", "status", self.cluster.directory, "--json")
