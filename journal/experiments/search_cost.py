@@ -2,7 +2,7 @@
 
 python journal/experiments/search_cost.py generate INPUT COMPLAINTS_CSV_GZ 1000000
 python journal/experiments/search_cost.py import INPUT COLLECTION   # with each installation
-python journal/experiments/search_cost.py measure INPUT COLLECTION
+python journal/experiments/search_cost.py measure INPUT COLLECTION [KIND...]
 """
 
 import math
@@ -19,6 +19,7 @@ try:
     from fedanswer.common.protocol.plans import create_plan
     from fedanswer.common.protocol.replies import PlanBatch
     from fedanswer.member.index.collection import Collection
+    from fedanswer.member.index.subjects import compiling
     from fedanswer.member.index.types import ImportBatch
     from fedanswer.member.query import parse_question
     from fedanswer.member.vectors.model import HUB_DIGEST
@@ -33,6 +34,10 @@ try:
     def pack_questions(questions):
         return (PlanBatch([create_plan(parse_question(text)) for text in questions], 3),)
 
+    def clear_caches():
+        compiling._compile_name.cache_clear()
+        compiling._compile_other_subject.cache_clear()
+
 except ModuleNotFoundError:
     from fedanswer.protocol.search import pack_plans
     from fedanswer.retrieval.collection import Collection
@@ -45,6 +50,9 @@ except ModuleNotFoundError:
 
     def pack_questions(questions):
         return pack_plans([plan_question(text).plan for text in questions], 3)
+
+    def clear_caches():
+        """28f1b5c has none."""
 
 
 BATCH_SIZE = 10
@@ -87,19 +95,27 @@ def import_documents(directory, collection_directory):
         print(collection.get_statistics())
 
 
-def measure_searches(directory, collection_directory):
-    costs_ms = {}
+def measure_batch_ms(collection, batch, is_cached):
+    if not is_cached:
+        clear_caches()
+    start = time.thread_time()
+    collection.search(*batch, math.inf)
+    return 1000 * (time.thread_time() - start)
+
+
+def measure_searches(directory, collection_directory, *kinds):
+    questions = msgspec.json.decode((directory / "questions.json").read_bytes())
     with open_collection(collection_directory) as collection:
-        for kind, texts in msgspec.json.decode((directory / "questions.json").read_bytes()).items():
+        for kind in kinds or questions:
+            texts = questions[kind]
             groups = [
                 texts[start : start + BATCH_SIZE] for start in range(0, len(texts), BATCH_SIZE)
             ]
             batches = [(*pack_questions(group), np.ones(len(group), bool)) for group in groups]
-            start = time.thread_time()
-            for batch in batches:
-                collection.search(*batch, math.inf)
-            costs_ms[kind] = round(1000 * (time.thread_time() - start) / len(texts), 3)
-    print(costs_ms)
+            for mode in ("uncached", "first pass", "repeated"):
+                times_ms = [measure_batch_ms(collection, b, mode != "uncached") for b in batches]
+                mean_ms, p97_ms = sum(times_ms) / len(texts), np.percentile(times_ms, 97)
+                print(f"{kind}, {mode}: {mean_ms:.3f} ms a query, batch p97 {p97_ms:.1f} ms")
 
 
 if __name__ == "__main__":

@@ -32,7 +32,7 @@ from fedanswer.member.text.parts import (
 
 # Of a record whose terms suggest a conflicting qualifier or an exclusion. Its text decides.
 CONFLICT_COST = 8 * COST_UNIT
-CACHED_SUBJECT_COUNT = 1024  # A name takes about 30 KB.
+CACHED_NAME_COUNT, CACHED_OTHER_SUBJECT_COUNT = 2048, 512  # A name takes about 30 KB.
 
 _NUMBER = re.compile(r"(\w*\d\w*)(?:-\w+)*")
 
@@ -176,11 +176,11 @@ class CompiledSubject:
         self.conditions.append(condition)
 
 
-_compile_name = lru_cache(CACHED_SUBJECT_COUNT)(CompiledSubject)
-_compile_identifier = lru_cache(CACHED_SUBJECT_COUNT)(CompiledSubject)
+_compile_name = lru_cache(CACHED_NAME_COUNT)(CompiledSubject)
+_compile_other_subject = lru_cache(CACHED_OTHER_SUBJECT_COUNT)(CompiledSubject)
 
 
 def compile_subject(plan: SubjectPlan) -> CompiledSubject:
-    """Return the cached subject of `plan`. Lists of identifiers do not evict the costlier names."""
-    has_name = not NAME_KINDS.isdisjoint([part.kind for part in plan.parts])
-    return _compile_name(plan) if has_name else _compile_identifier(plan)
+    """Return the cached subject of `plan`. Only a bare name evicts another, as those recur."""
+    is_bare_name = len(plan.parts) == 1 and plan.parts[0].kind in NAME_KINDS
+    return _compile_name(plan) if is_bare_name else _compile_other_subject(plan)
