@@ -59,6 +59,11 @@ def get_text_check(part: Part) -> TextCheck | None:
     return _create_lookup(part)[1]
 
 
+def hash_date(value: str) -> int:
+    """Return the term of an ISO date or of a year, without validating it."""
+    return hash_key(f"date:{value}")
+
+
 @lru_cache(maxsize=1 << 12)
 def _create_lookup(part: Part) -> _Lookup:
     phrases, check = _create_unmasked_lookup(part.kind, normalize_text(part.value))
@@ -86,7 +91,7 @@ def _create_unmasked_lookup(kind: str, text: str) -> _Lookup:
             return _create_range_lookup(text)
         case "birth_date":
             is_valid = re.fullmatch(r"\d{4}", text) or text in map(str, parse_date(text))
-            keys = [f"date:{text}"] if is_valid else []
+            return [(hash_date(text),)] if is_valid else [], None
         case "last_four" | "card_last_four":
             keys = [f"{kind}:{digits}" for digits in re.findall(r"(?<!\d)\d{4}$", text)]
         case "amount":

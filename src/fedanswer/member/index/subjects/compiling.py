@@ -27,6 +27,7 @@ from fedanswer.member.text.parts import (
     Phrase,
     TextCheck,
     get_text_check,
+    hash_date,
     list_phrases,
 )
 
@@ -139,10 +140,9 @@ class CompiledSubject:
         for condition in alternatives:
             self._add_condition(condition, list_phrases(condition.part), 0, 0)
         near_phrases = [
-            phrase
+            (hash_date(value),)
             for condition in alternatives
             for value in list_near_dates(condition.part.value)
-            for phrase in list_phrases(Part("birth_date", value))
         ]
         near_bit = 1 << len(self.conditions)
         self._add_condition(
