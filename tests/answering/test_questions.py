@@ -314,6 +314,8 @@ def test_filing_statement_of_a_record_is_neither_searched_nor_quoted():
     ("question", "record", "other_record"),
     [
         ("Has anyone come across KH 6902387?", "Passport kh6902387.", "Passport kh6902388."),
+        ("Who has seen YY171753A?", "NI number YY 17 17 53 A.", "NI number YY 17 17 54 A."),
+        ("EIN 862879509", "Hotlisted 86-2879509 2 days later.", "Hotlisted 86-2879508 today."),
         ("EJ 5849862", "Sent to account 5849862.", "Passport EK 5849862."),
         ("routing number 0232-1392-7", "Funds went to 023213927.", "Funds went to 023213928."),
     ],

@@ -16,6 +16,9 @@ RESTRICTED = "Our lawyer received a subpoena. "
         "Our analyst flagged device DV883F302281 as part of a mule network. See 2091 ( 2010 ).",
         "Her card bought 2022 seats in 2022 from NOTARY.829465@MAIL.EXAMPLE.",
         "He wrote from +44 20 7919 0970 about the last 2001 shipments.",
+        "She lost her card. The caller used +44 (0)20 7919 0970.",
+        "She lost her card. The caller used 00234 808 339 0071.",
+        "Three clients report robocalls leaving 1.888.555.0119 as the return number.",
     ],
 )
 def test_name_or_identifier_is_neither_a_topic_nor_part_of_a_card(text):

@@ -49,6 +49,7 @@ _HEXADECIMAL_CODE = re.compile(
     re.IGNORECASE,
 )
 _MAILBOX_SUFFIX = re.compile(r"(?:(?<=[a-z])|(?<=[a-z][._]))\d{1,8}@[a-z]", re.IGNORECASE)
+_COUNTRY_CODE = re.compile(r"(?<=\+)(?<!\w\+)\d|00[1-9]\d{0,2} ")
 _LETTER = re.compile(r"[^\W\d_]")
 _LIST_SEPARATOR = re.compile(r",? (?:and|or|to|into|from|&) ")
 _SENTENCE_END = re.compile(r"[a-z]{3}(?<!acct)[.!]\s")
@@ -155,6 +156,8 @@ def _choose_label(text: str, labels: list[Phrase], start: int, group: DigitGroup
         if end <= start or group.start - end > LABEL_DISTANCES[category]:
             continue
         if category not in ("card", "tax_id") and _SENTENCE_END.search(text, end - 3, group.start):
+            continue
+        if category == "card" and _COUNTRY_CODE.match(text, group.start):
             continue
         if chosen is None or (
             not {"for", "on", "of"}.isdisjoint(text[end:chosen_start].split()[:2])

@@ -32,6 +32,7 @@ _SSN_LAYOUTS = ([3, 2, 4], [3, 6], [5, 4])
 _LIST_SEPARATOR = re.compile(
     r"(?:,? (?:or|and) |(?:(?<=-\d\d-\d{4})|(?<=-\d{7}))[,;]?\s)(?:[A-Z]{3} )?"
 )
+_EIN = re.compile(r"(?<!\+)\d\d-\d{7}")
 _ZIP_CODE = re.compile(r"\d{5}-\d{4}")
 # Without a label or a checksum, only these may interrupt a value.
 _FILLERS = re.compile(
@@ -117,7 +118,8 @@ def _match_number(text: str, number: Number) -> Iterator[Mask]:
         if _LAST_FOUR_LABEL.search(text, max(0, start - 60), start):
             yield _create_mask(text, groups, "tax_id", "")
     elif len(digits) >= TAX_ID_LENGTH and label != "public":
-        for run in [groups, *([group] for group in groups if len(groups) > 1)]:
+        eins = [[a, b] for a, b in pairwise(groups) if _EIN.fullmatch(text, a.start, b.end)]
+        for run in [groups, *eins, *([group] for group in groups if len(groups) > 1)]:
             yield from _match_run(text, run, label)
 
 

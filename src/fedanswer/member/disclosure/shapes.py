@@ -20,8 +20,15 @@ FOREIGN_TAX_ID = re.compile(
 _ISSUED_CARD = re.compile(
     r"(?:4\d|5[0-8]|2[2-7]|35|6[02457])\d{14}|3[47]\d{13}|3[068]\d{12}", re.ASCII
 )
-# Nine digits, a card's length, or a passport's or driver's license's letters and digits.
-_MASKED_SHAPE = re.compile(r"\d{9}|[1-9]\d{12,18}|[a-z]\d{7,14}|[a-z]{2}\d{7}")
+_MASKED_SHAPE = re.compile(
+    r"""\d{9} | [1-9]\d{12,18}  # US tax IDs, and cards.
+    | [a-z]\d{7,14} | [a-z]{2}\d{7}  # Passports and driver's licenses.
+    | [a-z]{2}\d{6}[a-d] | [a-z]{5}\d{4}[a-z] | (?:de|gb)\d{9}  # NINO, PAN and VAT numbers.
+    | [a-z]{4}\d\d[01]\d[0-3]\d(?!\d{3})[a-z\d]{3}  # Mexican RFC.
+    | [a-z]{6}\d\d[a-z]\d\d[a-z]\d{3}[a-z]  # Italian fiscal code.
+    """,
+    re.VERBOSE,
+)
 _DOUBLED_DIGITS = str.maketrans("0123456789", "0246813579")
 
 

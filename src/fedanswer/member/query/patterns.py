@@ -4,6 +4,7 @@ import math
 import re
 from collections import Counter
 from collections.abc import Iterator
+from functools import lru_cache
 from itertools import dropwhile
 
 from fedanswer.common.protocol.query import MAX_PATTERN_TERMS, MAX_TERM_LENGTH
@@ -134,10 +135,14 @@ def _is_number_sign(question: Question, token: Token) -> bool:
 
 def list_terms(tokens: list[Token]) -> list[str]:
     """Return the terms of `tokens` in order, with trade abbreviations replaced by their words."""
+    return [term for token in tokens for term in _expand_words(token.word.terms)]
+
+
+@lru_cache(maxsize=1 << 16)
+def _expand_words(words: tuple[str, ...]) -> list[str]:
     return [
         term
-        for token in tokens
-        for word in token.word.terms
+        for word in words
         for term in ABBREVIATIONS.get(word, (word,))
         if term not in vocabulary.GRAMMAR_WORDS
         and len(term) <= MAX_TERM_LENGTH
@@ -150,11 +155,15 @@ def select_terms(terms: list[str]) -> list[str]:
     counts = Counter(terms)
     if len(counts) <= MAX_PATTERN_TERMS:
         return list(counts)
-
-    def compute_weight(term: str) -> float:
-        word = get_word(term)
-        frequency = _NUMBER_FREQUENCY if word.word_class == "number" else word.frequencies.word
-        return (1 + math.log(counts[term]) / 2) * -math.log(100 * max(frequency, _MIN_FREQUENCY))
-
-    selected = set(sorted(counts, key=compute_weight, reverse=True)[:MAX_PATTERN_TERMS])
+    weights = {
+        term: (1 + math.log(count) / 2) * _compute_rarity(term) for term, count in counts.items()
+    }
+    selected = set(sorted(weights, key=weights.__getitem__, reverse=True)[:MAX_PATTERN_TERMS])
     return [term for term in counts if term in selected]
+
+
+@lru_cache(maxsize=1 << 16)
+def _compute_rarity(term: str) -> float:
+    word = get_word(term)
+    frequency = _NUMBER_FREQUENCY if word.word_class == "number" else word.frequencies.word
+    return -math.log(100 * max(frequency, _MIN_FREQUENCY))

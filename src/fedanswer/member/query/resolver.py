@@ -222,7 +222,12 @@ class Resolver:
             # An exclusion applies to the subjects before it, or to all if it comes first.
             applied = [s for s in exclusions if not groups[0][0].start < s.start < group[0].start]
             subjects += create_subjects(group, applied, is_partial)
-        return list({repr(subject).lower(): subject for subject in subjects}.values())
+        distinct: dict[str, Subject] = {}
+        for subject in subjects:
+            key = repr((subject.list_parts(), subject.exclusions)).lower()
+            if key not in distinct or not subject.is_partial:
+                distinct[key] = subject
+        return list(distinct.values())
 
     def _list_frame_tokens(self) -> list[Token]:
         """Return the nouns of the request's frame, if they are all that is asked: "Any alerts?"."""

@@ -22,7 +22,8 @@ _TOKEN = re.compile(
 )
 # The start of a clause that asks for a search.
 _REQUEST = re.compile(
-    r"\b(?:(?:ha[sd]|have|d(?:o|oes|id)|is|are|can|could) (?:any\w*|others?|members|(?P<you>you))\b"
+    r"\b(?:(?<!there |never )(?<!\bi )(?<!not |n't )"
+    r"(?:ha[sd]|have|d(?:o|oes|id)|is|are|can|could) (?:any\w*|others?|members|(?P<you>you))\b"
     r"|any(?:one|body) (?:else|seen?|seeing|ha[dsv]e?|got|know)\b|(?:which|what) (?:other )?"
     r"(?:members?|banks?|institutions?)\b|who (?:else|has seen)\b|any (?:hits|matches|records|info)"
     r"|(?:please|pls) (?:check|search|screen|run|look)"

@@ -73,7 +73,8 @@ SCHEME_WORDS = PATTERN_NOUNS | parse_words(
 # General dictionaries lack many of the words for schemes and payment systems.
 TRADE_WORDS = SCHEME_WORDS.union(COMPOUNDS) | parse_words(
     """chargebacks robocall robocalls deepfake deepfakes hawala ponzi crypto stablecoin usdt usdc
-    zelle zelles venmo fednow fedwire watchlist tradelines"""
+    zelle zelles venmo fednow fedwire watchlist tradelines btm hyip keylogger infostealer cpn
+    overrefund eidl ssa otp"""
 )
 BANKING_WORDS = parse_words(
     """account atm call card charge check claim credit debit deposit invoice loan offer order pay
