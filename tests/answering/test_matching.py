@@ -1,5 +1,4 @@
 from functools import partial
-from itertools import chain
 
 import numpy as np
 import pytest
@@ -8,8 +7,7 @@ from benchmarks.quality.in_process import evaluate_in_process
 from benchmarks.quality.metrics import compute_metrics
 from benchmarks.quality.planted import CorpusBuilder, build_scheme_dataset
 from fedanswer.common.protocol.query import MAX_PATTERN_TERMS
-from fedanswer.member.index.typologies import TYPOLOGIES_BY_FIRST_TERM
-from fedanswer.member.text.terms import hash_word
+from fedanswer.member.index.glossary import find_typologies, load_typologies
 from tests.answering.support import (
     ROUTINE_NOTE,
     ask_question,
@@ -63,7 +61,11 @@ def test_possible_match_names_the_missing_words(ask):
             "He got a call from the IRS demanding gift cards.",
             "Her IRS refund was deposited.",
         ),
-        ("Direct Debit fraud", "Fraud by direct debit was confirmed.", "A debit card was sent."),
+        (
+            "Direct Debit fraud",
+            "Fraud by direct debit was confirmed.",
+            "A Direct Debit was set up.",
+        ),
         ("BEC", "A business email compromise diverted the invoice.", "The business moved."),
         ("business email compromise", "Confirmed BEC, wire recalled.", "We sent an email."),
         ("structuring", "Deposits were structured below the threshold.", "A deposit was made."),
@@ -221,6 +223,10 @@ def test_record_with_every_distinctive_word_is_listed_however_far_apart_they_are
         ("pig butchering", "A friend from a dating app showed him profits on a crypto platform."),
         ("Any grandparent scams?", "Her nephew supposedly needed bail."),
         ("check kiting", "He lives on the float between two banks' deposits."),
+        ("smishing", "Another phishing report."),
+        ("kiting or card testing", "A bot guessed CVVs."),
+        ("kiting or card testing", "He lives on the float between two banks' deposits."),
+        ("staff selling data", "A teller photographed profiles."),
     ],
 )
 def test_typology_name_lists_a_record_that_only_describes_it(ask, question, description):
@@ -240,6 +246,32 @@ def test_typology_leads_follow_the_dates_and_displace_no_record_with_the_name(as
 
 
 def test_every_typology_fits_a_plan_and_needs_a_distinct_word_for_each_group():
-    for typology in chain.from_iterable(TYPOLOGIES_BY_FIRST_TERM.values()):
-        assert len(set(map(hash_word, typology.cues))) == len(typology.cues) <= MAX_PATTERN_TERMS
-        assert len(typology.groups) > 1
+    for typology in load_typologies():
+        assert len(typology.record_names.words) <= MAX_PATTERN_TERMS
+        assert typology.signatures and all(typology.question_names)
+        for words, groups in typology.signatures:
+            assert sum(map(len, groups)) == len(words) <= MAX_PATTERN_TERMS, words
+            assert len(groups) > 1 and all(groups), words
+
+
+@pytest.mark.parametrize(
+    "pattern", ["card fraud", "gift cards", "mule deer migration routes", "nephew tuition"]
+)
+def test_pattern_that_is_mostly_about_something_else_has_no_typology(pattern):
+    assert find_typologies(tuple(pattern.split())) == []
+
+
+def test_typology_omits_distant_cues_and_records_with_only_generic_words(ask):
+    errands = ", ".join(["ordered new blue checks"] * 4)
+    silos = [["Her nephew needed bail."], [f"Her nephew {errands} and a bond."], ["A scam."]]
+    assert get_grades(ask(silos, "grandparent scam")) == {0: "possible"}
+
+
+def test_typology_name_matches_without_the_word_fraud(ask):
+    silos = [[ROUTINE_NOTE, "Confirmed SIM swap."], [ROUTINE_NOTE]]
+    assert get_matching_silos(ask(silos, "SIM swap fraud")) == {0}
+
+
+def test_negation_after_a_slash_denies_the_pattern(ask):
+    silos = [["PUMP SKIMMER FOUND"], ["CHECKED/NO PUMP SKIMMER FOUND"], [ROUTINE_NOTE]]
+    assert get_matching_silos(ask(silos, "pump skimmers")) == {0}

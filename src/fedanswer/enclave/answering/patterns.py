@@ -23,6 +23,9 @@ MIN_DENIED_SHARE = 0.8
 SIMILARITY_BONUS, COVERAGE_BONUS = 0.1, 0.15
 GROUP_WIDTH_STEP = 8
 MIN_DISTINCTIVE_LOG_WEIGHT = 0  # That of a typical word, which one passage in 400 holds.
+# In a label such as "direct debit fraud", the other words alone may describe routine business.
+LABEL_HEADS = frozenset(["fraud", "frauds", "scam", "scams", "abuse", "theft", "thefts"])
+MAX_LABEL_TERMS = 4
 
 Bitmaps = NDArray[np.uint32]
 
@@ -48,14 +51,18 @@ def grade_patterns(
     silo_count, _, top_k = shape = replies["kinds"].shape
     results = PatternGrades(np.zeros(shape, "u1"), np.zeros(shape, "f4"), np.zeros(shape, "u4"))
     model = load_model(has_word_vectors)
-    negated_terms = np.zeros(len(queries), np.uint32)
+    negated_terms, head_terms = np.zeros((2, len(queries)), np.uint32)
     for index, (query, plan) in enumerate(zip(queries, batch.plans, strict=True)):
         negated_terms[index] = sum({1 << plan.terms.index(term) for term in query.negated_terms})
+        head = query.pattern.rpartition(" ")[2]
+        if head in LABEL_HEADS and len(plan.terms) <= MAX_LABEL_TERMS:
+            head_terms[index] = 1 << plan.terms.index(head)
     for group, term_bits in group_passages(queries, batch, replies, is_contributed):
-        arrays = _grade_group(group, term_bits, negated_terms[group.query_indexes], model)
+        indexes = group.query_indexes
+        arrays = _grade_group(group, term_bits, negated_terms[indexes], head_terms[indexes], model)
         for name, values in arrays._asdict().items():
             cells = values.reshape(-1, silo_count, top_k).swapaxes(0, 1)
-            getattr(results, name)[:, group.query_indexes] = cells
+            getattr(results, name)[:, indexes] = cells
     return results
 
 
@@ -82,6 +89,7 @@ def _grade_group(
     group: PassageGroup,
     term_bits: Bitmaps,
     negated_terms: Bitmaps,
+    head_terms: Bitmaps,
     model: Model,
 ) -> PatternGrades:
     """Return arrays of [query, passage]."""
@@ -100,6 +108,7 @@ def _grade_group(
     is_listed &= features.coverage > 0
     has_cues = group.is_released & (group.read_slots("has_typology_cues") > 0)
     grades = (is_listed | has_cues) * _POSSIBLE
+    is_match &= has_cues | (missing_terms & head_terms[:, None] == 0)
     queries, passages = cells = (is_match & is_listed).nonzero()
     is_contradicted = _find_contradictions(
         group.weights[queries] * is_held[queries, :, passages],

@@ -1,7 +1,8 @@
-"""Finds records that describe a named typology, such as "pig butchering", without naming it."""
+"""Finds records of a typology, such as "pig butchering", that use other words than the pattern."""
 
 from collections import defaultdict
-from pathlib import Path
+from collections.abc import Iterable, Iterator
+from itertools import chain, count, islice, product, zip_longest
 from typing import NamedTuple
 
 from msgspec.structs import replace
@@ -10,6 +11,7 @@ from fedanswer.common.protocol.answer import Outcome
 from fedanswer.common.protocol.plans import Plan
 from fedanswer.common.protocol.replies import PlanBatch
 from fedanswer.member.index.arrays import get_workspace
+from fedanswer.member.index.glossary import GENERIC_TERMS, Terms, Typology, find_typologies
 from fedanswer.member.index.kernels.layout import ABSENT, INDEX_MASK
 from fedanswer.member.index.kernels.patterns import EQUAL_SIMILARITY, fill_pattern_features
 from fedanswer.member.index.kernels.query import prepare_batch
@@ -18,115 +20,112 @@ from fedanswer.member.index.search import Search
 from fedanswer.member.text.terms import hash_word
 from fedanswer.member.vectors.table import load_word_table
 
-MAX_LABEL_TERMS = 6  # A longer pattern describes its scheme itself.
-MAX_TERMS_PER_NAME_TERM = 3  # Beyond this, a lead must also have a cue that the pattern has.
-MIN_RETAINED_TERMS = 3  # No lead displaces a passage that has this many terms, or the name.
-CANDIDATE_COUNT = 12
+MIN_RETAINED_TERMS = 3  # No lead displaces a passage with this many of the pattern's terms, or all.
+CANDIDATE_COUNT = 12  # For each line of the glossary.
+MAX_CUE_DISTANCE = 7  # The mean, in content words, between neighboring cues of a signature.
 
 
-class Typology(NamedTuple):
-    """One name of a line of `typologies.txt`. `groups` index `cues`."""
+class Candidate(NamedTuple):
+    """A passage, and the position of each searched term in the window of its best `sentence`."""
 
-    name_terms: frozenset[int]
-    cues: tuple[str, ...]
-    groups: list[frozenset[int]]
+    location: int
+    sentence: int
+    positions: dict[int, int]
+    negated_terms: Terms
 
+    def has_name(self, name: Terms) -> bool:
+        """Return whether the terms of `name` are adjacent, in any order, and not all negated."""
+        if not name <= self.positions.keys() or name <= self.negated_terms:
+            return False
+        return self._measure_span(name) < len(name)
 
-def _read_typologies() -> dict[int, list[Typology]]:
-    typologies = defaultdict(list)
-    for line in Path(__file__).with_suffix(".txt").read_text().splitlines():
-        if not line.startswith("#"):
-            names, text = line.split(":")
-            cues = tuple(text.replace("|", " ").split())
-            groups = [frozenset(map(cues.index, group.split())) for group in text.split("|")]
-            for name in names.split(","):
-                terms = list(map(hash_word, name.split()))
-                typologies[terms[0]].append(Typology(frozenset(terms), cues, groups))
-    return dict(typologies)
+    def has_signature(self, groups: tuple[Terms, ...]) -> bool:
+        """Return whether cues of all `groups` are close together."""
+        max_span = MAX_CUE_DISTANCE * (len(groups) - 1)
+        combinations = product(*(group.intersection(self.positions) for group in groups))
+        return any(self._measure_span(cues) <= max_span for cues in combinations)
 
-
-TYPOLOGIES_BY_FIRST_TERM = _read_typologies()
-
-
-def find_typology(plan: Plan) -> Typology | None:
-    """Return a typology that a short pattern names. Only a first page has leads."""
-    if plan.subjects or plan.page > 1 or len(plan.terms) > MAX_LABEL_TERMS:
-        return None
-    terms = list(map(hash_word, plan.terms))
-    for term in terms:
-        for typology in TYPOLOGIES_BY_FIRST_TERM.get(term, ()):
-            if not typology.name_terms.issubset(terms):
-                continue
-            if len(terms) <= MAX_TERMS_PER_NAME_TERM * len(typology.name_terms):
-                return typology
-            cue_terms = enumerate(map(hash_word, typology.cues))
-            if asked_cues := frozenset(index for index, cue in cue_terms if cue in terms):
-                return typology._replace(groups=[*typology.groups, asked_cues])
-    return None
+    def _measure_span(self, terms: Iterable[int]) -> int:
+        positions = [self.positions[term] for term in terms]
+        return max(positions) - min(positions)
 
 
 def add_typology_leads(search: Search) -> None:
-    """Select records that have a named typology's cues before the pattern's weak passages."""
+    """Select records of each pattern's typologies before its weak passages, on the first page."""
     for index, plan in enumerate(search.plans.plans):
-        typology = find_typology(plan)
-        if typology and search.get_field("outcomes")[index] == Outcome.CONTRIBUTED:
-            _select_passages(search, index, typology)
+        typologies = [] if plan.subjects or plan.page > 1 else find_typologies(plan.terms)
+        if typologies and search.get_field("outcomes")[index] == Outcome.CONTRIBUTED:
+            _select_passages(search, index, typologies)
 
 
-def _search_cues(search: Search, plan: Plan, typology: Typology) -> Search:
-    """Return a search for the plan's own terms and for the cues, which compares words exactly."""
-    top_k = max(CANDIDATE_COUNT, search.plans.shape.top_k)
-    plans = PlanBatch([plan, replace(plan, terms=typology.cues)], top_k)
+def _search_glossary(search: Search, plan: Plan, typologies: list[Typology]) -> Search:
+    """Return a search for `plan`, then for each line of `typologies`, by exact words."""
+    lines = [line for entry in typologies for line in (entry.record_names, *entry.signatures)]
+    plans = [plan, *(replace(plan, terms=line.words) for line in lines)]
+    batch = PlanBatch(plans, max(CANDIDATE_COUNT, search.plans.shape.top_k))
     snapshot, workspace = search.snapshot, get_workspace()
-    result = Search(snapshot, plans, bytearray([True, True]), search.deadline)
+    result = Search(snapshot, batch, bytearray([True] * len(plans)), search.deadline)
     prepare_batch(result.batch, snapshot.table)
     rank_passages(result.batch, snapshot.table, snapshot.saturations, workspace)
     fill_pattern_features(result.batch, snapshot.table, load_word_table(), workspace)
     return result
 
 
-def _list_held_terms(search: Search, query_index: int) -> list[tuple[int, set[int]]]:
-    """Return each selected location, and the indexes of the plan's terms in its window."""
+def _read_candidates(
+    search: Search, query_index: int, groups: tuple[Terms, ...] = ()
+) -> Iterator[Candidate]:
+    """Yield the selected passages that hold a term of each of `groups`."""
+    terms = list(map(hash_word, search.plans.plans[query_index].terms))
     columns = slice(*search.plans.term_offsets[query_index : query_index + 2])
-    rows = search.get_field("term_similarities")[:, columns].tolist()
-    locations = search.get_field("passages")[query_index].tolist()
-    return [
-        (location, {index for index, value in enumerate(row) if value == EQUAL_SIMILARITY})
-        for location, row in zip(locations, rows, strict=True)
-        if location != ABSENT
-    ]
+    is_held = search.get_field("term_similarities")[:, columns] == EQUAL_SIMILARITY
+    columns_by_slot: dict[int, dict[int, int]] = defaultdict(dict)
+    for slot, column in zip(*(axis.tolist() for axis in is_held.nonzero()), strict=True):
+        columns_by_slot[slot][terms[column]] = column
+    for slot, held in columns_by_slot.items():
+        if not any(group.isdisjoint(held) for group in groups):
+            positions = search.get_field("term_positions")[slot, columns].tobytes()
+            negations = search.get_field("negated_terms").item(query_index, slot)
+            yield Candidate(
+                search.get_field("passages").item(query_index, slot),
+                search.get_field("best_sentences").item(query_index, slot),
+                {term: positions[column] for term, column in held.items()},
+                frozenset(term for term, column in held.items() if negations >> column & 1),
+            )
 
 
-def _select_passages(search: Search, query_index: int, typology: Typology) -> None:
+def _list_leads(results: Search, typologies: list[Typology]) -> list[Candidate]:
+    """Return the passages that have a name or a signature, taking one from each line in turn."""
+    query_indexes, leads = count(1), []
+    for _, names, signatures, _ in typologies:
+        candidates = _read_candidates(results, next(query_indexes))
+        leads.append([item for item in candidates if any(map(item.has_name, names.groups))])
+        for _, groups in signatures:
+            candidates = _read_candidates(results, next(query_indexes), groups)
+            leads.append([item for item in candidates if item.has_signature(groups)])
+    return list(filter(None, chain.from_iterable(zip_longest(*leads))))
+
+
+def _select_passages(search: Search, query_index: int, typologies: list[Typology]) -> None:
     plan, selection = search.plans.plans[query_index], search.get_field("passages")[query_index]
-    candidates = _search_cues(search, plan, typology)
+    results = _search_glossary(search, plan, typologies)
     selection[:] = ABSENT
-    if Outcome.TRUNCATED in candidates.get_field("outcomes").tolist():
+    if Outcome.TRUNCATED in results.get_field("outcomes").tolist():
         search.get_field("outcomes")[query_index] = Outcome.TRUNCATED
         return
-    terms = list(map(hash_word, plan.terms))
-    name_indexes = set(map(terms.index, typology.name_terms))
-    # Locations, each with the best sentence for the cues if it is a lead.
-    retained: list[tuple[int, int]] = []
-    weak: list[tuple[int, int]] = []
-    for location, held in _list_held_terms(candidates, 0)[: len(selection)]:
-        is_retained = name_indexes <= held or len(held) >= MIN_RETAINED_TERMS
-        (retained if is_retained else weak).append((location, ABSENT))
-    sentences = candidates.get_field("best_sentences")[1].tolist()
-    leads = [
-        (location, sentence)
-        for (location, held), sentence in zip(
-            _list_held_terms(candidates, 1), sentences, strict=False
-        )
-        if all(held & group for group in typology.groups)
-    ]
-    by_document: dict[tuple[int, int], tuple[int, int]] = {}
-    for location, sentence in retained + leads + weak:
-        documents = search.snapshot.views[location >> 32].segment.columns.passage_documents
-        by_document.setdefault(
-            (location >> 32, documents[location & INDEX_MASK]), (location, sentence)
-        )
-    for slot, (location, sentence) in enumerate(list(by_document.values())[: len(selection)]):
+    retained, weak = [], []
+    for candidate in islice(_read_candidates(results, 0), len(selection)):
+        if len(candidate.positions) >= min(MIN_RETAINED_TERMS, len(plan.terms)):
+            retained.append(candidate)
+        elif not GENERIC_TERMS.issuperset(candidate.positions):
+            weak.append(candidate)
+    leads = _list_leads(results, typologies)
+    lead_locations = {lead.location for lead in leads}
+    by_document: dict[tuple[int, int], Candidate] = {}
+    for candidate in retained + leads + weak:
+        view_index, passage_index = candidate.location >> 32, candidate.location & INDEX_MASK
+        documents = search.snapshot.views[view_index].segment.columns.passage_documents
+        by_document.setdefault((view_index, documents[passage_index]), candidate)
+    for slot, (location, sentence, *_) in enumerate(list(by_document.values())[: len(selection)]):
         selection[slot] = location
         search.get_field("best_sentences")[query_index, slot] = sentence
-        search.get_field("has_typology_cues")[query_index, slot] = sentence != ABSENT
+        search.get_field("has_typology_cues")[query_index, slot] = location in lead_locations

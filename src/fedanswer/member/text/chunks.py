@@ -132,6 +132,8 @@ def analyze_chunk(chunk: str) -> tuple[int, list[int], list[int]]:
         flags = _merge_flags(flags, _WORD_FLAGS.get(word, 0))
     if len(words) > 1:  # "card-not-present"
         flags &= ~(FUNCTION_WORD | CLAUSE_OPENER | NEGATION)
+        # A slash may separate clauses: "inspected/no skimmer found".
+        flags |= _WORD_FLAGS.get(folded.rpartition("/")[2], 0) & NEGATION
     parts = [part for word in words for part in lexicon.COMPOUNDS.get(word, ())]
     keys = list(map(stem_word, joined_words + parts))
     if _CODE.fullmatch(folded):
