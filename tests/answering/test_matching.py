@@ -2,12 +2,15 @@ from functools import partial
 
 import numpy as np
 import pytest
+from msgspec.structs import replace
 
 from benchmarks.quality.in_process import evaluate_in_process
 from benchmarks.quality.metrics import compute_metrics
 from benchmarks.quality.planted import CorpusBuilder, build_scheme_dataset
 from fedanswer.common.protocol.query import MAX_PATTERN_TERMS
 from fedanswer.member.index.glossary import find_typologies, load_typologies
+from fedanswer.workload.grading import find_defect
+from fedanswer.workload.questions import Question
 from tests.answering.support import (
     ROUTINE_NOTE,
     ask_question,
@@ -265,6 +268,14 @@ def test_typology_omits_distant_cues_and_records_with_only_generic_words(ask):
     errands = ", ".join(["ordered new blue checks"] * 4)
     silos = [["Her nephew needed bail."], [f"Her nephew {errands} and a bond."], ["A scam."]]
     assert get_grades(ask(silos, "grandparent scam")) == {0: "possible"}
+
+
+def test_load_generator_accepts_a_lead_in_other_words_only_for_its_typology(ask):
+    question = Question("pattern", "grandparent scam")
+    answer = ask([["Her nephew needed bail."]], question.text)
+    assert answer.citations[0].is_partial and find_defect(question, answer) is None
+    filler = [replace(answer.citations[0], excerpt="Lorem ipsum.")]
+    assert find_defect(question, replace(answer, citations=filler)) == "irrelevant_excerpt"
 
 
 def test_typology_name_matches_without_the_word_fraud(ask):

@@ -5,6 +5,7 @@ import re
 from operator import attrgetter
 
 from fedanswer.common.protocol.answer import Answer
+from fedanswer.member.index.glossary import find_typologies
 from fedanswer.member.text.terms import hash_word
 from fedanswer.workload.history import AnswerSummary
 from fedanswer.workload.questions import Question
@@ -25,6 +26,15 @@ def _has_any_word(text: str, words: set[str]) -> bool:
         return True
     terms = set(map(hash_word, words))
     return not terms.isdisjoint(map(hash_word, _WORD.findall(text)))
+
+
+def _has_typology_term(text: str, answer: Answer) -> bool:
+    """Return whether `text` has a name or cue of a typology that the answer's pattern reaches."""
+    if not answer.query or answer.query.subjects:
+        return False
+    terms = set(map(hash_word, _WORD.findall(text)))
+    typologies = find_typologies(tuple(answer.query.pattern.split()))
+    return any(terms & typology.terms for typology in typologies)
 
 
 def _list_asserted_silos(answer: Answer) -> set[str]:
@@ -53,9 +63,9 @@ def find_defect(question: Question, answer: Answer) -> str | None:
     if question.kind in _DESCRIPTIVE_KINDS:
         words = set(_WORD.findall(question.text.lower())).difference(FUNCTION_WORDS)
         for citation in answer.citations:
-            # A possible match may describe a named typology entirely in other words.
-            excerpt = "" if citation.is_partial else citation.excerpt
-            if excerpt and not _has_any_word(excerpt.lower(), words):
+            if not citation.excerpt or _has_any_word(citation.excerpt.lower(), words):
+                continue
+            if not (citation.is_partial and _has_typology_term(citation.excerpt, answer)):
                 return "irrelevant_excerpt"
     return None
 
