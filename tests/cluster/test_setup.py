@@ -69,3 +69,12 @@ def test_one_running_node_protects_all_ports_of_its_cluster():
         running_node = socket.create_server(parse_address(addresses[-1]))
     with running_node, reserve_addresses(3, parse_address(addresses[0])[1]) as other_addresses:
         assert set(addresses).isdisjoint(other_addresses)
+
+
+def test_ports_avoid_the_kernels_ephemeral_range(monkeypatch, tmp_path):
+    range_file = tmp_path / "ip_local_port_range"
+    range_file.write_text("14000\t60999\n")
+    monkeypatch.setattr("fedanswer.cluster.ports.EPHEMERAL_RANGE_FILE", range_file)
+    for _ in range(20):
+        with reserve_addresses(20) as addresses:
+            assert parse_address(addresses[-1])[1] < 14000
