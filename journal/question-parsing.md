@@ -135,3 +135,45 @@ lower-case customer names that the silent ones exist for.
 
 Loading the value scanner only for a question that has a value cut the package's import and first parse from 69-130 to 40-55 CPU ms, in three
 alternating runs. The disclosure rules add 160-190 ms.
+
+## The second blind set
+
+The first run of `investigator_questions_2`, on a real cluster of 12 silos at `ac6912b`, had 99 of 130 right, with 91% of holders listed and 90.5%
+precision. The first set had given 98, so tuning on it had transferred little. After these changes 105 are right, and the set is no longer blind.
+
+| Failure | Change |
+|---|---|
+| `since new year` was ignored silently | It is 1 January, and any other unread `since` is reported |
+| `X AND Y` and `X with Y only` matched either | Both match, and one alone is possible |
+| `starts 773041 and ends 65` ignored the ending | It is reported, and holders are possible matches |
+| `..., need both` beside a pattern | Reported only: a query cannot require a subject and a pattern |
+| `clients report robocalls leaving` a number was withheld as a SAR | The plural is an ordinary phrase too |
+
+## Missed members at 72M documents
+
+With 120 silos, 0.5% of pattern questions and 0.3% of identifier questions missed a member. The guess was candidate selection or grading under large
+statistics. Running only disclosure on all 48,766 planted statements lost 10 patterns and 7 identifiers. With 1,920 rings of each kind, that is 0.52% and
+0.36% of questions, so corpus size played no visible part. A small cluster plants too few statements to show it. The causes, with six more from a second seed:
+
+| Cause | Statements |
+|---|---|
+| An event with a new subject was read as a reference to a withheld sentence (`listed`, `memo`, `her`) | 13 |
+| No sentence ended after `U.S.C.`, so the statement joined a withheld one | 7 |
+| Digits of a mailbox or code, and numbers in other sentences, formed a card | 3 |
+
+In two of the first kind, the withheld sentence was `We spoke to Virginia Smith`, because FinCEN is in Virginia. After the fixes the first seed loses none, nor do two
+fresh ones. The large cluster was not run again.
+
+## Pasted complaints
+
+Of 1,000 real complaints, 295 yielded a subject, 506 in all. The commonest was `A. States`, from `section 602 A. States I have the right`.
+
+| Option | Complaints with a subject | Subjects | Labelled parties lost, of 295 |
+|---|---|---|---|
+| Drop citations, redaction marks, and every phrase of ordinary words without a party's role | 131 | 172 | 14 |
+| The same, but keep a phrase that is capitalized inside a sentence, follows a preposition or precedes a verb (chosen) | 164 | 285 | 0 |
+
+The first lost `Coastal Framing` and `Tri-County Auto Auction`, and a lost party is a false all-clear.
+
+Caching term weights and skipping runs without digits did not measurably speed up parsing: 3.9-4.6 CPU ms a complaint before, and 4.1-4.6 after, with the new rules,
+in three concurrent pairs of runs at a load of 60. The profile is flat; the largest part is the value scanner, at a fifth.

@@ -210,9 +210,10 @@ def test_secret_is_not_sent_as_a_code_with_its_label(secret):
         "Account Number XXXX Date Opened : XX/XX/2021 Balance Owed : $400.00.",
         "I spoke to them on the phone on XX/XX/2023 and to Comenity Bank as well.",
         "They have taken my ENTIRE PAYCHECK!",
+        "Her score moved by +5 points.",
     ],
 )
-def test_law_heading_bank_or_redaction_mark_is_no_subject(sentence):
+def test_incidental_text_is_no_subject(sentence):
     assert format_subjects(NARRATIVE + sentence) == "-"
 
 

@@ -153,6 +153,8 @@ def _convert_value(question: Question, value: Value) -> Span | None:
         start = previous[0].start  # A handle with a discriminator: "taruken#4540".
         return Span(start, span.end, "identifier", (question.text[start : span.end],))
     match value.kind:
+        case "phone" if len(value.readings[0]) < 4:  # A signed count: "+5".
+            return None
         case "account" | "phone" | "routing_number" | "address":
             span.kind = value.kind
             if value.kind == "account" and len(text) == 4 and text.isdigit():

@@ -7,7 +7,7 @@ pattern, or an entry of `not_searched`.
 import re
 from datetime import date
 
-from fedanswer.common.protocol.query import NAME_KINDS, QUALIFIER_KINDS, Part, Query, Subject
+from fedanswer.common.protocol.query import NAME_KINDS, QUALIFIER_KINDS, Query, Subject
 from fedanswer.member.disclosure.shapes import TAX_ID_LENGTH, canonicalize_value, has_card_checksum
 from fedanswer.member.query import patterns, vocabulary
 from fedanswer.member.query.conjunctions import (
@@ -204,10 +204,7 @@ class Resolver:
             if cue and span.kind in ("identifier", "name") and not span.partial_reading:
                 self._notices.add_notice(cue.start(), span.end, Reason.FRAGMENT)
             if span.kind == "account" and _may_be_masked(span.values[0]):
-                unlabelled = Subject(identifiers=[Part("identifier", span.values[0])])
-                self._notices.add_notice(
-                    span.start, span.end, Reason.UNLABELLED_ACCOUNT, unlabelled
-                )
+                self._notices.add_notice(span.start, span.end, Reason.UNLABELLED_ACCOUNT)
         for span in unattached:
             self._add_notice(span, Reason.LONE_QUALIFIER)
         for span in [] if groups else exclusions:
