@@ -18,7 +18,7 @@ from fedanswer.member.silo.durable_ledger import DurableLedger
 from fedanswer.member.silo.ledger import AccountRecord, Reservation, Retraction
 from fedanswer.member.silo.ledger_files import create_codec
 from fedanswer.member.silo.record_log import RecordLog
-from fedanswer.member.silo.trust import PAUSE, TrustDirectory
+from fedanswer.member.silo.trust import PAUSE, Controls, TrustDirectory
 from tests.consortium import MemoryConsortium
 from tests.replication.test_replica import MEMBER, ScriptedGroup
 from tests.silo.damage import damage_file
@@ -268,3 +268,20 @@ def test_damaged_trust_file_is_named(tmp_path, name):
             assert read_files() == expected
         except FedanswerError as error:
             assert name in error.message
+
+
+def test_controls_open_after_a_later_release_adds_a_field(tmp_path, monkeypatch):
+    class LaterControls(Controls):
+        retention_days: int = 30
+
+    trust = TrustDirectory(tmp_path)
+    revocations = {KEYS.sign_bytes("revocation", bytes([index])) for index in range(20)}
+    trust.add_revocations(revocations)
+    with trust.edit_controls() as controls:
+        controls.change_control(PAUSE, True)
+    monkeypatch.setattr("fedanswer.member.silo.trust.Controls", LaterControls)
+    with trust.edit_controls() as controls:
+        assert (controls.is_paused, controls.retention_days) == (True, 30)
+        assert controls.revocations == revocations
+        controls.retention_days = 7
+    assert trust.read_controls().retention_days == 7

@@ -4,6 +4,7 @@ Commands change the controls here and then tell the silo, so they also work whil
 silo merges them with those in its ledger, which a standby shares.
 """
 
+import copy
 import threading
 import time
 import zlib
@@ -32,13 +33,6 @@ class _CheckedFile(msgspec.Struct, kw_only=True, forbid_unknown_fields=True):
 
     format_version: Literal[1, 2] = 2
     checksum: int | None = None
-
-    def compute_checksum(self) -> int:
-        fields = msgspec.structs.astuple(msgspec.structs.replace(self, checksum=None))
-        encode = msgspec.json.encode
-        return zlib.crc32(
-            encode([sorted(map(encode, f)) if isinstance(f, set) else f for f in fields])
-        )
 
 
 FileType = TypeVar("FileType", bound=_CheckedFile)
@@ -90,24 +84,31 @@ class Controls(_CheckedFile):
         return Control(name, self.versions.get(name, 0), is_set)
 
 
+def _compute_checksum(content: dict[str, object]) -> int:
+    """Covers the stored JSON and not the struct, to which a later release may add fields."""
+    return zlib.crc32(msgspec.json.encode(content | {"checksum": None}, order="sorted"))
+
+
 def _read_checked_file(path: Path, file_type: type[FileType]) -> FileType | None:
     if not path.exists():
         return None
     try:
-        value = read_json(path, file_type)
-        if value.checksum == (value.compute_checksum() if value.format_version > 1 else None):
+        content = read_json(path, dict[str, object])
+        value = msgspec.convert(content, file_type)
+        if value.checksum == (_compute_checksum(content) if value.format_version > 1 else None):
             return value
         cause = f"{path} differs from its checksum"
     except UsageError as error:
         cause = error.message
+    except msgspec.ValidationError as error:
+        cause = f"Cannot read {path}: {error}"
     remedy = "Restore the file, or delete it to have the silo take its content from the ledger"
     raise FedanswerError("corrupt_trust_file", f"{cause}. {remedy}")
 
 
 def _write_checked_file(path: Path, value: _CheckedFile) -> None:
-    value.format_version = 2
-    value.checksum = value.compute_checksum()
-    write_json(path, value)
+    content = msgspec.to_builtins(value) | {"format_version": 2}
+    write_json(path, content | {"checksum": _compute_checksum(content)})
 
 
 class TrustDirectory:
@@ -147,8 +148,9 @@ class TrustDirectory:
         """Yield the stored controls, and store the caller's changes durably."""
         with self._lock_files():
             controls = self.read_controls()
+            stored_controls = copy.deepcopy(controls)
             yield controls
-            if controls.checksum != controls.compute_checksum():
+            if controls.checksum is None or controls != stored_controls:
                 _write_checked_file(self._controls_path, controls)
 
     def add_revocations(self, revocations: set[Signed]) -> None:
