@@ -20,7 +20,9 @@ def check_availability(history: History) -> Cases:
     """A call fails only while a node that it needs is down. No scenario overloads the service."""
     silos, replicas = set(history.texts), set(history.list_nodes("replica"))
     for ask in history.asks:
-        if ask.error_code in TRANSIENT_CODES and is_service_running(history, ask):
+        if ask.error_code == "overloaded":
+            yield False, describe_ask(ask)
+        elif ask.error_code in TRANSIENT_CODES and is_service_running(history, ask):
             down = find_possibly_down(history, ask, "short_pause") | set(ask.excluded)
             is_below_quorum = len(silos - down) < history.quorum
             yield is_below_quorum and ask.error_code == "quorum_not_met", describe_ask(ask)

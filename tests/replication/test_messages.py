@@ -1,5 +1,6 @@
 from contextlib import suppress
 from types import SimpleNamespace
+from unittest import mock
 
 import pytest
 from hypothesis import given, settings
@@ -7,6 +8,7 @@ from hypothesis import strategies as st
 
 from fedanswer.common.errors import ProtocolError
 from fedanswer.common.protocol.boot import Boot
+from fedanswer.common.protocol.encoding import encode_message
 from fedanswer.common.replication import messages
 from fedanswer.common.replication.client import StoreClient
 from fedanswer.common.replication.messages import Sender, decode_store_message, encode_store_message
@@ -96,3 +98,19 @@ def test_invalid_message_is_rejected(sender, message, expected_code):
 def test_client_rejects_an_aggregator_as_a_voter():
     with pytest.raises(ProtocolError, match="may not vote"):
         StoreClient(3, b"key").handle_open(SimpleNamespace(peer=AGGREGATOR))
+
+
+@pytest.mark.parametrize(
+    ("heartbeats", "expected"),
+    [
+        ([(True, True), (True, True), (False, False)], ""),
+        ([(True, True), (False, True), (False, True)], "a majority of stores"),
+        ([(True, True), (True, False), (False, True)], "free disk space on a majority of stores"),
+    ],
+)
+async def test_recovering_store_does_not_count_toward_a_writable_majority(heartbeats, expected):
+    client = StoreClient(3, b"key")
+    for slot, heartbeat in enumerate(heartbeats):
+        client.handle_open(link := mock.Mock(peer=SimpleNamespace(role="store", slot=slot)))
+        client.handle_message(link, messages.HEARTBEAT_KIND, encode_message(heartbeat))
+    assert client.find_missing_dependency() == expected

@@ -37,7 +37,7 @@ class StoreClient:
         self._timer: asyncio.TimerHandle | None = None
         self._expects_heartbeats = member is None
         self._silent_ticks: dict[Link, int] = {}
-        self._has_free_space: dict[int, bool] = {}
+        self._heartbeats: dict[int, tuple[bool, bool]] = {}
 
     @property
     def connected_slots(self) -> set[int]:
@@ -54,10 +54,11 @@ class StoreClient:
 
     def find_missing_dependency(self) -> str:
         """Return what prevents saving answers, or an empty string."""
-        slots, majority = self.connected_slots, messages.get_majority(self.writer.slot_count)
-        if len(slots) < majority:
+        majority = messages.get_majority(self.writer.slot_count)
+        heartbeats = [self._heartbeats.get(slot, (True, True)) for slot in self.connected_slots]
+        if sum(is_ready for is_ready, _ in heartbeats) < majority:
             return "a majority of stores"
-        is_writable = sum(self._has_free_space.get(slot, True) for slot in slots) >= majority
+        is_writable = sum(map(all, heartbeats)) >= majority
         return "" if is_writable else "free disk space on a majority of stores"
 
     async def append_records(
@@ -126,7 +127,7 @@ class StoreClient:
     def handle_message(self, link: Link, kind: int, payload: bytes) -> None:
         slot, self._silent_ticks[link] = self._slots[link], 0
         if kind == messages.HEARTBEAT_KIND:
-            self._has_free_space[slot] = decode_message(payload, bool)
+            self._heartbeats[slot] = decode_message(payload, tuple[bool, bool])
             return
         sender = messages.Sender("store", slot=slot)
         reply = messages.decode_store_message(payload, sender, self.writer.slot_count)

@@ -21,7 +21,7 @@ from fedanswer.common.replication.streams import (
 )
 
 STORE_MESSAGE_KIND = 128
-HEARTBEAT_KIND = 129  # From a store to an aggregator: whether its disk has room for answers.
+HEARTBEAT_KIND = 129  # From a store to an aggregator: (is_ready, has_free_space).
 HEARTBEAT_INTERVAL_S = 0.1
 MAX_BATCH_RECORDS = 4096
 MAX_REPLY_BYTES = 4 * 2**20

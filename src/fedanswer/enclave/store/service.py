@@ -159,8 +159,9 @@ class StoreService:
 
     def _send_heartbeats(self) -> None:
         has_free_space = shutil.disk_usage(self._data_directory).free >= RESERVED_DISK_BYTES
+        heartbeat = encode_message((self._replica.is_ready, has_free_space))
         for link in self._aggregator_links:
-            link.send(messages.HEARTBEAT_KIND, encode_message(has_free_space))
+            link.send(messages.HEARTBEAT_KIND, heartbeat)
 
     def _advance_scrubber(self) -> None:
         started_at_s = time.monotonic()
