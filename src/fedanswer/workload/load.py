@@ -168,7 +168,7 @@ class _Worker:
         client = await stack.enter_async_context(AsyncClient.from_profile(profile_path))
         # A client verifies evidence before its first request, which is not part of the load.
         # Each kind of question loads its tables on first use.
-        for kind in ("absent_identifier", "narrative"):
+        for kind in ("absent_identifier", *self.load.mix.keys() & {"narrative"}):
             question = create_question(self.load.consortium, kind, 0)
             await operations.ask_question(client, "warm-up", question)
         return client
