@@ -79,13 +79,13 @@ def test_large_roster_or_costly_queries_get_small_batches(silo_count, subject_co
 
 
 def test_window_follows_the_silos_speed():
-    queue, sizes = AdmissionQueue(8), []
+    queue, sizes = AdmissionQueue(4), []
     for _ in range(1000):
         queue.add_entry(create_query())
     for duration_s in (0.05, 0.05, 2, 2, 2, 2, 2):
         sizes.append(len(queue.pop_batch(0, 0, 120)))
         queue.record_duration(duration_s)
-    assert sizes == [16, 24, 36, 18, 9, 5, 4]
+    assert sizes == [32, 48, 64, 36, 18, 16, 16]  # A batch holds at most 64.
 
 
 def test_plan_frame_size_hides_the_question_and_the_asker():

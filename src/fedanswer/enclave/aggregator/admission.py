@@ -12,7 +12,8 @@ TURN_MARGIN_S = 0.004  # For requests that are in transit when their turn ends.
 IDLE_BURST_S = 1.0  # An idle service sends this many seconds' worth of batches without a wait.
 MAX_QUEUED_COST = 2048
 # The window is the cost outstanding at the silos. These sizes are of all aggregators together.
-MIN_SERVICE_COST, INITIAL_SERVICE_COST, MAX_SERVICE_COST = 32, 128, 1024
+INITIAL_SERVICE_COST, MAX_SERVICE_COST = 128, 1024
+MIN_WINDOW = 16  # Of each aggregator, because a turn's load does not shrink with their number.
 TARGET_BATCH_DURATION_S = 0.5
 MAX_BATCH_REPLY_COST = 60_000  # A batch's cost times the number of silos: about 100 MB.
 
@@ -38,8 +39,8 @@ class AdmissionQueue(Generic[E]):
     def __init__(self, aggregator_count: int) -> None:
         self.entries: FairQueue[E] = FairQueue()
         self.due_at_s = math.inf
-        self._aggregator_count = aggregator_count
-        self._window = INITIAL_SERVICE_COST / aggregator_count
+        self._max_window = MAX_SERVICE_COST / aggregator_count
+        self._window = max(INITIAL_SERVICE_COST / aggregator_count, MIN_WINDOW)
         self._is_window_full = False
         self._last_duration_s = 0.0
         self._rotation_s = TURN_S * aggregator_count
@@ -90,8 +91,5 @@ class AdmissionQueue(Generic[E]):
         self._last_duration_s = min(duration_s, 2 * TARGET_BATCH_DURATION_S)
         max_factor = 1.5 if self._is_window_full else 1
         factor = min(math.sqrt(TARGET_BATCH_DURATION_S / max(duration_s, 0.001)), max_factor)
-        service_cost = self._window * factor * self._aggregator_count
-        self._window = (
-            min(max(service_cost, MIN_SERVICE_COST), MAX_SERVICE_COST) / self._aggregator_count
-        )
+        self._window = max(min(self._window * factor, self._max_window), MIN_WINDOW)
         self._is_window_full = False

@@ -241,7 +241,10 @@ class Dispatcher:
         """Wait for a healthy attempt, or add an attempt, or refuse the call."""
         is_failing = now_s < self._failing_until_s
         is_refused = call.cause is not None and call.cause >= Cause.UNAVAILABLE
-        remaining_s = (call.called_at_s if is_failing else call.started_at_s) + DEADLINE_S - now_s
+        # Time in the client's queue counts in an outage or overload, but not while a burst drains.
+        is_draining = len(self._queue) + len(self._window) < self._burst_size / MAX_QUEUE_GROWTH
+        counts_wait = is_failing or (call.cause is Cause.OVERLOADED and not is_draining)
+        remaining_s = (call.called_at_s if counts_wait else call.started_at_s) + DEADLINE_S - now_s
         healthy = next((each for each in call.attempts if each.route.is_healthy), None)
         if call.cause is Cause.FINAL:
             can_wait = False
