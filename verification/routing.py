@@ -15,7 +15,7 @@ from multiprocessing import Pool
 from random import Random
 
 from fedanswer.common.protocol.host import Health
-from fedanswer.common.protocol.requests import OVERLOADED, TURN_S, Refusal
+from fedanswer.common.protocol.requests import OVERLOADED, Refusal
 from fedanswer.enclave.aggregator.admission import AdmissionQueue, QueueEntry
 from fedanswer.member.client.dispatcher import (
     TIMED_OUT,
@@ -27,12 +27,21 @@ from fedanswer.member.client.dispatcher import (
 )
 from fedanswer.member.client.rotation import TICK_INTERVAL_S, Rotation, RouteState
 
-SCENARIOS = ("steady", "burst", "faults", "overload", "costly", "outage")
+SCENARIOS = (
+    "steady",
+    "burst",
+    "faults",
+    "overload",
+    "costly",
+    "outage",
+    "light_outage",
+    "lost_batches",
+)
+OUTAGES = ("outage", "light_outage")
 FAULTS = ("killed", "paused", "cut_off", "starting")
 WARM_UP_S, END_S = 3.0, 12.0
 CAPACITY = 800  # The silos' cost units a second.
 BATCH_OVERHEAD_S = 0.002
-PEAK_RATE = CAPACITY * (1 - BATCH_OVERHEAD_S / TURN_S)
 MAX_SILO_WAIT_S = 2.5
 STALL_TIMEOUT_S = 0.6
 LOSS_DETECTION_S = 0.6
@@ -64,6 +73,7 @@ class World:
     questions: list[Question] = field(default_factory=list)
     batch_count: int = 0
     capacity: float = CAPACITY
+    loses_batches: bool = False
     silos_busy_until_s: float = 0.0
     _events: list[tuple[float, int, Callable[[], object]]] = field(default_factory=list)
     _serials: "itertools.count[int]" = field(default_factory=itertools.count)
@@ -118,9 +128,13 @@ class Aggregator:
             world.schedule_event(max(self._queue.due_at_s - now_s, 0.005), self._send_batches)
 
     def _search_batch(self, batch: list[Request]) -> None:
-        """As over TCP, a batch arrives when the fault ends."""
+        """As over TCP, a batch arrives when the fault ends, unless the world `loses_batches`."""
         world, now_s = self._world, self._world.now_s
-        if now_s > max(request.deadline_s for request in batch):
+        if world.loses_batches and world.get_faults(self._name):
+            for each in batch:
+                delay_s = each.deadline_s - now_s
+                world.schedule_event(delay_s, each.client.send_response, each, BELOW_QUORUM)
+        elif now_s > max(request.deadline_s for request in batch):
             for request in batch:
                 request.client.send_response(request, BELOW_QUORUM)
         elif world.get_faults(self._name):
@@ -239,7 +253,7 @@ class Client:
 
 
 def run_scenario(scenario: str, seed: int) -> World:
-    world = World(random := Random(seed))
+    world = World(random := Random(seed), loses_batches=scenario == "lost_batches")
     names = [f"aggregator-{index}" for index in range(random.choice([3, 5, 15]))]
     world.aggregators = {name: Aggregator(world, name, len(names)) for name in names}
     clients = [Client(world, f"bank-{index}") for index in range(random.choice([1, 4, 12]))]
@@ -247,7 +261,7 @@ def run_scenario(scenario: str, seed: int) -> World:
     rate: float = random.choice([10, 45, 100, 400]) if scenario == "steady" else 400
     if scenario in ("overload", "costly"):
         rate = 3 * CAPACITY / cost
-    elif scenario == "outage":
+    elif scenario == "light_outage":
         rate = 55
     elif scenario == "burst":  # Five seconds of work at once.
         rate, world.capacity = 1, random.choice([100, 300, CAPACITY])
@@ -258,12 +272,12 @@ def run_scenario(scenario: str, seed: int) -> World:
         client.ask_questions("light", 5 / len(clients))
     for at_s in (WARM_UP_S, WARM_UP_S + 5):
         faults = []
-        if scenario == "faults":
+        if scenario in ("faults", "lost_batches"):
             faults = [
                 (name, random.choice(FAULTS)) for name in random.sample(names, len(names) // 3)
             ]
             faults.append((f"coordinator-{random.randrange(3)}", random.choice(FAULTS[:2])))
-        elif scenario == "outage":
+        elif scenario in OUTAGES:
             faults = [(name, random.choice(FAULTS)) for name in names]
         for node, kind in faults:
             duration_s = random.uniform(0.2, 4)
@@ -286,23 +300,23 @@ def find_violations(scenario: str, seed: int) -> list[str]:
     )
     allowed_refusal = ("heavy", "overloaded") if is_overloaded else None
     wrongful_count = sum((each.investigator, each.result) != allowed_refusal for each in refused)
-    has_faults = scenario in ("faults", "outage")
+    has_faults = scenario in ("faults", "lost_batches", *OUTAGES)
     # Each figure, with its upper limit.
     figures = {
         "unfinished_count": (sum(not question.result for question in questions), 0),
         "max_refusal_s": (max((question.latency_s for question in refused), default=0), 3),
         "max_search_count": (max(each.search_count for each in questions), 4 if has_faults else 1),
     }
-    if scenario == "outage":
+    if scenario == "light_outage":
         figures["overloaded_count"] = sum(each.result == "overloaded" for each in refused), 0
-    else:
+    if scenario not in OUTAGES:
         figures["wrongful_refusal_count"] = wrongful_count, 0
-    if scenario not in ("outage", "burst"):
+    if scenario not in (*OUTAGES, "burst"):
         figures["max_latency_s"] = max(question.latency_s for question in questions), 3
     if not has_faults:
         figures["batches_per_s"] = world.batch_count / duration_s, 50
     if is_overloaded:
-        figures["unused_percent"] = 100 - 100 * answered_cost / duration_s / PEAK_RATE, 10
+        figures["unused_percent"] = 100 - 100 * answered_cost / duration_s / CAPACITY, 10
     return [
         f"{scenario=} {seed=}: {name}={value:.4g} exceeds {limit}"
         for name, (value, limit) in figures.items()
