@@ -19,6 +19,7 @@ MIN_ATTEMPT_S = 0.35
 # Each may have been charged. With a coordinator and a replica paused, three routes can be silent.
 MAX_UNANSWERED_ATTEMPTS = 4
 RETRY_DELAY_S = 0.25
+MAX_REORDERING_S = 1.75  # The longest wait in an aggregator's queue, and one batch.
 UNHEALTHY_RETRY_DELAY_S = 1.5  # Pings show a recovery sooner.
 # The window is sized so that its calls take at most TARGET_LATENCY_S.
 MIN_WINDOW_SIZE, MAX_WINDOW_SIZE = 64, 512
@@ -115,6 +116,7 @@ class Dispatcher:
         self._window: set[Call] = set()  # Started calls that load the service.
         self._window_counts: Counter[str] = Counter()  # By investigator.
         self._answered_at_s = -math.inf
+        self._newest_answered_s = -math.inf  # The latest start of an answered call.
         self._window_size: float = MIN_WINDOW_SIZE
         self._retry_tokens: float = MAX_RETRY_TOKENS
         self._burst_size = 0  # The number of calls before the queue became a standing one.
@@ -141,6 +143,7 @@ class Dispatcher:
         if call in self._started:
             self._answered_at_s = now_s
         if call in self._window:
+            self._newest_answered_s = max(self._newest_answered_s, call.started_at_s)
             # Per round trip, the window halves or doubles.
             if (latency_s := now_s - call.started_at_s) > TARGET_LATENCY_S:
                 self._window_size = max(self._window_size - 0.5, MIN_WINDOW_SIZE)
@@ -245,18 +248,19 @@ class Dispatcher:
         is_draining = len(self._queue) + len(self._window) < self._burst_size / MAX_QUEUE_GROWTH
         counts_wait = is_failing or (call.cause is Cause.OVERLOADED and not is_draining)
         remaining_s = (call.called_at_s if counts_wait else call.started_at_s) + DEADLINE_S - now_s
+        is_exhausted = call.lost_count + len(call.attempts) >= MAX_UNANSWERED_ATTEMPTS
         healthy = next((each for each in call.attempts if each.route.is_healthy), None)
         if call.cause is Cause.FINAL:
             can_wait = False
         elif healthy:
             if call.wait_for_all and healthy.sent_at_s < healthy.route.dispatched_until_s:
                 self._release_slot(call)  # Its long wait is no sign of load.
+            may_hedge = remaining_s > MIN_ATTEMPT_S and not (is_refused or is_exhausted)
+            if may_hedge and self._is_overtaken(healthy):
+                self._add_attempt(call, remaining_s - MIN_ATTEMPT_S / 2, now_s)
             may_run_late = not (is_failing or is_refused or healthy.route.is_congested)
             can_wait = remaining_s > (DEADLINE_S - LATE_DEADLINE_S if may_run_late else 0)
-        elif (
-            remaining_s <= (MIN_ATTEMPT_S if is_refused or call.attempts else 0)
-            or call.lost_count + len(call.attempts) >= MAX_UNANSWERED_ATTEMPTS
-        ):
+        elif remaining_s <= (MIN_ATTEMPT_S if is_refused or call.attempts else 0) or is_exhausted:
             can_wait = bool(call.attempts) and remaining_s > 0
         else:
             self._add_attempt(call, max(remaining_s, MIN_ATTEMPT_S) - MIN_ATTEMPT_S / 2, now_s)
@@ -270,6 +274,13 @@ class Dispatcher:
                 self._failure = refusal if is_outage else self._failure
             self._forget_call(call)
             self._refuse_call(call, refusal)
+
+    def _is_overtaken(self, attempt: Attempt) -> bool:
+        """Whether the answer to a much later call shows that a call's only attempt is stuck."""
+        if attempt.call.wait_for_all or attempt.call.is_follow_up or len(attempt.call.attempts) > 1:
+            return False
+        passed_s = min(self._newest_answered_s, attempt.route.dispatched_until_s)
+        return attempt.sent_at_s < passed_s - MAX_REORDERING_S
 
     def _list_open_routes(self, call: Call) -> list[RouteState]:
         return [
