@@ -7,6 +7,7 @@ from fedanswer.common.protocol.requests import OVERLOADED, TURN_S
 from fedanswer.member.client.dispatcher import (
     MAX_RETRY_TOKENS,
     RETRY_TOKENS_PER_CALL,
+    THROTTLED_WINDOW_SIZE,
     Call,
     Cause,
     Dispatcher,
@@ -115,3 +116,18 @@ def test_only_isolated_stalls_extend_a_deadline(harness, stall_count, expected_r
     for index in range(1, stall_count + 1):
         harness.dispatcher.handle_tick(20 * index)
     assert len(harness.refused) == expected_refusal_count
+
+
+def test_client_sheds_load_itself_while_light_investigators_are_refused(harness):
+    for index in range(20):
+        harness.add_calls(1, str(index))
+    while harness.attempts:
+        harness.dispatcher.handle_failure(harness.attempts.pop(), Cause.OVERLOADED, OVERLOADED, 0)
+    for index in range(100):
+        harness.add_calls(1, str(index))
+    assert len(harness.attempts) == THROTTLED_WINDOW_SIZE
+    while harness.attempts:
+        harness.answer_attempts(len(harness.attempts))
+    for index in range(200):
+        harness.add_calls(1, str(index))
+    assert (len(harness.attempts), len(harness.refused)) == (200, 20)

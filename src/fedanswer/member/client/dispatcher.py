@@ -23,6 +23,7 @@ MAX_REORDERING_S = 1.75  # The longest wait in an aggregator's queue, and one ba
 UNHEALTHY_RETRY_DELAY_S = 1.5  # Pings show a recovery sooner.
 # The window is sized so that its calls take at most TARGET_LATENCY_S.
 MIN_WINDOW_SIZE, MAX_WINDOW_SIZE = 64, 512
+THROTTLED_WINDOW_SIZE = 4
 TARGET_LATENCY_S = 0.9
 INTERACTIVE_CALL_COUNT = 8  # So many calls of each investigator may pass a full window.
 MAX_RETRY_TOKENS = 2 * MAX_WINDOW_SIZE
@@ -125,6 +126,14 @@ class Dispatcher:
         self._ticked_at_s = math.inf
         self._stall_count = 0
 
+    @property
+    def _is_throttled(self) -> bool:
+        """Whether aggregators get more requests than they can even refuse fairly.
+
+        Refusing costs them CPU time too, so the client then sheds load and does not retry it.
+        """
+        return self._window_size < MIN_WINDOW_SIZE
+
     def add_call(self, call: Call, now_s: float) -> None:
         call.called_at_s, self._ticked_at_s = now_s, min(self._ticked_at_s, now_s)
         if call.is_follow_up:
@@ -132,6 +141,7 @@ class Dispatcher:
         elif (
             self._window_counts[call.investigator] < INTERACTIVE_CALL_COUNT
             and len(self._window) < self._window_size + MAX_WINDOW_SIZE
+            and not self._is_throttled
         ):
             self._admit_call(call, now_s)
         else:
@@ -146,8 +156,9 @@ class Dispatcher:
             self._newest_answered_s = max(self._newest_answered_s, call.started_at_s)
             # Per round trip, the window halves or doubles.
             if (latency_s := now_s - call.started_at_s) > TARGET_LATENCY_S:
-                self._window_size = max(self._window_size - 0.5, MIN_WINDOW_SIZE)
-            elif self._queue and 2 * latency_s < TARGET_LATENCY_S:
+                min_size = 1 if self._is_throttled else MIN_WINDOW_SIZE
+                self._window_size = max(self._window_size - 0.5, min_size)
+            elif (self._queue or self._is_throttled) and 2 * latency_s < TARGET_LATENCY_S:
                 self._window_size = min(self._window_size + 1, MAX_WINDOW_SIZE)
         self._forget_call(call)
         self._fill_window(now_s)
@@ -164,6 +175,9 @@ class Dispatcher:
             call.lost_count += cause is Cause.LOST
         if call.cause is None or cause > call.cause:
             call.cause, call.refusal = cause, refusal
+        is_interactive = 0 < self._window_counts[call.investigator] < INTERACTIVE_CALL_COUNT
+        if refusal == OVERLOADED and is_interactive and len(self._window) > INTERACTIVE_CALL_COUNT:
+            self._window_size = min(self._window_size, THROTTLED_WINDOW_SIZE)
         if cause in _ROUTE_CAUSES:
             call.tried_at_s[route] = max(call.tried_at_s[route], now_s)
         else:
@@ -314,6 +328,8 @@ class Dispatcher:
     def _can_retry(self, call: Call, route: RouteState, now_s: float) -> bool:
         elapsed_s = now_s - call.tried_at_s.get(route, -math.inf)
         if call.cause is Cause.OVERLOADED and (route.is_congested or not route.is_healthy):
+            return False
+        if self._is_throttled and len(self._window) > self._window_size + 1:
             return False
         if route.is_healthy:
             return elapsed_s >= RETRY_DELAY_S and (call.is_follow_up or self._retry_tokens >= 1)
