@@ -278,6 +278,12 @@ def test_load_generator_accepts_a_lead_in_other_words_only_for_its_typology(ask)
     assert find_defect(question, replace(answer, citations=filler)) == "irrelevant_excerpt"
 
 
+def test_detailed_pattern_omits_another_variant_of_its_typology(ask):
+    silos = [["Her nephew needed bail."], ["Her niece was stranded."]]
+    question = "grandparent scam where a nephew needs bail after a crash abroad"
+    assert list(get_grades(ask(silos, question))) == [0]
+
+
 def test_typology_name_matches_without_the_word_fraud(ask):
     silos = [[ROUTINE_NOTE, "Confirmed SIM swap."], [ROUTINE_NOTE]]
     assert get_matching_silos(ask(silos, "SIM swap fraud")) == {0}

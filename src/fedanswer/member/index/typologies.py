@@ -11,7 +11,13 @@ from fedanswer.common.protocol.answer import Outcome
 from fedanswer.common.protocol.plans import Plan
 from fedanswer.common.protocol.replies import PlanBatch
 from fedanswer.member.index.arrays import get_workspace
-from fedanswer.member.index.glossary import GENERIC_TERMS, Terms, Typology, find_typologies
+from fedanswer.member.index.glossary import (
+    GENERIC_TERMS,
+    MAX_LIST_TERMS,
+    Terms,
+    Typology,
+    find_typologies,
+)
 from fedanswer.member.index.kernels.layout import ABSENT, INDEX_MASK
 from fedanswer.member.index.kernels.patterns import EQUAL_SIMILARITY, fill_pattern_features
 from fedanswer.member.index.kernels.query import prepare_batch
@@ -119,6 +125,9 @@ def _select_passages(search: Search, query_index: int, typologies: list[Typology
         elif not GENERIC_TERMS.issuperset(candidate.positions):
             weak.append(candidate)
     leads = _list_leads(results, typologies)
+    specific_terms = set(map(hash_word, plan.terms)) - GENERIC_TERMS
+    if len(specific_terms) > MAX_LIST_TERMS:  # It asks for one variant of the typology.
+        leads = [lead for lead in leads if len(specific_terms.intersection(lead.positions)) > 1]
     lead_locations = {lead.location for lead in leads}
     by_document: dict[tuple[int, int], Candidate] = {}
     for candidate in retained + leads + weak:
