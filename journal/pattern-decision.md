@@ -93,6 +93,39 @@ this is an upper bound. The silo searches the cues at query time. Indexing them 
 The load generator's random words named a typology in 5% of its descriptions. Now a pattern that is mostly other words must share a cue
 with the record, which gave 2% and changed nothing in the blind set.
 
+### A second blind set, and signatures
+
+The second blind set showed that upper bound for what it was: 13 of 24 pattern questions were right. One line of 32 words could not hold
+the ways in which notes describe a scheme, and a pattern reached only one typology, only by name. The glossary now has 84 typologies,
+414 names and 130 signatures.
+
+Cells are listed recall / precision, in process. The blind sets have 12 silos, and the complaints 120. Set 1 and the first 12 pattern
+questions of set 2 guided the changes. I did not read the other 12 or their records, but the failures of all 24 had been read once
+before this work was planned. The complaints' held-out errors guided steps 2 and 3.
+
+| Step | Set 1 | Set 2, first half | Second half | Complaints: close | Label | Other words |
+|---|---|---|---|---|---|---|
+| Before | 77 / 57 | 78 / 45 | 55 / 52 | 99 / 60 | 68 / 63 | 42 / 63 |
+| 1. Several signatures, other names, descriptions and alternatives | 92 / 47 | 100 / 40 | | 100 / 50 | 75 / 38 | 51 / 45 |
+| 2. Cues must be close together. Ambiguous names count only in questions. | | | | 100 / 54 | 73 / 57 | 52 / 54 |
+| 3. Common cues removed, 7 typologies added, and one typology for a long pattern | 97 / 78 | 100 / 82 | 70 / 67 | 100 / 57 | 80 / 62 | 58 / 61 |
+| 4. More signatures, from 40 terse notes of my own | 97 / 78 | 100 / 79 | 75 / 68 | 100 / 57 | 80 / 61 | 59 / 61 |
+| Rejected: a terse passage may lack one group | 100 / 43 | 100 / 27 | | | | |
+| **5. A long pattern's lead needs two of its words** | 97 / 78 | 100 / 79 | 75 / 68 | 100 / 60 | 80 / 61 | 53 / 62 |
+
+In the second half, right answers rose from 5 to 9 of 12. Coverage remains the weakness: before step 4, only 16 of my 40 notes were found.
+
+- Stemming made some cues common: "customs" is "customer", "accountant" is "account" and "dating" is "date". Printing the cues that each
+  typology found in 6,000 real complaints exposed many such words.
+- Omitting leads with a negated cue lost a holder, because a negation in an unpunctuated note covers too much.
+- Leads stay possible matches, since a fifth to a third of listed members are wrong. So full-match recall on set 2 is still 16%.
+- Each line of a typology is one search. In three alternating runs at a load of 40, a label took a silo of 6,000 complaints 600 to 1,040 µs,
+  up from 250 to 460. The generated workload took 87 to 115 µs a query, against 106 to 119. Reading the glossary takes 11 ms, once.
+
+Without vectors, `Direct Debit fraud` fully matched "A Direct Debit was set up". No feature tells that the missing word is what makes
+the label an accusation. The enclave now has seven such words, as an exception to having no word lists, because only it knows which word is
+last. Labels among complaints lost half a point of recall.
+
 ## Left open
 
 Narratives are mostly possible matches, where `28f1b5c` asserted them. Only 32 words reach the silos, and a narrative among asides looks
