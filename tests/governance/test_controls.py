@@ -3,6 +3,7 @@
 import asyncio
 import socket
 import time
+from concurrent.futures import ThreadPoolExecutor, wait
 from contextlib import contextmanager
 
 import pytest
@@ -169,6 +170,16 @@ def test_vetoed_image_gets_no_key_from_its_peers_and_its_revocation_rotates_the_
         assert client.fetch(answer.id, investigator="alice") == answer
     manifest = PolicyChain.read(cluster.layout.policy_file).current.key_manifest
     assert manifest.previous_key_digest == old_manifest.key_digest
+
+
+def test_status_waits_for_a_coordinator_that_is_starting(cluster):
+    [url] = cluster.topology.coordinator_urls
+    options = {"chain": cluster.layout.policy_file, "coordinator": url}
+    with ThreadPoolExecutor(1) as executor:
+        with stop_nodes(cluster, "coordinator-0"):
+            status = executor.submit(invoke_command, "policy", "status", timeout_s=120, **options)
+            assert not wait([status], timeout=2).done
+        status.result()
 
 
 def test_same_image_gets_the_key_from_a_peer_without_a_majority_of_shares(cluster):

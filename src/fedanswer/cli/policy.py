@@ -280,11 +280,16 @@ def check_rollout(
     timeout_s: Annotated[float, Option(min=0, help="Wait this long for all to be ready.")] = 0,
 ) -> None:
     """Print each enclave's measurement. Exits with 1 unless all serve under the current policy."""
-    chain, api = _update_chain_file(chain_file, coordinators), CoordinatorApi(coordinators)
     deadline_s = time.monotonic() + timeout_s
     while True:
         time.sleep(STATUS_POLL_INTERVAL_S)
-        directory = api.fetch_directory(chain.version)
+        try:
+            chain = _update_chain_file(chain_file, coordinators)
+            directory = CoordinatorApi(coordinators).fetch_directory(chain.version)
+        except FedanswerError as error:
+            if error.code != "unavailable" or time.monotonic() >= deadline_s:
+                raise
+            continue
         entries = [*directory.stores, *directory.aggregators]
         checks = [check_enclave(entry, chain, time.time()) for entry in entries]
         unready_count = sum(not check.is_ready for check in checks)
