@@ -51,7 +51,7 @@ def check_fetches(history: History) -> Cases:
             has_same_bytes = not (ask.output and fetch.output) or ask.output == fetch.output
             is_valid = fetch.answer == ask.answer and has_same_bytes
         else:
-            is_valid = not fetch.must_succeed and fetch.error_code in ("unavailable", "overloaded")
+            is_valid = not fetch.must_succeed and fetch.error_code == "unavailable"
         result = f"{fetch.error_code}: {fetch.error_message}" if fetch.error_code else "answered"
         yield is_valid, f"answer_id={fetch.answer_id[:16]} start_s={fetch.start_s:.3f} {result}"
 

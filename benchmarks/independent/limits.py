@@ -23,9 +23,8 @@ def _count_received(history: History) -> tuple[Counts, Counts]:
         day = ask.answer["audit"]["asked_at"][:10]
         for citation in ask.answer["citations"]:
             passages.add(((day, citation["silo"], ask.asker), query_id, citation["reference"]))
-        lookup_count = min(ask.lookup_count, len(ask.answer["query"]["subjects"]))
         for silo in ask.answer["contributed"]:
-            lookups |= {((day, silo, ask.asker), query_id, i) for i in range(lookup_count)}
+            lookups |= {((day, silo, ask.asker), query_id, i) for i in range(ask.lookup_count)}
     return Counter(key for key, _, _ in passages), Counter(key for key, _, _ in lookups)
 
 

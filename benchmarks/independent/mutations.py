@@ -153,7 +153,6 @@ def charge_without_cause(history: History) -> None:
 def _add_lookups(history: History, investigator: str, lookup_count: int) -> None:
     ask = _add_ask(history)
     ask.asker, ask.lookup_count = f"other-member/{investigator}", lookup_count
-    ask.answer["query"]["subjects"] *= lookup_count
     for usage in history.lookup_usage.values():
         usage[ask.asker] = lookup_count
 
