@@ -37,6 +37,12 @@ class Harness:
         for _ in range(count):
             self.dispatcher.remove_call(self.attempts.popleft().call, self.now_s)
 
+    def refuse_light_investigators(self, count):
+        for index in range(count):
+            self.add_calls(1, str(index))
+        while self.attempts:
+            self.dispatcher.handle_failure(self.attempts.pop(), Cause.OVERLOADED, OVERLOADED, 0)
+
     def list_turns(self):
         times_s = [(turn + 0.5) * TURN_S for turn in range(6)]
         return "".join(self.rotation.choose_first_route(now_s).aggregator for now_s in times_s)
@@ -119,10 +125,7 @@ def test_only_isolated_stalls_extend_a_deadline(harness, stall_count, expected_r
 
 
 def test_client_sheds_load_itself_while_light_investigators_are_refused(harness):
-    for index in range(20):
-        harness.add_calls(1, str(index))
-    while harness.attempts:
-        harness.dispatcher.handle_failure(harness.attempts.pop(), Cause.OVERLOADED, OVERLOADED, 0)
+    harness.refuse_light_investigators(20)
     for index in range(100):
         harness.add_calls(1, str(index))
     assert len(harness.attempts) == THROTTLED_WINDOW_SIZE
@@ -131,3 +134,11 @@ def test_client_sheds_load_itself_while_light_investigators_are_refused(harness)
     for index in range(200):
         harness.add_calls(1, str(index))
     assert (len(harness.attempts), len(harness.refused)) == (200, 20)
+
+
+def test_throttled_client_sheds_its_queue_between_rare_answers(harness):
+    harness.refuse_light_investigators(20)
+    for tick in range(1, 61):
+        harness.add_calls(2)
+        harness.answer_attempts(tick % 8 == 0)
+    assert len(harness.refused) > 20 + 60

@@ -214,6 +214,7 @@ class Dispatcher:
         is_interrupted = (
             now_s - self._answered_at_s > RETRY_DELAY_S
             and call_count < MAX_WINDOW_SIZE
+            and not self._is_throttled
             and not any(route.is_congested for route in self._rotation.routes)
         )
         if not (overdue and self._burst_size) or is_down or is_interrupted:
