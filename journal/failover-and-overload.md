@@ -178,6 +178,51 @@ suits both a laptop and 120 machines, so both windows now follow latency. The fi
 3 of 120 runs still failed, at seeds 5 and 17, with 15 aggregators and a capacity of 50 to 100 questions a second: one call is wrongly refused, or refusals take
 up to 3.3 s because a call waits in two queues.
 
+### The remaining failures
+
+The simulation had been loosened three times after failures, and all three are undone. A faulted aggregator's batches were delayed instead of lost
+(now also `lost_batches`). Throughput was compared with 736 a second instead of 800. `outage` ran at 55 queries/s instead of 400;
+the former is now `light_outage`, and only there is an outage required never to say `overloaded`.
+
+| Failure | Cause | Change |
+|---|---|---|
+| Part of a burst was refused | One of 15 aggregators had a window of 2, but still got a turn's 32 calls | No aggregator's window is below 16 |
+| Refusals after 3.2 s | A call's deadline started again when it left the client's queue | After an `overloaded`, it counts from the call, unless a burst is draining |
+| With lost batches, 8 to 39 refusals in 4 of 20 runs | A fault under 0.6 s leaves the aggregator healthy, and its refusal at 2.5 s is too late for a retry | A request is hedged once a call that started 1.75 s later is answered |
+
+These did not work. Of 80 `burst` and `costly` runs, 12 failed before them:
+
+| Attempt | Failed runs |
+|---|---|
+| Spreading the retries over aggregators | 14 of 80 |
+| That, and always counting the deadline from the call after an `overloaded` | 16 of 80 |
+| Sending a backlog to the aggregator with the fewest of the client's calls | 38 of 120 with `overload`, at up to 146 batches a second |
+| A client window that shrinks to 16 | 10 of the 32 with 15 aggregators |
+| Limiting a turn to an aggregator's share of the client's window, with the minimum of 16 | 3 of the default 120, at up to 62 batches a second |
+
+Seeds 0 to 19 now pass all 160 runs. **Seeds 20 to 59 fail 8 of 320:** three refusals at 3.1 to 3.5 s and twice two wrongful ones in `costly`,
+88% and 89.5% of the capacity in `overload`, and one wrongful refusal in `lost_batches`.
+
+### Collapse with many clients
+
+`overload_service` (12 silos of 1,000 documents, a busy machine, one run each) spreads its load over about a hundred clients and many investigators.
+No client's window filled, so all of it reached the aggregators, with retries and faster pings. Aggregators and coordinators used 3.0 of the service's
+4 CPUs, and the silos 0.8. The simulation cannot show this, because its aggregators refuse for free.
+
+Fair queueing refuses an investigator with few calls only when it is overwhelmed. A busy client that sees this now throttles itself: its window
+drops to 4, nobody passes it, and it grows back with quick answers.
+
+| Client | Service CPUs | Sustained; offered, a second | Answered, a second | Refusals with another code | Slowest refusal, s |
+|---|---|---|---|---|---|
+| Not throttled | 10 | 1,476; 4,428 | 28 | 87,866 | 3.1 |
+| Not throttled | 4 | 1,054; 3,162 | 42 | 20,767 | 5.4 |
+| Throttled | 4 | 1,054; 3,162 | 844 | 3,162 | 5.5 |
+| Throttled | 4 | 753; 2,259 | 759 | 817 | 4.1 |
+| Throttled, and shedding | 4 | 753; 2,259 | 787 | 401 of 35,150 | 6.5 |
+
+The first two throttled runs hid a fault: their answers had a p99 of 39 and 50 s. Each gap between a client's rare answers looked like a failover,
+so it did not shed its queue. In the last run, that p99 is 3.3 s and the median refusal takes 0.54 s. **The scenario still fails:** every refusal should say `overloaded` within 3 s.
+
 ### Overload on a cluster
 
 8 silos of 300 documents and 3 replicas on 2 shared CPUs, open loop for 8 s. One investigator sends the load, and a colleague 5 short questions a second.

@@ -110,3 +110,20 @@ has the causes and each change's effect.
   3 slots with 2 faults (1.5M states) and 5 slots with 1 (5.4M), and found the loss at depth 44 without vectors.
 - **Timing reveals something at 15 queries/s.** A match was slower than a non-match with probability 0.44, 0.42 and 0.42, on the same 541 questions
   (standard error 0.025); its median was 2 ms lower. The cause is unknown, and may be the seeded arrival times. At 800 queries/s it was 0.51.
+
+## With one routing model
+
+12 silos of 1,000 documents at 200 queries/s, four scenarios at a time, on 32 shared CPUs at load averages of 10 to 70. No run had a wrong answer
+or a violation of P1 to P5. The first pass ran at `f842214`.
+
+| Scenario | First pass | After the changes |
+|---|---|---|
+| `wait_for_paused_silo`, `lose_quorum`, `fail_replicas`, `fill_disks`, `corrupt_messages` | Passed | Passed |
+| `lose_store_disks` (5 replicas), `partition_two_replicas`, `exceed_limits` | Passed | Not repeated |
+| `restart_replicas` | Latency miss: p99 113.1 ms, for a limit of 112.8 | Not repeated |
+| `race_retractions` | Latency miss: retraction p99 124 ms, for 100 | Not repeated |
+| `pause_silo` | 325 refusals: six absent silos leave no quorum of 12. At 14 silos, 168, and a p99 of 868 ms with one pause. | Passed at 18 silos, the fewest that keep a quorum: p99 133 and 314 ms |
+| `observe_responses` | Two response sizes: the generator warmed up with a narrative, which has its own size class | Passed, without narratives in a load that has none |
+| `overload_service` | [Collapsed](failover-and-overload.md#collapse-with-many-clients) to 28 answers a second | Keeps its throughput, and **still fails** on some refusals |
+
+**Still open:** while a quorum is absent for 0.6 s of every 0.7, the refusals say `overloaded` and not `quorum_not_met`.

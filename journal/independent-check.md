@@ -267,7 +267,7 @@ and detected 406 of 406 falsified histories.
 | | Finding | State |
 |---|---|---|
 | 30 | Two listed identifiers became one subject if their digits together passed as a card, so neither was searched: 72 of 2,000 pairs of 8-digit accounts, and 115 of 338 lists of 16 SSNs | Fixed |
-| 31 | While the replicas restarted, a fetch and hundreds of asks were `overloaded` instead of `unavailable` | The last run had no such fetch, and still 402 such asks. The check allows an ask either code during an outage. |
+| 31 | While the replicas restarted, a fetch and hundreds of asks were `overloaded` instead of `unavailable` | Fixed: aggregators counted recovering stores as writable. Both scenarios now have none, from 402, and the check allows none. |
 | 32 | A wider score tolerance in the confidentiality test stepped by the spacing of 1.0, and skipped up to 31 of 32 nearby values. Two of the enclave's scores were one ulp off, so the scan could not have seen them leak | Fixed. With a scanner that is built once, the file takes 49 s instead of 250 |
 | 33 | The new routing model deleted the tests of six overload and deadline rules that still hold | Fixed: new tests |
 | 34 | The image test compared only top-level packages, although the image now omits single modules | Fixed |
@@ -275,6 +275,9 @@ and detected 406 of 406 falsified histories.
 Finding 30 first looked like a broken budget, with 4,032 lookups of 4,000. The silos had charged correctly for fewer subjects than
 were typed. Two other reports were the checker's own errors: it counted a silo as down while its standby served, and it allowed no retry just after
 a lost quorum, when aggregators still report no progress.
+
+A second reader kept the allowance for a retry, which applies only within 0.5 s of an outage. Two relaxations were undone, because their causes were in the product:
+a fetch's `overloaded` is a violation again, and `lookups` counts the identifiers that were typed.
 
 Four faults were also planted in copies of the product:
 
