@@ -2,7 +2,8 @@
 
 The machines were virtual, on hosts shared with other tenants, and joined by user-space tunnels that carried
 about 100 MB/s per machine. Steal time ranged from 0 to 48%, and a Python loop's speed differed by 2x. Each figure
-is one run. [Performance](../docs/performance.md#separate-machines) has the final ones.
+is one run. [Performance](../docs/performance.md#separate-machines) has the current ones. All sections but the last
+describe 0.1.0.
 
 ## Raising the rate
 
@@ -150,3 +151,45 @@ One silo's machine was lost; its replacement stayed `recovering`, named the miss
 contributed once that was repeated. Another had 48% steal time, missed 21% of the answers, and held many others until the grace
 period. A standby on another machine fenced it. In a later cluster, one silo's machine lost about 60 s to steal time and missed a third of the answers of a
 30 s run. One slow silo is enough to raise p99 from 150 ms to the median plus the grace period.
+
+The final runs of 0.1.0 (`9be4660`, 680M short documents, 300 s at 400 queries/s) had a p50 / p99 of 101 / 147 ms with
+no fault, and 105 / 354 ms with a pausing silo and restarts. Its ceiling was 2,000 queries/s at p99 423 ms.
+
+## 0.2.0 on long documents
+
+120 silos of 2 to 6 cores held 72M documents of 1.7 KB. The plan was 400M, but an import ran at 830 to 1,000
+documents/s a core, and every step below needed a new one. The rows are 400 queries/s with no fault, for 20 to 25 s.
+
+| Code | Narratives | p50 / p99, ms | Silos contributing | Wrong answers |
+|---|---|---|---|---|
+| `0a5d89c`, one aggregator a replica | 5% | 169 / 480 | 99.98% | About 0.45% |
+| | 20% | 292 / 628 | 99.68% | About 0.45% |
+| `f842214`, two aggregators a replica | 5% | 133 / 311 | 99.997% | 2 of 9,995 |
+| | 20% | 146 / 385 | 99.95% | 4 of 9,953 |
+
+The guess was that the silos would be the bottleneck, as in 0.1.0. They used under one core each. Three other causes
+appeared, and their gains were not measured apart:
+
+- **The load generator.** Parsing moved to the member, so a client now spends 4 to 5 ms a question, and one process
+  cannot send 400 a second. It now starts one process for every 100 queries/s.
+- **Fitting an answer into its size class.** Aggregators were about 65% busy, 57% of it in composition and 25% in zlib,
+  because an answer that listed many members was compressed again for each detail that it dropped. The details are now
+  chosen from estimated sizes.
+- **Disclosure removed planted statements.** The wrong answers looked like a grading fault at large corpus sizes. In
+  fact back references and card chains had removed 17 of 48,766 planted statements, which predicts 0.4 to 0.5%. Small
+  corpora rarely put a restricted sentence beside a planted one.
+
+With faults, at `f842214`. One silo's machine was lost during the first run, and the shares omit it.
+
+| Faults | Narratives | Duration, s | p50 / p99, ms | Healthy silos | Complete in 3 s | Silo cores | Wrong | Refused |
+|---|---|---|---|---|---|---|---|---|
+| A pausing silo, and each replica killed | 5% | 70 | 159 / 419 | 99.993% | 99.51% | 33 | 8 of 27,466 | 0 |
+| The same | 20% | 70 | 189 / 596 | 99.97% | 98.76% | 43 | 28 of 28,225 | 0 |
+| An emptied replica, a partition, power losses, packet loss | 5% | 150 | 157 / 436 | 99.82% | 99.97% | 32 | 17 of 60,226 | 0 |
+
+About 300 second answers in each of the first two runs were `unavailable`, and none in the third. Late replies are
+held only in the memory of the aggregator that asked, so killing it while a silo pauses loses them. Replicating them
+would store passages that no answer cites, and was not tried.
+
+The machines' ephemeral ports were 16384 to 32767, inside the range that local clusters assumed to be free, so a test
+failed there when an outgoing connection took a node's port. The range is now read from the kernel.
