@@ -6,6 +6,9 @@ Everything after HARNESS_DIRECTORY goes to that directory's `run_benchmark.py`, 
 corpus, the queries, the phases and the accounting. Its check of each reply is unchanged: an answer
 counts only if it quotes ten whole documents that each hold a term. The last line compares a sample
 of answers with exhaustive BM25 over all silos, and shows what one silo charged.
+
+An excerpt is one passage, and a document of 100 words has two, so that check rejects the answers
+unless the harness's `WORDS_PER_DOCUMENT` is at most 71, for every peer.
 """
 
 import argparse
@@ -24,7 +27,7 @@ import numpy as np
 import psutil
 
 from benchmarks.generated_cluster import report_progress, start_cluster
-from fedanswer import AsyncClient, SiloAdmin
+from fedanswer import AsyncClient, Query, SiloAdmin
 from fedanswer.common.protocol.document import Document
 from fedanswer.workload.corpus import write_documents
 from fedanswer.workload.questions import INVESTIGATOR_COUNT
@@ -33,6 +36,9 @@ from fedanswer.workload.report import format_figures
 MIN_PASSAGES_PER_QUERY = 2.9  # Of 3: a few queries have fewer than three hits in a silo.
 SAMPLE_SIZE = 30
 BM25_K1 = 1.2
+# The harness's words, such as `w00123`, would be read as identifiers. These letters form no suffix.
+ENCODE_DIGITS = str.maketrans("0123456789", "bcfhjkmpqv")
+DECODE_DIGITS = {letter: digit for digit, letter in ENCODE_DIGITS.items()}
 
 
 def parse_words(texts: Sequence[str]) -> np.ndarray:
@@ -61,7 +67,8 @@ def measure_precision(corpus: np.ndarray, terms: list[str], excerpts: list[str])
 
 def convert_corpus(data_directory: Path, silo_count: int, output_directory: Path) -> None:
     for index in range(silo_count):
-        documents = (Document(*row) for row in read_rows(data_directory, index))
+        rows = read_rows(data_directory, index)
+        documents = (Document(name, text.translate(ENCODE_DIGITS)) for name, text in rows)
         write_documents(output_directory / f"silo-{index:03d}.jsonl", documents)
 
 
@@ -96,11 +103,12 @@ def create_peer_type(settings: dict[str, object]) -> type:
         async def send_query(self, terms: list[str], silo_timeout_s: float | None) -> Any:
             self.query_count += 1
             answer = await self.client.ask(
-                " ".join(terms),
+                Query(pattern=" ".join(terms).translate(ENCODE_DIGITS)),
                 investigator=f"investigator-{self.query_count % INVESTIGATOR_COUNT}",
                 wait_for_all=silo_timeout_s is None,
             )
-            excerpts = [citation.excerpt for citation in answer.citations if citation.excerpt]
+            quoted = filter(None, (citation.excerpt for citation in answer.citations))
+            excerpts = [excerpt.translate(DECODE_DIGITS) for excerpt in quoted]
             self.answer_count += 1
             self.excerpt_count += len(excerpts)
             self.sample.append((terms, excerpts))
