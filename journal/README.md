@@ -61,7 +61,7 @@ In each area, entries about replaced designs come last.
 | | [separate-machines](separate-machines.md) | Bottlenecks at 2,000 queries a second and 1,000 members, and faults on real machines |
 | | [baseline](baseline.md) | The commit that later speed is compared with |
 | | [throughput](throughput.md) | What each change gained on ten CPUs |
-| | [performance-0.1.0](performance-0.1.0.md) | Every figure of the first release |
+| | [first-release-performance](first-release-performance.md) | Every figure of the first release |
 | | [release-comparison](release-comparison.md) | 0.2.0 beside 0.1.0: fewer bytes and wrong answers, twice the silo CPU time |
 | | [start-up](start-up.md) | Start-up time and idle memory |
 | | [load-distribution](load-distribution.md) | Filling one aggregator, or spreading queries over all (replaced) |

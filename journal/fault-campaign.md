@@ -68,7 +68,7 @@ differences, so this does not show that a quiet deployment leaks nothing.
 ## A later pass
 
 On 12 or 20 CPUs with less contention, and after the changes in [separate-machines](separate-machines.md), nine scenarios met
-every requirement at 400 queries/s ([figures](performance-0.1.0.md#faults-on-one-machine)). `lose_quorum` first failed again, with 156
+every requirement at 400 queries/s ([figures](first-release-performance.md#faults-on-one-machine)). `lose_quorum` first failed again, with 156
 of 2,434 refusals as `overloaded`: the client stopped waiting once any aggregator had refused, just before the specific refusal arrived.
 It passed after that was fixed. `overload_service` still fails, with 103 `unavailable` refusals and a slowest of 4.2 s.
 `lose_store_disks` with five replicas kept every promise, but one refusal took 3.2 s. A five-replica `fail_replicas` that shared its 10 CPUs with
