@@ -287,3 +287,24 @@ Four faults were also planted in copies of the product:
 | Restricted records are indexed | 1,341 `p7_withheld` violations |
 | Each call saves its own second answer | 55 `second_answers` violations |
 | The aggregator ignores silos' fences | **Not detected** by `standby`. The resumed silo probably learns of its fence from the stores before it replies. Exposing this needs a partition between it and the stores. |
+
+### After the last fixes
+
+A fifth independent review ran the whole check once, at e837e12, and it **passed** with no broken promise and no timing miss.
+It took 228 s at load averages of 10 to 34, with 483 node outages, 24,598 first and 1,385 second answers, 31,717 fetches and
+2,050 acknowledged retractions, and detected 406 of 406 falsified histories. No ask was `overloaded`. Healthy silos were missed
+in 96 of 156,423 cases, all in first answers: 76 as `timeout` and 20 as `quota_forfeited`. The scope is that of the table above,
+so overload, partitions and more than 12 silos were not checked.
+
+The review also read the last changes to the fault tests. Both changes to this check since 6f7de0e make it stricter.
+
+| Change | Judgment |
+|---|---|
+| The routing simulation's outage rate, lost batches and capacity | Loosened, and restored in 0307993 |
+| The load generator accepted any excerpt of a possible match | Loosened. Since 5f02fea it needs a word of the question or of its typology, taken from the product's own glossary. |
+| No narrative in the warm-up of a load without narratives | As strict: this is the warm-up of 0.1.0, and `observe_responses` still requires one response size |
+| This check's scenario timeout is 300 s instead of 240 | No effect here: the longest scenario took 127 s |
+| `pause_silo` passed at 18 silos after it failed at 12 and 14 | The lost quorum explains the refusals, but not the p99 of 868 ms with one of 14 silos paused. That remains a miss. Not rerun. |
+
+At e837e12, `verification.routing` passes all 160 runs of seeds 0 to 19, and **fails 8 of 320** of seeds 20 to 59.
+Finding 31 is fixed only at light load: at 400 queries/s, 4 of 20 simulated outages still refuse 10 to 273 asks as `overloaded`.
