@@ -38,4 +38,9 @@ twice as fast afterwards, but screening was not measured again, and its group si
 
 One run at `2ade57b`, with other benchmarks on the remaining CPUs. OpenSearch 3.5 on 10 CPUs reached 379 queries/s in the closed loop and sustained 341, at a p99 of 59 ms.
 On 10 other CPUs, fedanswer reported no measured phase within the limit of 250 s. We did not find the cause, and suspect the import of 1.2M documents.
-In a trial with six silos every answer failed the harness's check for ten whole documents: a silo's reply to a pattern now has room for one.
+In a trial with six silos every answer failed the harness's check for ten whole documents. The guess was that a reply had room for only one.
+
+There were three causes. Words such as `w00123` are identifiers. With letters for the digits they became unknown words, which the
+parser reads as names, at 8 CPU ms a silo and query; a typed `Query` avoids that. And an excerpt is one passage, while 100 words
+make two. With 70 words a document for both systems, the harness's own check passes, and
+[the ratio](../docs/performance.md#beside-opensearch) is 0.9x. Release 0.1.0 had 2.0 to 2.4x on 100 words.
