@@ -191,5 +191,10 @@ About 300 second answers in each of the first two runs were `unavailable`, and n
 held only in the memory of the aggregator that asked, so killing it while a silo pauses loses them. Replicating them
 would store passages that no answer cites, and was not tried.
 
+The name cache of `402a466` did not lower the silos' CPU use here: 39 and 44 cores, against 33 and 43. Typologies were added in between,
+and the first run began cold. Narratives missed a planted member more often, in 198 of 71,926 queries against 28 of 28,225; the cause is not known.
+The "identifier" questions that asserted another member were asked again, and the nine examined were all names: `Marta Depiluz` matched `Marta Depaloz`
+in full, because the name's rarity outweighed two differing letters.
+
 The machines' ephemeral ports were 16384 to 32767, inside the range that local clusters assumed to be free, so a test
 failed there when an outgoing connection took a node's port. The range is now read from the kernel.
