@@ -32,6 +32,13 @@ from fedanswer.member.spreadsheets import create_csv_writer
 MAX_PRINTED_REJECTIONS = 20
 
 
+def _print_rejection(message: str, rejection_count: int, overflow_message: str) -> None:
+    if rejection_count <= MAX_PRINTED_REJECTIONS:
+        print(message, file=sys.stderr)
+    elif rejection_count == MAX_PRINTED_REJECTIONS + 1:
+        print(f"{overflow_message}; --report FILE lists all of them.", file=sys.stderr)
+
+
 class _RejectionReport:
     """Prints the first rejected rows, and writes all of them to an optional CSV file."""
 
@@ -44,10 +51,7 @@ class _RejectionReport:
         self.row_count += 1
         if self._write_row:
             self._write_row(msgspec.structs.astuple(row))
-        if self.row_count <= MAX_PRINTED_REJECTIONS:
-            print(f"Rejected {row}", file=sys.stderr)
-        elif self.row_count == MAX_PRINTED_REJECTIONS + 1:
-            print("More rows were rejected; --report FILE lists all of them.", file=sys.stderr)
+        _print_rejection(f"Rejected {row}", self.row_count, "More rows were rejected")
 
     def add_blocked_id(self, document_id: str) -> None:
         """Name a skipped document, since a mistyped retraction also blocks its ID."""
@@ -55,10 +59,7 @@ class _RejectionReport:
         message = f"id={document_id!r} was retracted, so it is not imported"
         if self._write_row:
             self._write_row(("", None, "retracted", message))
-        if self._blocked_count <= MAX_PRINTED_REJECTIONS:
-            print(message, file=sys.stderr)
-        elif self._blocked_count == MAX_PRINTED_REJECTIONS + 1:
-            print("More IDs were retracted; --report FILE lists all of them.", file=sys.stderr)
+        _print_rejection(message, self._blocked_count, "More IDs were retracted")
 
 
 @contextmanager
