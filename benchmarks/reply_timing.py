@@ -6,6 +6,7 @@ one query at a time, so it sees what an observer beside an otherwise idle silo w
 
 import asyncio
 import json
+import secrets
 import time
 from random import Random
 
@@ -21,7 +22,8 @@ from fedanswer.common.network.links import Link, Network
 from fedanswer.common.network.session import Identity
 from fedanswer.common.protocol.answer import Outcome
 from fedanswer.common.protocol.encoding import encode_message
-from fedanswer.common.protocol.fanout import REPLY_HEADER, FanoutKind, SearchBatch
+from fedanswer.common.protocol.fanout import REPLY_HEADER, FanoutKind, SearchBatch, create_batch_key
+from fedanswer.common.protocol.grades import CALL_ID_BYTES
 from fedanswer.common.protocol.plans import Plan, create_plan
 from fedanswer.common.protocol.policy import PolicyChain
 from fedanswer.common.protocol.replies import PlanBatch, get_reply_dtype
@@ -67,6 +69,8 @@ class Probe:
             plans=[plan],
             askers=[f"{self._member}/probe"],
             purposes=["fraud"],
+            call_ids=secrets.token_bytes(CALL_ID_BYTES),
+            batch_key=create_batch_key(time.time()),
             padding=b"",
         )
         sent_at_s = time.perf_counter()

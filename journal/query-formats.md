@@ -54,3 +54,40 @@ from estimated sizes, and compares only the best 40 texts. On 200 recorded queri
 | **Low estimates, with that window** | 1.07 | 1,141, 978, 952 | 27.4; 6.3 |
 
 Typical sizes were faster, but dropped citations that would have fitted.
+
+## Record format 3
+
+Five changes after 0.2.0 needed the plan, the reply or the record, so they were again designed together.
+
+### A reference for every held subject
+
+A silo releases three passages, but reports up to 64 subjects. A screening asked again for the uncited ones, which told every
+silo which subjects had matched. Sizes below are calculated for 120 members; an answer with up to four subjects took 7.2 KB.
+
+| Option | Stored bytes for 4; 16; 64 subjects | Verdict |
+|---|---|---|
+| A document's reference in each cell | 5,760; 23,040; 92,160 | Random bytes do not compress, and the slot must hold the worst case. At 2,700 members the smallest is 130 KB. |
+| The same among the compressed details | 0 | A full slot drops references, so one member could crowd out another. |
+| The client's call ID and the subject's index | 16 | Two attempts of a call can find different records, and a client can repeat an ID on purpose. |
+| **A key that the aggregator draws for the batch, and the query's and subject's indexes** | 15 | Chosen. The key starts with the batch's time, so the silo reads one part of its release log. |
+
+The cost: such a reference resolves only while the member keeps that release log, and two answers give one record different references.
+
+### Omissions
+
+`Grade.NOT_SEARCHED` had one cause, and excluded a match. There are now three: the disclosure mode, a subject's work limit, and masked values
+that were left out. The last two can accompany a match. A reason among the compressed details could be dropped, and would then read as an
+all-clear. So each subject has a second uncompressed column of two bits a member, which adds 120 bytes for up to four subjects.
+
+### Plans
+
+| Field | Why |
+|---|---|
+| `cues` | A second sorted set, because the silo also needs the best passage for the asker's own words. One merged set would have hidden which words those are, but the glossary is public, so a silo could subtract them anyway. |
+| `searches_masked_values` | A screening of 10,000 accounts must not spend the day's lookups unasked. |
+| `imported_since` | A watch filtered by the record's own date, and so missed back-dated imports. |
+| `call_ids`, in the batch | Lets a silo waive the charge for a repeated attempt. |
+
+Hashes from the client were rejected again. They would save the silo's normalization, but a forged one probes a masked value without a charge.
+
+The new fields of a query are absent unless set, so an answer of format 2 prints the same bytes as before.

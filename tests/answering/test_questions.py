@@ -277,12 +277,13 @@ def test_newest_record_is_cited_first_and_the_rest_are_counted():
     assert answer.has_next_page
 
 
-def test_held_subject_without_a_citation_is_marked():
+def test_held_subject_without_a_citation_has_a_reference():
     accounts = [f"772045198{digit}" for digit in range(6)]
     answer = ask_silos(", ".join(accounts), [[f"Account {each} is a mule." for each in accounts]])
     subjects = answer.matches[0].subjects
     assert (len(subjects), sum(not each.citations for each in subjects)) == (6, 3)
-    assert "ask for that subject alone" in answer.text
+    assert len({each.reference for each in subjects}) == 6
+    assert all(each.reference in answer.text for each in subjects if not each.citations)
 
 
 @pytest.mark.parametrize(

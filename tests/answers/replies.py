@@ -36,6 +36,7 @@ def save_findings(query, findings, outcomes, page=1):
         deadline_rule="all_replied",
         outcomes=outcomes.tobytes(),
         query=query,
+        query_id=bytes(range(15)),
         page=page,
         findings=findings,
     )

@@ -4,7 +4,7 @@ from hypothesis import given, settings
 from hypothesis import strategies as st
 
 from fedanswer.common.protocol.answer import Outcome
-from fedanswer.common.protocol.grades import Grade, PassageKind
+from fedanswer.common.protocol.grades import Grade, Omission, PassageKind
 from fedanswer.common.protocol.query import NotSearched, Query, Subject
 from tests.answers.replies import Replies
 
@@ -37,7 +37,7 @@ def test_absent_silo_is_named_and_unused_and_prevents_an_all_clear(outcome):
 def test_part_that_was_not_searched_prevents_an_all_clear():
     by_asker = Replies(create_query(not_searched=[NotSearched("Ana Ruiz", "She is a victim.")]), 3)
     by_silo = Replies(create_query(), 3)
-    by_silo.add_subject(1, 0, Grade.NOT_SEARCHED)
+    by_silo.records["subject_omissions"][1, 0] = Omission.WORK_LIMIT
     for replies, expected in ((by_asker, ': "Ana Ruiz"'), (by_silo, ' at bank-1: "4417238800"')):
         answer = replies.compose_answer()
         assert not answer.matches

@@ -9,7 +9,7 @@ from fedanswer import parse_question
 from fedanswer.common.protocol import plans
 from fedanswer.common.protocol.answer import Outcome
 from fedanswer.common.protocol.document import Document
-from fedanswer.common.protocol.grades import Grade, PassageKind, Reason
+from fedanswer.common.protocol.grades import Grade, Omission, PassageKind, Reason
 from fedanswer.common.protocol.replies import PlanBatch
 from fedanswer.member.index import merging
 from fedanswer.member.index.subjects import compiling, grading, records, replying
@@ -241,7 +241,8 @@ def test_match_only_silo_gives_no_spelling_and_searches_no_fragment(tmp_path):
         collection.set_population(10_000)
         add_texts(collection, hit='Lena Marcheti wrote "blue heron" on account 5501288170.')
         reply = search_subjects(collection, *subjects)
-    assert reply["subject_grades"].tolist() == [Grade.MATCH, *[Grade.NOT_SEARCHED] * 3]
+    assert reply["subject_grades"].tolist() == [Grade.MATCH, 0, 0, 0]
+    assert reply["subject_omissions"].tolist() == [0, *[Omission.DISCLOSURE_MODE] * 3]
     assert not reply["subject_spellings"].any() and not reply["texts"].any()
     with open_collection(tmp_path) as collection:
         collection.set_population(10_000)

@@ -1,6 +1,8 @@
+import secrets
 import time
 
-from fedanswer.common.protocol.fanout import SearchBatch
+from fedanswer.common.protocol.fanout import SearchBatch, create_batch_key
+from fedanswer.common.protocol.grades import CALL_ID_BYTES
 from fedanswer.common.protocol.plans import create_plan
 from fedanswer.member.query import parse_question
 
@@ -17,6 +19,8 @@ def create_batch(*questions, **fields):
         "plans": [create_plan(parse_question(question)) for question in questions],
         "askers": [ALICE] * len(questions),
         "purposes": ["fraud"] * len(questions),
+        "batch_key": create_batch_key(time.time()),
         "padding": b"",
     }
-    return SearchBatch(**defaults | fields)
+    call_ids = secrets.token_bytes(CALL_ID_BYTES * len((defaults | fields)["plans"]))
+    return SearchBatch(**defaults | {"call_ids": call_ids} | fields)

@@ -72,8 +72,10 @@ def print_preview(ask: Ask, asker: str, *, is_json: bool) -> None:
         lines.append(f"Subject: {', '.join(parts)}")
     fields = {
         "Terms for ranking" if plan.is_ranking_only else "Terms": ", ".join(plan.terms),
+        "Typology cues": ", ".join(plan.cues),
         "Since": plan.since,
         "Until": plan.until,
+        "Imported since": plan.imported_since,
         "Page": plan.page,
     }
     print("Nothing was sent.")

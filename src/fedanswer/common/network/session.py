@@ -71,7 +71,7 @@ class Identity:
 class Hello(msgspec.Struct, frozen=True):
     service_id: str
     policy_version: int
-    protocol_version: Literal[2] = 2
+    protocol_version: Literal[3] = 3
 
 
 class Offer(msgspec.Struct, frozen=True):

@@ -63,8 +63,8 @@ class Citation(msgspec.Struct, frozen=True, gc=False):
 class SubjectMatch(msgspec.Struct, frozen=True, gc=False):
     """A member's best record of `Query.subjects[subject]`.
 
-    `reasons` are the lower-case names of `Reason`. If `citations` is empty, the subject is held
-    beyond the cited records, and asking for it alone gives its reference.
+    `reasons` are the lower-case names of `Reason`. `reference` is that of its first citation. If
+    `citations` is empty, it is a finding reference, which the member resolves in the same way.
     """
 
     subject: int
@@ -76,6 +76,7 @@ class SubjectMatch(msgspec.Struct, frozen=True, gc=False):
     spelling: str | None
     record_count: int | None
     citations: list[int]
+    reference: str | UnsetType = UNSET
 
 
 class Match(msgspec.Struct, frozen=True, gc=False):

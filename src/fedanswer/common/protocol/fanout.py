@@ -1,11 +1,13 @@
 """Messages on the link between a silo and an aggregator."""
 
+import secrets
 import struct
 from enum import IntEnum
 
 import msgspec
 
 from fedanswer.common.protocol.boot import Boot
+from fedanswer.common.protocol.grades import BATCH_KEY_BYTES
 from fedanswer.common.protocol.plans import Plan
 from fedanswer.common.protocol.signatures import Signed
 
@@ -13,6 +15,7 @@ MAX_BATCH_QUERIES = 64
 SECONDS_PER_DAY = 86_400
 
 REPLY_HEADER = struct.Struct("<Q")  # batch_id
+BATCH_KEY_TIME = struct.Struct(">I")  # `SearchBatch.timestamp_s`, which starts a batch key.
 
 
 class FanoutKind(IntEnum):
@@ -63,4 +66,12 @@ class SearchBatch(msgspec.Struct, frozen=True, array_like=True, gc=False):
     plans: list[Plan]
     askers: list[str]  # MEMBER/INVESTIGATOR
     purposes: list[str]
+    call_ids: bytes  # CALL_ID_BYTES for each query.
+    batch_key: bytes
     padding: bytes  # Hides the lengths of the strings.
+
+
+def create_batch_key(timestamp_s: float) -> bytes:
+    """Return a unique key, whose time locates the batch in a silo's release log."""
+    random_part = secrets.token_bytes(BATCH_KEY_BYTES - BATCH_KEY_TIME.size)
+    return BATCH_KEY_TIME.pack(int(timestamp_s)) + random_part

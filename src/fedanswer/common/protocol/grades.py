@@ -3,6 +3,8 @@
 from enum import IntEnum, IntFlag
 
 REFERENCE_BYTES = 12
+BATCH_KEY_BYTES = 14
+CALL_ID_BYTES = 16
 MAX_RECORD_COUNT = 10  # Stands for "10 or more".
 
 
@@ -19,9 +21,18 @@ class Grade(IntEnum):
     """How well a record matches a subject or a pattern."""
 
     NONE = 0
-    NOT_SEARCHED = 1  # The member's disclosure mode does not allow this kind of subject.
+    NOT_SEARCHED = 1  # Only in records of format 2, where it means Omission.DISCLOSURE_MODE.
     POSSIBLE = 2
     MATCH = 3
+
+
+class Omission(IntEnum):
+    """Why a silo did not search all of its records for one subject. It may still hold some."""
+
+    NONE = 0
+    DISCLOSURE_MODE = 1
+    WORK_LIMIT = 2
+    MASKED_VALUES = 3
 
 
 class Reason(IntFlag):
@@ -33,3 +44,13 @@ class Reason(IntFlag):
     COMMON_NAME = 8  # So many are expected that nothing is quoted.
     NEAR_BIRTH_DATE = 16
     PARTIAL_IDENTIFIER = 32
+
+
+def create_query_id(batch_key: bytes, query_index: int) -> bytes:
+    """Return the ID under which every silo's release log holds one query of a batch."""
+    return batch_key + bytes([query_index])
+
+
+def create_finding_reference(query_id: bytes, subject_index: int) -> bytes:
+    """Return the reference that a silo resolves to its best record of one subject of a query."""
+    return query_id + bytes([subject_index])

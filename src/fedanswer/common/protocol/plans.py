@@ -14,6 +14,7 @@ from fedanswer.common.protocol.query import (
     MAX_PATTERN_TERMS,
     MAX_SUBJECT_PARTS,
     MAX_SUBJECTS,
+    MAX_TIMESTAMP_S,
     Part,
     Query,
 )
@@ -29,7 +30,7 @@ class SubjectPlan(msgspec.Struct, frozen=True, array_like=True, gc=False):
 
 
 class Plan(msgspec.Struct, frozen=True, array_like=True, gc=False):
-    """One query. `terms` are the pattern's words in sorted order.
+    """One query. `terms` are the pattern's words and `cues` its typology's, each in sorted order.
 
     Records of `subjects` come first. Unless `is_ranking_only`, the best records for `terms` fill
     the remaining passage slots. Page n skips the records of the n - 1 pages before it.
@@ -41,6 +42,9 @@ class Plan(msgspec.Struct, frozen=True, array_like=True, gc=False):
     since: date | None = None
     until: date | None = None
     page: Annotated[int, msgspec.Meta(ge=1, le=MAX_PAGE)] = 1
+    cues: Annotated[tuple[str, ...], msgspec.Meta(max_length=MAX_PATTERN_TERMS)] = ()
+    searches_masked_values: bool = True
+    imported_since: Annotated[int, msgspec.Meta(ge=0, le=MAX_TIMESTAMP_S)] = 0
 
 
 def create_plan(query: Query, page: int = 1) -> Plan:
@@ -49,5 +53,14 @@ def create_plan(query: Query, page: int = 1) -> Plan:
         SubjectPlan(tuple(subject.list_parts()), tuple(subject.list_exclusions()))
         for subject in query.subjects
     )
-    terms = tuple(sorted(query.pattern.split()))
-    return Plan(subjects, terms, query.is_ranking_only, query.since, query.until, page)
+    return Plan(
+        subjects=subjects,
+        terms=tuple(sorted(query.pattern.split())),
+        is_ranking_only=query.is_ranking_only,
+        since=query.since,
+        until=query.until,
+        page=page,
+        cues=tuple(sorted(query.cues or ())),
+        searches_masked_values=query.searches_masked_values is not False,
+        imported_since=query.imported_since or 0,
+    )

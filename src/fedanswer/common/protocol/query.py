@@ -6,6 +6,7 @@ from datetime import date
 from typing import Literal, NoReturn
 
 import msgspec
+from msgspec import UNSET, UnsetType
 
 from fedanswer.common.errors import RefusalError
 
@@ -16,6 +17,7 @@ MAX_PATTERN_TERMS = 32
 MAX_TERM_LENGTH = 64
 MAX_QUESTION_LENGTH = 30_000
 MAX_PAGE = 10
+MAX_TIMESTAMP_S = 2**32 - 1
 
 PartKind = Literal[
     # Matched with variants, and graded by spelling and rarity. "name" is either of the other two.
@@ -116,6 +118,11 @@ class Query(msgspec.Struct, frozen=True, kw_only=True, forbid_unknown_fields=Tru
     in the question's order. `negated_terms` are those of them that the question denies. If
     `is_ranking_only`, the pattern only orders the subjects' records and chooses their excerpts.
     Silos receive neither `question` nor `not_searched`.
+
+    `cues` are words of the pattern's typology. Unless `searches_masked_values` is false, accounts
+    and telephones are also looked up among values that are masked only for their shape.
+    `imported_since` is a Unix time: records that a silo imported before it are not searched.
+    An UNSET field is absent from an answer's JSON.
     """
 
     subjects: Sequence[Subject] = []
@@ -126,6 +133,9 @@ class Query(msgspec.Struct, frozen=True, kw_only=True, forbid_unknown_fields=Tru
     until: date | None = None
     not_searched: Sequence[NotSearched] = []
     question: str = ""
+    cues: Sequence[str] | UnsetType = UNSET
+    searches_masked_values: bool | UnsetType = UNSET
+    imported_since: int | UnsetType = UNSET
 
 
 def _convert_parts(values: Sequence[str | Part]) -> list[Part]:
@@ -139,6 +149,7 @@ def _refuse_query(message: str, code: str = "invalid_question") -> NoReturn:
 def validate_query(query: Query) -> None:
     """Raise RefusalError unless `query` is searchable and within the limits."""
     terms = query.pattern.split()
+    words = [*terms, *(query.cues or ())]
     if len(query.question) > MAX_QUESTION_LENGTH:
         message = f"The question has more than {MAX_QUESTION_LENGTH} characters"
         _refuse_query(message, "question_too_long")
@@ -147,9 +158,13 @@ def validate_query(query: Query) -> None:
         _refuse_query(message, "too_many_identifiers")
     if not query.subjects and (query.is_ranking_only or not terms):
         _refuse_query("The query has no subject and no pattern to search")
-    if len(terms) > min(MAX_PATTERN_TERMS, len(set(terms))):
-        _refuse_query(f"The pattern must be at most {MAX_PATTERN_TERMS} distinct words")
-    if max(map(len, terms), default=0) > MAX_TERM_LENGTH:
+    if len(words) > min(MAX_PATTERN_TERMS, len(set(words))):
+        _refuse_query(f"The pattern must be at most {MAX_PATTERN_TERMS} distinct words, with cues")
+    if query.cues and (not terms or " ".join(words).split() != words):
+        _refuse_query("cues needs a pattern, and each of its items must be one word")
+    if not 0 <= (query.imported_since or 0) <= MAX_TIMESTAMP_S:
+        _refuse_query(f"imported_since={query.imported_since} is not 0 to {MAX_TIMESTAMP_S}")
+    if max(map(len, words), default=0) > MAX_TERM_LENGTH:
         _refuse_query(f"A word of the pattern has more than {MAX_TERM_LENGTH} characters")
     if not set(query.negated_terms).issubset(terms):
         _refuse_query("negated_terms holds a word that is not in the pattern")

@@ -64,6 +64,7 @@ _COLUMNS: tuple[tuple[str, str, tuple[str | int, ...]], ...] = (
     ("passage_grades", "u1", ("slot", "subject")),
     # The best record of each subject in the whole index, whether or not it is released.
     ("subject_grades", "u1", ("subject",)),  # `Grade` values.
+    ("subject_omissions", "u1", ("subject",)),  # `Omission` values.
     ("subject_reasons", "u1", ("subject",)),  # `Reason` flags.
     ("subject_parts", "u1", ("subject",)),  # Bit i: `SubjectPlan.parts[i]` was found.
     ("subject_spellings", "u1", ("subject", SPELLING_BYTES)),  # The name as found, in UTF-8.
@@ -92,8 +93,8 @@ def get_subject_capacity(subject_count: int) -> int:
 class PlanBatch:
     """Plans, and where each one's cells are in a reply.
 
-    Query q owns `offsets[q]:offsets[q + 1]` of the term, subject and text axes. Its terms and
-    subjects come first, in the plan's order, and padding follows.
+    Query q owns `offsets[q]:offsets[q + 1]` of the term, subject and text axes. Its terms, then its
+    cues, and its subjects come first, in the plan's order, and padding follows.
     """
 
     __slots__ = ("plans", "shape", "subject_offsets", "term_offsets", "text_offsets")
@@ -102,7 +103,8 @@ class PlanBatch:
         terms, subjects, texts = [0], [0], [0]
         subject_text_size = max(MAX_EXCERPT_BYTES, top_k * SUBJECT_EXCERPT_BYTES)
         for plan in plans:
-            terms.append(terms[-1] + TERM_CAPACITIES[bisect_left(TERM_CAPACITIES, len(plan.terms))])
+            term_count = len(plan.terms) + len(plan.cues)
+            terms.append(terms[-1] + TERM_CAPACITIES[bisect_left(TERM_CAPACITIES, term_count)])
             subjects.append(subjects[-1] + get_subject_capacity(len(plan.subjects)))
             texts.append(texts[-1] + (subject_text_size if plan.subjects else MAX_EXCERPT_BYTES))
         self.plans = plans

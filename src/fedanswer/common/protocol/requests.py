@@ -1,5 +1,7 @@
 """What a client and an aggregator exchange under encryption, and the record that is saved."""
 
+import secrets
+from functools import partial
 from typing import Annotated, Literal
 
 import msgspec
@@ -8,6 +10,7 @@ from fedanswer.common.protocol.answer import DeadlineRule
 from fedanswer.common.protocol.credentials import InvestigatorName
 from fedanswer.common.protocol.encoding import Bytes32, compute_digest
 from fedanswer.common.protocol.findings import Findings
+from fedanswer.common.protocol.grades import CALL_ID_BYTES
 from fedanswer.common.protocol.policy import MAX_MEMBERS
 from fedanswer.common.protocol.query import MAX_PAGE, Query
 from fedanswer.common.protocol.signatures import Signed
@@ -21,9 +24,14 @@ MAX_CLOCK_SKEW_S = 60.0
 TURN_S = 0.025  # All clients send to one aggregator for this long, and then to the next.
 DEFAULT_PURPOSE = "fraud investigation"
 
+CallId = Annotated[bytes, msgspec.Meta(min_length=CALL_ID_BYTES, max_length=CALL_ID_BYTES)]
+
 
 class Ask(msgspec.Struct, frozen=True, tag=True, omit_defaults=True, forbid_unknown_fields=True):
-    """A query and its options. Silos learn `purpose` but not `case_reference`."""
+    """A query and its options. Silos learn `purpose` but not `case_reference`.
+
+    All attempts of one call have the same `call_id`, by which silos charge it only once.
+    """
 
     query: Query
     purpose: Annotated[str, msgspec.Meta(min_length=1, max_length=256)] = DEFAULT_PURPOSE
@@ -31,6 +39,7 @@ class Ask(msgspec.Struct, frozen=True, tag=True, omit_defaults=True, forbid_unkn
     page: Annotated[int, msgspec.Meta(ge=1, le=MAX_PAGE)] = 1
     wait_for_all: bool = False
     exclude_silos: Annotated[frozenset[str], msgspec.Meta(max_length=MAX_MEMBERS)] = frozenset()
+    call_id: CallId = msgspec.field(default_factory=partial(secrets.token_bytes, CALL_ID_BYTES))
 
 
 class Fetch(msgspec.Struct, frozen=True, tag=True):
@@ -134,10 +143,11 @@ class AuditRecord(msgspec.Struct, frozen=True, kw_only=True):
 
 
 class AnswerRecord(AuditRecord, frozen=True, kw_only=True):
-    """The record that is saved for an answer."""
+    """The record that is saved for an answer. Format 2 has no `query_id`."""
 
-    format_version: Literal[2] = 2
+    format_version: Literal[2, 3] = 3
     query: Query
+    query_id: bytes = b""
     page: int
     previous_answer_id: str | None = None
     findings: Findings

@@ -11,7 +11,7 @@ from fedanswer.common.network.links import Link
 from fedanswer.common.protocol.answer import DeadlineRule, Outcome
 from fedanswer.common.protocol.boot import Boot
 from fedanswer.common.protocol.encoding import encode_message
-from fedanswer.common.protocol.fanout import SearchBatch
+from fedanswer.common.protocol.fanout import SearchBatch, create_batch_key
 from fedanswer.common.protocol.findings import Findings
 from fedanswer.common.protocol.plans import Plan, create_plan
 from fedanswer.common.protocol.policy import Policy
@@ -47,6 +47,7 @@ class Batch:
         self.askers = [f"{query.member}/{query.investigator}" for query in queries]
         self.policy = policy
         self.timestamp_s = time.time()
+        self.key = create_batch_key(self.timestamp_s)
         self.sent_at_s = time.monotonic()
         self.expires_at_s = max(query.deadline_s for query in queries)
         plans = [create_plan(query.ask.query, query.ask.page) for query in queries]
@@ -90,6 +91,8 @@ class Batch:
             plans=plans,
             askers=self.askers,
             purposes=purposes,
+            call_ids=b"".join([query.ask.call_id for query in self.queries]),
+            batch_key=self.key,
             padding=bytes(padding_size),
         )
         return encode_message(batch)

@@ -12,6 +12,7 @@ from fedanswer.common.logs import log_error
 from fedanswer.common.protocol.answer import DeadlineRule, Outcome
 from fedanswer.common.protocol.encoding import add_padding, encode_message
 from fedanswer.common.protocol.findings import Findings, get_findings_capacity
+from fedanswer.common.protocol.grades import create_query_id
 from fedanswer.common.protocol.policy import Policy
 from fedanswer.common.protocol.replies import get_subject_capacity
 from fedanswer.common.protocol.requests import (
@@ -199,7 +200,8 @@ class Completer:
             completion.pending_count = len(batch.collector.pending_silos)
             completion.rule = completion.rule if completion.pending_count else "all_replied"
             column, findings = outcomes[:, index].tobytes(), batch.findings[key][index]
-            records.append(record := self._encode_record(batch, completion, column, findings))
+            record = self._encode_record(batch, index, completion, column, findings)
+            records.append(record)
             padded.append(add_padding(record, compute_record_capacity(policy, completion.query)))
         members, keys = [each.query.member for each in group.values()], self._key_manager.keys
         answer_ids = await save_records(self._store, keys, padded, members, batch.timestamp_s)
@@ -209,13 +211,14 @@ class Completer:
             completion.result = sign_answer(self._enclave, answer_id, record)
 
     def _encode_record(
-        self, batch: Batch, completion: Completion, outcomes: bytes, findings: Findings
+        self, batch: Batch, index: int, completion: Completion, outcomes: bytes, findings: Findings
     ) -> bytes:
         query = completion.query
         record = AnswerRecord(
             member=query.member,
             investigator=query.investigator,
             query=query.ask.query,
+            query_id=create_query_id(batch.key, index),
             page=query.ask.page,
             purpose=query.ask.purpose,
             case_reference=query.ask.case_reference,

@@ -14,7 +14,7 @@ from fedanswer.common.protocol.findings import (
     SubjectFinding,
     get_details_capacity,
 )
-from fedanswer.common.protocol.grades import MAX_RECORD_COUNT, Grade, PassageKind
+from fedanswer.common.protocol.grades import MAX_RECORD_COUNT, Grade, Omission, PassageKind
 from fedanswer.common.protocol.query import MAX_PAGE, MAX_SUBJECTS, Query
 from fedanswer.common.protocol.replies import (
     MAX_EXCERPT_BYTES,
@@ -29,6 +29,7 @@ MAX_COMPARED_EXCERPTS = 4 * MAX_EXCERPTS  # Later passages are not checked for d
 
 # Plain integers, because numpy converts an enumeration's member slowly.
 _POSSIBLE, _MATCH = Grade.POSSIBLE.value, Grade.MATCH.value
+_MAX_OMISSION = max(Omission).value
 _IS_PASSAGE = np.isin(np.arange(256), [kind for kind in PassageKind if kind])
 _SUBJECT_BITS = 1 << np.arange(MAX_SUBJECTS, dtype=np.uint64)
 _GRADE_SHIFTS = np.arange(2, dtype=np.uint8)
@@ -81,19 +82,21 @@ class _QueryComposer:
         max_grades = np.array([_POSSIBLE if s.is_partial else _MATCH for s in query.subjects], "u1")
         # [silo, subject]: the grade of each subject's best record.
         self._subject_grades = np.minimum(replies["subject_grades"][:, columns], max_grades)
+        self._omissions = np.minimum(replies["subject_omissions"][:, columns], _MAX_OMISSION)
         if plan.subjects:
             claims = np.minimum(replies["passage_grades"][:, :, columns], max_grades)
             claims *= (claims >= _POSSIBLE) & is_released[:, :, None]
             self._subject_bitmaps = (claims > 0) @ _SUBJECT_BITS[: len(plan.subjects)]
             pattern_grades = np.minimum(self._grades, 0 if plan.is_ranking_only else _POSSIBLE)
             self._grades = np.maximum(claims.max(axis=2), pattern_grades)
-            self._subject_grades *= is_contributed[:, None]
+            self._omissions *= is_contributed[:, None]
+            self._subject_grades *= is_contributed[:, None] & (self._subject_grades >= _POSSIBLE)
             np.maximum(self._subject_grades, claims.max(axis=1), out=self._subject_grades)
 
     def compose_findings(self) -> Findings:
         member_grades = np.hstack((self._grades, self._subject_grades)).max(axis=1)
         member_grades *= member_grades >= _POSSIBLE
-        cells = np.concatenate((member_grades, self._subject_grades.T.ravel()))
+        cells = np.vstack((member_grades, self._subject_grades.T, self._omissions.T)).ravel()
         packed = np.packbits(cells[:, None] >> _GRADE_SHIFTS & 1, bitorder="little")
         citations = self._list_citations()
         details = Details(citations, self._list_subjects(), self._select_excerpts(citations))

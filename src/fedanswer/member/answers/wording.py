@@ -1,4 +1,4 @@
-"""The text of an answer of format 2.
+"""The text of an answer of format 2 or 3.
 
 Every fetch of an answer returns the same bytes (P2), so new wording needs a new format version.
 """
@@ -9,6 +9,7 @@ from collections.abc import Iterable, Iterator, Sequence
 from fedanswer.common.protocol.answer import Answer, Citation, Match, SubjectMatch
 from fedanswer.common.protocol.grades import MAX_RECORD_COUNT
 from fedanswer.common.protocol.query import Query, Subject
+from fedanswer.common.protocol.requests import AnswerRecord
 
 _CONTROL_CHARACTERS = re.compile("[\x00-\x1f\x7f-\x9f\u2028-\u202e\u2066-\u2069]+")
 _CITATION_MARKER = re.compile(r"\[(\d+)\]")
@@ -59,15 +60,17 @@ def describe_subject(subject: Subject) -> str:
     return escape_text(", ".join(parts + [f"but not {text}" for text in exclusions]))
 
 
-def write_text(answer: Answer, query: Query, omitted_citation_count: int) -> str:
+def write_text(answer: Answer, record: AnswerRecord, omitted_citation_count: int) -> str:
     """Return the text of `answer`, whose other fields are complete."""
+    # From format 3, a later page says nothing about a subject that has no record on it.
+    query, is_page_only = record.query, record.format_version >= 3 and record.page > 1
     others = [match for match in answer.matches if match.silo != answer.audit.member]
     full = [match for match in others if not match.is_partial]
     possible = [match for match in others if match.is_partial]
     paragraphs = (
-        _write_summary(answer, query, len(full), len(possible)),
+        _write_summary(answer, query, len(full), len(possible), is_page_only),
         _write_members(query, full, possible),
-        _write_subjects(answer, query),
+        _write_subjects(answer, query, is_page_only),
         _write_excerpts(answer.citations),
         _write_notes(answer, omitted_citation_count),
     )
@@ -83,11 +86,13 @@ def _format_member_count(count: int) -> str:
 
 
 def _write_summary(
-    answer: Answer, query: Query, full_count: int, possible_count: int
+    answer: Answer, query: Query, full_count: int, possible_count: int, is_page_only: bool
 ) -> Iterator[str]:
     absent_count = len(answer.missed_deadline) + len(answer.excluded)
     if full_count:
         headline = f"{_format_member_count(full_count)} matching records."
+    elif is_page_only:
+        headline = "No other member has a full match on this page."
     elif possible_count:
         headline = "No full match was found at the other members that were searched."
     elif answer.not_searched:
@@ -145,7 +150,7 @@ def _write_members(query: Query, full: list[Match], possible: list[Match]) -> It
             yield f"{heading}: {', '.join(sources)}."
 
 
-def _write_subjects(answer: Answer, query: Query) -> Iterator[str]:
+def _write_subjects(answer: Answer, query: Query, is_page_only: bool) -> Iterator[str]:
     if not query.subjects:
         return
     holders: dict[tuple[int, bool], list[str]] = {}
@@ -156,6 +161,7 @@ def _write_subjects(answer: Answer, query: Query) -> Iterator[str]:
             holders.setdefault(key, []).append(_describe_holder(match.silo, each))
             if "common_name" in each.reasons:
                 common_subjects.add(each.subject)
+    absence = "no record on this page" if is_page_only else "at no searched member"
     yield "Subjects:"
     for index, subject in enumerate(query.subjects):
         clauses = [
@@ -163,7 +169,7 @@ def _write_subjects(answer: Answer, query: Query) -> Iterator[str]:
             for is_partial, verb in ((False, "held by"), (True, "possibly held by"))
             if (index, is_partial) in holders
         ]
-        line = f"- {describe_subject(subject)}: {'; '.join(clauses) or 'at no searched member'}"
+        line = f"- {describe_subject(subject)}: {'; '.join(clauses) or absence}"
         if index in common_subjects:
             line += ". Many people have this name; add a birth date or an account to get excerpts."
         yield line
@@ -179,7 +185,7 @@ def _describe_holder(silo: str, match: SubjectMatch) -> str:
     if match.not_found:
         notes.append(f"without {' and '.join(match.not_found)}")
     if not match.citations:
-        notes.append("not cited here")
+        notes.append(f"reference {match.reference}" if match.reference else "not cited here")
     return f"{silo} ({escape_text('; '.join(notes))})" if notes else silo
 
 
@@ -203,7 +209,11 @@ def _write_notes(answer: Answer, omitted_citation_count: int) -> Iterator[str]:
         yield f"These members release no excerpts: {format_sources(unquoted)}."
     if answer.page != 1:
         yield f"This is page {answer.page}. It omits the records that earlier pages cite."
-    elif any(not each.citations for match in answer.matches for each in match.subjects or ()):
+    elif any(
+        not (each.citations or each.reference)
+        for match in answer.matches
+        for each in match.subjects or ()
+    ):
         yield "For the reference of a subject that is not cited here, ask for that subject alone."
     if omitted_citation_count:
         yield (

@@ -57,6 +57,9 @@ class ReceivedQuery(msgspec.Struct, frozen=True):
     since: date | None
     until: date | None
     page: int
+    cues: tuple[str, ...]
+    searches_masked_values: bool
+    imported_since: int
 
 
 class Preview(msgspec.Struct, frozen=True):

@@ -5,7 +5,7 @@ from collections.abc import Sequence
 import numpy as np
 
 from fedanswer.common.protocol.answer import Outcome
-from fedanswer.common.protocol.grades import MAX_RECORD_COUNT, Grade, PassageKind
+from fedanswer.common.protocol.grades import MAX_RECORD_COUNT, Omission, PassageKind
 from fedanswer.common.protocol.plans import SubjectPlan
 from fedanswer.common.protocol.query import MAX_PAGE
 from fedanswer.common.protocol.replies import MAX_EXCERPT_BYTES, SPELLING_BYTES
@@ -49,7 +49,7 @@ def search_subjects(search: Search, query_index: int, population: int, is_quotin
         return
     for column in range(first_column, first_column + len(plan.subjects)):
         if column not in subjects:
-            search.get_field("subject_grades")[column] = Grade.NOT_SEARCHED
+            search.get_field("subject_omissions")[column] = Omission.DISCLOSURE_MODE
     if any(subject_records):
         for column, records in zip(subjects, subject_records, strict=True):
             if records:

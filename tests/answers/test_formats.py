@@ -4,18 +4,24 @@ from datetime import date
 from pathlib import Path
 
 import msgspec
+import pytest
 
 from fedanswer.common.protocol.answer import Outcome
 from fedanswer.common.protocol.encoding import encode_message
-from fedanswer.common.protocol.grades import Grade, PassageKind, Reason
+from fedanswer.common.protocol.grades import Grade, Omission, PassageKind, Reason
 from fedanswer.common.protocol.query import NotSearched, Part, Query, Subject
 from fedanswer.common.protocol.requests import SavedAnswer
 from fedanswer.member.answers.expansion import expand_answer
 from tests.answers.replies import Replies, get_chain
 from tests.support import expect_error
 
-VECTOR_FILE = Path(__file__).with_name("format_2.json")
 MARCH_2026 = 12 * 2026 + 2
+
+
+def read_vector(format_version):
+    return msgspec.json.decode(
+        Path(__file__).with_name(f"format_{format_version}.json").read_bytes()
+    )
 
 
 def create_replies():
@@ -44,7 +50,9 @@ def create_replies():
     replies.add_subject(2, 0, Grade.POSSIBLE, reasons, parts=1, spelling="L. Marchetti")
     replies.add_passage(2, [0], "L. Marchetti phoned.")
     replies.add_subject(3, 1)
-    replies.add_subject(3, 3, Grade.NOT_SEARCHED, count=0)
+    replies.records["subject_omissions"][3, 3] = Omission.DISCLOSURE_MODE
+    replies.records["subject_omissions"][:2, 1] = Omission.MASKED_VALUES
+    replies.records["subject_omissions"][2, 4] = Omission.WORK_LIMIT
     replies.add_passage(3, [1], kind=PassageKind.MATCH_ONLY)
     replies.add_subject(4, 4, Grade.POSSIBLE, Reason.COMMON_NAME)
     replies.add_passage(4, [4], kind=PassageKind.COMMON_NAME)
@@ -53,14 +61,15 @@ def create_replies():
 
 
 def test_replies_give_the_pinned_findings():
-    expected = msgspec.json.decode(VECTOR_FILE.read_bytes())["answer"]
+    expected = read_vector(3)["answer"]
     answer = msgspec.json.decode(create_replies().compose_answer().to_json())
     for name in ("text", "matches", "citations", "not_searched", "has_next_page"):
         assert answer[name] == expected[name]
 
 
-def test_saved_record_expands_to_the_pinned_answer():
-    vector = msgspec.json.decode(VECTOR_FILE.read_bytes())
+@pytest.mark.parametrize("format_version", [2, 3])
+def test_saved_record_expands_to_the_pinned_answer(format_version):
+    vector = read_vector(format_version)
     chain = get_chain(7)
     vector["answer"]["audit"]["service_id"] = chain.service_id
     answer = expand_answer(msgspec.convert(vector["saved"], SavedAnswer), chain)
@@ -68,6 +77,6 @@ def test_saved_record_expands_to_the_pinned_answer():
 
 
 def test_newer_record_format_is_refused():
-    saved = SavedAnswer("id", encode_message({"format_version": 3}), b"", 1)
+    saved = SavedAnswer("id", encode_message({"format_version": 4}), b"", 1)
     with expect_error("unsupported_version"):
         expand_answer(saved, get_chain(7))

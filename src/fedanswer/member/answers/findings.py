@@ -1,14 +1,22 @@
-"""Records of format 2. A change to what they expand to needs a new format version (P2)."""
+"""Records of formats 2 and 3. A change to what they expand to needs a new format version (P2)."""
 
 from collections.abc import Sequence
 from typing import TypeVar
 
+from msgspec import UNSET, UnsetType
+
 from fedanswer.common.protocol.answer import Answer, Citation, Match, NoExcerptReason, SubjectMatch
 from fedanswer.common.protocol.encoding import decode_message
 from fedanswer.common.protocol.findings import Details, SubjectFinding, decompress_details
-from fedanswer.common.protocol.grades import Grade, PassageKind, Reason
+from fedanswer.common.protocol.grades import (
+    Grade,
+    Omission,
+    PassageKind,
+    Reason,
+    create_finding_reference,
+)
 from fedanswer.common.protocol.policy import Policy, PolicyChain
-from fedanswer.common.protocol.query import NotSearched, Query
+from fedanswer.common.protocol.query import NotSearched
 from fedanswer.common.protocol.requests import AnswerRecord, SavedAnswer
 from fedanswer.member.answers.audit import create_answer
 from fedanswer.member.answers.wording import write_text
@@ -22,23 +30,34 @@ _NO_EXCERPT_REASONS: dict[int, NoExcerptReason] = {
     PassageKind.COMMON_NAME: "common_name",
 }
 _REASON_NAMES = [name.lower() for name in Reason.__members__]
-_NOT_SEARCHED_REASON = "A member that releases no excerpts searches no phrase, prefix or range."
+_FORMAT_2_OMISSION_TEXTS: dict[int, str] = {
+    Grade.NOT_SEARCHED: "A member that releases no excerpts searches no phrase, prefix or range."
+}
+_OMISSION_TEXTS: dict[int, str] = {
+    Omission.DISCLOSURE_MODE: "A member that releases no excerpts confirms no free text.",
+    Omission.WORK_LIMIT: "Too many records resemble it. Add a birth date, an identifier or dates.",
+    Omission.MASKED_VALUES: (
+        "Numbers that are masked for their shape were not compared with it, because the query "
+        "omits them or half of the daily lookups are used."
+    ),
+}
 
 
 def expand_record(saved: SavedAnswer, chain: PolicyChain) -> Answer:
     record = decode_message(saved.record, AnswerRecord)
     query, policy = record.query, chain.get_policy(record.policy_version)
     details = decompress_details(record.findings)
-    grades = _unpack_grades(record.findings.grades, 1 + len(query.subjects), len(policy.members))
+    column_count = 1 + 2 * len(query.subjects)
+    grades = _unpack_grades(record.findings.grades, column_count, len(policy.members))
     answer = create_answer(saved, record, chain, query.question, query.since, query.until)
     answer.citations = _list_citations(details, policy)
-    answer.matches = _list_matches(query, grades, details, policy)
+    answer.matches = _list_matches(record, grades, details, policy)
     answer.query = query
-    answer.not_searched = _list_not_searched(query, grades, policy)
+    answer.not_searched = _list_not_searched(record, grades, policy)
     answer.page = record.page
     answer.has_next_page = record.findings.has_next_page
     answer.previous_answer_id = record.previous_answer_id
-    answer.text = write_text(answer, query, details.omitted_citation_count)
+    answer.text = write_text(answer, record, details.omitted_citation_count)
     return answer
 
 
@@ -83,15 +102,17 @@ def _list_citations(details: Details, policy: Policy) -> list[Citation]:
     return citations
 
 
-def _list_matches(query: Query, grades: Grades, details: Details, policy: Policy) -> list[Match]:
+def _list_matches(
+    record: AnswerRecord, grades: Grades, details: Details, policy: Policy
+) -> list[Match]:
     """Return full matches before possible ones, each in the order of their best citations."""
     numbers_by_silo: dict[int, list[int]] = {}
     for number, citation in enumerate(details.citations, 1):
         numbers_by_silo.setdefault(citation.silo, []).append(number)
     for silo in grades[0]:
         numbers_by_silo.setdefault(silo, [])
-    subjects_by_silo = _list_subject_matches(query, grades, details, numbers_by_silo)
-    terms = sorted(query.pattern.split())
+    subjects_by_silo = _list_subject_matches(record, grades, details, numbers_by_silo)
+    terms = sorted(record.query.pattern.split())
     matches = []
     for silo, numbers in numbers_by_silo.items():
         is_partial = grades[0][silo] != Grade.MATCH
@@ -112,18 +133,22 @@ def _list_matches(query: Query, grades: Grades, details: Details, policy: Policy
 
 
 def _list_subject_matches(
-    query: Query, grades: Grades, details: Details, numbers_by_silo: dict[int, list[int]]
+    record: AnswerRecord, grades: Grades, details: Details, numbers_by_silo: dict[int, list[int]]
 ) -> dict[int, list[SubjectMatch]]:
     findings = {(finding.silo, finding.subject): finding for finding in details.subjects}
     subjects_by_silo: dict[int, list[SubjectMatch]] = {}
-    for index, subject in enumerate(query.subjects):
+    for index, subject in enumerate(record.query.subjects):
         label, values = subject.label, [part.label for part in subject.list_parts()]
         for silo, grade in grades[1 + index].items():
             if grade < Grade.POSSIBLE:
                 continue
             # A finding that did not fit in the record leaves only the grade.
             finding = findings.get((silo, index)) or SubjectFinding(silo, index, 0, 0, 0, "")
-            numbers = numbers_by_silo[silo]
+            numbers = [
+                number
+                for number in numbers_by_silo[silo]
+                if details.citations[number - 1].subjects >> index & 1
+            ]
             match = SubjectMatch(
                 subject=index,
                 label=label,
@@ -133,17 +158,30 @@ def _list_subject_matches(
                 not_found=_select_items(values, ~finding.parts) if finding.parts else [],
                 spelling=finding.spelling or None,
                 record_count=finding.record_count or None,
-                citations=[n for n in numbers if details.citations[n - 1].subjects >> index & 1],
+                citations=numbers,
+                reference=_get_reference(record, details, index, numbers),
             )
             subjects_by_silo.setdefault(silo, []).append(match)
     return subjects_by_silo
 
 
-def _list_not_searched(query: Query, grades: Grades, policy: Policy) -> list[NotSearched]:
-    items = list(query.not_searched)
-    for subject, column in zip(query.subjects, grades[1:], strict=True):
-        silos = [silo for silo, grade in column.items() if grade == Grade.NOT_SEARCHED]
-        if silos:
-            names = [policy.member_names[silo] for silo in silos]
-            items.append(NotSearched(subject.label, _NOT_SEARCHED_REASON, silos=names))
+def _get_reference(
+    record: AnswerRecord, details: Details, subject_index: int, citation_numbers: list[int]
+) -> str | UnsetType:
+    if record.format_version == 2:
+        return UNSET
+    if citation_numbers:
+        return details.citations[citation_numbers[0] - 1].reference.hex()
+    return create_finding_reference(record.query_id, subject_index).hex()
+
+
+def _list_not_searched(record: AnswerRecord, grades: Grades, policy: Policy) -> list[NotSearched]:
+    subjects, items = record.query.subjects, list(record.query.not_searched)
+    columns, texts = grades[1 + len(subjects) :], _OMISSION_TEXTS
+    if record.format_version == 2:
+        columns, texts = grades[1 : 1 + len(subjects)], _FORMAT_2_OMISSION_TEXTS
+    for subject, column in zip(subjects, columns, strict=True):
+        for value in sorted(texts.keys() & column.values()):
+            names = [policy.member_names[silo] for silo, cell in column.items() if cell == value]
+            items.append(NotSearched(subject.label, texts[value], silos=names))
     return items
