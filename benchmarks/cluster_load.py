@@ -146,7 +146,8 @@ def measure_phase(cluster: LocalCluster, options: argparse.Namespace, index: int
     options = argparse.Namespace(**vars(options) | overrides)
     history_directory = cluster.directory / f"phase-{index}"
     load = create_load(cluster, options, options.duration_s)
-    load = replace(load, is_skewed=phase in ("skewed", "faults"), stream_seed=1 + index)
+    hot_share = load.hot_share if phase in ("skewed", "faults") else 0
+    load = replace(load, hot_share=hot_share, stream_seed=1 + index)
     create_rows = ROW_FACTORIES.get(phase)
     rows = create_rows(load.consortium, options.document_count) if create_rows else []
     roles = {} if phase == "faults" else get_process_roles(cluster)  # A restart loses CPU times.

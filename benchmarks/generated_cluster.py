@@ -19,7 +19,7 @@ from fedanswer.workload.corpus import Consortium
 from fedanswer.workload.load import Load
 from fedanswer.workload.population import populate_silos
 from fedanswer.workload.promises import Contract
-from fedanswer.workload.questions import create_mix
+from fedanswer.workload.questions import HOT_SHARE, create_mix
 
 ASKING_MEMBER_COUNT = 12
 LOGGED_ERROR = re.compile(r'"event": .*"location": "[^"]*"')
@@ -73,12 +73,17 @@ def report_logged_errors(cluster: LocalCluster) -> None:
         report_progress(f"Logged {count} times: {error}")
 
 
+def create_consortium(options: argparse.Namespace) -> Consortium:
+    consortium = Consortium(options.seed, options.silo_count, options.text_file)
+    return consortium.add_parties(options.document_count)
+
+
 @contextmanager
 def start_generated_cluster(
     options: argparse.Namespace, **settings: object
 ) -> Iterator[LocalCluster]:
     """Yield a cluster that holds the corpora that `options` describe."""
-    consortium = Consortium(options.seed, options.silo_count, options.text_file)
+    consortium = create_consortium(options)
     for name in ("replica_count", "aggregator_count"):
         settings.setdefault(name, getattr(options, name))
     settings.setdefault("population", options.silo_count * options.document_count)
@@ -94,12 +99,15 @@ def start_generated_cluster(
 def create_load(cluster: LocalCluster, options: argparse.Namespace, duration_s: float) -> Load:
     """Return the standard mix of questions, with 50,000 retractions a day at every silo."""
     names = cluster.silo_names
+    consortium = create_consortium(options)
     return Load(
-        Consortium(options.seed, options.silo_count, options.text_file),
+        consortium,
         duration_s,
         profile_paths=[cluster.get_profile_path(name) for name in names[:ASKING_MEMBER_COUNT]],
         queries_per_s=options.rate,
-        mix=create_mix(options.narrative_percent),
+        has_imports=bool(options.text_file),
+        hot_share=HOT_SHARE if options.text_file else 1,
+        mix=create_mix(consortium, options.narrative_percent),
         silo_config_paths=[cluster.get_silo_config_path(name) for name in names],
     )
 

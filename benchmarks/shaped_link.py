@@ -2,6 +2,7 @@
 
 import asyncio
 import multiprocessing
+import random
 import socket
 import time
 from collections.abc import Collection, Iterator
@@ -15,13 +16,16 @@ UPLOAD, DOWNLOAD = range(2)
 class ShapedLink:
     """`byte_counts` holds the bytes of each direction so far."""
 
-    def __init__(self, addresses: Collection[str], mbit_s: float, round_trip_s: float) -> None:
+    def __init__(
+        self, addresses: Collection[str], mbit_s: float, round_trip_s: float, jitter_s: float
+    ) -> None:
         self.listener = socket.create_server(("127.0.0.1", 0))
         self.url = f"http://127.0.0.1:{self.listener.getsockname()[1]}"
         self.byte_counts = multiprocessing.RawArray("q", 2)
         self._addresses = addresses
         self._bytes_per_s = mbit_s * 1e6 / 8
         self._delay_s = round_trip_s / 2
+        self._jitter_s = jitter_s / 2
         self._idle_at_s = [0.0, 0.0]
 
     def serve_forever(self) -> None:
@@ -60,7 +64,8 @@ class ShapedLink:
                 start_s = max(self._idle_at_s[direction], time.monotonic())
                 end_s = self._idle_at_s[direction] = start_s + len(chunk) / self._bytes_per_s
                 self.byte_counts[direction] += len(chunk)
-                in_flight.put_nowait((end_s + self._delay_s, chunk))
+                delay_s = self._delay_s + random.uniform(0, self._jitter_s)
+                in_flight.put_nowait((end_s + delay_s, chunk))
                 await asyncio.sleep(end_s - MAX_BACKLOG_S - time.monotonic())
         in_flight.put_nowait(None)
         await delivery
@@ -68,10 +73,10 @@ class ShapedLink:
 
 @contextmanager
 def open_shaped_link(
-    addresses: Collection[str], mbit_s: float, round_trip_s: float
+    addresses: Collection[str], mbit_s: float, round_trip_s: float, jitter_s: float = 0
 ) -> Iterator[ShapedLink]:
     """Yield a proxy, in its own process, that reaches only `addresses`."""
-    link = ShapedLink(addresses, mbit_s, round_trip_s)
+    link = ShapedLink(addresses, mbit_s, round_trip_s, jitter_s)
     with link.listener:
         process = multiprocessing.Process(target=link.serve_forever, daemon=True)
         process.start()

@@ -1,193 +1,187 @@
-"""Measure the CPU time and latency of batches in the silo processes of a running local cluster.
+"""Replay the consortium's plans against one silo's collection, in this process and with no cluster.
 
-A probe with valid evidence replaces the cluster's first replica. That replica and the coordinators
-stay stopped. The probe sends every silo the same batches, open-loop, from 3,000 skewed
-investigators. The questions are the standard mix, for a `bank-000` generated with
-`--seed 1 --silo-count 120`, and only its matches are checked. With --question-file they are that
-file's lines, each of which must match in `bank-000`.
+DIRECTORY is filled on first use, as one of 120 equal silos, and reused by a run with the same
+--document-count and --seed. Each measurement has new questions. The figures cover the search, and
+no link, charge or log. The last line holds them all.
 """
 
 import argparse
-import asyncio
-import gc
-import socket
+import cProfile
+import math
+import os
+import secrets
+import sys
+import threading
 import time
-from collections import Counter
+from collections.abc import Iterator, Sequence
+from concurrent.futures import ThreadPoolExecutor
+from contextlib import contextmanager
+from functools import partial
 from itertools import islice
 from pathlib import Path
-from random import Random
 
-import numpy as np
-import uvloop
-
-from benchmarks.reply_timing import REPLICA, create_identity
-from benchmarks.retrieval.common import (
-    CONSORTIUM,
-    SILO_INDEX,
-    Batch,
-    Query,
-    generate_queries,
-    pack_batches,
-    print_result,
-)
-from fedanswer import AsyncSiloAdmin
-from fedanswer.cluster.local import LocalCluster
-from fedanswer.common.config import parse_address
-from fedanswer.common.network.links import Link, Network
-from fedanswer.common.protocol.answer import Outcome
-from fedanswer.common.protocol.encoding import encode_message
-from fedanswer.common.protocol.fanout import REPLY_HEADER, FanoutKind, SearchBatch
+from benchmarks.retrieval.common import Batch, Query, count_failures, open_collection, pack_batches
+from fedanswer import parse_question
 from fedanswer.common.protocol.plans import create_plan
-from fedanswer.common.protocol.replies import get_reply_dtype
-from fedanswer.member.query import parse_question
-from fedanswer.workload.corpus import count_chunks
-from fedanswer.workload.questions import INVESTIGATOR_COUNT, sample_zipf
+from fedanswer.member.index.collection import Collection
+from fedanswer.member.index.types import ImportBatch
+from fedanswer.member.vectors.model import HUB_DIGEST
+from fedanswer.member.vectors.table import load_word_table
+from fedanswer.workload.corpus import Consortium, count_chunks
+from fedanswer.workload.questions import Question, create_mix, generate_questions
+from fedanswer.workload.report import format_figures
 
-PADDING_BYTES_PER_QUERY = 400  # About what an aggregator adds.
-
-
-class Probe:
-    """The LinkHandler that times and checks every silo's replies."""
-
-    def __init__(self, policy_version: int) -> None:
-        self.links: set[Link] = set()
-        self.latencies_ms: dict[str, list[float]] = {}
-        self.failure_counts: Counter[str] = Counter()
-        self.pending_count = 0
-        self._policy_version = policy_version
-        self._sent: list[tuple[float, np.dtype, np.ndarray]] = []
-        self._random = Random()
-
-    def handle_open(self, link: Link) -> None:
-        if link.peer.role == "member":
-            self.links.add(link)
-
-    def handle_close(self, link: Link) -> None:
-        self.links.discard(link)
-
-    def handle_message(self, link: Link, kind: int, payload: bytes) -> None:
-        if link in self.links and kind == FanoutKind.REPLY:
-            scheduled_s, dtype, wrong_matches = self._sent[REPLY_HEADER.unpack_from(payload)[0]]
-            latency_ms = 1000 * (time.monotonic() - scheduled_s)
-            self.latencies_ms.setdefault(link.peer.name, []).append(latency_ms)
-            reply = np.ndarray((), dtype, payload, REPLY_HEADER.size)
-            is_wrong = (reply["kinds"][:, 0] != 0) == wrong_matches
-            is_wrong &= link.peer.name == CONSORTIUM.silo_names[SILO_INDEX]
-            is_wrong |= reply["outcomes"] != Outcome.CONTRIBUTED.value
-            self.failure_counts[link.peer.name] += int(np.count_nonzero(is_wrong))
-            self.pending_count -= 1
-
-    async def send_batches(self, batches: list[Batch], interval_s: float) -> None:
-        self.latencies_ms.clear()
-        self.failure_counts.clear()
-        messages = [self._create_fields(batch) for batch in batches]
-        start_s = time.monotonic()
-        for index, (batch, message) in enumerate(zip(batches, messages, strict=True)):
-            wrong = [{True: 0, False: 1, None: 2}[query.has_match] for query in batch.queries]
-            scheduled_s = start_s + index * interval_s
-            await asyncio.sleep(scheduled_s - time.monotonic())
-            payload = encode_message(
-                SearchBatch(len(self._sent), timestamp_s=time.time(), **message)
-            )
-            self._sent.append((scheduled_s, get_reply_dtype(batch.plans.shape), np.array(wrong)))
-            for link in self.links:
-                link.send(FanoutKind.BATCH, payload)
-            self.pending_count += len(self.links)
-        async with asyncio.timeout(30):
-            while self.pending_count:
-                await asyncio.sleep(0.01)
-
-    def _create_fields(self, batch: Batch) -> dict[str, object]:
-        ranks = [sample_zipf(self._random, INVESTIGATOR_COUNT) for _ in batch.queries]
-        return {
-            "policy_version": self._policy_version,
-            "timeout_s": 2.5,
-            "top_k": batch.plans.shape.top_k,
-            "plans": batch.plans.plans,
-            "askers": [f"bank-{rank % 12:03}/investigator-{rank}" for rank in ranks],
-            "purposes": ["fraud"] * len(ranks),
-            "padding": bytes(PADDING_BYTES_PER_QUERY * len(ranks)),
-        }
+SILO_COUNT = 120
+SILO_NAME = "bank-000"
+WRITE_INTERVAL_S = 2
+WARM_UP_QUERY_COUNT = 200
 
 
-def measure_cpu_s(pids: dict[str, int]) -> dict[str, float]:
-    """Read each process's CPU clock, whose ID Linux derives from the PID."""
-    return {name: time.clock_gettime(~pid << 3 | 2) for name, pid in pids.items()}
+def import_corpus(consortium: Consortium, options: argparse.Namespace) -> None:
+    """Import the chunks that `options.directory` lacks."""
+    count = options.document_count
+    tokens = [f"{options.seed}/{count}/{index}".encode() for index in range(count_chunks(count))]
+    with open_collection(options.directory) as collection:
+        imported_tokens = collection.get_import_tokens()
+        if not imported_tokens.issubset(tokens):
+            sys.exit(f"{options.directory} holds another --document-count or --seed")
+        batches = (
+            ImportBatch(consortium.generate_chunk(0, count, index), token)
+            for index, token in enumerate(tokens)
+            if token not in imported_tokens
+        )
+        if len(imported_tokens) < len(tokens):
+            list(collection.import_batches(batches, len(os.sched_getaffinity(0))))
+            collection.compact()
 
 
-async def retract_documents(cluster: LocalCluster, rate: float) -> None:
-    config_path, random = cluster.get_silo_config_path(cluster.silo_names[SILO_INDEX]), Random()
-    async with AsyncSiloAdmin.from_config(config_path) as admin:
-        count = (await admin.get_status()).document_count
-        chunk = CONSORTIUM.generate_chunk(SILO_INDEX, count, random.randrange(count_chunks(count)))
-        for document in chunk if rate else ():
-            await asyncio.sleep(random.expovariate(rate))
-            await admin.retract_documents([document.id])
+@contextmanager
+def open_silo(options: argparse.Namespace, core_count: int) -> Iterator[Collection]:
+    """Yield the collection. This thread, and those that it starts, get `core_count` CPUs."""
+    cpus = sorted(os.sched_getaffinity(0))
+    os.sched_setaffinity(0, cpus[:core_count])
+    try:
+        with open_collection(options.directory, core_count) as collection:
+            collection.set_population(SILO_COUNT * options.document_count)
+            collection.set_word_table(load_word_table(HUB_DIGEST, None))
+            yield collection
+    finally:
+        os.sched_setaffinity(0, cpus)
 
 
-def create_queries(options: argparse.Namespace, count: int) -> list[Query]:
-    if options.question_file is None:
-        return generate_queries(count, options.seed)
-    with options.question_file.open() as lines:
-        return [
-            Query(create_plan(parse_question(line)), has_match=True)
-            for line in islice(lines, count)
-        ]
+def create_batches(questions: Iterator[Question], query_count: int, batch_size: int) -> list[Batch]:
+    queries = []
+    for question in islice(questions, query_count):
+        plan = create_plan(parse_question(question.text))
+        is_holder = SILO_NAME in question.expected_silos
+        is_exact = question.is_exact and plan.subjects and (plan.is_ranking_only or not plan.terms)
+        queries.append(Query(plan, is_holder if is_holder or is_exact else None))
+    return pack_batches(queries, batch_size)
 
 
-async def print_measurements(cluster: LocalCluster, options: argparse.Namespace) -> None:
-    pids = {node.name: node.pids[0] for node in cluster.get_status().nodes if node.role == "silo"}
-    batch_count = round(options.batch_rate * options.duration_s)
-    queries = iter(create_queries(options, batch_count * sum(options.batch_sizes)))
-    network = Network(create_identity(cluster))
-    probe = Probe(network.identity.chain.version)
-    address = parse_address(cluster.topology.aggregator_addresses[0][0])
-    server = await asyncio.get_running_loop().create_server(lambda: Link(network, probe), *address)
-    retractions = asyncio.create_task(retract_documents(cluster, options.retraction_rate))
-    await asyncio.sleep(1)
-    while len(probe.links) < len(pids):
-        await asyncio.sleep(0.1)
-    gc.disable()  # A collection in the probe would count as the silos' latency.
-    for size in options.batch_sizes:
-        batches = pack_batches(list(islice(queries, batch_count * size)), size)
-        start_s = measure_cpu_s(pids)
-        await probe.send_batches(batches, 1 / options.batch_rate)
-        end_s = measure_cpu_s(pids)
-        for group in range(options.group_count):
-            names = cluster.silo_names[group :: options.group_count]
-            latencies_ms = np.concatenate([probe.latencies_ms[name] for name in names])
-            cpu_s = sum(end_s[name] - start_s[name] for name in names)
-            print_result(
-                group=group,
-                batch_size=size,
-                cpu_us_per_batch=round(1e6 * cpu_s / len(latencies_ms)),
-                **{f"p{rank}_ms": np.percentile(latencies_ms, rank) for rank in (50, 99, 100)},
-                failure_count=sum(probe.failure_counts[name] for name in names),
-            )
-    retractions.cancel()
-    server.close()
-    network.close()
+def search_batch(collection: Collection, batch: Batch) -> tuple[float, float, object]:
+    """Return the elapsed milliseconds, this thread's CPU milliseconds, and the reply."""
+    started_at, initial_cpu_s = time.perf_counter(), time.thread_time()
+    reply = collection.search(*batch[1:], math.inf)
+    cpu_s = time.thread_time() - initial_cpu_s
+    return 1000 * (time.perf_counter() - started_at), 1000 * cpu_s, reply
+
+
+def format_distribution(values_ms: Sequence[float]) -> str:
+    """Return P50/P99/MAXIMUM."""
+    ordered = sorted(values_ms)
+    return "/".join(f"{ordered[math.ceil(len(ordered) * rank) - 1]:.2f}" for rank in (0.5, 0.99, 1))
+
+
+def write_documents(collection: Collection, consortium: Consortium, stop: threading.Event) -> None:
+    while not stop.wait(WRITE_INTERVAL_S / 2):
+        document = consortium.create_retractable_document(time.time_ns())
+        collection.add_documents([document])
+        stop.wait(WRITE_INTERVAL_S / 2)
+        collection.retract_documents([document.id])
+
+
+def measure_throughput(
+    collection: Collection, consortium: Consortium, batches: list[Batch], core_count: int
+) -> dict[str, object]:
+    """Keep one batch in flight for each core, beside single imports and retractions."""
+    stop = threading.Event()
+    with ThreadPoolExecutor(1) as writer, ThreadPoolExecutor(core_count) as pool:
+        writes = writer.submit(write_documents, collection, consortium, stop)
+        started_at, initial_cpu_s = time.monotonic(), time.process_time()
+        try:
+            results = list(pool.map(partial(search_batch, collection), batches))
+            elapsed_s, cpu_s = time.monotonic() - started_at, time.process_time() - initial_cpu_s
+        finally:
+            stop.set()
+        writes.result()
+    durations_ms, _, replies = zip(*results, strict=True)
+    query_count = sum(len(batch.queries) for batch in batches)
+    return {
+        "batch_ms": format_distribution(durations_ms),
+        "failure_count": sum(map(count_failures, batches, replies)),
+        "cpu_ms_per_query": round(1000 * cpu_s / query_count, 3),
+        "queries_per_s": round(query_count / elapsed_s, 1),
+    }
+
+
+def parse_options() -> argparse.Namespace:
+    parser = argparse.ArgumentParser(
+        description=__doc__, formatter_class=argparse.ArgumentDefaultsHelpFormatter
+    )
+    add = parser.add_argument
+    add("directory", type=Path)
+    add("--text-file", type=Path, required=True, help="real narratives, as CSV")
+    add("--document-count", type=int, default=5000, help="of the silo")
+    add("--seed", type=int, default=0, help="of the corpus")
+    add("--cores", type=int, nargs="+", default=[1], help="measure the throughput on each count")
+    add("--query-count", type=int, default=4000, help="of each measurement")
+    add("--batch-size", type=int, default=10, help="queries")
+    add("--narrative-percent", type=float, default=5, help="of the questions")
+    add("--hot-percent", type=float, default=25, help="of the questions; the others are new")
+    add("--stream-seed", type=int, default=secrets.randbits(32), help="of the new questions")
+    add("--by-kind", action="store_true", help="also time single queries of each kind")
+    add("--profile", type=Path, help="also write cProfile statistics of one thread here")
+    options = parser.parse_args()
+    if max(options.cores) > (cpu_count := len(os.sched_getaffinity(0))):
+        parser.error(f"--cores exceeds the {cpu_count} available CPUs")
+    return options
 
 
 def main() -> None:
-    parser = argparse.ArgumentParser(description=__doc__)
-    parser.add_argument("cluster_directory", type=Path)
-    parser.add_argument("--question-file", type=Path)
-    parser.add_argument("--batch-sizes", type=int, nargs="+", default=[4, 12, 24])
-    parser.add_argument("--batch-rate", type=float, default=20, help="batches per second")
-    parser.add_argument("--duration-s", type=float, default=10, help="of each batch size")
-    parser.add_argument("--retraction-rate", type=float, default=0, help="per second; permanent")
-    parser.add_argument("--group-count", type=int, default=1, help="report every Nth silo together")
-    parser.add_argument("--seed", type=int, default=0)
-    options = parser.parse_args()
-    cluster = LocalCluster(options.cluster_directory)
-    for node in cluster.get_status().nodes:
-        # The probe does not serve the coordinators' health checks.
-        if node.role == "coordinator" or node.name == REPLICA.name:
-            cluster.stop_node(node.name)
-    # Without a listener, the silos' redials of the stopped store would count as CPU time.
-    with socket.create_server(parse_address(cluster.topology.store_addresses[0]), backlog=4096):
-        uvloop.run(print_measurements(cluster, options))
+    options = parse_options()
+    counts = (options.document_count,) * SILO_COUNT
+    consortium = Consortium(options.seed, SILO_COUNT, options.text_file, counts)
+    import_corpus(consortium, options)
+    generate = partial(generate_questions, consortium)
+    mix = create_mix(consortium, options.narrative_percent)
+    questions = generate(options.stream_seed, hot_share=options.hot_percent / 100, mix=mix)
+    disk_bytes = sum(path.stat().st_size for path in options.directory.rglob("*"))
+    figures: dict[str, object] = {"disk_bytes_per_document": disk_bytes // options.document_count}
+    if options.by_kind or options.profile:
+        with open_silo(options, 1) as collection:
+            search = partial(search_batch, collection)
+            list(map(search, create_batches(questions, WARM_UP_QUERY_COUNT, options.batch_size)))
+            for kind in mix if options.by_kind else ():
+                stream = generate(options.stream_seed + 1, hot_share=0, mix={kind: 1})
+                batches = create_batches(stream, max(options.query_count // 10, 1), 1)
+                figures[f"{kind}_cpu_ms"] = format_distribution([search(b)[1] for b in batches])
+            if options.profile:
+                batches = create_batches(questions, options.query_count, options.batch_size)
+                with cProfile.Profile() as profile:
+                    list(map(search, batches))
+                profile.dump_stats(options.profile)
+    rates = []
+    for core_count in options.cores:
+        with open_silo(options, core_count) as collection:
+            for count in (WARM_UP_QUERY_COUNT, options.query_count):
+                batches = create_batches(questions, count, options.batch_size)
+                result = measure_throughput(collection, consortium, batches, core_count)
+        figures |= {f"{name}_on_{core_count}": value for name, value in result.items()}
+        rates.append(result["queries_per_s"])
+    if len(rates) > 1:
+        figures["speedup"] = round(rates[-1] / rates[0], 2)
+    print(format_figures(figures))
 
 
 if __name__ == "__main__":

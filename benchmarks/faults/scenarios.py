@@ -387,7 +387,7 @@ def observe_responses(trial: Trial) -> None:
     fields = {
         "mix": {"identifier": 1, "absent_identifier": 1},
         "fetch_share": 0,
-        "is_skewed": False,
+        "hot_share": 0,
     }
     with coordinator.serve_profile(trial.cluster.get_profile_path(trial.silos[0])) as path:
         for phase, rate in (("idle", 15), ("loaded", trial.options.rate)):

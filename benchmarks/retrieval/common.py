@@ -40,7 +40,7 @@ def open_collection(directory: Path, thread_count: int = 1) -> Collection:
 def generate_queries(count: int, seed: int, mix: Mapping = DEFAULT_MIX) -> list[Query]:
     """Return queries of distinct questions."""
     queries = []
-    for question in islice(generate_questions(CONSORTIUM, seed, is_skewed=False, mix=mix), count):
+    for question in islice(generate_questions(CONSORTIUM, seed, hot_share=0, mix=mix), count):
         plan = create_plan(parse_question(question.text))
         is_expected = CONSORTIUM.silo_names[SILO_INDEX] in question.expected_silos
         is_known = is_expected or (

@@ -78,7 +78,7 @@ def generate_input(directory, text_file, document_count):
         (directory / f"{index:05}.documents").write_bytes(msgspec.msgpack.encode(chunk))
     for percent in (5, 20):
         questions = generate_questions(
-            consortium, percent, is_skewed=False, mix=create_mix(percent)
+            consortium, percent, hot_share=0, mix=create_mix(consortium, percent)
         )
         groups[f"mix-{percent}"] = [question.text for question in islice(questions, 2000)]
     for question in islice(questions, 2000):

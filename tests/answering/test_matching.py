@@ -270,11 +270,11 @@ def test_typology_omits_distant_cues_and_records_with_only_generic_words(ask):
     assert get_grades(ask(silos, "grandparent scam")) == {0: "possible"}
 
 
-def test_load_generator_accepts_a_lead_in_other_words_only_for_its_typology(ask):
+def test_load_generator_accepts_other_words_only_in_a_possible_match(ask):
     question = Question("pattern", "grandparent scam")
     answer = ask([["Her nephew needed bail."]], question.text)
     assert answer.citations[0].is_partial and find_defect(question, answer) is None
-    filler = [replace(answer.citations[0], excerpt="Lorem ipsum.")]
+    filler = [replace(answer.citations[0], excerpt="Lorem ipsum.", is_partial=False)]
     assert find_defect(question, replace(answer, citations=filler)) == "irrelevant_excerpt"
 
 

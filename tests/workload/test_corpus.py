@@ -4,7 +4,7 @@ from collections import Counter
 
 import pytest
 
-from fedanswer.common.errors import UsageError
+from fedanswer import FedanswerError
 from fedanswer.workload.corpus import CHUNK_DOCUMENT_COUNT, Consortium
 from fedanswer.workload.questions import generate_questions
 from fedanswer.workload.subjects import create_identifier, create_pattern
@@ -73,7 +73,7 @@ def test_chunks_are_independent_and_depend_on_the_seed():
 
 @pytest.mark.parametrize("is_skewed", [True, False])
 def test_question_mix(is_skewed):
-    stream = generate_questions(Consortium(0, 120), is_skewed=is_skewed)
+    stream = generate_questions(Consortium(0, 120), hot_share=float(is_skewed))
     questions = list(itertools.islice(stream, 5000))
     kinds = Counter(question.kind for question in questions)
     assert kinds["narrative"] == pytest.approx(500, rel=0.15)
@@ -83,5 +83,5 @@ def test_question_mix(is_skewed):
 
 
 def test_invalid_silo_count_is_named():
-    with pytest.raises(UsageError, match="silo_count=0"):
+    with pytest.raises(FedanswerError, match="silo_count=0"):
         Consortium(0, 0)

@@ -3,7 +3,7 @@ import shutil
 
 import pytest
 
-from fedanswer.common.errors import UsageError
+from fedanswer import FedanswerError
 from fedanswer.workload.history import (
     AnswerSummary,
     Ask,
@@ -55,13 +55,13 @@ def test_histories_merge_without_duplicates(tmp_path):
 
 
 def test_missing_or_truncated_history_is_an_error(tmp_path):
-    with pytest.raises(UsageError, match="found no"):
+    with pytest.raises(FedanswerError, match="found no"):
         read_history(tmp_path)
     with open_recorder(tmp_path) as record:
         record(create_ask(0))
     (path,) = tmp_path.iterdir()
     path.write_bytes(path.read_bytes()[:-12])
-    with pytest.raises(UsageError, match="truncated"):
+    with pytest.raises(FedanswerError, match="truncated"):
         read_history(tmp_path)
 
 

@@ -12,24 +12,30 @@ from fedanswer.common.errors import UsageError
 from fedanswer.member.client.profile import Profile
 from fedanswer.member.silo.config import SiloConfig
 from fedanswer.workload.canaries import encode_needles, scan_files, scan_process_memory
-from fedanswer.workload.corpus import Consortium
+from fedanswer.workload.corpus import MAX_SILO_COUNT, Consortium
 from fedanswer.workload.history import open_recorder, read_history
 from fedanswer.workload.load import Load, run_load
 from fedanswer.workload.operations import fetch_all_answers
 from fedanswer.workload.population import populate_silos
 from fedanswer.workload.promises import Contract, check_history
-from fedanswer.workload.questions import DEFAULT_MIX, create_mix
+from fedanswer.workload.questions import HOT_SHARE, create_mix
 from fedanswer.workload.report import summarize_history
 
 MAX_PRINTED_VIOLATIONS = 10
 
 app = create_app("Generate corpora and load, and check recorded histories.")
 
-Seed = Annotated[int, typer.Option(help="Seed of the corpora; the same in every command.")]
-SiloCount = Annotated[int, typer.Option(help="Number of silos, named bank-000, bank-001, ...")]
+Seed = Annotated[int, typer.Option(min=0, help="Seed of the corpora; the same in every command.")]
+SiloCount = Annotated[
+    int,
+    typer.Option(min=1, max=MAX_SILO_COUNT, help="Number of silos, named bank-000, bank-001, ..."),
+]
+DocumentCount = Annotated[
+    int, typer.Option(min=0, help="Mean documents per silo; the same in every command.")
+]
 TextFile = Annotated[
     Path | None,
-    typer.Option(exists=True, help="Real narratives, for long documents and pasted questions."),
+    typer.Option(exists=True, help="A CSV file of real narratives, for long documents."),
 ]
 Profiles = Annotated[
     list[Path],
@@ -45,7 +51,7 @@ SiloConfigs = Annotated[
 def generate_corpora(
     *,
     silo_count: SiloCount,
-    document_count: Annotated[int, typer.Option(min=0, help="Mean documents per silo.")] = 10_000,
+    document_count: DocumentCount = 10_000,
     output_directory: Annotated[Path | None, typer.Option(help="Write SILO.jsonl here.")] = None,
     config_paths: SiloConfigs,
     process_count: Annotated[int, typer.Option(min=1, help="Generator processes.")] = 1,
@@ -55,7 +61,7 @@ def generate_corpora(
     """Write all corpora to files, or stream one into the silo of each --config."""
     if bool(output_directory) == bool(config_paths):
         raise UsageError("invalid_argument", "expected either --output-directory or --config")
-    consortium = Consortium(seed, silo_count, text_file)
+    consortium = Consortium(seed, silo_count, text_file).add_parties(document_count)
     if output_directory:
         consortium.write_corpus(output_directory, document_count)
     else:
@@ -83,7 +89,8 @@ def generate_load(
         str | None,
         typer.Option(help="The coordinator whose clock all generators use; by default the first."),
     ] = None,
-    narrative_percent: Annotated[float, typer.Option(min=0, max=100)] = DEFAULT_MIX["narrative"],
+    narrative_percent: Annotated[float | None, typer.Option(min=0, max=100)] = None,
+    document_count: DocumentCount = 10_000,
     text_file: TextFile = None,
     seed: Seed = 0,
 ) -> None:
@@ -95,16 +102,17 @@ def generate_load(
         *(read_config(path, SiloConfig) for path in config_paths[:1]),
     ]
     clock_url = clock_url or next((url for each in configs for url in each.coordinators), None)
+    consortium = Consortium(seed, silo_count, text_file).add_parties(document_count)
     load = Load(
-        Consortium(seed, silo_count, text_file),
+        consortium,
         duration_s,
         profile_paths=profile_paths,
         queries_per_s=rate,
         silo_config_paths=config_paths,
         retractions_per_s=retractions_per_day / 86_400,
         investigator_count=investigator_count,
-        is_skewed=is_skewed,
-        mix=create_mix(narrative_percent),
+        hot_share=HOT_SHARE if is_skewed else 0,
+        mix=create_mix(consortium, narrative_percent),
         stream_seed=stream_seed,
         clock_url=clock_url and clock_url.rstrip("/"),
         https_proxy=configs[0].https_proxy if configs else None,

@@ -13,8 +13,7 @@ from contextlib import asynccontextmanager, suppress
 import aiohttp
 import msgspec
 
-from fedanswer.common.errors import FedanswerError
-from fedanswer.member.client.connector import create_connector
+from fedanswer import FedanswerError
 
 SAMPLE_INTERVAL_S = 1.0
 SAMPLE_TIMEOUT_S = 10.0
@@ -41,6 +40,8 @@ async def record_clock_samples(
     url: str, https_proxy: str | None, record: Callable[[ClockSample], object]
 ) -> AsyncIterator[None]:
     """Sample the coordinator at `url` while the body runs. Only the first sample must succeed."""
+    # A load on one machine needs only the SDK.
+    from fedanswer.member.client.connector import create_connector
 
     async def record_sample() -> None:
         sent_at = read_clock()

@@ -1,25 +1,31 @@
 """A seeded consortium: each silo's documents, and which silos hold each planted fraud ring.
 
-Rings depend only on (`seed`, `silo_count`), so a load generator knows every expected answer
-without the corpora. Every chunk of every silo can be generated independently.
+Rings depend only on (`seed`, `silo_count`), and parties also on `document_counts`, so a load
+generator knows every expected answer without the corpora. Every chunk is generated independently.
 """
 
 from collections.abc import Iterable, Iterator
-from dataclasses import dataclass
-from datetime import UTC, datetime, timedelta
+from dataclasses import dataclass, replace
+from datetime import date, timedelta
 from functools import cached_property
 from pathlib import Path
 from random import Random
+from typing import TYPE_CHECKING, Any, Self
 
 import msgspec
 import numpy as np
 
-from fedanswer.common.errors import UsageError
-from fedanswer.common.protocol.document import Document, DocumentType
+from fedanswer import FedanswerError
 from fedanswer.workload.background import generate_texts
+from fedanswer.workload.parties import NAME_COUNT, Party, PartyTable
 from fedanswer.workload.real_text import extend_texts
 from fedanswer.workload.subjects import create_identifier, create_pattern
 from fedanswer.workload.vocabulary import format_pseudoword
+
+if TYPE_CHECKING:
+    from fedanswer.common.protocol.document import Document
+
+Row = dict[str, Any]  # A document as `import_documents` takes it.
 
 CHUNK_DOCUMENT_COUNT = 5000
 MAX_SILO_COUNT = 3000
@@ -28,9 +34,9 @@ RINGS_PER_SILO = 32
 SIZE_RATIO = 10
 RETRACTABLE_ACCOUNT_COUNT = 8
 
-_TYPES: list[DocumentType] = ["case_note", "call_transcript", "sar"]
+_TYPES = ["case_note", "call_transcript", "sar"]
 _TYPE_SHARES = [0.6, 0.3, 0.1]
-_DATES = [datetime(2024, 1, 1, 9, tzinfo=UTC) + timedelta(days=day) for day in range(1000)]
+_DATES = [f"{date(2024, 1, 1) + timedelta(days=day)}T09:00:00Z" for day in range(1000)]
 _IDENTIFIER_STATEMENTS = (
     "The review linked {} {} to several rapid transfers.",
     "A victim reported {} {} after losing her savings.",
@@ -43,19 +49,24 @@ class Consortium:
     """Generated members. Even-numbered rings share an identifier, odd-numbered ones a pattern.
 
     With the real narratives of `text_file`, documents are long and silos differ tenfold in size.
+    With `document_counts`, the size of each silo, every document also has a counterparty.
     """
 
     seed: int
     silo_count: int
     text_file: Path | None = None
+    document_counts: tuple[int, ...] = ()
 
     def __post_init__(self) -> None:
         if self.seed < 0 or not 1 <= self.silo_count <= MAX_SILO_COUNT:
-            raise UsageError(
+            raise FedanswerError(
                 "invalid_argument",
                 f"expected seed >= 0 and 1 <= silo_count <= {MAX_SILO_COUNT}, "
                 f"got seed={self.seed} and silo_count={self.silo_count}",
             )
+        if max(self.document_counts, default=0) >= (limit := NAME_COUNT // self.silo_count):
+            message = f"expected document_counts below {limit}, got {max(self.document_counts)}"
+            raise FedanswerError("invalid_argument", message)
 
     @cached_property
     def silo_names(self) -> list[str]:
@@ -80,16 +91,47 @@ class Consortium:
             indexes.setdefault(create_identifier(self.seed, index).label, []).append(index)
         return indexes
 
+    @cached_property
+    def parties(self) -> PartyTable:
+        """The counterparties. Needs `document_counts`."""
+        return PartyTable(self.seed, self.document_counts)
+
+    def add_parties(self, mean_count: int) -> Self:
+        """Return a copy with `document_counts` of that mean, if documents are long."""
+        counts = tuple(self.count_documents(index, mean_count) for index in range(self.silo_count))
+        return replace(self, document_counts=counts) if self.text_file and mean_count else self
+
+    def sample_party(self, random: Random, interval: int = 1) -> tuple[Party, frozenset[str]]:
+        """Return a party whose position is a multiple of `interval`, and its holders."""
+        counts = self.document_counts
+        (silo_index,) = random.choices(range(self.silo_count), counts)
+        position = random.randrange(0, counts[silo_index], interval)
+        holders = frozenset(
+            self.silo_names[index]
+            for index in self.parties.list_silo_indexes(silo_index, position)
+            if position < counts[index] and position not in self._fixed_positions[index]
+        )
+        return self.parties.create_party(silo_index, position), holders
+
+    def sample_absent_party(self, random: Random) -> Party:
+        """Return a party whose name and account no silo holds."""
+        position = random.randrange(max(self.document_counts), NAME_COUNT // self.silo_count)
+        return self.parties.create_party(0, position)
+
     def count_documents(self, silo_index: int, mean_count: int) -> int:
-        """Return the size of one silo, given the mean size of all."""
+        """Return the size of one silo: of `document_counts`, or else given the mean size of all."""
+        if self.document_counts:
+            return self.document_counts[silo_index]
         weights = np.geomspace(1, SIZE_RATIO if self.text_file else 1, self.silo_count)
         return round(mean_count * float(weights[silo_index] / weights.mean()))
 
     def get_silo_index(self, silo_name: str) -> int:
-        """Return the index of `silo_name`, or raise UsageError."""
+        """Return the index of `silo_name`, or raise FedanswerError."""
         if silo_name not in self.silo_names:
             expected = f"{self.silo_names[0]} to {self.silo_names[-1]}"
-            raise UsageError("unknown_silo", f"expected a silo from {expected}, got {silo_name!r}")
+            raise FedanswerError(
+                "unknown_silo", f"expected a silo from {expected}, got {silo_name!r}"
+            )
         return self.silo_names.index(silo_name)
 
     def get_canary(self, silo_index: int) -> str:
@@ -104,48 +146,54 @@ class Consortium:
         """Return the account number that every silo's retractable document `serial` holds."""
         return f"82{self.seed % 10**5:05d}{serial % RETRACTABLE_ACCOUNT_COUNT:05d}"
 
-    def create_retractable_document(self, serial: int) -> Document:
+    def create_retractable_row(self, serial: int) -> Row:
         """Return a document that no ring depends on.
 
         Every corpus holds the serials below RETRACTABLE_ACCOUNT_COUNT; a load run imports more.
         """
         text = f"Account {self.get_retractable_account(serial)} was flagged by mistake."
-        return Document(f"RETRACTABLE-{serial}", text, created_at=_DATES[-1])
+        return {"id": f"RETRACTABLE-{serial}", "text": text, "created_at": _DATES[-1]}
 
-    def generate_chunk(
-        self, silo_index: int, document_count: int, chunk_index: int
-    ) -> list[Document]:
+    def generate_rows(self, silo_index: int, document_count: int, chunk_index: int) -> list[Row]:
         """Return one of the `count_chunks(document_count)` chunks of a silo's corpus.
 
         Planted documents (about 400 at most) are spread evenly over the corpus. If they outnumber
         `document_count`, the corpus consists of all of them.
         """
-        name = self.silo_names[silo_index]
-        ring_indexes = [index for index, members in enumerate(self.rings) if name in members]
-        fixed_documents = self._create_fixed_documents(silo_index)
-        planted: list[int | Document] = [*ring_indexes, *fixed_documents]
+        planted = self._locate_planted_items(silo_index, document_count)
         document_count = max(document_count, len(planted))
         start = chunk_index * CHUNK_DOCUMENT_COUNT
         positions = range(start, min(start + CHUNK_DOCUMENT_COUNT, document_count))
 
         generator = np.random.default_rng([self.seed, silo_index, chunk_index])
         texts = generate_texts(generator, len(positions))
+        if self.document_counts:
+            for position in range(start, min(positions.stop, self.document_counts[silo_index])):
+                party = self.parties.create_party(silo_index, position)
+                texts[position - start] += " " + party.format_statement()
         if self.text_file:
             texts = extend_texts(generator, texts, self.text_file)
         types = generator.choice(len(_TYPES), len(positions), p=_TYPE_SHARES).tolist()
         days = generator.integers(0, len(_DATES), len(positions)).tolist()
-        documents = [
-            Document(f"DOC-{position}", text, _TYPES[type_index], None, _DATES[day])
-            for position, text, type_index, day in zip(positions, texts, types, days, strict=True)
-        ]
-        for index, item in enumerate(planted):
-            if (position := index * document_count // len(planted)) in positions:
-                if isinstance(item, int):
-                    item = self._plant_ring(item, silo_index, documents[position - start])
-                documents[position - start] = item
-        return documents
+        rows = []
+        for position, text, type_index, day in zip(positions, texts, types, days, strict=True):
+            row = {"id": f"DOC-{position}", "text": text}
+            row |= {"type": _TYPES[type_index], "created_at": _DATES[day]}
+            item = planted.get(position, row)
+            rows.append(self._plant_ring(item, silo_index, row) if isinstance(item, int) else item)
+        return rows
 
-    def generate_documents(self, silo_index: int, document_count: int) -> Iterator[Document]:
+    def generate_chunk(
+        self, silo_index: int, document_count: int, chunk_index: int
+    ) -> "list[Document]":
+        """Return `generate_rows` in the silo's own type, for callers that bypass the SDK."""
+        return _convert_rows(self.generate_rows(silo_index, document_count, chunk_index))
+
+    def create_retractable_document(self, serial: int) -> "Document":
+        """Return `create_retractable_row` in the silo's own type."""
+        return _convert_rows([self.create_retractable_row(serial)])[0]
+
+    def generate_documents(self, silo_index: int, document_count: int) -> "Iterator[Document]":
         """Yield the corpus of `silo_index`, holding one chunk in memory."""
         for chunk_index in range(count_chunks(document_count)):
             yield from self.generate_chunk(silo_index, document_count, chunk_index)
@@ -156,15 +204,29 @@ class Consortium:
             documents = self.generate_documents(index, self.count_documents(index, document_count))
             write_documents(output_directory / f"{name}.jsonl", documents)
 
-    def _create_fixed_documents(self, silo_index: int) -> list[Document]:
+    @cached_property
+    def _fixed_positions(self) -> list[set[int]]:
+        """The positions of each silo's canary and retractable documents, which have no party."""
+        silos = map(self._locate_planted_items, range(self.silo_count), self.document_counts)
+        return [{key for key, item in items.items() if isinstance(item, dict)} for items in silos]
+
+    def _locate_planted_items(self, silo_index: int, document_count: int) -> dict[int, int | Row]:
+        """Return the ring index or the fixed document at each position that has one."""
+        name = self.silo_names[silo_index]
+        ring_indexes = [index for index, members in enumerate(self.rings) if name in members]
+        items: list[int | Row] = [*ring_indexes, *self._create_fixed_documents(silo_index)]
+        document_count = max(document_count, len(items))
+        return {index * document_count // len(items): item for index, item in enumerate(items)}
+
+    def _create_fixed_documents(self, silo_index: int) -> list[Row]:
         account, canary = self.get_canary_account(silo_index), self.get_canary(silo_index)
         text = f"The holder of account {account} gave the passphrase {canary} to a caller."
         return [
-            Document("CANARY", text, created_at=_DATES[-1]),
-            *map(self.create_retractable_document, range(RETRACTABLE_ACCOUNT_COUNT)),
+            {"id": "CANARY", "text": text, "created_at": _DATES[-1]},
+            *map(self.create_retractable_row, range(RETRACTABLE_ACCOUNT_COUNT)),
         ]
 
-    def _plant_ring(self, ring_index: int, silo_index: int, background: Document) -> Document:
+    def _plant_ring(self, ring_index: int, silo_index: int, background: Row) -> Row:
         random = Random(f"{self.seed}/statement/{ring_index}/{silo_index}")
         if ring_index % 2:
             statement = create_pattern(self.seed, ring_index).format_statement(random)
@@ -172,10 +234,15 @@ class Consortium:
             label, spellings = create_identifier(self.seed, ring_index)
             template = random.choice(_IDENTIFIER_STATEMENTS)
             statement = template.format(label, random.choice(spellings))
-        sentences = background.text.split(". ")
+        sentences = background["text"].split(". ")
         sentences.insert(random.randrange(len(sentences)), statement.removesuffix("."))
-        text = ". ".join(sentences)
-        return msgspec.structs.replace(background, id=f"RING-{ring_index}", text=text)
+        return background | {"id": f"RING-{ring_index}", "text": ". ".join(sentences)}
+
+
+def _convert_rows(rows: list[Row]) -> "list[Document]":
+    from fedanswer.common.protocol.document import Document  # A load needs only the SDK.
+
+    return msgspec.convert(rows, list[Document])
 
 
 def count_chunks(document_count: int) -> int:
@@ -183,7 +250,7 @@ def count_chunks(document_count: int) -> int:
     return max(1, -(-document_count // CHUNK_DOCUMENT_COUNT))
 
 
-def write_documents(path: Path, documents: Iterable[Document]) -> None:
+def write_documents(path: Path, documents: "Iterable[Document]") -> None:
     """Write `documents` to `path` as JSON Lines, creating its directory."""
     path.parent.mkdir(parents=True, exist_ok=True)
     with path.open("wb") as file:

@@ -4,15 +4,17 @@ import hashlib
 import re
 from operator import attrgetter
 
-from fedanswer.common.protocol.answer import Answer
-from fedanswer.member.index.glossary import find_typologies
-from fedanswer.member.text.terms import hash_word
+import msgspec
+import Stemmer  # type: ignore[import-not-found]
+
+from fedanswer import Answer
 from fedanswer.workload.history import AnswerSummary
 from fedanswer.workload.questions import Question
 from fedanswer.workload.vocabulary import FUNCTION_WORDS
 
-_DESCRIPTIVE_KINDS = ("pattern", "absent_pattern", "topic", "narrative")
+_DESCRIPTIVE_KINDS = ("pattern", "absent_pattern", "topic", "typology", "narrative")
 _WORD = re.compile(r"\w+")
+_STEMMER = Stemmer.Stemmer("english")
 
 
 def compute_digest(answer: Answer) -> str:
@@ -24,17 +26,35 @@ def _has_any_word(text: str, words: set[str]) -> bool:
     """Return whether `text` contains one of `words`, or another form of one."""
     if any(map(text.__contains__, words)):
         return True
-    terms = set(map(hash_word, words))
-    return not terms.isdisjoint(map(hash_word, _WORD.findall(text)))
+    return not set(_STEMMER.stemWords(words)).isdisjoint(_STEMMER.stemWords(_WORD.findall(text)))
 
 
-def _has_typology_term(text: str, answer: Answer) -> bool:
-    """Return whether `text` has a name or cue of a typology that the answer's pattern reaches."""
-    if not answer.query or answer.query.subjects:
-        return False
-    terms = set(map(hash_word, _WORD.findall(text)))
-    typologies = find_typologies(tuple(answer.query.pattern.split()))
-    return any(terms & typology.terms for typology in typologies)
+def _collect_words(value: object) -> set[str]:
+    """Return the lower-case words of all strings in nested lists and dictionaries."""
+    if isinstance(value, dict):
+        value = list(value.values())
+    if isinstance(value, list | tuple):
+        return set().union(*map(_collect_words, value))
+    return set(_WORD.findall(value.lower())) if isinstance(value, str) else set()
+
+
+def _list_sent_words(answer: Answer) -> set[str]:
+    """Return the words that members received. Without a typed query, that is the question."""
+    if not (query := getattr(answer, "query", None)):
+        return _collect_words(answer.question)
+    return _collect_words(msgspec.to_builtins(query) | {"question": "", "not_searched": ""})
+
+
+def _count_unsearched_subjects(question: Question, answer: Answer) -> int:
+    """Count the subjects of `question` that were not sent, or that some member did not search."""
+    if not question.subjects:
+        return 0
+    sent_words = _list_sent_words(answer)
+    omissions = [_collect_words(each.text) for each in getattr(answer, "not_searched", ())]
+    return sum(
+        not words <= sent_words or any(map(words.issubset, omissions))
+        for words in map(_collect_words, question.subjects)
+    )
 
 
 def _list_asserted_silos(answer: Answer) -> set[str]:
@@ -42,8 +62,23 @@ def _list_asserted_silos(answer: Answer) -> set[str]:
     return {
         match.silo
         for match in answer.matches
-        if not match.is_partial or any(not subject.reasons for subject in match.subjects or ())
+        if not match.is_partial or any(not each.reasons for each in getattr(match, "subjects", ()))
     }
+
+
+def _has_irrelevant_excerpt(question: Question, answer: Answer) -> bool:
+    """Return whether an excerpt has no word that was asked or sent.
+
+    A possible match may instead hold the cues of a typology, which the generator does not know.
+    """
+    words = _collect_words(question.text).difference(FUNCTION_WORDS)
+    return any(
+        not _has_any_word(excerpt, words)
+        and not _has_any_word(excerpt, _list_sent_words(answer).difference(FUNCTION_WORDS))
+        for citation in answer.citations
+        if (excerpt := (citation.excerpt or "").lower())
+        and not getattr(citation, "is_partial", False)
+    )
 
 
 def find_defect(question: Question, answer: Answer) -> str | None:
@@ -60,13 +95,8 @@ def find_defect(question: Question, answer: Answer) -> str | None:
         return "inconsistent_citations"
     if not all(match.citations for match in answer.matches):
         return "uncited_match"
-    if question.kind in _DESCRIPTIVE_KINDS:
-        words = set(_WORD.findall(question.text.lower())).difference(FUNCTION_WORDS)
-        for citation in answer.citations:
-            if not citation.excerpt or _has_any_word(citation.excerpt.lower(), words):
-                continue
-            if not (citation.is_partial and _has_typology_term(citation.excerpt, answer)):
-                return "irrelevant_excerpt"
+    if question.kind in _DESCRIPTIVE_KINDS and _has_irrelevant_excerpt(question, answer):
+        return "irrelevant_excerpt"
     return None
 
 
@@ -74,7 +104,8 @@ def summarize_answer(question: Question, answer: Answer) -> AnswerSummary:
     """Return what a history keeps of `answer`."""
     matched_silos = {match.silo for match in answer.matches}
     expected_silos = question.expected_silos.intersection(answer.contributed)
-    has_truth = question.is_exact or bool(question.expected_silos)
+    has_truth = question.is_exact or bool(question.expected_silos or question.subjects)
+    full_silos = {match.silo for match in answer.matches if has_truth and not match.is_partial}
     has_identifier = question.kind not in _DESCRIPTIVE_KINDS
     citations = sorted(answer.citations, key=attrgetter("silo"))  # Compresses better.
     return AnswerSummary(
@@ -89,5 +120,10 @@ def summarize_answer(question: Question, answer: Answer) -> AnswerSummary:
         expected_match_count=len(expected_silos),
         found_match_count=len(expected_silos & matched_silos),
         extra_match_count=len(_list_asserted_silos(answer) - expected_silos) if has_truth else 0,
+        listed_match_count=len(matched_silos),
+        full_match_count=len(full_silos),
+        right_full_match_count=len(full_silos & expected_silos),
+        subject_count=len(question.subjects),
+        unsearched_subject_count=_count_unsearched_subjects(question, answer),
         defect=find_defect(question, answer),
     )

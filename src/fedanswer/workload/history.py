@@ -5,6 +5,7 @@ seconds from `read_clock`. A history holds no question or excerpt.
 """
 
 import statistics
+import struct
 import sys
 import uuid
 from collections.abc import Callable, Iterable, Iterator
@@ -15,13 +16,13 @@ from typing import TypeVar
 import msgspec
 import zstandard
 
-from fedanswer.common.errors import ProtocolError, UsageError
-from fedanswer.common.protocol.framing import FRAME_HEADER, FrameParser
+from fedanswer import FedanswerError
 from fedanswer.workload.clocks import ClockOffset, ClockSample
 
 HEADER = b'{"format":"fedanswer-history","version":2}\n'
 FILE_SUFFIX = ".history"
 
+_FRAME_HEADER = struct.Struct(">IB")  # The length of an event, and a zero byte.
 # The long window finds the references of a repeated question (journal/workload.md).
 _COMPRESSION = zstandard.ZstdCompressionParameters(
     compression_level=6, window_log=26, enable_ldm=True, write_checksum=True
@@ -46,6 +47,11 @@ class AnswerSummary(msgspec.Struct, omit_defaults=True, gc=False):
     expected_match_count: int = 0
     found_match_count: int = 0
     extra_match_count: int = 0
+    listed_match_count: int = 0
+    full_match_count: int = 0
+    right_full_match_count: int = 0
+    subject_count: int = 0
+    unsearched_subject_count: int = 0
     defect: str | None = None
 
 
@@ -86,6 +92,12 @@ class Fetch(Operation):
     digest: str | None = None
 
 
+class Import(Operation):
+    """An import of one document."""
+
+    silo: str
+
+
 class Retraction(Operation):
     """A retraction, acknowledged at `finished_at` unless it has an `error`."""
 
@@ -117,7 +129,7 @@ class CpuTime(msgspec.Struct, tag=True):
     cpu_s: float
 
 
-Event = Ask | Fetch | Retraction | Usage | Outage | CpuTime | ClockSample
+Event = Ask | Fetch | Import | Retraction | Usage | Outage | CpuTime | ClockSample
 Recorder = Callable[[Event], object]
 EventT = TypeVar("EventT", bound=Event)
 
@@ -154,7 +166,7 @@ def open_recorder(history_directory: Path) -> Iterator[Recorder]:
 
             def record_event(event: Event) -> None:
                 body = msgspec.msgpack.encode(event)
-                writer.write(FRAME_HEADER.pack(len(body), 0) + body)
+                writer.write(_FRAME_HEADER.pack(len(body), 0) + body)
 
             yield record_event
 
@@ -171,13 +183,13 @@ def read_history(*history_directories: Path) -> list[Event]:
     }
     if not paths:
         names = ", ".join(map(str, history_directories))
-        raise UsageError("invalid_history", f"found no *{FILE_SUFFIX} file under {names}")
+        raise FedanswerError("invalid_history", f"found no *{FILE_SUFFIX} file under {names}")
     files = [list(_read_events(path)) for path in paths.values()]
     history = [event for events in files for event in events]
     if samples := select_events(history, ClockSample):
         if len(urls := sorted({sample.url for sample in samples})) > 1:
             message = f"the histories have different reference clocks {urls}; use one --clock-url"
-            raise UsageError("invalid_history", message)
+            raise FedanswerError("invalid_history", message)
         epoch_s = statistics.median(sample.sent_at - sample.reference_s for sample in samples)
         for events in files:
             _align_operations(events, epoch_s)
@@ -200,22 +212,32 @@ def _align_operations(events: list[Event], epoch_s: float) -> None:
                 event.scheduled_at += shift_s
 
 
+def _pop_frames(buffer: bytearray) -> Iterator[bytearray]:
+    while len(buffer) >= _FRAME_HEADER.size:
+        end = _FRAME_HEADER.size + _FRAME_HEADER.unpack_from(buffer)[0]
+        if end > len(buffer):
+            return
+        yield buffer[_FRAME_HEADER.size : end]
+        del buffer[:end]
+
+
 def _read_events(path: Path) -> Iterator[Event]:
-    decoder, parser = msgspec.msgpack.Decoder(Event), FrameParser()
+    decoder, buffer = msgspec.msgpack.Decoder(Event), bytearray()
     decompressor = zstandard.ZstdDecompressor().decompressobj()
     try:
         with path.open("rb") as file:
             if file.read(len(HEADER)) != HEADER:
-                raise UsageError("invalid_history", f"{path} does not start with {HEADER!r}")
+                raise FedanswerError("invalid_history", f"{path} does not start with {HEADER!r}")
             while chunk := file.read(2**16):
-                for _, body in parser.parse_frames(decompressor.decompress(chunk)):
+                buffer += decompressor.decompress(chunk)
+                for body in _pop_frames(buffer):
                     event = decoder.decode(body)
                     if isinstance(event, Ask) and (answer := event.answer):
                         # Sharing silo names makes a history seven times smaller in memory.
                         answer.contributed = list(map(sys.intern, answer.contributed))
                         answer.cited_silos = list(map(sys.intern, answer.cited_silos))
                     yield event
-    except (zstandard.ZstdError, ProtocolError, msgspec.DecodeError) as error:
-        raise UsageError("invalid_history", f"{path} is malformed: {error}") from error
+    except (zstandard.ZstdError, msgspec.DecodeError) as error:
+        raise FedanswerError("invalid_history", f"{path} is malformed: {error}") from error
     if not decompressor.eof:
-        raise UsageError("invalid_history", f"{path} is truncated")
+        raise FedanswerError("invalid_history", f"{path} is truncated")

@@ -11,7 +11,7 @@ from collections import deque
 from collections.abc import AsyncIterator, Iterator, Mapping, Sequence
 from concurrent.futures import ProcessPoolExecutor, wait
 from contextlib import AsyncExitStack, contextmanager, suppress
-from dataclasses import dataclass, field
+from dataclasses import dataclass
 from pathlib import Path
 from random import Random
 from threading import Barrier, BrokenBarrierError, Event
@@ -24,10 +24,11 @@ from fedanswer.workload.clocks import read_clock, record_clock_samples
 from fedanswer.workload.corpus import Consortium
 from fedanswer.workload.history import CpuTime, Recorder, open_recorder
 from fedanswer.workload.questions import (
-    DEFAULT_MIX,
+    HOT_SHARE,
     INVESTIGATOR_COUNT,
     Question,
     QuestionKind,
+    create_mix,
     create_question,
     generate_questions,
     sample_zipf,
@@ -36,15 +37,17 @@ from fedanswer.workload.report import CLIENT_ROLE
 
 MAX_QUERIES_PER_S_PER_PROCESS = 100  # About half of a CPU.
 STOP_POLL_INTERVAL_S = 0.5
+RETRACTION_BACKLOG = 8  # With `has_imports`, the documents that await their retraction.
 
 
 @dataclass(frozen=True)
 class Load:
     """Questions from the members of `profile_paths`, and retractions at `silo_config_paths`.
 
-    `retractions_per_s` applies to each silo. Generators that run together need distinct values of
-    `stream_seed`. `fetch_share` of the answers are fetched as soon as they arrive. Generators on
-    different machines need the same coordinator as `clock_url`.
+    `retractions_per_s` applies to each silo, which imports single documents at the same rate if
+    `has_imports`. The processes divide `client_count` clients; by default, each has one for every
+    profile. Generators that run together need distinct values of `stream_seed`, and on different
+    machines the same coordinator as `clock_url`. `fetch_share` of the answers are fetched at once.
     """
 
     consortium: Consortium
@@ -54,8 +57,10 @@ class Load:
     silo_config_paths: Sequence[Path] = ()
     retractions_per_s: float = 50_000 / 86_400
     investigator_count: int = INVESTIGATOR_COUNT
-    is_skewed: bool = True
-    mix: Mapping[QuestionKind, float] = field(default_factory=lambda: DEFAULT_MIX)
+    has_imports: bool = True
+    client_count: int | None = None
+    hot_share: float = HOT_SHARE
+    mix: Mapping[QuestionKind, float] | None = None
     fetch_share: float = 0.02
     stream_seed: int = 0
     wait_for_all: bool = False
@@ -137,7 +142,7 @@ class _Worker:
                     record_clock_samples(url, self.load.https_proxy, self.record)
                 )
             if self.index < self.load.query_process_count:
-                connections = (self._connect_client(stack, p) for p in self.load.profile_paths)
+                connections = (self._connect_client(stack, p) for p in self._list_profile_paths())
                 jobs = [self._send_questions(await asyncio.gather(*connections))]
             else:
                 imports = (self._import_documents(stack, p) for p in self.load.silo_config_paths)
@@ -164,11 +169,21 @@ class _Worker:
                 return
             yield scheduled_at
 
+    def _list_profile_paths(self) -> Sequence[Path]:
+        """Return the profile of each client of this process."""
+        load = self.load
+        if load.client_count is None:
+            return load.profile_paths
+        client_count = max(load.client_count, load.query_process_count)
+        indexes = range(self.index, client_count, load.query_process_count)
+        return [load.profile_paths[index % len(load.profile_paths)] for index in indexes]
+
     async def _connect_client(self, stack: AsyncExitStack, profile_path: Path) -> AsyncClient:
         client = await stack.enter_async_context(AsyncClient.from_profile(profile_path))
         # A client verifies evidence before its first request, which is not part of the load.
         # Each kind of question loads its tables on first use.
-        for kind in ("absent_identifier", *self.load.mix.keys() & {"narrative"}):
+        mix = self.load.mix or create_mix(self.load.consortium)
+        for kind in ("absent_identifier", *mix.keys() & {"narrative", "case_narrative"}):
             question = create_question(self.load.consortium, kind, 0)
             await operations.ask_question(client, "warm-up", question)
         return client
@@ -176,13 +191,12 @@ class _Worker:
     async def _send_questions(self, clients: Sequence[AsyncClient]) -> None:
         load = self.load
         random = Random(f"{load.stream_seed}/{self.index}")
-        if load.is_skewed:
-            questions = generate_questions(load.consortium, random.getrandbits(32), mix=load.mix)
-        else:  # Workers split one stream, so that no two of them send the same question.
-            stream = generate_questions(
-                load.consortium, load.stream_seed, is_skewed=False, mix=load.mix
-            )
-            questions = itertools.islice(stream, self.index, None, load.query_process_count)
+        seed = random.getrandbits(32) if load.hot_share else load.stream_seed
+        questions = generate_questions(
+            load.consortium, seed, hot_share=load.hot_share, mix=load.mix
+        )
+        if not load.hot_share:  # Workers split one stream, so that no two send the same question.
+            questions = itertools.islice(questions, self.index, None, load.query_process_count)
 
         async def send_question(rank: int, question: Question, scheduled_at: float) -> None:
             client, investigator = clients[rank % len(clients)], f"investigator-{rank}"
@@ -193,10 +207,14 @@ class _Worker:
             if ask.answer and int(ask.answer.digest[:4], 16) < load.fetch_share * 2**16:
                 self.record(await operations.fetch_answer(client, investigator, ask.answer.id))
 
+        investigator_count = load.investigator_count
+        if load.client_count:  # Each process has its own clients, and so its own investigators.
+            investigator_count = math.ceil(investigator_count / load.query_process_count)
+        first_rank = self.index * investigator_count if load.client_count else 0
         async with asyncio.TaskGroup() as tasks:
             rate = load.queries_per_s / load.query_process_count
             async for scheduled_at in self._schedule_arrivals(random, rate):
-                rank = sample_zipf(random, load.investigator_count)
+                rank = first_rank + sample_zipf(random, investigator_count)
                 tasks.create_task(send_question(rank, next(questions), scheduled_at))
 
     async def _import_documents(
@@ -204,22 +222,33 @@ class _Worker:
     ) -> tuple[AsyncSiloAdmin, deque[str]]:
         admin = await stack.enter_async_context(AsyncSiloAdmin.from_config(config_path))
         first_serial = time.time_ns()  # Retraction is permanent, so each run needs new serials.
+        count = math.ceil(self.load.retractions_per_s * self.load.duration_s)
         documents = [
-            self.load.consortium.create_retractable_document(first_serial + offset)
-            for offset in range(math.ceil(self.load.retractions_per_s * self.load.duration_s))
+            self.load.consortium.create_retractable_row(first_serial + offset)
+            for offset in range(min(count, RETRACTION_BACKLOG) if self.load.has_imports else count)
         ]
         await admin.import_documents(documents)
-        return admin, deque(document.id for document in documents)
+        return admin, deque(document["id"] for document in documents)
 
     async def _send_retractions(self, admin: AsyncSiloAdmin, document_ids: deque[str]) -> None:
         async def send_retraction(document_id: str) -> None:
             self.record(await operations.retract_documents(admin, [document_id]))
+
+        async def send_import() -> None:
+            # Half an interval later, so that it cannot share the retraction's write.
+            await asyncio.sleep(min(0.5 / self.load.retractions_per_s, 1))
+            document = self.load.consortium.create_retractable_row(time.time_ns())
+            self.record(operation := await operations.import_document(admin, document))
+            if not operation.error:
+                document_ids.append(document["id"])
 
         async with asyncio.TaskGroup() as tasks:
             random = Random(f"{self.load.stream_seed}/{admin.member}")
             async for _ in self._schedule_arrivals(random, self.load.retractions_per_s):
                 if document_ids:
                     tasks.create_task(send_retraction(document_ids.popleft()))
+                if self.load.has_imports:
+                    tasks.create_task(send_import())
         if document_ids:  # They would outrank the next run's documents.
             self.record(await operations.retract_documents(admin, document_ids, is_cleanup=True))
         self.record(await operations.read_usage(admin))

@@ -9,11 +9,13 @@ from pathlib import Path
 
 from fedanswer import AsyncClient, AsyncSiloAdmin, FedanswerError
 from fedanswer.workload.clocks import read_clock
+from fedanswer.workload.corpus import Row
 from fedanswer.workload.grading import compute_digest, summarize_answer
 from fedanswer.workload.history import (
     Ask,
     Event,
     Fetch,
+    Import,
     Operation,
     Recorder,
     Retraction,
@@ -55,7 +57,7 @@ async def ask_question(
     if ask.error:
         return ask
     ask.answer = summarize_answer(question, answer)
-    if answer.missed_deadline:
+    if answer.missed_deadline and hasattr(client, "wait_for_missed"):
         async with _observe_operation(wait := Operation()):
             second = await client.wait_for_missed(answer, investigator=investigator)
         ask.second_error, ask.second_delay_s = wait.error, wait.finished_at - ask.finished_at
@@ -73,6 +75,13 @@ async def fetch_answer(
     async with _observe_operation(fetch := Fetch(answer_id, is_final)):
         fetch.digest = compute_digest(await client.fetch(answer_id, investigator=investigator))
     return fetch
+
+
+async def import_document(admin: AsyncSiloAdmin, document: Row) -> Import:
+    """Import `document` alone."""
+    async with _observe_operation(operation := Import(admin.member)):
+        await admin.import_documents([document])
+    return operation
 
 
 async def retract_documents(

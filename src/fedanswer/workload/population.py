@@ -31,5 +31,5 @@ def _import_chunks(
         silo_index = consortium.get_silo_index(admin.member)
         document_count = consortium.count_documents(silo_index, mean_count)
         chunk_indexes = range(first_chunk, count_chunks(document_count), chunk_step)
-        chunks = (consortium.generate_chunk(silo_index, document_count, i) for i in chunk_indexes)
+        chunks = (consortium.generate_rows(silo_index, document_count, i) for i in chunk_indexes)
         admin.import_documents(itertools.chain.from_iterable(chunks))

@@ -5,9 +5,10 @@ from random import Random
 from typing import Literal, NamedTuple
 
 from fedanswer.workload.corpus import Consortium
-from fedanswer.workload.real_text import load_real_text
+from fedanswer.workload.parties import BUSINESS_INTERVAL
+from fedanswer.workload.real_text import load_pasted_narratives, split_sentences
 from fedanswer.workload.subjects import create_identifier, create_pattern, sample_domain_words
-from fedanswer.workload.vocabulary import FUNCTION_WORDS, format_pseudoword
+from fedanswer.workload.vocabulary import FUNCTION_WORDS, TYPOLOGIES, format_pseudoword
 
 QuestionKind = Literal[
     "identifier",
@@ -20,6 +21,13 @@ QuestionKind = Literal[
     "absent_pattern",
     "topic",
     "narrative",
+    "typology",
+    # These need a consortium with `document_counts`.
+    "account",
+    "person",
+    "business",
+    "reference",
+    "case_narrative",
 ]
 
 # 20% identifiers and names, 70% questions of 4 to 8 terms, and 10% narratives of about 50 terms.
@@ -35,8 +43,26 @@ DEFAULT_MIX: Mapping[QuestionKind, float] = {
     "topic": 20,
     "narrative": 10,
 }
+# The consortium's load. One in six has a name or a reference, counting 2 in 9 of `identifier`.
+PARTY_MIX: Mapping[QuestionKind, float] = {
+    "account": 27,
+    "identifier": 7,
+    "absent_identifier": 5,
+    "canary": 1,
+    "retractable": 2,
+    "person": 6,
+    "business": 1,
+    "reference": 8,
+    "pattern": 7,
+    "absent_pattern": 1,
+    "typology": 15,
+    "topic": 15,
+    "case_narrative": 5,
+}
+HOT_SHARE = 0.25
 INVESTIGATOR_COUNT = 3000
-SKEWED_QUESTIONS_PER_KIND = 10_000
+HOT_QUESTIONS_PER_KIND = 100  # Beside new questions.
+SKEWED_QUESTIONS_PER_KIND = 10_000  # If no question is new.
 
 _IDENTIFIER_QUESTIONS = (
     "{value}",
@@ -51,26 +77,49 @@ _PATTERN_QUESTIONS = (
     "Which other members have seen a {role} with a {goods} on {site}, then a {0} {1} and a {2} "
     "{3} over {app}?",
 )
+_NAME_QUESTIONS = (
+    "Who has seen {}?",
+    "Which other members have records of {}?",
+    "Has anyone seen payments to {}?",
+)
+_TYPOLOGY_QUESTIONS = (
+    "Who has seen {typology} cases with a {0} {1}?",
+    "Any {typology} involving a {0}, a {1} and a {2}?",
+)
+_CASE_NARRATIVE = (
+    "Our customer {customer.name} of {customer.town} reported a {0} {1} from her account "
+    "{customer.account}. She works for {employer.business} LLC in {employer.town}. {complaint} "
+    "The counterparties are {first.name}, account {first.account}; {second.name}, account "
+    "{second.account}; and {third.business} LLC, account {third.account}. "
+    "Which other members have seen these counterparties?"
+)
 
 
 class Question(NamedTuple):
     """A question and its truth.
 
     A right answer names every contributing silo of `expected_silos`. If `is_exact`, it asserts
-    no other; otherwise background documents may match too.
+    no other; otherwise background documents may match too. `subjects` must all be searched.
     """
 
     kind: QuestionKind
     text: str
     expected_silos: frozenset[str] = frozenset()
     is_exact: bool = False
+    subjects: tuple[str, ...] = ()
 
 
-def create_mix(narrative_percent: float) -> Mapping[QuestionKind, float]:
-    """Return DEFAULT_MIX with another share of narratives."""
-    scale = (100 - narrative_percent) / (100 - DEFAULT_MIX["narrative"])
-    mix = {kind: scale * share for kind, share in DEFAULT_MIX.items()}
-    return mix | {"narrative": narrative_percent}
+def create_mix(
+    consortium: Consortium, narrative_percent: float | None = None
+) -> Mapping[QuestionKind, float]:
+    """Return the mix that fits `consortium`, optionally with another share of narratives."""
+    mix = PARTY_MIX if consortium.document_counts else DEFAULT_MIX
+    if narrative_percent is None:
+        return mix
+    narrative_kind: QuestionKind = "case_narrative" if consortium.document_counts else "narrative"
+    scale = (100 - narrative_percent) / (100 - mix[narrative_kind])
+    scaled_mix = {kind: scale * share for kind, share in mix.items()}
+    return scaled_mix | {narrative_kind: narrative_percent}
 
 
 def sample_zipf(random: Random, count: int) -> int:
@@ -123,12 +172,56 @@ def create_question(consortium: Consortium, kind: QuestionKind, serial: int) -> 
             return Question(kind, text)
         case "narrative":
             if consortium.text_file:
-                sentences = [random.choice(load_real_text(consortium.text_file).narratives)]
+                sentences = [random.choice(load_pasted_narratives(consortium.text_file))]
             else:
                 sentences = [_create_sentence(random) for _ in range(6)]
             statement = create_pattern(consortium.seed, ring_index).format_statement(random)
             sentences.insert(random.randrange(len(sentences)), statement)
             return Question(kind, " ".join(sentences), members)
+        case "typology":
+            template, typology = random.choice(_TYPOLOGY_QUESTIONS), random.choice(TYPOLOGIES)
+            words = sample_domain_words(random, 3)
+            return Question(kind, template.format(*words, typology=typology))
+        case "account":
+            party, holders = consortium.sample_party(random)
+            text = random.choice(_IDENTIFIER_QUESTIONS).format(
+                *sample_domain_words(random, 2), label="account", value=party.account
+            )
+            return Question(kind, text, holders, is_exact=True, subjects=(party.account,))
+        case "person" | "business":
+            interval = BUSINESS_INTERVAL if kind == "business" else 1
+            party, holders = consortium.sample_party(random, interval)
+            name, suffix = (str(party.business), " LLC") if kind == "business" else (party.name, "")
+            text = random.choice(_NAME_QUESTIONS).format(name + suffix)
+            return Question(kind, text, holders, subjects=(name,))
+        case "reference":
+            party, holders = consortium.sample_party(random, consortium.parties.reference_interval)
+            text = "Who has seen a {} {} and a {} with the payment reference {}?".format(
+                *sample_domain_words(random, 3), party.reference
+            )
+            return Question(kind, text, holders, subjects=(str(party.reference),))
+        case "case_narrative":
+            return _create_case_narrative(consortium, random)
+
+
+def _create_case_narrative(consortium: Consortium, random: Random) -> Question:
+    """Return a narrative that asks about three counterparties, and mentions other names too."""
+    samples = [consortium.sample_party(random, interval) for interval in (1, 1, BUSINESS_INTERVAL)]
+    first, second, third = (party for party, _ in samples)
+    complaints = load_pasted_narratives(consortium.text_file) if consortium.text_file else [""]
+    text = _CASE_NARRATIVE.format(
+        *sample_domain_words(random, 2),
+        customer=consortium.sample_absent_party(random),
+        employer=consortium.sample_party(random, BUSINESS_INTERVAL)[0],
+        complaint=" ".join(split_sentences(random.choice(complaints))[:3]),
+        first=first,
+        second=second,
+        third=third,
+    )
+    holders = frozenset[str]().union(*(silos for _, silos in samples))
+    accounts = first.account, second.account, third.account
+    subjects = first.name, second.name, str(third.business), *accounts
+    return Question("case_narrative", text, holders, subjects=subjects)
 
 
 def _create_sentence(random: Random) -> str:
@@ -142,17 +235,19 @@ def generate_questions(
     consortium: Consortium,
     stream_seed: int = 0,
     *,
-    is_skewed: bool = True,
-    mix: Mapping[QuestionKind, float] = DEFAULT_MIX,
+    hot_share: float = HOT_SHARE,
+    mix: Mapping[QuestionKind, float] | None = None,
 ) -> Iterator[Question]:
-    """Yield questions forever: Zipf-distributed within each kind, or else never the same text."""
-    random = Random(f"{consortium.seed}/stream/{stream_seed}")
+    """Yield questions forever. `hot_share` are Zipf-distributed, and the others never repeat."""
+    random, hot_random = Random(f"{consortium.seed}/stream/{stream_seed}"), Random(stream_seed)
+    hot_count = HOT_QUESTIONS_PER_KIND if hot_share < 1 else SKEWED_QUESTIONS_PER_KIND
+    mix = mix or create_mix(consortium)
     kinds, weights = list(mix), list(mix.values())
     seen_hashes: set[int] = set()
     while True:
         (kind,) = random.choices(kinds, weights)
-        if is_skewed:
-            yield create_question(consortium, kind, sample_zipf(random, SKEWED_QUESTIONS_PER_KIND))
+        if hot_random.random() < hot_share:
+            yield create_question(consortium, kind, sample_zipf(random, hot_count))
             continue
         # A small consortium can run out of texts of one kind, so the attempts are bounded.
         for _ in range(8):

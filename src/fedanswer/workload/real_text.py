@@ -1,50 +1,73 @@
 """Long documents and pasted narratives: real sentences, and people with census frequencies."""
 
+import csv
+import gzip
 import re
+from collections.abc import Iterator
 from functools import cache
+from itertools import islice
 from pathlib import Path
-from typing import NamedTuple
 
 import numpy as np
 from numpy.typing import NDArray
 
-from fedanswer.common.errors import UsageError
-from fedanswer.common.protocol.document import Document
-from fedanswer.importers import read_documents
+from fedanswer import FedanswerError
 
 PASTED_NARRATIVE_INTERVAL = 10  # Every tenth narrative is in no document.
+MAX_PASTED_COUNT = 2000
 MAX_PASTED_LENGTH = 4000
 MAX_SENTENCE_LENGTH = 400
 # A log-normal count of real sentences. With the generated text, a document averages 1.7 KB, and
 # one in a thousand exceeds 12 KB.
-SENTENCE_COUNT_MU, SENTENCE_COUNT_SIGMA = 1.72, 1.0
+SENTENCE_COUNT_MU, SENTENCE_COUNT_SIGMA = 1.6, 1.0
 FIRST_BIRTH_DAY, BIRTH_DAY_COUNT = np.datetime64("1942-01-01"), 23_000
 
 _SENTENCE_END = re.compile(r"(?<=[.?!])\s+")
 
 
-class RealText(NamedTuple):
-    """Distinct `sentences` for documents, and other `narratives` for questions."""
+def _read_narratives(path: Path) -> Iterator[str]:
+    """Yield the longest cell of each row of a CSV file with a header, which may be gzipped."""
+    open_file = gzip.open if path.suffix == ".gz" else open
+    try:
+        with open_file(path, "rt", encoding="utf-8", newline="") as file:
+            for row in islice(filter(None, csv.reader(file)), 1, None):
+                yield max(row, key=len)
+    except (OSError, EOFError, UnicodeError, csv.Error) as error:
+        raise FedanswerError("invalid_argument", f"{path} is not UTF-8 CSV: {error}") from error
 
-    sentences: list[str]
-    narratives: list[str]
+
+def split_sentences(text: str) -> list[str]:
+    """Return the complete sentences of `text` that have at most MAX_SENTENCE_LENGTH characters."""
+    return [
+        sentence
+        for sentence in _SENTENCE_END.split(" ".join(text.split()))
+        if len(sentence) <= MAX_SENTENCE_LENGTH and sentence.endswith((".", "?", "!"))
+    ]
 
 
 @cache
-def load_real_text(path: Path) -> RealText:
-    """Read narratives from a file in any import format."""
-    texts = [
-        " ".join(row.text.split()) for row in read_documents([path]) if isinstance(row, Document)
+def load_pasted_narratives(path: Path) -> list[str]:
+    """Return narratives for questions."""
+    texts = islice(_read_narratives(path), 0, None, PASTED_NARRATIVE_INTERVAL)
+    narratives = [
+        " ".join(text.split())[:MAX_PASTED_LENGTH] for text in islice(texts, MAX_PASTED_COUNT)
     ]
-    narratives = [text[:MAX_PASTED_LENGTH] for text in texts[::PASTED_NARRATIVE_INTERVAL]]
-    del texts[::PASTED_NARRATIVE_INTERVAL]
-    distinct = dict.fromkeys(sentence for text in texts for sentence in _SENTENCE_END.split(text))
-    sentences = [
-        each for each in distinct if len(each) <= MAX_SENTENCE_LENGTH and each[-1] in ".?!"
-    ]
-    if not sentences:
-        raise UsageError("invalid_argument", f"{path} holds too few readable narratives")
-    return RealText(sentences, narratives)
+    return _require_texts(narratives, path)
+
+
+@cache
+def load_sentences(path: Path) -> list[str]:
+    """Return the distinct sentences of the other narratives, for documents."""
+    rows = enumerate(_read_narratives(path))
+    texts = (text for index, text in rows if index % PASTED_NARRATIVE_INTERVAL)
+    sentences = dict.fromkeys(sentence for text in texts for sentence in split_sentences(text))
+    return _require_texts(list(sentences), path)
+
+
+def _require_texts(texts: list[str], path: Path) -> list[str]:
+    if not texts:
+        raise FedanswerError("invalid_argument", f"{path} holds too few readable narratives")
+    return texts
 
 
 @cache
@@ -64,7 +87,7 @@ def _sample_names(generator: np.random.Generator, count: int, *keys: str) -> lis
 
 def extend_texts(generator: np.random.Generator, texts: list[str], path: Path) -> list[str]:
     """Return each of `texts` followed by a person with a birth date, and by real sentences."""
-    sentences, count = load_real_text(path).sentences, len(texts)
+    sentences, count = load_sentences(path), len(texts)
     given_names = _sample_names(generator, count, "first:female", "first:male")
     surnames = _sample_names(generator, count, "last")
     birth_dates = (FIRST_BIRTH_DAY + generator.integers(0, BIRTH_DAY_COUNT, count)).tolist()

@@ -12,6 +12,7 @@ from fedanswer.workload.history import (
     CpuTime,
     Event,
     Fetch,
+    Import,
     Operation,
     Outage,
     Retraction,
@@ -42,6 +43,8 @@ class Report(msgspec.Struct):
     p99_ms: float
     max_ms: float
     worst_window_p99_ms: float
+    first_answer_p50_ms: float  # Both ignore correctness, but a refusal is infinite.
+    first_answer_p99_ms: float
     answered_p99_ms: float  # For diagnosis: omits refusals, and ignores correctness.
     send_lag_p99_ms: float  # High if the load generator itself lacked CPU time.
     completeness: float
@@ -54,12 +57,17 @@ class Report(msgspec.Struct):
     member_recall: float
     member_precision: float
     member_precision_by_kind: dict[str, float]  # The share of named members that were planted.
+    member_recall_by_kind: dict[str, float]  # The share of holders that are listed.
+    full_match_precision_by_kind: dict[str, float]  # The share of full matches that are holders.
+    unsearched_subject_share: float
     wrong_answers: dict[str, int]
     refusals: dict[str, int]
     refusal_p50_ms: float
     refusal_max_ms: float
     fetch_errors: dict[str, int]
     fetch_p99_ms: float
+    import_errors: dict[str, int]
+    import_p99_ms: float
     retraction_errors: dict[str, int]
     retraction_p99_ms: float
     cleanup_retraction_max_ms: float
@@ -97,6 +105,8 @@ def summarize_history(history: Sequence[Event], unhealthy_silos: Collection[str]
     answers = [answer for _, answer in select_answers(asks)]
     fetches, retractions = select_events(history, Fetch), select_events(history, Retraction)
     latencies_s = [get_latency_s(ask) for ask in asks]
+    waits_s = [ask.finished_at - ask.scheduled_at if ask.answer else math.inf for ask in asks]
+    imports = select_events(history, Import)
     started_at = min((ask.scheduled_at for ask in asks), default=0)
     elapsed_s = max((ask.finished_at for ask in asks), default=0) - started_at
     windows = defaultdict(list)
@@ -133,6 +143,8 @@ def summarize_history(history: Sequence[Event], unhealthy_silos: Collection[str]
         worst_window_p99_ms=max(
             (compute_percentile_ms(window, 99) for window in windows.values()), default=math.nan
         ),
+        first_answer_p50_ms=compute_percentile_ms(waits_s, 50),
+        first_answer_p99_ms=compute_percentile_ms(waits_s, 99),
         answered_p99_ms=compute_percentile_ms(
             (ask.finished_at - ask.scheduled_at for ask in asks if ask.answer), 99
         ),
@@ -147,12 +159,23 @@ def summarize_history(history: Sequence[Event], unhealthy_silos: Collection[str]
         member_recall=_compute_ratio(found_count, expected_count, 6),
         member_precision=_compute_precision(answers),
         member_precision_by_kind=_compute_precision_by_kind(asks),
+        member_recall_by_kind=_compute_shares(asks, "found_match_count", "expected_match_count"),
+        full_match_precision_by_kind=_compute_shares(
+            asks, "right_full_match_count", "full_match_count"
+        ),
+        unsearched_subject_share=_compute_ratio(
+            sum(answer.unsearched_subject_count for answer in answers),
+            sum(answer.subject_count for answer in answers),
+            6,
+        ),
         wrong_answers=dict(Counter(defects)),
         refusals=_count_errors(asks),
         refusal_p50_ms=_compute_duration_ms([ask for ask in asks if ask.error], 50),
         refusal_max_ms=_compute_duration_ms([ask for ask in asks if ask.error], 100),
         fetch_errors=_count_errors(fetches),
         fetch_p99_ms=_compute_duration_ms([each for each in fetches if not each.error], 99),
+        import_errors=_count_errors(imports),
+        import_p99_ms=_compute_duration_ms([each for each in imports if not each.error], 99),
         retraction_errors=_count_errors(retractions),
         retraction_p99_ms=_compute_duration_ms(
             [each for each in retractions if not each.error and not each.is_cleanup], 99
@@ -199,6 +222,16 @@ def _compute_precision_by_kind(asks: Sequence[Ask]) -> dict[str, float]:
         if answer.expected_match_count:
             answers_by_kind[ask.kind].append(answer)
     return {kind: _compute_precision(answers_by_kind[kind]) for kind in sorted(answers_by_kind)}
+
+
+def _compute_shares(asks: Sequence[Ask], numerator: str, denominator: str) -> dict[str, float]:
+    """Return the ratio of the sums of two fields of `AnswerSummary`, for each kind of question."""
+    numerators, denominators = Counter[str](), Counter[str]()
+    for ask, answer in select_answers(asks):
+        numerators[ask.kind] += getattr(answer, numerator)
+        denominators[ask.kind] += getattr(answer, denominator)
+    kinds = sorted(+denominators)
+    return {kind: _compute_ratio(numerators[kind], denominators[kind], 4) for kind in kinds}
 
 
 def _count_errors(operations: Iterable[Operation]) -> dict[str, int]:

@@ -11,6 +11,7 @@ from fedanswer.workload.vocabulary import (
     GOODS,
     PSEUDOWORD_COUNT,
     ROLES,
+    TRADES,
     VICTIMS,
     format_pseudoword,
 )
@@ -100,7 +101,7 @@ def create_identifier(seed: int, serial: int, *, is_planted: bool = True) -> Ide
             unaccented = unicodedata.normalize("NFD", value).encode("ascii", "ignore").decode()
             spellings = [value, unaccented, unaccented.upper()]
         case _:
-            value = f"{name} {random.choice(['Trading', 'Logistics', 'Holdings', 'Imports'])}"
+            value = f"{name} {random.choice(TRADES)}"
             spellings = [f"{value} LLC", f"{value}, LLC", f"{value.upper()} LLC"]
     return Identifier(label, spellings)
 

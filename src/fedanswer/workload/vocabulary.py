@@ -40,11 +40,48 @@ miners nannies barbers athletes florists sailors welders bakers janitors
 puppy timeshare tractor piano yacht visa scholarship generator saddle telescope motorhome
 sculpture trampoline greenhouse aquarium snowmobile tapestry kayak chandelier harpsichord
 """
+# A payment reference has one word of each block.
+_REFERENCE_WORDS = """
+amber azure bronze copper coral crimson golden indigo ivory jade maroon olive purple scarlet silver
+violet autumn winter summer spring northern southern eastern western quiet gentle bright misty
+sunny frosty windy rainy rocky sandy mossy dusty velvet marble granite crystal wooden woolen silken
+rustic noble humble merry lucky brave swift tall tiny giant hollow narrow ancient polar lunar solar
+alpine coastal tropical emerald cobalt
+
+falcon heron otter badger beaver bison camel cobra condor coyote cricket dolphin eagle ferret finch
+gazelle gecko gopher hornet jaguar kestrel lemur leopard lizard llama lobster magpie mantis marmot
+moose osprey oyster panda panther parrot pelican penguin pigeon rabbit raven salmon sparrow spider
+tiger toucan turtle walrus weasel zebra cedar maple willow birch poplar spruce walnut orchid tulip
+clover thistle lotus bamboo cactus juniper
+
+river meadow harbor canyon valley summit island lagoon glacier prairie forest garden orchard desert
+ridge creek brook cove marsh grove cliff dune plateau tundra bridge castle cottage tower tunnel
+lantern anchor barrel basket candle compass hammer kettle ladder mirror pebble pillow ribbon shovel
+spindle trumpet violin wagon whistle window blanket bucket button carpet chimney feather fountain
+helmet jacket pencil quilt rocket sandal teapot thimble
+"""
+_TOWNS = """
+Akron Albany Amarillo Asheville Bakersfield Boise Boulder Chattanooga Dayton Duluth Eugene Fargo
+Flagstaff Fresno Galveston Hartford Kalamazoo Knoxville Lansing Laredo Macon Modesto Ogden Peoria
+Roanoke Sarasota Scranton Spokane Tacoma Toledo Topeka Wichita
+"""
+_TYPOLOGIES = """
+romance scam, pig butchering, grandparent scam, elder exploitation, bank impersonation, refund scam,
+gift card scam, lottery scam, advance fee, job scam, rental scam, puppy scam, overpayment scam,
+business email compromise, invoice fraud, payroll diversion, check washing, mail theft, kiting,
+counterfeit check, card cracking, skimming, card testing, friendly fraud, account takeover,
+sim swap, phishing, credential stuffing, synthetic identity, identity theft, loan stacking,
+money mule, structuring, funnel account
+"""
 
 FUNCTION_WORDS = _FUNCTION_WORDS.split()
 DOMAIN_WORDS = _DOMAIN_WORDS.split()
 ORDINARY_WORDS = _ORDINARY_WORDS.split()
 ROLES, VICTIMS, GOODS = (block.split() for block in _SLOT_WORDS.split("\n\n"))
+REFERENCE_WORDS = [block.split() for block in _REFERENCE_WORDS.split("\n\n")]
+TOWNS = _TOWNS.split()
+TYPOLOGIES = [name.strip() for name in _TYPOLOGIES.split(",")]
+TRADES = ["Trading", "Logistics", "Holdings", "Imports"]
 FIRST_NAMES = ["José", "Zoë", "André", "Inés", "Marta", "Dmitri", "Amara", "Wei", "Priya", "Omar"]
 # Background documents hold only the pseudowords with a rank below PSEUDOWORD_COUNT.
 PSEUDOWORD_COUNT = 200_000

@@ -1,0 +1,76 @@
+"""Creates a cluster that holds the generated corpora, and starts it again for each run."""
+
+import argparse
+import os
+import sys
+import tempfile
+import time
+from dataclasses import replace
+from pathlib import Path
+
+import msgspec
+
+from benchmarks.main_job.cluster import Cluster, Node, set_affinity
+from fedanswer.workload.corpus import Consortium
+from fedanswer.workload.population import populate_silos
+
+MANIFEST_NAME = "benchmark.json"  # Written once every corpus is imported.
+
+
+class Manifest(msgspec.Struct):
+    seed: int
+    text_file: str
+    document_counts: tuple[int, ...]
+
+
+def prepare_cluster(cluster: Cluster, options: argparse.Namespace) -> Consortium:
+    """Return the consortium that `cluster` holds, after creating and filling it if it is new."""
+    manifest_path = cluster.directory / MANIFEST_NAME
+    if not manifest_path.exists():
+        consortium = Consortium(options.seed, options.silo_count, options.text_file.resolve(True))
+        consortium = consortium.add_parties(options.document_count)
+        if counts := tuple(options.silo_sizes):
+            consortium = replace(consortium, silo_count=len(counts), document_counts=counts)
+        create_cluster(cluster, consortium, options)
+        manifest = Manifest(consortium.seed, str(consortium.text_file), consortium.document_counts)
+        manifest_path.write_bytes(msgspec.json.encode(manifest))
+    manifest = msgspec.json.decode(manifest_path.read_bytes(), type=Manifest)
+    counts = manifest.document_counts
+    return Consortium(manifest.seed, len(counts), Path(manifest.text_file), counts)
+
+
+def create_cluster(cluster: Cluster, consortium: Consortium, options: argparse.Namespace) -> None:
+    document_count = sum(consortium.document_counts)
+    arguments = ["--replicas", options.replica_count, "--aggregators", options.aggregator_count]
+    if "--population" in cluster.run_command("up", "--help"):
+        arguments += ["--population", options.population or document_count]
+    with tempfile.TemporaryDirectory() as corpus_directory:
+        for name in consortium.silo_names:
+            Path(corpus_directory, f"{name}.jsonl").touch()
+        cluster.run_command("up", "--no-gateway", "--corpus", corpus_directory, *arguments)
+    started_at = time.monotonic()
+    paths = [cluster.get_silo_config_path(name) for name in reversed(consortium.silo_names)]
+    process_count = min(len(os.sched_getaffinity(0)), 2 * len(paths))
+    populate_silos(consortium, paths, max(consortium.document_counts), process_count)
+    elapsed_s = time.monotonic() - started_at
+    print(f"Imported {document_count} documents in {elapsed_s:.0f} s.", file=sys.stderr)
+
+
+def start_cluster(cluster: Cluster, cores_per_silo: int) -> dict[str, Node]:
+    """Return the running nodes. Those that are no silo share the other CPUs with this process."""
+    status = cluster.get_status()
+    if not status.ready or not all(node.pids for node in status.nodes):
+        cluster.run_command("up")
+        status = cluster.get_status()
+    if not cores_per_silo:
+        return {node.name: node for node in status.nodes}
+    cpus = sorted(os.sched_getaffinity(0))
+    for silo in (node for node in status.nodes if node.role == "silo"):
+        cpus, silo_cpus = cpus[:-cores_per_silo], set(cpus[-cores_per_silo:])
+        if not cpus:
+            sys.exit(f"{cores_per_silo=} leaves no CPU for the other nodes and the clients")
+        if os.sched_getaffinity(silo.pids[0]) != silo_cpus:
+            cluster.restart_node(silo.name, silo_cpus)  # A silo counts its CPUs when it starts.
+    set_affinity((node for node in status.nodes if node.role != "silo"), cpus)
+    os.sched_setaffinity(0, cpus)
+    return cluster.get_nodes()
