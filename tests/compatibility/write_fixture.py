@@ -1,4 +1,4 @@
-"""Write release-0.1.0.tar.xz. Run it with the interpreter of release 0.1.0 (commit 28f1b5c):
+"""Write release-VERSION.tar.xz with the interpreter of 0.1.0 (commit 28f1b5c) or 0.2.0 (5182248):
 
     RELEASE/.venv/bin/python -m tests.compatibility.write_fixture
 
@@ -9,22 +9,29 @@ Never write the archive with later code to make a test pass.
 
 import json
 import os
+import secrets
 import shutil
 import tarfile
 import tempfile
 import time
+from importlib.metadata import version
 from pathlib import Path
 
 import fedanswer
+from tests.compatibility.additions_0_2_0 import archive_saved_answers, write_additions
 from tests.compatibility.deployment import (
     ALDER,
     BIRCH,
     CEDAR,
+    DIRECTORY_PLACEHOLDER,
     IDENTIFIER_QUESTION,
     MEMBERS,
     Deployment,
 )
+from tests.compatibility.release import Release
 
+VERSION = version("fedanswer")
+IS_FIRST_RELEASE = VERSION == "0.1.0"
 LIFETIME_DAYS = "36500"
 CHECKPOINT_TIMEOUT_S = 60
 
@@ -35,6 +42,7 @@ SOURCE_OVERRIDES = {
     "_ROOT_EXPIRES_AT_S = datetime(2100,": "_ROOT_EXPIRES_AT_S = datetime(2200,",
     "SNAPSHOT_INTERVAL_BYTES = 64 * 2**20": "SNAPSHOT_INTERVAL_BYTES = 2**14",
     "SNAPSHOT_AMORTIZATION = 16": "SNAPSHOT_AMORTIZATION = 1",
+    "TARGET_ENTRY_BYTES = 128 * 1024": "TARGET_ENTRY_BYTES = 2048",
     "MIN_CHECKPOINT_BYTES = 256 * 1024": "MIN_CHECKPOINT_BYTES = 1024",
     "str(Path(path).absolute()) for": "Path(path).name for",  # The ledger records import paths.
 }
@@ -74,7 +82,7 @@ def copy_release_with_overrides(output_directory):
     )
     for original, replacement in SOURCE_OVERRIDES.items():
         paths = [path for path in output_directory.rglob("*.py") if original in path.read_text()]
-        assert paths, f"No module contains {original!r}; run this script under release 0.1.0"
+        assert paths, f"No module contains {original!r}; run this script under a release"
         for path in paths:
             path.write_text(path.read_text().replace(original, replacement))
 
@@ -109,26 +117,35 @@ def replace_text(path, original, replacement):
     path.write_text(path.read_text().replace(original, replacement))
 
 
+def set_removed_settings(directory):
+    """Use the settings that only release 0.1.0 has."""
+    write_embedding_model(directory / "model")
+    for member, engine in ((BIRCH, '"tantivy"'), (CEDAR, '"numba"\nembedding_model = "./model"')):
+        replace_text(directory / f"members/{member}/silo.toml", '"numba"', engine)
+    topology = json.loads((directory / "cluster.json").read_text())
+    topology["settings"]["concentrates_load"] = True
+    (directory / "cluster.json").write_text(json.dumps(topology))
+
+
+def retract_documents(deployment, member, *document_ids):
+    options = [] if IS_FIRST_RELEASE else ["--allow-unknown"]
+    deployment.run_silo_command(member, "retract", *document_ids, *options)
+
+
 def create_cluster(deployment):
-    """Start a cluster in which each member indexes its documents with different settings."""
     directory = deployment.directory
     initial_corpus = directory.parent / "initial-corpus"
     initial_corpus.mkdir()
     for member in MEMBERS:
         lines = (directory / f"corpus/{member}.jsonl").read_text().splitlines()
         (initial_corpus / f"{member}.jsonl").write_text(lines[-1])
-    deployment.run_cluster_command("up", "--corpus", initial_corpus, "--engine", "numba")
+    options = ["--engine", "numba"] if IS_FIRST_RELEASE else ["--no-word-vectors"]
+    deployment.run_cluster_command("up", "--corpus", initial_corpus, *options)
     deployment.run_cluster_command("down")
-    write_embedding_model(directory / "model")
-    for path, original, replacement in (
-        (f"members/{BIRCH}/silo.toml", '"numba"', '"tantivy"'),
-        (f"members/{CEDAR}/silo.toml", '"numba"', '"numba"\nembedding_model = "./model"'),
-        (f"members/{CEDAR}/silo.toml", 'case_note = "excerpt"', 'case_note = "match_only"'),
-    ):
-        replace_text(directory / path, original, replacement)
-    topology = json.loads((directory / "cluster.json").read_text())
-    topology["settings"]["concentrates_load"] = True
-    (directory / "cluster.json").write_text(json.dumps(topology))
+    config_file = directory / f"members/{CEDAR}/silo.toml"
+    replace_text(config_file, 'case_note = "excerpt"', 'case_note = "match_only"')
+    if IS_FIRST_RELEASE:
+        set_removed_settings(directory)
     deployment.run_cluster_command("up")
     for member in MEMBERS:
         deployment.run_silo_command(member, "import", f"corpus/{member}.jsonl")
@@ -136,11 +153,12 @@ def create_cluster(deployment):
 
 def retract_until_checkpoint(deployment, member):
     """Append retractions until a checkpoint has replaced the files of `member`'s local ledger."""
-    ledger_files = list((deployment.directory / f"data/{member}/ledger").iterdir())
+    pattern = f"data/{member}/ledger/{'*' if IS_FIRST_RELEASE else 'head/*'}"
+    ledger_files = list(deployment.directory.glob(pattern))
     deadline_s = time.monotonic() + CHECKPOINT_TIMEOUT_S
     while any(path.exists() for path in ledger_files):
         assert time.monotonic() < deadline_s, f"member={member!r} wrote no checkpoint"
-        deployment.run_silo_command(member, "retract", "NEVER-IMPORTED")
+        retract_documents(deployment, member, *(secrets.token_hex(8) for _ in range(20)))
 
 
 def rotate_storage_key(deployment):
@@ -168,7 +186,11 @@ def write_initial_state(deployment):
     create_cluster(deployment)
     save_answer(deployment, "before-key-rotation", IDENTIFIER_QUESTION)
     for member in MEMBERS:
-        deployment.run_silo_command(member, "retract", "RETRACTED-EARLY", "NEVER-IMPORTED")
+        retract_documents(deployment, member, "RETRACTED-EARLY", "NEVER-IMPORTED")
+        retract_documents(deployment, member, *(secrets.token_hex(8) for _ in range(300)))
+        assert IS_FIRST_RELEASE or list(
+            deployment.directory.glob(f"data/{member}/ledger/*.segment")
+        )
         retract_until_checkpoint(deployment, member)
     rotate_storage_key(deployment)
     for name, *options in (["alice"], ["auditor", "--auditor"], ["revoked"]):
@@ -180,18 +202,21 @@ def write_initial_state(deployment):
 def write_final_state(deployment):
     """Write the remaining data with the unmodified release, and record the expected outputs."""
     deployment.run_cluster_command("up")
+    if not IS_FIRST_RELEASE:
+        archive_saved_answers(deployment)
     deployment.run_silo_command(ALDER, "revoke", "--investigator", "revoked")
     deployment.run_silo_command(ALDER, "backup", "backup")
-    backup_release_log = deployment.run_silo_command(ALDER, "export-log", "--format", "jsonl")
+    backup_release_log = deployment.export_release_log(ALDER)
     for member in MEMBERS:
-        deployment.run_silo_command(member, "retract", "RETRACTED-LATE")
+        retract_documents(deployment, member, "RETRACTED-LATE")
     answers = {name: save_answer(deployment, name, *QUESTIONS[name]) for name in QUESTIONS}
     assert len(answers["identifier"]["matches"]) == 3
     assert answers["pattern"]["matches"]
     assert {match["is_partial"] for match in answers["partial-match"]["matches"]} == {False, True}
     assert answers["no-match"]["matches"] == []
     assert answers["excluded-silo"]["excluded"] == [BIRCH]
-    expected = {
+    expected = {} if IS_FIRST_RELEASE else write_additions(deployment)
+    expected |= {
         "addresses": {name: node["addresses"] for name, node in deployment.get_nodes().items()},
         "backup_release_log": backup_release_log,
         "cited_documents": deployment.find_cited_documents(IDENTIFIER_QUESTION),
@@ -208,10 +233,7 @@ def write_final_state(deployment):
     }
     deployment.run_cluster_command("stop", CEDAR)
     assert save_answer(deployment, "missed-silo", IDENTIFIER_QUESTION)["missed_deadline"] == [CEDAR]
-    expected["release_logs"] = {
-        member: deployment.run_silo_command(member, "export-log", "--format", "jsonl")
-        for member in MEMBERS
-    }
+    expected["release_logs"] = {member: deployment.export_release_log(member) for member in MEMBERS}
     (deployment.directory / "expected/outputs.json").write_text(json.dumps(expected, indent=2))
 
 
@@ -242,7 +264,8 @@ def main():
                 write_state(deployment)
             finally:
                 deployment.run_cluster_command("down")
-        write_archive(directory, Path(__file__).with_name("release-0.1.0.tar.xz"))
+        deployment.relocate_paths(directory, DIRECTORY_PLACEHOLDER)
+        write_archive(directory, Release(VERSION).fixture_file)
 
 
 if __name__ == "__main__":

@@ -6,18 +6,16 @@ import pytest
 from playwright.sync_api import expect
 
 from fedanswer.cluster.local import LocalCluster
-from tests.compatibility.test_release_0_1_0 import (
-    ANSWER_NAMES,
-    extract_deployment,
-    read_archived_text,
-    run_upgraded_cluster,
-)
+from tests.compatibility.release import ANSWER_NAMES, Release, run_upgraded_cluster
 from tests.gateway.console import click_button, get_history_entries
+
+RELEASE = Release("0.1.0")
 
 
 @pytest.fixture(scope="module")
 def console_url(tmp_path_factory):
-    with run_upgraded_cluster(extract_deployment(tmp_path_factory)) as deployment:
+    deployment = RELEASE.extract_deployment(tmp_path_factory.mktemp("release"))
+    with run_upgraded_cluster(deployment):
         yield LocalCluster(deployment.directory).get_console_url()
 
 
@@ -26,10 +24,10 @@ def test_answers_of_format_1_are_listed_displayed_and_refined(console_url, blank
     page.goto(console_url)
     page.get_by_label("Investigator name").fill("alice")
     page.keyboard.press("Enter")
-    history = json.loads(read_archived_text("expected/outputs.json"))["gateway_history"]
+    history = json.loads(RELEASE.read_text("expected/outputs.json"))["gateway_history"]
     expect(get_history_entries(page)).to_have_count(len(history))
     for name in ANSWER_NAMES:
-        answer = json.loads(read_archived_text(f"expected/{name}.answer"))
+        answer = json.loads(RELEASE.read_text(f"expected/{name}.answer"))
         page.evaluate("(id) => { location.hash = `case=${id}`; }", answer["id"])
         for label in {label for match in answer["matches"] for label in match["identifiers"]}:
             expect(page.get_by_label("Case overview")).to_contain_text(label)

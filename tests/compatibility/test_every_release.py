@@ -1,85 +1,35 @@
-"""The current code opens a stopped cluster that release 0.1.0 wrote (see write_fixture.py)."""
+"""The current code opens a stopped cluster that each release wrote (see write_fixture.py)."""
 
 import json
 import re
 import shutil
 import socket
-import tarfile
-from contextlib import contextmanager
-from pathlib import Path
 
 import pytest
 
 from fedanswer import Client, RefusalError
-from tests.compatibility.deployment import ALDER, BIRCH, IDENTIFIER_QUESTION, MEMBERS, Deployment
-
-ARCHIVE_FILE = Path(__file__).with_name("release-0.1.0.tar.xz")
-ANSWER_NAMES = (
-    "before-key-rotation",
-    "identifier",
-    "pattern",
-    "partial-match",
-    "no-match",
-    "excluded-silo",
-    "missed-silo",
-    "date-range",
+from tests.compatibility.deployment import (
+    ALDER,
+    BIRCH,
+    DIRECTORY_PLACEHOLDER,
+    IDENTIFIER_QUESTION,
+    MEMBERS,
 )
+from tests.compatibility.release import (
+    ANSWER_NAMES,
+    COORDINATORS_PATTERN,
+    Release,
+    assert_answers_are_unchanged,
+    read_expected_answer,
+    run_upgraded_cluster,
+)
+
 ADDRESS_PATTERN = re.compile(r"127\.0\.0\.1:\d+")
-COORDINATORS_PATTERN = re.compile(r"coordinators = \[.*?\]", re.DOTALL)
 
 
-def read_archived_text(path):
-    with tarfile.open(ARCHIVE_FILE) as archive:
-        return archive.extractfile(f"./{path}").read().decode()
-
-
-def extract_deployment(tmp_path_factory):
-    directory = tmp_path_factory.mktemp("release")
-    with tarfile.open(ARCHIVE_FILE) as archive:
-        archive.extraction_filter = getattr(tarfile, "tar_filter", None)  # Python 3.11.4 and later.
-        archive.extractall(directory)
-    return Deployment(directory)
-
-
-@contextmanager
-def run_upgraded_cluster(deployment):
-    """`cluster up` builds the current image, has the members approve it, and picks free ports."""
-    try:
-        deployment.run_cluster_command("up")
-        member_profile = (deployment.directory / f"members/{ALDER}/profile.toml").read_text()
-        [coordinators] = COORDINATORS_PATTERN.findall(member_profile)
-        for name in ("alice", "auditor", "revoked"):
-            path = deployment.directory / f"{name}.toml"
-            path.write_text(COORDINATORS_PATTERN.sub(coordinators, path.read_text()))
-        yield deployment
-    finally:
-        deployment.run_cluster_command("down")
-
-
-def assert_answers_are_unchanged(deployment):
-    for name in ANSWER_NAMES:
-        expected_output = read_archived_text(f"expected/{name}.answer")
-        assert deployment.run_request("fetch", json.loads(expected_output)["id"]) == expected_output
-
-
-def export_release_log(deployment, member):
-    return deployment.run_silo_command(member, "export-log", "--format", "jsonl")
-
-
-@pytest.fixture(scope="module")
-def expected():
-    return json.loads(read_archived_text("expected/outputs.json"))
-
-
-@pytest.fixture
-def stopped_cluster(tmp_path_factory):
-    return extract_deployment(tmp_path_factory)
-
-
-@pytest.fixture(scope="module")
-def cluster(tmp_path_factory):
-    with run_upgraded_cluster(extract_deployment(tmp_path_factory)) as deployment:
-        yield deployment
+@pytest.fixture(scope="module", params=["0.1.0", "0.2.0"])
+def release(request):
+    return Release(request.param)
 
 
 @pytest.mark.parametrize("name", ANSWER_NAMES)
@@ -91,7 +41,7 @@ def test_saved_receipt_verifies_offline(stopped_cluster, name):
         coordinators = f'coordinators = ["http://127.0.0.1:{refusing_socket.getsockname()[1]}"]'
         profile_file.write_text(COORDINATORS_PATTERN.sub(coordinators, profile_file.read_text()))
         output = stopped_cluster.run_command(*arguments)
-    assert output == read_archived_text(f"expected/{name}.answer")
+    assert output == read_expected_answer(stopped_cluster, name)
 
 
 def test_saved_answers_are_byte_identical(cluster):
@@ -100,7 +50,7 @@ def test_saved_answers_are_byte_identical(cluster):
 
 def test_new_receipts_of_saved_answers_verify(cluster, tmp_path):
     for name in ANSWER_NAMES:
-        expected_output = read_archived_text(f"expected/{name}.answer")
+        expected_output = read_expected_answer(cluster, name)
         receipt_file = tmp_path / name
         cluster.run_request("fetch", json.loads(expected_output)["id"], "--receipt", receipt_file)
         output = cluster.run_command("verify", receipt_file, "--profile", "alice.toml", "--json")
@@ -108,7 +58,7 @@ def test_new_receipts_of_saved_answers_verify(cluster, tmp_path):
 
 
 def test_upgrade_extends_the_policy_chain(cluster, expected):
-    saved_audit = json.loads(read_archived_text("expected/identifier.answer"))["audit"]
+    saved_audit = json.loads(read_expected_answer(cluster, "identifier"))["audit"]
     audit = json.loads(cluster.run_request("ask", IDENTIFIER_QUESTION))["audit"]
     is_new_image = audit["measurement"] != saved_audit["measurement"]
     assert audit["service_id"] == expected["service_id"]
@@ -123,14 +73,14 @@ def test_documents_keep_their_references_and_retractions(cluster, expected):
 
 
 def test_documents_match_a_pattern(cluster):
-    question = json.loads(read_archived_text("expected/pattern.answer"))["question"]
+    question = json.loads(read_expected_answer(cluster, "pattern"))["question"]
     documents = cluster.find_cited_documents(question)
     assert "CASE-1" in documents[ALDER].values()
     assert "CASE-1" in documents[BIRCH].values()
 
 
 def test_references_resolve_after_retraction(cluster):
-    citations = json.loads(read_archived_text("expected/before-key-rotation.answer"))["citations"]
+    citations = json.loads(read_expected_answer(cluster, "before-key-rotation"))["citations"]
     for member in MEMBERS:
         references = [citation["reference"] for citation in citations if citation["silo"] == member]
         document_ids = cluster.run_silo_command(member, "resolve", *references).split()
@@ -141,13 +91,13 @@ def test_release_logs_keep_saved_records_before_new_ones(cluster, expected):
     cluster.run_request("ask", IDENTIFIER_QUESTION, "--wait-for-all", "--purpose", "After upgrade")
     for member in MEMBERS:
         expected_lines = expected["release_logs"][member].splitlines()
-        lines = export_release_log(cluster, member).splitlines()
+        lines = cluster.export_release_log(member).splitlines()
         assert lines[: len(expected_lines)] == expected_lines
         assert json.loads(lines[-1])["purpose"] == "After upgrade"
 
 
 def test_profiles_keep_their_roles_and_revocations(cluster):
-    expected_output = read_archived_text("expected/identifier.answer")
+    expected_output = read_expected_answer(cluster, "identifier")
     for name in ("alice", "auditor"):
         with Client.from_profile(cluster.directory / f"{name}.toml") as client:
             answer = client.fetch(json.loads(expected_output)["id"])
@@ -165,7 +115,7 @@ def test_gateway_lists_and_fetches_its_history(cluster, expected):
         assert cluster.call_gateway(f"answers/{answer['id']}") == answer
 
 
-def test_nodes_start_from_saved_configuration_files(stopped_cluster, expected):
+def test_nodes_start_from_saved_configuration_files(release, stopped_cluster, expected):
     """`cluster up` may rewrite these files, but an upgrade on separate machines does not."""
     with run_upgraded_cluster(stopped_cluster) as cluster:
         nodes = cluster.get_nodes()
@@ -177,9 +127,10 @@ def test_nodes_start_from_saved_configuration_files(stopped_cluster, expected):
             cluster.run_cluster_command("stop", name)
         for name in names:
             path = f"{'members' if name in MEMBERS else 'nodes'}/{name}/{nodes[name]['role']}.toml"
-            config_text = read_archived_text(path)
+            config_text = release.read_text(path)
             config_text = ADDRESS_PATTERN.sub(lambda match: new_addresses[match[0]], config_text)
             (cluster.directory / path).write_text(config_text)
+            cluster.relocate_paths(DIRECTORY_PLACEHOLDER, cluster.directory)
             cluster.run_cluster_command("start", name)
         assert {node["state"] for node in cluster.get_nodes().values()} == {"ready"}
         assert cluster.find_cited_documents(IDENTIFIER_QUESTION) == expected["cited_documents"]
@@ -199,6 +150,8 @@ def test_empty_silo_disks_recover_ledgers_from_the_stores(stopped_cluster, expec
             files = (f"corpus/{member}.jsonl", blocked_file)
             counts = json.loads(cluster.run_silo_command(member, "import", *files, "--json"))
             assert counts["retracted_count"] == 3
+            for path in expected.get("later_imports", {}).get(member, ()):
+                cluster.run_silo_command(member, "import", path)
             assert cluster.get_silo_status(member)["missing_imports"] == []
         cluster.run_cluster_command("start", ALDER)  # Waits until all nodes are ready.
         assert cluster.find_cited_documents(IDENTIFIER_QUESTION) == expected["cited_documents"]
@@ -211,10 +164,13 @@ def test_empty_store_disk_recovers_saved_answers(stopped_cluster):
         assert_answers_are_unchanged(cluster)
 
 
-def test_backup_restores_without_undoing_a_later_retraction(stopped_cluster, expected):
+def test_backup_restores_without_undoing_a_later_retraction(release, stopped_cluster, expected):
     shutil.rmtree(stopped_cluster.directory / "data" / ALDER)
     stopped_cluster.run_silo_command(ALDER, "restore", "backup")
-    assert export_release_log(stopped_cluster, ALDER) == expected["backup_release_log"]
+    # Since 0.2.0 a log is verified against the ledger, which the backup has only in part.
+    exit_code = int(release.version != "0.1.0")
+    release_log = stopped_cluster.export_release_log(ALDER, expected_exit_code=exit_code)
+    assert release_log == expected["backup_release_log"]
     with run_upgraded_cluster(stopped_cluster) as cluster:
         assert cluster.find_cited_documents(IDENTIFIER_QUESTION) == expected["cited_documents"]
         document_count = cluster.get_silo_status(ALDER)["document_count"]
