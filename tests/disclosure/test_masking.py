@@ -4,7 +4,8 @@ import pytest
 
 from benchmarks.disclosure import values
 from fedanswer.common.protocol.query import Part
-from fedanswer.member.disclosure import DisclosureRules, disclose_text, is_masked_lookup
+from fedanswer.member.disclosure import DisclosureRules, disclose_text
+from fedanswer.member.text.lookups import REQUIRED_LOOKUP, classify_lookup
 
 CARD, SSN = "4539148803436467", "536228174"
 
@@ -162,4 +163,4 @@ def test_member_pattern_is_masked_and_not_searchable():
     ],
 )
 def test_only_a_masked_kind_or_an_unlabelled_masked_shape_is_a_lookup(kind, value, expected):
-    assert is_masked_lookup(Part(kind, value)) == expected
+    assert (classify_lookup(Part(kind, value)) == REQUIRED_LOOKUP) == expected

@@ -13,11 +13,6 @@ from fedanswer.member.disclosure.pipeline import (
 )
 from fedanswer.member.disclosure.rules import DEFAULT_RULES, DisclosureRules
 from fedanswer.member.disclosure.sentences import split_sentences
-from fedanswer.member.disclosure.shapes import (
-    canonicalize_value,
-    has_masked_shape,
-    is_masked_lookup,
-)
 
 __all__ = [
     "DEFAULT_RULES",
@@ -26,14 +21,11 @@ __all__ = [
     "DisclosureRules",
     "MaskedValue",
     "Redaction",
-    "canonicalize_value",
     "disclose_document",
     "disclose_documents",
     "disclose_text",
     "find_digit_groups",
     "find_redactions",
-    "has_masked_shape",
-    "is_masked_lookup",
     "normalize_text",
     "split_sentences",
 ]

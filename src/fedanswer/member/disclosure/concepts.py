@@ -3,7 +3,8 @@
 from functools import lru_cache
 from itertools import groupby
 
-from fedanswer.member.disclosure.lexicon import Lexicon, Phrase, expand_phrases, read_data
+from fedanswer.member.disclosure.lexicon import Lexicon, Phrase, read_data
+from fedanswer.member.text.labels import expand_phrases
 
 MAX_CACHED_WORDS = 200_000
 MIN_CORRECTED_LENGTH = 5

@@ -3,13 +3,14 @@
 import re
 import tomllib
 import unicodedata
-from collections.abc import Iterator, Mapping
+from collections.abc import Mapping
 from functools import cached_property
 from importlib.resources import files
-from itertools import product
 from typing import Any
 
 from ahocorasick_rs import BytesAhoCorasick, Implementation
+
+from fedanswer.member.text.labels import expand_phrases
 
 Phrase = tuple[str, int, int]  # Category, start and end.
 
@@ -34,14 +35,6 @@ def fold_text(text: str) -> bytes:
 def _fold_character(match: re.Match[str]) -> str:
     letter = unicodedata.normalize("NFD", match[0])[0]
     return letter if letter.isascii() else " "
-
-
-def expand_phrases(source: str) -> Iterator[str]:
-    """Yield the comma-separated phrases of `source`. "a|b_c d" stands for "a d" and "b c d"."""
-    for entry in filter(str.strip, re.sub(r"\s+\|", "|", source).split(",")):
-        choices = [word.split("|") for word in entry.split()]
-        for words in product(*choices):
-            yield " ".join(words).replace("_", " ")
 
 
 class Lexicon:

@@ -22,12 +22,11 @@ from fedanswer.member.disclosure.passwords import (
 )
 from fedanswer.member.disclosure.rules import DisclosureRules
 from fedanswer.member.disclosure.scanning import ScannedText
-from fedanswer.member.disclosure.shapes import (
+from fedanswer.member.disclosure.shapes import Mask, MaskRule
+from fedanswer.member.text.lookups import (
     CARD_LENGTHS,
     FOREIGN_TAX_ID,
     TAX_ID_LENGTH,
-    Mask,
-    MaskRule,
     canonicalize_value,
 )
 

@@ -7,14 +7,8 @@ from itertools import accumulate, pairwise, takewhile
 
 from fedanswer.member.disclosure.chains import Number, join_digits
 from fedanswer.member.disclosure.digits import DigitGroup
-from fedanswer.member.disclosure.shapes import (
-    CARD_LENGTHS,
-    TAX_ID_LENGTH,
-    Mask,
-    MaskRule,
-    has_card_checksum,
-    is_issued_card,
-)
+from fedanswer.member.disclosure.shapes import Mask, MaskRule, has_card_checksum, is_issued_card
+from fedanswer.member.text.lookups import CARD_LENGTHS, TAX_ID_LENGTH
 
 VISIBLE_CARD_DIGITS = 4
 MAX_CARD_GROUP_DIGITS = 6

@@ -10,12 +10,13 @@ from itertools import pairwise
 from typing import TYPE_CHECKING
 
 from fedanswer.common.protocol.query import Part
-from fedanswer.member.disclosure import has_masked_shape
 from fedanswer.member.query import vocabulary
 from fedanswer.member.query.lexicon import get_word
 from fedanswer.member.query.spans import Confidence, Span
 from fedanswer.member.query.tokens import Question, Token
 from fedanswer.member.text.dates import MONTHS
+from fedanswer.member.text.labels import get_label_words
+from fedanswer.member.text.lookups import has_masked_shape
 
 if TYPE_CHECKING:
     from fedanswer.member.text.values import Value
@@ -53,7 +54,7 @@ _PHRASE_LABELS = frozenset(
 _REDACTED_VALUE = re.compile(r"XX/XX/.*|(?!.*\d{3}).*XXXX.*")
 _SPACED_SERIES = re.compile(r"(?:[A-Z]{1,2}|[b-df-hj-np-tv-z]{2}) \d+")
 _WORDS_BEFORE_NUMBERS = vocabulary.PREPOSITIONS | {"a", "i", "is", "no", "or"}
-_CARD_LABELS = frozenset(["card", "cards", "visa", "mastercard", "amex", "debit", "pan"])
+_CARD_LABELS = get_label_words("card")
 # An ordinal, a time of day, a measure such as "24-hour", a range of years, a redacted value
 # or a section of a statute.
 _QUANTITY = re.compile(

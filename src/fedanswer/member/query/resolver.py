@@ -8,7 +8,7 @@ import re
 from datetime import date
 
 from fedanswer.common.protocol.query import NAME_KINDS, QUALIFIER_KINDS, Query, Subject
-from fedanswer.member.disclosure.shapes import TAX_ID_LENGTH, canonicalize_value, has_card_checksum
+from fedanswer.member.disclosure.shapes import has_card_checksum
 from fedanswer.member.query import patterns, vocabulary
 from fedanswer.member.query.conjunctions import (
     create_subjects,
@@ -25,6 +25,7 @@ from fedanswer.member.query.selection import limit_confidence, select_spans
 from fedanswer.member.query.spans import Confidence, Span
 from fedanswer.member.query.tokens import Question, Token
 from fedanswer.member.query.withholding import find_withheld_spans, select_withheld_spans
+from fedanswer.member.text.lookups import TAX_ID_LENGTH, canonicalize_value
 
 # A sentence this short that holds the asker's contact details describes nothing else.
 MAX_ASIDE_WORDS = 3

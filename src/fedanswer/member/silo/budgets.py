@@ -7,15 +7,15 @@ from fedanswer.common.protocol.answer import Outcome
 from fedanswer.common.protocol.fanout import SearchBatch
 from fedanswer.common.protocol.plans import Plan
 from fedanswer.common.protocol.policy import PolicyChain
-from fedanswer.member.disclosure import is_masked_lookup
 from fedanswer.member.silo.ledger import Reservation
 from fedanswer.member.silo.quota import Admission, Quota, TopUp
+from fedanswer.member.text.lookups import REQUIRED_LOOKUP, classify_lookup
 
 
 def count_lookups(plan: Plan) -> int:
     """Return the number of parts and exclusions of `plan` that search masked values."""
     parts = (part for subject in plan.subjects for part in subject.parts + subject.exclusions)
-    return sum(map(is_masked_lookup, parts))
+    return sum(classify_lookup(part) == REQUIRED_LOOKUP for part in parts)
 
 
 class Charge(NamedTuple):

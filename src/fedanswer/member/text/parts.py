@@ -6,12 +6,7 @@ from collections.abc import Callable
 from functools import lru_cache
 
 from fedanswer.common.protocol.query import Part
-from fedanswer.member.disclosure import (
-    canonicalize_value,
-    has_masked_shape,
-    is_masked_lookup,
-    normalize_text,
-)
+from fedanswer.member.disclosure import normalize_text
 from fedanswer.member.text import internet
 from fedanswer.member.text.addresses import find_addresses
 from fedanswer.member.text.chunks import list_word_terms
@@ -23,6 +18,12 @@ from fedanswer.member.text.identifiers import (
     get_identifier_key,
     list_prefixed_forms,
     normalize_code,
+)
+from fedanswer.member.text.lookups import (
+    REQUIRED_LOOKUP,
+    canonicalize_value,
+    classify_lookup,
+    has_masked_shape,
 )
 from fedanswer.member.text.phones import list_searched_phone_keys
 from fedanswer.member.text.runs import is_complete_code
@@ -49,14 +50,14 @@ _EXTENSION = re.compile(r"(?<=\d{4}),? ?\(?(?:x|ext|extension)\.? ?\d{1,5}\)?$",
 _MASK = re.compile(r"\*[-* ]*+(?:\d{4})?")
 
 
-def list_phrases(part: Part) -> list[Phrase]:
+def list_phrases(part: Part, lookup: int | None = None) -> list[Phrase]:
     """Return the alternative sequences of consecutive terms, or none if `part` is unsearchable."""
-    return _create_lookup(part)[0]
+    return _create_lookup(part, classify_lookup(part) if lookup is None else lookup)[0]
 
 
 def get_text_check(part: Part) -> TextCheck | None:
     """Return the test that a sentence with one of the phrases must also pass, if there is one."""
-    return _create_lookup(part)[1]
+    return _create_lookup(part, classify_lookup(part))[1]
 
 
 def hash_date(value: str) -> int:
@@ -65,11 +66,11 @@ def hash_date(value: str) -> int:
 
 
 @lru_cache(maxsize=1 << 12)
-def _create_lookup(part: Part) -> _Lookup:
+def _create_lookup(part: Part, lookup: int) -> _Lookup:
     phrases, check = _create_unmasked_lookup(part.kind, normalize_text(part.value))
     phrases = list(dict.fromkeys(phrases))
     # This is the only source of masked terms, and exactly these lookups are charged.
-    if is_masked_lookup(part) and (phrases or part.kind != "card_last_four"):
+    if lookup == REQUIRED_LOOKUP and (phrases or part.kind != "card_last_four"):
         get_key = get_masked_last_four_key if part.kind == "card_last_four" else get_masked_key
         masked_phrases = _hash_keys([get_key(canonicalize_value(part.value))])
         return masked_phrases + (phrases[:1] if check else phrases), None
