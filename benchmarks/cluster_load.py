@@ -1,4 +1,4 @@
-"""Open-loop fraud questions against a whole consortium on this machine.
+"""The bytes that questions cost, and their latency beside screenings or over distant links.
 
 A screening phase ends with its list, so give it a longer duration than that takes.
 One line holds each phase's figures. The exit code is 1 after a wrong answer or a broken promise.
@@ -14,12 +14,10 @@ from collections import Counter
 from collections.abc import Iterator
 from contextlib import ExitStack, contextmanager
 from dataclasses import replace
-from pathlib import Path
 
 import psutil
 from msgspec import structs
 
-from benchmarks.faults.injection import pause_nodes
 from benchmarks.generated_cluster import (
     create_load,
     create_parser,
@@ -31,19 +29,17 @@ from benchmarks.generated_cluster import (
 from benchmarks.screening import ROW_FACTORIES, screen_rows
 from benchmarks.shaped_link import open_shaped_link
 from fedanswer.cluster.local import LocalCluster
-from fedanswer.cluster.processes import Supervisor
 from fedanswer.common.config import read_config, write_config
 from fedanswer.common.protocol.host_client import fetch_enclave_status
 from fedanswer.member.silo.config import SiloConfig
-from fedanswer.workload.clocks import read_clock
-from fedanswer.workload.history import Outage, open_recorder, read_history
+from fedanswer.workload.history import read_history
 from fedanswer.workload.load import run_load
 from fedanswer.workload.promises import check_history
 from fedanswer.workload.report import format_figures, summarize_history
 
 SILOS_PER_PROXY = 12
 LINK_MBIT_S = 10_000
-PHASES = ("skewed", "unique", "faults", *ROW_FACTORIES)
+PHASES = ("skewed", "unique", *ROW_FACTORIES)
 SCRAPE_INTERVAL_S = 0.25
 
 
@@ -83,21 +79,6 @@ def measure_counter_increases(cluster: LocalCluster) -> Iterator[Counter[str]]:
     finally:
         stop.set()
         thread.join()
-
-
-def restart_replicas_and_pause_silo(cluster: LocalCluster, history_directory: Path) -> None:
-    """Restart each replica in turn, and pause one silo for 2 s during each restart."""
-    silo = cluster.silo_names[-1]
-    for node in cluster.topology.list_nodes():
-        if node.role == "replica":
-            time.sleep(4)
-            cluster.stop_node(node.name)
-            Supervisor(cluster.layout).start_node(node)
-            started_at = read_clock()
-            with pause_nodes(cluster, silo):
-                time.sleep(2)
-            with open_recorder(history_directory) as record:
-                record(Outage(silo, started_at, read_clock()))
 
 
 @contextmanager
@@ -146,13 +127,12 @@ def measure_phase(cluster: LocalCluster, options: argparse.Namespace, index: int
     options = argparse.Namespace(**vars(options) | overrides)
     history_directory = cluster.directory / f"phase-{index}"
     load = create_load(cluster, options, options.duration_s)
-    hot_share = load.hot_share if phase in ("skewed", "faults") else 0
+    hot_share = load.hot_share if phase == "skewed" else 0
     load = replace(load, hot_share=hot_share, stream_seed=1 + index)
     create_rows = ROW_FACTORIES.get(phase)
     rows = create_rows(load.consortium, options.document_count) if create_rows else []
-    roles = {} if phase == "faults" else get_process_roles(cluster)  # A restart loses CPU times.
     with (
-        run_load(load, history_directory, roles) as stop,
+        run_load(load, history_directory, get_process_roles(cluster)) as stop,
         measure_counter_increases(cluster) as totals,
     ):
         report_progress(f"Measuring for {options.duration_s:g} s.")
@@ -161,8 +141,6 @@ def measure_phase(cluster: LocalCluster, options: argparse.Namespace, index: int
         screening = asyncio.run(screen_rows(load.profile_paths[-1], rows)) if rows else {}
         if screening:
             stop.set()
-        if phase == "faults":
-            restart_replicas_and_pause_silo(cluster, history_directory)
         stop.wait(max(ends_at_s - time.monotonic(), 0))
     sent_bytes = count_loopback_bytes() - sent_bytes
     history = read_history(history_directory)
@@ -204,7 +182,7 @@ def main() -> None:
         type=parse_phase,
         default=[parse_phase(PHASES[0])],
         metavar="NAME[:NARRATIVE_PERCENT[:DURATION_S]]",
-        help=f"of {', '.join(PHASES)}; only `skewed` and `faults` repeat questions",
+        help=f"of {', '.join(PHASES)}; only `skewed` repeats questions",
     )
     sys.exit(0 if run_benchmark(parser.parse_args()) else 1)
 

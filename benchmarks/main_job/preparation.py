@@ -10,11 +10,14 @@ from pathlib import Path
 
 import msgspec
 
-from benchmarks.main_job.cluster import Cluster, Node, set_affinity
+from benchmarks.main_job.cluster import Cluster, Node, read_cpu_times, set_affinity
 from fedanswer.workload.corpus import Consortium
 from fedanswer.workload.population import populate_silos
 
 MANIFEST_NAME = "benchmark.json"  # Written once every corpus is imported.
+MAX_IDLE_CORES = 0.2
+IDLE_POLL_INTERVAL_S = 2
+IDLE_TIMEOUT_S = 600
 
 
 class Manifest(msgspec.Struct):
@@ -54,6 +57,18 @@ def create_cluster(cluster: Cluster, consortium: Consortium, options: argparse.N
     populate_silos(consortium, paths, max(consortium.document_counts), process_count)
     elapsed_s = time.monotonic() - started_at
     print(f"Imported {document_count} documents in {elapsed_s:.0f} s.", file=sys.stderr)
+    wait_until_idle([node for node in cluster.get_status().nodes if node.role == "silo"])
+
+
+def wait_until_idle(silos: list[Node]) -> None:
+    """Let the merges that follow an import end, so that no run pays for them."""
+    for _ in range(IDLE_TIMEOUT_S // IDLE_POLL_INTERVAL_S):
+        initial_cpu_s = read_cpu_times(silos)
+        time.sleep(IDLE_POLL_INTERVAL_S)
+        used_s = max((read_cpu_times(silos) - initial_cpu_s).values(), default=0)
+        if used_s < MAX_IDLE_CORES * IDLE_POLL_INTERVAL_S:
+            return
+    print(f"A silo is still busy after {IDLE_TIMEOUT_S=}.", file=sys.stderr)
 
 
 def start_cluster(cluster: Cluster, cores_per_silo: int) -> dict[str, Node]:

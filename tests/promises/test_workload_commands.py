@@ -5,7 +5,8 @@ import re
 import pytest
 from msgspec.structs import replace
 
-from fedanswer.workload.grading import find_defect
+from fedanswer import NotSearched
+from fedanswer.workload.grading import find_defect, summarize_answer
 from fedanswer.workload.questions import create_question
 from tests.promises.support import ASKER, CONSORTIUM, DOCUMENT_COUNT, OWNER
 from tests.support import run_command
@@ -31,13 +32,14 @@ def cluster(start_module_cluster):
 def test_load_is_recorded_and_checked(cluster, tmp_path):
     profile = f"--profile={cluster.get_profile_path(ASKER)}"
     retractions = f"--config={cluster.get_silo_config_path(OWNER)}", "--retractions-per-day=400000"
-    load_options = profile, "--rate=40", "--duration-s=3", *retractions
+    load_options = profile, "--rate=40", "--duration-s=3", "--client-count=2", *retractions
     run_workload("load", tmp_path, *CONSORTIUM_OPTIONS, *load_options)
     run_workload("fetch", tmp_path, profile)
     output = run_workload("check", tmp_path, *CHECK_OPTIONS, 100_000)
     assert int(re.search(r"P2: 0 violations in (\d+) cases", output)[1]) > 20
     assert "member_recall=1.0 " in output
     assert re.search(r'member_precision_by_kind=\S*"pattern":', output)
+    assert float(re.search(r"import_errors={} import_p99_ms=(\S+)", output)[1]) > 0
     assert float(re.search(r"clock_error_max_ms=(\S+)", output)[1]) > 0
     output = run_workload("check", tmp_path, *CHECK_OPTIONS, 0, expected_exit_code=1)
     assert "above daily_limit=0" in output
@@ -66,3 +68,17 @@ async def test_grading_detects_each_kind_of_wrong_answer(client):
     assert find_defect(question, replace(answer, question="other")) == "different_question"
     assert find_defect(question, replace(answer, citations=[])) == "inconsistent_citations"
     assert find_defect(question, replace(answer, citations=filler)) == "irrelevant_excerpt"
+
+
+async def test_grading_counts_wrong_full_matches_and_unsearched_subjects(client):
+    account = CONSORTIUM.get_canary_account(0)
+    question = create_question(CONSORTIUM, "canary", 0)._replace(
+        subjects=(account, "Tavira Okolanti")
+    )
+    answer = await client.ask(question.text, investigator="alice", wait_for_all=True)
+    summary = summarize_answer(question, answer)
+    assert (summary.right_full_match_count, summary.unsearched_subject_count) == (1, 1)
+    answer = replace(answer, not_searched=[NotSearched(account, "Over the limit.", silos=[OWNER])])
+    summary = summarize_answer(question._replace(expected_silos=frozenset()), answer)
+    assert (summary.full_match_count, summary.right_full_match_count) == (1, 0)
+    assert summary.unsearched_subject_count == 2

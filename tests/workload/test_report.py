@@ -37,6 +37,20 @@ def test_refusals_and_wrong_answers_have_infinite_latency():
     assert report.wrong_answers == {"topic/missing_member": 1}
 
 
+def test_shares_of_holders_full_matches_and_subjects():
+    matches = {"expected_match_count": 4, "found_match_count": 3, "defect": "missing_member"}
+    report = summarize_history(
+        [
+            create_ask(0, full_match_count=5, right_full_match_count=2, **matches),
+            create_ask(1, subject_count=10, unsearched_subject_count=1),
+        ]
+    )
+    assert report.member_recall_by_kind == {"topic": 0.75}
+    assert report.full_match_precision_by_kind == {"topic": 0.4}
+    assert report.unsearched_subject_share == 0.1
+    assert (report.first_answer_p99_ms, report.p99_ms) == (100, math.inf)
+
+
 def test_completeness_and_cost():
     asks = [create_ask(0, missed=["b", "c"]), create_ask(1, missed=["b"])]
     report = summarize_history([*asks, Outage("b", 0, 2), CpuTime("silo", 1), CpuTime("client", 3)])

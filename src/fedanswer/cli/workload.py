@@ -79,7 +79,10 @@ def generate_load(
     duration_s: Annotated[float, typer.Option(min=0)] = 60,
     retractions_per_day: Annotated[int, typer.Option(min=0, help="At each --config.")] = 50_000,
     investigator_count: Annotated[int, typer.Option(min=1)] = Load.investigator_count,
-    is_skewed: Annotated[bool, typer.Option("--skewed/--unique", help="Repeat questions?")] = True,
+    client_count: Annotated[
+        int | None, typer.Option(min=1, help="Default: one for each --profile and process.")
+    ] = None,
+    is_skewed: Annotated[bool, typer.Option("--skewed/--unique", help="Repeat a quarter?")] = True,
     process_ids: Annotated[
         list[int], typer.Option("--pid", default_factory=list, help="Record its CPU time.")
     ],
@@ -94,7 +97,7 @@ def generate_load(
     text_file: TextFile = None,
     seed: Seed = 0,
 ) -> None:
-    """Ask as each --profile and retract at each --config, and add the events to a history."""
+    """Ask as each --profile and write at each --config, and add the events to a history."""
     if not (profile_paths or config_paths or process_ids):
         raise UsageError("invalid_argument", "expected at least one --profile, --config or --pid")
     configs: list[Profile | SiloConfig] = [
@@ -111,6 +114,7 @@ def generate_load(
         silo_config_paths=config_paths,
         retractions_per_s=retractions_per_day / 86_400,
         investigator_count=investigator_count,
+        client_count=client_count,
         hot_share=HOT_SHARE if is_skewed else 0,
         mix=create_mix(consortium, narrative_percent),
         stream_seed=stream_seed,

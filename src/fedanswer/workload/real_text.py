@@ -27,6 +27,8 @@ _SENTENCE_END = re.compile(r"(?<=[.?!])\s+")
 
 def _read_narratives(path: Path) -> Iterator[str]:
     """Yield the longest cell of each row of a CSV file with a header, which may be gzipped."""
+    if not path.name.endswith((".csv", ".csv.gz")):
+        raise FedanswerError("invalid_argument", f"expected a .csv or .csv.gz file, got {path}")
     open_file = gzip.open if path.suffix == ".gz" else open
     try:
         with open_file(path, "rt", encoding="utf-8", newline="") as file:
