@@ -9,6 +9,7 @@ import time
 from collections import Counter
 from collections.abc import Iterable
 from concurrent.futures import ThreadPoolExecutor
+from contextlib import suppress
 from pathlib import Path
 from threading import Event as Flag
 from typing import NamedTuple
@@ -105,7 +106,13 @@ def join_values(values: Iterable[float]) -> str:
 
 
 def count_disk_bytes(node: Node) -> int:
-    return sum(path.lstat().st_blocks * 512 for path in Path(node.data_directory).rglob("*"))
+    """Count the documents and their index, but not the logs, which grow with every run."""
+    paths = Path(node.data_directory, "documents").resolve(strict=True).rglob("*")
+    byte_count = 0
+    for path in paths:
+        with suppress(FileNotFoundError):  # A merge deleted it.
+            byte_count += path.stat().st_size
+    return byte_count
 
 
 def print_figures(
