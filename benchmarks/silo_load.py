@@ -7,6 +7,7 @@ no link, charge or log. The last line holds them all.
 
 import argparse
 import cProfile
+import gc
 import math
 import os
 import secrets
@@ -74,8 +75,9 @@ def create_batches(questions: Iterator[Question], query_count: int, batch_size: 
     for question in islice(questions, query_count):
         plan = create_plan(parse_question(question.text))
         is_holder = SILO_NAME in question.expected_silos
-        is_exact = question.is_exact and plan.subjects and (plan.is_ranking_only or not plan.terms)
+        is_exact = question.kind in ("account", "canary")  # Other kinds have possible matches.
         queries.append(Query(plan, is_holder if is_holder or is_exact else None))
+    gc.freeze()  # A collection of the parser's tables would count as a search.
     return pack_batches(queries, batch_size)
 
 

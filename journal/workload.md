@@ -17,6 +17,49 @@ single machine. A load generator therefore cannot look answers up.
 - **A fifth of the questions use only common words.** Planted patterns hold rare words, which would let
   pruning make retrieval look cheap.
 
+## The load that 0.2.0 fails
+
+Release 0.2.0 passed this workload, and then refused a quarter of the questions on 120 machines. Our names came from a few hundred rings,
+so its caches answered them, and no ring had a near namesake.
+
+| Option for new names | Result |
+|---|---|
+| More rings | Not built. Every process lists all rings, so they cannot grow with 400M documents |
+| Random invented names in the background only | Not built. Nobody would know who holds an asked one |
+| **One party a document, as a permutation of its position** | Holders follow from arithmetic. 2.9 billion names cover 120 silos of 20M |
+
+The permutation is a Feistel network, because a multiplier would put names on a lattice with a fixed number of near neighbors. The space
+does not shrink with the corpus, so wrong name matches grow with it: a small run overstates the precision at full size.
+
+One run each of `benchmarks.main_job.run --faults --duration-s 30`: 120 silos of 5,000 documents on 32 CPUs, at 400 queries/s. Other
+work shared the machine, more of it during the run of 0.2.0, so CPU times are more reliable than refusals and latencies.
+
+| | 0.1.0 | 0.2.0 |
+|---|---|---|
+| Refused | 0 of 12,007 | 5,011 of 11,888 |
+| First answer's p50; p99, ms | 174; 559 | 1,863; infinite |
+| Right, with every running silo, within 3 s | 79% | 49% |
+| CPU ms a sent query: silos; replicas; clients | 24.9; 5.8; 4.2 | 63.3; 3.2; 7.6 |
+| Holders listed | 92.6% for references, else 100% | 100% |
+| Full matches that are right: people; references; narratives | 100%; 81%; 56% | 82%; 26%; 36% |
+
+Smaller reproductions at 0.2.0, on the same busy machine:
+
+- One silo of 700,000 documents on 4 cores kept up with the default mix, at 1.8 CPU ms a query and a first answer's p99 of 590 ms. With 20%
+  narratives and no hot questions, 26% were refused while it used 1.4 cores. It stored 2.7 KB a document.
+- `benchmarks.silo_load`, at 200,000 documents, searched 1,260 queries/s on one core and 988 on four. Median CPU ms were 0.08 for an account,
+  0.98 for a person, 1.95 for a business and 6.6 for a narrative.
+
+What went wrong on the way:
+
+- **References of English words were too easy.** 0.2.0 read most that we tried as a pattern. Half are now invented words, which it can take for a name.
+- **Workers ran the other release's generator.** A spawned process does not import the package of a `__main__`, so it missed the redirection
+  of `fedanswer.workload`. The entry point is now an ordinary module.
+- **The grader used the product's glossary and synonyms,** so it could not judge another release. With a plain stemmer it rejected "a skimmer
+  in the pump" for `skimming`, and 58 of 0.1.0's typology answers, which the 79% above still counts as wrong. The excerpts of typologies and
+  of possible matches are therefore no longer checked for words; `benchmarks.quality` measures relevance.
+- **Disk bytes grew with every run,** from 7.0 to 8.7 KB a document over six, because they included the release log.
+
 ## Mistakes
 
 - **Ordinary words were rare.** The 13 other words of the pattern sentences ("paid", "several") occurred

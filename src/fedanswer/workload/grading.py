@@ -12,7 +12,9 @@ from fedanswer.workload.history import AnswerSummary
 from fedanswer.workload.questions import Question
 from fedanswer.workload.vocabulary import FUNCTION_WORDS
 
-_DESCRIPTIVE_KINDS = ("pattern", "absent_pattern", "topic", "typology", "narrative")
+# A record of a typology may use none of the question's words.
+_LITERAL_KINDS = ("pattern", "absent_pattern", "topic", "narrative")
+_DESCRIPTIVE_KINDS = (*_LITERAL_KINDS, "typology")
 _WORD = re.compile(r"\w+")
 _STEMMER = Stemmer.Stemmer("english")
 
@@ -95,7 +97,7 @@ def find_defect(question: Question, answer: Answer) -> str | None:
         return "inconsistent_citations"
     if not all(match.citations for match in answer.matches):
         return "uncited_match"
-    if question.kind in _DESCRIPTIVE_KINDS and _has_irrelevant_excerpt(question, answer):
+    if question.kind in _LITERAL_KINDS and _has_irrelevant_excerpt(question, answer):
         return "irrelevant_excerpt"
     return None
 
