@@ -24,7 +24,7 @@ from fedanswer.common.protocol.answer import Outcome
 from fedanswer.common.protocol.encoding import encode_message
 from fedanswer.common.protocol.fanout import REPLY_HEADER, FanoutKind, SearchBatch, create_batch_key
 from fedanswer.common.protocol.grades import CALL_ID_BYTES
-from fedanswer.common.protocol.plans import Plan, create_plan
+from fedanswer.common.protocol.plans import Plan, create_plan, encode_plan
 from fedanswer.common.protocol.policy import PolicyChain
 from fedanswer.common.protocol.replies import PlanBatch, get_reply_dtype
 from fedanswer.member.client.arguments import create_ask
@@ -66,7 +66,7 @@ class Probe:
             timestamp_s=time.time(),
             timeout_s=3.0,
             top_k=self._policy.top_k,
-            plans=[plan],
+            plans=encode_plan(plan),
             askers=[f"{self._member}/probe"],
             purposes=["fraud"],
             call_ids=secrets.token_bytes(CALL_ID_BYTES),

@@ -6,6 +6,8 @@ Usage: python release_top_ups.py
 import random
 from itertools import accumulate
 
+import numpy as np
+
 from fedanswer.member.silo.quota import Quota
 
 QUERIES_PER_S, BATCH_SIZE, ROUND_TRIP_S, DURATION_S = 850, 16, 0.045, 300
@@ -26,8 +28,8 @@ def simulate_limit(limit):
             quota.commit_top_up(top_up)
             top_up = None
         askers = generator.choices(ASKERS, cum_weights=CUMULATIVE_WEIGHTS, k=BATCH_SIZE)
-        admission = quota.admit_batch(now_s, askers, 3)
-        quota.charge_batch(admission, [0] * BATCH_SIZE)  # Hits do not change the schedule.
+        admission = quota.admit_batch(now_s, askers, np.full(BATCH_SIZE, 3))
+        quota.charge_batch(admission, np.zeros(BATCH_SIZE, int))  # Hits change nothing.
         delayed_count += not quota.is_reserved(admission)
         if not top_up and (top_up := quota.create_top_up()):
             append_count, commit_s = append_count + 1, now_s + ROUND_TRIP_S

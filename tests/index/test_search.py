@@ -7,8 +7,10 @@ import pytest
 from fedanswer.common.protocol.answer import Outcome
 from fedanswer.common.protocol.document import Document
 from fedanswer.common.protocol.grades import PassageKind
+from fedanswer.common.protocol.plans import encode_plans
 from fedanswer.common.protocol.replies import PlanBatch
 from fedanswer.member.index import merging
+from fedanswer.member.index.search import Search
 from fedanswer.member.index.subjects import compiling, records, replying
 from tests.index.support import (
     add_texts,
@@ -165,11 +167,13 @@ def test_document_retracted_after_search_is_replaced_by_the_next_best(collection
     monkeypatch.setattr(merging, "MAX_DELETED_FRACTION", 1)  # A compaction changes the statistics.
     add_texts(collection, best="Mule mule.", second="Mule cash.", other="Wire.")
     batch = PlanBatch([create_plan("mule"), create_plan("wire")], 1)
-    reply = collection.search(batch, np.ones(2, bool), math.inf)
+    search = Search(encode_plans(batch.plans), 1)
+    collection.run_search(search, math.inf)
     version = collection.retraction_version
     collection.retract_documents(["best"])
     assert collection.retraction_version > version
-    collection.remove_retracted(batch, reply)
+    collection.remove_retracted(search)
+    reply = search.get_reply()
     assert get_document_ids(collection, reply) == ["second"]
     assert reply == collection.search(batch, np.ones(2, bool), math.inf)
 

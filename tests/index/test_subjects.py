@@ -10,8 +10,10 @@ from fedanswer.common.protocol import plans
 from fedanswer.common.protocol.answer import Outcome
 from fedanswer.common.protocol.document import Document
 from fedanswer.common.protocol.grades import Grade, Omission, PassageKind, Reason
+from fedanswer.common.protocol.plans import encode_plans
 from fedanswer.common.protocol.replies import PlanBatch
 from fedanswer.member.index import merging
+from fedanswer.member.index.search import Search
 from fedanswer.member.index.subjects import compiling, grading, records, replying
 from tests.index.support import (
     add_texts,
@@ -282,11 +284,15 @@ def test_cached_candidates_equal_a_fresh_search_after_every_write(collection, mo
             collection.add_documents([Document(document_id, text, created_at=created_at)])
         batch = PlanBatch([create_plan(random.choice(verbs), [f"name:{n}"]) for n in names], 3)
         # Both searches read one snapshot, since segments are rewritten in the background.
-        arguments = collection._store.snapshot, batch, bytearray([True] * len(names)), math.inf
-        reply = collection._searcher.search_batch(*arguments)
+        search = Search(encode_plans(batch.plans), 3)
+        arguments = collection._store.snapshot, search, math.inf
+        collection._searcher.search_batch(*arguments)
+        reply = search.get_reply()
+        expected = reply.tobytes()
         with monkeypatch.context() as patch:
             patch.setattr(replying, "compile_subject", compiling.CompiledSubject)
-            assert reply.tobytes() == collection._searcher.search_batch(*arguments).tobytes()
+            collection._searcher.search_batch(*arguments)
+            assert reply.tobytes() == expected
     assert reply["subject_grades"].any()
 
 

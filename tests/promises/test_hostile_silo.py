@@ -18,7 +18,6 @@ from fedanswer.common.protocol.encoding import encode_message
 from fedanswer.common.protocol.fanout import REPLY_HEADER, FanoutKind, SiloHello
 from fedanswer.common.protocol.host_client import fetch_enclave_status
 from fedanswer.common.protocol.policy import PolicyChain
-from fedanswer.common.protocol.replies import PlanBatch
 from fedanswer.enclave.aggregator.deadline import STALL_THRESHOLD
 from fedanswer.member.silo.config import SiloConfig
 from fedanswer.member.silo.gate import decode_batch
@@ -62,9 +61,9 @@ class MockSilo:
         if kind == FanoutKind.ASKERS:
             self.asker_lists.append(payload)
             return
-        batch = decode_batch(payload)
-        is_active = np.ones(len(batch.plans), bool)
-        reply = self.collection.search(PlanBatch(batch.plans, batch.top_k), is_active, np.inf)
+        batch, search = decode_batch(payload)
+        self.collection.run_search(search, np.inf)
+        reply = search.get_reply()
         link.send(self.reply_kind, REPLY_HEADER.pack(batch.batch_id) + self.encode_reply(reply))
 
     def handle_close(self, link):

@@ -80,7 +80,7 @@ async def test_silo_receives_only_the_preview(cluster, tmp_path):
                 answer = await client.ask(text, investigator="alice", wait_for_all=True)
                 assert HOSTILE in answer.contributed
     batches = [decode_batch(data) for kind, data in silo.messages if kind != FanoutKind.ASKERS]
-    plan, other_plan = [plan for batch in batches for plan in batch.plans]
+    plan, other_plan = [plan for _, search in batches for plan in search.plans.plans]
     # Equal plans hold no hash of a private value, and nothing of the word order.
     assert plan == other_plan
     assert "bullion" in plan.terms

@@ -3,7 +3,7 @@ import time
 
 from fedanswer.common.protocol.fanout import SearchBatch, create_batch_key
 from fedanswer.common.protocol.grades import CALL_ID_BYTES
-from fedanswer.common.protocol.plans import create_plan
+from fedanswer.common.protocol.plans import create_plan, encode_plans
 from fedanswer.member.query import parse_question
 
 ALICE = "bank-1/alice"
@@ -22,5 +22,8 @@ def create_batch(*questions, **fields):
         "batch_key": create_batch_key(time.time()),
         "padding": b"",
     }
-    call_ids = secrets.token_bytes(CALL_ID_BYTES * len((defaults | fields)["plans"]))
-    return SearchBatch(**defaults | {"call_ids": call_ids} | fields)
+    plans = (defaults | fields)["plans"]
+    call_ids = secrets.token_bytes(CALL_ID_BYTES * len(plans))
+    return SearchBatch(
+        **defaults | {"call_ids": call_ids} | fields | {"plans": encode_plans(plans)}
+    )

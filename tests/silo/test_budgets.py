@@ -5,6 +5,7 @@ import random
 import pytest
 
 from fedanswer.common.protocol.answer import Outcome
+from fedanswer.member.index.search import Search
 from fedanswer.member.silo.budgets import Budgets
 from fedanswer.member.silo.ledger import LedgerState, Reservation, decode_entry, encode_entry
 from tests.consortium import MemoryConsortium
@@ -41,12 +42,13 @@ class Silo:
             self.payloads += map(encode_entry, top_up.entries)
             self.budgets.commit_top_up(top_up)
 
-    def ask(self, *subjects, asker=ALICE, timestamp_s=NOW_S):
+    def ask(self, *subjects, asker=ALICE, timestamp_s=NOW_S, **options):
         """Return the refusal of a query without hits. Append only if the reply must wait."""
-        plans = [create_plan(subjects=subjects)]
+        plans = [create_plan(subjects=subjects, **options)]
         batch = create_batch(plans=plans, askers=[asker], timestamp_s=timestamp_s)
-        charge = self.budgets.admit_batch(batch)
-        refusals = self.budgets.charge_passages(charge, [0])
+        self.search = search = Search(batch.plans, batch.top_k)
+        charge = self.budgets.admit_batch(batch, search, 0)
+        refusals = self.budgets.charge_findings(charge, search, 0)
         if not self.budgets.is_reserved(charge):
             self.commit_top_up()
         assert self.budgets.is_reserved(charge)
@@ -56,7 +58,7 @@ class Silo:
         return next(count for count in range(10_000) if self.ask(GUESS))
 
 
-def test_misses_and_exclusions_are_charged_and_accounts_are_not():
+def test_misses_and_exclusions_are_charged_and_an_account_is_never_refused():
     silo = Silo(investigator_lookup_limit=3)
     assert silo.ask(GUESS, "identifier:536228175", f"name:Lena Marchetti & -{GUESS}") is None
     assert silo.ask(GUESS) == Outcome.LOOKUP_LIMIT_EXCEEDED
@@ -64,6 +66,17 @@ def test_misses_and_exclusions_are_charged_and_accounts_are_not():
     assert silo.budgets.get_lookup_usage(NOW_S) == {ALICE: 3}
     assert silo.budgets.get_usage(NOW_S) == {}
     assert silo.ask(GUESS, timestamp_s=NOW_S + 86_400) is None
+
+
+@pytest.mark.parametrize("limit_name", ["investigator_lookup_limit", "member_lookup_limit"])
+def test_accounts_search_shape_masked_values_while_over_half_of_the_budget_remains(limit_name):
+    silo, decisions = Silo(**{limit_name: 10}), []
+    for count in (2, 4, 2, 1, 1):
+        assert silo.ask(*["account:536228174"] * count) is None
+        decisions.append(silo.search.get_field("searches_masked_values")[0])
+    assert decisions == [True, False, True, True, False]
+    assert silo.budgets.get_lookup_usage(NOW_S) == {ALICE: 5}
+    assert silo.count_remaining() == 5
 
 
 def test_new_investigator_names_share_the_member_limit():
@@ -74,9 +87,11 @@ def test_new_investigator_names_share_the_member_limit():
 
 
 def test_defaults_make_100_000_guesses_take_months_and_never_stop_a_list_of_accounts():
-    silo = Silo()
+    silo, options = Silo(), {"searches_masked_values": False}  # As a screening sends it.
     for start in range(0, 10_000, 50):
-        assert silo.ask(*[f"account:{500_000_000 + start + n}" for n in range(50)]) is None
+        assert (
+            silo.ask(*[f"account:{500_000_000 + start + n}" for n in range(50)], **options) is None
+        )
     assert 180 <= 100_000 / silo.count_remaining() <= 365
     assert 100_000 / silo.consortium.chain.current.member_lookup_limit >= 21
 

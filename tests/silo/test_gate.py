@@ -9,7 +9,7 @@ from msgspec.structs import replace
 from fedanswer.common.errors import ProtocolError
 from fedanswer.common.protocol.answer import Outcome
 from fedanswer.common.protocol.encoding import encode_message
-from fedanswer.common.protocol.plans import Plan, SubjectPlan
+from fedanswer.common.protocol.plans import Plan, SubjectPlan, encode_plan
 from fedanswer.common.protocol.query import Part
 from fedanswer.member.silo.gate import POLICY_PROPAGATION_S, Gate, decode_batch
 from tests.consortium import MemoryConsortium
@@ -79,8 +79,16 @@ def test_batch_in_flight_is_rejected_once_a_policy_lowers_top_k(consortium):
         {"askers": ["bank-1"]},
         {"purposes": []},
         {"plans": BATCH.plans * 2},
-        {"plans": [], "askers": [], "purposes": []},
-        {"plans": [replace(BATCH.plans[0], terms=("mule",) * 33)]},
+        {"plans": b"", "call_ids": b"", "askers": [], "purposes": []},
+        {"plans": encode_plan(Plan(terms=("mule",) * 33))},
+        {"plans": encode_plan(Plan(terms=("mule",) * 20, cues=("wire",) * 13))},
+        {"plans": encode_plan(Plan(terms=("m" * 65,)))},
+        {"plans": encode_plan(Plan(terms=("mule",), page=11))},
+        {"plans": encode_plan(Plan(terms=("mule",))).replace(b"le", b"l\xe2")},
+        {"plans": encode_plan(Plan((SubjectPlan((Part("birth_date", "1970"),)),)))},
+        {"plans": BATCH.plans[:-1]},
+        {"call_ids": b""},
+        {"batch_key": b""},
         {"top_k": 0},
         {"top_k": 10**6},
     ],
@@ -96,11 +104,13 @@ def test_damaged_batch_raises_only_protocol_error(offset, noise):
     payload = bytearray(encode_message(BATCH))
     payload[offset : offset + len(noise)] = noise
     with suppress(ProtocolError):
-        batch = decode_batch(bytes(payload))
-        assert len(batch.askers) == len(batch.plans)
+        batch, search = decode_batch(bytes(payload))
+        assert len(batch.askers) == search.get_parameter("query_count")
 
 
 def test_unknown_kind_of_part_is_never_searched_without_it():
-    subject = SubjectPlan((Part("account", "48392017"),), (Part("future_kind", "x"),))
+    subject = SubjectPlan((Part("account", "48392017"),), (Part("name", "x"),))
+    plan = encode_plan(Plan((subject,)))
+    decode_batch(encode_message(replace(BATCH, plans=plan)))
     with pytest.raises(ProtocolError):
-        decode_batch(encode_message(replace(BATCH, plans=[Plan((subject,))])))
+        decode_batch(encode_message(replace(BATCH, plans=plan[:-4] + b"\x7f" + plan[-3:])))

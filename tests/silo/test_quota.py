@@ -1,6 +1,7 @@
 import random
 from collections import Counter
 
+import numpy as np
 import pytest
 
 from fedanswer.common.protocol.answer import Outcome
@@ -12,6 +13,10 @@ MIDNIGHT_S = 20_000 * SECONDS_PER_DAY
 NOON_S = MIDNIGHT_S - SECONDS_PER_DAY / 2
 TOP_K = 3
 ALICE, BOB = "bank-a/alice", "bank-a/bob"
+
+
+def admit_batch(quota, timestamp_s, askers):
+    return quota.admit_batch(timestamp_s, askers, np.full(len(askers), TOP_K))
 
 
 class SimulatedBoot:
@@ -36,8 +41,8 @@ class SimulatedBoot:
             self.quota.commit_top_up(top_up)
 
     def ask(self, asker=ALICE, hit_count=TOP_K, timestamp_s=NOON_S):
-        admission = self.quota.admit_batch(timestamp_s, [asker], TOP_K)
-        refusals = self.quota.charge_batch(admission, [hit_count])
+        admission = admit_batch(self.quota, timestamp_s, [asker])
+        refusals = self.quota.charge_batch(admission, np.array([hit_count]))
         self.wait_count += not self.quota.is_reserved(admission)
         self.commit_top_up()
         assert self.quota.is_reserved(admission)
@@ -53,18 +58,18 @@ class SimulatedBoot:
 def test_refusal_begins_when_fewer_than_top_k_remain_whatever_the_query_matches():
     boot = SimulatedBoot([], limit=10)
     assert [boot.ask(hit_count=count) for count in (3, 3, 0, 1, 1)] == [Outcome.CONTRIBUTED] * 5
-    assert boot.quota.admit_batch(NOON_S, [BOB, ALICE], TOP_K).refusals == {
-        1: Outcome.LIMIT_EXCEEDED
-    }
+    assert admit_batch(boot.quota, NOON_S, [BOB, ALICE]).refusals == {1: Outcome.LIMIT_EXCEEDED}
     assert boot.ask(hit_count=0) == boot.ask(hit_count=1) == Outcome.LIMIT_EXCEEDED
     assert boot.quota.get_usage(NOON_S) == {ALICE: 8}
 
 
 def test_concurrent_queries_are_refused_only_for_passages_that_were_released():
     boot = SimulatedBoot([], limit=6)
-    admission = boot.quota.admit_batch(NOON_S, [ALICE] * 20, TOP_K)
+    admission = admit_batch(boot.quota, NOON_S, [ALICE] * 20)
     assert not admission.refusals
-    assert boot.quota.charge_batch(admission, [0] * 17 + [3] * 3) == {19: Outcome.LIMIT_EXCEEDED}
+    assert boot.quota.charge_batch(admission, np.array([0] * 17 + [3] * 3)) == {
+        19: Outcome.LIMIT_EXCEEDED
+    }
     assert not boot.quota.is_reserved(admission)
     boot.commit_top_up()
     assert boot.quota.is_reserved(admission)
@@ -84,8 +89,8 @@ def test_fenced_boot_and_its_successor_together_release_exactly_the_limit(query_
     for _ in range(query_count):
         fenced.ask()
     for _ in range(400):
-        admission = fenced.quota.admit_batch(NOON_S, [ALICE], TOP_K)
-        fenced.quota.charge_batch(admission, [TOP_K])
+        admission = admit_batch(fenced.quota, NOON_S, [ALICE])
+        fenced.quota.charge_batch(admission, np.array([TOP_K]))
         query_count += fenced.quota.is_reserved(admission)
     successor = SimulatedBoot(ledger, limit=1200)
     successor_count = successor.spend_remainder()
@@ -95,19 +100,21 @@ def test_fenced_boot_and_its_successor_together_release_exactly_the_limit(query_
 @pytest.mark.parametrize("hit_query_count", [0, 1, 10])
 def test_crash_during_a_burst_forfeits_one_block_beyond_its_real_passages(hit_query_count):
     boot = SimulatedBoot(ledger := [], limit=60)
-    admissions = [boot.quota.admit_batch(NOON_S, [ALICE] * 64, TOP_K) for _ in range(3)]
-    boot.quota.charge_batch(admissions[0], [3] * hit_query_count + [0] * (64 - hit_query_count))
+    admissions = [admit_batch(boot.quota, NOON_S, [ALICE] * 64) for _ in range(3)]
+    boot.quota.charge_batch(
+        admissions[0], np.array([3] * hit_query_count + [0] * (64 - hit_query_count))
+    )
     boot.commit_top_up()
     assert SimulatedBoot(ledger, limit=60).spend_remainder() == 57 - 3 * hit_query_count
 
 
 def test_charge_of_a_reply_that_expired_during_its_top_up_leaves_the_ledger():
     boot = SimulatedBoot(ledger := [], limit=60)
-    admission = boot.quota.admit_batch(NOON_S, [ALICE] * 64, TOP_K)
-    boot.quota.charge_batch(admission, [3] * 64)
+    admission = admit_batch(boot.quota, NOON_S, [ALICE] * 64)
+    boot.quota.charge_batch(admission, np.array([3] * 64))
     top_up = boot.quota.create_top_up()
     ledger.extend(top_up.entries)
-    boot.quota.refund_batch(admission)
+    boot.quota.refund_queries(admission, range(len(admission.rows)))
     boot.quota.commit_top_up(top_up)
     boot.commit_top_up()
     assert SimulatedBoot(ledger, limit=60).spend_remainder() == 57
@@ -118,9 +125,9 @@ def test_clean_stops_forfeit_nothing_and_end_charging():
     for _ in range(30):
         boot = SimulatedBoot(ledger, limit=300)
         boot.ask()
-        admission = boot.quota.admit_batch(NOON_S, [ALICE], TOP_K)
+        admission = admit_batch(boot.quota, NOON_S, [ALICE])
         ledger.extend(boot.quota.close())
-        assert boot.quota.charge_batch(admission, [3]) == {0: Outcome.RECOVERING}
+        assert boot.quota.charge_batch(admission, np.array([3])) == {0: Outcome.RECOVERING}
     boot = SimulatedBoot(ledger, limit=300)
     assert boot.quota.get_usage(NOON_S) == {ALICE: 90}
     assert (boot.spend_remainder(), boot.spend_remainder(asker=BOB)) == (210, 300)
@@ -178,10 +185,10 @@ def test_steady_traffic_never_waits_even_across_midnight():
 
 def test_batch_admitted_while_its_day_is_opening_is_not_left_waiting():
     boot = SimulatedBoot([])
-    boot.quota.admit_batch(MIDNIGHT_S, [ALICE], TOP_K)
+    admit_batch(boot.quota, MIDNIGHT_S, [ALICE])
     opening = boot.quota.create_top_up()
-    admission = boot.quota.admit_batch(MIDNIGHT_S, [BOB], TOP_K)
-    boot.quota.charge_batch(admission, [3])
+    admission = admit_batch(boot.quota, MIDNIGHT_S, [BOB])
+    boot.quota.charge_batch(admission, np.array([3]))
     assert not boot.quota.is_reserved(admission)
     boot.quota.commit_top_up(opening)
     boot.commit_top_up()
@@ -195,7 +202,7 @@ def test_clock_set_back_finds_the_earlier_day_spent():
     assert boot.ask() == Outcome.LIMIT_EXCEEDED
     for day in range(RETAINED_DAY_COUNT + 1):
         assert boot.ask(timestamp_s=MIDNIGHT_S + day * SECONDS_PER_DAY) == Outcome.CONTRIBUTED
-    assert boot.quota.admit_batch(NOON_S, [ALICE], TOP_K) is None
+    assert admit_batch(boot.quota, NOON_S, [ALICE]) is None
 
 
 def count_releases_under_faults(seed, limit, is_fenced=True):
@@ -208,22 +215,20 @@ def count_releases_under_faults(seed, limit, is_fenced=True):
         step = generator.random()
         if step < 0.35:
             askers = generator.choices([ALICE, BOB], [3, 1], k=generator.randint(1, 5))
-            if admission := quota.admit_batch(
-                MIDNIGHT_S + generator.uniform(-60, 20), askers, TOP_K
-            ):
+            if admission := admit_batch(quota, MIDNIGHT_S + generator.uniform(-60, 20), askers):
                 admissions.append((quota, admission, askers))
         elif step < 0.75:
             if admissions:
                 quota, admission, askers = admissions.pop(generator.randrange(len(admissions)))
                 counts = [generator.randint(0, TOP_K) for _ in askers]
-                refusals = quota.charge_batch(admission, counts)
+                refusals = quota.charge_batch(admission, np.array(counts))
                 names = [
                     a for i, a in enumerate(askers) if i not in refusals for _ in range(counts[i])
                 ]
                 charges.append((quota, admission, names))
             if charges and generator.random() < 0.05:
                 quota, admission, _ = charges.pop(generator.randrange(len(charges)))
-                quota.refund_batch(admission)
+                quota.refund_queries(admission, range(len(admission.rows)))
             if reserved := [i for i, item in enumerate(charges) if item[0].is_reserved(item[1])]:
                 _, admission, names = charges.pop(generator.choice(reserved))
                 released.update((admission.day_number, name) for name in names)

@@ -15,7 +15,8 @@ from msgspec.structs import replace
 from fedanswer.common.protocol.answer import Outcome
 from fedanswer.common.protocol.document import Document
 from fedanswer.common.protocol.fanout import REPLY_HEADER
-from fedanswer.common.protocol.replies import PlanBatch, get_reply_dtype
+from fedanswer.common.protocol.replies import get_reply_dtype
+from fedanswer.member.index.search import Search
 from fedanswer.member.silo.budgets import Budgets
 from fedanswer.member.silo.gate import Gate
 from fedanswer.member.silo.inline_budget import InlineBudget
@@ -69,12 +70,13 @@ class Harness:
 
     def submit_batch(self, batch):
         batch = replace(batch, batch_id=len(self._pending))
+        search = Search(batch.plans, batch.top_k)
         future = asyncio.get_running_loop().create_future()
         self._pending[batch.batch_id] = (
             future,
-            get_reply_dtype(PlanBatch(batch.plans, batch.top_k).shape),
+            get_reply_dtype(search.plans.shape),
         )
-        self.releaser.handle_batch(self, MEASUREMENT, batch)
+        self.releaser.handle_batch(self, MEASUREMENT, batch, search)
         return future
 
     def ask(self, *questions, **fields):
@@ -160,7 +162,7 @@ async def test_query_that_loses_the_race_for_the_limit_reveals_nothing(harness):
 
 async def test_retraction_during_the_search_is_applied_at_release(harness):
     retracted_ids = get_document_ids(harness.collection, await harness.ask(HIT))
-    search = BlockedMethod(harness.collection, "search")
+    search = BlockedMethod(harness.collection, "run_search")
     pending = harness.ask(HIT)
     await search.wait_for_call()
     harness.collection.retract_documents(retracted_ids)
@@ -180,7 +182,7 @@ async def test_acknowledgment_waits_for_a_reply_that_passed_its_last_check(harne
 
 
 async def test_pause_stops_a_search_in_progress_from_releasing(harness):
-    search = BlockedMethod(harness.collection, "search")
+    search = BlockedMethod(harness.collection, "run_search")
     pending = harness.ask(HIT)
     await search.wait_for_call()
     harness.gate.is_paused = True
@@ -190,13 +192,13 @@ async def test_pause_stops_a_search_in_progress_from_releasing(harness):
     assert harness.get_usage() == {}
 
 
-@pytest.mark.parametrize("method_name", ["search", "append_records"])
+@pytest.mark.parametrize("method_name", ["run_search", "append_records"])
 @pytest.mark.parametrize("change", [{"is_suspended": True}, {"signing_key": bytes(32)}, {}])
 async def test_new_policy_stops_a_batch_in_progress_only_if_it_revokes_an_asker(
     harness, method_name, change
 ):
     method = BlockedMethod(
-        harness.collection if method_name == "search" else harness.log, method_name
+        harness.collection if method_name == "run_search" else harness.log, method_name
     )
     pending, chain = harness.ask(HIT), harness.consortium.chain
     await method.wait_for_call()
@@ -234,10 +236,10 @@ async def test_acknowledgment_waits_for_a_reply_that_waits_for_its_top_up(harnes
 
 
 async def test_truncated_failed_and_expired_searches_differ_and_cost_nothing(harness):
-    search = harness.collection.search
-    harness.collection.search = lambda plans, is_active, _: search(plans, is_active, 0)
+    search = harness.collection.run_search
+    harness.collection.run_search = lambda plans, _: search(plans, 0)
     assert_is_blank(await harness.ask(HIT), Outcome.TRUNCATED)
-    harness.collection.search = mock.Mock(side_effect=ValueError)
+    harness.collection.run_search = mock.Mock(side_effect=ValueError)
     assert_is_blank(await harness.ask(HIT), Outcome.FAILED)
     assert_is_blank(await harness.ask(HIT, timeout_s=0), Outcome.EXPIRED)
     assert_is_blank(await harness.ask(HIT, timestamp_s=NOW_S - 61), Outcome.EXPIRED)
@@ -270,7 +272,7 @@ async def test_full_disk_releases_nothing_and_needs_no_restart(harness):
 
 
 async def test_costly_batch_delays_no_other(harness):
-    search = BlockedMethod(harness.collection, "search")
+    search = BlockedMethod(harness.collection, "run_search")
     costly = harness.ask(HIT)
     await search.wait_for_call()
     assert (await harness.ask(HIT))["kinds"].all()
@@ -279,7 +281,7 @@ async def test_costly_batch_delays_no_other(harness):
 
 
 async def test_full_queue_sheds_its_oldest_batches(harness):
-    search = BlockedMethod(harness.collection, "search", WORKER_THREAD_COUNT)
+    search = BlockedMethod(harness.collection, "run_search", WORKER_THREAD_COUNT)
     for _ in range(WORKER_THREAD_COUNT):
         harness.ask(MISS)
         await search.wait_for_call()
@@ -297,7 +299,7 @@ async def test_backlog_is_served_oldest_first_until_a_batch_expires(
 ):
     searches, replies, order = [], [], []
     for _ in range(WORKER_THREAD_COUNT):
-        searches.append(BlockedMethod(harness.collection, "search"))
+        searches.append(BlockedMethod(harness.collection, "run_search"))
         replies.append(harness.ask(MISS))
         await searches[-1].wait_for_call()
     if has_expired_batch:

@@ -2,6 +2,8 @@
 
 from contextlib import suppress
 
+import numpy as np
+
 from fedanswer.common.errors import RefusalError
 from fedanswer.common.replication.streams import RecordKey, decode_locator
 from fedanswer.member.silo.ledger import Reservation
@@ -86,16 +88,16 @@ class Silo(LedgerProcess):
         while True:
             yield random.uniform(0, 0.3)
             asker, timestamp_s = random.choice(INVESTIGATORS), self.unix_time_s
-            admission = self._quota.admit_batch(timestamp_s, [asker], TOP_K)
+            admission = self._quota.admit_batch(timestamp_s, [asker], np.array([TOP_K]))
             if admission is None:
                 return
             yield random.uniform(0, 0.2)
             passage_count = random.choice([0, 1, TOP_K, TOP_K])
-            refusals = self._quota.charge_batch(admission, [passage_count])
+            refusals = self._quota.charge_batch(admission, np.array([passage_count]))
             while not self._quota.is_reserved(admission):
                 yield 0.05
             if random.random() < 0.1:  # The reply expired while it waited.
-                self._quota.refund_batch(admission)
+                self._quota.refund_queries(admission, [0])
             elif refusals:
                 self.world.counters["limit_refusals"] += 1
             else:

@@ -52,7 +52,7 @@ def export_release_log(
         typer.Option(exists=True, file_okay=False, help="Holds archived log files. Repeatable."),
     ] = None,
 ) -> None:
-    """Export who asked, when, why, and which references left. The silo may be stopped.
+    """Export who asked, when, why, and which documents were found. The silo may be stopped.
 
     Exits with 1 if a record of those days is missing or damaged, or the document is unknown.
     """
@@ -69,8 +69,8 @@ def export_release_log(
             return
         write_row = create_csv_writer(file, Release.__struct_fields__)
         for release in releases:
-            fields = msgspec.structs.asdict(release) | {"references": " ".join(release.references)}
-            write_row(fields.values())
+            fields = msgspec.structs.astuple(release)
+            write_row(" ".join(field) if isinstance(field, list) else field for field in fields)
 
 
 def pause_releases(config: ConfigPath) -> None:

@@ -8,10 +8,10 @@ import msgspec
 
 from fedanswer.common.protocol.boot import Boot
 from fedanswer.common.protocol.grades import BATCH_KEY_BYTES
-from fedanswer.common.protocol.plans import Plan
 from fedanswer.common.protocol.signatures import Signed
 
 MAX_BATCH_QUERIES = 64
+MAX_CLOCK_DIFFERENCE_S = 60  # A silo rejects a batch whose timestamp is further from its clock.
 SECONDS_PER_DAY = 86_400
 
 REPLY_HEADER = struct.Struct("<Q")  # batch_id
@@ -63,7 +63,7 @@ class SearchBatch(msgspec.Struct, frozen=True, array_like=True, gc=False):
     timestamp_s: float  # The aggregator's wall clock, which selects the day that is charged.
     timeout_s: float  # After this long from receipt, no reply can be used.
     top_k: int
-    plans: list[Plan]
+    plans: bytes  # From `encode_plans`.
     askers: list[str]  # MEMBER/INVESTIGATOR
     purposes: list[str]
     call_ids: bytes  # CALL_ID_BYTES for each query.

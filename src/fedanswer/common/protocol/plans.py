@@ -4,29 +4,28 @@ A plan carries text and no hashes, so the enclave needs no analyzer, and each si
 rules on what it looks up (journal/query-formats.md).
 """
 
+import struct
+from collections.abc import Iterable
 from datetime import date
-from typing import Annotated
+from io import BytesIO
+from typing import get_args
 
 import msgspec
 
-from fedanswer.common.protocol.query import (
-    MAX_PAGE,
-    MAX_PATTERN_TERMS,
-    MAX_SUBJECT_PARTS,
-    MAX_SUBJECTS,
-    MAX_TIMESTAMP_S,
-    Part,
-    Query,
-)
+from fedanswer.common.protocol.query import Part, PartKind, Query
 
-Parts = Annotated[tuple[Part, ...], msgspec.Meta(max_length=MAX_SUBJECT_PARTS)]
+PART_KINDS: tuple[PartKind, ...] = get_args(PartKind)
+# The ordinals of `since` and `until`, or 0; `imported_since`; `page`; `is_ranking_only`;
+# `searches_masked_values`; and the numbers of terms, cues and subjects.
+PLAN_HEADER = struct.Struct("<IIIB??BBB")
+STRING_SIZE_BYTES = 2
 
 
 class SubjectPlan(msgspec.Struct, frozen=True, array_like=True, gc=False):
     """`Subject.list_parts()` and `Subject.list_exclusions()`."""
 
-    parts: Parts
-    exclusions: Parts = ()
+    parts: tuple[Part, ...]
+    exclusions: tuple[Part, ...] = ()
 
 
 class Plan(msgspec.Struct, frozen=True, array_like=True, gc=False):
@@ -36,15 +35,15 @@ class Plan(msgspec.Struct, frozen=True, array_like=True, gc=False):
     the remaining passage slots. Page n skips the records of the n - 1 pages before it.
     """
 
-    subjects: Annotated[tuple[SubjectPlan, ...], msgspec.Meta(max_length=MAX_SUBJECTS)] = ()
-    terms: Annotated[tuple[str, ...], msgspec.Meta(max_length=MAX_PATTERN_TERMS)] = ()
+    subjects: tuple[SubjectPlan, ...] = ()
+    terms: tuple[str, ...] = ()
     is_ranking_only: bool = False
     since: date | None = None
     until: date | None = None
-    page: Annotated[int, msgspec.Meta(ge=1, le=MAX_PAGE)] = 1
-    cues: Annotated[tuple[str, ...], msgspec.Meta(max_length=MAX_PATTERN_TERMS)] = ()
+    page: int = 1
+    cues: tuple[str, ...] = ()
     searches_masked_values: bool = True
-    imported_since: Annotated[int, msgspec.Meta(ge=0, le=MAX_TIMESTAMP_S)] = 0
+    imported_since: int = 0
 
 
 def create_plan(query: Query, page: int = 1) -> Plan:
@@ -64,3 +63,58 @@ def create_plan(query: Query, page: int = 1) -> Plan:
         searches_masked_values=query.searches_masked_values is not False,
         imported_since=query.imported_since or 0,
     )
+
+
+def encode_plan(plan: Plan) -> bytes:
+    """Return PLAN_HEADER, the terms, the cues and the subjects, which silos read in compiled code.
+
+    A subject is its numbers of parts and of exclusions, and then each one's kind and value. A
+    string is its size in STRING_SIZE_BYTES, and then its UTF-8.
+    """
+    header = PLAN_HEADER.pack(
+        plan.since.toordinal() if plan.since else 0,
+        plan.until.toordinal() if plan.until else 0,
+        plan.imported_since,
+        plan.page,
+        plan.is_ranking_only,
+        plan.searches_masked_values,
+        len(plan.terms),
+        len(plan.cues),
+        len(plan.subjects),
+    )
+    items = [header, *map(_encode_string, plan.terms + plan.cues)]
+    for subject in plan.subjects:
+        items.append(bytes([len(subject.parts), len(subject.exclusions)]))
+        for part in subject.parts + subject.exclusions:
+            items += bytes([PART_KINDS.index(part.kind)]), _encode_string(part.value)
+    return b"".join(items)
+
+
+def encode_plans(plans: Iterable[Plan]) -> bytes:
+    """Return the value of `SearchBatch.plans`."""
+    return b"".join(map(encode_plan, plans))
+
+
+def decode_plans(content: bytes) -> list[Plan]:
+    """Invert `encode_plans`. `content` must be valid."""
+    read, plans = BytesIO(content).read, []
+
+    def read_string() -> str:
+        return read(int.from_bytes(read(STRING_SIZE_BYTES), "little")).decode()
+
+    def read_parts(count: int) -> tuple[Part, ...]:
+        return tuple([Part(PART_KINDS[read(1)[0]], read_string()) for _ in range(count)])
+
+    while header := read(PLAN_HEADER.size):
+        *days, imported_since, page, is_ranking_only, is_masked = PLAN_HEADER.unpack(header)[:-3]
+        since, until = (date.fromordinal(day) if day else None for day in days)
+        terms, cues = (tuple([read_string() for _ in range(count)]) for count in header[-3:-1])
+        subjects = tuple([SubjectPlan(*map(read_parts, read(2))) for _ in range(header[-1])])
+        options = page, cues, is_masked, imported_since
+        plans.append(Plan(subjects, terms, is_ranking_only, since, until, *options))
+    return plans
+
+
+def _encode_string(text: str) -> bytes:
+    content = text.encode()
+    return len(content).to_bytes(STRING_SIZE_BYTES, "little") + content

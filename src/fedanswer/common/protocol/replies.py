@@ -38,7 +38,7 @@ class BatchShape(NamedTuple):
 
 
 # Name, element type and axes of each column, by descending alignment. Unused cells are zero.
-_COLUMNS: tuple[tuple[str, str, tuple[str | int, ...]], ...] = (
+REPLY_COLUMNS: tuple[tuple[str, str, tuple[str | int, ...]], ...] = (
     ("passage_count", "<u8", ()),  # Of the silo's whole index.
     ("total_length", "<u8", ()),  # The sum of the lengths of those passages, in terms.
     ("passage_frequencies", "<u4", ("term",)),  # Passages of the silo that hold the term.
@@ -80,7 +80,7 @@ def get_reply_dtype(shape: BatchShape) -> np.dtype[Any]:
     )
     fields = [
         (name, element, tuple([sizes.get(axis, axis) for axis in axes]))
-        for name, element, axes in _COLUMNS
+        for name, element, axes in REPLY_COLUMNS
     ]
     return np.dtype(fields, align=True)
 
@@ -120,6 +120,6 @@ class PlanBatch:
             "subject": slice(*self.subject_offsets[bounds]),
             "text": slice(*self.text_offsets[bounds]),
         }
-        for name, _, axes in _COLUMNS:
+        for name, _, axes in REPLY_COLUMNS:
             if axes:
                 yield name, tuple(indexes.get(axis, slice(None)) for axis in axes)

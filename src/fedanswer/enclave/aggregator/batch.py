@@ -13,7 +13,7 @@ from fedanswer.common.protocol.boot import Boot
 from fedanswer.common.protocol.encoding import encode_message
 from fedanswer.common.protocol.fanout import SearchBatch, create_batch_key
 from fedanswer.common.protocol.findings import Findings
-from fedanswer.common.protocol.plans import Plan, create_plan
+from fedanswer.common.protocol.plans import create_plan, encode_plan
 from fedanswer.common.protocol.policy import Policy
 from fedanswer.common.protocol.replies import PlanBatch, get_reply_dtype
 from fedanswer.enclave.aggregator.deadline import Collector, SiloMonitor
@@ -24,9 +24,9 @@ MIN_PLAN_CAPACITY = 256
 MIN_PADDING_BYTES = 256
 
 
-def compute_plan_padding(plan: Plan, asker: str, purpose: str) -> int:
-    """Return the bytes that pad the plan, asker and purpose to a power of two."""
-    size = len(encode_message((plan, asker, purpose)))
+def compute_plan_padding(plan: bytes, asker: str, purpose: str) -> int:
+    """Return the bytes that pad the encoded plan, asker and purpose to a power of two."""
+    size = len(plan) + len(encode_message((asker, purpose)))
     return max(MIN_PLAN_CAPACITY, 1 << (size - 1).bit_length()) - size
 
 
@@ -77,7 +77,7 @@ class Batch:
         return "maximum" if wait_for_all else self.rule
 
     def encode_plans(self) -> bytes:
-        plans = list(self.plans.plans)
+        plans = list(map(encode_plan, self.plans.plans))
         purposes = [query.ask.purpose for query in self.queries]
         padding_size = MIN_PADDING_BYTES + sum(
             map(compute_plan_padding, plans, self.askers, purposes)
@@ -88,7 +88,7 @@ class Batch:
             timestamp_s=self.timestamp_s,
             timeout_s=self.expires_at_s - self.sent_at_s,
             top_k=self.policy.top_k,
-            plans=plans,
+            plans=b"".join(plans),
             askers=self.askers,
             purposes=purposes,
             call_ids=b"".join([query.ask.call_id for query in self.queries]),

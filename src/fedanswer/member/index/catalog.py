@@ -23,7 +23,7 @@ from fedanswer.member.index.kernels.layout import Array
 from fedanswer.member.index.segment import DAMAGE_REMEDY
 
 CATALOG_NAME = "catalog.sqlite"
-_FORMAT_VERSION = 2
+_FORMAT_VERSION = 3
 _MIGRATED_ROW_COUNT = 500_000
 _CHECKSUM_MODULUS = 2**62  # The sum of two checksums fits an SQLite integer.
 _DAMAGE_ERROR_NAMES = ("SQLITE_CORRUPT", "SQLITE_NOTADB", "SQLITE_ERROR")
@@ -44,11 +44,14 @@ CREATE TABLE deletions (segment TEXT NOT NULL, documents BLOB NOT NULL, deleted_
 CREATE INDEX deletions_by_segment ON deletions (segment);
 CREATE TABLE import_tokens (token BLOB PRIMARY KEY) WITHOUT ROWID;
 """
+# `runs` has the arrival time of each run of documents, and then the runs' lengths, as uint32.
+_ARRIVALS_SCHEMA = "CREATE TABLE arrivals (segment TEXT PRIMARY KEY, runs BLOB) WITHOUT ROWID;"
 # The statements that read and insert the rows of each table that the checksum covers.
 _TABLES = (
     ("SELECT name FROM segments ORDER BY position", "INSERT INTO segments (name) VALUES (?)"),
     ("SELECT * FROM deletions", "INSERT INTO deletions VALUES (?, ?, ?)"),
     ("SELECT * FROM import_tokens", "INSERT INTO import_tokens VALUES (?)"),
+    ("SELECT * FROM arrivals", "INSERT INTO arrivals VALUES (?, ?)"),
 )
 
 _Row = tuple[Any, ...]
@@ -63,6 +66,12 @@ class Commit:
     removed_segments: Sequence[str] = ()
     deletions: dict[str, Array] = field(default_factory=dict)
     import_token: bytes | None = None
+    arrival_times: dict[str, Array] = field(default_factory=dict)  # By segment name.
+
+
+def _encode_runs(values: Array) -> bytes:
+    starts = np.flatnonzero(np.diff(values, prepend=-1))
+    return np.array([values[starts], np.diff(starts, append=len(values))], "<u4").tobytes()
 
 
 def _compute_checksum(rows: Iterable[_Row]) -> int:
@@ -92,7 +101,7 @@ class Catalog:
                 stack.enter_context(closing(sqlite3.connect(name, 0, check_same_thread=False)))
                 for name in (str(self._path), ":memory:")
             )
-            self._memory.executescript(_SCHEMA)
+            self._memory.executescript(_SCHEMA + _ARRIVALS_SCHEMA)
             header = _FORMAT_VERSION, key_check
             self._memory.execute("INSERT INTO header VALUES (?, ?, 0)", header)
             tables = self._read_verified_tables(key_check)
@@ -112,21 +121,24 @@ class Catalog:
             if not self._file.execute("SELECT name FROM sqlite_master").fetchall():
                 return None
             [(version, stored_key_check, *checksum)] = self._file.execute("SELECT * FROM header")
-            if version not in (1, _FORMAT_VERSION):
+            if version not in (1, 2, _FORMAT_VERSION):
                 message = f"{self._path} has format_version={version}; expected {_FORMAT_VERSION}."
                 raise ProtocolError("unsupported_version", message)
             if stored_key_check != key_check:
                 message = f"{self._path} has another member's reference_key, or is damaged."
                 raise UsageError("reference_key_mismatch", message)
+            if version < _FORMAT_VERSION:  # Its documents have no arrival time, which counts as 0.
+                self._file.executescript(f"BEGIN; {_ARRIVALS_SCHEMA}")
             tables = [self._file.execute(query).fetchall() for query, _ in _TABLES]
             expected_checksum = _compute_checksum(chain(*tables))
             if version == 1:
-                self._file.executescript(
-                    "BEGIN; ALTER TABLE header ADD checksum INTEGER; UPDATE header SET "
-                    f"format_version = {_FORMAT_VERSION}, checksum = {expected_checksum}; COMMIT;"
-                )
+                self._file.execute("ALTER TABLE header ADD checksum INTEGER")
             elif checksum != [expected_checksum]:
                 raise ValueError("its rows fail their checksum")
+            if version < _FORMAT_VERSION:
+                header = _FORMAT_VERSION, expected_checksum
+                self._file.execute("UPDATE header SET format_version = ?, checksum = ?", header)
+                self._file.commit()
         except (sqlite3.DatabaseError, ValueError) as error:
             if getattr(error, "sqlite_errorname", "SQLITE_CORRUPT") not in _DAMAGE_ERROR_NAMES:
                 raise
@@ -140,6 +152,13 @@ class Catalog:
             rows = self._read_deletions(name)
             documents = np.frombuffer(b"".join(row[1] for row in rows), "<i4")
             yield name, documents, min((row[2] for row in rows), default=np.inf)
+
+    def read_arrival_times(self, name: str) -> Array | int:
+        """Return the arrival time of each document of a segment, or 0 if they are unknown."""
+        for _, runs in self._read_arrivals(name):
+            times, lengths = np.frombuffer(runs, "<u4").reshape(2, -1)
+            return np.repeat(times, lengths)
+        return 0
 
     def read_import_tokens(self) -> set[bytes]:
         """Return the token of every committed import."""
@@ -163,11 +182,15 @@ class Catalog:
         tokens = self._memory.execute(query, [commit.import_token]).fetchall()
         removed = list(zip(commit.removed_segments))
         deleted_rows = list(chain(removed, *map(self._read_deletions, commit.removed_segments)))
+        arrivals = [(name, _encode_runs(times)) for name, times in commit.arrival_times.items()]
+        names = [*commit.removed_segments, *commit.arrival_times]
+        deleted_rows += chain(*map(self._read_arrivals, names))
         for connection in (self._file, self._memory):
             with connection:
+                connection.executemany("DELETE FROM arrivals WHERE segment = ?", zip(names))
                 connection.executemany("DELETE FROM deletions WHERE segment = ?", removed)
                 connection.executemany("DELETE FROM segments WHERE name = ?", removed)
-                tables = list(zip(commit.added_segments)), deletions, tokens
+                tables = list(zip(commit.added_segments)), deletions, tokens, arrivals
                 _insert_rows(connection, tables, deleted_rows)
 
     def rewrite_file(self) -> None:
@@ -180,6 +203,9 @@ class Catalog:
         (output_directory / CATALOG_NAME).touch(PRIVATE_MODE)
         with closing(sqlite3.connect(output_directory / CATALOG_NAME)) as target:
             self._memory.backup(target)
+
+    def _read_arrivals(self, name: str) -> list[_Row]:
+        return self._memory.execute("SELECT * FROM arrivals WHERE segment = ?", [name]).fetchall()
 
     def _read_deletions(self, name: str) -> list[_Row]:
         return self._memory.execute("SELECT * FROM deletions WHERE segment = ?", [name]).fetchall()

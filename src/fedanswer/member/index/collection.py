@@ -10,7 +10,7 @@ import numpy as np
 from numpy.typing import NDArray
 
 from fedanswer.common.protocol.document import Document, DocumentType
-from fedanswer.common.protocol.grades import PassageKind
+from fedanswer.common.protocol.plans import encode_plans
 from fedanswer.common.protocol.replies import PlanBatch, Records
 from fedanswer.member.disclosure import DEFAULT_RULES, DisclosureRules
 from fedanswer.member.index.building import SegmentBuilder
@@ -18,14 +18,21 @@ from fedanswer.member.index.importing import Importer
 from fedanswer.member.index.kernels.layout import ABSENT, Array
 from fedanswer.member.index.merging import Merger
 from fedanswer.member.index.scrubbing import Scrubber
+from fedanswer.member.index.search import Search
 from fedanswer.member.index.searching import Searcher
 from fedanswer.member.index.store import (
     DocumentStore,
     check_mappings,
     find_documents,
+    pack_references,
     report_storage_errors,
 )
-from fedanswer.member.index.types import CollectionStatistics, ImportBatch, ImportCounts
+from fedanswer.member.index.types import (
+    CollectionStatistics,
+    ImportBatch,
+    ImportCounts,
+    decode_findings,
+)
 from fedanswer.member.index.warm_up import load_indexing_kernels, prepare_kernels
 from fedanswer.member.index.workers import WorkerPool
 
@@ -101,35 +108,34 @@ class Collection:
     def search(
         self, batch: PlanBatch, is_active: NDArray[np.bool_] | bytearray, deadline: float
     ) -> Records:
-        """Return the reply to `batch`. The fields of inactive queries are zero.
+        """Return the reply that `run_search` gives to `batch`, for callers without budgets."""
+        search = Search(encode_plans(batch.plans), batch.shape.top_k)
+        search.get_field("is_active")[:] = is_active
+        self.run_search(search, deadline)
+        return search.get_reply()
+
+    def run_search(self, search: Search, deadline: float) -> None:
+        """Fill the reply and the findings of `search`. The fields of inactive queries are zero.
 
         A query that is unfinished at `deadline`, a value of `time.monotonic()`, is TRUNCATED and
         has no passages.
         """
         check_mappings(snapshot := self._store.snapshot)
-        reply = self._searcher.search_batch(snapshot, batch, is_active, deadline)
+        self._searcher.search_batch(snapshot, search, deadline)
         check_mappings(snapshot)
-        return reply
 
-    def remove_retracted(self, batch: PlanBatch, reply: Records) -> None:
-        """Search again each query of `reply` that holds a document retracted since its search.
+    def remove_retracted(self, search: Search) -> None:
+        """Repeat `search` while one of its findings is of a document that is now retracted.
 
-        Merely clearing the slot could report "no match" for a query that other documents match.
+        Merely clearing the finding could report "no match" for a query that other documents match.
         """
         while True:
-            is_stale = reply["kinds"] != PassageKind.PADDING
-            references = reply["references"][is_stale].view("<u4")
-            is_stale[is_stale] = find_documents(self._store.snapshot, references)[0] == ABSENT
-            is_active = is_stale.any(axis=1)
-            if not is_active.any():
+            findings = decode_findings(search.copy_findings())
+            references = pack_references(finding.reference for finding in findings)
+            if ABSENT not in find_documents(self._store.snapshot, references)[0]:
                 return
             deadline = time.monotonic() + _REPEATED_SEARCH_TIMEOUT_S
-            fresh = self.search(batch, is_active, deadline)
-            for query_index in np.flatnonzero(is_active).tolist():
-                for name, index in batch.locate_query_fields(query_index):
-                    reply[name][index] = fresh[name][index]
-            for name in ("passage_count", "total_length"):
-                reply[name] = max(reply[name], fresh[name])
+            self.run_search(search, max(deadline, search.deadline))
 
     def add_documents(
         self, documents: Sequence[Document], import_token: bytes | None = None

@@ -1,53 +1,147 @@
-"""One batch of plans, encoded for the kernels, with the snapshot that it searches."""
+"""One batch of plans, as the buffer in which kernels search it and write its reply."""
 
-from datetime import date
+import math
+from collections.abc import Iterable
+from functools import cached_property
 
 import numpy as np
 
-from fedanswer.common.protocol.replies import PlanBatch, Records
-from fedanswer.member.index.kernels.batch import get_layout
-from fedanswer.member.index.kernels.layout import MAX_DAY, MIN_DAY, Array
+from fedanswer.common.errors import ProtocolError
+from fedanswer.common.protocol.answer import Outcome
+from fedanswer.common.protocol.fanout import REPLY_HEADER
+from fedanswer.common.protocol.plans import decode_plans
+from fedanswer.common.protocol.replies import BatchShape, PlanBatch, Records, get_reply_dtype
+from fedanswer.member.index.kernels.batch import (
+    AXIS_PARAMETERS,
+    COLUMNS,
+    FIELD_DTYPES,
+    FIRST_STATE_FIELD,
+    HEADER_INDEXES,
+)
+from fedanswer.member.index.kernels.findings import list_findings
+from fedanswer.member.index.kernels.layout import MAX_TOP_K, Array
+from fedanswer.member.index.kernels.plans import MALFORMED, unpack_plans
 from fedanswer.member.index.snapshot import Snapshot
+from fedanswer.member.text.lookups import OPTIONAL_LOOKUP, REQUIRED_LOOKUP, classify_lookup
 from fedanswer.member.text.terms import hash_word
 
-_BYTE = np.dtype(np.uint8)
-_EPOCH = date(1970, 1, 1)
+_BYTE, _COUNT = np.dtype(np.uint8), np.dtype(np.int64)
+_NO_BUFFER = np.empty(0, _BYTE)
+_FIELD_AXES = {name: axes for name, _, axes in COLUMNS}
 _MAX_DEADLINE = 1e12
 
 
 class Search:
-    """`batch` is the buffer that kernels take. `deadline` is a value of `time.monotonic()`."""
+    """`batch` is the buffer that kernels take. Raises ProtocolError if a plan is not valid."""
 
-    __slots__ = ("_fields", "_layout", "batch", "deadline", "plans", "snapshot")
+    snapshot: Snapshot
+    deadline = -math.inf  # A value of `time.monotonic()`.
 
-    def __init__(
-        self, snapshot: Snapshot, plans: PlanBatch, is_active: Array | bytearray, deadline: float
-    ) -> None:
-        self.snapshot, self.plans, self.deadline = snapshot, plans, deadline
-        self._layout = layout = get_layout(plans.shape)
+    def __init__(self, encoded_plans: bytes, top_k: int) -> None:
+        is_valid = 1 <= top_k <= MAX_TOP_K
+        size = unpack_plans(_NO_BUFFER, encoded_plans, top_k) if is_valid else MALFORMED
+        if size == MALFORMED:
+            raise ProtocolError("malformed_plan", f"The plans, with top_k={top_k}, are not valid")
+        self._encoded_plans, self._content = encoded_plans, bytearray(size)
+        self._header = memoryview(self._content).cast("q")
         self._fields: dict[str, Array] = {}
-        pages, days, terms = [], [], [0] * plans.shape.term_count
-        for plan, offset in zip(plans.plans, plans.term_offsets, strict=False):
-            terms[offset : offset + len(plan.terms)] = map(hash_word, plan.terms)
-            pages.append(plan.page if plan.terms and not plan.is_ranking_only else 0)
-            # Any filter omits the undated documents, whose day is MIN_DAY.
-            days.append((plan.since - _EPOCH).days if plan.since else MIN_DAY + bool(plan.until))
-            days.append((plan.until - _EPOCH).days if plan.until else MAX_DAY)
-        content, deadline_us = bytearray(layout.size), int(min(deadline, _MAX_DEADLINE) * 1e6)
-        offsets = plans.term_offsets + plans.text_offsets
-        layout.request.pack_into(
-            content, 0, deadline_us, layout.header, *offsets, *pages, *days, *terms
-        )
-        self.batch: Array = np.ndarray(layout.size, _BYTE, content)
-        self.get_field("is_active").data[:] = bytes(is_active)
+        self._is_started = False
+        self.batch: Array = np.ndarray(size, _BYTE, self._content)
+        unpack_plans(self.batch, encoded_plans, top_k)
+        terms, lookups = self.get_field("terms"), []
+        for index, plan in enumerate(self.plans.plans):
+            words, start = plan.terms + plan.cues, self.plans.term_offsets[index]
+            terms[start : start + len(words)] = list(map(hash_word, words))
+            own = [classify_lookup(p) for s in plan.subjects for p in s.parts + s.exclusions]
+            self.get_field("lookup_counts")[index] = own.count(REQUIRED_LOOKUP)
+            if plan.searches_masked_values:
+                self.get_field("shape_lookup_counts")[index] = own.count(OPTIONAL_LOOKUP)
+            lookups += own
+        self.get_field("part_lookups")[:] = lookups
+
+    @cached_property
+    def plans(self) -> PlanBatch:
+        """The plans as objects, which cost more than a small silo's whole search."""
+        return PlanBatch(decode_plans(self._encoded_plans), self.get_parameter("top_k"))
+
+    def start(self, snapshot: Snapshot, deadline: float, population: int, is_quoting: bool) -> None:
+        """Set the parameters of a search, and discard the results of any earlier one."""
+        header = self._header
+        if self._is_started:
+            self.batch[header[HEADER_INDEXES[FIRST_STATE_FIELD]] :] = 0
+        self.snapshot, self.deadline, self._is_started = snapshot, deadline, True
+        header[HEADER_INDEXES["deadline_us"]] = int(min(deadline, _MAX_DEADLINE) * 1e6)
+        header[HEADER_INDEXES["population"]] = population
+        header[HEADER_INDEXES["is_quoting"]] = is_quoting
+
+    def get_parameter(self, name: str) -> int:
+        """Return the value of one of PARAMETER_NAMES."""
+        return self._header[HEADER_INDEXES[name]]
 
     def get_field(self, name: str) -> Array:
         """Return a writable view of a field of the plans, the working state or the reply."""
         if name not in self._fields:
-            shape, dtype, offset = self._layout.fields[name]
-            self._fields[name] = np.ndarray(shape, dtype, self.batch, offset)
+            shape = [
+                axis if isinstance(axis, int) else self.get_parameter(AXIS_PARAMETERS[axis])
+                for axis in _FIELD_AXES[name]
+            ]
+            if name.endswith("_offsets"):
+                shape[0] += 1
+            offset = self._header[HEADER_INDEXES[name]]
+            self._fields[name] = np.ndarray(shape, FIELD_DTYPES[name], self._content, offset)
         return self._fields[name]
 
+    def copy_counts(self, name: str) -> Array:
+        """Return a copy of a field that has an int64 for each query."""
+        start, count = self._header[HEADER_INDEXES[name]], self.get_parameter("query_count")
+        return np.ndarray(count, _COUNT, self._content[start : start + _COUNT.itemsize * count])
+
+    def copy_findings(self) -> bytearray:
+        """Return the findings of the active queries, in the format of `decode_findings`."""
+        header = self._header
+        start = header[HEADER_INDEXES["findings"]]
+        size = header[header[HEADER_INDEXES["findings_size"]] // _COUNT.itemsize]
+        return self._content[start : start + size]
+
+    def copy_texts(self) -> bytearray:
+        """Return the reply's `texts` column."""
+        start = self._header[HEADER_INDEXES["texts"]]
+        return self._content[start : start + self.get_parameter("text_size")]
+
+    def restrict_queries(self, refused_indexes: Iterable[int], shape_counts: Array) -> None:
+        """Deactivate refused queries. Only those with `shape_counts` search shape-masked values."""
+        for index in refused_indexes:
+            self.get_field("is_active")[index] = False
+        start = self._header[HEADER_INDEXES["shape_lookup_counts"]]
+        if not self._content.startswith(shape_counts.data, start):
+            is_paid = shape_counts == self.get_field("shape_lookup_counts")
+            self.get_field("searches_masked_values")[:] &= is_paid
+
+    def clear_queries(self, outcomes: dict[int, Outcome]) -> None:
+        """Erase all that the reply and the findings say about the queries with these indexes."""
+        for query_index, outcome in outcomes.items():
+            if self.get_field("is_active")[query_index]:
+                for name, index in self.plans.locate_query_fields(query_index):
+                    self.get_field(name)[index] = 0
+            self.get_field("is_active")[query_index] = False
+            self.get_field("outcomes")[query_index] = outcome
+        list_findings(self.batch, self.snapshot.table)
+
     def get_reply(self) -> Records:
-        """Return the reply record."""
-        return self.get_field("reply")
+        """Return a view of the reply record."""
+        dtype = get_reply_dtype(BatchShape(*map(self.get_parameter, BatchShape._fields)))
+        return np.ndarray((), dtype, self._content, len(self._content) - dtype.itemsize)
+
+    def encode_reply(self, batch_id: int) -> memoryview:
+        """Return the payload of the reply, as a view of the buffer."""
+        start = self._header[HEADER_INDEXES["batch_id"]]
+        REPLY_HEADER.pack_into(self._content, start, batch_id)
+        return memoryview(self._content)[start:]
+
+    def encode_blank_reply(self, batch_id: int, outcome: Outcome) -> bytes:
+        """Return a payload of the same size, which holds only `outcome` for every query."""
+        start = self._header[HEADER_INDEXES["batch_id"]]
+        outcomes_offset = self._header[HEADER_INDEXES["outcomes"]] - start
+        head = REPLY_HEADER.pack(batch_id).ljust(outcomes_offset, b"\0")
+        outcomes = bytes([outcome]) * self.get_parameter("query_count")
+        return (head + outcomes).ljust(len(self._content) - start, b"\0")

@@ -7,9 +7,8 @@ from functools import partial
 from fedanswer.common.errors import ProtocolError
 from fedanswer.common.protocol.answer import Outcome
 from fedanswer.common.protocol.policy import DEFAULT_PEOPLE_PER_MEMBER
-from fedanswer.common.protocol.replies import PlanBatch, Records
 from fedanswer.member.index.arrays import get_workspace
-from fedanswer.member.index.kernels.layout import MAX_TOP_K, Array
+from fedanswer.member.index.kernels.findings import list_findings
 from fedanswer.member.index.kernels.patterns import fill_pattern_features
 from fedanswer.member.index.kernels.query import prepare_batch
 from fedanswer.member.index.kernels.reply import fill_passages
@@ -34,13 +33,10 @@ class Searcher:
         self._is_quoting, self._helper_count = is_quoting, thread_count - 1
         self._helpers = ThreadPoolExecutor(max(self._helper_count, 1), "search")
 
-    def search_batch(
-        self, snapshot: Snapshot, plans: PlanBatch, is_active: Array | bytearray, deadline: float
-    ) -> Records:
-        """Return the reply to the active `plans`."""
-        if not 1 <= (top_k := plans.shape.top_k) <= MAX_TOP_K:
-            raise ProtocolError("malformed_plan", f"top_k={top_k} is not 1 to {MAX_TOP_K}.")
-        search = Search(snapshot, plans, is_active, deadline)
+    def search_batch(self, snapshot: Snapshot, search: Search, deadline: float) -> None:
+        """Fill the reply and the findings of the active queries of `search`."""
+        search.start(snapshot, deadline, self.population, self._is_quoting)
+        plans = search.plans
         prepare_batch(search.batch, snapshot.table)
         self._run_on_threads(_rank_patterns, search, len(plans.plans))
         if indexes := [index for index, plan in enumerate(plans.plans) if plan.subjects]:
@@ -53,7 +49,8 @@ class Searcher:
         fill_pattern_features(search.batch, snapshot.table, self.word_table, get_workspace())
         if not fill_passages(search.batch, snapshot.table, self._is_quoting, get_workspace()):
             raise ProtocolError("corrupt_segment", "A block of records fails its checksum.")
-        return search.get_reply()
+        if not list_findings(search.batch, snapshot.table):
+            raise ProtocolError("unaccounted_finding", "A reply reveals more than it can charge.")
 
     def close(self) -> None:
         """Stop the shared threads."""

@@ -115,6 +115,9 @@ class Segment:
         self.document_count = len(self.columns.digests)
         self.passage_count = len(self.columns.passage_documents)
         self.record_bytes = int(self.columns.record_offsets[-1])
+        # When each document became searchable, in Unix seconds. The catalog stores them, because a
+        # file is complete before its commit.
+        self.arrival_times = np.zeros(self.document_count, np.uint32)
 
     def is_file_modified(self) -> bool:
         """Return whether a process has written to the file since it was verified."""

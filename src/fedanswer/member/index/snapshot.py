@@ -52,6 +52,8 @@ class SegmentView:
             columns.passage_days[: len(documents)].max(initial=MIN_DAY),
             self.is_live.ctypes.data,
             self._live_passages.ctypes.data,
+            segment.arrival_times.ctypes.data,
+            segment.arrival_times.max(initial=0),
         )
 
     def delete_documents(self, documents: Array, deleted_at: float) -> Self:

@@ -7,6 +7,7 @@ and then publish a new snapshot, so a search never sees what a crash could undo.
 import sqlite3
 import tempfile
 import threading
+import time
 from collections.abc import Iterable, Iterator, Sequence
 from contextlib import contextmanager
 from itertools import compress
@@ -102,7 +103,7 @@ class DocumentStore:
             self.retractions = RetractionSet(directory / "retractions")
             sync_directory(directory)
             views = [
-                SegmentView(builder.open_segment(name)).delete_documents(documents, deleted_at)
+                SegmentView(self._open_segment(name)).delete_documents(documents, deleted_at)
                 for name, documents, deleted_at in self._catalog.read_segments()
             ]
         except BaseException:
@@ -162,7 +163,7 @@ class DocumentStore:
                 return None
             replaced = locations[is_written & (locations != ABSENT)]
             commit = Commit(deletions=_group_locations(snapshot, replaced), import_token=token)
-            self._apply_commit(commit, segments, is_live=is_written[plan.is_changed])
+            self._apply_commit(commit, segments, is_written[plan.is_changed], is_import=True)
         return ImportCounts(
             added_count=int(is_written.sum()) - len(replaced),
             updated_count=len(replaced),
@@ -201,6 +202,9 @@ class DocumentStore:
         """
         for view in sources:  # Otherwise `outputs` would give damaged text a valid checksum.
             view.segment.verify_mapping()
+        times = np.concatenate([view.segment.arrival_times[view.is_live] for view in sources])
+        for segment in outputs:
+            segment.arrival_times[:], times = np.split(times, [segment.document_count])
         with self._lock:
             current = {view.segment: view.is_live for view in self.snapshot.views}
             is_live = np.concatenate([current[view.segment][view.is_live] for view in sources])
@@ -284,6 +288,11 @@ class DocumentStore:
         with self._lock:
             self._catalog.close()
 
+    def _open_segment(self, name: str) -> Segment:
+        segment = self.builder.open_segment(name)
+        segment.arrival_times[:] = self._catalog.read_arrival_times(name)
+        return segment
+
     def _migrate_retractions(self) -> None:
         """Move the rows of version 0.1 out of the catalog. The ledger replaces a damaged one."""
         for rows in self._catalog.pop_retractions():
@@ -314,25 +323,28 @@ class DocumentStore:
         finally:
             self.retraction_version += 1
 
-    def _apply_commit(self, commit: Commit, segments: Sequence[Segment], is_live: Array) -> None:
-        """Commit and publish. `is_live` has one element for each document of the new `segments`."""
+    def _apply_commit(
+        self, commit: Commit, segments: Sequence[Segment], is_live: Array, is_import: bool = False
+    ) -> None:
+        """Commit and publish. `is_live` has one element for each document of the new `segments`.
+
+        An import arrives in the second of its publication, so `imported_since` the time of any
+        search that did not see it finds it. A commit that ends in a later second is amended.
+        """
+        commit_time = int(time.time())
         for segment in segments:
             if segment.fingerprint != self.builder.fingerprint:
                 message = "A new segment's index is corrupt, or a worker ran an upgraded analyzer."
                 raise FedanswerError("import_failed", f"{message} Restart the silo.")
             commit.added_segments.append(segment.name)
+            commit.arrival_times[segment.name] = segment.arrival_times
+            if is_import:
+                segment.arrival_times[:] = commit_time
             deleted = np.flatnonzero(~is_live[: segment.document_count])
             is_live = is_live[segment.document_count :]
             if len(deleted):
                 commit.deletions[segment.name] = deleted
-        views = []
-        for view in (*map(SegmentView, reversed(segments)), *self.snapshot.views):
-            name = view.segment.name
-            if name in commit.deletions:
-                views.append(view.delete_documents(commit.deletions[name], commit.deleted_at))
-            elif name not in commit.removed_segments:
-                views.append(view)
-        snapshot, may_be_committed = Snapshot(views), True
+        snapshot, may_be_committed = self._create_snapshot(commit, segments), True
         try:
             self._catalog.write_commit(commit)
         except sqlite3.Error as error:
@@ -342,8 +354,25 @@ class DocumentStore:
         finally:
             for segment in segments:
                 segment.may_be_committed = may_be_committed
+        is_late = is_import and (arrival_time := int(time.time())) > commit_time
+        if is_late:
+            for segment in segments:
+                segment.arrival_times[:] = arrival_time
+            snapshot = self._create_snapshot(commit, segments)
         self.snapshot = snapshot
         self.changed.set()
+        if is_late:
+            self._catalog.write_commit(Commit(arrival_times=commit.arrival_times))
+
+    def _create_snapshot(self, commit: Commit, segments: Sequence[Segment]) -> Snapshot:
+        views = []
+        for view in (*map(SegmentView, reversed(segments)), *self.snapshot.views):
+            name = view.segment.name
+            if name in commit.deletions:
+                views.append(view.delete_documents(commit.deletions[name], commit.deleted_at))
+            elif name not in commit.removed_segments:
+                views.append(view)
+        return Snapshot(views)
 
 
 def _group_locations(snapshot: Snapshot, locations: Array) -> dict[str, Array]:

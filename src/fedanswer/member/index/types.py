@@ -1,9 +1,38 @@
 """The values that cross the `Collection` interface. Importing this module does not load numba."""
 
+import struct
 from collections.abc import Sequence
+from enum import IntFlag
 from typing import NamedTuple
 
 from fedanswer.common.protocol.document import Document
+from fedanswer.common.protocol.grades import REFERENCE_BYTES
+
+_FINDING = struct.Struct(f"BBB{REFERENCE_BYTES}s")
+FINDING_BYTES = _FINDING.size
+NO_SUBJECT = 255  # The `subject_index` of a record that is cited only for the pattern.
+
+
+class FindingFlag(IntFlag):
+    """What a reply reveals about a finding's record. Release logs fix the values."""
+
+    CITED = 1
+    BEST = 2  # The subject's cell describes it, and the finding reference resolves to it.
+    REMOVED = 4  # Only an exclusion or a conflicting qualifier kept it out of the reply.
+
+
+class Finding(NamedTuple):
+    """One subject, or the pattern, in one record. It costs one passage."""
+
+    query_index: int
+    subject_index: int
+    flags: int
+    reference: bytes
+
+
+def decode_findings(content: bytes | bytearray) -> list[Finding]:
+    """Return the findings of a batch, which are ordered by query."""
+    return list(map(Finding._make, _FINDING.iter_unpack(content)))
 
 
 class ImportBatch(NamedTuple):

@@ -8,8 +8,7 @@ from typing import NamedTuple
 from msgspec.structs import replace
 
 from fedanswer.common.protocol.answer import Outcome
-from fedanswer.common.protocol.plans import Plan
-from fedanswer.common.protocol.replies import PlanBatch
+from fedanswer.common.protocol.plans import Plan, encode_plans
 from fedanswer.member.index.arrays import get_workspace
 from fedanswer.member.index.glossary import (
     GENERIC_TERMS,
@@ -68,9 +67,9 @@ def _search_glossary(search: Search, plan: Plan, typologies: list[Typology]) -> 
     """Return a search for `plan`, then for each line of `typologies`, by exact words."""
     lines = [line for entry in typologies for line in (entry.record_names, *entry.signatures)]
     plans = [plan, *(replace(plan, terms=line.words) for line in lines)]
-    batch = PlanBatch(plans, max(CANDIDATE_COUNT, search.plans.shape.top_k))
+    result = Search(encode_plans(plans), max(CANDIDATE_COUNT, search.plans.shape.top_k))
     snapshot, workspace = search.snapshot, get_workspace()
-    result = Search(snapshot, batch, bytearray([True] * len(plans)), search.deadline)
+    result.start(snapshot, search.deadline, population=0, is_quoting=False)
     prepare_batch(result.batch, snapshot.table)
     rank_passages(result.batch, snapshot.table, snapshot.saturations, workspace)
     fill_pattern_features(result.batch, snapshot.table, load_word_table(), workspace)

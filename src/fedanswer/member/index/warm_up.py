@@ -6,15 +6,20 @@ import tempfile
 from pathlib import Path
 
 import msgspec
+import numpy as np
 
 from fedanswer.common.protocol.document import Document
 from fedanswer.common.protocol.grades import REFERENCE_BYTES
-from fedanswer.common.protocol.plans import Plan, SubjectPlan
+from fedanswer.common.protocol.plans import Plan, SubjectPlan, encode_plan
 from fedanswer.common.protocol.query import Part
-from fedanswer.common.protocol.replies import PlanBatch
 from fedanswer.member.disclosure.topics import map_topic_model
 from fedanswer.member.index.arrays import get_workspace
 from fedanswer.member.index.building import SegmentBuilder
+from fedanswer.member.index.kernels.accounts import (
+    ACCOUNT_DTYPE,
+    charge_accounts,
+    find_exhausted_queries,
+)
 from fedanswer.member.index.kernels.compiler import fill_cache
 from fedanswer.member.index.kernels.subjects import score_candidates
 from fedanswer.member.index.search import Search
@@ -24,7 +29,6 @@ from fedanswer.member.index.store import pack_references
 from fedanswer.member.index.subjects.replying import search_subjects
 
 _REFERENCES = pack_references([bytes(REFERENCE_BYTES)])
-_IS_ACTIVE = bytearray([True])
 
 
 def prepare_kernels() -> None:
@@ -33,6 +37,7 @@ def prepare_kernels() -> None:
     map_topic_model()  # Otherwise the first import would wait for the fit.
     _load_pattern_kernels()
     _load_subject_kernels()
+    _load_account_kernels()
 
 
 def load_indexing_kernels() -> None:
@@ -46,22 +51,27 @@ def load_indexing_kernels() -> None:
 
 def _load_pattern_kernels() -> None:
     Snapshot([]).find_documents(_REFERENCES)
-    plans = PlanBatch([Plan(terms=("wire",))], top_k=1)
-    Searcher(is_quoting=True, thread_count=1).search_batch(
-        Snapshot([]), plans, _IS_ACTIVE, math.inf
-    )
+    search = Search(encode_plan(Plan(terms=("wire",))), top_k=1)
+    Searcher(is_quoting=True, thread_count=1).search_batch(Snapshot([]), search, math.inf)
 
 
 def _load_subject_kernels() -> None:
-    plans = PlanBatch([Plan((SubjectPlan((Part("name", "Ana Lopez"),)),))], top_k=1)
-    search = Search(Snapshot([]), plans, _IS_ACTIVE, math.inf)
+    search = Search(encode_plan(Plan((SubjectPlan((Part("name", "Ana Lopez"),)),))), top_k=1)
+    search.start(Snapshot([]), math.inf, population=1, is_quoting=True)
     search_subjects(search, query_index=0, population=1, is_quoting=True)
     workspace = get_workspace()
     rows, hits = workspace["candidates"][0, :0], workspace["hits"][0, :0]
     score_candidates(search.batch, 0, rows, hits, search.snapshot.table, workspace)
 
 
+def _load_account_kernels() -> None:
+    accounts, counts = np.zeros(0, ACCOUNT_DTYPE), np.zeros(0, np.int64)
+    find_exhausted_queries(accounts, counts, counts)
+    charge_accounts(accounts, counts, counts, counts, counts)
+
+
 _GROUPS = {
+    "accounts": _load_account_kernels,
     "patterns": _load_pattern_kernels,
     "subjects": _load_subject_kernels,
     "indexing": load_indexing_kernels,

@@ -86,12 +86,12 @@ class AggregatorLinks:
 
     def handle_message(self, link: Link, kind: int, payload: bytes) -> None:
         if kind == FanoutKind.BATCH:
-            batch = decode_batch(payload)
+            batch, search = decode_batch(payload)
             self._record_arrival(link, batch)
             link.send(FanoutKind.ACKNOWLEDGMENT, REPLY_HEADER.pack(batch.batch_id))
             # The loop writes frames between callbacks, and a search may run on the loop.
             asyncio.get_running_loop().call_soon(
-                self._releaser.handle_batch, link, self.measurements[link], batch
+                self._releaser.handle_batch, link, self.measurements[link], batch, search
             )
         elif kind == FanoutKind.ASKERS:
             known = decode_message(remove_padding(payload), KnownAskers)

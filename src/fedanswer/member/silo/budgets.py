@@ -1,28 +1,21 @@
 """A silo's two daily budgets: released passages, and lookups of masked values. Sans-IO."""
 
+import threading
 from collections.abc import Sequence
+from itertools import starmap
 from typing import NamedTuple
+
+import numpy as np
 
 from fedanswer.common.protocol.answer import Outcome
 from fedanswer.common.protocol.fanout import SearchBatch
-from fedanswer.common.protocol.plans import Plan
 from fedanswer.common.protocol.policy import PolicyChain
+from fedanswer.member.index.search import Search
+from fedanswer.member.silo.calls import Call, Charge, Payment, RecentCalls
 from fedanswer.member.silo.ledger import Reservation
-from fedanswer.member.silo.quota import Admission, Quota, TopUp
-from fedanswer.member.text.lookups import REQUIRED_LOOKUP, classify_lookup
+from fedanswer.member.silo.quota import Quota, TopUp
 
-
-def count_lookups(plan: Plan) -> int:
-    """Return the number of parts and exclusions of `plan` that search masked values."""
-    parts = (part for subject in plan.subjects for part in subject.parts + subject.exclusions)
-    return sum(classify_lookup(part) == REQUIRED_LOOKUP for part in parts)
-
-
-class Charge(NamedTuple):
-    """One batch's admissions. `passages.refusals` has the refusals of both budgets."""
-
-    passages: Admission
-    lookups: list[tuple[Quota, Admission]]
+_LOOKUP_REFUSALS = {Outcome.LIMIT_EXCEEDED: Outcome.LOOKUP_LIMIT_EXCEEDED}
 
 
 class CombinedTopUp(NamedTuple):
@@ -33,7 +26,7 @@ class CombinedTopUp(NamedTuple):
 
 
 class Budgets:
-    """Both quotas of one boot. Only `charge_passages` and `is_reserved` are thread-safe.
+    """Both quotas of one boot. Only `charge_findings` and `is_reserved` are thread-safe.
 
     The member sets the passage limits, and the policy the lookup limits.
     """
@@ -50,6 +43,8 @@ class Budgets:
     ) -> None:
         self._boot_key = boot_key
         self._chain = chain
+        self._lock = threading.Lock()  # Of `_recent_calls`, and of the charges in it.
+        self._recent_calls = RecentCalls()
         self._passages = Quota(
             boot_key,
             history,
@@ -77,43 +72,73 @@ class Budgets:
         """Return the lookups that count against each investigator's limit today."""
         return self._lookups.get_usage(now_s)
 
-    def admit_batch(self, batch: SearchBatch) -> Charge | None:
-        """Admit `batch` as `Quota.admit_batch` does, and charge its lookups, hit or miss."""
-        timestamp_s = batch.timestamp_s
-        passages = self._passages.admit_batch(timestamp_s, batch.askers, batch.top_k)
-        if passages is None:
-            return None
-        if self._lookup_limits != self._get_lookup_limits():
-            # As in a clean restart, exact counts replace the blocks of the old limits.
-            entries = self._lookups.close()
-            self._lookup_history += entries
-            self._unwritten_entries += entries
-            self._open_lookup_quota(timestamp_s)
-        # Every batch opens the day, so that the day's first lookup causes no append.
-        self._lookups.admit_batch(timestamp_s, (), 0)
-        charge = Charge(passages, [])
-        for index, plan in enumerate(batch.plans):
-            count = count_lookups(plan) if plan.subjects and index not in passages.refusals else 0
-            if count and (refusal := self._charge_lookups(charge, batch, index, count)):
-                passages.refusals[index] = refusal
+    def admit_batch(self, batch: SearchBatch, search: Search, monotonic_s: float) -> Charge | None:
+        """Charge the lookups of `batch`, hit or miss, and limit `search` to what the budgets allow.
+
+        A query is refused unless its plan's worst case remains. A repeated call is checked only
+        after its search, since it may be free. Return None if `Quota.admit_batch` does.
+        """
+        max_counts = search.copy_counts("max_finding_counts")
+        lookup_counts = search.copy_counts("lookup_counts")
+        shape_counts = search.copy_counts("shape_lookup_counts")
+        with self._lock:
+            self._review_lookup_limits(batch.timestamp_s)
+            charge = Charge(batch, monotonic_s, shape_counts)
+            self._recent_calls.add_attempts(charge)
+            for index in charge.repeat_indexes:
+                max_counts[index] = lookup_counts[index] = shape_counts[index] = 0
+            passages = self._passages.admit_batch(batch.timestamp_s, batch.askers, max_counts)
+            if passages is None:
+                return None
+            for index in passages.refusals:
+                lookup_counts[index] = shape_counts[index] = 0
+            lookups = self._lookups.admit_batch(batch.timestamp_s, batch.askers, lookup_counts)
+            if lookups is None:
+                return None
+            for index in lookups.refusals:
+                lookup_counts[index] = 0
+            refusals = self._lookups.charge_batch(lookups, lookup_counts.copy(), shape_counts)
+            for index, refusal in refusals.items():
+                passages.refusals[index] = _LOOKUP_REFUSALS.get(refusal, refusal)
+            charge.admissions = (self._passages, passages), (self._lookups, lookups)
+            for index in charge.repeat_indexes:
+                shape_counts[index] = charge.calls[index].get_shape_count()
+        search.restrict_queries(passages.refusals, shape_counts)
         return charge
 
-    def charge_passages(self, charge: Charge, counts: list[int]) -> dict[int, Outcome]:
-        """Charge `counts` passages per query, and return the queries that must release nothing."""
-        return self._passages.charge_batch(charge.passages, counts)
+    def charge_findings(
+        self, charge: Charge, search: Search, monotonic_s: float
+    ) -> dict[int, Outcome]:
+        """Charge a passage for each finding, and return the queries that must release nothing."""
+        counts, (quota, admission) = search.copy_counts("finding_counts"), charge.admissions[0]
+        with self._lock:
+            charge.findings, charge.texts = search.copy_findings(), search.copy_texts()
+            calls = [item for item in charge.calls.items() if item[0] not in admission.refusals]
+            for index, _ in calls:  # The first attempt too, since another may have finished sooner.
+                charge.refund_queries([index])
+                counts[index] = admission.max_counts[index] = 0
+            refusals = quota.charge_batch(admission, counts)
+            for index, call in calls:
+                if refusal := self._charge_attempt(charge, search, index, call, monotonic_s):
+                    refusals[index] = refusal
+            charge.charged_at_s = monotonic_s
+        return refusals
 
     def is_reserved(self, charge: Charge) -> bool:
         """Return whether the ledger covers `charge`, so that its reply may leave."""
-        for quota, admission in charge.lookups:
-            if not quota.is_reserved(admission):
-                return False
-        return self._passages.is_reserved(charge.passages)
+        admissions = list(charge.admissions)
+        for payment in list(charge.payments.values()):
+            admissions += payment.admissions
+        return all(starmap(Quota.is_reserved, admissions))
 
     def refund_batch(self, charge: Charge) -> None:
-        """Return the charges of a reply that will never be sent."""
-        self._passages.refund_batch(charge.passages)
-        for quota, admission in charge.lookups:
-            quota.refund_batch(admission)
+        """Return the charges of a reply that will never be sent, unless a repeat relies on them."""
+        with self._lock:
+            charge.charged_at_s = None
+            indexes = range(len(charge.batch.askers))
+            charge.refund_queries([index for index in indexes if index not in charge.payments])
+            for payment in charge.payments.values():
+                payment.remove_attempt()
 
     def create_top_up(self) -> CombinedTopUp | None:
         """Return the reservations that are due. Commit one top-up before creating the next."""
@@ -135,19 +160,40 @@ class Budgets:
         """End all charging, and return the exact counts."""
         return self._passages.close() + self._unwritten_entries + self._lookups.close()
 
-    def _charge_lookups(
-        self, charge: Charge, batch: SearchBatch, query_index: int, count: int
+    def _charge_attempt(
+        self, charge: Charge, search: Search, index: int, call: Call, monotonic_s: float
     ) -> Outcome | None:
-        """Add `count` lookups to `charge`, or return why the query must not be searched."""
-        quota = self._lookups
-        admission = quota.admit_batch(batch.timestamp_s, [batch.askers[query_index]], count)
-        if admission is None:
-            return Outcome.EXPIRED
-        if refusals := admission.refusals or quota.charge_batch(admission, [count]):
-            is_spent = refusals[0] == Outcome.LIMIT_EXCEEDED
-            return Outcome.LOOKUP_LIMIT_EXCEEDED if is_spent else refusals[0]
-        charge.lookups.append((quota, admission))
+        """Waive or charge one of several attempts of `call`, or return why it is refused."""
+        batch, result = charge.batch, charge.get_result(index)
+        if call.payment and call.payment.add_attempt(result, monotonic_s):
+            charge.payments[index] = call.payment
+            charge.waived_indexes += bytes([index])
+            return None
+        payment = Payment([], 0, result, monotonic_s)
+        lookup_count = search.get_field("lookup_counts")[index] + charge.shape_counts[index]
+        max_count = search.get_field("max_finding_counts")[index]
+        for quota, counts, renamed_refusals in (
+            (self._lookups, (lookup_count, lookup_count), _LOOKUP_REFUSALS),
+            (self._passages, (max_count, search.get_field("finding_counts")[index]), {}),
+        ):
+            columns = np.array(counts, np.int64)
+            admission = quota.admit_batch(batch.timestamp_s, [batch.askers[index]], columns[:1])
+            refusals = quota.charge_batch(admission, columns[1:]) if admission else {}
+            if admission is None or refusals:
+                payment.remove_attempt()
+                refusal = refusals.get(0, Outcome.EXPIRED)
+                return renamed_refusals.get(refusal, refusal)
+            payment.admissions.append((quota, admission))
+        charge.payments[index] = call.payment = payment
         return None
+
+    def _review_lookup_limits(self, now_s: float) -> None:
+        if self._lookup_limits != self._get_lookup_limits():
+            # As in a clean restart, exact counts replace the blocks of the old limits.
+            entries = self._lookups.close()
+            self._lookup_history += entries
+            self._unwritten_entries += entries
+            self._open_lookup_quota(now_s)
 
     def _get_lookup_limits(self) -> tuple[int, int]:
         policy = self._chain.current

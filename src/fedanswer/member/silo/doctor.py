@@ -11,11 +11,11 @@ import msgspec
 
 from fedanswer.common.crypto.keys import PrivateKeys
 from fedanswer.common.errors import FedanswerError
+from fedanswer.common.protocol.fanout import MAX_CLOCK_DIFFERENCE_S
 from fedanswer.member.client.directory import CoordinatorApi
 from fedanswer.member.silo.admin.client import SiloAdmin
 from fedanswer.member.silo.config import SiloConfig
 from fedanswer.member.silo.connections import REJECTED_ADDRESS_ERROR
-from fedanswer.member.silo.gate import MAX_CLOCK_DIFFERENCE_S
 from fedanswer.member.silo.inspection import inspect_enclaves
 from fedanswer.member.silo.membership import read_membership
 

@@ -1,32 +1,37 @@
 """The checks that a batch must pass before it is admitted. Sans-IO."""
 
 import math
+from itertools import repeat
+from operator import contains
 
 from fedanswer.common.errors import ProtocolError
 from fedanswer.common.protocol.answer import Outcome
 from fedanswer.common.protocol.encoding import decode_message
-from fedanswer.common.protocol.fanout import MAX_BATCH_QUERIES, SearchBatch
+from fedanswer.common.protocol.fanout import MAX_CLOCK_DIFFERENCE_S, SearchBatch
+from fedanswer.common.protocol.grades import BATCH_KEY_BYTES, CALL_ID_BYTES
 from fedanswer.common.protocol.policy import MAX_TOP_K, PolicyChain
+from fedanswer.member.index.search import Search
 
-MAX_CLOCK_DIFFERENCE_S = 60
 POLICY_PROPAGATION_S = 3.0
 TICK_INTERVAL_S = 1.0
 MIN_STALL_S = 1.25 * TICK_INTERVAL_S
 
 
-def decode_batch(payload: bytes) -> SearchBatch:
-    """Return a batch whose fields agree with each other, or raise ProtocolError."""
+def decode_batch(payload: bytes) -> tuple[SearchBatch, Search]:
+    """Return a batch whose fields agree with each other and its plans, or raise ProtocolError."""
     batch = decode_message(payload, SearchBatch)
-    query_count = len(batch.plans)
+    search = Search(batch.plans, batch.top_k)
+    query_count = search.get_parameter("query_count")
     if not (
-        0 < query_count <= MAX_BATCH_QUERIES
-        and 0 < batch.top_k <= MAX_TOP_K
-        and query_count == len(batch.askers) == len(batch.purposes)
-        and not [asker for asker in batch.askers if "/" not in asker]
+        batch.top_k <= MAX_TOP_K
+        and 0 < query_count == len(batch.askers) == len(batch.purposes)
+        and len(batch.call_ids) == CALL_ID_BYTES * query_count
+        and len(batch.batch_key) == BATCH_KEY_BYTES
+        and all(map(contains, batch.askers, repeat("/")))
     ):
         message = f"The batch with query_count={query_count} and top_k={batch.top_k} is malformed"
         raise ProtocolError("malformed_plan", message)
-    return batch
+    return batch, search
 
 
 class Gate:

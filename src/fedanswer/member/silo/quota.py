@@ -17,8 +17,16 @@ from collections.abc import Iterable, Sequence
 from dataclasses import dataclass, field
 from typing import NamedTuple
 
+import numpy as np
+
 from fedanswer.common.protocol.answer import Outcome
-from fedanswer.common.protocol.fanout import SECONDS_PER_DAY
+from fedanswer.common.protocol.fanout import MAX_BATCH_QUERIES, SECONDS_PER_DAY
+from fedanswer.member.index.kernels.accounts import (
+    ACCOUNT_DTYPE,
+    charge_accounts,
+    find_exhausted_queries,
+)
+from fedanswer.member.index.kernels.layout import Array
 from fedanswer.member.silo.ledger import AccountRecord, Budget, Reservation
 
 BLOCKS_PER_LIMIT = 20  # A crash forfeits at most one block: 5% of the limit.
@@ -26,87 +34,105 @@ NEXT_DAY_LEAD_S = 30
 RETAINED_DAY_COUNT = 8
 MAX_INVESTIGATORS_PER_MEMBER = 50_000  # Per day. It bounds the memory that one member can claim.
 
+_MAX_LIMIT = 2**60  # No count reaches it, and twice as much fits an int64.
+_COUNT = np.dtype(np.int64)
+_NO_COUNTS = np.empty(0, _COUNT)
+
 
 def get_day(timestamp_s: float) -> int:
     """Return the UTC day of `timestamp_s`, counted from 1970-01-01."""
     return int(timestamp_s // SECONDS_PER_DAY)
 
 
-class _Account:
-    """One investigator or member on one day. An investigator's `parent` is its member."""
+class _Account(NamedTuple):
+    """What is constant about one investigator or member on one day."""
 
-    __slots__ = (
-        "allowance",
-        "block",
-        "covered_count",
-        "due_count",
-        "inherited_count",
-        "is_overstated",
-        "limit",
-        "name",
-        "parent",
-        "planned_count",
-        "remaining_count",
-    )
+    name: str
+    limit: int
+    block: int
+    allowance: int
+    inherited_count: int
 
-    def __init__(self, name: str, limit: int, block: int, history: list[Reservation]) -> None:
-        records = [reservation.get_record(name) for reservation in history]
-        self.name = name
-        self.limit = limit
-        self.block = block
-        self.parent = self
-        self.allowance = limit - sum(record.reserved_count for record in records)
-        self.inherited_count = sum(record.charged_count for record in records)
-        self.remaining_count = self.allowance
-        self.is_overstated = False  # The ledger may hold a charge that was refunded.
-        self.planned_count = 0
-        self.extend_cover(0)
 
-    @property
-    def charged_count(self) -> int:
-        return self.allowance - self.remaining_count
+@dataclass(slots=True)
+class _Day:
+    """The accounts of one day. `accounts` and `counts` have the same rows."""
 
-    def extend_cover(self, planned_count: int) -> None:
+    history: list[Reservation] = field(default_factory=list)  # Of earlier boots.
+    rows: dict[str, int] = field(default_factory=dict)
+    accounts: list[_Account] = field(default_factory=list)
+    counts: Array = field(default_factory=lambda: np.zeros(2, ACCOUNT_DTYPE))
+    overstated_rows: set[int] = field(default_factory=set)  # The ledger may hold a refunded charge.
+    investigator_counts: Counter[str] = field(default_factory=Counter)
+    is_requested: bool = False  # This boot's opening block may be in the ledger.
+    is_open: bool = False  # It is in the ledger.
+
+    def add_account(self, name: str, limit: int, block: int, parent_row: int | None = None) -> int:
+        """Return the row of the account `name`, which is created if it is new."""
+        if name not in self.rows:
+            row = self.rows[name] = len(self.accounts)
+            records = [reservation.get_record(name) for reservation in self.history]
+            allowance = limit - sum(record.reserved_count for record in records)
+            inherited_count = sum(record.charged_count for record in records)
+            self.accounts.append(_Account(name, limit, block, allowance, inherited_count))
+            if row == len(self.counts):
+                self.counts = np.frombuffer(bytearray(self.counts.data) * 2, ACCOUNT_DTYPE)
+            parent_row = row if parent_row is None else parent_row
+            self.counts[row] = parent_row, limit, allowance, 0, _halve_block(block), block
+        return self.rows[name]
+
+    def list_levels(self, row: int) -> tuple[int, int]:
+        """Return the rows of an investigator and of its member."""
+        return int(row), self.counts["parent_row"].item(row)
+
+    def get_charged_count(self, row: int) -> int:
+        return self.accounts[row].allowance - int(self.counts["remaining_count"][row])
+
+    def is_due(self, row: int) -> bool:
+        return bool(self.counts["planned_count"][row] >= self.counts["due_count"][row])
+
+    def extend_cover(self, row: int, planned_count: int) -> None:
         """Record that the ledger holds a block beyond the first `planned_count`."""
-        self.covered_count = planned_count + self.block
-        self.due_count = planned_count + (self.block + 1) // 2
+        block = self.accounts[row].block
+        self.counts["covered_count"][row] = planned_count + block
+        self.counts["due_count"][row] = planned_count + _halve_block(block)
 
-    def get_refusal(self, max_count: int) -> Outcome:
-        """Return why fewer than `max_count` passages remain in this account or its parent.
+    def get_refusal(self, row: int, max_count: int) -> Outcome:
+        """Return why fewer than `max_count` remain in an investigator's account or its member's.
 
         A refusal blocks the query at all silos. An account that lost more than half of its limit
         to crashes is therefore reported as QUOTA_FORFEITED, which only marks this silo as missed.
         """
-        exhausted = [a for a in (self, self.parent) if a.remaining_count < max_count]
-        for account in exhausted:
-            spent_count = account.inherited_count + account.charged_count
-            if account.limit < max_count or (
-                spent_count and 2 * (spent_count + max_count) > account.limit
+        for level in self.list_levels(row):
+            account, charged_count = self.accounts[level], self.get_charged_count(level)
+            spent_count = account.inherited_count + charged_count
+            if account.allowance - charged_count < max_count and (
+                account.limit < max_count
+                or (spent_count and 2 * (spent_count + max_count) > account.limit)
             ):
                 return Outcome.LIMIT_EXCEEDED
         return Outcome.QUOTA_FORFEITED
 
 
-@dataclass(slots=True)
-class _Day:
-    history: list[Reservation] = field(default_factory=list)  # Of earlier boots.
-    accounts: dict[str, _Account] = field(default_factory=dict)
-    investigator_counts: Counter[str] = field(default_factory=Counter)
-    is_requested: bool = False  # This boot's opening block may be in the ledger.
-    is_open: bool = False  # It is in the ledger.
+def _halve_block(block: int) -> int:
+    return (block + 1) // 2
+
+
+def _list_query_indexes(bitmap: int) -> list[int]:
+    return [index for index in range(MAX_BATCH_QUERIES) if bitmap >> index & 1]
 
 
 @dataclass(slots=True)
 class Admission:
-    """An admitted batch. `refusals` maps the indexes of queries that must release nothing."""
+    """An admitted batch, with an element of each array for each query."""
 
     day_number: int
     day: _Day
-    max_count: int
-    accounts: list[_Account]
-    refusals: dict[int, Outcome]
-    required_counts: dict[_Account, int]  # The `covered_count` that the reply waits for.
-    charged_counts: Sequence[int] = ()
+    rows: Array
+    max_counts: Array
+    refusals: dict[int, Outcome]  # By the indexes of the queries that must release nothing.
+    required_counts: dict[int, int]  # By row, the `covered_count` that the reply waits for.
+    charged_counts: Array | None = None
     sequence: int = 0  # Of the last top-up before the charge.
 
 
@@ -115,7 +141,7 @@ class TopUp(NamedTuple):
 
     sequence: int
     entries: list[Reservation]
-    planned_counts: list[tuple[_Account, int]]
+    planned_counts: list[tuple[_Day, int, int]]  # With the day and row of each.
 
 
 class Quota:
@@ -137,14 +163,14 @@ class Quota:
     ) -> None:
         self._boot_key = boot_key
         self._budget = budget
-        self._investigator_limit = investigator_limit
-        self._member_limit = member_limit
+        self._investigator_limit = investigator_limit = min(investigator_limit, _MAX_LIMIT)
+        self._member_limit = member_limit = min(member_limit, _MAX_LIMIT)
         self._investigator_block = max(top_k, investigator_limit // BLOCKS_PER_LIMIT)
         self._member_block = max(top_k, member_limit // BLOCKS_PER_LIMIT)
         self._lock = threading.Lock()
         self._days: dict[int, _Day] = {}
         self._last_forgotten_day = -1
-        self._due: dict[int, dict[str, _Account]] = {}
+        self._due: dict[int, set[int]] = {}  # Rows, by day number.
         self._new_accounts: dict[int, dict[str, AccountRecord]] = {}
         self._sequence = self._committed_sequence = 0
         self._is_closed = False
@@ -162,7 +188,7 @@ class Quota:
         return bool(self._new_accounts)
 
     def admit_batch(
-        self, timestamp_s: float, askers: Sequence[str], max_count: int
+        self, timestamp_s: float, askers: Sequence[str], max_counts: Array
     ) -> Admission | None:
         """Find the accounts of `askers`, each MEMBER/INVESTIGATOR, and refuse the exhausted ones.
 
@@ -175,62 +201,62 @@ class Quota:
             day = self._request_day(day_number)
             if (timestamp_s + NEXT_DAY_LEAD_S) // SECONDS_PER_DAY > day_number:
                 self._request_day(day_number + 1)
-            known = day.accounts
             try:
-                accounts = list(map(known.__getitem__, askers))
+                rows = np.fromiter(map(day.rows.__getitem__, askers), _COUNT, len(askers))
             except KeyError:
-                accounts = [
-                    known.get(name) or self._add_account(day_number, name) for name in askers
-                ]
-            refusals = {
-                index: account.get_refusal(max_count)
-                for index, account in enumerate(accounts)
-                if account.remaining_count < max_count or account.parent.remaining_count < max_count
-            }
-        return Admission(day_number, day, max_count, accounts, refusals, {})
+                rows = np.array([self._add_account(day_number, name) for name in askers], _COUNT)
+            admission = Admission(day_number, day, rows, max_counts, {}, {})
+            if exhausted := find_exhausted_queries(day.counts, rows, max_counts):
+                _refuse_queries(admission, exhausted)
+        return admission
 
-    def charge_batch(self, admission: Admission, counts: list[int]) -> dict[int, Outcome]:
-        """Charge `counts` per query, and return the queries that must release nothing.
+    def charge_batch(
+        self, admission: Admission, counts: Array, optional_counts: Array = _NO_COUNTS
+    ) -> dict[int, Outcome]:
+        """Apply `charge_accounts`, and return the queries that must release nothing.
 
         The limit is checked again, because concurrent queries may have spent it. The check never
         uses a query's own count, so a refusal reveals nothing about its matches.
         """
-        max_count, refusals = admission.max_count, admission.refusals
+        day, rows = admission.day, admission.rows
         with self._lock:
             if self._is_closed:
                 return dict.fromkeys(range(len(counts)), Outcome.RECOVERING)
+            for index in admission.refusals:
+                counts[index] = 0
+                optional_counts[index : index + 1] = 0
             admission.charged_counts, admission.sequence = counts, self._sequence
-            for index, account in enumerate(admission.accounts):
-                parent = account.parent
-                if account.remaining_count < max_count or parent.remaining_count < max_count:
-                    refusals[index] = account.get_refusal(max_count)
-                elif index not in refusals:
-                    account.remaining_count -= counts[index]
-                    parent.remaining_count -= counts[index]
-                for level in (account, parent):
-                    level.planned_count += max_count
-                    if level.planned_count >= level.due_count:
-                        self._due.setdefault(admission.day_number, {})[level.name] = level
-                        admission.required_counts[level] = level.planned_count
-        return refusals
+            exhausted, due = charge_accounts(
+                day.counts, rows, admission.max_counts, counts, optional_counts
+            )
+            if exhausted:
+                _refuse_queries(admission, exhausted)
+            for index in _list_query_indexes(due) if due else ():
+                for row in filter(day.is_due, day.list_levels(rows[index])):
+                    self._due.setdefault(admission.day_number, set()).add(row)
+                    admission.required_counts[row] = day.counts["planned_count"].item(row)
+        return admission.refusals
 
     def is_reserved(self, admission: Admission) -> bool:
         """Return whether the ledger covers the charged `admission`, so that its reply may leave."""
-        for account, required_count in admission.required_counts.items():
-            if account.covered_count < required_count:
+        for row, required_count in admission.required_counts.items():
+            if admission.day.counts["covered_count"][row] < required_count:
                 return False
         return admission.day.is_open
 
-    def refund_batch(self, admission: Admission) -> None:
-        """Return the charge, if any, of a reply that will never be sent."""
+    def refund_queries(self, admission: Admission, indexes: Iterable[int]) -> None:
+        """Return the charges, if any, of queries whose results will never be sent."""
+        day, counts = admission.day, admission.charged_counts
+        if counts is None:
+            return
         with self._lock:
-            counts, admission.charged_counts = admission.charged_counts, ()
-            for index, count in enumerate(counts):
-                for level in (admission.accounts[index], admission.accounts[index].parent):
-                    level.remaining_count += 0 if index in admission.refusals else count
+            for index in filter(admission.max_counts.item, indexes):
+                for row in day.list_levels(admission.rows[index]):
+                    day.counts["remaining_count"][row] += counts[index]
                     if admission.sequence < self._sequence and not self._is_closed:
-                        level.is_overstated = True
-                        self._due.setdefault(admission.day_number, {})[level.name] = level
+                        day.overstated_rows.add(row)
+                        self._due.setdefault(admission.day_number, set()).add(row)
+                counts[index] = 0
 
     def create_top_up(self) -> TopUp | None:
         """Return the reservations that are due. Commit one top-up before creating the next."""
@@ -239,8 +265,9 @@ class Quota:
                 return None
             self._sequence += 1
             top_up = TopUp(self._sequence, [], [])
-            for day_number, accounts in self._due.items():
-                records = {name: self._reserve_block(a, top_up) for name, a in accounts.items()}
+            for day_number in self._due.keys() & self._days.keys():
+                day, rows = self._days[day_number], self._due[day_number]
+                records = {day.accounts[row].name: _reserve_block(day, row, top_up) for row in rows}
                 top_up.entries.append(self._create_entry(day_number, records))
             self._due = {}
             return top_up
@@ -249,14 +276,14 @@ class Quota:
         """Record that a majority of stores holds all of `top_up.entries`."""
         with self._lock:
             self._committed_sequence = top_up.sequence
-            for account, planned_count in top_up.planned_counts:
-                account.extend_cover(planned_count)
-            for entry in top_up.entries:
-                if entry.day in self._days:
-                    self._days[entry.day].is_open = True
-                for name, account in self._due.pop(entry.day, {}).items():
-                    if account.is_overstated or account.planned_count >= account.due_count:
-                        self._due.setdefault(entry.day, {})[name] = account
+            for day, row, planned_count in top_up.planned_counts:
+                day.extend_cover(row, planned_count)
+            for day_number in self._days.keys() & {entry.day for entry in top_up.entries}:
+                day = self._days[day_number]
+                day.is_open = True
+                for row in self._due.pop(day_number, ()):
+                    if row in day.overstated_rows or day.is_due(row):
+                        self._due.setdefault(day_number, set()).add(row)
 
     def add_askers(self, timestamp_s: float, askers: Iterable[str]) -> None:
         """Have `get_usage` list `askers`, whom an earlier boot served but may not have named."""
@@ -264,7 +291,7 @@ class Quota:
         with self._lock:
             if (day := self._days.get(day_number)) and day.is_requested and day.history:
                 named = (entry.accounts for entry in day.history)
-                for name in set(askers).difference(day.accounts, *named):
+                for name in set(askers).difference(day.rows, *named):
                     self._add_account(day_number, name)
 
     def pop_new_accounts(self) -> list[Reservation]:
@@ -285,7 +312,7 @@ class Quota:
             entries = []
             for day_number, day in self._days.items():
                 if day.is_requested:
-                    counts = {name: account.charged_count for name, account in day.accounts.items()}
+                    counts = {name: day.get_charged_count(row) for name, row in day.rows.items()}
                     records = {name: AccountRecord(sequence, n, n) for name, n in counts.items()}
                     entries.append(self._create_entry(day_number, records, len(records)))
             return entries
@@ -294,7 +321,7 @@ class Quota:
         """Return what counts against each investigator's limit today, forfeits included."""
         with self._lock:
             day = self._days.get(get_day(now_s), _Day())
-            charged = {name: account.charged_count for name, account in day.accounts.items()}
+            charged = {name: day.get_charged_count(row) for name, row in day.rows.items()}
         usage = {}
         for name in sorted(set(charged).union(*(entry.accounts for entry in day.history))):
             records = [entry.get_record(name) for entry in day.history]
@@ -308,37 +335,43 @@ class Quota:
         day = self._days.get(day_number) or self._days.setdefault(day_number, _Day())
         if not day.is_requested:
             day.is_requested = True
-            self._due.setdefault(day_number, {})
+            self._due.setdefault(day_number, set())
             earlier_days = sorted(number for number in self._days if number < day_number)
             for number in earlier_days[:-RETAINED_DAY_COUNT]:
                 del self._days[number]
                 self._last_forgotten_day = number
         return day
 
-    def _add_account(self, day_number: int, name: str) -> _Account:
+    def _add_account(self, day_number: int, name: str) -> int:
         day = self._days[day_number]
+        if name in day.rows:
+            return day.rows[name]
         member = name[: name.index("/")]
-        if member not in day.accounts:
-            limit, block = self._member_limit, self._member_block
-            day.accounts[member] = _Account(member, limit, block, day.history)
+        parent_row = day.add_account(member, self._member_limit, self._member_block)
         limit, block = self._investigator_limit, self._investigator_block
         day.investigator_counts[member] += 1
         if day.investigator_counts[member] > MAX_INVESTIGATORS_PER_MEMBER:
             name, limit = f"{member}/", 0  # The others share an account that refuses everything.
         else:
             self._new_accounts.setdefault(day_number, {})[name] = AccountRecord(0, 0, block)
-        account = day.accounts.setdefault(name, _Account(name, limit, block, day.history))
-        account.parent = day.accounts[member]
-        return account
-
-    def _reserve_block(self, account: _Account, top_up: TopUp) -> AccountRecord:
-        top_up.planned_counts.append((account, account.planned_count))
-        account.is_overstated = False
-        reserved_count = min(account.charged_count + account.block, max(account.allowance, 0))
-        return AccountRecord(top_up.sequence, account.charged_count, reserved_count)
+        return day.add_account(name, limit, block, parent_row)
 
     def _create_entry(
         self, day_number: int, records: dict[str, AccountRecord], final_count: int | None = None
     ) -> Reservation:
         blocks = (self._investigator_block, self._member_block)
         return Reservation(self._boot_key, day_number, *blocks, records, final_count, self._budget)
+
+
+def _refuse_queries(admission: Admission, bitmap: int) -> None:
+    for index in _list_query_indexes(bitmap):
+        max_count = admission.max_counts.item(index)
+        admission.refusals[index] = admission.day.get_refusal(admission.rows[index], max_count)
+
+
+def _reserve_block(day: _Day, row: int, top_up: TopUp) -> AccountRecord:
+    account, charged_count = day.accounts[row], day.get_charged_count(row)
+    top_up.planned_counts.append((day, row, day.counts["planned_count"].item(row)))
+    day.overstated_rows.discard(row)
+    reserved_count = min(charged_count + account.block, max(account.allowance, 0))
+    return AccountRecord(top_up.sequence, charged_count, reserved_count)

@@ -11,6 +11,7 @@ import mmap
 import os
 import struct
 import threading
+import time
 import zlib
 from collections import deque
 from collections.abc import Iterable, Iterator
@@ -26,6 +27,11 @@ BLOCK_BYTES = 4096
 EXTENSION_BYTES = 256 * 1024
 MAX_FILE_BYTES = 64 * 2**20
 NO_DESCRIPTOR = -1
+
+
+def format_file_name(created_at_s: float) -> str:
+    """Return the name of a file that is created at a Unix time. Names sort as their times do."""
+    return f"{datetime.fromtimestamp(created_at_s, UTC):%Y%m%dT%H%M%S.%fZ}.records"
 
 
 def list_log_files(directory: Path) -> list[Path]:
@@ -125,7 +131,7 @@ class RecordLog:
         self._close_file()
         if self._is_closed:
             raise OSError(errno.EBADF, "The log is closed")
-        path = self._directory / f"{datetime.now(UTC):%Y%m%dT%H%M%S.%fZ}.records"
+        path = self._directory / format_file_name(time.time())
         descriptor = os.open(path, os.O_WRONLY | os.O_CREAT | os.O_EXCL | os.O_DSYNC, PRIVATE_MODE)
         with suppress(OSError):  # O_DSYNC alone is as durable, where O_DIRECT is not supported.
             fcntl.fcntl(descriptor, fcntl.F_SETFL, os.O_DIRECT)

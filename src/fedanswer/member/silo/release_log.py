@@ -1,4 +1,4 @@
-"""The member's record of who asked, why, which references left, and to which measurement."""
+"""The member's record of who asked, why, which documents were found, and for which measurement."""
 
 from collections.abc import Iterable, Iterator
 from datetime import UTC, datetime
@@ -10,27 +10,46 @@ import msgspec
 from fedanswer.common.errors import ProtocolError
 from fedanswer.common.protocol.answer import Outcome
 from fedanswer.common.protocol.encoding import decode_message
+from fedanswer.common.protocol.grades import REFERENCE_BYTES, create_query_id
+from fedanswer.member.index.types import NO_SUBJECT, Finding, FindingFlag, decode_findings
 from fedanswer.member.silo.ledger import LogAnchor
 from fedanswer.member.silo.record_log import list_log_files, parse_records
 from fedanswer.member.silo.release_chain import create_empty_anchor, extend_anchor
 
+_CITED = FindingFlag.CITED.value
 
-class ReleaseRecord(msgspec.Struct, frozen=True, array_like=True, gc=False):
-    """One batch, durable before its reply is sent. The bytes are the reply's columns."""
 
-    format_version: Literal[1]
+class _RecordHeader(msgspec.Struct, frozen=True, array_like=True, gc=False):
+    format_version: Literal[1, 2]
     timestamp_s: float
     policy_version: int
     measurement: str
     askers: list[str]
     purposes: list[str]
     outcomes: bytes
+
+
+class _Format1Record(_RecordHeader, frozen=True, gc=False):
+    """It has the reply's columns of citations, and no other findings."""
+
     kinds: bytes
     references: bytes
 
 
+class ReleaseRecord(_RecordHeader, frozen=True, gc=False):
+    """One batch, durable before its reply is sent."""
+
+    batch_key: bytes
+    findings: bytes  # See `decode_findings`.
+    waived_indexes: bytes  # The queries that repeat a charged call, and so cost nothing.
+
+
 class Release(msgspec.Struct, frozen=True, gc=False):
-    """One query of a ReleaseRecord."""
+    """One query of a ReleaseRecord.
+
+    `references` are the cited documents. `findings` has a document's reference once for each
+    passage that it cost, whether or not it was cited.
+    """
 
     time: str
     member: str
@@ -40,6 +59,25 @@ class Release(msgspec.Struct, frozen=True, gc=False):
     references: list[str]
     measurement: str
     policy_version: int
+    findings: list[str]
+    is_waived: bool
+    query_id: str
+
+
+def decode_record(payload: bytes) -> ReleaseRecord:
+    """Return the record of either format. One of format 1 has an empty `batch_key`."""
+    if decode_message(payload, _RecordHeader).format_version > 1:
+        return decode_message(payload, ReleaseRecord)
+    old = decode_message(payload, _Format1Record)
+    top_k = len(old.kinds) // len(old.askers)
+    findings = b"".join(
+        bytes([slot // top_k, NO_SUBJECT, _CITED])
+        + old.references[slot * REFERENCE_BYTES : (slot + 1) * REFERENCE_BYTES]
+        for slot, kind in enumerate(old.kinds)
+        if kind
+    )
+    header = {name: getattr(old, name) for name in _RecordHeader.__struct_fields__}
+    return ReleaseRecord(**header, batch_key=b"", findings=findings, waived_indexes=b"")
 
 
 def read_releases(
@@ -65,7 +103,7 @@ def read_releases(
         elif extend_anchor(empty_anchor, intact[: anchor.record_count]) != anchor:
             problems[name] = "was altered"
         for payload in intact:
-            if start_s <= (record := decode_message(payload, ReleaseRecord)).timestamp_s < end_s:
+            if start_s <= (record := decode_record(payload)).timestamp_s < end_s:
                 yield from _expand_record(record)
     if problems:
         listed = "; ".join(f"{name} {problem}" for name, problem in sorted(problems.items()))
@@ -78,7 +116,7 @@ def read_last_records(directory: Path, interval_s: float) -> Iterator[ReleaseRec
     start_s = None
     for path in reversed(list_log_files(directory)):
         for payload in filter(None, reversed(list(parse_records(path.read_bytes())))):
-            record = decode_message(payload, ReleaseRecord)
+            record = decode_record(payload)
             if start_s is None:
                 start_s = record.timestamp_s - interval_s
             if record.timestamp_s < start_s:
@@ -88,18 +126,22 @@ def read_last_records(directory: Path, interval_s: float) -> Iterator[ReleaseRec
 
 def _expand_record(record: ReleaseRecord) -> Iterator[Release]:
     time = datetime.fromtimestamp(record.timestamp_s, UTC).isoformat(timespec="milliseconds")
-    top_k = len(record.kinds) // len(record.askers)
-    references = record.references.hex(" ", len(record.references) // len(record.kinds)).split()
+    findings: list[list[Finding]] = [[] for _ in record.askers]
+    for finding in decode_findings(record.findings):
+        findings[finding.query_index].append(finding)
     for index, asker in enumerate(record.askers):
         member, _, investigator = asker.partition("/")
-        slots = range(index * top_k, (index + 1) * top_k)
+        cited = [item.reference for item in findings[index] if item.flags & _CITED]
         yield Release(
             time=time,
             member=member,
             investigator=investigator,
             purpose=record.purposes[index],
             outcome=Outcome(record.outcomes[index]).name.lower(),
-            references=[references[slot] for slot in slots if record.kinds[slot]],
+            references=[reference.hex() for reference in dict.fromkeys(cited)],
             measurement=record.measurement,
             policy_version=record.policy_version,
+            findings=[finding.reference.hex() for finding in findings[index]],
+            is_waived=index in record.waived_indexes,
+            query_id=create_query_id(record.batch_key, index).hex() if record.batch_key else "",
         )

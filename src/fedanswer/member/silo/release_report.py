@@ -10,6 +10,7 @@ from fedanswer.common.errors import FedanswerError
 from fedanswer.member.index.references import create_reference_function
 from fedanswer.member.silo.admin.client import SiloAdmin
 from fedanswer.member.silo.config import SiloConfig
+from fedanswer.member.silo.finding_references import resolve_finding_references
 from fedanswer.member.silo.ledger import LogAnchor
 from fedanswer.member.silo.ledger_files import LedgerReader, create_codec
 from fedanswer.member.silo.ledger_replay import Replay
@@ -41,7 +42,7 @@ def _require_known_document(config: SiloConfig, document: str, references: set[s
         cause = f"is neither a document ID nor a reference of member={config.member!r}"
     except FedanswerError:
         releases = read_releases(config.release_log_directory, -math.inf, math.inf)
-        if any(references.intersection(release.references) for release in releases):
+        if any(references.intersection(release.findings) for release in releases):
             return
         cause = "is in no release. Start the silo to learn whether that document exists"
     raise FedanswerError("not_found", f"{document!r} {cause}")
@@ -63,10 +64,11 @@ def report_releases(
         key = PrivateKeys.read(config.key_file).derive_data_key("reference")
         document = document.encode(errors="replace").decode()
         references = {document.lower(), create_reference_function(key)(document).hex()}
+        references = set(resolve_finding_references(config.release_log_directory, list(references)))
     anchors, is_empty = _read_anchors(config), True
     directory = config.release_log_directory
     for release in read_releases(directory, start_s, end_s, anchors or (), archive_directories):
-        if document is None or references.intersection(release.references):
+        if document is None or references.intersection(release.findings):
             is_empty = False
             yield release
     if anchors is None:

@@ -1,7 +1,7 @@
 """The path of a batch through the silo.
 
     event loop      check, admit, charge lookups
-    worker thread   search, recheck retractions, charge passages
+    worker thread   search, recheck retractions, charge findings
     event loop      wait for a top-up, only if the batch passes a reservation
     worker thread   write the release log
     event loop      recheck the policy, send
@@ -17,18 +17,16 @@ from collections import Counter, deque
 from collections.abc import Callable
 from concurrent.futures import ThreadPoolExecutor
 from dataclasses import dataclass
-from typing import cast
-
-import numpy as np
 
 from fedanswer.common.logs import log_error
 from fedanswer.common.network.links import Link
 from fedanswer.common.protocol.answer import Outcome
 from fedanswer.common.protocol.encoding import encode_message
-from fedanswer.common.protocol.fanout import REPLY_HEADER, FanoutKind, SearchBatch
-from fedanswer.common.protocol.replies import PlanBatch, Records, get_reply_dtype
+from fedanswer.common.protocol.fanout import FanoutKind, SearchBatch
 from fedanswer.member.index.collection import Collection
-from fedanswer.member.silo.budgets import Budgets, Charge
+from fedanswer.member.index.search import Search
+from fedanswer.member.silo.budgets import Budgets
+from fedanswer.member.silo.calls import Charge
 from fedanswer.member.silo.gate import Gate
 from fedanswer.member.silo.inline_budget import InlineBudget, estimate_work
 from fedanswer.member.silo.record_log import RecordLog
@@ -43,7 +41,7 @@ ERROR_LOG_INTERVAL_S = 10.0
 # The search of so few queries is padded in time, which hides a match (journal/silo-latency.md).
 MAX_PADDED_QUERIES = 4
 PADDED_SEARCH_S = 0.001
-STAGES = ("arrival", "queue", "search", "reservation", "release")
+STAGES = ("arrival", "queue", "search", "reservation", "release", "total")
 # The first bucket hides the microseconds that a match adds (docs/threat-model.md).
 DURATION_BUCKETS_S = (0.002, 0.005, 0.01, 0.02, 0.035, 0.05, 0.075, 0.1, 0.15, 0.25, 0.5, 1.0)
 
@@ -53,24 +51,13 @@ class _Job:
     link: Link
     measurement: str
     batch: SearchBatch
-    plans: PlanBatch
+    search: Search
     deadline_s: float
     charge: Charge
+    received_at_s: float
     stage_start_s: float
     is_releasing: bool = False  # Set before the last check of retractions and of the pause flag.
-    payload: bytes = b""  # The charged reply.
-    record: bytes = b""  # Its ReleaseRecord.
-
-
-def clear_query(plans: PlanBatch, reply: Records, query_index: int, outcome: Outcome) -> None:
-    """Erase everything that `reply` says about one query."""
-    for name, index in plans.locate_query_fields(query_index):
-        reply[name][index] = 0
-    reply["outcomes"][query_index] = outcome
-
-
-def _encode_reply(batch: SearchBatch, reply: Records) -> bytes:
-    return b"".join((REPLY_HEADER.pack(batch.batch_id), cast(bytes, reply)))
+    record: bytes = b""  # The ReleaseRecord, once the reply is charged.
 
 
 def _sleep_until(monotonic_s: float) -> None:
@@ -113,20 +100,21 @@ class Releaser:
     def pending_batch_count(self) -> int:
         return len(self._jobs)
 
-    def handle_batch(self, link: Link, measurement: str, batch: SearchBatch) -> None:
+    def handle_batch(
+        self, link: Link, measurement: str, batch: SearchBatch, search: Search
+    ) -> None:
         now_s, monotonic_s = time.time(), time.monotonic()
         if rejection := self._gate.find_rejection(batch, now_s, monotonic_s):
-            return self._send_reply(link, batch, rejection)
+            return self._send_blank_reply(link, batch, search, rejection)
         deadline_s = self._gate.get_deadline(batch, now_s, monotonic_s)
         if not deadline_s > monotonic_s:
-            return self._send_reply(link, batch, Outcome.EXPIRED)
+            return self._send_blank_reply(link, batch, search, Outcome.EXPIRED)
         if link.queued_bytes > MAX_UNSENT_BYTES:
-            return self._send_reply(link, batch, Outcome.OVERLOADED)
-        charge = self.quota.admit_batch(batch)
+            return self._send_blank_reply(link, batch, search, Outcome.OVERLOADED)
+        charge = self.quota.admit_batch(batch, search, monotonic_s)
         if charge is None:
-            return self._send_reply(link, batch, Outcome.EXPIRED)
-        plans = PlanBatch(batch.plans, batch.top_k)
-        job = _Job(link, measurement, batch, plans, deadline_s, charge, monotonic_s)
+            return self._send_blank_reply(link, batch, search, Outcome.EXPIRED)
+        job = _Job(link, measurement, batch, search, deadline_s, charge, monotonic_s, monotonic_s)
         self._jobs.add(job)
         return self._enqueue_job(job)
 
@@ -155,7 +143,7 @@ class Releaser:
         await asyncio.to_thread(self._workers.shutdown)
 
     def _enqueue_job(self, job: _Job) -> None:
-        work = estimate_work(job.plans, self._collection.passage_count)
+        work = estimate_work(job.search.plans, self._collection.passage_count)
         if self._inline_budget.admit_work(work, time.monotonic()):
             self._finish_job(job, self._run_job(job))
             self._inline_budget.charge_work(time.monotonic())
@@ -176,8 +164,8 @@ class Releaser:
             self._unreserved_jobs.remove(job)
             self._finish_job(job, Outcome.EXPIRED)
 
-    def _finish_job(self, job: _Job, result: bytes | Outcome | None) -> None:
-        """Send `result`. If it is None, hold the job until its top-up or its deadline."""
+    def _finish_job(self, job: _Job, result: Outcome | None) -> None:
+        """Send the reply. If `result` is None, hold the job until its top-up or its deadline."""
         if result is None:
             self._unreserved_jobs.append(job)
             self._shed_oldest(self._unreserved_jobs)
@@ -187,20 +175,21 @@ class Releaser:
         else:
             if not self._gate.is_authorized(job.batch, time.time(), time.monotonic()):
                 result = Outcome.POLICY_MISMATCH
-            if result is not job.payload:
-                self.quota.refund_batch(job.charge)
             self._jobs.discard(job)
-            self._send_reply(job.link, job.batch, result)
+            if result is Outcome.CONTRIBUTED:
+                self.query_counts["searched"] += len(job.batch.askers)
+                job.link.send(FanoutKind.REPLY, job.search.encode_reply(job.batch.batch_id))
+            else:
+                self.quota.refund_batch(job.charge)
+                self._send_blank_reply(job.link, job.batch, job.search, result)
+            self.record_duration("total", time.monotonic() - job.received_at_s)
         self._handle_quota_change()
 
-    def _send_reply(self, link: Link, batch: SearchBatch, result: bytes | Outcome) -> None:
-        label = "searched"
-        if not isinstance(result, bytes):
-            reply = np.zeros((), get_reply_dtype(PlanBatch(batch.plans, batch.top_k).shape))
-            reply["outcomes"] = result
-            label, result = result.name.lower(), _encode_reply(batch, reply)
-        self.query_counts[label] += len(batch.plans)
-        link.send(FanoutKind.REPLY, result)
+    def _send_blank_reply(
+        self, link: Link, batch: SearchBatch, search: Search, outcome: Outcome
+    ) -> None:
+        self.query_counts[outcome.name.lower()] += len(batch.askers)
+        link.send(FanoutKind.REPLY, search.encode_blank_reply(batch.batch_id, outcome))
 
     # The remaining methods may run on worker threads.
 
@@ -212,15 +201,16 @@ class Releaser:
             self._overloaded_until_s = now_s + OVERLOAD_HOLD_S
         self._loop.call_soon_threadsafe(self._finish_job, job, self._run_job(job))
 
-    def _run_job(self, job: _Job) -> bytes | Outcome | None:
+    def _run_job(self, job: _Job) -> Outcome | None:
         start_s = time.monotonic()
         try:
-            if not job.payload:
+            if not job.record:
                 self._end_stage(job, "queue")
                 if start_s >= job.deadline_s:
                     return Outcome.EXPIRED
-                self._charge_reply(job, self._search_plans(job))
-                if len(job.batch.plans) <= MAX_PADDED_QUERIES:
+                self._search_plans(job)
+                self._charge_reply(job)
+                if len(job.batch.askers) <= MAX_PADDED_QUERIES:
                     _sleep_until(start_s + PADDED_SEARCH_S)
                 self._end_stage(job, "search")
                 if not self.quota.is_reserved(job.charge):
@@ -245,42 +235,36 @@ class Releaser:
         self.record_duration(stage, now_s - job.stage_start_s)
         job.stage_start_s = now_s
 
-    def _search_plans(self, job: _Job) -> Records:
+    def _search_plans(self, job: _Job) -> None:
         batch, collection = job.batch, self._collection
-        is_active = bytearray(b"\1") * len(batch.plans)
-        for query_index in job.charge.passages.refusals:
-            is_active[query_index] = False
         retraction_version = collection.retraction_version
-        reply = collection.search(job.plans, is_active, job.deadline_s)
+        collection.run_search(job.search, job.deadline_s)
         job.is_releasing = True
         for query_index, asker in enumerate(batch.askers if self._gate.blocked_members else ()):
             if asker.partition("/")[0] in self._gate.blocked_members:
-                job.charge.passages.refusals[query_index] = Outcome.BLOCKED
+                job.charge.refusals[query_index] = Outcome.BLOCKED
         if collection.retraction_version != retraction_version:
-            collection.remove_retracted(job.plans, reply)
-        return reply
+            collection.remove_retracted(job.search)
 
-    def _charge_reply(self, job: _Job, reply: Records) -> None:
-        """Set `job.payload` and `job.record`. With cold caches, bytes are cheaper than numpy."""
-        batch, kinds, top_k = job.batch, reply["kinds"].tobytes(), job.batch.top_k
-        starts = range(0, len(kinds), top_k)
-        counts = [top_k - kinds.count(0, start, start + top_k) for start in starts]
-        for query_index, outcome in self.quota.charge_passages(job.charge, counts).items():
-            clear_query(job.plans, reply, query_index, outcome)
+    def _charge_reply(self, job: _Job) -> None:
+        batch, search = job.batch, job.search
+        if refusals := self.quota.charge_findings(job.charge, search, time.monotonic()):
+            search.clear_queries(refusals)
         record = ReleaseRecord(
-            format_version=1,
+            format_version=2,
             timestamp_s=batch.timestamp_s,
             policy_version=batch.policy_version,
             measurement=job.measurement,
             askers=batch.askers,
             purposes=batch.purposes,
-            outcomes=reply["outcomes"].tobytes(),
-            kinds=reply["kinds"].tobytes(),
-            references=reply["references"].tobytes(),
+            outcomes=search.get_field("outcomes").tobytes(),
+            batch_key=batch.batch_key,
+            findings=bytes(search.copy_findings()),
+            waived_indexes=job.charge.waived_indexes,
         )
-        job.payload, job.record = _encode_reply(batch, reply), encode_message(record)
+        job.record = encode_message(record)
 
-    def _release_reply(self, job: _Job) -> bytes | Outcome:
+    def _release_reply(self, job: _Job) -> Outcome:
         if job.link.closed.is_set():
             return Outcome.EXPIRED
         if self._gate.is_paused:
@@ -288,4 +272,4 @@ class Releaser:
         self._release_log.append_records([job.record])
         self._end_stage(job, "release")
         self.last_error = None
-        return job.payload
+        return Outcome.CONTRIBUTED

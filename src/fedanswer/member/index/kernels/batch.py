@@ -4,87 +4,100 @@ Kernels find its fields through the offsets in its header. Passing each field as
 more than a small silo's search (journal/release-path.md).
 """
 
-import struct
+import math
 from collections import namedtuple
-from functools import lru_cache
-from typing import Any, NamedTuple
 
 import numpy as np
 
 from fedanswer.common.protocol.query import MAX_PAGE
-from fedanswer.common.protocol.replies import BatchShape, get_reply_dtype
+from fedanswer.common.protocol.replies import REPLY_COLUMNS
+from fedanswer.member.index.types import FINDING_BYTES
 
-# The buffer starts with these int64 values, and then has the offset of each of FIELD_DTYPES.
-PARAMETER_NAMES = ("deadline_us", *BatchShape._fields)
+# The parameter that holds the length of each axis.
+AXIS_PARAMETERS = {
+    "query": "query_count",
+    "term": "term_count",
+    "subject": "subject_count",
+    "text": "text_size",
+    "slot": "top_k",
+    "part": "part_count",
+    "plan_byte": "plan_size",
+    "finding": "finding_capacity",
+}
+PARAMETER_NAMES = (*AXIS_PARAMETERS.values(), "deadline_us", "population", "is_quoting")
 # An excerpt joins byte ranges of a record: an optional earlier one, the main one, and a later one.
 EXCERPT_RANGE_COUNT = 3
 
+# Name, element type and axes of each field. An `_offsets` field has one more element than its axis.
+COLUMNS: tuple[tuple[str, str, tuple[str | int, ...]], ...] = (
+    # The plans.
+    ("plan_bytes", "u1", ("plan_byte",)),  # `SearchBatch.plans`. Its strings are valid UTF-8.
+    ("plan_offsets", "i8", ("query",)),
+    ("term_offsets", "i8", ("query",)),
+    ("cue_starts", "i8", ("query",)),  # On the term axis, where the cues follow the terms.
+    ("subject_offsets", "i8", ("query",)),
+    ("subject_counts", "i8", ("query",)),  # Without padding.
+    ("text_offsets", "i8", ("query",)),
+    ("page_numbers", "i8", ("query",)),
+    ("pages", "i8", ("query",)),  # The same, but zero if the terms only rank the subjects' records.
+    ("day_ranges", "i8", ("query", 2)),  # Inclusive.
+    ("imported_since", "i8", ("query",)),
+    ("is_ranking_only", "u1", ("query",)),
+    ("word_starts", "i4", ("term",)),  # Into `plan_bytes`.
+    ("word_stops", "i4", ("term",)),  # Zero for padding.
+    ("terms", "u8", ("term",)),  # Zero for padding.
+    ("part_offsets", "i4", ("subject",)),  # A subject's parts, and then its exclusions.
+    ("exclusion_offsets", "i4", ("subject",)),
+    ("part_starts", "i4", ("part",)),  # Into `plan_bytes`.
+    ("part_stops", "i4", ("part",)),
+    ("part_kinds", "u1", ("part",)),  # Indexes of PART_KINDS.
+    # What a query can cost, which depends only on its plan.
+    ("part_lookups", "u1", ("part",)),  # Values of `classify_lookup`.
+    ("max_finding_counts", "i8", ("query",)),
+    ("lookup_counts", "i8", ("query",)),
+    ("shape_lookup_counts", "i8", ("query",)),  # Of values that are masked only for their shape.
+    # What the budgets allow.
+    ("is_active", "u1", ("query",)),
+    ("searches_masked_values", "u1", ("query",)),
+    # The working state. A repeated search first zeroes everything from here on.
+    ("order", "i8", ("query",)),  # The first `order_length` are the queries to search.
+    ("order_length", "i8", ()),
+    ("claimed_count", "i8", ()),
+    ("passages", "i8", ("query", "slot")),  # Locations, best first, and then ABSENT.
+    # The same for the pattern alone, from the first page to the asked one.
+    ("rankings", "i8", ("query", MAX_PAGE, "slot")),
+    ("best_sentences", "i4", ("query", "slot")),  # The centre of an excerpt without a main range.
+    ("excerpt_ranges", "i4", ("query", "slot", 2 * EXCERPT_RANGE_COUNT)),
+    # Locations or ABSENT: the record that a subject's cell describes, and its best record that only
+    # an exclusion or a conflicting qualifier removed.
+    ("finding_documents", "i8", ("subject",)),
+    ("removed_documents", "i8", ("subject",)),
+    ("finding_counts", "i8", ("query",)),
+    ("findings_size", "i8", ()),  # The used bytes of `findings`.
+    ("findings", "u1", ("finding", FINDING_BYTES)),
+    # The payload of the reply, which ends the buffer.
+    ("batch_id", "<u8", ()),
+    *REPLY_COLUMNS,
+)
+FIRST_STATE_FIELD = "order"
 
-class BatchLayout(NamedTuple):
-    """The buffer of one shape. `request` packs the deadline, `header` and the plans' fields."""
-
-    size: int
-    header: bytes
-    request: struct.Struct
-    # The shape, element type and byte offset of each part and of each part's fields.
-    fields: dict[str, tuple[tuple[int, ...], np.dtype[Any], int]]
-
-
-def _define_parts(shape: BatchShape) -> dict[str, np.dtype[Any]]:
-    queries, slots = (shape.query_count,), (shape.query_count, shape.top_k)
-    plans = [
-        ("term_offsets", "i8", (shape.query_count + 1,)),
-        ("text_offsets", "i8", (shape.query_count + 1,)),
-        ("pages", "i8", queries),  # Zero if the terms only rank the subjects' records.
-        ("day_ranges", "i8", (shape.query_count, 2)),  # Inclusive.
-        ("terms", "u8", (shape.term_count,)),  # Zero for padding.
-    ]
-    state = [
-        ("is_active", "u1", queries),
-        ("order", "i8", queries),  # The first `order_length` are the queries to search.
-        ("order_length", "i8", ()),
-        ("claimed_count", "i8", ()),
-        ("passages", "i8", slots),  # For each query, locations, best first, and then ABSENT.
-        # The same for the pattern alone, from the first page to the asked one.
-        ("rankings", "i8", (shape.query_count, MAX_PAGE * shape.top_k)),
-        ("best_sentences", "i4", slots),  # The centre of an excerpt that has no main range.
-        ("excerpt_ranges", "i4", (*slots, 2 * EXCERPT_RANGE_COUNT)),
-    ]
-    return {
-        "plans": np.dtype(plans),
-        "state": np.dtype(state, align=True),
-        "reply": get_reply_dtype(shape),
-    }
-
-
-FIELD_DTYPES = {
-    name: part[name].base
-    for part in _define_parts(BatchShape(1, 1, 1, 1, 1)).values()
-    for name in part.names or ()
-}
+FIELD_DTYPES = {name: np.dtype(element) for name, element, _ in COLUMNS}
 # What `get_fields` gives a kernel: the parameters, and a pointer to each field's first element.
 Fields = namedtuple("Fields", (*PARAMETER_NAMES, *FIELD_DTYPES))  # type: ignore[misc]
+# The buffer starts with an int64 for each of `Fields`: a parameter, or a field's byte offset.
+HEADER_INDEXES = {name: index for index, name in enumerate((*PARAMETER_NAMES, *FIELD_DTYPES))}
 
-
-@lru_cache(maxsize=1024)
-def get_layout(shape: BatchShape) -> BatchLayout:
-    """Return the layout of the buffer of a batch of `shape`."""
-    parts = _define_parts(shape)
-    dtype = np.dtype([("header", "i8", len(Fields._fields)), *parts.items()], align=True)
-    fields = {}
-    for part_name, part in parts.items():
-        start = get_byte_ranges(dtype)[part_name].start
-        fields[part_name] = (part.shape, part, start)
-        for name, byte_range in get_byte_ranges(part, start).items():
-            fields[name] = (part[name].shape, part[name].base, byte_range.start)
-    header = np.array([*shape, *(fields[name][2] for name in FIELD_DTYPES)], np.int64)
-    request = struct.Struct(f"q{header.nbytes}s{parts['plans'].itemsize // 8}q")
-    return BatchLayout(dtype.itemsize, header.tobytes(), request, fields)
-
-
-def get_byte_ranges(dtype: np.dtype[Any], start: int = 0) -> dict[str, slice]:
-    """Return the bytes of each field of a `dtype` record that is stored at `start`."""
-    return {
-        name: slice(start + offset, start + offset + field.itemsize)
-        for name, (field, offset, *_) in (dtype.fields or {}).items()
-    }
+# For each field: its alignment, its bytes for each cell of its axes, a bitmap of the parameters
+# that are those axes, and its number of further cells.
+FIELD_LAYOUTS = np.array(
+    [
+        (
+            FIELD_DTYPES[name].itemsize,
+            FIELD_DTYPES[name].itemsize * math.prod(a for a in axes if isinstance(a, int)),
+            sum(1 << HEADER_INDEXES[AXIS_PARAMETERS[a]] for a in axes if isinstance(a, str)),
+            name.endswith("_offsets"),
+        )
+        for name, _, axes in COLUMNS
+    ],
+    np.int32,
+)

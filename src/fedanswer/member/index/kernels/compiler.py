@@ -19,8 +19,9 @@ from numba.core import types
 from numba.core.caching import FunctionCache
 
 from fedanswer.common.errors import FedanswerError
-from fedanswer.common.protocol import grades, query, replies
+from fedanswer.common.protocol import fanout, grades, plans, query, replies
 from fedanswer.member.cache import find_cache_root
+from fedanswer.member.index import types as index_types
 from fedanswer.member.names import keys
 from fedanswer.member.text import chunks
 from fedanswer.member.vectors import table
@@ -36,6 +37,7 @@ def _find_cache_directory() -> Path:
     paths += [
         Path(str(module.__file__)) for module in (chunks, grades, keys, query, replies, table)
     ]
+    paths += [Path(str(module.__file__)) for module in (fanout, index_types, plans)]
     identity = (
         [(str(path), path.stat().st_mtime_ns, path.read_bytes()) for path in paths],
         (sys.version, numba.__version__, os.environ.get("NUMBA_CPU_NAME")),
@@ -58,8 +60,17 @@ class _KernelCache(FunctionCache):
 
 
 def kernel(function: Function) -> Function:
-    """Compile `function` for calls from Python."""
-    dispatcher: Any = numba.njit(nogil=True, **_OPTIONS)(function)
+    """Compile `function` for calls from Python, during which it releases the GIL."""
+    return _compile_kernel(function, releases_gil=True)
+
+
+def short_kernel(function: Function) -> Function:
+    """Compile a kernel that keeps the GIL, because taking it back can cost more than its work."""
+    return _compile_kernel(function, releases_gil=False)
+
+
+def _compile_kernel(function: Function, releases_gil: bool) -> Function:
+    dispatcher: Any = numba.njit(nogil=releases_gil, **_OPTIONS)(function)
     config: Any = numba.config
     previous_directory, config.CACHE_DIR = config.CACHE_DIR, str(CACHE_DIRECTORY)
     try:

@@ -110,6 +110,8 @@ SEGMENT_DTYPE = _define_struct(
     last_day="i8",
     live_documents_address="i8",  # One byte for each document.
     live_passages_address="i8",  # A bitmap.
+    arrival_times_address="i8",  # One uint32 for each document.
+    last_arrival_time="i8",
 )
 
 # A record that has the terms of a subject. Its hits are consecutive.
@@ -132,6 +134,7 @@ WORKSPACE_DTYPE = _define_struct(
         is_dated="i8",
         first_day="i8",
         last_day="i8",
+        imported_since="i8",
         terms=("u8", MAX_PATTERN_TERMS),
         weights=("i4", MAX_PATTERN_TERMS),
         ranking_weights=("i4", MAX_PATTERN_TERMS),  # Zero beyond the MAX_RANKING_TERMS rarest.

@@ -33,6 +33,8 @@ def prepare_batch(batch: Array, segments: Array) -> None:
     fields = get_fields(batch)
     for row in range(fields.query_count * fields.top_k):
         fields.passages[row] = fields.best_sentences[row] = ABSENT
+    for column in range(fields.subject_count):
+        fields.finding_documents[column] = fields.removed_documents[column] = ABSENT
     for query_index in range(fields.query_count):
         if fields.is_active[query_index]:
             fields.outcomes[query_index] = _TRUNCATED
@@ -121,6 +123,7 @@ def load_query(query: Struct, batch: Array, query_index: int) -> None:
     query.term_count, query.is_rescored = stop - start, False
     query.first_day = plans.day_ranges[2 * query_index]
     query.last_day = plans.day_ranges[2 * query_index + 1]
+    query.imported_since = plans.imported_since[query_index]
     query.is_dated = query.first_day != MIN_DAY
     frequencies, weight_sum = get_pointer(plans.passage_frequencies, start), 0.0
     for column in range(query.term_count):

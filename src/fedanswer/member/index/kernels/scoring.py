@@ -167,12 +167,18 @@ def _add_bitmaps(scorer: Struct, bitmaps: Array, scores: Array, tiles: int, thre
 
 @subroutine
 def find_eligible_passages(query: Struct, segment: Struct, word: int) -> int:
-    """Return a bitmap of the 64 passages of `word` that are live and pass the date filter."""
+    """Return a bitmap of the 64 passages of `word` that are live and pass the date filters."""
     bits: int = cast_address(segment.live_passages_address, np.int64)[word]
     if query.is_dated:
         days = get_pointer(get_columns(segment).passage_days, word * 64)
         is_empty = query.first_day > query.last_day
         bits &= 0 if is_empty else find_in_range(days, query.first_day, query.last_day)
+    if query.imported_since:
+        arrival_times, unchecked = cast_address(segment.arrival_times_address, np.uint32), bits
+        while unchecked:
+            bit, unchecked = find_lowest_bit(unchecked), unchecked & unchecked - 1
+            document = get_columns(segment).passage_documents[word * 64 + bit]
+            bits ^= (arrival_times[document] < query.imported_since) << bit
     return bits
 
 
@@ -277,7 +283,8 @@ def rank_passages(batch: Array, segments: Array, saturations: Array, workspaces:
         for segment in segments:
             if is_expired(batch):
                 return
-            if workspace.collector.capacity:
+            has_arrivals = segment.last_arrival_time >= workspace.query.imported_since
+            if workspace.collector.capacity and has_arrivals:
                 _search_segment(workspace, segment, saturations)
         rescore_results(workspace, segments, saturations)
         write_page(workspace.collector, batch)

@@ -7,7 +7,7 @@ import numpy as np
 from fedanswer.common.protocol.answer import Outcome
 from fedanswer.common.protocol.grades import MAX_RECORD_COUNT, Omission, PassageKind
 from fedanswer.common.protocol.plans import SubjectPlan
-from fedanswer.common.protocol.query import MAX_PAGE
+from fedanswer.common.protocol.query import MAX_PAGE, QUALIFIER_KINDS
 from fedanswer.common.protocol.replies import MAX_EXCERPT_BYTES, SPELLING_BYTES
 from fedanswer.member.index.kernels.layout import ABSENT, INDEX_MASK
 from fedanswer.member.index.search import Search
@@ -22,7 +22,7 @@ from fedanswer.member.index.subjects.ordering import (
 from fedanswer.member.index.subjects.records import Record, RecordFinder, TruncationError
 
 # Repeated lookups of these kinds would spell out text that a silo does not quote.
-_QUOTING_KINDS = ("phrase", "prefix", "ip_range")
+_QUOTING_KINDS = ("phrase", "prefix", "ip_range", "address")
 
 
 def search_subjects(search: Search, query_index: int, population: int, is_quoting: bool) -> None:
@@ -43,6 +43,10 @@ def search_subjects(search: Search, query_index: int, population: int, is_quotin
             # The order of the first records must not change, or pages would overlap.
             finder = RecordFinder(search, query_index, population, MAX_PAGE * top_k)
             order |= order_documents(finder.list_records(compiled), count)
+        removed = [
+            _find_removed_document(finder, plan.subjects[column - first_column], records)
+            for column, records in zip(subjects, subject_records, strict=True)
+        ]
     except TruncationError:
         search.get_field("passages")[query_index] = ABSENT
         search.get_field("outcomes")[query_index] = Outcome.TRUNCATED
@@ -50,7 +54,13 @@ def search_subjects(search: Search, query_index: int, population: int, is_quotin
     for column in range(first_column, first_column + len(plan.subjects)):
         if column not in subjects:
             search.get_field("subject_omissions")[column] = Omission.DISCLOSURE_MODE
+    search.get_field("removed_documents")[list(subjects)] = removed
     if any(subject_records):
+        if plan.page > 1:
+            on_page = {
+                index for item in list(order.values())[count - top_k : count] for index in item
+            }
+            subject_records = [r if i in on_page else [] for i, r in enumerate(subject_records)]
         for column, records in zip(subjects, subject_records, strict=True):
             if records:
                 _write_subject(search, column, records, is_quoting)
@@ -59,12 +69,24 @@ def search_subjects(search: Search, query_index: int, population: int, is_quotin
         _write_page(search, query_index, list(order.values())[:count], list(subjects))
 
 
+def _find_removed_document(finder: RecordFinder, subject: SubjectPlan, kept: list[Record]) -> int:
+    """Return the best record that only an exclusion or a qualifier removed, or ABSENT."""
+    required = SubjectPlan(tuple(p for p in subject.parts if p.kind not in QUALIFIER_KINDS))
+    if required == subject:
+        return ABSENT
+    documents = {record.document for record in kept}
+    [records] = finder.list_records([compile_subject(required)])
+    others = [record for record in records if record.document not in documents]
+    return find_best_record(others).document if others else ABSENT
+
+
 def _needs_quoting(subject: SubjectPlan) -> bool:
     return any(part.kind in _QUOTING_KINDS for part in subject.parts + subject.exclusions)
 
 
 def _write_subject(search: Search, column: int, records: list[Record], is_quoting: bool) -> None:
-    evidence = find_best_record(records).evidence
+    document, *_, evidence = find_best_record(records)
+    search.get_field("finding_documents")[column] = document
     count = sum(record.evidence.grade == evidence.grade for record in records)
     search.get_field("subject_grades")[column] = evidence.grade
     search.get_field("subject_reasons")[column] = evidence.reasons
@@ -99,7 +121,7 @@ def _write_page(
             search.get_field("passage_grades")[slot, columns[index]] = record.evidence.grade
     if search.get_field("pages")[query_index]:
         cited = {record.document for matches in order for record in matches.values()}
-        ranking = search.get_field("rankings")[query_index, : plan.page * top_k].tolist()
+        ranking = search.get_field("rankings")[query_index, : plan.page].ravel().tolist()
         others = [
             item for item in ranking if item != ABSENT and _get_document(search, item) not in cited
         ]

@@ -25,6 +25,7 @@ from fedanswer.member.silo.admin.authentication import authenticate_client
 from fedanswer.member.silo.admin.transport import receive_frame, send_frame
 from fedanswer.member.silo.backup import write_backup
 from fedanswer.member.silo.durable_ledger import APPEND_TIMEOUT_S
+from fedanswer.member.silo.finding_references import resolve_finding_references
 from fedanswer.member.silo.ledger import Entry, Import
 from fedanswer.member.silo.service import Silo
 from fedanswer.member.silo.status import get_state, get_status
@@ -130,6 +131,8 @@ class _RequestHandler:
                 references = [collection.get_reference(item).hex() for item in document_ids]
                 return messages.RetractionResult(unknown_ids, references)
             case messages.Resolve(references):
+                directory = silo.config.release_log_directory
+                references = resolve_finding_references(directory, references)
                 return collection.resolve_references(list(map(_decode_reference, references)))
             case messages.AcceptLoss():
                 return self._run_on_loop(self._accept_loss())

@@ -1,0 +1,232 @@
+"""Validates encoded plans (`plans.encode_plan`), and unpacks them into a batch's buffer."""
+
+from datetime import date
+
+import numpy as np
+
+from fedanswer.common.protocol.fanout import MAX_BATCH_QUERIES
+from fedanswer.common.protocol.plans import PART_KINDS, PLAN_HEADER, STRING_SIZE_BYTES
+from fedanswer.common.protocol.query import (
+    MAX_PAGE,
+    MAX_PART_LENGTH,
+    MAX_PATTERN_TERMS,
+    MAX_SUBJECT_PARTS,
+    MAX_SUBJECTS,
+    MAX_TERM_LENGTH,
+    QUALIFIER_KINDS,
+)
+from fedanswer.common.protocol.replies import (
+    MAX_EXCERPT_BYTES,
+    SUBJECT_CAPACITIES,
+    SUBJECT_EXCERPT_BYTES,
+    TERM_CAPACITIES,
+)
+from fedanswer.member.index.kernels.batch import FIELD_LAYOUTS, HEADER_INDEXES, PARAMETER_NAMES
+from fedanswer.member.index.kernels.compiler import short_kernel, subroutine
+from fedanswer.member.index.kernels.intrinsics import cast_address, get_fields
+from fedanswer.member.index.kernels.layout import MAX_DAY, MIN_DAY, Array
+
+MALFORMED = -1
+
+_HEADER_BYTES = PLAN_HEADER.size
+# Byte offsets in PLAN_HEADER.
+_SINCE, _UNTIL, _IMPORTED_SINCE = 0, 4, 8
+_PAGE, _IS_RANKING_ONLY, _SEARCHES_MASKED_VALUES, _TERMS, _CUES, _SUBJECTS = range(12, 18)
+_EPOCH = date(1970, 1, 1).toordinal()
+_MAX_ORDINAL = date.max.toordinal()
+_KIND_COUNT = len(PART_KINDS)
+_QUALIFIER_BITS = sum(1 << PART_KINDS.index(kind) for kind in QUALIFIER_KINDS)
+_PARAMETER_COUNT, _HEADER_LENGTH = len(PARAMETER_NAMES), len(HEADER_INDEXES)
+_INVALID_OFFSET = 1 << 40  # Beyond any content, so that every later check fails too.
+
+
+@subroutine
+def _read_integer(content: bytes, offset: int, size: int) -> int:
+    value = 0
+    for index in range(size):
+        value |= np.int64(content[offset + index]) << 8 * index  # type: ignore[assignment]
+    return value
+
+
+@subroutine
+def _skip_string(content: bytes, offset: int, max_length: int) -> int:
+    """Return the end of the string at `offset`, if it is at most `max_length` whole characters."""
+    position = offset + STRING_SIZE_BYTES
+    if position > len(content):
+        return _INVALID_OFFSET
+    stop = position + _read_integer(content, offset, STRING_SIZE_BYTES)
+    if stop > len(content):
+        return _INVALID_OFFSET
+    while position < stop:
+        first = content[position]
+        size = 1 + (first >= 0x80) + (first >= 0xE0) + (first >= 0xF0)
+        if size > 1:
+            if position + size > stop or not 0xC280 <= 256 * first + content[position + 1] < 0xF490:
+                return _INVALID_OFFSET
+            for index in range(1, size):
+                if content[position + index] >> 6 != 0b10:
+                    return _INVALID_OFFSET
+        position, max_length = position + size, max_length - 1
+    return stop if max_length >= 0 else _INVALID_OFFSET
+
+
+@subroutine
+def _skip_plan(content: bytes, start: int) -> tuple[int, int]:
+    """Return the end of the plan at `start` if it is valid, and its number of parts."""
+    offset, part_count = start + _HEADER_BYTES, 0
+    if (
+        offset > len(content)
+        or _read_integer(content, start + _SINCE, 4) > _MAX_ORDINAL
+        or _read_integer(content, start + _UNTIL, 4) > _MAX_ORDINAL
+        or not 1 <= content[start + _PAGE] <= MAX_PAGE
+        or content[start + _TERMS] + content[start + _CUES] > MAX_PATTERN_TERMS
+        or content[start + _SUBJECTS] > MAX_SUBJECTS
+    ):
+        return _INVALID_OFFSET, 0
+    for _ in range(content[start + _TERMS] + content[start + _CUES]):
+        offset = _skip_string(content, offset, MAX_TERM_LENGTH)
+    for _ in range(content[start + _SUBJECTS]):
+        if (
+            offset + 2 > len(content)
+            or max(content[offset], content[offset + 1]) > MAX_SUBJECT_PARTS
+        ):
+            return _INVALID_OFFSET, 0
+        included_count = _read_integer(content, offset, 1)
+        count, offset, kinds = included_count + content[offset + 1], offset + 2, 0
+        for index in range(count):
+            if offset >= len(content) or content[offset] >= _KIND_COUNT:
+                return _INVALID_OFFSET, 0
+            kinds |= (index < included_count) << _read_integer(content, offset, 1)
+            offset = _skip_string(content, offset + 1, MAX_PART_LENGTH)
+        if not kinds & ~_QUALIFIER_BITS:
+            return _INVALID_OFFSET, 0
+        part_count += count
+    return offset, part_count
+
+
+@subroutine
+def _round_up(count: int, capacities: tuple[int, ...]) -> int:
+    for capacity in capacities:
+        if count <= capacity:
+            return capacity
+    return count
+
+
+@subroutine
+def _measure_slots(content: bytes, start: int, top_k: int) -> tuple[int, int, int]:
+    """Return a plan's cells on the term, subject and text axes, as `PlanBatch` counts them."""
+    subject_count = content[start + _SUBJECTS]
+    return (
+        _round_up(content[start + _TERMS] + content[start + _CUES], TERM_CAPACITIES),
+        _round_up(subject_count, SUBJECT_CAPACITIES),
+        max(MAX_EXCERPT_BYTES, top_k * SUBJECT_EXCERPT_BYTES if subject_count else 0),
+    )
+
+
+@subroutine
+def _lay_out_fields(batch: Array, lengths: tuple[int, ...]) -> int:
+    """Return the buffer's size for axes of `lengths`. Write its header, unless `batch` is empty."""
+    header, size = cast_address(batch.ctypes.data, np.int64), 8 * _HEADER_LENGTH
+    for field in range(len(FIELD_LAYOUTS)):
+        cell_count = 1
+        for axis in range(len(lengths)):
+            cell_count *= lengths[axis] if FIELD_LAYOUTS[field, 2] >> axis & 1 else 1
+        size += -size & FIELD_LAYOUTS[field, 0] - 1
+        if len(batch):
+            header[_PARAMETER_COUNT + field] = size
+        size += FIELD_LAYOUTS[field, 1] * (cell_count + FIELD_LAYOUTS[field, 3])
+    for axis in range(len(lengths) if len(batch) else 0):
+        header[axis] = lengths[axis]
+    return size + -size % 8
+
+
+@subroutine
+def _unpack_options(batch: Array, content: bytes, query_index: int) -> None:
+    fields = get_fields(batch)
+    start = fields.plan_offsets[query_index]
+    since = _read_integer(content, start + _SINCE, 4)
+    until = _read_integer(content, start + _UNTIL, 4)
+    # Any filter omits the undated documents, whose day is MIN_DAY.
+    fields.day_ranges[2 * query_index] = since - _EPOCH if since else MIN_DAY + (until > 0)
+    fields.day_ranges[2 * query_index + 1] = until - _EPOCH if until else MAX_DAY
+    fields.imported_since[query_index] = _read_integer(content, start + _IMPORTED_SINCE, 4)
+    fields.page_numbers[query_index] = page = content[start + _PAGE]
+    fields.is_ranking_only[query_index] = is_ranking_only = content[start + _IS_RANKING_ONLY] != 0
+    fields.pages[query_index] = page * (content[start + _TERMS] > 0 and not is_ranking_only)
+    fields.searches_masked_values[query_index] = content[start + _SEARCHES_MASKED_VALUES] != 0
+    fields.subject_counts[query_index] = content[start + _SUBJECTS]
+    fields.is_active[query_index] = True
+
+
+@subroutine
+def _unpack_strings(batch: Array, content: bytes, query_index: int) -> None:
+    """Locate the words and parts of one plan, and its end."""
+    fields = get_fields(batch)
+    start, first_term = fields.plan_offsets[query_index], fields.term_offsets[query_index]
+    offset = start + _HEADER_BYTES
+    fields.cue_starts[query_index] = first_term + content[start + _TERMS]
+    for column in range(first_term, fields.cue_starts[query_index] + content[start + _CUES]):
+        fields.word_starts[column] = offset + STRING_SIZE_BYTES
+        offset += STRING_SIZE_BYTES + _read_integer(content, offset, STRING_SIZE_BYTES)
+        fields.word_stops[column] = offset
+    first_subject = fields.subject_offsets[query_index]
+    for column in range(first_subject, fields.subject_offsets[query_index + 1]):
+        first_part = first_exclusion = stop = np.int64(fields.part_offsets[column])
+        if column - first_subject < content[start + _SUBJECTS]:
+            first_exclusion += content[offset]
+            stop, offset = first_exclusion + content[offset + 1], offset + 2
+        fields.exclusion_offsets[column], fields.part_offsets[column + 1] = first_exclusion, stop
+        for part in range(first_part, stop):
+            fields.part_kinds[part] = content[offset]
+            fields.part_starts[part] = offset + 1 + STRING_SIZE_BYTES
+            offset += 1 + STRING_SIZE_BYTES + _read_integer(content, offset + 1, STRING_SIZE_BYTES)
+            fields.part_stops[part] = offset
+    fields.plan_offsets[query_index + 1] = offset
+
+
+@subroutine
+def _count_max_findings(batch: Array, query_index: int) -> int:
+    """Return the findings of a page whose records each hold every subject, and are not its best.
+
+    The best record of a single subject is among the first two of the first page.
+    """
+    fields = get_fields(batch)
+    start, subject_count = fields.subject_offsets[query_index], fields.subject_counts[query_index]
+    count: int = fields.top_k * max(subject_count, 1)
+    if subject_count > 1 or fields.page_numbers[query_index] > 1 or fields.top_k == 1:
+        count += subject_count
+    for column in range(start, start + subject_count):
+        can_remove = fields.exclusion_offsets[column] < fields.part_offsets[column + 1]
+        for part in range(fields.part_offsets[column], fields.exclusion_offsets[column]):
+            can_remove |= _QUALIFIER_BITS >> fields.part_kinds[part] & 1 != 0
+        count += can_remove
+    return count
+
+
+@short_kernel
+def unpack_plans(batch: Array, content: bytes, top_k: int) -> int:
+    """Return the buffer size for `content`, or MALFORMED. Fill a zeroed `batch` of that size."""
+    offset = query_count = term_count = subject_count = text_size = part_count = 0
+    while offset < len(content):
+        stop, plan_part_count = _skip_plan(content, offset)
+        if stop > len(content) or query_count == MAX_BATCH_QUERIES:
+            return MALFORMED
+        terms, subjects, text = _measure_slots(content, offset, top_k)
+        term_count, subject_count = term_count + terms, subject_count + subjects
+        text_size, part_count = text_size + text, part_count + plan_part_count
+        offset, query_count = stop, query_count + 1
+    shape = query_count, term_count, subject_count, text_size, top_k
+    finding_capacity = query_count * top_k + subject_count * (top_k + 2)
+    size = _lay_out_fields(batch, (*shape, part_count, len(content), finding_capacity))
+    for index in range(query_count if len(batch) else 0):
+        fields = get_fields(batch)
+        terms, subjects, text = _measure_slots(content, fields.plan_offsets[index], top_k)
+        fields.term_offsets[index + 1] = fields.term_offsets[index] + terms
+        fields.subject_offsets[index + 1] = fields.subject_offsets[index] + subjects
+        fields.text_offsets[index + 1] = fields.text_offsets[index] + text
+        _unpack_options(batch, content, index)
+        _unpack_strings(batch, content, index)
+        fields.max_finding_counts[index] = _count_max_findings(batch, index)
+        for position in range(fields.plan_offsets[index], fields.plan_offsets[index + 1]):
+            fields.plan_bytes[position] = content[position]
+    return size
