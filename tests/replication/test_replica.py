@@ -6,8 +6,14 @@ from unittest.mock import patch
 
 import pytest
 
-from fedanswer.common.replication.messages import Checkpoint, CopyRecords, LedgerHead, Sender
-from fedanswer.common.replication.operations import FencedError
+from fedanswer.common.replication.messages import (
+    Checkpoint,
+    CopyRecords,
+    LedgerHead,
+    ListSummaries,
+    Sender,
+)
+from fedanswer.common.replication.operations import FencedError, QuorumOperation
 from fedanswer.common.replication.streams import (
     Record,
     RecordKey,
@@ -194,3 +200,43 @@ def test_catch_up_limits_the_disk_reads_of_one_batch():
     assert group.replicas[0].is_operational
     assert sum(record_counts) == 4000
     assert max(record_counts) <= 256
+
+
+def corrupt_last_record(group, slot):
+    group.logs[slot].frames[-1] = None
+    list(group.replicas[slot].scrub_records())
+    assert group.replicas[slot].is_repairing
+
+
+def test_repairing_store_does_not_vote_on_a_listing():
+    group, writer = ScriptedGroup(3), Writer(3, AGGREGATOR.boot_key)
+    [append] = writer.create_appends([b"answer"], b"summary")
+    group.deliver_operation(writer, AGGREGATOR, append, [0, 1])
+    group.logs[0].frames[-2] = None
+    corrupt_last_record(group, 0)
+    listing = QuorumOperation(ListSummaries(writer.create_request_id()), 3)
+    assert not group.deliver_operation(writer, AGGREGATOR, listing, [0, 2]).is_complete
+    group.synchronize_store(0)
+    assert group.deliver_operation(writer, AGGREGATOR, listing, [0]).is_complete
+    assert listing.listed_extents[0]
+
+
+def test_recovery_does_not_count_a_repairing_store_toward_its_majority():
+    group = ScriptedGroup(5)
+    group.save_answer([0, 1, 2])
+    corrupt_last_record(group, 0)
+    group.wipe_store(2)
+    group.synchronize_store(2, [0, 3, 4])
+    assert not group.replicas[2].is_operational
+
+
+def test_vote_from_before_the_loss_of_all_stores_does_not_block_an_operation():
+    group, writer = ScriptedGroup(3), Writer(3, b"boot", MEMBER.member)
+    for slot in group.slots:  # The old incarnations get greater counters than the new ones.
+        group.wipe_store(slot)
+        group.replicas[slot]._start_incarnation()
+        group.synchronize_store(slot)
+    read = group.deliver_operation(writer, MEMBER, writer.create_fence_read(), [2])
+    new_group = ScriptedGroup(3)
+    assert new_group.deliver_operation(writer, MEMBER, read, [0, 1, 2, 0]).is_complete
+    assert read.vector == new_group.replicas[0].storage.vector

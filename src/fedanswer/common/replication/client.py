@@ -87,7 +87,7 @@ class StoreClient:
         request = messages.ListSummaries(self.writer.create_request_id())
         listing = QuorumOperation(request, self.writer.slot_count)
         await self.run_operation(listing, time.monotonic() + TIMEOUT_S)
-        return sorted(listing.listed_extents)
+        return sorted({extent for each in listing.listed_extents.values() for extent in each})
 
     async def read_summaries(self, extent: Extent, is_valid: Callable[[list[bytes]], bool]) -> None:
         """Return once `is_valid` has accepted the payloads of a prefix of `extent`."""

@@ -160,7 +160,7 @@ class Changes(_Message, frozen=True, tag=10):
     """What changed since the request's cursor. `is_complete` is false if more changes follow."""
 
     vector: Vector
-    is_operational: bool
+    is_ready: bool
     heads: dict[str, LedgerHead]
     extents: list[Extent]
     cursor: Cursor

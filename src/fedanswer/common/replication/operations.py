@@ -2,6 +2,7 @@
 
 import hmac
 from collections.abc import Callable
+from functools import reduce
 
 from fedanswer.common.errors import FedanswerError, RefusalError, VerificationError
 from fedanswer.common.protocol.boot import Boot
@@ -108,11 +109,20 @@ class QuorumOperation(Operation):
         self._majority = messages.get_majority(slot_count)
         self.vector: Vector = (NO_BOOT,) * slot_count
         self.voters: dict[int, Boot] = {}
-        self.listed_extents: set[Extent] = set()
+        self.listed_extents: dict[int, list[Extent]] = {}  # By slot.
+        self._vectors: dict[int, Vector] = {}  # Of each slot's latest vote.
+
+    def handle_reply(self, slot: int, reply: Reply, now_s: float) -> None:
+        super().handle_reply(slot, reply, now_s)
+        if slot in self._vectors and slot not in self.voters:
+            # Counters restart if all stores are emptied, and a vote from before that would discard
+            # all later ones. Replacing a vote is as safe as losing it.
+            for voter in self.voters:
+                self._send_at_s.setdefault(voter, now_s + RETRANSMIT_INTERVAL_S)
 
     def _process_reply(self, slot: int, reply: Reply) -> None:
         if isinstance(reply, messages.Acknowledgment):
-            self.listed_extents.update(reply.extents)
+            self.listed_extents[slot] = reply.extents
             self._count_vote(slot, reply.vector)
         elif isinstance(reply, messages.Fenced):
             self.is_complete, self.error = True, FencedError(reply.fence)
@@ -123,8 +133,8 @@ class QuorumOperation(Operation):
 
     def _count_vote(self, slot: int, vector: Vector) -> None:
         del self._send_at_s[slot]
-        self.voters[slot] = vector[slot]
-        self.vector = messages.merge_vectors(self.vector, vector)
+        self.voters[slot], self._vectors[slot] = vector[slot], vector
+        self.vector = reduce(messages.merge_vectors, self._vectors.values())
         self._discard_superseded_votes()
         self.is_complete = len(self.voters) >= self._majority
 

@@ -254,6 +254,8 @@ class Replica:
             case messages.FenceAndRead():
                 fenced = self._check_fence(sender.member, message)
                 return fenced or self._read_ledger(sender.member, message)
+            case messages.ListSummaries() if self.is_repairing:  # It could omit a corrupt one.
+                return Refused(request_id, "recovering")
             case messages.ListSummaries():
                 listed = [
                     extent
@@ -285,7 +287,7 @@ class Replica:
         return messages.Changes(
             request.request_id,
             storage.vector,
-            self.is_operational,
+            self.is_ready,
             storage.get_changed_heads(cursor.head_version),
             extents,
             messages.Cursor(self._boot_key, storage.head_history.version, stream_version),

@@ -48,7 +48,7 @@ class _Peer:
     backlog: deque[Extent] = field(default_factory=deque)
     copies: dict[int, _Copy] = field(default_factory=dict)
     is_covered: bool = False
-    is_operational: bool = False
+    is_ready: bool = False
 
 
 class Synchronizer:
@@ -61,11 +61,11 @@ class Synchronizer:
         self._peers = {peer_slot: _Peer(next(self._request_ids)) for peer_slot in peer_slots}
 
     def is_caught_up(self) -> bool:
-        """Return whether every other slot, or a majority of operational stores, is covered."""
+        """Return whether every other slot, or a majority of ready stores, is covered."""
         covered = [peer for peer in self._peers.values() if peer.is_covered]
-        operational_count = sum(peer.is_operational for peer in covered)
+        ready_count = sum(peer.is_ready for peer in covered)
         majority = get_majority(len(self._vector))
-        return len(covered) == len(self._peers) or operational_count >= majority
+        return len(covered) == len(self._peers) or ready_count >= majority
 
     def is_on_majority(self, manifest_key: RecordKey) -> bool:
         """Count this store, and the peers whose latest process has listed the manifest."""
@@ -114,7 +114,7 @@ class Synchronizer:
             if peer.listing and not peer.backlog:
                 peer.cursor = peer.listing.cursor
                 if peer.listing.is_complete:
-                    peer.is_covered, peer.is_operational = True, peer.listing.is_operational
+                    peer.is_covered, peer.is_ready = True, peer.listing.is_ready
                 else:
                     peer.list_at_s = now_s
                 self._discard_listing(peer)

@@ -17,21 +17,15 @@ class LedgerListing(QuorumOperation):
 
     def __init__(self, request_id: int, slot_count: int) -> None:
         super().__init__(messages.ListLedger(request_id), slot_count)
-        self._extents: dict[int, list[Extent]] = {}
 
     def count_copies(self, key: RecordKey) -> int:
         """Return how many of `voters` hold the record `key`."""
         copy_count = 0
         for slot in self.voters:
-            extents = self._extents[slot]
+            extents = self.listed_extents[slot]
             if index := bisect_right(extents, (*key, math.inf)):
                 copy_count += key < (extents[index - 1].stream, extents[index - 1].end)
         return copy_count
-
-    def _process_reply(self, slot: int, reply: Reply) -> None:
-        if isinstance(reply, messages.Acknowledgment):
-            self._extents[slot] = reply.extents
-        super()._process_reply(slot, reply)
 
 
 class SegmentRead(Operation):
