@@ -3,10 +3,10 @@
 import asyncio
 import errno
 import os
+import re
 import shutil
 import threading
-from contextlib import asynccontextmanager, closing
-from http.client import HTTPException
+from contextlib import ExitStack, asynccontextmanager, closing, nullcontext
 from pathlib import Path
 from random import Random
 from unittest.mock import patch
@@ -27,7 +27,10 @@ from fedanswer.common.replication.streams import (
 )
 from fedanswer.enclave.store import archiver
 from fedanswer.operator.archive.backends import DirectoryBackend
-from fedanswer.operator.archive.proxy import Archive, ArchiveProxy
+from fedanswer.operator.archive.identity import IDENTITY_NAME, initialize_archives
+from fedanswer.operator.archive.proxy import ArchiveProxy
+from fedanswer.operator.archive.segments import Archive
+from tests.archive.faults import EXPECTED_CAUSES, alias_second
 from tests.damage import damage_file, list_nonempty_files
 from tests.enclave.store.file_group import SLOTS, FileGroup
 
@@ -92,8 +95,10 @@ class ArchivingGroup(FileGroup):
 
 @asynccontextmanager
 async def open_group(directory):
-    backends = [DirectoryBackend(directory / name) for name in ("first", "second")]
-    proxy = ArchiveProxy([Archive("archive", backend) for backend in backends], 2**30)
+    locations = [str(directory / name) for name in ("first", "second")]
+    initialize_archives(locations, locations, "service")
+    backends = [DirectoryBackend(Path(location)) for location in locations]
+    proxy = ArchiveProxy(list(map(Archive, range(2), locations, backends)), "service", 2**30)
     async with test_utils.TestServer(proxy.create_application("token")) as server:
         address = f"{server.host}:{server.port}/token"
         with closing(ArchivingGroup(directory, backends, address)) as group:
@@ -104,7 +109,7 @@ async def open_group(directory):
 def reduce_limits(monkeypatch):
     monkeypatch.setattr(archiver, "MAX_TAKEOVER_DELAY_S", 0)
     monkeypatch.setattr(archiver, "POLL_INTERVAL_S", 0.01)
-    monkeypatch.setattr("fedanswer.operator.archive.proxy.CHUNK_BYTES", 1000)
+    monkeypatch.setattr("fedanswer.operator.archive.segments.CHUNK_BYTES", 1000)
 
 
 @pytest.fixture
@@ -173,9 +178,10 @@ async def test_store_deletes_nothing_until_it_has_read_both_copies(
 ):
     if is_uploaded:
         await group.archive_files(0)
-        shutil.rmtree(tmp_path / "second")
+        for path in tmp_path.glob("second/*/*.answers.v1"):
+            path.unlink()
     backend = group.backends[1]
-    write_object = backend.write_object
+    write_object, backend.pin_location = backend.write_object, lambda: nullcontext(backend)
     method_name, side_effect = {
         "down": ("read_object", ConnectionRefusedError()),
         "full": ("write_object", OSError(errno.ENOSPC, "full")),
@@ -183,7 +189,7 @@ async def test_store_deletes_nothing_until_it_has_read_both_copies(
         "corrupting": ("write_object", lambda name, content: write_object(name, content[::-1])),
     }[fault]
     with patch.object(backend, method_name, side_effect=side_effect):
-        with pytest.raises((OSError, HTTPException)):
+        with pytest.raises(archiver.ProxyError):
             await group.archive_files(1)
         await group.assert_nothing_is_lost(0)
     assert group.count_on_disk(1, ANSWERS) == len(ANSWERS)
@@ -191,6 +197,59 @@ async def test_store_deletes_nothing_until_it_has_read_both_copies(
     assert group.count_on_disk(1, ANSWERS) == 0
     shutil.rmtree(tmp_path / "first")
     await group.assert_nothing_is_lost(1)
+
+
+@pytest.mark.parametrize(("apply_fault", "expected_cause"), EXPECTED_CAUSES.items())
+async def test_store_writes_and_deletes_nothing_without_both_identities(
+    group, tmp_path, apply_fault, expected_cause
+):
+    with apply_fault(tmp_path / "first", tmp_path / "second"):
+        with pytest.raises(archiver.ProxyError, match=re.escape(expected_cause)):
+            await group.archive_files(0)
+        assert not list(tmp_path.rglob("*.answers.v1"))
+    assert group.count_on_disk(0, ANSWERS) == len(ANSWERS)
+
+
+async def test_one_copy_that_is_read_through_an_alias_does_not_count_twice(group, tmp_path):
+    upload_segment = archiver.Archiver._upload_segment
+
+    def upload_and_alias(*arguments):
+        digest = upload_segment(*arguments)
+        faults.enter_context(alias_second(tmp_path / "first", tmp_path / "second"))
+        return digest
+
+    with (
+        ExitStack() as faults,
+        patch.object(archiver.Archiver, "_upload_segment", upload_and_alias),
+        pytest.raises(archiver.ProxyError, match="alias"),
+    ):
+        await group.archive_files(0)
+    assert group.count_on_disk(0, ANSWERS) == len(ANSWERS)
+
+
+async def test_archive_without_an_identity_is_adopted_only_with_its_segments(group, tmp_path):
+    """Release 0.2.0 wrote no identity, and may have left some segments below a mount point."""
+    await group.archive_files(0)
+    for name in ("first", "second"):
+        (tmp_path / name / IDENTITY_NAME).unlink()
+    segment_file, *other_files = tmp_path.glob("second/*/*.answers.v1")
+    assert other_files
+    moved_file = segment_file.rename(tmp_path / "moved")
+    with pytest.raises(archiver.ProxyError, match=r"^archives\[1\] has no identity"):
+        await group.archive_files(1)
+    moved_file.rename(segment_file)
+    await group.archive_files(1)
+    assert group.count_on_disk(1, ANSWERS) == 0
+
+
+async def test_records_of_a_missing_log_file_are_copied_again_and_archived(group):
+    min(group.directories[0].glob("0*.log.v1")).unlink()
+    await group.create_archiver(0).archive_file(group.logs[0].find_expired(3600, 2**30))
+    group.synchronize_stores()
+    assert group.count_on_disk(0, ANSWERS + LIVE_ENTRIES) == len(ANSWERS + LIVE_ENTRIES)
+    assert group.logs[0].find_expired(3600, 2**30) is None
+    await group.archive_files(0)
+    await group.assert_nothing_is_lost(0)
 
 
 async def test_store_deletes_nothing_until_a_majority_has_the_manifest(group):
@@ -220,7 +279,7 @@ async def test_scrub_repairs_either_archive_and_names_a_segment_that_both_lack(g
     scrubber = group.create_archiver(2)
     task = asyncio.create_task(scrubber.scrub_forever())
     for seed, name in enumerate(["first", "second"] * 2):
-        contents = {path: path.read_bytes() for path in list_nonempty_files(tmp_path / name)}
+        contents = {path: path.read_bytes() for path in tmp_path.glob(f"{name}/*/*.answers.v1")}
         for path in contents:
             damage_file(path, Random(seed))
         await group.assert_nothing_is_lost(0)

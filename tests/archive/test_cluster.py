@@ -9,7 +9,6 @@ import pytest
 from fedanswer import Client
 from fedanswer.cluster.local import LocalCluster
 from tests.archive.auditors import open_auditor
-from tests.archive.seaweedfs import CLIENT_ENVIRONMENT, run_seaweedfs
 from tests.support import expect_error, run_command, wait_until
 
 QUESTION = "Who has seen account 483920175566?"
@@ -17,24 +16,25 @@ REPLICAS = ["replica-0", "replica-1", "replica-2"]
 
 
 @pytest.fixture(params=["directory", "s3"])
-def second_archive(request, tmp_path, monkeypatch):
-    """Yield its location, and a function that makes it unreachable."""
+def second_archive(request, tmp_path):
+    """Return its location, and a function that makes it unreachable."""
     if request.param == "directory":
-        yield tmp_path / "second", lambda: break_directory(tmp_path / "second")
-        return
-    if not shutil.which("weed"):
-        pytest.skip("SeaweedFS's `weed` is not on PATH")
-    for name, value in CLIENT_ENVIRONMENT.items():
-        monkeypatch.setenv(name, value)
-    with run_seaweedfs(tmp_path / "s3") as (bucket_url, process):
-        yield f"{bucket_url}/prefix", lambda: (process.kill(), process.wait())
+        return tmp_path / "second", lambda: break_directory(tmp_path / "second")
+    bucket_url, process = request.getfixturevalue("bucket")
+    return f"{bucket_url}/prefix", lambda: (process.kill(), process.wait())
 
 
 def break_directory(directory):
-    while not directory.is_file():  # A scrub may create the directory again.
+    while not directory.is_file():  # A scrub may write to it meanwhile.
         with suppress(OSError):
             shutil.rmtree(directory)
             directory.touch()
+
+
+def initialize_archive(cluster, location):
+    config_file = cluster.directory / "nodes/replica-0/replica.toml"
+    result = run_command("replica", "init-archive", "--config", config_file, location)
+    assert result.returncode == 0, result.stderr
 
 
 def wait_until_archived(cluster):
@@ -85,6 +85,7 @@ def test_answers_survive_the_loss_of_either_archive_and_every_disk(
         ask_and_fetch_all()
         wait_until(lambda: "two working archives" in cluster.get_node("replica-0").waiting_for)
         first_archive.unlink()
+        initialize_archive(cluster, first_archive)
         wait_until(lambda: all(map(Path.exists, segment_files)))
         wait_until(lambda: "archives" not in cluster.get_node("replica-0").waiting_for)
 

@@ -29,6 +29,8 @@ def test_location_is_parsed(location, expected):
         ["/a", "/b", "/c"],
         ["/a", "/b/../a/"],
         ["s3://bucket", "s3://bucket/"],
+        ["s3://bucket/a", "s3://bucket/a?region=north"],
+        ["https://s3.example/bucket?profile=a", "https://s3.example/bucket?profile=b"],
         ["/a", "gs://bucket"],
         ["/a", "https://s3.example"],
         ["/a", "https://[s3.example/bucket"],

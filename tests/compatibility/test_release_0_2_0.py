@@ -10,6 +10,7 @@ from tests.compatibility.additions_0_2_0 import VETOED_MEASUREMENT
 from tests.compatibility.deployment import BIRCH, CEDAR, IDENTIFIER_QUESTION
 from tests.compatibility.release import Release, assert_answers_are_unchanged, run_upgraded_cluster
 from tests.compatibility.structured_files import FILE_RECORDS
+from tests.support import wait_until
 
 
 @pytest.fixture(scope="module")
@@ -83,10 +84,16 @@ def test_files_that_are_imported_again_keep_their_references(stopped_cluster, ex
         assert document_count == expected["document_counts"][BIRCH]
 
 
-def test_one_archive_serves_fetches_and_audits(stopped_cluster, expected):
+def test_one_archive_is_adopted_serves_audits_and_refills_the_other(stopped_cluster, expected):
     """The answer "before-key-rotation" is only in the archives."""
     shutil.rmtree(stopped_cluster.directory / "archives/first")
     with run_upgraded_cluster(stopped_cluster) as cluster:
         assert_answers_are_unchanged(cluster)
         listing = cluster.run_command("audit", "--profile", "auditor.toml")
         assert set(expected["audit"].splitlines()) < set(listing.splitlines())
+        wait_until((cluster.directory / "archives/second/identity.json").exists)
+        assert "archives[0] has no identity" in cluster.get_nodes()["replica-0"]["waiting_for"]
+        assert not (cluster.directory / "archives/first").exists()
+        config = ("--config", "nodes/replica-0/replica.toml")
+        cluster.run_command("replica", "init-archive", *config, "archives/first")
+        wait_until(lambda: list(cluster.directory.glob("archives/first/*/*.answers.v1")))

@@ -3,13 +3,18 @@
 from pathlib import Path
 from typing import Annotated
 
-from typer import Option
+from typer import Argument, Option
 
 from fedanswer.cli.application import create_app
 from fedanswer.common.config import parse_address, read_config, write_config
 from fedanswer.common.errors import UsageError
+from fedanswer.common.protocol.policy import PolicyChain
 from fedanswer.operator import replica
-from fedanswer.operator.archive.locations import normalize_locations
+from fedanswer.operator.archive.locations import (
+    check_locations,
+    normalize_location,
+    normalize_locations,
+)
 from fedanswer.platform.config import ReplicaConfig
 
 app = create_app("Set up and run one replica's enclaves.")
@@ -53,6 +58,28 @@ def initialize_replica(
     )
     write_config(directory / "replica.toml", config)
     print(f"Wrote {directory / 'replica.toml'}.")
+    if archives:
+        print("If the archives are new, run `fedanswer replica init-archive` on one replica.")
+
+
+@app.command("init-archive")
+def initialize_archive(
+    locations: Annotated[list[str], Argument(help="One or both `archives` of replica.toml.")],
+    config: Annotated[Path, Option(help="replica.toml")],
+) -> None:
+    """Give a new or emptied archive its identity. Mount it first, and run this on one replica."""
+    from fedanswer.operator.archive.identity import initialize_archives  # boto3 imports slowly.
+
+    settings = read_config(config, ReplicaConfig)
+    check_locations(settings.archives)
+    selected = set(map(normalize_location, locations))
+    if unknown := selected - set(map(normalize_location, settings.archives)):
+        message = f"locations={sorted(unknown)} are not among archives={settings.archives}"
+        raise UsageError("invalid_argument", message)
+    new_locations = [each for each in settings.archives if normalize_location(each) in selected]
+    service_id = PolicyChain.read(settings.policy_file).service_id
+    initialize_archives(settings.archives, new_locations, service_id)
+    print("Initialized. Replicas that run with these archives need no restart.")
 
 
 @app.command("run")

@@ -12,6 +12,7 @@ from fedanswer.cluster.settings import ClusterSettings, Topology
 from fedanswer.common.config import parse_address
 from fedanswer.common.errors import UsageError
 from fedanswer.common.protocol.policy import MAX_MEMBERS
+from fedanswer.operator.archive.locations import check_locations
 
 
 def check_settings(
@@ -22,6 +23,8 @@ def check_settings(
         msgspec.convert(msgspec.to_builtins(settings), ClusterSettings)
     except msgspec.ValidationError as error:
         raise UsageError("invalid_argument", str(error)) from None
+    if settings.archives:
+        check_locations(settings.archives)
     for name in silo_names:
         if fullmatch(r"gateway|(platform|replica|coordinator)-\d+", name):
             raise UsageError("invalid_silo_name", f"silo={name!r} is reserved; rename its file")

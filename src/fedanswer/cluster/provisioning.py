@@ -65,6 +65,7 @@ def provision_cluster(
         changes = PolicyChanges(values={"enclave_addresses": addresses})
         _append_policy(layout, topology, chain, changes)
     chain.write(layout.policy_file)
+    _initialize_new_archives(layout, topology, chain.service_id)
 
     for node in topology.list_nodes():
         if node.role == "silo":
@@ -100,6 +101,17 @@ def _append_storage_key(layout: Layout, topology: Topology, chain: PolicyChain) 
     _append_policy(layout, topology, chain, PolicyChanges(storage_key=storage_key))
     # Written before any enclave sees it, so that no second key is ever signed for this version.
     chain.write(layout.policy_file)
+
+
+def _initialize_new_archives(layout: Layout, topology: Topology, service_id: str) -> None:
+    """An archive that a replica already has may be unmounted, so it is never created again."""
+    locations = topology.settings.archives
+    config_file = layout.get_config_file(Node("replica-0", "replica"))
+    known = read_config(config_file, ReplicaConfig).archives if config_file.exists() else []
+    if new_locations := set(locations) - set(known):
+        from fedanswer.operator.archive.identity import initialize_archives  # boto3 imports slowly.
+
+        initialize_archives(locations, new_locations, service_id)
 
 
 def _list_enclave_addresses(topology: Topology) -> tuple[str, ...]:

@@ -13,13 +13,20 @@ def get_descriptor_path(descriptor: int) -> Path:
 
 
 @contextmanager
-def shorten_socket_path(socket_file: Path) -> Iterator[str]:
-    """Yield an alias of `socket_file` that fits the 107 bytes of a UNIX socket address."""
-    descriptor = os.open(socket_file.parent, os.O_PATH | os.O_DIRECTORY)
+def open_directory(directory: Path) -> Iterator[Path]:
+    """Yield a short alias of `directory`, which no later rename or mount redirects."""
+    descriptor = os.open(directory, os.O_PATH | os.O_DIRECTORY)
     try:
-        yield str(get_descriptor_path(descriptor) / socket_file.name)
+        yield get_descriptor_path(descriptor)
     finally:
         os.close(descriptor)
+
+
+@contextmanager
+def shorten_socket_path(socket_file: Path) -> Iterator[str]:
+    """Yield an alias of `socket_file` that fits the 107 bytes of a UNIX socket address."""
+    with open_directory(socket_file.parent) as alias:
+        yield str(alias / socket_file.name)
 
 
 @contextmanager

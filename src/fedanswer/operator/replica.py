@@ -11,7 +11,7 @@ from fedanswer.common.errors import FedanswerError
 from fedanswer.common.logs import log_event
 from fedanswer.common.protocol.encoding import decode_message, encode_message
 from fedanswer.common.protocol.launch import ArchiveSettings, EnclaveConfig, EnclaveRole
-from fedanswer.common.protocol.policy import SignedPolicy
+from fedanswer.common.protocol.policy import PolicyChain, SignedPolicy
 from fedanswer.operator.archive.process import ProxyProcess
 from fedanswer.platform.config import ReplicaConfig
 from fedanswer.platform.connection import connect_to_platform
@@ -59,25 +59,31 @@ def launch_replica(
 def run_replica(config: ReplicaConfig, pid_file: Path | None = None) -> None:
     """Run the replica until SIGTERM or SIGINT, or raise FedanswerError when an enclave exits."""
     is_stopping = False
+    proxy: ProxyProcess | None = None
 
     def request_stop(*_: object) -> None:
         nonlocal is_stopping
         is_stopping = True
-        proxy.close()  # Ends the store's transfers, for which it would wait.
+        if proxy:
+            proxy.stop_process()  # Ends the store's transfers, for which it would wait.
         with suppress(OSError):
             connection.shutdown(socket.SHUT_WR)
 
-    with (
-        closing(ProxyProcess(config)) as proxy,
-        connect_to_platform(config.platform_socket_file) as connection,
-    ):
+    with ExitStack() as resources:
+        if config.archives:
+            service_id = PolicyChain.read(config.policy_file).service_id
+            proxy = resources.enter_context(closing(ProxyProcess(config, service_id)))
+        connection = resources.enter_context(connect_to_platform(config.platform_socket_file))
         signal.signal(signal.SIGTERM, request_stop)
         signal.signal(signal.SIGINT, request_stop)
-        response = launch_replica(connection, config, proxy.settings)
+        response = launch_replica(connection, config, proxy.settings if proxy else None)
         if pid_file is not None:
             write_json(pid_file, response.pids)
-        confine_operator_process()
+        if not proxy:  # A restarted proxy would inherit the confinement, and lose its archives.
+            confine_operator_process()
         log_event("replica_launched", slot=config.slot, measurement=response.measurement)
+        if proxy:
+            proxy.supervise_until_readable(connection)
         while connection.recv(MAX_MESSAGE_BYTES):
             pass
     if not is_stopping:

@@ -23,6 +23,7 @@ from fedanswer.common.protocol.launch import EnclaveConfig
 from fedanswer.common.protocol.policy import Member, Policy, PolicyChain, SignedPolicy
 from fedanswer.common.replication.client import StoreClient
 from fedanswer.common.replication.streams import FIRST_KEY
+from fedanswer.operator.archive.identity import initialize_archives
 from fedanswer.operator.archive.process import ProxyProcess
 from fedanswer.platform.attester import Attester
 from fedanswer.platform.config import ReplicaConfig
@@ -64,9 +65,13 @@ class StoreGroup:
         self.addresses = self._exit_stack.enter_context(reserve_addresses(slot_count + 1))
         defaults = {field.name: field.default for field in msgspec.structs.fields(ReplicaConfig)}
         config = ReplicaConfig(**defaults | {"archives": []} | archive_options)
-        self._proxies = [
-            self._exit_stack.enter_context(closing(ProxyProcess(config))) for _ in range(slot_count)
-        ]
+        self._archive_settings = {}
+        if config.archives:
+            service_id = PolicyChain.from_genesis(self._policies).service_id
+            initialize_archives(config.archives, config.archives, service_id)
+            for slot in range(slot_count):
+                proxy = self._exit_stack.enter_context(closing(ProxyProcess(config, service_id)))
+                self._archive_settings[slot] = proxy.settings
 
     async def __aenter__(self):
         try:
@@ -99,7 +104,7 @@ class StoreGroup:
             aggregator_addresses=[],
             policies=self._policies,
             data_directory=str(self.get_directory(index)),
-            archive=self._proxies[index % self.slot_count].settings,
+            archive=self._archive_settings.get(index % self.slot_count),
         )
         platform_end, enclave_end = socket.socketpair(type=socket.SOCK_SEQPACKET)
         with enclave_end, create_memory_file(encode_message(config)) as config_file:

@@ -9,15 +9,17 @@ import hashlib
 import random
 import struct
 import time
+from collections.abc import Callable
 from concurrent.futures import ThreadPoolExecutor
 from contextlib import suppress
 from http.client import HTTPException
 from itertools import accumulate, islice
 from typing import Any
+from urllib.error import HTTPError
 from urllib.request import ProxyHandler, Request, build_opener
 
 from fedanswer.common.errors import ProtocolError
-from fedanswer.common.logs import log_error
+from fedanswer.common.logs import log_event
 from fedanswer.common.protocol.encoding import decode_message, encode_message
 from fedanswer.common.protocol.launch import ARCHIVE_COUNT, ArchiveSettings
 from fedanswer.common.replication import streams
@@ -32,19 +34,25 @@ from fedanswer.enclave.store.storage import Payloads, collect_payloads
 POLL_INTERVAL_S = 0.1
 MAX_RETRY_DELAY_S = MAX_TAKEOVER_DELAY_S = VERIFICATION_LIFETIME_S = 60.0
 MAX_SCRUB_INTERVAL_S = 3600.0
-TRANSFER_TIMEOUT_S, READ_TIMEOUT_S = 600.0, 2.0
+MAX_CHECK_INTERVAL_S = 5.0
+TRANSFER_TIMEOUT_S, CHECK_TIMEOUT_S, READ_TIMEOUT_S = 600.0, 20.0, 2.0
+SAMPLED_DIGEST_COUNT = 64
+MAX_CAUSE_BYTES = 512
 READ_THREAD_COUNT = 32
 MAX_FILE_BYTES = 256 * 2**20
 
-_REQUEST_ERRORS = (OSError, HTTPException)
+
+class ProxyError(Exception):
+    """The proxy is unreachable, or names a failure of the archives. Its text is not trusted."""
 
 
 class Archiver:
-    """`damaged_digests` are the segments of which the scrub could not ensure two copies."""
+    """`damaged_digests` has the cause for each segment of which the scrub lacks two copies."""
 
     def __init__(self, replica: Replica, log: FileLog, settings: ArchiveSettings) -> None:
-        self.is_failing = False
-        self.damaged_digests: set[bytes] = set()
+        self._check_error = self._archiving_error = self._disk_error = ""
+        self.damaged_digests: dict[bytes, str] = {}
+        self._has_failed_check = False  # Since the scrub's pass began.
         self._replica, self._log, self._settings = replica, log, settings
         self._manifests = replica.storage.manifests
         self._verifications: dict[bytes, bool] = {}
@@ -57,51 +65,82 @@ class Archiver:
         """Return the first requested payloads that one segment holds. Readers verify them."""
 
         def fetch_payloads(path: str) -> list[bytes]:
-            with self._send_request("GET", path, timeout_s=READ_TIMEOUT_S) as response:
-                return decode_message(response.read(MAX_REPLY_BYTES), list[bytes])
+            content = self._send_request("GET", path, timeout_s=READ_TIMEOUT_S)
+            return decode_message(content, list[bytes])
 
         stream, index = streams.decode_locator(request.locator)
         for archived in self._manifests.find_ranges(stream, index, index + 1):
             ordinal = archived.first_ordinal + index - archived.start
             count = min(request.record_count, archived.end - index)
             path = f"{archived.digest.hex()}/payloads/{ordinal}/{count}/{request.digest.hex()}"
-            with suppress(ProtocolError, *_REQUEST_ERRORS):
+            with suppress(ProtocolError, ProxyError, TimeoutError):
                 async with asyncio.timeout(READ_TIMEOUT_S):  # This also removes it from the queue.
                     return await asyncio.wrap_future(self._readers.submit(fetch_payloads, path))
         return []
 
+    def describe_wait(self) -> str:
+        """Return what archiving or the repair of an archive waits for, or an empty string."""
+        causes = self._check_error, self._archiving_error, *islice(self.damaged_digests.values(), 1)
+        cause = next(filter(None, causes), "")
+        return f"two working archives ({cause})" if cause else self._disk_error
+
+    async def check_forever(self) -> None:
+        """Notice a failed archive even while there is nothing to archive."""
+        while True:
+            try:
+                await self._check_identities()
+                self._check_error = ""
+            except ProxyError as error:
+                self._check_error, self._has_failed_check = str(error), True
+                self._verifications.clear()
+            await asyncio.sleep(min(self._settings.after_s + 1, MAX_CHECK_INTERVAL_S))
+
     async def archive_forever(self) -> None:
         settings, delay_s = self._settings, POLL_INTERVAL_S
         while await asyncio.sleep(delay_s, True):
+            delay_s = min(2 * delay_s, settings.after_s + 1, MAX_RETRY_DELAY_S)
             try:
                 number = self._log.find_expired(settings.after_s, settings.max_log_bytes // 2)
                 if number and self._replica.is_ready:
                     await self.archive_file(number)
-                self.is_failing, delay_s = False, POLL_INTERVAL_S
-            except _REQUEST_ERRORS as error:
-                log_error("archiving_failed", error)
-                self.is_failing = True
-                delay_s = min(2 * delay_s, settings.after_s + 1, MAX_RETRY_DELAY_S)
+                self._archiving_error, self._disk_error, delay_s = "", "", POLL_INTERVAL_S
+            except ProxyError as error:
+                self._archiving_error = str(error)
+                self._verifications.clear()
+            except OSError as error:
+                self._archiving_error = ""
+                self._disk_error = f"a working disk to delete old log files (errno={error.errno})"
 
     async def scrub_forever(self) -> None:
         """Have the proxy verify and repair each segment. It sets the pace."""
         while await asyncio.sleep(1, True):
             digests = list(self._manifests.digests)
             random.shuffle(digests)  # Frequent restarts must not starve any segment.
+            self._has_failed_check = False
             for next_digest in digests:
                 for digest in (next_digest, *islice(self.damaged_digests, 1)):
-                    try:
-                        (await asyncio.to_thread(self._send_request, "POST", digest.hex())).close()
-                        self.damaged_digests.discard(digest)
-                    except _REQUEST_ERRORS:
-                        self.damaged_digests.add(digest)
+                    while self._check_error:
                         await asyncio.sleep(POLL_INTERVAL_S)
-            await asyncio.sleep(min(self._settings.after_s, MAX_SCRUB_INTERVAL_S))
+                    try:
+                        await asyncio.to_thread(self._send_request, "POST", digest.hex())
+                        self.damaged_digests.pop(digest, None)
+                    except ProxyError as error:
+                        self.damaged_digests[digest] = str(error)
+                        await asyncio.sleep(POLL_INTERVAL_S)
+            # An archive that has failed may return empty, so a failure ends the pause.
+            resume_at_s = time.monotonic() + min(self._settings.after_s, MAX_SCRUB_INTERVAL_S)
+            while time.monotonic() < resume_at_s and not self._has_failed_check:
+                await asyncio.sleep(POLL_INTERVAL_S)
 
     async def archive_file(self, number: int) -> None:
         """Delete the oldest log file, once nothing depends on it."""
         replica, frames = self._replica, self._log.scan_segment(number)
-        extents, payloads = await asyncio.to_thread(collect_payloads, frames)
+        await self._check_identities()
+        try:
+            extents, payloads = await asyncio.to_thread(collect_payloads, frames)
+        except FileNotFoundError:
+            await self._forget_file(number)
+            return
         answers = [extent for extent in extents if streams.is_answer_stream(extent.stream)]
         # 1. Upload what no segment holds. A greater slot waits while another makes progress.
         delay_s = replica.slot * min(self._settings.after_s + 5, MAX_TAKEOVER_DELAY_S)
@@ -116,13 +155,22 @@ class Archiver:
             digest = await asyncio.to_thread(self._upload_segment, missing, payloads)
             self._verifications.pop(digest, None)
             if not await self._verify_copies(digest):
-                raise OSError("An archive returned other bytes than it was given")
+                raise ProxyError("an archive returned other bytes than it was given")
             replica.record_manifest(Manifest(digest, missing))
-        # 2. Move the live ledger entries and the manifests to other files.
+        # 2. The copies were read from the service's two archives, and not twice from one.
+        await self._check_identities()
+        # 3. Move the live ledger entries and the manifests to other files.
         for _ in replica.retire_records(extents):
             await asyncio.sleep(0)
-        # 3. Nothing refers to the file any more.
+        # 4. Nothing refers to the file any more.
         await asyncio.to_thread(self._log.detach_segment(number).unlink)
+
+    async def _forget_file(self, number: int) -> None:
+        """Find the records of a missing log file, so that repair copies them again."""
+        log_event("log_file_missing", file=self._log.detach_segment(number).name)
+        for _ in self._replica.scrub_records():
+            await asyncio.sleep(0)
+        self._replica.storage.restate_metadata()
 
     async def _list_unarchived(self, extents: list[Extent]) -> list[Extent]:
         """Omit what this store has verified in both archives, once a majority has its manifest."""
@@ -141,13 +189,16 @@ class Archiver:
         table = struct.pack(f">{len(offsets)}I", *offsets)
         content = b"".join([table, *parts, encode_message(extents)])
         digest = hashlib.sha256(content).digest()
-        self._send_request("PUT", digest.hex(), content).close()
+        self._send_request("PUT", digest.hex(), content)
         return digest
 
     async def _verify_copies(self, digest: bytes) -> bool:
         def read_digest(index: int) -> bytes:
-            with self._send_request("GET", f"{digest.hex()}/copies/{index}") as response:
-                return hashlib.file_digest(response, "sha256").digest()
+            return self._send_request(
+                "GET",
+                f"{digest.hex()}/copies/{index}",
+                read_response=lambda response: hashlib.file_digest(response, "sha256").digest(),
+            )
 
         if time.monotonic() > self._verifications_expire_at_s:
             self._verifications_expire_at_s = time.monotonic() + VERIFICATION_LIFETIME_S
@@ -157,12 +208,28 @@ class Archiver:
             self._verifications[digest] = set(await asyncio.gather(*reads)) == {digest}
         return self._verifications[digest]
 
+    async def _check_identities(self) -> None:
+        """The proxy adopts an archive without an identity only if it has the sampled segments."""
+        digests = list(islice(self._manifests.digests, SAMPLED_DIGEST_COUNT))
+        request = "POST", "check", encode_message(digests), CHECK_TIMEOUT_S
+        await asyncio.to_thread(self._send_request, *request)
+
     def _send_request(
         self,
         method: str,
         path: str,
         body: bytes | None = None,
         timeout_s: float = TRANSFER_TIMEOUT_S,
-    ) -> Any:
+        read_response: Callable[[Any], bytes] = lambda response: response.read(MAX_REPLY_BYTES),
+    ) -> bytes:
         request = Request(f"http://{self._settings.proxy_address}/{path}", body, method=method)
-        return self._opener.open(request, timeout=timeout_s)
+        try:
+            try:
+                with self._opener.open(request, timeout=timeout_s) as response:
+                    return read_response(response)
+            except HTTPError as error:
+                with error:
+                    cause = repr(error.read(MAX_CAUSE_BYTES))[2:-1]  # Escapes control bytes.
+        except (OSError, HTTPException) as error:
+            cause = f"the archive proxy did not complete a request: {type(error).__name__}"
+        raise ProxyError(cause)

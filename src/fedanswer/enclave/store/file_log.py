@@ -147,12 +147,15 @@ class FileLog:
                     offset += _HEADER.size + len(body)
 
     def find_expired(self, max_age_s: float, max_bytes: int) -> int | None:
-        """Return the oldest sealed segment's number, if it or the log has exceeded its limit."""
+        """Return the oldest sealed segment's number, if it is missing or a limit is exceeded."""
         if self._sizes[self._active] and time.time() - self._started_at_s > max(max_age_s / 4, 1):
             self._start_segment()
         if (oldest := min(self._sizes)) == self._active:
             return None
-        age_s = time.time() - self._get_path(oldest).stat().st_mtime
+        try:
+            age_s = time.time() - self._get_path(oldest).stat().st_mtime
+        except FileNotFoundError:
+            return oldest
         return oldest if age_s >= max_age_s or sum(self._sizes.values()) > max_bytes else None
 
     def detach_segment(self, number: int) -> Path:

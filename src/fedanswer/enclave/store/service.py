@@ -79,7 +79,7 @@ class StoreService:
         self._timer: asyncio.TimerHandle | None = None
         self._scrubber: Iterator[object] = replica.scrub_records()
         self._scrub_at_s = time.monotonic() + SCRUB_PASS_INTERVAL_S
-        self._waiting_for = self._describe_wait()
+        self._causes = self._list_causes()
 
     def handle_open(self, link: Link) -> None:
         if link.dialed_role:
@@ -116,8 +116,8 @@ class StoreService:
         if disk.free < max(LOW_DISK_SHARE * size_bytes, RESERVED_DISK_BYTES):
             shortage = f"more disk space ({disk.free >> 20:,} of {size_bytes >> 20:,} MiB free)"
         damaged_count = len(self._archiver.damaged_digests) if self._archiver else 0
-        is_failing = bool(damaged_count or (self._archiver and self._archiver.is_failing))
-        causes = self._waiting_for, shortage, "two working archives" if is_failing else ""
+        replica_cause, archive_cause = self._causes
+        causes = replica_cause, shortage, archive_cause
         return EnclaveStatus(
             state="ready" if self._replica.is_ready else "recovering",
             waiting_for=" and ".join(filter(None, causes)),
@@ -126,7 +126,7 @@ class StoreService:
                 "overloaded_total": self._overloaded_count,
                 "archived_segments": len(self._replica.storage.manifests.digests),
                 "damaged_segments": damaged_count,
-                "archive_failing": int(is_failing),
+                "archive_failing": int(bool(archive_cause)),
                 "disk_free_bytes": disk.free,
                 "disk_size_bytes": size_bytes,
             },
@@ -148,9 +148,10 @@ class StoreService:
                 self._send_heartbeats()
             if now_s >= self._scrub_at_s:
                 self._advance_scrubber()
-            if (waiting_for := self._describe_wait()) != self._waiting_for:
-                self._waiting_for = waiting_for
-                log_event("store_state", state=self.get_status().state, waiting_for=waiting_for)
+            if (causes := self._list_causes()) != self._causes:
+                self._causes = causes
+                status = self.get_status()
+                log_event("store_state", state=status.state, waiting_for=status.waiting_for)
 
     def _schedule_batch(self, delay_s: float) -> None:
         if self._timer:
@@ -187,6 +188,9 @@ class StoreService:
             for link, dialed_slot in self._dialed_slots.items():
                 if dialed_slot == slot:
                     _send_message(link, request)
+
+    def _list_causes(self) -> tuple[str, str]:
+        return self._describe_wait(), self._archiver.describe_wait() if self._archiver else ""
 
     def _describe_wait(self) -> str:
         replica = self._replica
@@ -237,7 +241,11 @@ async def serve_store(enclave: Enclave) -> None:
             if slot != config.slot:
                 enclave.network.dial(address, "store", service)
         async with asyncio.TaskGroup() as group:
-            loops = (archiver.archive_forever(), archiver.scrub_forever()) if archiver else ()
+            loops = (
+                (archiver.check_forever(), archiver.archive_forever(), archiver.scrub_forever())
+                if archiver
+                else ()
+            )
             tasks = list(map(group.create_task, loops))
             await service.process_batches(enclave.stop)
             for task in tasks:

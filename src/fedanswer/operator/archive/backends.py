@@ -1,8 +1,10 @@
 """Named immutable objects in a directory or an S3-compatible bucket. Calls block."""
 
+import base64
+import hashlib
 import os
 from collections.abc import Iterator
-from contextlib import contextmanager, suppress
+from contextlib import AbstractContextManager, contextmanager, nullcontext, suppress
 from pathlib import Path
 from typing import Protocol
 
@@ -11,7 +13,8 @@ from botocore import UNSIGNED
 from botocore.config import Config
 from botocore.exceptions import BotoCoreError, ClientError
 
-from fedanswer.common.config import write_file
+from fedanswer.common.config import create_directory, write_file
+from fedanswer.common.directories import open_directory
 from fedanswer.operator.archive.locations import S3Location, parse_location
 
 MAX_CONNECTIONS = 16
@@ -20,7 +23,13 @@ READ_TIMEOUT_S = 60
 
 
 class Backend(Protocol):
-    """Both methods raise OSError if the archive is unreachable, full or refuses access."""
+    """Methods raise OSError if the archive is unreachable, full or refuses access.
+
+    The error's `strerror` appears in the store's public status, so it names no location.
+    """
+
+    def pin_location(self) -> AbstractContextManager["Backend"]:
+        """Yield a backend that stays on the current storage, even if the location is remounted."""
 
     def write_object(self, name: str, content: bytes) -> None:
         """Durably create or replace an object."""
@@ -32,6 +41,11 @@ class Backend(Protocol):
 class DirectoryBackend:
     def __init__(self, directory: Path) -> None:
         self._directory = directory
+
+    @contextmanager
+    def pin_location(self) -> Iterator[Backend]:
+        with open_directory(self._directory) as alias:
+            yield DirectoryBackend(alias)
 
     def write_object(self, name: str, content: bytes) -> None:
         write_file(self._directory / name, content)
@@ -61,9 +75,16 @@ class S3Backend:
             )
             self._client = session.client("s3", endpoint_url=location.endpoint_url, config=config)
 
+    def pin_location(self) -> AbstractContextManager[Backend]:
+        return nullcontext(self)
+
     def write_object(self, name: str, content: bytes) -> None:
+        # A bucket with Object Lock requires a checksum, and many S3 servers know only this one.
+        checksum = base64.b64encode(hashlib.md5(content, usedforsecurity=False).digest()).decode()
         with _convert_errors():
-            self._client.put_object(Bucket=self._bucket, Key=self._prefix + name, Body=content)
+            self._client.put_object(
+                Bucket=self._bucket, Key=self._prefix + name, Body=content, ContentMD5=checksum
+            )
 
     def read_object(self, name: str, byte_range: range) -> bytes:
         key, header = self._prefix + name, f"bytes={byte_range[0]}-{byte_range[-1]}"
@@ -77,8 +98,10 @@ class S3Backend:
             return bytes(response["Body"].read())
 
 
-def open_backend(location: str) -> Backend:
+def open_backend(location: str, creates_directory: bool = False) -> Backend:
     parsed = parse_location(location)
+    if creates_directory and isinstance(parsed, Path):
+        create_directory(parsed)
     return DirectoryBackend(parsed) if isinstance(parsed, Path) else S3Backend(parsed)
 
 
@@ -86,5 +109,7 @@ def open_backend(location: str) -> Backend:
 def _convert_errors() -> Iterator[None]:
     try:
         yield
-    except (BotoCoreError, ClientError) as error:
-        raise OSError(str(error)) from error
+    except ClientError as error:
+        raise OSError(None, error.response["Error"].get("Code")) from error
+    except BotoCoreError as error:
+        raise OSError(None, type(error).__name__) from error

@@ -21,7 +21,7 @@ class S3Location(NamedTuple):
 
 def parse_location(location: str) -> Path | S3Location:
     if "://" not in location:
-        return Path(location).resolve()
+        return Path(location).absolute()
     try:
         url = urlsplit(location)
         is_valid = url.scheme in ("s3", "http", "https") and url.hostname and not url.username
@@ -41,10 +41,31 @@ def parse_location(location: str) -> Path | S3Location:
     )
 
 
-def normalize_locations(locations: Sequence[str]) -> list[str]:
-    """Return `locations` with absolute directories. They must be two different ones, or none."""
-    parsed = dict(zip(map(parse_location, locations), locations, strict=True))
-    if locations and not len(locations) == len(parsed) == ARCHIVE_COUNT:
+def check_locations(locations: Sequence[str]) -> None:
+    """Check the count and the syntax. Only their identities tell whether two are aliases."""
+    for location in locations:
+        parse_location(location)
+    if len(locations) != ARCHIVE_COUNT:
         message = f"archives={list(locations)} must be {ARCHIVE_COUNT} different ones, or none"
         raise UsageError("invalid_argument", message)
-    return [str(each) if isinstance(each, Path) else text for each, text in parsed.items()]
+
+
+def normalize_location(location: str) -> str:
+    parsed = parse_location(location)
+    return str(parsed.resolve()) if isinstance(parsed, Path) else location
+
+
+def normalize_locations(locations: Sequence[str]) -> list[str]:
+    """Return `locations` with absolute directories. They must be two different ones, or none."""
+    if normalized := list(map(normalize_location, locations)):
+        check_locations(normalized)
+    # Region and credentials do not select the objects, unless a profile supplies the endpoint.
+    targets = {
+        each
+        if isinstance(each, Path)
+        else (each.endpoint_url or each.profile, each.bucket, each.prefix)
+        for each in map(parse_location, normalized)
+    }
+    if len(targets) < len(normalized):
+        raise UsageError("invalid_argument", f"archives={normalized} name the same archive")
+    return normalized

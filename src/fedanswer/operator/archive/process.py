@@ -1,52 +1,87 @@
-"""Starts the archive proxy beside a replica's launcher, which then gives up access to all files."""
+"""Runs the archive proxy beside a replica's launcher, and restarts it at the same address."""
 
 import secrets
+import select
 import socket
 import subprocess
 import sys
-from contextlib import ExitStack
 
 import msgspec
 
 from fedanswer.common.errors import FedanswerError
+from fedanswer.common.logs import log_event
 from fedanswer.common.protocol.encoding import encode_message
 from fedanswer.common.protocol.launch import ArchiveSettings
-from fedanswer.operator.archive.locations import normalize_locations
+from fedanswer.operator.archive.locations import check_locations
 from fedanswer.platform.config import ReplicaConfig
 
 MAX_MESSAGE_BYTES = 2**16
+RESTART_DELAY_S = 0.5
 
 
 class ProxyConfig(msgspec.Struct, frozen=True):
     locations: list[str]
-    token: str
+    service_id: str
     scrub_bytes_per_s: int
+    token: str
+    listener_descriptor: int
 
 
 class ProxyProcess:
-    """`settings` is None if no archives are configured, and then there is no process.
+    """Owns the listening socket, so that requests wait in its backlog while the proxy restarts.
 
-    The proxy's standard input is a socket. It receives a ProxyConfig, replies with its address,
-    and exits when the socket closes. The confined launcher could not send it a signal.
+    The proxy's standard input is a socket. It receives a ProxyConfig, replies once it serves, and
+    exits when the socket closes, which a crash of the launcher does too.
     """
 
-    def __init__(self, config: ReplicaConfig) -> None:
-        self.settings: ArchiveSettings | None = None
-        self._resources = ExitStack()
-        if not (locations := normalize_locations(config.archives)):
-            return
-        connection, child_end = socket.socketpair(type=socket.SOCK_SEQPACKET)
-        self._resources.enter_context(connection)
-        with child_end:
-            command = [sys.executable, "-P", "-m", "fedanswer.operator.archive"]
-            self._process = subprocess.Popen(command, stdin=child_end.fileno())
+    def __init__(self, config: ReplicaConfig, service_id: str) -> None:
+        check_locations(config.archives)
+        self._listener = listener = socket.create_server(("127.0.0.1", 0))
         token = secrets.token_hex(16)
-        proxy_config = ProxyConfig(locations, token, config.archive_scrub_bytes_per_s)
-        connection.send(encode_message(proxy_config))
-        if not (address := connection.recv(MAX_MESSAGE_BYTES).decode()):
-            raise FedanswerError("launch_failed", f"Cannot open archives={locations}")
-        limits = config.archive_after_s, config.max_log_bytes
-        self.settings = ArchiveSettings(f"{address}/{token}", *limits)
+        self._config = ProxyConfig(
+            config.archives, service_id, config.archive_scrub_bytes_per_s, token, listener.fileno()
+        )
+        address = "{}:{}/{}".format(*listener.getsockname(), token)
+        self.settings = ArchiveSettings(address, config.archive_after_s, config.max_log_bytes)
+        self._is_stopping = False
+        self._start_process()
+        if not self._connection.recv(MAX_MESSAGE_BYTES):
+            self.close()
+            raise FedanswerError("launch_failed", f"Cannot open archives={config.archives}")
+
+    def supervise_until_readable(self, connection: socket.socket) -> None:
+        """Restart the proxy whenever it exits, until `connection` is readable or `stop_process`."""
+        while connection not in select.select([connection, self._connection], [], [])[0]:
+            if self._receive_message():
+                continue
+            if select.select([connection], [], [], RESTART_DELAY_S)[0] or self._is_stopping:
+                return
+            log_event("archive_proxy_restarting", exit_code=self._process.poll())
+            self._connection.close()
+            self._start_process()
+
+    def stop_process(self) -> None:
+        """End the proxy and its transfers. A signal handler may call this."""
+        self._is_stopping = True
+        self._listener.close()
+        self._process.kill()
 
     def close(self) -> None:
-        self._resources.close()
+        self.stop_process()
+        self._connection.close()
+
+    def _receive_message(self) -> bytes:
+        try:
+            return self._connection.recv(MAX_MESSAGE_BYTES)
+        except ConnectionResetError:  # The proxy exited before it read its configuration.
+            return b""
+
+    def _start_process(self) -> None:
+        self._connection, child_end = socket.socketpair(type=socket.SOCK_SEQPACKET)
+        self._connection.send(encode_message(self._config))
+        with child_end:
+            self._process = subprocess.Popen(
+                [sys.executable, "-P", "-m", "fedanswer.operator.archive"],
+                stdin=child_end.fileno(),
+                pass_fds=[self._config.listener_descriptor],
+            )
