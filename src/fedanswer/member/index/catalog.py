@@ -98,7 +98,9 @@ class Catalog:
             self._path.touch(PRIVATE_MODE)
         with ExitStack() as stack:
             self._file, self._memory = (
-                stack.enter_context(closing(sqlite3.connect(name, 0, check_same_thread=False)))
+                stack.enter_context(
+                    closing(sqlite3.connect(name, timeout=0, check_same_thread=False))
+                )
                 for name in (str(self._path), ":memory:")
             )
             self._memory.executescript(_SCHEMA + _ARRIVALS_SCHEMA)
