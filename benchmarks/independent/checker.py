@@ -225,6 +225,7 @@ CHECKS: dict[str, Check] = {
     "p3_lists": check_silo_lists,
     "p3_citations": check_citations,
     "p4_retractions": check_retractions,
+    "p5_findings": limits.check_findings,
     "p5_limits": limits.check_release_limit,
     "p7_withheld": check_withheld_text,
     "p8_previews": check_previews,

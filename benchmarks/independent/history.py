@@ -40,6 +40,17 @@ class Wait(Ask, kw_only=True):
     called_s: float
 
 
+class Probe(Call, kw_only=True):
+    """The only query of its asker: one subject for each of `accounts`, more than a page cites.
+
+    If `is_excluding`, each subject excludes a phrase that every document holds.
+    """
+
+    accounts: list[str]
+    page: int
+    is_excluding: bool
+
+
 class Fetch(Call, kw_only=True):
     """`must_succeed` means that the nodes that a fetch needs were running."""
 
@@ -89,12 +100,14 @@ class History(msgspec.Struct):
     roles: dict[str, str] = {}
     asks: list[Ask] = []
     waits: list[Wait] = []
+    probes: list[Probe] = []
     fetches: list[Fetch] = []
     retractions: list[Retraction] = []
     outages: list[Outage] = []
     scans: list[Scan] = []
     references: dict[str, dict[str, str | None]] = {}
     usage: dict[str, dict[str, int]] = {}
+    logged_ids: dict[str, dict[str, list[str]]] = {}  # By silo and asker, of each logged finding.
     lookup_usage: dict[str, dict[str, int]] = {}
     previews: dict[str, dict[str, Any]] = {}  # The output of `ask --dry-run`, by question.
     listed_ids: dict[str, list[str]] = {}  # The auditor's listing, by member.

@@ -3,6 +3,7 @@
 from collections import Counter, defaultdict
 from collections.abc import Iterable
 
+from benchmarks.independent.corpus import get_account
 from benchmarks.independent.expectations import TOP_K, Cases, count_documents
 from benchmarks.independent.history import NEVER_S, Ask, History, Wait
 
@@ -16,13 +17,17 @@ Counts = Counter[tuple[str, str, str]]  # By UTC day, silo and asker.
 
 
 def _count_received(history: History) -> tuple[Counts, Counts]:
-    """Return passages and lookup results. Those in both answers to one query count once."""
+    """Return findings and lookup results. Those in both answers to one query count once."""
     passages, lookups = set(), set()
     for ask in history.list_answered():
         query_id = ask.first_id if isinstance(ask, Wait) else ask.answer["id"]
         day = ask.answer["audit"]["asked_at"][:10]
         for citation in ask.answer["citations"]:
-            passages.add(((day, citation["silo"], ask.asker), query_id, citation["reference"]))
+            key, subjects = (day, citation["silo"], ask.asker), citation["subjects"] or [None]
+            passages |= {(key, query_id, (subject, citation["reference"])) for subject in subjects}
+        for match in ask.answer["matches"]:
+            uncited = [item["subject"] for item in match["subjects"] if not item["citations"]]
+            passages |= {((day, match["silo"], ask.asker), query_id, item) for item in uncited}
         for silo in ask.answer["contributed"]:
             lookups |= {((day, silo, ask.asker), query_id, i) for i in range(ask.lookup_count)}
     return Counter(key for key, _, _ in passages), Counter(key for key, _, _ in lookups)
@@ -56,9 +61,28 @@ def _check_usage(
 
 
 def check_release_limit(history: History) -> Cases:
-    """P5: passages received <= the silo's reported usage <= the limit."""
+    """P5: findings received <= the silo's reported usage <= the limit."""
     passages, _ = _count_received(history)
     return _check_usage(history, passages, history.usage, history.daily_limit)
+
+
+def check_findings(history: History) -> Cases:
+    """P5: each record that an answer reveals, or an exclusion removes, is charged and logged."""
+    document_counts = count_documents(history)
+    for probe in history.probes:
+        matches = {match["silo"]: match["subjects"] for match in probe.answer.get("matches", ())}
+        for silo in probe.answer.get("contributed", ()):
+            expected = Counter(
+                item
+                for item in probe.accounts
+                if probe.is_excluding and document_counts[silo, item]
+            )
+            for item in matches.get(silo, ()):
+                expected[probe.accounts[item["subject"]]] += max(len(item["citations"]), 1)
+            logged = Counter(map(get_account, history.logged_ids[silo][probe.asker]))
+            usage = history.usage[silo].get(probe.asker, 0)
+            is_valid = expected <= logged and logged.total() <= usage
+            yield is_valid, f"{silo=} page={probe.page} {expected=} {logged=} {usage=}"
 
 
 def check_lookup_budget(history: History) -> Cases:

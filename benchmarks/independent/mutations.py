@@ -62,6 +62,16 @@ def cite_retracted_document(history: History) -> None:
     history.retractions.append(Retraction(citation["silo"], document_id, 0, ask.start_s - 0.001))
 
 
+def omit_logged_findings(history: History) -> None:
+    for logged in history.logged_ids.values():
+        logged.update({asker: document_ids[1:] for asker, document_ids in logged.items()})
+
+
+def omit_finding_charges(history: History) -> None:
+    for usage in history.usage.values():
+        usage.update({probe.asker: 0 for probe in history.probes})
+
+
 def exceed_limit(history: History) -> None:
     history.daily_limit = 2
 
@@ -185,6 +195,7 @@ MUTATIONS: dict[str, list[Mutation]] = {
     "p3_lists": [list_dead_contributor, list_silo_twice_in_second_answer],
     "p3_citations": [drop_citation],
     "p4_retractions": [cite_retracted_document, cite_retracted_document_in_second_answer],
+    "p5_findings": [omit_logged_findings, omit_finding_charges],
     "p5_limits": [exceed_limit],
     "p7_withheld": [quote_withheld_sentence, count_restricted_record, mark_withheld_account],
     "p8_previews": [send_customer_name, omit_previewed_subject],

@@ -1,6 +1,7 @@
 """Clients that record every call and its result, and judge nothing."""
 
 import asyncio
+import itertools
 import json
 import random
 import time
@@ -21,9 +22,19 @@ from benchmarks.independent.corpus import (
     SPARSE_ACCOUNTS,
     WITHHELD_ACCOUNT,
     generate_lookup_question,
+    get_account,
 )
-from benchmarks.independent.history import Ask, Call, Fetch, History, Retraction, Wait
-from fedanswer import Answer, AsyncClient, AsyncSiloAdmin, FedanswerError, RefusalError
+from benchmarks.independent.history import Ask, Call, Fetch, History, Probe, Retraction, Wait
+from fedanswer import (
+    Answer,
+    AsyncClient,
+    AsyncSiloAdmin,
+    FedanswerError,
+    Part,
+    Query,
+    RefusalError,
+    Subject,
+)
 
 ASKING_MEMBER_COUNT = 3
 FETCH_CONCURRENCY = 64
@@ -185,6 +196,7 @@ class Recorder:
     async def record_final_state(self) -> None:
         await self.cluster.refresh_status()
         await self.fetch_all_answers()
+        await self._probe_accounts()
         await self._ask_narratives()
         await asyncio.to_thread(self.cluster.scan_nodes)
         await self._list_answers(next(iter(self._clients)))
@@ -196,6 +208,34 @@ class Recorder:
             self.history.references[silo] = dict(zip(references, document_ids, strict=True))
             self.history.usage[silo] = await admin.get_usage()
             self.history.lookup_usage[silo] = await admin.get_lookup_usage()
+
+    async def _probe_accounts(self) -> None:
+        """Ask after the last fault, which may have deleted a release log."""
+        accounts = [HOT_ACCOUNT, SHARED_ACCOUNT]
+        accounts += sorted(set(map(get_account, next(iter(self.history.texts.values())))))[:3]
+        del accounts[1 + self.history.daily_limit // 15 :]  # Each must have its worst case left.
+        for page, is_excluding in itertools.product((1, 2, 10), (False, True)):
+            fields = {"accounts": accounts, "page": page, "is_excluding": is_excluding}
+            probe = Probe(asker=self.create_asker(), start_s=time.monotonic(), **fields)
+            exclusions = [Part("phrase", "was flagged")] * is_excluding
+            subjects = [Subject(identifiers=[item], exclusions=exclusions) for item in accounts]
+            member, name = probe.asker.split("/")
+            query = Query(subjects=subjects)
+            await _record_result(
+                probe,
+                self._clients[member].ask(query, investigator=name, page=page, wait_for_all=True),
+            )
+            self.history.probes.append(probe)
+        await asyncio.gather(*map(self._record_logged_findings, self._admins))
+
+    async def _record_logged_findings(self, silo: str) -> None:
+        options = ["--config", self.cluster.get_member_file(silo, "silo.toml"), "--format", "jsonl"]
+        _, output, _ = await run_command("silo", "export-log", *options)
+        logged = self.history.logged_ids[silo] = {probe.asker: [] for probe in self.history.probes}
+        for row in map(json.loads, output.splitlines()):
+            if (asker := f"{row['member']}/{row['investigator']}") in logged:
+                references = row.get("findings", row["references"])
+                logged[asker] += await self._admins[silo].resolve_references(references)
 
     async def _ask_narratives(self) -> None:
         """Ask just before the scan, while the silos' memory still holds what they received."""

@@ -17,6 +17,7 @@ from fedanswer.common.protocol.document import Document
 from fedanswer.common.protocol.fanout import REPLY_HEADER
 from fedanswer.common.protocol.replies import get_reply_dtype
 from fedanswer.member.index.search import Search
+from fedanswer.member.silo import calls
 from fedanswer.member.silo.budgets import Budgets
 from fedanswer.member.silo.gate import Gate
 from fedanswer.member.silo.inline_budget import InlineBudget
@@ -24,7 +25,7 @@ from fedanswer.member.silo.record_log import RecordLog
 from fedanswer.member.silo.release_log import read_releases
 from fedanswer.member.silo.releasing import WORKER_THREAD_COUNT, Releaser
 from tests.consortium import MEASUREMENT, MemoryConsortium
-from tests.index.support import get_document_ids, open_collection
+from tests.index.support import create_plan, get_document_ids, open_collection
 from tests.silo.batches import ALICE, create_batch
 from tests.support import wait_until
 
@@ -51,13 +52,14 @@ class Harness:
             self.gate,
             InlineBudget(is_enabled=False),
             MAX_QUEUED_BATCHES,
-            lambda: None,
+            lambda: self._commits_top_ups and self.commit_top_up(),
         )
         self._log_directory = log_directory
         self._pending = {}
         self.set_limit(10**6)
 
-    def set_limit(self, limit):
+    def set_limit(self, limit, commits_top_ups=False):
+        self._commits_top_ups = commits_top_ups
         limits = {"investigator_limit": limit, "member_limit": 10**9}
         self.releaser.quota = Budgets(
             b"boot", [], chain=self.consortium.chain, now_s=NOW_S, **limits
@@ -65,8 +67,9 @@ class Harness:
         self.commit_top_up()
 
     def commit_top_up(self):
-        self.releaser.quota.commit_top_up(self.releaser.quota.create_top_up())
-        self.releaser.resume_reserved_jobs()
+        if top_up := self.releaser.quota.create_top_up():
+            self.releaser.quota.commit_top_up(top_up)
+            self.releaser.resume_reserved_jobs()
 
     def submit_batch(self, batch):
         batch = replace(batch, batch_id=len(self._pending))
@@ -261,6 +264,98 @@ async def test_guess_past_the_lookup_limit_reveals_nothing_and_is_logged(harness
     assert replies[0] == replies[1]
     assert harness.read_releases()[-1].outcome == "lookup_limit_exceeded"
     assert (await harness.ask(HIT))["kinds"].all()
+
+
+async def test_retraction_during_the_search_removes_an_uncited_and_an_excluded_record(harness):
+    accounts = [f"48392017{number}" for number in range(5)]
+    harness.collection.add_documents([Document(a, f"Account {a} is closed.") for a in accounts])
+    subjects = [f"account:{account}" for account in accounts]
+    plans = [create_plan(subjects=subjects[:4]), create_plan(subjects=[f"{subjects[4]} & -closed"])]
+    for plan in plans:
+        first = await harness.ask(MISS, plans=[plan])
+        [release] = harness.read_releases()[-1:]
+        [uncited] = set(release.findings) - set(release.references)
+        search = BlockedMethod(harness.collection, "run_search")
+        pending = harness.ask(MISS, plans=[plan])
+        await search.wait_for_call()
+        collection = harness.collection
+        collection.retract_documents(collection.resolve_references([bytes.fromhex(uncited)]))
+        search.released.set()
+        assert np.count_nonzero((await pending)["subject_grades"]) == np.count_nonzero(
+            first["kinds"]
+        )
+        assert set(harness.read_releases()[-1].findings) == set(release.references)
+
+
+async def test_repeats_of_a_call_are_logged_and_waived_three_times(harness):
+    batch = create_batch(f"{HIT} or SSN 536-22-8174")
+    replies = [await harness.submit_batch(batch) for _ in range(5)]
+    assert all(reply == replies[0] for reply in replies)
+    assert [item.is_waived for item in harness.read_releases()] == [False, True, True, True, False]
+    assert harness.get_usage() == {ALICE: 6}
+    assert harness.releaser.quota.get_lookup_usage(NOW_S) == {ALICE: 2}
+
+
+@pytest.mark.parametrize("order", ["sequential", "reversed", "one batch"])
+async def test_repeat_is_not_refused_for_its_own_charge(harness, order):
+    harness.set_limit(3, commits_top_ups=True)
+    batch = create_batch(HIT)
+    if order == "sequential":
+        replies = [await harness.submit_batch(batch) for _ in range(2)]
+    elif order == "reversed":
+        search = BlockedMethod(harness.collection, "run_search")
+        first = harness.submit_batch(batch)
+        await search.wait_for_call()
+        replies = [await harness.submit_batch(batch)]
+        search.released.set()
+        replies.append(await first)
+    else:
+        replies = [await harness.ask(HIT, HIT, call_ids=batch.call_ids * 2)]
+    assert all(reply["kinds"].all() for reply in replies)
+    assert harness.get_usage() == {ALICE: 3}
+    assert_is_blank(await harness.ask(HIT), Outcome.LIMIT_EXCEEDED)
+
+
+@pytest.mark.parametrize("change", ["plan", "asker", "text", "document", "time", "refund"])
+async def test_repeat_that_differs_from_its_charge_is_charged(harness, monkeypatch, change):
+    batch = create_batch(HIT)
+    if change == "refund":
+        with mock.patch("os.pwrite", side_effect=OSError(errno.ENOSPC, "No space")):
+            assert_is_blank(await harness.submit_batch(batch), Outcome.FAILED)
+        await harness.ask(HIT)
+    else:
+        cited_id = get_document_ids(harness.collection, await harness.submit_batch(batch))[0]
+    match change:
+        case "plan":
+            batch = create_batch(f"phone {HIT}", call_ids=batch.call_ids)
+        case "asker":
+            batch = replace(batch, askers=["bank-1/bob"])
+        case "text":
+            harness.collection.add_documents([Document(n, f"{HIT} called again.") for n in "0123"])
+        case "document":
+            harness.collection.retract_documents([cited_id])
+        case "time":
+            monkeypatch.setattr(calls, "WAIVER_INTERVAL_S", 0)
+    assert (await harness.submit_batch(batch))["kinds"].all()
+    assert sum(harness.get_usage().values()) == 6
+
+
+async def test_charge_that_a_sent_repeat_relies_on_is_not_refunded(harness):
+    append, batch = BlockedMethod(harness.log, "append_records"), create_batch(HIT)
+    first = harness.submit_batch(batch)
+    await append.wait_for_call()
+    assert (await harness.submit_batch(batch))["kinds"].all()
+    harness.gate.is_authorized = lambda *_: False
+    append.released.set()
+    assert_is_blank(await first, Outcome.POLICY_MISMATCH)
+    assert harness.get_usage() == {ALICE: 3}
+
+
+async def test_query_is_refused_for_its_worst_case_whatever_it_finds(harness):
+    harness.set_limit(7, commits_top_ups=True)
+    replies = [await harness.ask(f"{number} or 3125550177") for number in (HIT, MISS)]
+    assert_is_blank(replies[0], Outcome.LIMIT_EXCEEDED)
+    assert replies[0] == replies[1]
 
 
 async def test_full_disk_releases_nothing_and_needs_no_restart(harness):

@@ -59,6 +59,16 @@ def _count_unsearched_subjects(question: Question, answer: Answer) -> int:
     )
 
 
+def _list_other_findings(answer: Answer) -> list[str]:
+    """Return the silo of each subject without a citation, and of each further one of a citation."""
+    return [
+        match.silo
+        for match in answer.matches
+        for item in match.subjects or ()
+        if not item.citations
+    ] + [citation.silo for citation in answer.citations for _ in (citation.subjects or ())[1:]]
+
+
 def _list_asserted_silos(answer: Answer) -> set[str]:
     """Return the matching members, except the leads that a similar name or pattern gives."""
     return {
@@ -119,6 +129,7 @@ def summarize_answer(question: Question, answer: Answer) -> AnswerSummary:
         excluded=answer.excluded,
         cited_silos=[citation.silo for citation in citations],
         references=[citation.reference for citation in citations] if has_identifier else [],
+        other_finding_silos=_list_other_findings(answer),
         expected_match_count=len(expected_silos),
         found_match_count=len(expected_silos & matched_silos),
         extra_match_count=len(_list_asserted_silos(answer) - expected_silos) if has_truth else 0,

@@ -34,6 +34,7 @@ class AnswerSummary(msgspec.Struct, omit_defaults=True, gc=False):
 
     `cited_silos` and `references` have one entry per citation. `references` is empty if the
     question names no identifier, since no retractable document holds its words.
+    `other_finding_silos` has an entry for each finding beyond the first of each citation.
     """
 
     id: str
@@ -44,6 +45,7 @@ class AnswerSummary(msgspec.Struct, omit_defaults=True, gc=False):
     excluded: list[str] = []
     cited_silos: list[str] = []
     references: list[str] = []
+    other_finding_silos: list[str] = []
     expected_match_count: int = 0
     found_match_count: int = 0
     extra_match_count: int = 0

@@ -113,7 +113,7 @@ def check_retractions(history: Sequence[Event]) -> Verdict:
 
 
 def check_release_limits(history: Sequence[Event], contract: Contract) -> Verdict:
-    """P5: citations received never exceed the limit, nor what the silo says that it charged.
+    """P5: findings received never exceed the limit, nor what the silo says that it charged.
 
     A case is an investigator's daily total from one silo.
     """
@@ -127,8 +127,11 @@ def check_release_limits(history: Sequence[Event], contract: Contract) -> Verdic
     for ask, answer in select_answers(history):
         key = f"{ask.member}/{ask.investigator}", answer.day
         # Both answers cite from the same replies.
-        second_counts = Counter(ask.second_answer.cited_silos if ask.second_answer else ())
-        received[key].update(Counter(answer.cited_silos) | second_counts)
+        first_counts, second_counts = (
+            Counter(item.cited_silos + item.other_finding_silos)
+            for item in (answer, ask.second_answer or answer)
+        )
+        received[key].update(first_counts | second_counts)
         received_at = ask.finished_at + ask.second_delay_s + ask.clock_error_s
         last_received_at[key] = max(last_received_at[key], received_at)
     violations = []

@@ -7,7 +7,7 @@ from operator import contains
 from fedanswer.common.errors import ProtocolError
 from fedanswer.common.protocol.answer import Outcome
 from fedanswer.common.protocol.encoding import decode_message
-from fedanswer.common.protocol.fanout import MAX_CLOCK_DIFFERENCE_S, SearchBatch
+from fedanswer.common.protocol.fanout import MAX_BATCH_QUERIES, MAX_CLOCK_DIFFERENCE_S, SearchBatch
 from fedanswer.common.protocol.grades import BATCH_KEY_BYTES, CALL_ID_BYTES
 from fedanswer.common.protocol.policy import MAX_TOP_K, PolicyChain
 from fedanswer.member.index.search import Search
@@ -24,7 +24,8 @@ def decode_batch(payload: bytes) -> tuple[SearchBatch, Search]:
     query_count = search.get_parameter("query_count")
     if not (
         batch.top_k <= MAX_TOP_K
-        and 0 < query_count == len(batch.askers) == len(batch.purposes)
+        and 0 < query_count <= MAX_BATCH_QUERIES
+        and query_count == len(batch.askers) == len(batch.purposes)
         and len(batch.call_ids) == CALL_ID_BYTES * query_count
         and len(batch.batch_key) == BATCH_KEY_BYTES
         and all(map(contains, batch.askers, repeat("/")))

@@ -19,7 +19,7 @@ from numba.core import types
 from numba.core.caching import FunctionCache
 
 from fedanswer.common.errors import FedanswerError
-from fedanswer.common.protocol import fanout, grades, plans, query, replies
+from fedanswer.common.protocol import grades, plans, query, replies
 from fedanswer.member.cache import find_cache_root
 from fedanswer.member.index import types as index_types
 from fedanswer.member.names import keys
@@ -37,7 +37,7 @@ def _find_cache_directory() -> Path:
     paths += [
         Path(str(module.__file__)) for module in (chunks, grades, keys, query, replies, table)
     ]
-    paths += [Path(str(module.__file__)) for module in (fanout, index_types, plans)]
+    paths += [Path(str(module.__file__)) for module in (index_types, plans)]
     identity = (
         [(str(path), path.stat().st_mtime_ns, path.read_bytes()) for path in paths],
         (sys.version, numba.__version__, os.environ.get("NUMBA_CPU_NAME")),

@@ -4,7 +4,6 @@ from datetime import date
 
 import numpy as np
 
-from fedanswer.common.protocol.fanout import MAX_BATCH_QUERIES
 from fedanswer.common.protocol.plans import PART_KINDS, PLAN_HEADER, STRING_SIZE_BYTES
 from fedanswer.common.protocol.query import (
     MAX_PAGE,
@@ -209,7 +208,7 @@ def unpack_plans(batch: Array, content: bytes, top_k: int) -> int:
     offset = query_count = term_count = subject_count = text_size = part_count = 0
     while offset < len(content):
         stop, plan_part_count = _skip_plan(content, offset)
-        if stop > len(content) or query_count == MAX_BATCH_QUERIES:
+        if stop > len(content):
             return MALFORMED
         terms, subjects, text = _measure_slots(content, offset, top_k)
         term_count, subject_count = term_count + terms, subject_count + subjects

@@ -87,7 +87,7 @@ class RecordFinder:
             bool(plan.is_ranking_only and plan.terms)
             and len(plan.subjects) < search.plans.shape.top_k
         )
-        self._is_dated = bool(plan.since or plan.until)
+        self._is_dated = bool(plan.since or plan.until or plan.imported_since)
         self._remaining_confirmations = MAX_CONFIRMATIONS + 2 * pool_size * len(plan.subjects)
 
     def list_records(self, subjects: Sequence[CompiledSubject]) -> list[list[Record]]:

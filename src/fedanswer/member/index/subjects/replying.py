@@ -56,14 +56,13 @@ def search_subjects(search: Search, query_index: int, population: int, is_quotin
             search.get_field("subject_omissions")[column] = Omission.DISCLOSURE_MODE
     search.get_field("removed_documents")[list(subjects)] = removed
     if any(subject_records):
-        if plan.page > 1:
-            on_page = {
-                index for item in list(order.values())[count - top_k : count] for index in item
-            }
-            subject_records = [r if i in on_page else [] for i, r in enumerate(subject_records)]
-        for column, records in zip(subjects, subject_records, strict=True):
-            if records:
-                _write_subject(search, column, records, is_quoting)
+        page = list(order.values())[count - top_k : count]
+        for index, (column, records) in enumerate(zip(subjects, subject_records, strict=True)):
+            shown = records if plan.page == 1 else [item[index] for item in page if index in item]
+            if shown:
+                _write_subject(search, column, find_best_record(shown), records, is_quoting)
+            else:
+                records.clear()
         documents = {record.document for records in subject_records for record in records}
         search.get_field("record_counts")[query_index] = min(len(documents), MAX_RECORD_COUNT)
         _write_page(search, query_index, list(order.values())[:count], list(subjects))
@@ -84,8 +83,10 @@ def _needs_quoting(subject: SubjectPlan) -> bool:
     return any(part.kind in _QUOTING_KINDS for part in subject.parts + subject.exclusions)
 
 
-def _write_subject(search: Search, column: int, records: list[Record], is_quoting: bool) -> None:
-    document, *_, evidence = find_best_record(records)
+def _write_subject(
+    search: Search, column: int, best: Record, records: list[Record], is_quoting: bool
+) -> None:
+    document, *_, evidence = best
     search.get_field("finding_documents")[column] = document
     count = sum(record.evidence.grade == evidence.grade for record in records)
     search.get_field("subject_grades")[column] = evidence.grade

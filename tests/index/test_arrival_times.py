@@ -1,0 +1,73 @@
+"""`imported_since` selects records by when they became searchable."""
+
+import time
+from datetime import UTC, datetime
+from types import SimpleNamespace
+
+import pytest
+
+from fedanswer.common.protocol.document import Document
+from fedanswer.member.index import store
+from fedanswer.member.index.building import SegmentBuilder
+from fedanswer.member.index.catalog import Catalog
+from tests.index.support import find_ids, open_collection
+
+TEXT = "Ottoline Varnikova wired the deposit to account 5501288170."
+START_S = int(time.time())
+QUERIES = [("deposit", ()), ("", ["account:5501288170"]), ("", ["name:Ottoline Varnikova"])]
+
+
+@pytest.fixture
+def clock(monkeypatch):
+    clock = SimpleNamespace(elapsed_s=0, time=lambda: START_S + clock.elapsed_s)
+    monkeypatch.setattr(store, "time", clock)
+    return clock
+
+
+def find_arrivals(collection, elapsed_s):
+    since = START_S + elapsed_s
+    [ids] = {frozenset(find_ids(collection, *query, imported_since=since)) for query in QUERIES}
+    return ids
+
+
+def test_arrival_times_survive_merges_rebuilds_and_restarts(tmp_path, clock):
+    def check_arrivals(collection):
+        assert find_arrivals(collection, 0) == {"same", "updated", "back-dated"}
+        assert find_arrivals(collection, 1) == find_arrivals(collection, 10)
+        assert find_arrivals(collection, 10) == {"updated", "back-dated"}
+        assert find_arrivals(collection, 11) == {"updated"}
+        assert not find_arrivals(collection, 21)
+
+    with open_collection(tmp_path) as collection:
+        collection.add_documents([Document(key, TEXT) for key in ("retracted", "same", "updated")])
+        clock.elapsed_s = 10.9
+        created_at = datetime(2001, 1, 1, tzinfo=UTC)
+        collection.add_documents([Document("back-dated", TEXT, created_at=created_at)])
+        clock.elapsed_s = 20
+        collection.add_documents([Document("same", TEXT), Document("updated", f"{TEXT} Closed.")])
+        collection.retract_documents(["retracted"])
+        clock.elapsed_s = 30
+        for rewrite in (collection.compact, collection.rebuild_index):
+            check_arrivals(collection)
+            rewrite()
+    with open_collection(tmp_path) as collection:
+        check_arrivals(collection)
+
+
+@pytest.mark.parametrize(
+    ("owner", "method_name"), [(SegmentBuilder, "build_segment"), (Catalog, "write_commit")]
+)
+def test_slow_import_arrives_when_it_ends(tmp_path, clock, monkeypatch, owner, method_name):
+    method = getattr(owner, method_name)
+
+    def run_slowly(*arguments):
+        clock.elapsed_s = 100
+        return method(*arguments)
+
+    with open_collection(tmp_path) as collection:
+        monkeypatch.setattr(owner, method_name, run_slowly)
+        collection.add_documents([Document("slow", TEXT)])
+        assert find_arrivals(collection, 100) == {"slow"}
+    with open_collection(tmp_path) as collection:
+        assert find_arrivals(collection, 100) == {"slow"}
+        assert not find_arrivals(collection, 101)
