@@ -1,11 +1,12 @@
 """Generates cards, tax IDs and account numbers as notes and transcripts write them."""
 
 import random
+import re
 from typing import NamedTuple
 
 from stdnum import luhn
 
-from fedanswer.member.disclosure import disclose_text, find_digit_groups
+from fedanswer.member.disclosure import disclose_text
 
 _WORDS = ["zero", "one", "two", "three", "four", "five", "six", "seven", "eight", "nine"]
 _SEPARATORS = [
@@ -68,7 +69,9 @@ def create_account(generator: random.Random) -> Value:
 def is_leaked(value: Value) -> bool:
     """Return whether a hidden digit of `value` remains after disclosure."""
     text = disclose_text(value.text).text.replace("[00:01:15]", "").replace("Speaker 1", "")
-    shown = "".join(group.digits for group in find_digit_groups(text.replace("%20", " ")))
+    text = text.replace("%20", " ").replace("one second", "")
+    items = re.findall(rf"\d|\b(?:{'|'.join(_WORDS)})\b", text)
+    shown = "".join(item if item.isdigit() else str(_WORDS.index(item)) for item in items)
     return bool(shown.removesuffix(value.digits[len(value.digits) - value.visible_count :]))
 
 

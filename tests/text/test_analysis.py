@@ -1,4 +1,3 @@
-import random
 from itertools import pairwise
 from typing import get_args
 
@@ -12,7 +11,6 @@ from fedanswer.member.index import chunk_table
 from fedanswer.member.index.analysis import PASSAGE_WORDS, analyze_documents
 from fedanswer.member.index.kernels.analysis import MAX_SENTENCE_BYTES
 from fedanswer.member.index.kernels.layout import MAX_PASSAGE_TOKENS
-from fedanswer.member.text.chunks import list_span_keys
 from fedanswer.member.text.lexicon import ABBREVIATIONS
 from fedanswer.member.text.parts import get_text_check, list_phrases
 from fedanswer.member.text.terms import hash_word
@@ -152,15 +150,6 @@ def test_any_text_has_disjoint_values_and_valid_phrases(kind, text):
     assert all(phrase and 0 < min(phrase) <= max(phrase) < 1 << 63 for phrase in phrases)
     if phrases and (check := get_text_check(Part(kind, text))):
         assert not check("Unrelated")
-
-
-def test_direct_span_analysis_equals_the_scan():
-    generator = random.Random(0)
-    layouts = ["########", "###########", "00###########", "###-###-####", "$#,###.##", "($#0)"]
-    for layout in [*layouts, "Acct #########"] * 500:
-        text = "".join(generator.choice("00123456789") if c == "#" else c for c in layout)
-        [(_, keys)], [value] = list_span_keys(text, 0), find_values(text)
-        assert set(keys) == set(value.keys), text
 
 
 def test_terms_are_unchanged_by_table_growth_and_eviction(monkeypatch):

@@ -1,6 +1,5 @@
 """The one place that decides what text can leave a member (docs/disclosure.md)."""
 
-from fedanswer.member.disclosure.digits import DigitGroup, find_digit_groups
 from fedanswer.member.disclosure.normalization import normalize_text
 from fedanswer.member.disclosure.pipeline import (
     Disclosed,
@@ -16,7 +15,6 @@ from fedanswer.member.disclosure.sentences import split_sentences
 
 __all__ = [
     "DEFAULT_RULES",
-    "DigitGroup",
     "Disclosed",
     "DisclosureRules",
     "MaskedValue",
@@ -24,7 +22,6 @@ __all__ = [
     "disclose_document",
     "disclose_documents",
     "disclose_text",
-    "find_digit_groups",
     "find_redactions",
     "normalize_text",
     "split_sentences",

@@ -6,37 +6,42 @@ import re
 import unicodedata
 from html.parser import HTMLParser
 
+from fedanswer.member.disclosure.tables import rewrite_tables
+
 MIN_WRAPPED_LINE_LENGTH = 45
 MIN_PROSE_WORDS = 3
 
+# Both are whitespace. A longer cell lays out a page, and keeps its paragraphs.
+_CELL_START, _CELL_END = "\x1e", "\x1f"
+_SHORT_CELL = re.compile(rf"{_CELL_START}([^{_CELL_START}{_CELL_END}]{{0,300}}){_CELL_END}")
 _INLINE_TAGS = "a b i u s em strong span font sub sup small mark code wbr"
 _BLOCK_TAGS = """p o:p div li ul ol dl dt dd tr table tbody thead h1 h2 h3 h4 h5 h6 hr pre html head
 blockquote title meta link body section article center"""
 _TAG_SEPARATORS = (
     dict.fromkeys(_INLINE_TAGS.split(), "")
     | dict.fromkeys(_BLOCK_TAGS.split(), "\n\n")
-    | {"td": " ", "th": " ", "br": "\n"}
+    | {"td": _CELL_END, "th": _CELL_END, "br": "\n"}
 )
 # Other text in angle brackets, such as an e-mail address, is content.
-_ATTRIBUTES = r"(?:\s[^<>=]*+=[^<>]*+)?"
-_TAG_BODY = rf"(?:/?(?:{'|'.join(_TAG_SEPARATORS)}){_ATTRIBUTES}\s*+/?>|!doctype[^<>]*+>)"
+_ATTRIBUTES = r"(?:\s[^<>=]*=[^<>]*|\s*/?)"
+_TAG_BODY = rf"(?:/?(?:{'|'.join(_TAG_SEPARATORS)}){_ATTRIBUTES}>|!doctype[^<>]*>)"
 _TAG = re.compile(f"<{_TAG_BODY}", re.IGNORECASE)
 _FORMATTING = re.compile(
-    r"<style[^<>]*+>(?:<!--|[^<])*+</style>|<img\s[^<>]*?src=.?(?:data|cid):[^<>]*+>", re.IGNORECASE
+    r"<style[^<>]*>(?:<!--|[^<])*</style>|<img\s[^<>]*?src=.?(?:data|cid):[^<>]*>", re.IGNORECASE
 )
 _LITERAL_BRACKET = re.compile(f"<(?!{_TAG_BODY})", re.IGNORECASE)
-_ENTITY = re.compile(r"&(?:amp;)*+(#?\w{1,32};)?")
+_ENTITY = re.compile(r"&(?:amp;)*(#?\w{1,32};)?")
 _QUOTED_PRINTABLE_MARKER = re.compile(r"=(?:\n|[C-F][0-9A-F]=[89AB][0-9A-F]|0D=0A|20\n|3D)")
-_QUOTED_PRINTABLE = re.compile(r"(?:=\n|=[0-9A-F]{2})++")
-_ENCODED_SEPARATORS = re.compile(r"=(?<=\d=)(?:20|2D|09)\d{1,6}(?:=(?:20|2D|09)\d{1,6})++")
-_ESCAPED_WHITESPACE = re.compile(r"(?:\b[A-Za-z]:|\\)\\\S++|((?:\\r)?\\n)|(\\t)")
+_QUOTED_PRINTABLE = re.compile(r"(?:=\n|=[0-9A-F]{2})+")
+_ENCODED_SEPARATORS = re.compile(r"=(?<=\d=)(?:20|2D|09)\d{1,6}(?:=(?:20|2D|09)\d{1,6})+")
+_ESCAPED_WHITESPACE = re.compile(r"(?:\b[A-Za-z]:|\\)\\\S+|((?:\\r)?\\n)|(\\t)")
 _MARKDOWN = re.compile(r"\\([_*.#-])|(?<![\w*])\*\*(\w[^*\n]{0,200})(?<! )\*\*(?![\w*])")
 _INVISIBLE = re.compile("[\u00ad\u034f\u200b-\u200f\u202a-\u202e\u2060-\u2069\u2122\ufeff]")
 _HYPHEN = re.compile("[\u2010-\u2013\u2212]")
 _NON_ASCII_DIGIT = re.compile(r"[^\D0-9]")
 # Unicode normalization sorts consecutive combining marks in quadratic time.
 _EXCESS_MARKS = re.compile(r"([^\w\s\x00-\x7f]{30})[^\w\s\x00-\x7f]+")
-_SPEAKER_LABEL = re.compile(r"([A-Z](?<!\S.)[\w'-]{0,20}+(?: [A-Z][\w'-]{0,20}+){0,2}(?: \d)?: )")
+_SPEAKER_LABEL = re.compile(r"([A-Z](?<!\S.)[\w'-]{0,20}(?: [A-Z][\w'-]{0,20}){0,2}(?: \d)?: )")
 _ITEM_START = re.compile(r"[A-Za-z][\w'/ -]{0,30}: |[-*\u2022] |\d\d?[.)] |\[?\d\d?[:/]\d\d?\b")
 _SENTENCE_OPENER = re.compile(r"(?:The|This|We|He|She|They|It|An?|On|Customer|Account)\b")
 _INCOMPLETE_END = re.compile(
@@ -53,7 +58,7 @@ class _TextExtractor(HTMLParser):
     def handle_starttag(self, tag: str, attrs: list[tuple[str, str | None]]) -> None:
         if tag == "a":
             self._link_target = (dict(attrs).get("href") or "").removeprefix("mailto:")
-        self.pieces.append(_TAG_SEPARATORS.get(tag, ""))
+        self.pieces.append(_CELL_START if tag in ("td", "th") else _TAG_SEPARATORS.get(tag, ""))
 
     def handle_startendtag(self, tag: str, attrs: object) -> None:
         self.handle_endtag(tag)
@@ -64,7 +69,15 @@ class _TextExtractor(HTMLParser):
         self.pieces.append(_TAG_SEPARATORS.get(tag, ""))
 
     def handle_data(self, data: str) -> None:
-        self.pieces.append(data)
+        if not (data.isspace() and self.pieces[-1:] == [_CELL_END]):
+            self.pieces.append(data)
+
+    def join_pieces(self) -> str:
+        """Return the text, in which a row of a table is a line with tabs."""
+        text = _SHORT_CELL.sub(
+            lambda match: " ".join(match[1].split()) + "\t", "".join(self.pieces)
+        )
+        return text.replace("\t\n", "\n").replace(_CELL_START, " ")
 
 
 def normalize_text(text: str) -> str:
@@ -82,7 +95,7 @@ def normalize_text(text: str) -> str:
             _LITERAL_BRACKET.sub("&lt;", _FORMATTING.sub("", text).replace("&", "&amp;"))
         )
         extractor.close()
-        text = "".join(extractor.pieces)
+        text = extractor.join_pieces()
     if "\\" in text:
         text = _ESCAPED_WHITESPACE.sub(lambda m: "\n" if m[1] else " " if m[2] else m[0], text)
     if "\\" in text or "*" in text:
@@ -93,6 +106,8 @@ def normalize_text(text: str) -> str:
         text = text.replace("_x000D_", "")  # A carriage return in a spreadsheet export.
     if ":" in text and text.count(": ") > 1:
         text = _remove_repeated_speakers(text)
+    if "\n" in text or "\t" in text or "|" in text:
+        text = rewrite_tables(text)
     if "  " in text or not text.isprintable() or text.startswith(">"):
         return _unwrap_lines(text)
     return text.strip()

@@ -5,10 +5,10 @@ from bisect import bisect_right
 from collections.abc import Iterator, Sequence
 from itertools import accumulate, pairwise, takewhile
 
-from fedanswer.member.disclosure.chains import Number, join_digits
-from fedanswer.member.disclosure.digits import DigitGroup
+from fedanswer.member.disclosure.chains import DigitGroup, Number, join_digits, list_chains
 from fedanswer.member.disclosure.shapes import Mask, MaskRule, has_card_checksum, is_issued_card
 from fedanswer.member.text.lookups import CARD_LENGTHS, TAX_ID_LENGTH
+from fedanswer.member.text.scanning import Scan
 
 VISIBLE_CARD_DIGITS = 4
 MAX_CARD_GROUP_DIGITS = 6
@@ -29,12 +29,13 @@ _LIST_SEPARATOR = re.compile(
 _EIN = re.compile(r"(?<!\+)\d\d-\d{7}")
 _ZIP_CODE = re.compile(r"\d{5}-\d{4}")
 # Without a label or a checksum, only these may interrupt a value.
-_FILLERS = re.compile(
-    r"(?:\[[^]]*]|\w++(?: \w++)?:|[\W\d_]|(?:u+[hm]+|m+h?m*|h+m+|huh|er|ah|oh|ok(?:ay)?|ye[sp]"
+_FILLER = re.compile(
+    r"\[[^]]*]|\w+(?: \w+)?:|[\W\d_]|(?:u+[hm]+|m+h?m*|h+m+|huh|er|ah|oh|ok(?:ay)?|ye[sp]"
     r"|yeah|(?:al)?right|sorry|and|then|dash|hyphen|space|go ahead|got it|(?:hold|hang) on|wait"
-    r"|one (?:sec|second|moment))\b)*+",
+    r"|one (?:sec|second|moment))\b|(?P<prose>.)",
     re.IGNORECASE,
 )
+_SSN = re.compile(r"(?<![\w-])\d{3}([-. ])\d\d\1\d{4}(?!\w|-\w)")
 _CODE_BEFORE = re.compile(r"(?:[A-Za-z]-?|\d[-.:])\Z")
 _CODE_AFTER = re.compile(r"-?[A-Za-z]|[-:]\d|\.\d\d|@")
 # Digits of a code with letters, or of a country code.
@@ -44,14 +45,32 @@ _ROUTING_PREFIX = re.compile("0[1-9]|1[0-2]|2[1-9]|3[0-2]")
 _PAYMENT_WORD = re.compile(r"\b(?:ach|bank|transfer|(?:fed)?wire)", re.IGNORECASE)
 # Track data, or an expiry date and a security code, directly after a card.
 _CARD_SUFFIX = re.compile(
-    r"(?:[=D]|\^[^^]{0,30}\^)(\d{7,}+)"
+    r"(?:[=D]|\^[^^]{0,30}\^)(\d{7,})"
     r"|\W{1,3}(?:exp\w*\W{1,3})?\d\d[/|]\d{2,4}[ |,;:/]{1,3}(\d{3,4})\b"
     r"|[^.\n]{0,24}?\b(?i:cid|sec)\W{1,3}(\d{3,4})\b"
 )
 
 
-def find_number_masks(text: str, chain: list[Number]) -> list[Mask]:
-    """Return the masks of `chain`, which may overlap."""
+def find_number_masks(scan: Scan) -> list[Mask]:
+    """Return the masks of the chains of `scan`. They may overlap."""
+    chains, ambiguous_chains = list_chains(scan)
+    masks = [mask for chain in chains for mask in _find_chain_masks(scan.text, chain)]
+    masks += [mask for chain in ambiguous_chains for mask in _find_leading_masks(scan.text, chain)]
+    if not masks:
+        return masks
+    labels = {n.groups[0].start: n.label for chain in chains for n in chain if n.is_certain}
+    return [
+        mask._replace(is_certain=mask.rule in ("secret", labels.get(mask.start))) for mask in masks
+    ]
+
+
+def _has_prose(text: str, groups: list[DigitGroup]) -> bool:
+    """Return whether words other than fillers are between any two of `groups`."""
+    gaps = [(left.end, right.start) for left, right in pairwise(groups)]
+    return any(match.lastgroup for gap in gaps for match in _FILLER.finditer(text, *gap))
+
+
+def _find_chain_masks(text: str, chain: list[Number]) -> list[Mask]:
     stream = [group for number in chain for group in number.groups]
     masks = []
     if len(join_digits(stream)) >= TAX_ID_LENGTH:
@@ -70,7 +89,7 @@ def find_number_masks(text: str, chain: list[Number]) -> list[Mask]:
     return masks + related or list(_match_misheard_value(text, chain))
 
 
-def find_leading_masks(text: str, chain: list[Number]) -> list[Mask]:
+def _find_leading_masks(text: str, chain: list[Number]) -> list[Mask]:
     """Return only a checked value that begins `chain`, which may really be dates or amounts."""
     stream = [group for number in chain for group in number.groups]
     masks = _match_chain(text, chain, stream)
@@ -102,7 +121,7 @@ def _create_mask(text: str, groups: Sequence[DigitGroup], rule: MaskRule, value:
 
 def _match_number(text: str, number: Number) -> Iterator[Mask]:
     """Yield the values that are evident from one number's label, length or checksum."""
-    label, groups = number
+    label, _, groups = number
     digits, start, end = join_digits(groups), groups[0].start, groups[-1].end
     if label in _SECRET_LENGTHS and not (label == "code" and _is_part_of_code(text, start, end)):
         for secret in (groups, groups[:1]):
@@ -164,9 +183,9 @@ def _match_chain(text: str, chain: list[Number], stream: list[DigitGroup]) -> It
                         or _joins_unrelated_numbers(text, groups[index:end_index])
                     )
             elif index == 0 and label in ("tax_id", "public"):
-                is_value = label == "tax_id"
+                is_value = label == "tax_id" or (len(lengths) == 3 and _is_ssn(text, groups))
             elif lengths in _SSN_LAYOUTS and first.start >= card_end:
-                is_value = bool(_FILLERS.fullmatch(text, first.end, last.start)) and (
+                is_value = not _has_prose(text, groups[index:end_index]) and (
                     len(lengths) == 3
                     or (len(groups) == 2 and not _ZIP_CODE.match(text, first.start))
                 )
@@ -178,12 +197,17 @@ def _match_chain(text: str, chain: list[Number], stream: list[DigitGroup]) -> It
                 card_end = last.end if rule == "card" else card_end
 
 
+def _is_ssn(text: str, groups: list[DigitGroup]) -> bool:
+    """Return whether `groups` start with an SSN's own layout, which no harmless label exempts."""
+    return _SSN.match(text, groups[0].start) is not None
+
+
 def _joins_unrelated_numbers(text: str, groups: list[DigitGroup]) -> bool:
     """Return whether prose separates `groups`, and they pass a card's checks only by chance."""
     lengths = [len(group.digits) for group in groups]
     if len(set(lengths)) == 1 or lengths in _CARD_LAYOUTS:
         return False
-    gap_count = sum(not _FILLERS.fullmatch(text, a.end, b.start) for a, b in pairwise(groups))
+    gap_count = sum(_has_prose(text, list(pair)) for pair in pairwise(groups))
     if any(_OTHER_IDENTIFIER.match(text, group.start) for group in groups):
         return gap_count > 0
     return len(groups) > 4 and gap_count > MAX_INTERRUPTIONS
@@ -224,7 +248,8 @@ def _match_misheard_value(text: str, chain: list[Number]) -> Iterator[Mask]:
     lengths = [len(join_digits(number.groups)) for number in chain]
     min_length = CARD_LENGTHS.start if rule == "card" else TAX_ID_LENGTH
     is_dictated = max([len(group.digits) for group in groups]) <= MAX_CARD_GROUP_DIGITS
-    if is_dictated and lengths[0] >= 3 and sum(lengths) >= min_length:
+    is_connected = chain[0].is_certain or not _has_prose(text, groups)
+    if is_dictated and is_connected and lengths[0] >= 3 and sum(lengths) >= min_length:
         yield _create_mask(text, groups, rule, "")
 
 
@@ -251,8 +276,9 @@ def _is_routing_number(text: str, start: int, digits: str) -> bool:
 
     The text must be about a payment, or `digits` must have a field of zeros, which no SSN has.
     """
-    checksum = sum([int(digit) * (3, 7, 1)[index % 3] for index, digit in enumerate(digits)])
-    if checksum % 10 or not _ROUTING_PREFIX.match(digits):
+    from stdnum.us import rtn  # Few questions need it, and its import is slow.
+
+    if not (_ROUTING_PREFIX.match(digits) and rtn.is_valid(digits)):
         return False
     has_zero_field = digits[3:5] == "00" or digits[5:] == "0000"
     return has_zero_field or _PAYMENT_WORD.search(text, max(0, start - 32), start) is not None

@@ -7,12 +7,13 @@ from collections.abc import Iterator, Sequence
 from typing import Literal, NamedTuple, cast
 
 from fedanswer.common.protocol.document import Document
-from fedanswer.member.disclosure.masking import find_masks
+from fedanswer.member.disclosure.masking import find_masks, list_possible_codes
 from fedanswer.member.disclosure.normalization import normalize_text
 from fedanswer.member.disclosure.rules import DEFAULT_RULES, DisclosureRules
 from fedanswer.member.disclosure.scanning import ScannedText, scan_texts
 from fedanswer.member.disclosure.sentences import Spans, split_sentences
 from fedanswer.member.disclosure.withholding import withhold_sentences
+from fedanswer.member.text.scanning import Scan, scan_text
 
 _BATCH_SIZE = 256  # A larger batch is no faster (journal/import-cost.md).
 
@@ -20,12 +21,16 @@ MaskedKind = Literal["card", "tax_id", "identity_document"]
 
 
 class MaskedValue(NamedTuple):
-    """A searchable value, whose mask is `Disclosed.text[start:end]`."""
+    """A searchable value, whose mask is `Disclosed.text[start:end]`.
+
+    If it is masked only for its shape, `codes` are the accounts or telephones that it may be.
+    """
 
     start: int
     end: int
     kind: MaskedKind
     value: str
+    codes: tuple[str, ...]
 
     def __repr__(self) -> str:
         return f"MaskedValue(start={self.start}, end={self.end}, kind={self.kind!r})"
@@ -58,6 +63,7 @@ class Disclosed(NamedTuple):
     masked_values: list[MaskedValue]
     redactions: list[Redaction]
     sentence_spans: Spans
+    scan: Scan | None = None  # Of `text`, unless masking changed it.
 
 
 def disclose_text(text: str, rules: DisclosureRules = DEFAULT_RULES) -> Disclosed:
@@ -83,17 +89,17 @@ def disclose_documents(
 
 
 def find_redactions(
-    text: str, rules: DisclosureRules = DEFAULT_RULES, max_prior: int = 0
+    text: str, rules: DisclosureRules = DEFAULT_RULES, max_prior: int = 0, scan: Scan | None = None
 ) -> list[Span]:
     """Return the withheld sentences of normalized `text`, then its masks, even inside those.
 
     A negative `max_prior` lowers the log odds of each sentence by at least that much.
+    `scan` is the `scan_text` of `text`, if the caller has it.
     """
     [scanned] = scan_texts([text])
     spans = [Span(*span, True) for span in withhold_sentences(scanned, rules, max_prior)[1]]
-    return spans + [
-        Span(mask.start, mask.end, mask.rule, False) for mask in find_masks(scanned, rules)
-    ]
+    masks = find_masks(scan or scan_text(text), scanned.folded, rules)
+    return spans + [Span(mask.start, mask.end, mask.rule, False) for mask in masks]
 
 
 def _normalize_document(document: Document) -> str:
@@ -119,16 +125,19 @@ def _mask_text(
     scanned: ScannedText, rules: DisclosureRules, redactions: list[Redaction]
 ) -> Disclosed:
     """Mask `scanned`, which is what remains of a text after `redactions`."""
-    text, masks = scanned.text, find_masks(scanned, rules)
-    if not masks and not redactions:
-        return Disclosed(text, [], redactions, scanned.spans)
+    text, scan = scanned.text, scan_text(scanned.text)
+    if not (masks := find_masks(scan, scanned.folded, rules)):
+        spans = split_sentences(text) if redactions else scanned.spans
+        return Disclosed(text, [], redactions, spans, scan)
     pieces, values, end, length = [], [], 0, 0
-    for mask in masks:
+    for mask, codes in zip(masks, list_possible_codes(scan, masks), strict=True):
         pieces += [text[end : mask.start], mask.replacement]
         start = length + mask.start - end
         end, length = mask.end, start + len(mask.replacement)
         redactions.append(Redaction(mask.rule, text[mask.start : end], False))
-        if mask.value:
-            values.append(MaskedValue(start, length, cast(MaskedKind, mask.rule), mask.value))
+        if mask.value or codes:
+            values.append(
+                MaskedValue(start, length, cast(MaskedKind, mask.rule), mask.value, codes)
+            )
     text = "".join([*pieces, text[end:]])
     return Disclosed(text, values, redactions, split_sentences(text))

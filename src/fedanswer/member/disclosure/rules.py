@@ -7,6 +7,7 @@ from functools import cache, cached_property
 from pathlib import Path
 
 from fedanswer.member.disclosure.normalization import normalize_text
+from fedanswer.member.text.scanning import hash_scanner_sources
 
 
 @cache
@@ -52,8 +53,9 @@ class DisclosureRules:
 
     @cached_property
     def fingerprint(self) -> str:
-        """Changes with these rules and with the built-in ones."""
-        return hashlib.sha256(f"{hash_built_in_rules()}{self!r}".encode()).hexdigest()
+        """Changes with these rules, with the built-in ones, and with the scanner that they use."""
+        identity = f"{hash_built_in_rules()}{hash_scanner_sources()}{self!r}"
+        return hashlib.sha256(identity.encode()).hexdigest()
 
 
 DEFAULT_RULES = DisclosureRules()

@@ -12,24 +12,29 @@ MaskRule = Literal[
 _ISSUED_CARD = re.compile(
     r"(?:4\d|5[0-8]|2[2-7]|35|6[02457])\d{14}|3[47]\d{13}|3[068]\d{12}", re.ASCII
 )
-_DOUBLED_DIGITS = str.maketrans("0123456789", "0246813579")
 
 
 class Mask(NamedTuple):
-    """`replacement` stands for text[start:end]. An empty `value` is not searchable."""
+    """`replacement` stands for text[start:end]. An empty `value` is not searchable.
+
+    Unless `is_certain`, no adjacent label gives the rule, and it may be an account or a telephone.
+    """
 
     start: int
     end: int
     rule: MaskRule
     replacement: str = "****"
     value: str = ""
+    is_certain: bool = True
 
 
 def has_card_checksum(digits: str) -> bool:
     """Return whether `digits` has a payment card's length, first digit and Luhn checksum."""
     if len(digits) not in CARD_LENGTHS or digits[0] == "0":
         return False
-    return sum(map(int, digits[::-2] + digits[-2::-2].translate(_DOUBLED_DIGITS))) % 10 == 0
+    from stdnum import luhn  # Few questions need it, and its import is slow.
+
+    return bool(luhn.is_valid(digits))
 
 
 def is_issued_card(digits: str) -> bool:

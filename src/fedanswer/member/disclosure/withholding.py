@@ -40,9 +40,9 @@ _PASSIVE_OR_PRONOUN = re.compile(r"\b(?:is|are|was|were|been|its?|they|them|ther
 _CODE_FRAGMENT = re.compile(rb"[a-z]{1,3} \d|(?<=\d )[a-z]{1,3}\b")
 # A mailbox, or the letters between two numbers of a code.
 _OPAQUE_TEXT = re.compile(
-    r"(?<![\w.+-])[\w.+-]{1,64}+(?=@\w)|(?<=\d{3}[-/])(?<!20\d\d[-/])[A-Za-z]{1,3}(?=[-/]\d)"
+    r"(?<![\w.+-])[\w.+-]{1,64}(?=@\w)|(?<=\d{3}[-/])(?<!20\d\d[-/])[A-Za-z]{1,3}(?=[-/]\d)"
 )
-_CAPITALIZED_PAIR = re.compile(r"\b(?=([A-Z][a-z]++) ([A-Z][a-z]++))")
+_CAPITALIZED_PAIR = re.compile(r"\b(?=([A-Z][a-z]+) ([A-Z][a-z]+))")
 _NAME = re.compile("[A-Z][a-z]+ [A-Z][a-z]")
 
 

@@ -8,7 +8,7 @@ import msgspec
 
 from fedanswer.common.protocol.query import NAME_KINDS, PartKind, Query
 from fedanswer.member.text.parts import list_phrases
-from fedanswer.member.text.terms import hash_key, hash_word
+from fedanswer.member.text.terms import hash_word
 from fedanswer.member.text.values import find_values
 from fedanswer.member.text.words import split_words
 
@@ -86,7 +86,7 @@ def _find_spans(excerpt: str, terms: set[int]) -> list[Span]:
     found += [
         (value.start, value.end)
         for value in find_values(excerpt)
-        if not terms.isdisjoint(map(hash_key, value.keys))
+        if not terms.isdisjoint(value.terms)
     ]
     spans: list[Span] = []
     for start, end in sorted(found):

@@ -16,16 +16,23 @@ from fedanswer.member.index.arrays import compute_offsets
 from fedanswer.member.index.chunk_table import ChunkTable
 from fedanswer.member.index.kernels import analysis as kernels
 from fedanswer.member.index.kernels.layout import Array
-from fedanswer.member.text.chunks import COMPOUND_HEAD, COMPOUND_TAIL, list_span_keys
+from fedanswer.member.index.value_table import ValueTable
+from fedanswer.member.text.chunks import COMPOUND_HEAD, COMPOUND_TAIL
 from fedanswer.member.text.lexicon import COMPOUNDS
-from fedanswer.member.text.terms import get_masked_key, get_masked_last_four_key, hash_key
+from fedanswer.member.text.scanning import SCANNER, scan_text
+from fedanswer.member.text.terms import (
+    get_masked_key,
+    get_masked_last_four_key,
+    get_masked_shape_key,
+    hash_key,
+)
 from fedanswer.member.text.words import compact_text, stem_word
 
 # An index that was built with another version is rebuilt from its documents.
-ANALYZER_VERSION = 9
+ANALYZER_VERSION = 10
 # An index of this version or later is searched while it is rebuilt. Raise it whenever a lookup
 # stops producing the terms of an earlier version, which would then silently match nothing.
-MIN_SEARCHABLE_VERSION = 9
+MIN_SEARCHABLE_VERSION = 10
 PASSAGE_WORDS = 400
 
 # A mask can keep a non-ASCII separator, which must stay so that byte offsets do not shift.
@@ -40,6 +47,7 @@ class AnalyzedBatch:
     A document may have no passage, and a sentence no term. `text` is disclosed UTF-8, in which a
     sentence includes its trailing whitespace. A sentence's terms are its words in order, and then
     its auxiliary terms. Bit i of its `sentence_negations` element is set if term i is negated.
+    `values` has the first five fields of each `ValueRow` in order, with offsets in `text`.
     """
 
     passage_documents: Array
@@ -49,22 +57,27 @@ class AnalyzedBatch:
     sentence_negations: Array
     terms: Array
     sentence_term_offsets: Array
+    values: Array
+    has_withheld_text: Array  # For each document.
 
 
 class _BatchText:
-    """The concatenated text of a batch, and the keys that are indexed at its character offsets."""
+    """The concatenated text of a batch, and the values at its character offsets."""
 
     def __init__(self, documents: Iterable[Disclosed]) -> None:
-        self.keys: list[str] = []
-        self.key_offsets: list[int] = []
+        self.values = ValueTable()
+        self.has_withheld_text: list[bool] = []
         disclosed, searchable, sentence_starts, sentence_counts, offset = [], [], [], [], 0
         for document in documents:
             spans = document.sentence_spans
             sentence_counts.append(len(spans))
+            redactions = document.redactions  # Those of withheld text are first.
+            self.has_withheld_text.append(bool(redactions) and redactions[0].is_withheld)
             if spans:
                 sentence_starts += [offset, *[offset + start for start, _ in spans[1:]]]
                 disclosed.append(document.text)
                 searchable.append(self._remove_masks(document, offset))
+                self.values.add_scan(offset, document.scan or scan_text(searchable[-1]))
                 offset += len(document.text) + 1
         self.disclosed = "\n".join([*disclosed, ""]).encode()
         self.searchable = "\n".join([*searchable, ""])
@@ -79,20 +92,19 @@ class _BatchText:
         if not document.masked_values:
             return document.text
         pieces, previous_end = [], 0
-        for start, end, kind, value in document.masked_values:
+        for start, end, kind, value, codes in document.masked_values:
             pieces += [
                 document.text[previous_end:start],
                 document.text[start:end].translate(_BLANKS),
             ]
             previous_end = end
-            self.add_keys(offset + start, [get_masked_key(value)])
-            if kind == "card":
-                self.add_keys(offset + start, [get_masked_last_four_key(value)])
+            keys = list(map(get_masked_shape_key, codes))
+            if value:
+                keys.append(get_masked_key(value))
+            if value and kind == "card":
+                keys.append(get_masked_last_four_key(value))
+            self.values.add_terms(offset + start, list(map(hash_key, keys)))
         return "".join(pieces) + document.text[previous_end:]
-
-    def add_keys(self, offset: int, keys: list[str]) -> None:
-        self.keys += keys
-        self.key_offsets += [offset] * len(keys)
 
     def convert_to_bytes(self, offsets: Array) -> Array:
         return np.asarray(offsets + np.searchsorted(self._continued_ends, offsets, "right"))
@@ -106,19 +118,22 @@ def analyze_documents(
     documents: Sequence[Document], rules: DisclosureRules = DEFAULT_RULES
 ) -> AnalyzedBatch:
     """Return the passages of `documents`. A document's result does not depend on the others."""
+    SCANNER.load_code()
     text = _BatchText(disclose_documents(documents, rules))
     offsets = text.convert_to_bytes(text.sentence_offsets)
     chunks, *entry_columns = _CHUNK_TABLE.analyze_chunks(text.searchable.encode(), offsets)
     document_offsets = offsets[text.document_sentence_offsets]
-    _add_value_keys(text, chunks, document_offsets)
     _add_compound_keys(text, chunks)
+    values, value_terms, key_offsets = text.values.collect_columns()
+    values[:, 1:3] = text.convert_to_bytes(values[:, 1:3])
+    kernels.mark_values(chunks, values[:, 1].copy(), values[:, 2].copy())
     is_negated = np.empty(len(chunks.flags), np.bool_)
     kernels.mark_negations(chunks.flags, offsets, is_negated)
 
     divided_offsets = np.empty_like(chunks.starts)
     offsets = divided_offsets[: kernels.divide_sentences(chunks, offsets, divided_offsets)]
     text_offsets = chunks.starts[offsets]
-    key_offsets = text.convert_to_bytes(np.array(text.key_offsets, np.int64))
+    key_offsets = text.convert_to_bytes(key_offsets)
     order = np.argsort(key_offsets, kind="stable")
     sources = kernels.TermSources(
         entries=chunks.entries,
@@ -126,7 +141,7 @@ def analyze_documents(
         entry_offsets=entry_columns[0],
         entry_terms=entry_columns[1],
         value_offsets=np.searchsorted(key_offsets[order], text_offsets),
-        value_terms=np.fromiter(map(hash_key, text.keys), np.uint64)[order],
+        value_terms=value_terms[order],
     )
     terms, term_offsets, negations = _collect_terms(sources, offsets)
     sentence_documents = np.searchsorted(document_offsets, offsets[:-1], "right") - 1
@@ -139,16 +154,9 @@ def analyze_documents(
         sentence_negations=negations,
         terms=terms,
         sentence_term_offsets=term_offsets,
+        values=values,
+        has_withheld_text=np.array(text.has_withheld_text, np.bool_),
     )
-
-
-def _add_value_keys(text: _BatchText, chunks: kernels.Chunks, document_offsets: Array) -> None:
-    spans = np.empty((len(chunks.flags), 3), np.int64)
-    spans = spans[: kernels.find_value_spans(chunks, document_offsets, spans)]
-    starts, ends = map(text.list_character_offsets, spans.T[:2])
-    for start, end, flags in zip(starts, ends, spans[:, 2].tolist(), strict=True):
-        for offset, keys in list_span_keys(text.searchable[start:end], flags):
-            text.add_keys(start + offset, keys)
 
 
 def _add_compound_keys(text: _BatchText, chunks: kernels.Chunks) -> None:
@@ -159,7 +167,7 @@ def _add_compound_keys(text: _BatchText, chunks: kernels.Chunks) -> None:
     for start, end in zip(starts, text.list_character_offsets(chunks.ends[heads + 1]), strict=True):
         pair = text.searchable[start:end]
         if "\n" not in pair and (word := compact_text(pair)) in COMPOUNDS:
-            text.add_keys(start, [stem_word(word)])
+            text.values.add_terms(start, [hash_key(stem_word(word))])
 
 
 def _collect_terms(sources: kernels.TermSources, offsets: Array) -> tuple[Array, Array, Array]:

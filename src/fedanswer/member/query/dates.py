@@ -14,8 +14,8 @@ from fedanswer.common.errors import RefusalError
 from fedanswer.member.query.spans import Span
 from fedanswer.member.query.tokens import Question
 from fedanswer.member.query.vocabulary import PERSONAL_PRONOUNS, WEEKDAYS
-from fedanswer.member.text.dates import DATE_PATTERN, MONTHS, parse_date
-from fedanswer.member.text.lexicon import parse_words
+from fedanswer.member.text.dates import DATE_PATTERN, parse_date
+from fedanswer.member.text.lexicon import MONTHS, parse_words
 from fedanswer.member.text.words import join_alternatives
 
 if TYPE_CHECKING:

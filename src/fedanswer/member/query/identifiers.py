@@ -14,8 +14,8 @@ from fedanswer.member.query import vocabulary
 from fedanswer.member.query.lexicon import get_word
 from fedanswer.member.query.spans import Confidence, Span
 from fedanswer.member.query.tokens import Question, Token
-from fedanswer.member.text.dates import MONTHS
 from fedanswer.member.text.labels import get_label_words
+from fedanswer.member.text.lexicon import MONTHS
 from fedanswer.member.text.lookups import has_masked_shape
 
 if TYPE_CHECKING:
@@ -35,8 +35,8 @@ _NETWORK = re.compile(
 )
 _PREFIX = re.compile(
     r"""\b(?:(?:start|begin)(?:s|n?ing)(?: with| in| w/)?|prefix(?:ed)?:?) ["']?"""
-    r"(?P<labelled>(?=[\w-]{0,12}(?:\d|(?-i:[a-z][A-Z])))\w[\w-]{3,100}+)(?![/.]\d)"
-    r"|(?<![\w.-])(?P<truncated>(?=\w{0,12}\d)\w{5,100}+)(?:\.\.\.(?:\w{3,8}\b)?|\*(?![\w*]))"
+    r"(?P<labelled>(?=[\w-]{0,12}(?:\d|(?-i:[a-z][A-Z])))\w[\w-]{3,100})(?![\w-]|[/.]\d)"
+    r"|(?<![\w.-])(?P<truncated>(?=\w{0,12}\d)\w{5,100})(?:\.\.\.(?:\w{3,8}\b)?|\*(?![\w*]))"
     r"|(?<![\w.-])(?P<wildcard>\d[\d-]{3,20}\d)-?(?:[x*]{2,6}|(?<=-\d\d)\?\?)(?!\w)",
     re.IGNORECASE,
 )

@@ -21,8 +21,7 @@ from fedanswer.member.cache import map_cached_file
 from fedanswer.member.names.frequencies import Frequencies, get_frequencies
 from fedanswer.member.names.keys import get_spelling_key
 from fedanswer.member.query import vocabulary
-from fedanswer.member.text.dates import MONTHS
-from fedanswer.member.text.lexicon import ABBREVIATIONS, COMPOUNDS, WORD_GROUPS
+from fedanswer.member.text.lexicon import ABBREVIATIONS, COMPOUNDS, MONTHS, WORD_GROUPS
 from fedanswer.member.text.words import split_words
 
 WordClass = Literal[

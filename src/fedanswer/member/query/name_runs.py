@@ -12,7 +12,7 @@ from fedanswer.member.query import vocabulary
 from fedanswer.member.query.lexicon import MODAL_NAMES, Word, is_collocation
 from fedanswer.member.query.tokens import Token
 from fedanswer.member.query.vocabulary import BUSINESS_WORDS, LEGAL_FORMS
-from fedanswer.member.text.dates import MONTHS
+from fedanswer.member.text.lexicon import MONTHS
 
 MAX_NAME_WORDS = 12
 MAX_UNCASED_COMPANY_WORDS = 5

@@ -17,7 +17,7 @@ from fedanswer.member.query.names import find_names
 from fedanswer.member.query.notices import Notices, Reason
 from fedanswer.member.query.spans import Confidence, Span, SpanKind
 from fedanswer.member.query.tokens import Question
-from fedanswer.member.text.dictation import NUMBER_WORDS
+from fedanswer.member.text.lexicon import NUMBER_WORDS
 
 MIN_MASKED_LENGTH = 5
 CERTAIN_LOG_ODDS = 3

@@ -2,21 +2,24 @@
 
 import re
 from collections.abc import Iterator
+from functools import cache
 from typing import NamedTuple
 
-from fedanswer.member.text.lexicon import FUNCTION_WORDS, parse_groups, parse_words
+from fedanswer.member.text.lexicon import (
+    FUNCTION_WORDS,
+    INNER_STREET_TYPES,
+    STREET_TYPES,
+    parse_groups,
+    parse_words,
+)
 from fedanswer.member.text.words import compact_text, join_alternatives, split_words
 
-STREET_TYPES = parse_groups(
-    """st street str, ave avenue av, rd road, blvd boulevard, dr drive, ln lane, ct court,
-    pkwy parkway, pl place, ter terrace terr, cir circle, hwy highway, rte route, sq square,
-    trl trail, plz plaza, aly alley, cres crescent, expy expressway, fwy freeway, tpke turnpike,
-    xing crossing, cv cove, gdns gardens, way, row, loop, pike, close, mews, walk, quay, wharf"""
-)
 # These are also ordinary words, so in lower case they may not be part of an address.
 _AMBIGUOUS_TYPES = parse_words(
     "drive court place circle route square trail crossing way row loop close walk"
 )
+# So are these, even in capitals.
+_AMBIGUOUS_INNER_TYPES = parse_words("park path run point view trace landing bend")
 _DIRECTIONS = parse_groups(
     "n north, s south, e east, w west, ne northeast, nw northwest, se southeast, sw southwest"
 )
@@ -33,15 +36,19 @@ _SPELLINGS = {
 _DIRECTION = rf"(?:[ns]\.[ew]|{join_alternatives(_DIRECTIONS)})\b"
 _NAME_WORD = (
     rf"(?!(?-i:{join_alternatives(FUNCTION_WORDS)})\b)"
-    r"(?:[^\W\d_][\w'-]{0,24}+\.?|\d{1,3}(?:st|nd|rd|th))"
+    r"(?:[^\W\d_][\w'-]{0,24}\.?|\d{1,3}(?:st|nd|rd|th))"
 )
 _CONTINUATION = r"\.?,?\s{1,3}"
-_ADDRESS = re.compile(
-    rf"""(?=[\dp])(?<![\w$.,/-])
-    (?: (?P<number>\d{{1,6}}+(?:-\d{{1,4}}|[a-z])?),?\s
+_STREET_TYPE = (
+    rf"(?:{join_alternatives(STREET_TYPES.keys() - INNER_STREET_TYPES)}"
+    rf"|{join_alternatives(INNER_STREET_TYPES)}"
+    rf"(?!\s(?:{_NAME_WORD}\s)?{join_alternatives(STREET_TYPES)}\b))"
+)
+_ADDRESS = rf"""(?=[\dp])(?<![\w$.,/-])
+    (?: (?P<number>\d{{1,6}}(?:-\d{{1,4}}|[a-z])?),?\s
         (?:(?P<direction>{_DIRECTION})\.?\s)?
         (?P<street>(?:\d{{1,3}}\s|(?:{_NAME_WORD}\s){{1,4}}?|(?=(?:highway|hwy|route|rte)\ \d))
-            {join_alternatives(STREET_TYPES)})\b
+            {_STREET_TYPE})\b
         (?:(?:(?<=road|oute|hway)|(?<=\ rd|hwy|rte))\.?\ (?P<route>\d{{1,4}})\b(?![-/.,]\d))?
         (?:\.?\ (?P<suffix>{_DIRECTION})(?![-/']))?
       | (?:p\.?\ ?o\.?|post\ office)\ ?box\ \#?(?P<box>\d{{1,6}})\b)
@@ -50,9 +57,8 @@ _ADDRESS = re.compile(
     (?:{_CONTINUATION}(?P<city>(?-i:[A-Z][\w.'-]{{1,24}}(?:\ [A-Z][\w.'-]{{1,24}}){{0,2}}?))
         (?:,\ (?-i:[A-Z]{{2}})\b|\ (?-i:[A-Z]{{2}})(?=\ \d{{5}}\b|[.,;?]|$)))?
     (?:{_CONTINUATION}(?:(?:[a-z]{{2,20}},?\ ){{1,3}}(?<=\ [a-z]{{2}}\ )(?<!\ (?:to|of|on|is)\ ))?
-        (?P<postal_code>\d{{5}})(?:-\d{{4}})?\b(?![-.,]?\d))?""",
-    re.IGNORECASE | re.VERBOSE,
-)
+        (?P<postal_code>\d{{5}})(?:-\d{{4}})?\b(?![-.,]?\d))?"""
+_MAX_ADDRESS_LENGTH = 200
 _ORDINAL_SUFFIX = re.compile(r"(?<=\d)(?:st|nd|rd|th)\b")
 
 
@@ -69,6 +75,11 @@ class Address(NamedTuple):
     city: str
     postal_code: str
 
+    def list_keys(self) -> list[str]:
+        """Return the keys under which it is indexed, as consecutive terms."""
+        fields = self.direction, self.route, self.unit, self.city, self.postal_code
+        return [f"address:{self.street}", *[f"address_field:{field}" for field in fields]]
+
     def agrees_with(self, other: "Address") -> bool:
         """Return whether the streets are equal, and no field that both addresses have differs."""
         # One postal code can have several city names.
@@ -81,23 +92,42 @@ class Address(NamedTuple):
 
 
 def _normalize_spelling(text: str) -> str:
+    if not text:
+        return text
     words = [_SPELLINGS.get(word, word) for word in split_words(text)]
     return _ORDINAL_SUFFIX.sub("", " ".join(words))
 
 
+@cache
+def _compile_pattern() -> re.Pattern[str]:
+    return re.compile(_ADDRESS, re.IGNORECASE | re.VERBOSE)
+
+
 def find_addresses(text: str) -> Iterator[Address]:
     """Yield the addresses of `text` in order."""
-    for match in _ADDRESS.finditer(text):
-        fields = match.groupdict("")
-        street = f"{fields['number']} {fields['street']}"
-        yield Address(
-            *match.span(),
-            is_ambiguous=street.rpartition(" ")[2] in _AMBIGUOUS_TYPES
-            and not (fields["unit"] or fields["postal_code"]),
-            street=f"box {fields['box']}" if fields["box"] else _normalize_spelling(street),
-            direction=_normalize_spelling(compact_text(fields["direction"] or fields["suffix"])),
-            route=fields["route"],
-            unit=compact_text(fields["unit"]),
-            city=_normalize_spelling(fields["city"]),
-            postal_code=fields["postal_code"],
-        )
+    return map(_parse_address, _compile_pattern().finditer(text))
+
+
+def match_address(text: str, start: int, end: int) -> Address | None:
+    """Return the first address that starts within `text[start:end]`, if there is one."""
+    match = _compile_pattern().search(text, start, end + _MAX_ADDRESS_LENGTH)
+    return _parse_address(match) if match and match.start() < end else None
+
+
+def _parse_address(match: re.Match[str]) -> Address:
+    fields = match.groupdict("")
+    street = f"{fields['number']} {fields['street']}"
+    street_type = street.rpartition(" ")[2]
+    is_word = street_type in _AMBIGUOUS_TYPES or (
+        street_type.lower() in _AMBIGUOUS_INNER_TYPES and not street_type.istitle()
+    )
+    return Address(
+        *match.span(),
+        is_ambiguous=is_word and not (fields["unit"] or fields["postal_code"]),
+        street=f"box {fields['box']}" if fields["box"] else _normalize_spelling(street),
+        direction=_normalize_spelling(compact_text(fields["direction"] or fields["suffix"])),
+        route=fields["route"],
+        unit=compact_text(fields["unit"]),
+        city=_normalize_spelling(fields["city"]),
+        postal_code=fields["postal_code"],
+    )

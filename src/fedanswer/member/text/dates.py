@@ -4,21 +4,13 @@ import re
 from contextlib import suppress
 from datetime import date
 
-from fedanswer.member.text.lexicon import parse_groups
+from fedanswer.member.text.lexicon import MONTHS
 from fedanswer.member.text.words import join_alternatives
 
 # A two-digit year is the latest such year that is not after these.
 LATEST_YEAR = 2049
 LATEST_BIRTH_YEAR = 2024
 
-MONTHS = {
-    name: int(number)
-    for name, number in parse_groups(
-        """1 jan january, 2 feb february, 3 mar march, 4 apr april, 5 may, 6 jun june, 7 jul july,
-        8 aug august, 9 sep sept september, 10 oct october, 11 nov november, 12 dec december"""
-    ).items()
-    if name.isalpha()
-}
 _MONTH = join_alternatives(MONTHS)
 _YEAR = r"(?:1\d|20)\d\d"
 _DAY = r"\d\d?(?:st|nd|rd|th)?"
@@ -30,10 +22,6 @@ DATE_PATTERN = rf"""(?:
     | \d\d?[-/]?{_MONTH}[-/]?(?:{_YEAR}|\d\d)
     | {_MONTH}\.?\ {_DAY},?\ {_YEAR}
 )(?![a-z\d]|[-./]\d(?!\d?/)|-[a-z])"""
-# A time of day, or a day without a year. It is no value, and no group of the number beside it.
-TIME_PATTERN = rf"""(?:(?<!:)[012]?\d:[0-5]\d(?::[0-5]\d)?+(?![-:]?\w)
-    | (?<!\d\ ){_MONTH}\.?\ [1-3]?\d(?![-:./,]?\w|\ \d{{1,2}}\b))"""
-
 _FIELD = re.compile(rf"\d+|{_MONTH}")
 _EIGHT_DIGIT_LAYOUTS = (r"(\d{4})(\d\d)(\d\d)", r"(\d\d)(\d\d)(\d{4})")
 

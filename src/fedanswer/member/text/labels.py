@@ -39,8 +39,14 @@ def get_label_words(*kinds: str) -> frozenset[str]:
 @cache
 def _index_headings() -> dict[str, str]:
     """Map each phrase, without spaces, to the first kind that lists it."""
-    kinds = [item for table in read_phrases("labels.toml").values() for item in table.items()]
+    tables = read_phrases("labels.toml")
+    kinds = [*tables["labels"].items(), *tables["headings"].items()]
     return {phrase.replace(" ", ""): kind for kind, phrases in kinds[::-1] for phrase in phrases}
+
+
+def get_phrase_kind(text: str) -> str | None:
+    """Return the kind of the label that is all of `text`, apart from an owner: "Mother's"."""
+    return _index_headings().get(re.sub(r"^\w+'s |[\W_]", "", text.lower()))
 
 
 def get_heading_kind(heading: str) -> str | None:

@@ -11,6 +11,11 @@ def parse_groups(text: str) -> dict[str, str]:
     return {word: group[0] for group in map(str.split, text.split(",")) for word in group}
 
 
+def parse_numbers(text: str) -> dict[str, int]:
+    """Map each word of the comma-separated groups in `text` to the number that starts its group."""
+    return {word: int(number) for word, number in parse_groups(text).items() if word != number}
+
+
 def _parse_expansions(text: str) -> dict[str, tuple[str, ...]]:
     groups = list(map(str.split, text.split(",")))
     return {group[0] + ending: tuple(group[1:]) for group in groups for ending in ("", "s")}
@@ -32,6 +37,36 @@ FUNCTION_WORDS = STOP_WORDS | parse_words(
     those though through thus too toward towards under until up upon us versus very via vs wasnt we
     werent what whatever when where whether which while who whom whose why will within without wont
     would wouldnt yet you your yours"""
+)
+
+MONTHS = parse_numbers(
+    """1 jan january, 2 feb february, 3 mar march, 4 apr april, 5 may, 6 jun june, 7 jul july,
+    8 aug august, 9 sep sept september, 10 oct october, 11 nov november, 12 dec december"""
+)
+NUMBER_WORDS = {
+    word: str(number)
+    for word, number in parse_numbers(
+        """0 zero oh, 1 one, 2 two, 3 three, 4 four, 5 five, 6 six, 7 seven, 8 eight, 9 nine,
+        10 ten, 11 eleven, 12 twelve, 13 thirteen, 14 fourteen, 15 fifteen, 16 sixteen,
+        17 seventeen, 18 eighteen, 19 nineteen, 20 twenty, 30 thirty, 40 forty, 50 fifty, 60 sixty,
+        70 seventy, 80 eighty, 90 ninety"""
+    ).items()
+}
+# Before one of these, "at" is part of an address: "jo77 at gmail.com".
+MAIL_PROVIDERS = parse_words(
+    "aol gmail gmx hotmail icloud live mail msn outlook proton protonmail qq yahoo yandex ymail"
+)
+# These also occur inside a street's name: "Oak Park Ave". "Pk" abbreviates both Park and Pike.
+INNER_STREET_TYPES = parse_groups(
+    """pk park pike prk, path, run, rdg ridge, pt point, hts heights, hl hill, bnd bend, grv grove,
+    vw view, trce trace, holw hollow, lndg landing, mnr manor, crk creek, cmns commons, gln glen"""
+)
+STREET_TYPES = INNER_STREET_TYPES | parse_groups(
+    """st street str, ave avenue av, rd road, blvd boulevard blv, dr drive drv, ln lane,
+    ct court crt, pkwy parkway pky, pl place, ter terrace terr, cir circle circ, hwy highway,
+    rte route, sq square, trl trail, plz plaza, aly alley, cres crescent, expy expressway,
+    fwy freeway, tpke turnpike, xing crossing, cv cove, gdns gardens, way wy, row, loop, close,
+    mews, walk, quay, wharf"""
 )
 
 # A negation applies from the next word to the end of its clause.

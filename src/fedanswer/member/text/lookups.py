@@ -13,10 +13,14 @@ REQUIRED_LOOKUP = 2
 CARD_LENGTHS = range(13, 20)
 TAX_ID_LENGTH = 9
 
-# Brazilian CPF and CNPJ, British NINO in its printed form, Indian PAN and Italian fiscal code.
-FOREIGN_TAX_ID = re.compile(
+_MEDICARE_NUMBER = r"[1-9][L][L0-9][0-9][- ]?[L][L0-9][0-9][- ]?[L]{2}[0-9]{2}".replace(
+    "L", "AC-HJKMNP-RT-Y"
+)
+# Brazilian CPF and CNPJ, British NINO, Indian PAN, Italian fiscal code and US Medicare number.
+PRINTED_DOCUMENT_NUMBER = re.compile(
     r"(?<![\w-])(?:\d{2,3}\.\d{3}\.\d{3}(?:/\d{4})?-\d\d|[A-Z]{2}(?: \d\d){3} [A-D]"
-    r"|[A-Z]{3}[PCHFT][A-Z]\d{4}[A-Z]|[A-Z]{6}\d\d[A-Z]\d\d[A-Z]\d{3}[A-Z])(?!-?\w)"
+    r"|[A-Z]{3}[PCHFT][A-Z]\d{4}[A-Z]|[A-Z]{6}\d\d[A-Z]\d\d[A-Z]\d{3}[A-Z]"
+    rf"|(?P<medicare>{_MEDICARE_NUMBER}))(?!-?\w)"
 )
 _MASKED_SHAPE = re.compile(
     r"""\d{9} | [1-9]\d{12,18}  # US tax IDs, and cards.
@@ -27,10 +31,18 @@ _MASKED_SHAPE = re.compile(
     """,
     re.VERBOSE,
 )
-_IPV4_ADDRESS = re.compile(r"(?:\d{1,3}\.){3}\d{1,3}")
+_MIN_MASKED_LENGTH = 8
+# An amount, an IP address or a URL.
+_OTHER_KIND = re.compile(
+    r"^\$|^(?:\d{1,3}\[?\.\]?){3}\d{1,3}(?::\d+)?$|::|://|\w\w\.[a-z]{2,}(?:/|$)"
+)
 # Leading zeros do not count. Nor does a telephone's country code, unless it is North America's.
 _MASKED_NUMBER = re.compile(r"0*[1-9](?:\d{8}|\d{12,18})|\d{9}|\d{13,19}")
 _MASKED_NATIONAL_NUMBER = re.compile(r"(?:00|011)?[2-9]\d\d?0?\d{9}")
+# A record masks such a field even beside other groups: "483920174 01".
+_MASKED_FIELD = re.compile(
+    r"(?<![\w-])(?:\d{9}|\d\d-\d{7})(?![\w-])|(?<!\d)\d{3}\D\d\d\D\d{4}(?!\d)"
+)
 
 
 def canonicalize_value(value: str) -> str:
@@ -40,9 +52,9 @@ def canonicalize_value(value: str) -> str:
 
 def has_masked_shape(value: str) -> bool:
     """Return whether the unlabelled `value` could be a card, tax ID or identity number."""
-    if FOREIGN_TAX_ID.fullmatch(value.upper()):
+    if PRINTED_DOCUMENT_NUMBER.fullmatch(value.upper()):
         return True
-    is_other_kind = value.startswith(("+", "$")) or _IPV4_ADDRESS.fullmatch(value)
+    is_other_kind = value.startswith("+") or _OTHER_KIND.search(value)
     return not is_other_kind and _MASKED_SHAPE.fullmatch(canonicalize_value(value)) is not None
 
 
@@ -51,10 +63,14 @@ def classify_lookup(part: Part) -> int:
     kind, value = part.kind, part.value
     if kind not in ("identifier", "account", "phone"):
         return REQUIRED_LOOKUP if kind in MASKED_KINDS else NO_LOOKUP
-    if kind == "identifier" and has_masked_shape(value):
-        return REQUIRED_LOOKUP
     code = canonicalize_value(value)
+    if len(code) < _MIN_MASKED_LENGTH or "@" in value:
+        return NO_LOOKUP
+    if has_masked_shape(value):
+        return REQUIRED_LOOKUP if kind == "identifier" else OPTIONAL_LOOKUP
+    if _OTHER_KIND.search(value):
+        return NO_LOOKUP
     is_phone = kind == "phone" or "+" in value
-    if _MASKED_NUMBER.fullmatch(code) or (is_phone and _MASKED_NATIONAL_NUMBER.fullmatch(code)):
-        return OPTIONAL_LOOKUP
-    return OPTIONAL_LOOKUP if FOREIGN_TAX_ID.fullmatch(value.upper()) else NO_LOOKUP
+    is_masked = _MASKED_NUMBER.fullmatch(code) or _MASKED_FIELD.search(value)
+    is_masked = is_masked or (_MASKED_NATIONAL_NUMBER.fullmatch(code) if is_phone else None)
+    return OPTIONAL_LOOKUP if is_masked else NO_LOOKUP

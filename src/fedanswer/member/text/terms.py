@@ -8,10 +8,8 @@ from functools import lru_cache
 
 from xxhash import xxh3_64_intdigest
 
+from fedanswer.member.text.layout import MAX_AMOUNT_DIGITS, MIN_AMOUNT_DIGITS
 from fedanswer.member.text.words import split_words, stem_word
-
-MIN_AMOUNT_DIGITS = 3
-MAX_AMOUNT_DIGITS = 7
 
 
 def hash_key(key: str) -> int:
@@ -25,6 +23,11 @@ def get_masked_key(value: str) -> str:
     The kinds share a key, because a document often does not say which of them a number is.
     """
     return f"masked:{value}"
+
+
+def get_masked_shape_key(value: str) -> str:
+    """Return the second key of a value that no adjacent label shows to be a card or a tax ID."""
+    return f"masked_shape:{value.lstrip('0')}"
 
 
 def get_masked_last_four_key(card_number: str) -> str:

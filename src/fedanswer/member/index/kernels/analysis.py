@@ -10,9 +10,6 @@ from fedanswer.member.text import chunks as flag
 MAX_SENTENCE_BYTES = 500
 NEGATION_SCOPE_CHUNKS = 14
 _MAX_CHUNK_BYTES = 400
-_SEPARATOR_REACH = 8
-_SPELLING_LENGTH = 4  # "K as in kilo"
-_MAX_EDGE_GROUPS = 2
 
 
 class Chunks(NamedTuple):
@@ -83,61 +80,16 @@ def intern_chunks(entries: Array, slots: Array, hashes: Array, count: int, first
 
 
 @kernel
-def find_value_spans(chunks: Chunks, document_offsets: Array, spans: Array) -> int:
-    """Write each span that may hold values as its start, end and flags. Return their count."""
-    flags, count = chunks.flags, 0
-    for document in range(len(document_offsets) - 1):
-        start, stop = document_offsets[document], document_offsets[document + 1]
-        first, last = -2, -2
-        for index in range(start, stop):
-            is_value = flags[index] & flag.VALUE != 0
-            if flags[index] & flag.CODE:
-                neighbors = flags[max(index - 1, start)] | flags[min(index + 1, stop - 1)]
-                is_value = neighbors & flag.LETTERS != 0
-            if not is_value:
-                continue
-            margin = _SEPARATOR_REACH if flags[index] & flag.SEPARATOR else 0
-            bound = max(start, last)
-            left = _extend_span(flags, max(index - margin, bound), bound, -1)
-            # A frequent word can be an inner group, as in "gb82 west 1234".
-            is_bridged = left == last + 2 and last >= 0 and flags[last + 1] & flag.LETTERS != 0
-            if left > last + 1 and not is_bridged:
-                first, count = left, count + 1
-            first = min(first, max(index - margin, start))
-            while count > 1 and spans[count - 2, 1] >= first:
-                first, count = min(first, spans[count - 2, 0]), count - 1
-            if index + margin > last:
-                last = _extend_span(flags, min(index + margin, stop - 1), stop - 1, 1)
-            spans[count - 1, 0], spans[count - 1, 1] = first, last
-    for row in range(count):
-        first, last = spans[row, 0], spans[row, 1]
-        spans[row, 0], spans[row, 1] = chunks.starts[first], chunks.ends[last]
-        spans[row, 2] = flags[last] & ~flag.CLAUSE_END
-        for index in range(first, last):
-            spans[row, 2] |= flags[index]
-    return count
-
-
-@subroutine
-def _extend_span(flags: Array, edge: int, bound: int, step: int) -> int:
-    """Move `edge` toward `bound`, over every chunk whose reach includes it."""
-    distance, group_count = 1, 0
-    while distance <= min(flag.MAX_REACH, (bound - edge) * step):
-        index = edge + step * distance
-        current, reach = flags[index], flags[index] & flag.REACH
-        if current & flag.LETTER and index < max(edge, bound) and flags[index + 1] & flag.AS:
-            reach = _SPELLING_LENGTH
-            if step > 0:
-                index = min(index + _SPELLING_LENGTH - 1, bound)
-        if current & flag.STREET and step < 0:  # Only "Box" precedes its number.
-            reach = 1
-        if reach == 1 and current & flag.LETTERS and group_count >= _MAX_EDGE_GROUPS:
-            reach = 0
-        if reach >= distance:
-            edge, distance = index, 0
-            group_count = group_count + 1 if current & flag.LETTERS else 0
-        distance += 1
-    return edge
+def mark_values(chunks: Chunks, starts: Array, ends: Array) -> None:
+    """Flag the chunks that overlap the values, whose byte offsets `starts` ascend."""
+    index = 0
+    for row in range(len(starts)):
+        while chunks.starts[index + 1] <= starts[row]:
+            index += 1
+        last = index
+        while chunks.starts[last] < ends[row]:
+            chunks.flags[last] |= flag.VALUE
+            last += 1
 
 
 @kernel
@@ -170,7 +122,7 @@ def _choose_cut(chunks: Chunks, first: int) -> int:
             scope_end = index + NEGATION_SCOPE_CHUNKS
         score = (
             16 * (chunks.starts[index] - chunks.starts[first] > MAX_SENTENCE_BYTES // 3)
-            + 8 * (left & flag.REACH == 0 or right & flag.REACH == 0)
+            + 8 * (left & (flag.VALUE | flag.LABEL) == 0 or right & flag.VALUE == 0)
             + 4 * (index >= scope_end)
             + 2 * (left & flag.CLAUSE_END != 0 or right & flag.CLAUSE_OPENER != 0)
             + ((left | right) & flag.FUNCTION_WORD != 0)
@@ -212,7 +164,7 @@ def mark_negations(flags: Array, sentence_offsets: Array, is_negated: Array) -> 
 @subroutine
 def _is_label(flags: Array, index: int, clause_start: int, following: int) -> bool:
     """Return whether the negation at `index` is the "no" of "account no 48392017"."""
-    follows_label = index > clause_start and flags[index - 1] & flag.REACH != 0
+    follows_label = index > clause_start and flags[index - 1] & flag.LABEL != 0
     return bool(follows_label and following & flag.VALUE != 0)
 
 
@@ -252,7 +204,10 @@ def write_terms(
                         negations[sentence] |= 1 << count - start
                     terms[count] = sources.entry_terms[source]
                     count += 1
+        chunk_end = count
         for source in range(sources.value_offsets[sentence], sources.value_offsets[sentence + 1]):
-            terms[count] = sources.value_terms[source]
-            count += 1
+            terms[count], is_new = sources.value_terms[source], True
+            for index in range(start, chunk_end):  # A code with letters is also a word.
+                is_new &= terms[index] != terms[count]
+            count += is_new
         offsets[sentence + 1] = count = min(count, start + MAX_PASSAGE_TOKENS)

@@ -23,7 +23,7 @@ from fedanswer.common.protocol import grades, plans, query, replies
 from fedanswer.member.cache import find_cache_root
 from fedanswer.member.index import types as index_types
 from fedanswer.member.names import keys
-from fedanswer.member.text import chunks
+from fedanswer.member.text import chunks, layout
 from fedanswer.member.vectors import table
 
 Function = TypeVar("Function", bound=Callable[..., Any])
@@ -35,7 +35,8 @@ def _find_cache_directory() -> Path:
     paths = sorted(Path(__file__).parent.glob("*.py"))
     # Kernels embed constants of these modules.
     paths += [
-        Path(str(module.__file__)) for module in (chunks, grades, keys, query, replies, table)
+        Path(str(module.__file__))
+        for module in (chunks, layout, grades, keys, query, replies, table)
     ]
     paths += [Path(str(module.__file__)) for module in (index_types, plans)]
     identity = (

@@ -11,14 +11,14 @@ from itertools import pairwise
 from fedanswer.member.disclosure import split_sentences
 from fedanswer.member.names.alignment import split_words
 from fedanswer.member.names.people import is_given_name
-from fedanswer.member.text.identifiers import MIN_WHOLE_LENGTH
+from fedanswer.member.text.scanner.codes import MIN_WHOLE_LENGTH
 from fedanswer.member.text.values import Value, find_values
 from fedanswer.member.text.words import compact_text
 
 Span = tuple[int, int]
 
 _FIELD_GAP = re.compile(r"\W{1,3}(?:[A-Z]\w*(?: name)?\W{1,3})?")
-_LIST_GAP = re.compile(r"(?:[\d\s,&#-]|and\b)*+")
+_LIST_GAP = re.compile(r"(?:[\d\s,&#-]|and\b)*")
 _DATE = re.compile(r"(19\d|20[012])\d-(0[1-9]|1[012])-(0[1-9]|[12]\d|3[01])")
 
 

@@ -1,0 +1,194 @@
+"""Finds the words and codes that a label marks: passwords, answers, documents and diagnoses.
+
+Numeric secrets are masked from the chains of digits (`numbers`).
+"""
+
+import re
+from collections.abc import Iterator
+from functools import cache
+from typing import NamedTuple
+
+from fedanswer.member.disclosure.shapes import Mask, MaskRule
+from fedanswer.member.text.lexicon import NUMBER_WORDS
+from fedanswer.member.text.lookups import canonicalize_value
+from fedanswer.member.text.scanning import Scan, encode_label_kinds
+
+MAX_LABEL_DISTANCE = 80
+MIN_DOCUMENT_NUMBER_DIGITS = 5
+
+# What connects a label to its value.
+_FILLER = r"(?:yes|yeah|sure|ok|okay|uh|um|it's|it is|it was)\W"
+_REPLY = rf"[^.?\n]{{0,40}}\?\s(?:[\w ]{{1,24}}: |(?![\w ]{{1,24}}: ))(?:{_FILLER}+)*(?!{_FILLER})"
+_ADVERB = r"(?:now|also|still|just) "
+_VERB = r"(?:is|was|are|were|(?:changed|reset|set) to):? "
+_HEADING_END = r"(?: ?(?:\([^)]{1,40}\)|#|no\.))?"
+_COPULA = rf"(?: [\w']+){{0,5}}?{_HEADING_END}(?: {_VERB}| ?[:=] ?| - )(?:{_ADVERB}|(?!{_ADVERB}))"
+# A phrase that describes the label, whatever other labels it has: "used to open the account was".
+_DESCRIPTION = (
+    r",? (?:for|on|to|of|in|from|at|that|which|s?he|they|I|we|the|sent|given|shown|\w+ed)\b"
+    r"(?:(?:that|which) was|(?! (?:and|but|then|is|was|are|were)\b|, [a-z]+\d\w*,)"
+    r"[^.;|!?\n]|\.(?=\S)){0,120}?"
+    rf"(?: {_VERB}|: )(?:{_VERB})?(?:{_ADVERB}|(?!{_ADVERB}))"
+)
+# What a note says about a secret, as opposed to the secret itself.
+_NO_PREDICATE = (
+    r"(?!(?-i:[a-z]+ed|[a-z]+ly(?= \w)|reset|stolen|given|taken|sent|set|known|written|forgotten"
+    r"|weak|wrong|(?:in)?correct|(?:in)?valid|not|never|no|also|then|still|being|the|an?|in|on|to"
+    r"|too|that|and|or|of|by|for|at|with|been|unsuccessful|what|I|s?he|they|it|we|you)"
+    r"\b(?![\d@#$%*_]))"
+)
+_STATEMENT = rf"(?:{_REPLY}|{_COPULA}|{_DESCRIPTION}){_NO_PREDICATE}"
+
+# The values.
+_QUOTED = r"""(?:["'](?=:)|[\w ]{0,16})[ :=(,]{1,3}["'](?P<quoted>[^"\n]{1,120}?)["'](?!\w)"""
+_WORD = r"[^\s.,;:!?|]+"
+_CLAUSE = rf"(?P<clause>{_WORD}(?: (?!(?:and|but|so|which|who|in|on|since|last)\b){_WORD})"
+_FIELD = (
+    rf"(?: \d)?{_HEADING_END}: "
+    rf"(?P<field>\S{{1,256}}?(?: (?!and |but |was |is )[^\s:]{{1,40}}?){{0,5}}?)"
+    r"(?=; [^:;\n]{1,40}:| \| |\.?(?:\n|\Z)|\. )"
+)
+_SYMBOL_NAME = (
+    r"capital|(?:upper|lower) ?case|exclamation(?: point| mark)?|(?:dollar|pound|at) sign"
+    r"|hash(?:tag)?|underscore|asterisk|star|dash"
+)
+# The rest of a password that is read out: "tulip two two nine one", "sunshine with a capital S".
+_SPELLING = (
+    r"(?:,? (?:(?:followed by|with|and|plus|then|and then) (?:an? |the numbers? )?)?"
+    rf"(?:{_SYMBOL_NAME}|{'|'.join(NUMBER_WORDS)}"
+    r"|\d{1,4}(?![-/:]\d)|[b-hj-z]|[ai](?=,))(?![\w'])){0,24}"
+)
+_PARAPHRASE = (
+    rf"(?P<paraphrase>(?:her|his|my|their|our|(?:the )?same as|based on|spelled|{_SYMBOL_NAME}"
+    r"|an? (?:combination|mix)|the (?:\w+'s|first|last|name|word|year|date|day|street|city|town))\b"
+    r"(?:(?!,? (?:but|so|which|who|because|and(?! (?:her|his|my|their|an?|the year|\d+)\b))\b)"
+    r"[^.;|!?\n]){1,100})"
+)
+_DOCUMENT_NUMBER = (
+    r"(?!\(?\d{3}\W{1,2}\d{3}-\d{4}\b)(?P<code>(?-i:[A-Z]{0,6}[ -]?|[a-z]{1,2})\d[\dA-Z]{0,19}"
+    r"(?:(?:[-. ]|[- ](?-i:[A-Z]{2})(?=\d\d?\b))\d[\dA-Z]{0,9}(?![/:\dA-Z])){0,5})"
+)
+_PASSPORT_NUMBER = r"\b(?P<code>(?-i:[A-Z]\d{7,14}|[A-Z]{2}\d{7}))\b"
+# A word with a digit or symbol that is no address, handle, ordinal, hexadecimal code or wallet.
+_PASSWORD = (
+    r"(?<![\w@$#%!&*.-])(?![@$]|[\da-f]+\b|0x)(?=\S{0,24}?[a-z]{2})(?=[A-Za-z]*[\d#%&*$@])"
+    r"(?P<password>[\w@$#%!&*]{6,24})(?![\w@$#%!&*]|[./-]\w)"
+)
+
+
+class _Rule(NamedTuple):
+    """The last group of `source` is the value. It is matched from the end of a label of `kinds`."""
+
+    kinds: tuple[str, ...]
+    source: str
+    is_certain: bool = True  # Otherwise the value may be an account.
+
+
+_DOCUMENTS = ("tax_id", "identity_document")
+_RULES = [
+    _Rule(
+        _DOCUMENTS,
+        rf"(?:{_REPLY}|(?:[\s:#=.,()\"'-]|(?:numbers?|num|no|is|was|card|id"
+        rf"|(?-i:[A-Z]{{2}}(?=\)| #)))\b){{0,10}}){_DOCUMENT_NUMBER}",
+    ),
+    _Rule(("identity_document",), rf"(?:{_DESCRIPTION}|{_HEADING_END}: ){_DOCUMENT_NUMBER}", False),
+    _Rule(("identity_document",), rf"[^.;|\n]{{0,80}}?{_PASSPORT_NUMBER}", False),
+    _Rule(("tax_id",), rf"{_DESCRIPTION}(?=(?-i:[A-Z])){_DOCUMENT_NUMBER}", False),
+    # Not "device ID" or "case ID". Among a party's fields, it is always a document.
+    _Rule(
+        ("id",),
+        r"(?<!\w id)[ :#]{1,3}(?P<code>[a-z]\d{7,14}\b|(?<=; id )[^\s;.]+(?: [^\sa-z;.]+)*)",
+    ),
+    _Rule(
+        ("password",),
+        rf"{_QUOTED}|(?:{_STATEMENT}|,? (?:to |of |as |\()?"
+        r"(?=\S{0,64}[\d@#$%*_]|\S{1,64}!\S|(?-i:[A-Za-z]*[a-z][A-Z]|[A-Z][a-z]+[!.,;)])))"
+        rf"(?P<token>\S{{0,256}}[^\s.,;)]{_SPELLING})",
+    ),
+    _Rule(("pin",), rf"(?:{_STATEMENT}|,? )(?P<token>(?-i:(?=\d*[A-Z]+\d)[A-Z\d]{{5,8}}))(?!-?\w)"),
+    _Rule(
+        ("password", "pin", "security_answer"),
+        rf"(?:{_REPLY}|{_COPULA}|{_DESCRIPTION}){_PARAPHRASE}",
+    ),
+    _Rule(("password", "security_answer"), _FIELD),
+    _Rule(
+        ("security_answer",),
+        rf"(?:{_STATEMENT}|,? \(?(?=(?-i:[A-Z][a-z]))){_CLAUSE}{{0,23}})|{_QUOTED}",
+    ),
+    _Rule(("security_answer",), rf"[^\n]{{0,80}}?[;|?\n] ?answer{_FIELD}"),
+    _Rule(
+        ("login",),
+        r"(?: (?:is|was|are|were|details|info)){0,2}[ :=]{1,3}"
+        rf"[\w.@+-]{{2,64}}(?::| ?/ ?)(?-i:{_PASSWORD})",
+    ),
+    _Rule(
+        ("diagnosis",),
+        rf"(?:(?<!sis|ion) |:? ?(?<=: )| (?:of|is|was) )(?!th(?:e|is|at) ){_CLAUSE}{{0,4}})",
+    ),
+]
+_MASK_RULES: dict[str, MaskRule] = {
+    "tax_id": "tax_id",
+    "identity_document": "identity_document",
+    "id": "identity_document",
+    "diagnosis": "health_condition",
+}
+LABEL_KINDS = encode_label_kinds(*[kind for rule in _RULES for kind in rule.kinds])
+
+# A password's label ends with its clause, at another value's label, or at a proper noun.
+_NEARBY_TOKEN = (
+    r"[.?!;]\s|\n|\b(?i:and|but|then|by|via|on|at)\b"
+    r"|\b(?i:user\w*|login|id|device|phone|handle|name|alias|e-?mail)\b"
+    rf"|{_PASSWORD}|\b[A-Z][a-z]+\b"
+)
+_BEFORE_LABEL = (
+    rf"(?:{_PASSWORD}[\"']?,? (?:as|is|was|for)"
+    r"|\b(?:us(?:e[sd]?|ing)|chose|picked|set) "
+    r"(?P<paraphrase>(?:her|his|my|their)(?: [\w']+){1,6}?)"
+    r" (?:as|for)) (?:an?|the|my|his|her|their)(?: [A-Za-z]+){0,2} \Z"
+)
+_IN_URL = re.compile(r"://[^\s/:@]{1,64}:(?P<password>[^\s/]{1,64})@")
+_compile_pattern = cache(re.compile)  # On demand, because most questions have no label.
+
+
+@cache
+def _compile_rules(kind: str) -> list[tuple[re.Pattern[str], bool]]:
+    rules = [rule for rule in _RULES if kind in rule.kinds]
+    return [(re.compile(rule.source, re.IGNORECASE), rule.is_certain) for rule in rules]
+
+
+def _create_mask(match: re.Match[str], rule: MaskRule = "secret") -> Mask:
+    return Mask(*match.span(match.lastgroup or 0), rule)
+
+
+def find_labelled_masks(scan: Scan) -> Iterator[Mask]:
+    """Yield the masks of the values of the labels of `scan`. They may overlap."""
+    text = scan.text
+    for kind, start, end in scan.list_labels(LABEL_KINDS):
+        rule = _MASK_RULES.get(kind, "secret")
+        for pattern, is_certain in _compile_rules(kind):
+            if not (match := pattern.match(text, end)):
+                continue
+            if match.lastgroup != "code":
+                yield _create_mask(match, rule)
+            elif sum(map(str.isdigit, match["code"])) >= MIN_DOCUMENT_NUMBER_DIGITS:
+                value = canonicalize_value(match["code"])
+                yield Mask(*match.span("code"), rule, value=value, is_certain=is_certain)
+        if kind in ("password", "pin"):
+            window = max(0, start - MAX_LABEL_DISTANCE), start
+            yield from map(_create_mask, _compile_pattern(_BEFORE_LABEL).finditer(text, *window))
+        if kind == "password":
+            yield from _find_nearby_passwords(text, end)
+
+
+def _find_nearby_passwords(text: str, start: int) -> Iterator[Mask]:
+    """Yield passwords by their shape, whatever words connect them to the label before `start`."""
+    pattern = _compile_pattern(_NEARBY_TOKEN)
+    for match in pattern.finditer(text, start, start + 2 * MAX_LABEL_DISTANCE):
+        if not match["password"] or match.start() > start + MAX_LABEL_DISTANCE:
+            break
+        yield _create_mask(match)
+
+
+def find_url_passwords(text: str) -> Iterator[Mask]:
+    """Yield the password of each "scheme://user:password@host"."""
+    return map(_create_mask, _IN_URL.finditer(text))

@@ -1,0 +1,55 @@
+"""The scanner's passes, in order. The caller sets `text`, `length` and `dictionary`."""
+
+from fedanswer.member.text import layout
+from fedanswer.member.text.layout import Workspace
+from fedanswer.member.text.scanner.chains import find_chains
+from fedanswer.member.text.scanner.clauses import collect_labels
+from fedanswer.member.text.scanner.dictation import read_dictations
+from fedanswer.member.text.scanner.formats import mark_formats
+from fedanswer.member.text.scanner.hints import find_hints
+from fedanswer.member.text.scanner.internet import starts_unspaced_sentence
+from fedanswer.member.text.scanner.parts import add_part_terms
+from fedanswer.member.text.scanner.words import find_labels, split_words
+from fedanswer.member.text.scanner.written import read_written_values
+
+HAS_HINTS = 4  # Set in the result of `scan_part` if Python may find a longer value.
+
+_COMMA = ord(",")
+
+
+def _read_written_text(scan: Workspace) -> None:
+    text = scan.text
+    for index in range(layout.PADDING):
+        text[scan.length + index] = 0
+    scan.reading_size = scan.value_count = scan.term_count = scan.hint_count = 0
+    scan.label_count = scan.label_kinds = scan.group_count = scan.link_count = 0
+    split_words(scan)
+    for index in range(scan.word_count):
+        start = scan.words[index].start
+        if text[start - 1] in b"." and starts_unspaced_sentence(scan, start):
+            text[start - 1] = _COMMA  # So that no value includes it.
+    find_labels(scan)
+    read_written_values(scan)
+    find_hints(scan)
+
+
+def scan_document(scan: Workspace) -> int:
+    """Find the labels, values, terms, hints and chains of a document or a question."""
+    _read_written_text(scan)
+    mark_formats(scan)
+    read_dictations(scan)
+    for index in range(scan.value_count):
+        scan.values[index].labels = collect_labels(scan, scan.values[index].start)
+    find_chains(scan)
+    return 0
+
+
+def scan_part(scan: Workspace) -> int:
+    """Return the `add_part_terms` of a part of `scan.part_kind`, with HAS_HINTS if it applies."""
+    _read_written_text(scan)
+    read_dictations(scan)
+    status = add_part_terms(scan)
+    for index in range(scan.hint_count):
+        if scan.hints[index].kind != layout.DOCUMENT_HINT:
+            status |= HAS_HINTS
+    return status

@@ -1,0 +1,105 @@
+"""Divides the text into words, and finds them and their phrases in the dictionary."""
+
+from fedanswer.member.text import layout
+from fedanswer.member.text.layout import Entry, Workspace
+from fedanswer.member.text.scanner.characters import (
+    LOWER_CASE,
+    is_alphanumeric,
+    is_digit,
+    is_letter,
+    skip_digits,
+    skip_letters,
+)
+
+SLOT_COUNT = 1 << 13
+_KEY_MASK = (1 << 55) - 1  # No product overflows, so both modes of execution agree.
+_SPACE = ord(" ")
+_MIN_ATTACHED_DIGITS = 3  # A label may touch its number, as in "SSN536228174".
+
+
+def extend_key(key: int, character: int) -> int:
+    """Return the key of a phrase that has the letter, digit or space `character` appended."""
+    return (131 * key + (character | LOWER_CASE)) & _KEY_MASK
+
+
+def find_entry(scan: Workspace, key: int) -> Entry:
+    """Return the entry of `key`, or else the empty slot in which it would be."""
+    slot = ((key ^ key >> 28) & 0xFFFFFFF) * 0x9E3779B1 >> 19 & SLOT_COUNT - 1
+    while scan.dictionary[slot].key != key and scan.dictionary[slot].key != 0:
+        slot = (slot + 1) & SLOT_COUNT - 1
+    return scan.dictionary[slot]
+
+
+def find_word_entry(scan: Workspace, start: int, end: int) -> Entry:
+    key = 0
+    for index in range(start, end):
+        key = extend_key(key, scan.text[index])
+    return find_entry(scan, key)
+
+
+def match_word(scan: Workspace, start: int, flags: int) -> int:
+    """Match all the letters at `start`, if they are a word with one of `flags`."""
+    end = skip_letters(scan.text, start)
+    return end if end > start and find_word_entry(scan, start, end).flags & flags else 0
+
+
+def split_words(scan: Workspace) -> None:
+    """Fill `scan.words`, and append an empty word at the end of the text."""
+    text, length, count, end = scan.text, scan.length, 0, 0
+    while end < length:
+        start, key, flags = end, 0, 0
+        if is_letter(text[end]):
+            while is_letter(text[end]):
+                key = extend_key(key, text[end])
+                end += 1
+        elif is_digit(text[end]):
+            end, flags = skip_digits(text, end), layout.DIGITS
+            key = text[start] if end == start + 1 else 0
+        else:
+            end += 1
+            continue
+        word, entry = scan.words[count], find_entry(scan, key)
+        word.start, word.end = start, end
+        word.flags, word.number = flags | entry.flags, entry.number
+        count += 1
+    word = scan.words[count]
+    word.start, word.end, word.flags, word.number = length, length, 0, 0
+    scan.word_count = count
+
+
+def find_labels(scan: Workspace) -> None:
+    """Fill `scan.labels` with the labels that no longer one contains: "zip code", not "code"."""
+    previous_end = 0
+    for index in range(scan.word_count):
+        word = scan.words[index]
+        if not word.flags & (layout.ANY_LABEL | layout.PHRASE_PREFIX):
+            continue
+        if not is_alphanumeric(scan.text[word.start - 1]):
+            _read_label(scan, index)
+            label = scan.labels[scan.label_count]
+            if label.end > previous_end:
+                previous_end = label.end
+                scan.label_kinds |= label.kinds
+                scan.label_count += 1
+
+
+def _read_label(scan: Workspace, index: int) -> None:
+    """Write the longest label that starts at word `index` to the next row, or else an end of 0."""
+    text, label, key = scan.text, scan.labels[scan.label_count], 0
+    label.start, label.end, label.is_used = scan.words[index].start, 0, False
+    while index < scan.word_count:
+        end = scan.words[index].end
+        for offset in range(scan.words[index].start, end):
+            key = extend_key(key, text[offset])
+        flags = find_entry(scan, key).flags
+        if flags & layout.ANY_LABEL and (
+            not is_alphanumeric(text[end]) or skip_digits(text, end) - end >= _MIN_ATTACHED_DIGITS
+        ):
+            label.end, label.kinds = end, flags & layout.ANY_LABEL
+        index += 1
+        gap = scan.words[index].start - end
+        is_initial = end - scan.words[index - 1].start == 1  # "U.S. Code"
+        if not flags & layout.PHRASE_PREFIX or gap > 1 + is_initial:
+            return
+        if gap:
+            key = extend_key(key, _SPACE)

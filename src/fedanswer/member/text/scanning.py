@@ -1,0 +1,189 @@
+"""Runs the scanner on a text, and holds what it found."""
+
+import re
+import struct
+import threading
+import unicodedata
+from collections.abc import Callable, Iterator
+from functools import cache
+from pathlib import Path
+
+import msgspec
+from anyascii import anyascii
+
+from fedanswer.common.protocol import query
+from fedanswer.member.cache import map_cached_file
+from fedanswer.member.native.library import NativeLibrary, hash_sources
+from fedanswer.member.native.structs import Struct
+from fedanswer.member.text import layout
+from fedanswer.member.text.dictionary import build_dictionary
+from fedanswer.member.text.layout import PADDING, ROWS_PER_CHARACTER, Workspace
+from fedanswer.member.text.scanner.entry_points import scan_document, scan_part
+from fedanswer.member.text.scanner.parts import PART_KINDS
+
+_DIRECTORY = Path(__file__).parent
+_DICTIONARY_SOURCES = [
+    _DIRECTORY / name
+    for name in ("dictionary.py", "labels.toml", "layout.py", "lexicon.py", "scanner/words.py")
+]
+SCANNER = NativeLibrary(
+    [scan_document, scan_part],
+    [
+        *_DIRECTORY.glob("scanner/*.py"),
+        *(_DIRECTORY / "layout.py", _DIRECTORY / "lookups.py", Path(query.__file__)),
+    ],
+)
+
+_RETAINED_CAPACITY = 1 << 15  # A longer text has memory of its own, which is then released.
+_NON_ASCII = re.compile("[^\\x00-\\x7f]")
+_ROW_FORMATS: dict[type[Struct], struct.Struct] = {
+    row_type: struct.Struct(f"{len(row_type.__annotations__)}q")
+    for row_type in (layout.ValueRow, layout.Term, layout.Label, layout.Hint, layout.Link)
+}
+_VALUE_SIZE, _TERM_SIZE, _LABEL_SIZE, _HINT_SIZE, _LINK_SIZE = (
+    row_format.size for row_format in _ROW_FORMATS.values()
+)
+
+
+class Scan(msgspec.Struct, frozen=True, gc=False):
+    """A copy of the results in a `Workspace`, whose offsets are those of `text`."""
+
+    text: str
+    values: bytes
+    terms: bytes
+    labels: bytes
+    hints: bytes
+    links: bytes
+    readings: bytes
+    label_kinds: int
+
+    def __repr__(self) -> str:
+        return f"Scan(length={len(self.text)})"
+
+    def list_labels(self, kinds: int = layout.ANY_LABEL) -> list[tuple[str, int, int]]:
+        """Return the kind, start and end of each label that has one of the bits `kinds`."""
+        return [
+            (kind, start, end)
+            for start, end, own_kinds, _ in unpack_rows(layout.Label, self.labels)
+            if own_kinds & kinds
+            for kind in sorted(decode_label_kinds(own_kinds & kinds))
+        ]
+
+
+def unpack_rows(row_type: type[Struct], rows: bytes) -> Iterator[tuple[int, ...]]:
+    """Yield the fields of each row."""
+    return _ROW_FORMATS[row_type].iter_unpack(rows)
+
+
+def encode_label_kinds(*kinds: str) -> int:
+    return sum(1 << layout.LABEL_KINDS.index(kind) for kind in set(kinds))
+
+
+@cache
+def decode_label_kinds(bits: int) -> frozenset[str]:
+    return frozenset(kind for bit, kind in enumerate(layout.LABEL_KINDS) if bits >> bit & 1)
+
+
+@cache
+def hash_scanner_sources() -> str:
+    """Return a digest that changes with any rule or word that the scanner reads."""
+    return hash_sources({*_DIRECTORY.glob("scanner/*.py"), *_DICTIONARY_SOURCES})
+
+
+@cache
+def load_dictionary() -> bytearray:
+    """Return the rows of `Workspace.dictionary`."""
+    digest = hash_sources(_DICTIONARY_SOURCES)
+    return bytearray(map_cached_file(f"dictionary-{digest[:16]}.bin", build_dictionary))
+
+
+class _ScannedCharacters(dict[int, int]):
+    """The byte that the scanner reads for each code point."""
+
+    def __missing__(self, code: int) -> int:
+        character = chr(code)
+        if character.isascii():
+            byte = code
+        elif not character.isalpha():
+            is_currency = unicodedata.category(character) == "Sc"
+            other = layout.BULLET if character == "\u2022" else layout.OTHER_SYMBOL
+            byte = layout.CURRENCY_SIGN if is_currency else other
+        elif (code < 0x250 or 0x1E00 <= code < 0x1F00) and anyascii(character).isalpha():
+            byte = ord(anyascii(character)[0])
+        elif code < 0x530:
+            byte = (
+                layout.FOREIGN_LETTER + ord(character.casefold()[0]) % layout.FOREIGN_LETTER_COUNT
+            )
+        else:
+            byte = layout.OTHER_LETTER
+        if code <= 0xFFFF:
+            self[code] = byte
+        return byte
+
+
+_SCANNED_CHARACTERS = _ScannedCharacters()
+
+
+def _encode_text(text: str) -> bytes:
+    if not text.isascii():
+        text = _NON_ASCII.sub(lambda match: chr(_SCANNED_CHARACTERS[ord(match[0])]), text)
+    return text.encode("latin-1")
+
+
+class _Memory:
+    """A workspace for a text of up to `capacity` characters, and its arrays by name."""
+
+    def __init__(self, capacity: int) -> None:
+        self.workspace = Workspace()
+        self.workspace.attach_array("dictionary", load_dictionary())
+        self.workspace.allocate_array("text", capacity + 2 * PADDING, offset=PADDING)
+        self.arrays = {
+            name: self.workspace.allocate_array(name, count * (capacity + PADDING))
+            for name, count in ROWS_PER_CHARACTER.items()
+        }
+
+    def run_scanner(self, entry_point: Callable[[Workspace], int], text: str) -> int:
+        self.workspace.length = len(text)
+        self.workspace.text[: len(text)] = _encode_text(text)
+        return SCANNER.call_function(entry_point, self.workspace, len(text))
+
+
+class _ThreadMemory(threading.local):
+    retained: _Memory | None = None
+
+    def reserve_memory(self, capacity: int) -> _Memory:
+        if capacity > _RETAINED_CAPACITY:
+            return _Memory(capacity)
+        if self.retained is None:
+            self.retained = _Memory(_RETAINED_CAPACITY)
+        return self.retained
+
+
+_reserve_memory = _ThreadMemory().reserve_memory
+
+
+def scan_text(text: str) -> Scan:
+    """Return the values, terms, labels, hints and chains of normalized `text`."""
+    memory = _reserve_memory(len(text))
+    memory.run_scanner(scan_document, text)
+    workspace, arrays = memory.workspace, memory.arrays
+    return Scan(
+        text,
+        arrays["values"][: workspace.value_count * _VALUE_SIZE],
+        arrays["terms"][: workspace.term_count * _TERM_SIZE],
+        arrays["labels"][: workspace.label_count * _LABEL_SIZE],
+        arrays["hints"][: workspace.hint_count * _HINT_SIZE],
+        arrays["links"][: workspace.link_count * _LINK_SIZE],
+        arrays["readings"][: workspace.reading_size],
+        workspace.label_kinds,
+    )
+
+
+def find_part_terms(kind: query.PartKind, text: str, lookup: int) -> tuple[int, list[int]]:
+    """Return the result of `scan_part` for normalized `text`, and the part's alternative terms."""
+    memory = _reserve_memory(len(text))
+    workspace = memory.workspace
+    workspace.part_kind, workspace.lookup = PART_KINDS[kind], lookup
+    status = memory.run_scanner(scan_part, text)
+    value = workspace.values[workspace.value_count - 1]
+    return status, [workspace.terms[row].value for row in range(value.term_start, value.term_end)]
