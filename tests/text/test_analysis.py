@@ -156,6 +156,6 @@ def test_terms_are_unchanged_by_table_growth_and_eviction(monkeypatch):
     monkeypatch.setattr(chunk_table, "MAX_ENTRIES", 10_000)
     words = [f"w{index:05}{'x' * (index % 13)}" for index in range(12_000)]
     for count in (3_000, 3_000, 12_000, 12_000):
-        batch = analyze_documents([Document("1", " ".join(words[:count]))])
+        batch = analyze_documents([Document("1", ", ".join(words[:count]))])
         expected = dict.fromkeys(map(hash_word, words[:count]))
         assert [term for term in batch.terms.tolist() if term in expected] == list(expected)

@@ -134,6 +134,8 @@ def _read_table(lines: list[str], start: int) -> Rewrite:
 def _is_header(cells: list[str], is_prose: bool) -> bool:
     known_count = _score_headings(cells)[1]
     data_count = sum(not _is_heading_shape(cell) for cell in cells if cell)
+    if known_count == 1 and max(cell.count(" ") for cell in cells) > 1:
+        return False
     return known_count > 2 * data_count and (not is_prose or 2 * known_count >= len(cells))
 
 
