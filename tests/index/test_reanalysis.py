@@ -22,7 +22,7 @@ TEXT = "Account 48392017 is a mule. Project Heron watches it."
 def test_index_of_an_earlier_analyzer_is_rebuilt(tmp_path, monkeypatch, version_name):
     with monkeypatch.context() as patch:
         patch.setattr(building, version_name, getattr(building, version_name) - 1)
-        patch.setattr(analysis, "list_span_keys", lambda text, flags: [])
+        patch.setattr(analysis.ValueTable, "add_scan", lambda *_: None)
         with open_collection(tmp_path) as collection:
             add_texts(collection, note=TEXT)
             assert find_ids(collection, subjects=["account:48392017"]) == []
