@@ -3,7 +3,12 @@
 from collections.abc import Sequence
 from typing import NamedTuple
 
-from fedanswer.importers.markings import MarkingColumns, find_marking_columns, normalize_name
+from fedanswer.importers.markings import (
+    MarkingColumns,
+    find_marking_columns,
+    normalize_name,
+    read_nested_marking,
+)
 from fedanswer.importers.options import ColumnMap
 from fedanswer.importers.parties import PARTY_FIELDS, format_party
 from fedanswer.importers.source import InputError
@@ -71,7 +76,12 @@ class Layout(NamedTuple):
         if not fields.keys().isdisjoint(PARTY_FIELDS):
             party = format_party((field, fields.get(field)) for field in PARTY_FIELDS)
             fields["title"] = _join_paragraphs([fields.get("title"), party])
-        return fields | self.markings.read_markings(cells, fields.get("type"))
+        fields |= self.markings.read_markings(cells, fields.get("type"))
+        if nested := [cell for cell in cells if isinstance(cell, dict | list)]:
+            is_sar, is_restricted = read_nested_marking(nested)
+            fields["is_restricted"] = is_restricted or fields.get("is_restricted")
+            fields["type"] = "sar" if is_sar else fields.get("type")
+        return fields
 
 
 def _join_paragraphs(values: Sequence[object]) -> str:

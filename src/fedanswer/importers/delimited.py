@@ -19,10 +19,11 @@ def read_rows(source: Source) -> Rows:
     # A header of one column fits every delimiter, and then the first one applies.
     delimiters = "\t,;|" if source.options.file_format == "tsv" else ",\t;|"
     readings = [[split_line(line, delimiter) for line in first_lines] for delimiter in delimiters]
-    delimiter_index, line_index = find_header(readings, source.options)
+    delimiter_index, line_index = find_header(readings, source)
     body = chain(first_lines[line_index + 1 :], lines)
     rows = _split_rows(body, delimiters[delimiter_index], header_line_number=line_index + 1)
-    yield from read_table(source, readings[delimiter_index][line_index], rows)
+    *preamble, header = readings[delimiter_index][: line_index + 1]
+    yield from read_table(source, header, rows, preamble)
 
 
 def split_line(line: str, delimiter: str) -> list[str]:

@@ -2,12 +2,15 @@
 
 import re
 from collections.abc import Mapping
+from decimal import Decimal
 from functools import lru_cache
 from typing import Any
+from uuid import UUID
 
 from msgspec.structs import replace
 
 from fedanswer.common.protocol.document import (
+    INPUT_FIELDS,
     MAX_DOCUMENT_ID_LENGTH,
     MAX_DOCUMENT_LENGTH,
     Document,
@@ -44,7 +47,8 @@ def parse_document(record: object, options: ImportOptions = DEFAULT_OPTIONS) -> 
         FedanswerError: with a message that names the field and never its value.
     """
     if isinstance(record, Document):
-        record = {field: getattr(record, field) for field in record.__struct_fields__}
+        document = parse_document({name: getattr(record, name) for name in INPUT_FIELDS}, options)
+        return replace(document, alias_ids=record.alias_ids) if record.alias_ids else document
     if not isinstance(record, Mapping):
         raise InputError("invalid_document", f"expected an object, got {type(record).__name__}")
     layout = get_layout(tuple(record), options.column_map)
@@ -67,14 +71,14 @@ def build_document(
     text = _parse_string("text", main_text, MAX_DOCUMENT_LENGTH)
     title = created_at = None
     if not is_blank(value := fields.get("title")):
-        title = _parse_string("title", _format_integer(value), MAX_DOCUMENT_LENGTH)
+        title = _parse_string("title", _format_key(value), MAX_DOCUMENT_LENGTH)
     if not is_blank(value := fields.get("created_at")) and value not in _NULL_DATES:
         created_at = parse_timestamp(value, options.date_order)
     if id_prefix is None:
         if isinstance(fields.get("id"), FormattedNumber):
             cause = "id is a number whose cell format displays other text; store it as text"
             raise InputError("invalid_document", cause)
-        document_id = _parse_string("id", _format_integer(fields.get("id")), MAX_DOCUMENT_ID_LENGTH)
+        document_id = _parse_string("id", _format_key(fields.get("id")), MAX_DOCUMENT_ID_LENGTH)
         check_document_id(document_id)
     else:
         document_id = derive_id(id_prefix, text, title, created_at)
@@ -117,8 +121,10 @@ def is_blank(value: object) -> bool:
     return value is None or (isinstance(value, str) and (not value or value.isspace()))
 
 
-def _format_integer(value: object) -> object:
-    return str(value) if type(value) is int else value
+def _format_key(value: object) -> object:
+    if isinstance(value, Decimal):
+        return f"{value:f}" if value != value.to_integral_value() else str(int(value))
+    return str(value) if type(value) is int or isinstance(value, UUID) else value
 
 
 def _parse_string(field: str, value: object, max_length: int) -> str:

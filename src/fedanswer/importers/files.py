@@ -2,32 +2,41 @@
 
 import dataclasses
 import gzip
-import os
+import io
 import sys
 import zipfile
 import zlib
-from collections.abc import Callable, Iterable, Iterator
+from collections.abc import Callable, Collection, Iterable, Iterator
 from contextlib import ExitStack, closing
 from importlib import import_module
 from pathlib import Path, PurePath
-from typing import BinaryIO, cast, get_args
+from typing import BinaryIO, get_args
 
 from msgspec.structs import replace
 
 from fedanswer.common.errors import UsageError
+from fedanswer.importers.compression import open_gzip, open_zip_member
 from fedanswer.importers.identity import IdRegistry
+from fedanswer.importers.markings import UNMARKED, Marking, read_name_marking, read_whole_marking
 from fedanswer.importers.options import DEFAULT_OPTIONS, FileFormat, ImportOptions
 from fedanswer.importers.plain_text import is_table
-from fedanswer.importers.source import InputError, RejectedRow, Rows, Source, report_damage
+from fedanswer.importers.source import (
+    MAX_BUFFERED_BYTES,
+    ExpansionBudget,
+    InputError,
+    RejectedRow,
+    Rows,
+    Source,
+    mark_rows,
+    report_damage,
+)
 
 MAX_ARCHIVE_DEPTH = 3
-MAX_ARCHIVE_BYTES = 64 * 2**30
-# Text compresses less than tenfold. An archive that expands to less than 64 MiB is always read.
-MAX_EXPANSION_RATIO = 200
-MIN_LIMITED_BYTES = 64 * 2**20
+MIN_MEMBER_BYTES = 4096  # What a member costs of the expansion budget, even if it is empty.
 
 _STANDARD_INPUT = Path("-")
 _ROWS_PER_PROGRESS_REPORT = 1000
+_RANDOM_ACCESS_SUFFIXES = (".zip", ".docx", ".xlsx", ".parquet")
 # Each module defines `read_rows(source)`, and is imported on first use to keep start-up short.
 _MODULE_BY_FORMAT: dict[FileFormat, str] = {
     "csv": "delimited",
@@ -45,7 +54,7 @@ _MODULE_BY_FORMAT: dict[FileFormat, str] = {
     "eml": "mail",
     "mbox": "mail",
 }
-_FORMAT_BY_SUFFIX: dict[str, FileFormat] = {
+FORMAT_BY_SUFFIX: dict[str, FileFormat] = {
     **{f".{name}": name for name in get_args(FileFormat)},
     ".ndjson": "jsonl",
     ".md": "txt",
@@ -57,21 +66,26 @@ def read_documents(
     paths: Iterable[str | Path],
     options: ImportOptions = DEFAULT_OPTIONS,
     report_progress: Callable[[int], object] = lambda byte_count: None,
+    skipped_formats: Collection[FileFormat] = (),
 ) -> Rows:
     """Yield every record of `paths` as a Document or a RejectedRow, in a deterministic order.
 
     A path is a file, a directory, a pipe, or `-` for standard input. `report_progress` receives
-    increments in bytes that sum to `get_total_bytes(paths)`.
+    increments in bytes that sum to `get_total_bytes(paths)`. A file of `skipped_formats` is not
+    read, and gives a rejection with the code `skipped_format`.
 
     Raises:
         UsageError: before the first row, if a path does not exist.
         OSError: if a directory cannot be listed.
     """
     with closing(IdRegistry()) as id_registry:
-        for path in _list_files(paths):
+        for root, path in list_files(paths):
             # A file name may hold bytes that are not UTF-8, which a report could not encode.
             name = str(path).encode(errors="replace").decode()
-            rows = _read_file(path, name, options, id_registry, report_progress)
+            marking = _apply_options(read_path_marking(root, path), options)
+            source = Source(name, io.BytesIO(), options, id_registry, marking=marking)
+            source.skipped_formats = skipped_formats
+            rows = _read_file(path, source, report_progress)
             yield from _report_failure(name, rows)
 
 
@@ -92,20 +106,39 @@ def _report_failure(name: str, rows: Rows) -> Rows:
 def get_total_bytes(paths: Iterable[str | Path]) -> int | None:
     """Return the size of all files under `paths`, or None if one is a pipe."""
     total_bytes = 0
-    for path in _list_files(paths):
+    for _, path in list_files(paths):
         if not path.is_file():
             return None
         total_bytes += path.stat().st_size
     return total_bytes
 
 
-def _list_files(paths: Iterable[str | Path]) -> Iterator[Path]:
+def read_path_marking(root: Path, path: Path) -> Marking:
+    """Return the marking of the file `path`, which is `root` or under it.
+
+    A directory above `root`, such as a project's, must be named by a marking alone.
+    """
+    names = (root.resolve().name, root.name, *path.relative_to(root).parts, path.resolve().name)
+    ancestors = {*root.absolute().parts, *path.resolve().parts}
+    return UNMARKED.combine(*map(read_name_marking, names), *map(read_whole_marking, ancestors))
+
+
+def _apply_options(marking: Marking, options: ImportOptions) -> Marking:
+    """`--type` and `--column is_restricted=` override what a path says."""
+    return Marking(
+        marking.is_sar and not options.default_type,
+        marking.is_restricted and ("is_restricted", "") not in options.column_map,
+    )
+
+
+def list_files(paths: Iterable[str | Path]) -> Iterator[tuple[Path, Path]]:
+    """Yield each of `paths` with each file that it names."""
     roots = [Path(path) for path in paths]
     for root in roots:
         if root != _STANDARD_INPUT and not root.exists():
             raise UsageError("file_not_found", f"path={str(root)!r} does not exist")
     for root in roots:
-        yield from _walk_path(root, ancestors=())
+        yield from ((root, path) for path in _walk_path(root, ancestors=()))
 
 
 def _walk_path(path: Path, ancestors: tuple[Path, ...]) -> Iterator[Path]:
@@ -127,72 +160,75 @@ def _get_format(source: Source) -> FileFormat:
     suffix = Path(path.name.lower().removesuffix(".gz")).suffix
     if suffix == ".txt" and is_table(source):
         return "tsv"
-    if suffix in _FORMAT_BY_SUFFIX:
-        return _FORMAT_BY_SUFFIX[suffix]
+    if suffix in FORMAT_BY_SUFFIX:
+        return FORMAT_BY_SUFFIX[suffix]
     if path in (_STANDARD_INPUT, Path("/dev/stdin")) or path.is_fifo():
         return "jsonl"
     raise InputError(
         "unsupported_format",
-        f"suffix={suffix!r} is not one of {', '.join(_FORMAT_BY_SUFFIX)}; set --format",
+        f"suffix={suffix!r} is not one of {', '.join(FORMAT_BY_SUFFIX)}; set --format",
     )
 
 
-def _read_source(source: Source, depth: int = 0) -> Rows:
-    with ExitStack() as stack:
-        if source.path.lower().endswith(".gz"):
-            source.stream = cast(BinaryIO, stack.enter_context(gzip.open(source.stream)))
-        file_format = source.options.file_format or _get_format(source)
-        if file_format == "zip":
-            yield from _read_archive(source, depth + 1)
-        else:
-            source.options = replace(source.options, file_format=file_format)
-            yield from import_module(f"{__package__}.{_MODULE_BY_FORMAT[file_format]}").read_rows(
-                source
-            )
+def _read_source(source: Source) -> Rows:
+    if source.path.lower().endswith(".gz"):
+        source.stream = open_gzip(source.stream, source.budget)
+    file_format = source.options.file_format or _get_format(source)
+    if file_format in source.skipped_formats:
+        raise InputError("skipped_format", f"{file_format=} is skipped")
+    if file_format == "zip":
+        yield from _read_archive(source)
+        return
+    source.options = replace(source.options, file_format=file_format)
+    rows = import_module(f"{__package__}.{_MODULE_BY_FORMAT[file_format]}").read_rows(source)
+    yield from mark_rows(rows, source.marking)
 
 
-def _read_archive(source: Source, depth: int) -> Rows:
-    """Stream each member in name order. Nothing is extracted to a disk."""
+def read_member(container: Source, name: str, stream: BinaryIO) -> Rows:
+    """Read the file `name` of an archive or a message, under the marking of `container`."""
+    if container.depth >= MAX_ARCHIVE_DEPTH:
+        raise InputError("too_large", f"containers are nested more than {MAX_ARCHIVE_DEPTH} deep")
+    marking = UNMARKED.combine(*map(read_name_marking, name.replace("\\", "/").split("/")))
+    source = dataclasses.replace(
+        container,
+        path=f"{container.path}/{name}",
+        stream=stream,
+        options=replace(container.options, file_format=None),
+        marking=container.marking.combine(_apply_options(marking, container.options)),
+        depth=container.depth + 1,
+    )
+    return _report_failure(source.path, _read_source(source))
 
-    def read_member(member: zipfile.ZipInfo, name: str) -> Rows:
-        with report_damage("zip"):
-            stream = cast(BinaryIO, archive.open(member))
-        with stream:
-            options = replace(source.options, file_format=None)
-            member_source = dataclasses.replace(source, path=name, stream=stream, options=options)
-            yield from _read_source(member_source, depth)
 
-    if depth > MAX_ARCHIVE_DEPTH:
-        raise InputError("too_large", f"archives are nested more than {MAX_ARCHIVE_DEPTH} deep")
-    with report_damage("zip"), zipfile.ZipFile(source.stream) as archive:
+def _read_archive(source: Source) -> Rows:
+    """Stream each member in name order."""
+
+    def read_rows(member: zipfile.ZipInfo) -> Rows:
+        with open_zip_member(archive, member) as stream:
+            # Each backward seek would decompress the member again from its start.
+            needs_seeks = member.filename.lower().endswith(_RANDOM_ACCESS_SUFFIXES)
+            if needs_seeks and member.file_size <= MAX_BUFFERED_BYTES:
+                stream = io.BufferedReader(io.BytesIO(stream.read()))
+            yield from read_member(source, member.filename, stream)
+
+    with report_damage("zip"), zipfile.ZipFile(source.open_random_access()) as archive:
         members = sorted(archive.infolist(), key=lambda member: member.filename)
-        archive_size = source.stream.seek(0, os.SEEK_END)
-        limit = min(max(MAX_EXPANSION_RATIO * archive_size, MIN_LIMITED_BYTES), MAX_ARCHIVE_BYTES)
-        if (size := sum(member.file_size for member in members)) > limit:
-            raise InputError(
-                "too_large", f"the archive expands to {size} bytes; its limit is {limit}"
-            )
+        source.budget.charge_bytes(sum(max(each.file_size, MIN_MEMBER_BYTES) for each in members))
         for member in members:
+            source.budget.charge_bytes(0)  # An earlier member may have exhausted it.
             if not (member.is_dir() or any(map(_is_hidden, PurePath(member.filename).parts))):
-                name = f"{source.path}/{member.filename}"
-                yield from _report_failure(name, read_member(member, name))
+                yield from _report_failure(f"{source.path}/{member.filename}", read_rows(member))
 
 
-def _read_file(
-    path: Path,
-    name: str,
-    options: ImportOptions,
-    id_registry: IdRegistry,
-    report_progress: Callable[[int], object],
-) -> Rows:
+def _read_file(path: Path, source: Source, report_progress: Callable[[int], object]) -> Rows:
     with ExitStack() as stack:
         file: BinaryIO = stack.enter_context(
             open(sys.stdin.fileno(), "rb", closefd=False)  # noqa: SIM115
             if path == _STANDARD_INPUT
             else path.open("rb")
         )
-        source = Source(name, file, options, id_registry)
         size = path.stat().st_size if path.is_file() else 0
+        source.stream, source.budget = file, ExpansionBudget(size)
         reported_bytes = 0
         try:
             for row_count, row in enumerate(_read_source(source), 1):

@@ -1,14 +1,218 @@
-"""HTML: one document per file."""
+"""HTML: one document per file, with the text that a browser shows, and the targets of links."""
 
-from inscriptis import get_text  # type: ignore[import-untyped]
+import re
+from collections.abc import Callable
+from dataclasses import dataclass, field
+from functools import partial
 
-from fedanswer.importers.plain_text import build_file_document
-from fedanswer.importers.source import MAX_LINE_LENGTH, Rows, Source, report_damage
+from selectolax.lexbor import LexborHTMLParser, LexborNode
+
+from fedanswer.importers.content import Content, convert_content, format_link
+from fedanswer.importers.flat_text import flatten_html
+from fedanswer.importers.grids import (
+    check_cell_count,
+    format_table,
+    is_bare_label,
+    join_paragraphs,
+)
+from fedanswer.importers.html_styles import StyleSheet, TextStyle
+from fedanswer.importers.source import (
+    MAX_LOGO_BYTES,
+    MAX_MARKUP_BYTES,
+    InputError,
+    Rows,
+    Source,
+    check_markup_size,
+)
+
+# The parser takes time in proportion to the number of tags times their depth.
+MAX_UNCLOSED_TAGS = 2000
+MAX_COLUMN_SPAN = 1000
+
+_BLOCKS = """address article aside blockquote body caption center dd details div dt fieldset
+figcaption figure footer form h1 h2 h3 h4 h5 h6 header hr legend li main nav ol p pre section
+summary text title ul"""
+_BLOCK_TAGS = frozenset(_BLOCKS.split())
+_SKIPPED_TAGS = ("script", "style", "template", "datalist", "noembed")
+_SKIPPED_INPUTS = ("hidden", "password", "submit", "reset", "button", "image", "file")
+_EMBEDDING_TAGS = ("iframe", "frame", "object", "embed")
+# Start and end tags, but for those of elements that are void or close themselves.
+_NESTING_TAG = re.compile(
+    rb"<(/?)(?!(?:area|base|br|col|d[dt]|hr|img|input|li|link|meta|option|p|t[dhr]|tbody|wbr)\b)"
+    rb"[a-z][^<>]*(?<!/)>",
+    re.IGNORECASE,
+)
+_WHITESPACE = re.compile(r"\s+")
 
 
 def read_rows(source: Source) -> Rows:
-    markup = source.read_text(MAX_LINE_LENGTH)
-    markup.encode()  # The parser would drop the text after an invalid byte.
-    with report_damage("HTML"):
-        text = get_text(markup)
-    yield build_file_document(source, text)
+    markup = source.stream.read(MAX_MARKUP_BYTES + 1)
+    check_markup_size(markup)
+    tree = parse_html(markup if source.encoding == "utf-8" else markup.decode(source.encoding))
+    content = read_html(tree)
+    yield from convert_content(source, content, lambda: flatten_html(tree.raw_html.decode()))
+
+
+def parse_html(markup: str | bytes) -> LexborHTMLParser:
+    """Bytes are UTF-8 unless they declare an encoding. Invalid ones raise UnicodeError."""
+    encoded = markup.encode() if isinstance(markup, str) else markup
+    check_markup_size(encoded)
+    depth = 0
+    for is_end_tag in _NESTING_TAG.findall(encoded):
+        depth = max(depth - 1, 0) if is_end_tag else depth + 1
+        if depth > MAX_UNCLOSED_TAGS:
+            raise InputError("too_large", f"tags are nested more than {MAX_UNCLOSED_TAGS} deep")
+    tree = LexborHTMLParser(markup, encoding=True)
+    tree.raw_html.decode()
+    return tree
+
+
+def read_html(tree: LexborHTMLParser) -> Content:
+    return _TreeReader(tree).read_content()
+
+
+@dataclass
+class _Flow:
+    """The text of the page or of one cell. `pieces` are of the unfinished paragraph."""
+
+    paragraphs: list[str] = field(default_factory=list)
+    pieces: list[str] = field(default_factory=list)
+
+    def end_paragraph(self) -> None:
+        if text := "".join(self.pieces).strip():
+            self.paragraphs.append(text)
+        self.pieces = []
+
+
+@dataclass
+class _Table:
+    """`spans` has the text of the cells that `rowspan` extends, and their last row, by column."""
+
+    rows: list[list[str | None]] = field(default_factory=list)
+    spans: dict[int, tuple[str | None, int]] = field(default_factory=dict)
+    has_nested_table: bool = False
+
+    def fill_spans(self) -> None:
+        row = self.rows[-1]
+        while (span := self.spans.get(len(row))) and span[1] >= len(self.rows):
+            row.append(span[0])
+        check_cell_count(len(self.rows) * len(row))
+
+    def add_cell(self, text: str, column_count: int, row_count: int) -> None:
+        for cell in (text, *[None] * (column_count - 1)):
+            self.spans[len(self.rows[-1])] = cell, len(self.rows) + row_count - 1
+            self.rows[-1].append(cell)
+        self.fill_spans()
+
+
+class _TreeReader:
+    """Visits the nodes in order. `_pending` replaces recursion, which deep pages would exhaust."""
+
+    def __init__(self, tree: LexborHTMLParser) -> None:
+        self._content = Content()
+        self._styles = StyleSheet(tree, tree.raw_html.count(b"<"))
+        self._flows = [_Flow(self._content.paragraphs)]
+        self._tables: list[_Table] = []
+        self._pending: list[Callable[[], None]] = [self._flows[0].end_paragraph]
+        if tree.root:
+            self._pending.append(partial(self._visit_node, tree.root, TextStyle(), False))
+
+    def read_content(self) -> Content:
+        while self._pending:
+            self._pending.pop()()
+        return self._content
+
+    def _visit_node(self, node: LexborNode, parent: TextStyle, is_preformatted: bool) -> None:
+        if node.next:
+            self._pending.append(partial(self._visit_node, node.next, parent, is_preformatted))
+        if node.is_text_node:
+            text = (node.text_content or "") if parent.is_visible else " "
+            self._add_text(text if is_preformatted else _WHITESPACE.sub(" ", text))
+        elif node.is_element_node and node.tag not in _SKIPPED_TAGS:
+            style = self._styles.compute_style(node, parent)
+            if style and self._open_element(node) and node.first_child:
+                is_preformatted |= node.tag in ("pre", "textarea")
+                visit = partial(self._visit_node, node.first_child, style, is_preformatted)
+                self._pending.append(visit)
+
+    def _add_text(self, text: str) -> None:
+        self._content.count_text(text.strip())
+        self._flows[-1].pieces.append(text)
+
+    def _open_element(self, node: LexborNode) -> bool:
+        """Start `node`, schedule its end, and return whether its children are to be read."""
+        flow, tag, attributes = self._flows[-1], node.tag, node.attributes
+        if tag in ("table", "dl"):
+            flow.end_paragraph()
+            if self._tables:
+                self._tables[-1].has_nested_table = True
+            self._tables.append(_Table([[]]))
+            self._pending.append(self._close_table)
+        elif tag in ("tr", "td", "th", "dt", "dd") and self._tables:
+            self._open_table_part(node, self._tables[-1])
+        elif tag in _BLOCK_TAGS:
+            flow.end_paragraph()
+            self._pending.append(flow.end_paragraph)
+        elif tag == "br":
+            flow.pieces.append("\n")
+        elif tag == "a":
+            link = format_link(node.text(), attributes.get("href") or "")
+            self._pending.append(partial(self._add_text, link))
+        elif tag in ("input", "select", "textarea"):
+            self._add_field(_read_field(node))
+            return False
+        elif tag == "img":
+            self._add_text(f" {attributes.get('alt') or ''} ")
+            if len(attributes.get("src") or "") > MAX_LOGO_BYTES * 4 // 3:
+                self._content.add_unread_part("no_text_layer", "an embedded image is not read")
+        elif tag in _EMBEDDING_TAGS:
+            cause = f"the content of an element <{tag}> is not read; import it as a file"
+            self._content.add_unread_part("unsupported_format", cause)
+            return False
+        elif len(flow.pieces) <= 3 and node.prev and node.prev.is_element_node:
+            label = "".join(flow.pieces).strip()
+            if is_bare_label(label):  # Only a style separates it from its value.
+                flow.pieces = [label.rstrip(":"), ": "]
+        return True
+
+    def _add_field(self, value: str) -> None:
+        pieces = self._flows[-1].pieces
+        if value.strip():
+            while pieces and not pieces[-1].strip():
+                pieces.pop()
+            if pieces and not pieces[-1].endswith("; "):
+                pieces[-1] = f"{pieces[-1].rstrip(': ')}: "
+            self._add_text(f"{value.strip()}; ")
+
+    def _open_table_part(self, node: LexborNode, table: _Table) -> None:
+        if node.tag in ("tr", "dt"):
+            table.rows.append([])
+            table.fill_spans()
+        elif node.tag == "dd" and len(table.rows[-1]) > 1:
+            table.rows.append(table.rows[-1][:1])
+        if node.tag != "tr":
+            self._flows.append(_Flow())
+            self._pending.append(partial(self._close_cell, node, table))
+
+    def _close_cell(self, node: LexborNode, table: _Table) -> None:
+        (flow := self._flows.pop()).end_paragraph()
+        spans = (node.attributes.get(name) or "" for name in ("colspan", "rowspan"))
+        counts = (int(span[:4]) if span.isdecimal() else 1 for span in spans)
+        text = join_paragraphs(flow.paragraphs)
+        table.add_cell(text, *(min(max(count, 1), MAX_COLUMN_SPAN) for count in counts))
+
+    def _close_table(self) -> None:
+        table = self._tables.pop()
+        self._flows[-1].paragraphs += format_table(table.rows, table.has_nested_table)
+
+
+def _read_field(node: LexborNode) -> str:
+    if node.tag == "textarea":
+        return node.text()
+    if node.tag == "select":
+        options = node.css("option[selected]") or node.css("option")[:1]
+        return ", ".join(option.text() for option in options)
+    input_type = (node.attributes.get("type") or "").lower()
+    if input_type in ("checkbox", "radio"):
+        return "[x]" if "checked" in node.attributes else "[ ]"
+    return "" if input_type in _SKIPPED_INPUTS else node.attributes.get("value") or ""

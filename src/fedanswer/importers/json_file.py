@@ -6,9 +6,9 @@ import msgspec
 
 from fedanswer.common.protocol.document import Document
 from fedanswer.importers.columns import find_layout
+from fedanswer.importers.content import get_id_prefix
 from fedanswer.importers.fields import build_document
 from fedanswer.importers.json_lines import convert_object, decode_json
-from fedanswer.importers.plain_text import get_id_prefix
 from fedanswer.importers.source import InputError, Rows, Source
 from fedanswer.importers.turns import join_turns
 

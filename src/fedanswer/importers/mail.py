@@ -1,21 +1,50 @@
-"""E-mail: one document for an eml file, and one for each message of an mbox file."""
+"""E-mail: one document for an eml file, and one for each message of an mbox file.
 
+Attachments are part of that document, but for those with a marking that the message lacks.
+"""
+
+import dataclasses
 import email
 import email.policy
-import mailbox
-import shutil
-import tempfile
+import io
+import mimetypes
+import re
+from collections import defaultdict
 from collections.abc import Iterator
-from contextlib import closing
+from datetime import UTC
+from itertools import chain, pairwise
 from typing import Any
 
-from inscriptis import get_text  # type: ignore[import-untyped]
+import webencodings  # type: ignore[import-untyped]
+from msgspec.structs import replace
 
-from fedanswer.common.directories import get_descriptor_path
+from fedanswer.common.protocol.document import Document
+from fedanswer.importers.content import assign_flat_id
 from fedanswer.importers.fields import build_document
-from fedanswer.importers.source import InputError, Rows, Source, report_damage
+from fedanswer.importers.files import FORMAT_BY_SUFFIX, read_member
+from fedanswer.importers.flat_text import flatten_message, list_fragment_ids
+from fedanswer.importers.html_file import parse_html, read_html
+from fedanswer.importers.identity import derive_id
+from fedanswer.importers.markings import Marking, read_legends, read_name_marking
+from fedanswer.importers.options import ImportOptions
+from fedanswer.importers.source import (
+    MAX_LOGO_BYTES,
+    InputError,
+    RejectedRow,
+    Rows,
+    Source,
+    report_damage,
+)
 
-MAX_MESSAGE_BYTES = 256 * 2**20
+MAX_MESSAGE_BYTES = 64 * 2**20
+MAX_MESSAGE_LINES = 2_000_000
+MAX_MESSAGE_PARTS = 1000
+
+_ADDRESS_HEADERS = ("From", "Sender", "Reply-To", "To", "Cc", "Bcc", "Resent-From", "Resent-To")
+_MARKING_HEADERS = ("Subject", "Sensitivity", "Keywords", "X-Classification")
+_ENVELOPE = re.compile(rb"From \S+ .*\d:\d\d.*\d{4}")
+_HEADER = re.compile(rb"(?:From|To|Date|Subject|Received|[A-Z]\w*-[\w-]+):", re.IGNORECASE)
+_WORD = re.compile(r"\w+")
 
 
 def read_rows(source: Source) -> Rows:
@@ -27,55 +56,169 @@ def read_rows(source: Source) -> Rows:
 
 
 def _read_messages(source: Source) -> Iterator[bytes]:
+    """Yield each message, truncated just past MAX_MESSAGE_BYTES."""
     if source.options.file_format == "eml":
-        yield source.stream.read(MAX_MESSAGE_BYTES + 1)
+        yield source.stream.read(MAX_MESSAGE_BYTES + 1).removeprefix(b"\xef\xbb\xbf").lstrip()
         return
     if source.first_bytes and not source.first_bytes.startswith(b"From "):
         raise InputError("malformed_file", "the mbox file does not start with a From line")
-    with tempfile.TemporaryFile() as copy:  # `mailbox` needs a path, and the source may be a pipe.
-        shutil.copyfileobj(source.stream, copy)
-        copy.flush()
-        with closing(mailbox.mbox(get_descriptor_path(copy.fileno()), create=False)) as messages:
-            yield from map(messages.get_bytes, messages.iterkeys())
+    message = bytearray()
+    lines = iter(lambda: source.stream.readline(MAX_MESSAGE_BYTES), b"")
+    for line, next_line in pairwise(chain(lines, [b""])):
+        # `mailbox` would also split at a sentence that starts with "From", if it is not escaped.
+        is_envelope = line.startswith(b"From ") and _HEADER.match(next_line)
+        if is_envelope and (not message or len(line.split()) == 2 or _ENVELOPE.match(line)):
+            if message:
+                yield bytes(message)
+            message.clear()
+        elif len(message) <= MAX_MESSAGE_BYTES:
+            message += line
+    if message:
+        yield bytes(message)
 
 
 def _convert_message(source: Source, number: int, content: bytes) -> Rows:
-    """Yield the message's document, and a rejection if it has attachments that are not text."""
-    if len(content) > MAX_MESSAGE_BYTES:
-        raise InputError("too_large", f"the message exceeds {MAX_MESSAGE_BYTES} bytes")
+    if len(content) > MAX_MESSAGE_BYTES or content.count(b"\n") > MAX_MESSAGE_LINES:
+        cause = f"the message exceeds {MAX_MESSAGE_BYTES} bytes or {MAX_MESSAGE_LINES} lines"
+        raise InputError("too_large", cause)
+    reader = _MessageReader(source, number)
     with report_damage("e-mail"):
         message = email.message_from_bytes(content, policy=email.policy.default)
+        reader.read_message(message, source.marking, is_forwarded=False)
+        title, date = str(message["Subject"] or ""), message["Date"]
+    yield from reader.rejections
+    documents = []
+    for marking, texts in sorted(reader.texts.items()):
+        if text := "\n\n".join(filter(None, map(str.strip, texts))) or title:
+            fields = {"text": text, "title": title, "created_at": date and (date.datetime or date)}
+            document = build_document(fields, source.options, "mail")
+            documents.append(marking.mark_document(document))
+    if not documents:
+        raise InputError("invalid_document", "text is missing or empty")
+    flat_text = flatten_message(message)
+    flat_id = derive_id("mail", flat_text, documents[0].title, documents[0].created_at)
+    is_fragmented = source.options.file_format == "mbox" and b"\nFrom " in content
+    alias_ids = list_fragment_ids(content) if is_fragmented else (flat_id,)
+    for index, document in enumerate(documents):
+        if document.created_at and date.datetime and date.datetime.day != document.created_at.day:
+            # A date filter means the day that the message shows, and the index has UTC days.
+            document = replace(document, created_at=date.datetime.replace(tzinfo=UTC))
+        if index or is_fragmented:
+            yield replace(document, alias_ids=alias_ids)
+        else:
+            yield assign_flat_id(document, flat_id, flat_text) if flat_text else document
+
+
+class _MessageReader:
+    """Collects the `texts` of one message by marking, and the `rejections` of its parts."""
+
+    def __init__(self, source: Source, number: int) -> None:
+        self._source, self._number, self._part_count = source, number, 0
+        self.texts: dict[Marking, list[str]] = defaultdict(list)
+        self.rejections: list[RejectedRow] = []
+
+    def read_message(self, message: Any, marking: Marking, is_forwarded: bool) -> None:
         if message.get_content_subtype() in ("encrypted", "pkcs7-mime", "x-pkcs7-mime"):
             raise InputError("encrypted_file", "the message is encrypted")
-        texts = [
-            f"{name}: {message[name]}" for name in ("From", "Reply-To", "To", "Cc") if message[name]
-        ]
-        unread_count = 0
-        for part in _list_parts(message):
-            if part.get_content_maintype() == "text":
-                text = part.get_content()
-                texts.append(get_text(text) if part.get_content_subtype() == "html" else text)
+        attachments: list[tuple[int, Any]] = []
+        body = self._read_body(message, attachments).strip()
+        headers = (str(message[name] or "").replace("=", " ") for name in _MARKING_HEADERS)
+        marking = marking.combine(read_legends((), body), *map(read_name_marking, headers))
+        names = (*_ADDRESS_HEADERS, "Subject") if is_forwarded else _ADDRESS_HEADERS
+        fields = [(name, value) for name in names for value in message.get_all(name, ())]
+        self.texts[marking] += [*(f"{name}: {value}" for name, value in fields if value), body]
+        for part_number, part in attachments:
+            try:
+                self._read_attachment(part_number, part, marking)
+            except InputError as error:
+                self._reject_part(part_number, error.code, error.message)
+
+    def _reject_part(self, part_number: int, code: str, cause: str) -> None:
+        """A part is named by its position, because its file name is content of the message."""
+        error = InputError(code, f"MIME part {part_number}: {cause}")
+        self.rejections.append(self._source.reject_row(self._number, error))
+
+    def _read_body(self, part: Any, attachments: list[tuple[int, Any]]) -> str:
+        """Return the text that `part` displays, and add its other leaves to `attachments`."""
+        if part.get_content_maintype() == "multipart" and part.is_multipart():
+            texts = [self._read_body(child, attachments) for child in part.get_payload()]
+            if part.get_content_subtype() == "alternative":
+                return _select_alternatives(part.get_payload(), texts)
+            return "\n\n".join(texts)
+        self._part_count += 1
+        if self._part_count > MAX_MESSAGE_PARTS:
+            raise InputError("too_large", f"the message exceeds {MAX_MESSAGE_PARTS} parts")
+        is_file = part.is_attachment() or part.get_filename()
+        if is_file or part.get_content_type() not in ("text/plain", "text/html"):
+            attachments.append((self._part_count, part))
+            return ""
+        try:
+            return self._read_text(part)
+        except UnicodeError:
+            cause = "the text is invalid in its charset; set --encoding"
+            raise InputError("invalid_encoding", cause) from None
+
+    def _read_text(self, part: Any) -> str:
+        payload, encoding = part.get_payload(decode=True), self._get_encoding(part)
+        if part.get_content_subtype() == "plain":
+            return str(payload.decode(encoding or "utf-8")).replace("\r\n", "\n")
+        content = read_html(parse_html(payload.decode(encoding) if encoding else payload))
+        for _, error in content.unread_parts:
+            self._reject_part(self._part_count, error.code, error.message)
+        return content.format_text()
+
+    def _get_encoding(self, part: Any) -> str | None:
+        charset = part.get_content_charset("us-ascii")
+        encoding = None if charset == "us-ascii" else webencodings.lookup(charset)
+        return str(encoding.codec_info.name) if encoding else self._source.options.encoding
+
+    def _read_attachment(self, part_number: int, part: Any, marking: Marking) -> None:
+        name, content_type = part.get_filename() or "", part.get_content_type()
+        marking = marking.combine(read_name_marking(name))
+        if part.is_multipart():
+            for message in part.get_payload():
+                self.read_message(message, marking, is_forwarded=True)
+            return
+        payload = part.get_payload(decode=True)
+        is_logo = content_type.startswith("image/") and len(payload) <= MAX_LOGO_BYTES
+        if (is_logo and not part.is_attachment()) or "signature" in content_type:
+            return
+        suffixes = (
+            f".{name.rpartition('.')[2].lower()}",
+            mimetypes.guess_extension(content_type),
+            ".txt" if content_type.startswith("text/") and "rtf" not in content_type else None,
+        )
+        if not (suffix := next((each for each in suffixes if each in FORMAT_BY_SUFFIX), None)):
+            raise InputError("unsupported_format", "the attachment's format is not supported")
+        date_order, encoding = self._source.options.date_order, self._get_encoding(part)
+        source = dataclasses.replace(
+            self._source,
+            options=ImportOptions(date_order=date_order, encoding=encoding),
+            marking=marking,
+            is_attachment=True,
+        )
+        stream = io.BufferedReader(io.BytesIO(payload))
+        for row in read_member(source, f"attachment{suffix}", stream) if payload.strip() else ():
+            if isinstance(row, Document):
+                row_marking = Marking(row.type == "sar", row.is_restricted)
+                self.texts[row_marking] += [row.title or "", row.text]
             else:
-                unread_count += part.is_attachment() and "signature" not in part.get_content_type()
-        fields = {
-            "text": "\n\n".join(texts).replace("\r\n", "\n").strip(),
-            "title": str(message["Subject"] or ""),
-            "created_at": message["Date"] and (message["Date"].datetime or str(message["Date"])),
-        }
-    yield build_document(fields, source.options, "mail")
-    if unread_count:
-        cause = f"attachment_count={unread_count} are not text; save and import them as files"
-        raise InputError("unsupported_format", cause)
+                location = f"row {row.row}: " if row.row else ""
+                self._reject_part(part_number, row.code, location + row.cause)
 
 
-def _list_parts(message: Any) -> Iterator[Any]:
-    """Yield the leaves of the MIME tree, with only one of each set of alternatives."""
-    if not message.is_multipart():
-        yield message
-    elif message.get_content_subtype() == "alternative" and (
-        body := message.get_body(("plain", "html"))
-    ):
-        yield body
-    else:
-        for part in message.get_payload():
-            yield from _list_parts(part)
+def _select_alternatives(parts: list[Any], texts: list[str]) -> str:
+    """Return the last alternative, as a client shows it, and the paragraphs that it lacks.
+
+    The plain copy of an HTML body has lost its tables, and may show its concealed text.
+    """
+    alternatives = [pair for pair in zip(parts, texts, strict=True) if pair[1].strip()]
+    if not alternatives:
+        return ""
+    part, text = alternatives.pop()
+    leaves = (leaf for leaf in part.walk() if leaf.get_content_maintype() == "text")
+    markup = b" ".join(leaf.get_payload(decode=True) for leaf in leaves).decode(errors="replace")
+    words = set(_WORD.findall(f"{text} {markup}".lower()))
+    paragraphs = (paragraph for _, other in alternatives for paragraph in other.split("\n\n"))
+    additions = [each for each in paragraphs if not words.issuperset(_WORD.findall(each.lower()))]
+    return "\n\n".join([text, *additions])

@@ -1,18 +1,26 @@
-"""The columns and paths that mark a record as a SAR or as restricted. In doubt, it is marked."""
+"""The columns, names and legends that mark a record as a SAR or as restricted.
+
+In doubt, it is marked. A container's marking holds for everything inside it.
+"""
 
 import re
-from collections.abc import Sequence
-from pathlib import PurePath
+from collections.abc import Iterable, Iterator, Mapping, Sequence
 from typing import NamedTuple
+from urllib.parse import unquote
 
+from msgspec.structs import replace
+
+from fedanswer.common.protocol.document import Document
 from fedanswer.importers.options import ColumnMap
 
 # A row with only empty SAR columns is a SAR that has no number yet, or a note that has no SAR.
 UNCERTAIN_TYPE = object()
+MAX_LEGEND_LENGTH = 200
 
 _SEPARATORS = re.compile(r"[\W_]+")
+_CASE_BOUNDARY = re.compile(r"(?<=[a-z])(?=[A-Z])|(?<=[A-Z])(?=[A-Z][a-z]{2})")
 _SAR_FIELD = re.compile(
-    r"(?:sar|bsa|fincen|suspiciousactivity(?:report)?)(?:report|filing)?"
+    r"(?:is)?(?:sar|bsa|fincen|suspiciousactivity(?:report)?)(?:report|filing)?"
     r"(?:id|identifier|no|num|number|ref|reference|narrative|text|)"
 )
 _CATEGORY = re.compile(r".*(?:type|kind|form|category|class|classification|sensitivity|marking)")
@@ -21,12 +29,46 @@ _PROHIBITION = re.compile(
     r"|(?:donot|dont|not?|notfor)(?:shar|disclos|releas)\w*)(?:flag|ind|yn)?"
 )
 _PERMISSION = re.compile(r"(?:is|can|may|okto)?(?:share|share?able|sharingallowed)(?:flag|ind|yn)?")
-_SAR_VALUE = re.compile(r"(?<![a-z])sar[sx]?(?![a-z])|suspicious.?activity.?report|fincen", re.I)
-_NEGATED_SAR = re.compile(r"(?<![a-z])(?:no[nt]?|without).?sar", re.I)
-_RESTRICTED_VALUE = re.compile(r"\b(?:restricted|privileged|do.?not.?share)", re.I)
+_SAR_VALUE = re.compile(r"(?<![a-z])sar[sx]?(?![a-z])|suspicious.?activity.?reports?|fincen", re.I)
+_RESTRICTED_VALUE = re.compile(
+    r"(?<![a-z])(?:(?:restricted|privileged)(?!.?(?:account|card|part[iy]|countr|user))"
+    r"|do.?not.?(?:share|disclose)|attorney.?client|work.?product)",
+    re.I,
+)
+_NEGATED_VALUE = re.compile(r"(?<![a-z])(?:no[nt]?|without).?(?:sar|restricted|privileged)", re.I)
+# The words that may accompany a marking in a name or a line that says nothing else.
+_QUALIFIERS = re.compile(
+    r"(?<![a-z])(?:and|all|archived?|attorney|batch(?:es)?|bsa|aml|communications?|confidential"
+    r"|classification|data|documents?|drafts?|exports?|filed|files?|filings?|final|form|fy|highly"
+    r"|internal|legal|legally|memos?|narratives?|notes|only|privilege|q|records|reports?|strictly"
+    r"|sensitivity|use)(?![a-z])|[\W\d_]",
+    re.I,
+)
+_LEGEND_SEPARATOR = re.compile(r" [-\u2013\u2014] |[|\u2022]|//")
+_DISCLAIMER = re.compile(r"\b(?:may|might|if)\b(?!,? \d)", re.I)
 _NEGATIVE_VALUES = ("0", "n", "no", "f", "false")
 _FALSE_VALUES = (*_NEGATIVE_VALUES, "", "none", "null", "na")
 _TRUE_VALUES = ("1", "y", "yes", "t", "true")
+
+
+class Marking(NamedTuple):
+    is_sar: bool = False
+    is_restricted: bool = False
+
+    def combine(self, *others: "Marking") -> "Marking":
+        return Marking(*map(any, zip(self, *others, strict=True)))
+
+    def mark_document(self, document: Document) -> Document:
+        if not any(self):
+            return document
+        return replace(
+            document,
+            type="sar" if self.is_sar else document.type,
+            is_restricted=self.is_restricted or document.is_restricted,
+        )
+
+
+UNMARKED = Marking()
 
 
 def normalize_name(name: object) -> str:
@@ -34,12 +76,61 @@ def normalize_name(name: object) -> str:
     return _SEPARATORS.sub("", name).casefold() if isinstance(name, str) else ""
 
 
-def is_sar_path(path: str) -> bool:
-    """Return whether a file's name says SAR, or one of its directories has just that name."""
-    *directories, name = PurePath(path).parts
-    return bool(_SAR_VALUE.search(_NEGATED_SAR.sub("", name))) or any(
-        map(_SAR_VALUE.fullmatch, directories)
-    )
+def split_name(name: str) -> str:
+    """Return the words of an identifier such as `txtPassport_No`."""
+    return _CASE_BOUNDARY.sub(" ", name).replace("_", " ")
+
+
+def read_name_marking(name: str) -> Marking:
+    """Return the marking that the name of a file, directory, sheet or message mentions."""
+    if "=" in name:  # A partition of a dataset, such as `type=sar`, is a column of all its rows.
+        key, _, value = unquote(name).partition("=")
+        if any(find_marking_columns([normalize_name(key)], ())):
+            return read_nested_marking({key: value})
+    name = _NEGATED_VALUE.sub("", split_name(name))
+    return Marking(bool(_SAR_VALUE.search(name)), bool(_RESTRICTED_VALUE.search(name)))
+
+
+def read_whole_marking(name: str) -> Marking:
+    """Return the marking of `name` if it says nothing else, such as `SAR filings 2026`."""
+    marking = read_name_marking(name)
+    if marking == UNMARKED or "=" in name:
+        return marking
+    remainder = _RESTRICTED_VALUE.sub(" ", _SAR_VALUE.sub(" ", split_name(name)))
+    return UNMARKED if _QUALIFIERS.sub("", remainder) else marking
+
+
+def read_legends(margins: Iterable[str], body: str = "") -> Marking:
+    """Return the marking of a document with `margins` (headers, footers, stamps) and `body`.
+
+    A line of `body` must be only a legend. Below the first line, `SAR` is a section's heading.
+    """
+    markings = [read_name_marking(text) for text in margins if not _DISCLAIMER.search(text)]
+    for index, line in enumerate(body.splitlines()):
+        if len(line) <= MAX_LEGEND_LENGTH and (index == 0 or _RESTRICTED_VALUE.search(line)):
+            for marking in map(read_whole_marking, _LEGEND_SEPARATOR.split(line.replace("=", " "))):
+                markings.append(marking if index == 0 else marking._replace(is_sar=False))
+    return UNMARKED.combine(*markings)
+
+
+def read_nested_marking(value: object) -> Marking:
+    """Return the marking of the fields of `value`, an object or a list, at any depth."""
+    leaves = list(_list_leaves(value))
+    columns = find_marking_columns([normalize_name(key) for key, _ in leaves], ())
+    fields = columns.read_markings([leaf for _, leaf in leaves], None)
+    return Marking(fields.get("type") == "sar", bool(fields.get("is_restricted")))
+
+
+def _list_leaves(root: object) -> Iterator[tuple[object, object]]:
+    pending: list[tuple[object, object]] = [("", root)]
+    while pending:
+        key, value = pending.pop()
+        if isinstance(value, Mapping):
+            pending += value.items()
+        elif isinstance(value, list):
+            pending += [(key, item) for item in value]
+        else:
+            yield key, value
 
 
 class MarkingColumns(NamedTuple):

@@ -6,7 +6,7 @@ from typing import Literal, get_args
 import msgspec
 
 from fedanswer.common.errors import UsageError
-from fedanswer.common.protocol.document import Document, DocumentType
+from fedanswer.common.protocol.document import INPUT_FIELDS, DocumentType
 from fedanswer.importers.parties import PARTY_FIELDS
 
 FileFormat = Literal[
@@ -30,7 +30,7 @@ DateOrder = Literal["mdy", "dmy"]
 # Pairs of (document field, column name). An empty column name leaves the field unmapped.
 ColumnMap = tuple[tuple[str, str], ...]
 
-_FIELDS = (*Document.__struct_fields__, *PARTY_FIELDS)
+_FIELDS = (*INPUT_FIELDS, *PARTY_FIELDS)
 
 
 class ImportOptions(msgspec.Struct, frozen=True, kw_only=True):

@@ -1,29 +1,166 @@
-"""PDF files with a text layer: one document per file."""
+"""PDF files: one document per file, with the visible text, form fields, comments and links."""
 
+import io
 import logging
+from collections.abc import Iterator
+from contextlib import closing
+from typing import Any
 
 import pypdf
+import pypdfium2  # type: ignore[import-untyped]
 
-from fedanswer.common.protocol.document import MAX_DOCUMENT_LENGTH
-from fedanswer.importers.plain_text import build_file_document
+from fedanswer.importers.content import Content, convert_content, format_link
+from fedanswer.importers.flat_text import flatten_pdf
+from fedanswer.importers.grids import CellKind, classify_cell, format_record
+from fedanswer.importers.markings import split_name
+from fedanswer.importers.pdf_layout import Line, find_lines, read_paragraphs, remove_margins
+from fedanswer.importers.pdf_words import (
+    PDFIUM_LOCK,
+    Box,
+    PageText,
+    Word,
+    contains_center,
+    read_page_text,
+    rotate_box,
+)
 from fedanswer.importers.source import InputError, Rows, Source, report_damage
+
+MAX_PAGES = 2000
+
+_HIDDEN_ANNOTATION_FLAGS = 2 | 32
+_PASSWORD_FIELD_FLAG = 1 << 13
+_FIELD_TEXT_HEIGHT = 10
 
 
 def read_rows(source: Source) -> Rows:
-    """Yield the document, after a rejection for each page that is only an image."""
     logging.getLogger("pypdf").setLevel(logging.CRITICAL)  # Its warnings quote the content.
-    texts, length = [], 0
+    data, content = source.read_bytes(), Content()
     with report_damage("PDF"):
-        reader = pypdf.PdfReader(source.stream)
+        reader = pypdf.PdfReader(io.BytesIO(data))
         if reader.is_encrypted and not reader.decrypt(""):
             raise InputError("encrypted_file", "the PDF is encrypted; remove its password")
-        for number, page in enumerate(reader.pages, 1):
-            texts.append(text := page.extract_text().strip())
-            if (length := length + len(text)) > MAX_DOCUMENT_LENGTH:
-                break
-            if not text and page.images:
-                cause = "the page is a scan without a text layer; run OCR on it"
-                yield source.reject_row(number, InputError("no_text_layer", cause))
-    if not length:
+        if len(reader.pages) > MAX_PAGES:
+            raise InputError("too_large", f"the PDF exceeds {MAX_PAGES} pages")
+        with PDFIUM_LOCK, closing(pypdfium2.PdfDocument(data)) as document:
+            _read_pages(reader, document, content)
+        _report_embedded_content(reader, content)
+    if not content.unread_parts and not content.format_text():
         raise InputError("no_text_layer", "the PDF has no text layer; if it is a scan, run OCR")
-    yield build_file_document(source, "\n".join(texts))
+    yield from convert_content(source, content, lambda: flatten_pdf(reader))
+
+
+def _report_embedded_content(reader: Any, content: Content) -> None:
+    form = _get_entry(reader.root_object, "/AcroForm") or {}
+    if "/XFA" in form and not _get_entry(form, "/Fields"):
+        content.add_unread_part("unsupported_format", "an XFA form is not read; print it to PDF")
+    if attachment_count := len(reader.attachments):
+        cause = f"{attachment_count=} are not read; save and import them as files"
+        content.add_unread_part("unsupported_format", cause)
+
+
+def _read_pages(reader: Any, document: Any, content: Content) -> None:
+    pages: list[list[Line]] = []
+    notes: list[str] = []
+    for number, page in enumerate(reader.pages, 1):
+        annotations = [item.get_object() for item in _get_entry(page, "/Annots") or ()]
+        annotations = [item for item in annotations if isinstance(item, dict) and "/Rect" in item]
+        redactions = [box for item in annotations for box in _list_redactions(item)]
+        try:
+            with closing(document[number - 1]) as rendered_page:
+                text = read_page_text(rendered_page, redactions)
+            for annotation in annotations:
+                is_hidden = (_get_entry(annotation, "/F") or 0) & _HIDDEN_ANNOTATION_FLAGS
+                box = _get_bounds(annotation["/Rect"])
+                if not is_hidden and not any(contains_center(each, box) for each in redactions):
+                    notes += _read_annotation(annotation, text)
+                if annotation.get("/Subtype") == "/FileAttachment":
+                    cause = "an attached file is not read; save and import it as a file"
+                    content.add_unread_part("unsupported_format", cause, number)
+            content.margins += text.stamps
+            pages.append(find_lines(text.words, text.box, number))
+        except InputError as error:
+            content.unread_parts.append((number, error))
+            continue
+        content.count_text(" ".join(word.text for word in text.words))
+        if text.has_unread_image:
+            cause = "the page has a scan or a large image without a text layer; run OCR on it"
+            content.add_unread_part("no_text_layer", cause, number)
+    margins, footnotes = remove_margins(pages)
+    items = [*read_paragraphs([line for each in pages for line in each])]
+    for number in sorted({item for item in items if isinstance(item, int)}):
+        cause = "a row is not read, because its cells do not line up with its table's columns"
+        content.add_unread_part("ambiguous_layout", cause, number)
+    items += read_paragraphs(footnotes)
+    content.paragraphs = [item for item in items if isinstance(item, str)]
+    content.paragraphs += dict.fromkeys(notes)
+    content.margins += margins
+
+
+def _get_entry(dictionary: Any, key: str) -> Any:
+    """Return the resolved value of `key`, or None."""
+    value = dictionary[key] if key in dictionary else None  # noqa: SIM401  `get` does not resolve.
+    return None if isinstance(value, pypdf.generic.NullObject) else value
+
+
+def _get_bounds(coordinates: Any) -> Box:
+    values = [float(value.get_object()) for value in coordinates]
+    return min(values[::2]), min(values[1::2]), max(values[::2]), max(values[1::2])
+
+
+def _list_redactions(annotation: Any) -> Iterator[Box]:
+    """Yield the areas that are marked for redaction, which a viewer only outlines."""
+    if annotation.get("/Subtype") == "/Redact":
+        points = _get_entry(annotation, "/QuadPoints") or annotation["/Rect"]
+        yield from (_get_bounds(points[start : start + 8]) for start in range(0, len(points), 8))
+
+
+def _convert_text(value: Any) -> str:
+    value = value.get_object() if hasattr(value, "get_object") else value
+    if isinstance(value, list):
+        return ", ".join(map(_convert_text, value))
+    if isinstance(value, pypdf.generic.StreamObject):
+        value = pypdf.generic.create_string_object(value.get_data())
+    return " ".join(value.split()) if isinstance(value, str) else ""
+
+
+def _read_annotation(annotation: Any, page: PageText) -> Iterator[str]:
+    """Yield the paragraphs of `annotation`, or add its text to `page`."""
+    match annotation.get("/Subtype"):
+        case "/Widget":
+            yield from _read_field(annotation, page)
+        case "/Link":
+            target = _convert_text(_get_entry(_get_entry(annotation, "/A") or {}, "/URI"))
+            yield format_link(" ".join(word.text for word in page.words), target)
+        case "/Stamp" | "/Watermark":
+            page.stamps.append(_convert_text(annotation.get("/Contents")))
+        case "/Redact" | "/Popup":
+            pass
+        case _:
+            yield _convert_text(annotation.get("/Contents"))
+
+
+def _read_field(widget: Any, page: PageText) -> Iterator[str]:
+    """Place a field's value among the words of `page`, where its printed label is."""
+    value = _convert_text(widget.get_inherited("/V"))
+    name = split_name(_convert_text(widget.get_inherited("/TU") or widget.get_inherited("/T")))
+    if widget.get_inherited("/FT") == "/Btn":
+        value = "[ ]" if widget.get("/AS", value) in ("/Off", "") else "[x]"
+    elif not value or widget.get_inherited("/Ff", 0) & _PASSWORD_FIELD_FLAG:
+        return
+    left, bottom, right, top = box = rotate_box(_get_bounds(widget["/Rect"]), page.angle)
+    page.words[:] = [  # A field lies on a line of underscores.
+        word for word in page.words if word.text.strip("_.") or not contains_center(box, word[1:5])
+    ]
+    beside = [word for word in page.words if bottom <= word.middle <= top]
+    labels = [word for word in beside if word.left < left]
+    printed = " ".join(word.text for word in labels).lower()
+    if classify_cell(name) == CellKind.LABEL and name.lower() not in printed:
+        value = format_record([(name, value)])
+    if any(left <= word.left < right for word in beside):
+        yield format_record([(name, value)])
+    elif labels:
+        label = max(labels, key=lambda word: (round(word.middle), word.right))
+        left = max(left, label.right + label.height)
+        page.words.append(Word(value, left, label.bottom, left + label.height, label.top))
+    else:
+        page.words.append(Word(value, left, top - _FIELD_TEXT_HEIGHT, (left + right) / 2, top))

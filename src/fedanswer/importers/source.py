@@ -2,9 +2,9 @@
 
 import io
 import json
-from collections.abc import Iterator
+from collections.abc import Collection, Iterator
 from contextlib import contextmanager
-from dataclasses import dataclass
+from dataclasses import dataclass, field
 from functools import cached_property
 from typing import BinaryIO, TextIO, cast
 
@@ -13,10 +13,19 @@ import msgspec
 from fedanswer.common.errors import FedanswerError
 from fedanswer.common.protocol.document import MAX_DOCUMENT_LENGTH, Document
 from fedanswer.importers.identity import IdRegistry
+from fedanswer.importers.markings import UNMARKED, Marking
 from fedanswer.importers.options import ImportOptions
 
 # JSON may escape one character as a surrogate pair of 12 characters.
 MAX_LINE_LENGTH = 16 * MAX_DOCUMENT_LENGTH
+MAX_MARKUP_BYTES = 32 * 2**20  # Of one HTML page, or of one Word file's XML.
+MAX_MARKUP_TAGS = 1_000_000
+MAX_BUFFERED_BYTES = 512 * 2**20
+MAX_LOGO_BYTES = 32 * 2**10  # A larger inline image may be a scan, so it is reported.
+MAX_EXPANDED_BYTES = 64 * 2**30
+# Text compresses less than tenfold. A file that expands to less than 64 MiB is always read.
+MAX_EXPANSION_RATIO = 200
+MIN_LIMITED_BYTES = 64 * 2**20
 
 
 class InputError(FedanswerError):
@@ -40,11 +49,32 @@ class RejectedRow(msgspec.Struct, frozen=True):
 Rows = Iterator[Document | RejectedRow]
 
 
+def mark_rows(rows: Rows, marking: Marking) -> Rows:
+    if marking == UNMARKED:
+        return rows
+    return (marking.mark_document(row) if isinstance(row, Document) else row for row in rows)
+
+
+class ExpansionBudget:
+    """The bytes to which one file may expand, over all levels of its nested containers."""
+
+    def __init__(self, file_size: int | None = None) -> None:
+        limit = MAX_EXPANSION_RATIO * file_size if file_size else MAX_EXPANDED_BYTES
+        self._limit = min(max(limit, MIN_LIMITED_BYTES), MAX_EXPANDED_BYTES)
+        self._byte_count = 0
+
+    def charge_bytes(self, byte_count: int) -> None:
+        self._byte_count += byte_count
+        if self._byte_count > self._limit:
+            raise InputError("too_large", f"the file expands past its limit of {self._limit} bytes")
+
+
 @dataclass
 class Source:
     """A byte stream with the `path` and `sheet_number` that rejections name.
 
-    All sources of one import share `id_registry`.
+    All sources of one import share `id_registry`, and those of one file share `budget`. `marking`
+    and `depth` come from the containers around the stream.
     """
 
     path: str
@@ -52,6 +82,11 @@ class Source:
     options: ImportOptions
     id_registry: IdRegistry
     sheet_number: int | None = None
+    budget: ExpansionBudget = field(default_factory=ExpansionBudget)
+    marking: Marking = UNMARKED
+    depth: int = 0
+    is_attachment: bool = False
+    skipped_formats: Collection[str] = ()
 
     @cached_property
     def first_bytes(self) -> bytes:
@@ -65,6 +100,15 @@ class Source:
     def text_stream(self) -> TextIO:
         # An invalid byte becomes a lone surrogate, so that validation rejects only its row.
         return io.TextIOWrapper(self.stream, self.encoding, "surrogateescape")
+
+    def read_bytes(self) -> bytes:
+        content = self.stream.read(MAX_BUFFERED_BYTES + 1)
+        if len(content) > MAX_BUFFERED_BYTES:
+            raise InputError("too_large", f"the file exceeds {MAX_BUFFERED_BYTES} bytes")
+        return content
+
+    def open_random_access(self) -> BinaryIO:
+        return self.stream if self.stream.seekable() else io.BytesIO(self.read_bytes())
 
     def read_text(self, max_length: int) -> str:
         text = self.text_stream.read(max_length + 1)
@@ -99,6 +143,17 @@ def report_damage(format_name: str) -> Iterator[None]:
             f"the file is not valid {format_name}: it is damaged, encrypted or of another format"
         )
         raise InputError("malformed_file", cause) from None
+
+
+def check_text_length(length: int) -> None:
+    if length > MAX_DOCUMENT_LENGTH:
+        raise InputError("too_large", f"the text exceeds {MAX_DOCUMENT_LENGTH} characters")
+
+
+def check_markup_size(markup: bytes) -> None:
+    if len(markup) > MAX_MARKUP_BYTES or markup.count(b"<") > MAX_MARKUP_TAGS:
+        cause = f"the markup exceeds {MAX_MARKUP_BYTES} bytes or {MAX_MARKUP_TAGS} tags"
+        raise InputError("too_large", cause)
 
 
 def check_line_length(line: str) -> str:

@@ -3,10 +3,11 @@
 from collections.abc import Iterable, Sequence
 
 from fedanswer.common.protocol.document import Document
+from fedanswer.importers.attached_tables import read_attached_table
 from fedanswer.importers.columns import Layout, check_layout, find_layout
 from fedanswer.importers.fields import build_document, is_blank, register_document
-from fedanswer.importers.options import ImportOptions
-from fedanswer.importers.source import InputError, Rows, Source
+from fedanswer.importers.markings import read_legends
+from fedanswer.importers.source import InputError, Rows, Source, mark_rows
 
 MAX_HEADER_ROW = 50
 
@@ -14,13 +15,15 @@ Cells = Sequence[object]
 NumberedRow = tuple[int, Cells | InputError]
 
 
-def find_header(readings: Sequence[Sequence[Cells]], options: ImportOptions) -> tuple[int, int]:
+def find_header(readings: Sequence[Sequence[Cells]], source: Source) -> tuple[int, int]:
     """Return the indexes of the best reading of a table's first rows, and of its header.
 
     The header is the first row that names a text column and the most fields. One such name alone
     may also be a title or a value, so that row must be the first of the table's full width.
     """
-    ranks = {}
+    if source.is_attachment:
+        return _find_widest_row(readings)
+    options, ranks = source.options, {}
     for reading_index, rows in enumerate(readings):
         widths = [sum(not is_blank(cell) for cell in cells) for cells in rows]
         for index, (cells, width) in enumerate(zip(rows, widths, strict=True)):
@@ -43,8 +46,28 @@ def find_header(readings: Sequence[Sequence[Cells]], options: ImportOptions) -> 
     return max(ranks, key=ranks.__getitem__)
 
 
-def read_table(source: Source, header: Cells, rows: Iterable[NumberedRow]) -> Rows:
-    """Convert the `rows` below `header`, skipping empty rows and repetitions of the header."""
+def _find_widest_row(readings: Sequence[Sequence[Cells]]) -> tuple[int, int]:
+    """An attached table need not have a text column. A header may leave one cell empty."""
+    widths = [[sum(not is_blank(cell) for cell in cells) for cells in rows] for rows in readings]
+    best = max(widths, key=lambda counts: (sum(count > 1 for count in counts), sum(counts)))
+    min_width = max(best) - (max(best) > 2)
+    return widths.index(best), next(i for i, width in enumerate(best) if width >= min_width)
+
+
+def read_table(
+    source: Source, header: Cells, rows: Iterable[NumberedRow], preamble: Iterable[Cells] = ()
+) -> Rows:
+    """Convert the `rows` below `header`. The rows above it, `preamble`, can mark all of them."""
+    titles = [" ".join(str(cell) for cell in cells if cell) for cells in preamble]
+    if source.is_attachment:
+        documents = read_attached_table(source, titles, header, rows)
+    else:
+        documents = _read_records(source, header, rows)
+    return mark_rows(documents, read_legends(titles))
+
+
+def _read_records(source: Source, header: Cells, rows: Iterable[NumberedRow]) -> Rows:
+    """Skip empty rows and repetitions of the header."""
     options = source.options
     layout = check_layout(find_layout(header, options.column_map), options.column_map)
     header = _trim_cells(header)

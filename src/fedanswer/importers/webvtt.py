@@ -4,8 +4,8 @@ import html
 import re
 from collections.abc import Iterator
 
+from fedanswer.importers.content import get_id_prefix
 from fedanswer.importers.fields import build_document
-from fedanswer.importers.plain_text import get_id_prefix
 from fedanswer.importers.source import MAX_LINE_LENGTH, InputError, Rows, Source
 from fedanswer.importers.turns import join_turns
 

@@ -1,23 +1,174 @@
-"""Word documents: one document per file."""
+"""Word documents: one document per file, with the text that Word shows, notes and comments."""
 
+import posixpath
+import re
 import zipfile
+from collections.abc import Iterator
+from typing import Any
 
-from docx2python import docx2python
+from lxml import etree  # type: ignore[import-untyped]
 
-from fedanswer.importers.plain_text import build_file_document
-from fedanswer.importers.source import InputError, Rows, Source, report_damage
+from fedanswer.importers.content import Content, convert_content, format_link
+from fedanswer.importers.flat_text import flatten_docx
+from fedanswer.importers.grids import check_cell_count, format_table, join_paragraphs
+from fedanswer.importers.source import (
+    MAX_MARKUP_BYTES,
+    InputError,
+    Rows,
+    Source,
+    check_markup_size,
+    report_damage,
+)
+from fedanswer.importers.word_styles import Styles, W, get_value
 
-MAX_XML_BYTES = 256 * 2**20
+MAX_LOGO_AREA = 12 * 914_400**2  # 12 square inches, an eighth of a page.
+
+_RELATIONSHIP_ID = "{http://schemas.openxmlformats.org/officeDocument/2006/relationships}id"
+_CHARACTERS = {"tab": "\t", "ptab": "\t", "br": "\n", "cr": "\n", "noBreakHyphen": "-"}
+# Tracked deletions, formatting, and the second copy of a drawing.
+_SKIPPED_ELEMENTS = ("del", "moveFrom", "pPr", "rPr", "sdtPr", "Fallback")
+_UNREAD_ELEMENTS = {
+    "altChunk": "an inserted file",
+    "subDoc": "a subdocument",
+    "object": "an embedded object",
+    "chart": "a chart",
+    "relIds": "a SmartArt diagram",
+}
+_LINK_FIELD = re.compile(r'HYPERLINK\s+"([^"]+)"')
 
 
 def read_rows(source: Source) -> Rows:
-    with report_damage("docx"):
-        with zipfile.ZipFile(source.stream) as archive:
-            size = sum(
-                part.file_size for part in archive.infolist() if "/media/" not in part.filename
+    stream = source.open_random_access()
+    with report_damage("docx"), zipfile.ZipFile(stream) as archive:
+        parts = [part for part in archive.infolist() if part.filename.endswith((".xml", ".rels"))]
+        if (size := sum(part.file_size for part in parts)) > MAX_MARKUP_BYTES:
+            raise InputError("too_large", f"the file's XML exceeds {MAX_MARKUP_BYTES} bytes")
+        source.budget.charge_bytes(size)
+        check_markup_size(b"".join(map(archive.read, parts)))
+        content = _PackageReader(archive).read_content()
+    yield from convert_content(source, content, lambda: flatten_docx(stream))
+
+
+def _get_name(element: Any) -> str:
+    return str(element.tag).rpartition("}")[2]
+
+
+def _find_children(parent: Any, *names: str) -> Iterator[Any]:
+    """Yield the elements called `names`, also inside content controls and tracked insertions."""
+    for child in parent:
+        if (name := _get_name(child)) in names:
+            yield child
+        elif name not in _SKIPPED_ELEMENTS:
+            yield from _find_children(child, *names)
+
+
+class _PackageReader:
+    def __init__(self, archive: zipfile.ZipFile) -> None:
+        self._archive, self._content = archive, Content()
+        self._links: dict[str, str] = {}
+        self._text_boxes: list[str] = []
+        [self._main_path] = self._list_parts("", "officeDocument")
+        self._styles = Styles(map(self._parse_part, self._list_parts(self._main_path, "styles")))
+
+    def read_content(self) -> Content:
+        content, main_path = self._content, self._main_path
+        for path in (main_path, *self._list_parts(main_path, "footnotes", "endnotes", "comments")):
+            content.paragraphs += self._read_part(path)
+        for path in self._list_parts(main_path, "header", "footer"):
+            content.margins += self._read_part(path)
+        return content
+
+    def _parse_part(self, path: str) -> Any:
+        return etree.fromstring(self._archive.read(path), etree.XMLParser(resolve_entities=False))
+
+    def _read_relationships(self, path: str) -> list[Any]:
+        directory, name = posixpath.split(path)
+        path = posixpath.join(directory, "_rels", f"{name}.rels")
+        return list(self._parse_part(path)) if path in self._archive.namelist() else []
+
+    def _list_parts(self, parent_path: str, *kinds: str) -> list[str]:
+        directory = posixpath.join("/", posixpath.dirname(parent_path))
+        return [
+            posixpath.normpath(posixpath.join(directory, item.get("Target"))).lstrip("/")
+            for item in self._read_relationships(parent_path)
+            if item.get("Type", "").rpartition("/")[2] in kinds
+        ]
+
+    def _read_part(self, path: str) -> list[str]:
+        root = self._parse_part(path)
+        if not root.tag.startswith(W):
+            raise InputError("unsupported_format", "save Strict Open XML as a Word Document")
+        self._links = {
+            item.get("Id"): item.get("Target") for item in self._read_relationships(path)
+        }
+        self._text_boxes = []
+        return self._read_blocks(root) + self._text_boxes
+
+    def _read_blocks(self, parent: Any) -> list[str]:
+        paragraphs: list[str] = []
+        tabbed_rows: list[list[str]] = []  # Consecutive lines that tab stops align as a table.
+        for block in _find_children(parent, "p", "tbl", "altChunk"):
+            is_table = block.tag == f"{W}tbl"
+            text = "" if is_table else self._read_paragraph(block)
+            if text and all("\t" in line.strip() for line in text.split("\n")):
+                tabbed_rows += [re.split("\t+", line.strip()) for line in text.split("\n")]
+            elif text or is_table:
+                paragraphs += format_table(tabbed_rows)
+                paragraphs += self._read_table(block) if is_table else [text]
+                tabbed_rows = []
+        return paragraphs + format_table(tabbed_rows)
+
+    def _read_paragraph(self, paragraph: Any) -> str:
+        instructions: list[str] = []
+        text = "".join(self._read_inline(paragraph, instructions)).strip()
+        targets = _LINK_FIELD.findall("".join(instructions))
+        return self._content.count_text(text + "".join(format_link(text, url) for url in targets))
+
+    def _read_table(self, table: Any) -> list[str]:
+        rows: list[list[str | None]] = []
+        for element in _find_children(table, "tr"):
+            skipped_count = int(get_value(element, "trPr", "gridBefore") or 0)
+            check_cell_count(skipped_count)
+            row: list[str | None] = [""] * skipped_count
+            for cell in _find_children(element, "tc"):
+                text: str | None = join_paragraphs(self._read_blocks(cell))
+                is_merged = get_value(cell, "tcPr", "vMerge") in ("", "continue")
+                if is_merged and not text and rows and len(row) < len(rows[-1]):
+                    text = rows[-1][len(row)]
+                column_count = int(get_value(cell, "tcPr", "gridSpan") or 1)
+                check_cell_count((len(rows) + 1) * (len(row) + column_count))
+                row += [text, *[None] * (column_count - 1)]
+            rows.append(row)
+        return format_table(rows, table.find(f".//{W}tbl") is not None)
+
+    def _read_inline(self, element: Any, instructions: list[str]) -> Iterator[str]:
+        """Yield the visible text of `element`, and add its field codes to `instructions`."""
+        name = _get_name(element)
+        if name in _SKIPPED_ELEMENTS or (name == "r" and self._styles.is_concealed(element)):
+            return
+        if name == "t":
+            yield element.text or ""
+        elif name in _CHARACTERS:
+            yield _CHARACTERS[name]
+        elif name == "instrText":
+            instructions.append(element.text or "")
+        elif name == "txbxContent":
+            self._text_boxes += self._read_blocks(element)
+        elif name == "textpath":  # A watermark.
+            self._text_boxes.append(element.get("string", ""))
+        elif name in _UNREAD_ELEMENTS:
+            cause = f"{_UNREAD_ELEMENTS[name]} is not read; save the file as PDF"
+            self._content.add_unread_part("unsupported_format", cause)
+        elif name == "pic":
+            sizes = element.iterfind(".//{*}xfrm/{*}ext")
+            if any(int(size.get("cx")) * int(size.get("cy")) > MAX_LOGO_AREA for size in sizes):
+                cause = "a large picture is not read; if it is a scan, run OCR on it"
+                self._content.add_unread_part("no_text_layer", cause)
+        else:
+            instructions.append(element.get(f"{W}instr", ""))
+            pieces = (
+                piece for child in element for piece in self._read_inline(child, instructions)
             )
-        if size > MAX_XML_BYTES:
-            raise InputError("too_large", f"the file expands to more than {MAX_XML_BYTES} bytes")
-        with docx2python(source.stream, duplicate_merged_cells=False) as content:  # type: ignore[arg-type]
-            text = content.text
-    yield build_file_document(source, text)
+            yield (text := "".join(pieces))
+            if name == "hyperlink" and text:
+                yield format_link(text, self._links.get(element.get(_RELATIONSHIP_ID), ""))

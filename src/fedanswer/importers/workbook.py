@@ -14,7 +14,8 @@ import openpyxl
 from openpyxl.utils.escape import unescape
 
 from fedanswer.importers.fields import FormattedNumber
-from fedanswer.importers.source import InputError, Rows, Source, report_damage
+from fedanswer.importers.markings import read_name_marking
+from fedanswer.importers.source import InputError, Rows, Source, mark_rows, report_damage
 from fedanswer.importers.tables import MAX_HEADER_ROW, Cells, find_header, read_table
 
 # openpyxl streams worksheets, but keeps the other parts, such as shared strings, in memory.
@@ -29,7 +30,8 @@ def read_rows(source: Source) -> Rows:
         for number, worksheet in enumerate(worksheets, 1):
             sheet_source = replace(source, sheet_number=number)
             try:
-                yield from _read_worksheet(sheet_source, worksheet)
+                rows = _read_worksheet(sheet_source, worksheet)
+                yield from mark_rows(rows, read_name_marking(worksheet.title))
             except InputError as error:
                 yield sheet_source.reject_row(None, error)
 
@@ -37,6 +39,7 @@ def read_rows(source: Source) -> Rows:
 @contextmanager
 def open_worksheets(source: Source) -> Iterator[list[Any]]:
     with report_damage("xlsx"):
+        source.stream = source.open_random_access()
         _check_size(source)
         # Its warnings concern formatting, and some of them quote cell values.
         warnings.filterwarnings("ignore", module="openpyxl")
@@ -60,6 +63,7 @@ def read_cells(worksheet: Any) -> Iterator[tuple[int, Cells]]:
 
 def _check_size(source: Source) -> None:
     with zipfile.ZipFile(source.stream) as archive:
+        source.budget.charge_bytes(sum(part.file_size for part in archive.infolist()))
         parts = [part for part in archive.infolist() if "/worksheets/" not in part.filename]
     size = sum(part.file_size for part in parts)
     if size > MAX_RESIDENT_BYTES:
@@ -72,8 +76,9 @@ def _check_size(source: Source) -> None:
 def _read_worksheet(source: Source, worksheet: Any) -> Rows:
     rows = read_cells(worksheet)
     if first_rows := list(islice(rows, MAX_HEADER_ROW)):
-        _, index = find_header([[[*cells, None] for _, cells in first_rows]], source.options)
-        yield from read_table(source, first_rows[index][1], chain(first_rows[index + 1 :], rows))
+        _, index = find_header([[[*cells, None] for _, cells in first_rows]], source)
+        *preamble, header = (cells for _, cells in first_rows[: index + 1])
+        yield from read_table(source, header, chain(first_rows[index + 1 :], rows), preamble)
 
 
 def _get_value(cell: Any) -> str | date | None:

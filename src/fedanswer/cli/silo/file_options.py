@@ -17,7 +17,7 @@ TypeOption = Annotated[
     DocumentType | None, typer.Option("--type", help="For rows that state no type.")
 ]
 DateOrderOption = Annotated[DateOrder | None, typer.Option(help="For dates like 03/04/26.")]
-EncodingOption = Annotated[str, typer.Option(help="Of text files.")]
+EncodingOption = Annotated[str | None, typer.Option(help="Of text files that are not Unicode.")]
 
 
 def create_import_options(
@@ -25,7 +25,7 @@ def create_import_options(
     columns: list[str] | None,
     default_type: DocumentType | None,
     date_order: DateOrder | None,
-    encoding: str,
+    encoding: str | None,
 ) -> ImportOptions:
     return ImportOptions(
         file_format=file_format,

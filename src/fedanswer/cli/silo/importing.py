@@ -82,7 +82,7 @@ def import_files(
     column: ColumnOption = None,
     default_type: TypeOption = None,
     date_order: DateOrderOption = None,
-    encoding: EncodingOption = "utf-8-sig",
+    encoding: EncodingOption = None,
     dry_run: Annotated[bool, typer.Option("--dry-run", help="Only validate the files.")] = False,
     report: Annotated[Path | None, typer.Option(help="A new CSV file of rejected rows.")] = None,
     process_count: Annotated[

@@ -46,7 +46,7 @@ def preview_files(
     column: ColumnOption = None,
     default_type: TypeOption = None,
     date_order: DateOrderOption = None,
-    encoding: EncodingOption = "utf-8-sig",
+    encoding: EncodingOption = None,
     show_removed: Annotated[
         bool, typer.Option("--show-removed", help="Also print the text that each rule removed.")
     ] = False,

@@ -7,6 +7,7 @@ import msgspec
 
 MAX_DOCUMENT_ID_LENGTH = 256
 MAX_DOCUMENT_LENGTH = 2_000_000
+INPUT_FIELDS = ("id", "text", "type", "title", "created_at", "is_restricted")
 
 DocumentType = Literal["case_note", "sar", "call_transcript"]
 Disclosure = Literal["excerpt", "match_only", "exclude"]
@@ -15,7 +16,9 @@ Disclosure = Literal["excerpt", "match_only", "exclude"]
 class Document(msgspec.Struct, frozen=True, omit_defaults=True, gc=False):
     """One record. A `created_at` without a time zone is UTC.
 
-    A restricted record is stored, but never searched or quoted.
+    A restricted record is stored, but never searched or quoted. `alias_ids` are other IDs by which
+    the silo may know the record (journal/import-identity.md). `outdated_source` is set only by an
+    upgrade, and names the file to import again before the record is searched.
     """
 
     id: Annotated[str, msgspec.Meta(min_length=1, max_length=MAX_DOCUMENT_ID_LENGTH)]
@@ -24,6 +27,8 @@ class Document(msgspec.Struct, frozen=True, omit_defaults=True, gc=False):
     title: str | None = None
     created_at: datetime | None = None
     is_restricted: bool = False
+    alias_ids: tuple[str, ...] = ()
+    outdated_source: str | None = None
 
     def __repr__(self) -> str:
         return f"Document(id={self.id!r})"

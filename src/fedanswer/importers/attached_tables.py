@@ -1,0 +1,43 @@
+"""A table that is attached to a message. All its columns are text of that message."""
+
+from collections import defaultdict
+from collections.abc import Iterable, Sequence
+from itertools import zip_longest
+
+from fedanswer.importers.fields import build_document
+from fedanswer.importers.grids import format_table, join_paragraphs
+from fedanswer.importers.markings import (
+    UNMARKED,
+    Marking,
+    find_marking_columns,
+    normalize_name,
+    read_nested_marking,
+)
+from fedanswer.importers.source import InputError, Rows, Source, check_text_length
+
+
+def read_attached_table(
+    source: Source,
+    titles: list[str],
+    header: Sequence[object],
+    rows: Iterable[tuple[int, Sequence[object] | InputError]],
+) -> Rows:
+    """Yield one document for the rows of each marking."""
+    columns = find_marking_columns(list(map(normalize_name, header)), ())
+    tables: dict[Marking, list[list[str]]] = defaultdict(lambda: [_format_cells(header)])
+    length = 0
+    for number, row in rows:
+        if isinstance(row, InputError):
+            yield source.reject_row(number, row)
+        elif any(texts := _format_cells(row)):
+            check_text_length(length := length + sum(map(len, texts)) + len(texts))
+            fields = columns.read_markings([cell for cell, _ in zip_longest(row, header)], None)
+            marking = Marking("type" in fields, bool(fields.get("is_restricted")))
+            tables[marking.combine(read_nested_marking(list(row)))].append(texts)
+    for marking in list(tables) or [UNMARKED]:
+        text = join_paragraphs([*titles, *format_table(tables[marking])])
+        yield marking.mark_document(build_document({"text": text}, source.options, "table"))
+
+
+def _format_cells(cells: Sequence[object]) -> list[str]:
+    return ["" if cell is None else str(cell).removesuffix(" 00:00:00") for cell in cells]

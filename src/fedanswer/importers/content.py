@@ -1,0 +1,83 @@
+"""The document of a file that holds one record."""
+
+import re
+from collections.abc import Callable
+from dataclasses import dataclass, field
+from pathlib import PurePath
+
+import msgspec
+
+from fedanswer.common.protocol.document import Document
+from fedanswer.importers.fields import build_document
+from fedanswer.importers.grids import join_paragraphs
+from fedanswer.importers.identity import derive_id
+from fedanswer.importers.markings import read_legends
+from fedanswer.importers.source import InputError, Rows, Source, check_text_length
+
+_MAX_PREFIX_LENGTH = 200
+_WORD = re.compile(r"[^\W_]+")
+
+
+@dataclass
+class Content:
+    """What a reader found. `margins` are headers, footers and stamps.
+
+    `unread_parts` have their page number, if any.
+    """
+
+    paragraphs: list[str] = field(default_factory=list)
+    margins: list[str] = field(default_factory=list)
+    unread_parts: list[tuple[int | None, InputError]] = field(default_factory=list)
+    _length: int = 0
+
+    def count_text(self, text: str) -> str:
+        """Return `text`, or raise as soon as the file has more than a document can hold."""
+        self._length += len(text)
+        check_text_length(self._length)
+        return text
+
+    def add_unread_part(self, code: str, cause: str, page_number: int | None = None) -> None:
+        self.unread_parts.append((page_number, InputError(code, cause)))
+
+    def format_text(self) -> str:
+        return join_paragraphs([*self.paragraphs, *dict.fromkeys(self.margins)])
+
+
+def format_link(text: str, target: str) -> str:
+    """Return what follows a link's `text`: its external `target`, unless the text shows it."""
+    scheme, _, address = target.strip().partition(":")
+    if scheme.lower() in ("mailto", "tel", "sms"):
+        target = address = address.partition("?")[0]
+    elif scheme.lower() not in ("http", "https", "ftp"):
+        return ""
+    return "" if address.strip("/") in text else f" ({target.strip()})"
+
+
+def get_id_prefix(source: Source) -> str:
+    """Return the file's stem, which alone is no ID: many directories have a `notes.txt`."""
+    return "".join(filter(str.isprintable, PurePath(source.path).stem))[:_MAX_PREFIX_LENGTH]
+
+
+def convert_content(source: Source, content: Content, read_flat_text: Callable[[], str]) -> Rows:
+    """Yield a rejection for each unread part, and then the document."""
+    for page_number, error in content.unread_parts:
+        yield source.reject_row(page_number, error)
+    text, prefix = content.format_text(), get_id_prefix(source)
+    if text or not content.unread_parts:
+        marking = read_legends(content.margins, text)
+        document = build_document({"text": text}, source.options, prefix)
+        if not source.is_attachment and (flat_text := read_flat_text()):
+            document = assign_flat_id(document, derive_id(prefix, flat_text, None, None), flat_text)
+        yield marking.mark_document(document)
+
+
+def assign_flat_id(document: Document, flat_id: str, flat_text: str) -> Document:
+    """Identify `document` by its flat text, unless that lacks words that could tell files apart.
+
+    Two filled copies of one form have the same flat text. `flat_id` is then only their alias.
+    """
+    flat_words = _WORD.findall(flat_text)
+    joined = "".join(flat_words)
+    if all(word in joined for word in set(_WORD.findall(document.text)).difference(flat_words)):
+        return msgspec.structs.replace(document, id=flat_id)
+    return msgspec.structs.replace(document, alias_ids=(flat_id,))

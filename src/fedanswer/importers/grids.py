@@ -1,0 +1,230 @@
+"""Write a table or a form of any format as text in which each value follows its label.
+
+A record is one paragraph: `Name: Ana Ruiz; Passport: K4820917; Account: 48392017.`
+"""
+
+import re
+from collections.abc import Iterable, Iterator, Sequence
+from enum import IntEnum
+from functools import lru_cache
+from itertools import groupby, zip_longest
+
+from fedanswer.importers.markings import find_marking_columns
+from fedanswer.importers.source import InputError, check_text_length
+from fedanswer.member.text.labels import LABEL_PHRASES
+
+MAX_LABEL_WORDS = 8
+MAX_TABLE_CELLS = 1_000_000
+
+Row = Sequence[str]
+
+_WORD = re.compile(r"[^\W\d_]+")
+_VALUE_SHAPE = re.compile(r"\d{3}|[^\W\d]\d\d|\d[^\W\d]|[@$!]|://")
+# Words of headings whose values the scanner needs no label for.
+_HEADING_WORDS = """action address alias amount analyst answer balance bank beneficiary birth branch
+business case category city code comment comments company contact counterparty country currency
+customer date description detail details document email field first full holder id item last
+location mail e member memo middle name no note notes number of online originator party payee payer
+question reason recipient ref reference role s security sender source state status subject summary
+surname suspect text time title type user username value victim zip"""
+_KNOWN_WORDS = frozenset(_WORD.findall(" ".join([_HEADING_WORDS, *LABEL_PHRASES])))
+_LABEL_PHRASE = re.compile(
+    rf"\b(?:{'|'.join(' '.join(_WORD.findall(phrase)) for phrase in LABEL_PHRASES)})s?\b"
+)
+
+
+class CellKind(IntEnum):
+    """What a cell's own text says about its role, by ascending evidence for a label."""
+
+    VALUE = 0  # It has the shape of a number, a code or a sentence.
+    UNKNOWN = 1
+    HEADING = 2
+    LABEL = 3  # It decides how its value is masked and indexed, or it ends with a colon.
+
+
+def classify_cell(text: str) -> CellKind:
+    is_short = len(text) <= 12 * MAX_LABEL_WORDS and not _VALUE_SHAPE.search(text)
+    return _classify_words(text) if is_short else CellKind.VALUE
+
+
+@lru_cache(maxsize=4096)
+def _classify_words(text: str) -> CellKind:
+    words = _WORD.findall(text.lower())
+    if not 0 < len(words) <= MAX_LABEL_WORDS:
+        return CellKind.UNKNOWN if text in ("", "#") else CellKind.VALUE
+    if ": " in text:
+        return CellKind.VALUE
+    if text.endswith(":") or _LABEL_PHRASE.search(" ".join(words)):
+        return CellKind.LABEL
+    is_marking = any(find_marking_columns(["".join(words)], ()))
+    return CellKind.HEADING if is_marking or _KNOWN_WORDS.issuperset(words) else CellKind.UNKNOWN
+
+
+def is_bare_label(text: str) -> bool:
+    """Return whether `text` is a label with no other words, such as `Passport number`."""
+    return classify_cell(text) == CellKind.LABEL and (
+        text.endswith(":") or _KNOWN_WORDS.issuperset(_WORD.findall(text.lower()))
+    )
+
+
+def is_header(row: Row) -> bool:
+    """Return whether most cells of `row` are known labels, and none is a value."""
+    kinds = [classify_cell(cell) for cell in row if cell]
+    known_count = sum(kind >= CellKind.HEADING for kind in kinds)
+    return len(kinds) > 1 and CellKind.VALUE not in kinds and 2 * known_count > len(kinds)
+
+
+def join_paragraphs(paragraphs: Iterable[str]) -> str:
+    """Join `paragraphs`. A label that stands alone, as in a form, is joined to the value below."""
+    pieces: list[str] = []
+    for text in filter(None, map(str.strip, paragraphs)):
+        if pieces and is_bare_label(pieces[-1]) and not is_bare_label(text.partition(": ")[0]):
+            pieces[-1] = format_record([(pieces[-1], text)])
+        else:
+            pieces.append(text)
+    return "\n\n".join(pieces)
+
+
+def format_record(fields: Iterable[tuple[str, str]]) -> str:
+    """Return one sentence of (label, value) pairs, without those whose value is empty."""
+    text = "; ".join(
+        f"{label.rstrip(': ')}: {value}" if label else value for label, value in fields if value
+    )
+    return text if not text or text.endswith((".", "?")) else f"{text}."
+
+
+def check_cell_count(cell_count: int) -> None:
+    if cell_count > MAX_TABLE_CELLS:
+        raise InputError("too_large", f"a table exceeds {MAX_TABLE_CELLS} cells")
+
+
+def format_table(rows: Sequence[Sequence[str | None]], has_nested_table: bool = False) -> list[str]:
+    """Return the paragraphs of a table. None continues a cell that is merged from the left."""
+    check_cell_count(len(rows) * max(map(len, rows), default=0))
+    cells = [cell for row in rows for cell in row if cell]
+    check_text_length(sum(map(len, cells)))  # A merged cell counts once for each of its rows.
+    if has_nested_table and CellKind.LABEL not in map(classify_cell, cells):
+        return cells  # The table only lays out a page.
+    paragraphs: list[str] = []
+    header: Row = ()
+    length = 0
+    for is_caption, group in groupby(
+        filter(any, rows), lambda row: sum(cell is not None for cell in row) == 1
+    ):
+        if is_caption:
+            paragraphs += [cell for row in group for cell in row if cell]
+        else:
+            for section in _split_sections(_merge_header_rows(list(group))):
+                if len(header) == len(section[0]) and _is_continuation(section):
+                    section = [header, *section]
+                header = section[0] if is_header(section[0]) else ()
+                for record in map(format_record, _label_section(section)):
+                    check_text_length(length := length + len(record))
+                    paragraphs.append(record)
+    return paragraphs
+
+
+def _merge_header_rows(rows: list[Sequence[str | None]]) -> list[Row]:
+    """Return rows of equal width, with a heading that spans columns joined to those below it."""
+    width = max(map(len, rows))
+    cells = [[" ".join((cell or "").split()) for cell in row] for row in rows]
+    cells = [row + [""] * (width - len(row)) for row in cells]
+    if len(rows) > 1 and None in rows[0] and _measure_labels(cells[0][1:]) >= 0:
+        spread = list(cells[0])
+        for index, cell in enumerate(rows[0]):
+            spread[index] = spread[index - 1] if cell is None else spread[index]
+        if len(rows) > 2 and is_header(cells[1]):
+            pairs = zip(spread, cells[1], strict=True)
+            cells[:2] = [[" ".join(dict.fromkeys(pair)).strip() for pair in pairs]]
+        elif is_header(cells[0]):
+            cells[0] = spread
+    return list(cells)
+
+
+def _split_sections(rows: list[Row]) -> Iterator[list[Row]]:
+    """Start a section at each further header, as in a form whose labels are above its values."""
+    start = 0
+    for index in range(2, len(rows) - 1):
+        row, next_row = rows[index], rows[index + 1]
+        is_start = is_header(row) and not is_header(next_row) and not is_bare_label(next_row[0])
+        if is_start and index > start + 1 and CellKind.LABEL in map(classify_cell, row):
+            yield rows[start:index]
+            start = index
+    yield rows[start:]
+
+
+def _is_continuation(rows: list[Row]) -> bool:
+    return not is_header(rows[0]) and _measure_labels([row[0] for row in rows]) <= 0
+
+
+def _measure_labels(cells: Row) -> float:
+    """Return the mean evidence that `cells` are labels, which is negative for values."""
+    kinds = [classify_cell(cell) - CellKind.UNKNOWN for cell in cells if cell]
+    return sum(kinds) / max(len(kinds), 1)
+
+
+def _label_section(rows: list[Row]) -> Iterator[Iterable[tuple[str, str]]]:
+    """Yield each record's fields. The labels are in the first row, or to the left of the values."""
+    columns: list[Row] = list(zip(*rows, strict=True))
+    top, left = _measure_labels(rows[0][1:]), _measure_labels(columns[0][1:])
+    inner = max((_measure_labels(column[1:]) for column in columns[1:-1]), default=0)
+    has_top_label = CellKind.LABEL in map(classify_cell, rows[0][1:])
+    if len(rows) > 1 and len(columns) == 1:
+        has_header = _measure_labels(rows[0]) > 0 >= left
+        if not has_header:
+            yield _label_cells(columns[0], ())
+            return
+    else:
+        has_header = len(rows) > 1 and (
+            (top >= max(left, 0) and (len(columns) > 2 or left <= 0 or top > left))
+            or (len(columns) > 2 and is_header(rows[0]) and is_header(rows[0][1:]))
+            or (has_top_label and max(left, inner) <= 0)
+        )
+    is_paired = len(columns) > 3 and all(
+        _measure_labels(column) > 0 and _measure_labels(column[1:]) > 0 for column in columns[::2]
+    )
+    if has_header and (is_header(rows[0]) or not is_paired):
+        unused = [label for label, *values in columns if not any(values)]
+        yield [("", label) for label in unused if classify_cell(label) < CellKind.HEADING]
+        yield from (_label_cells(row, rows[0]) for row in rows[1:] if row != rows[0])
+    elif len(columns) == 2 and left >= 0 and _measure_labels(columns[0]) > 0:
+        yield from _split_records([field for row in rows for field in _label_pair(*row)])
+    elif left > 0 and not is_paired:
+        yield [("", label) for label, *values in rows if not any(values)]
+        yield from (_label_cells(column, columns[0]) for column in columns[1:])
+    else:
+        yield from (_label_cells(row, ()) for row in rows)
+
+
+def _label_pair(label: str, value: str) -> list[tuple[str, str]]:
+    if value:
+        return [(label, value)]
+    return [] if is_bare_label(label) else [("", label)]
+
+
+def _split_records(fields: list[tuple[str, str]]) -> Iterator[list[tuple[str, str]]]:
+    """Start a record whenever a label repeats."""
+    start, labels = 0, set()
+    for index, (label, _) in enumerate(fields):
+        if label and label in labels:
+            yield fields[start:index]
+            start, labels = index, set()
+        labels.add(label)
+    yield fields[start:]
+
+
+def _label_cells(row: Row, header: Row) -> list[tuple[str, str]]:
+    """Label each cell by `header`, and by a label to its left, as under `Type` and `Number`."""
+    fields: list[tuple[str, str]] = []
+    for label, value in zip_longest(header, row, fillvalue=""):
+        previous_label, previous = fields[-1] if fields else ("", "")
+        follows_label = is_bare_label(previous) or (
+            not previous_label and classify_cell(previous) >= CellKind.HEADING
+        )
+        if not value:
+            continue
+        if follows_label and classify_cell(label) != CellKind.LABEL and not is_bare_label(value):
+            fields[-1] = (previous, value)
+        else:
+            fields.append((label, value))
+    return fields

@@ -1,0 +1,103 @@
+"""The CSS properties that decide whether a reader sees an element's text."""
+
+import re
+from collections import defaultdict
+from contextlib import suppress
+from functools import lru_cache
+from typing import Any, NamedTuple
+
+import tinycss2  # type: ignore[import-untyped]
+from selectolax.lexbor import LexborHTMLParser, LexborNode, SelectolaxError
+from tinycss2.color3 import parse_color  # type: ignore[import-untyped]
+
+from fedanswer.importers.colors import BLACK, WHITE, Color, has_contrast
+from fedanswer.importers.source import InputError
+
+MAX_SELECTOR_TESTS = 200_000_000
+
+_PROPERTIES = """display visibility opacity mso-hide font-size color background background-color
+background-image height max-height width overflow left top text-indent"""
+_PROPERTY_NAMES = frozenset(_PROPERTIES.split())
+_ZERO = re.compile(r"(?:0+\.?0*|\.0+)[a-z%]*")
+_OFF_SCREEN = re.compile(r"-\d{3}")
+
+
+class TextStyle(NamedTuple):
+    """The inherited properties. `background` is None over an image."""
+
+    color: Color = BLACK
+    background: Color | None = WHITE
+    has_size: bool = True
+    is_shown: bool = True
+
+    @property
+    def is_visible(self) -> bool:
+        is_legible = self.background is None or has_contrast(self.color, self.background)
+        return self.has_size and self.is_shown and is_legible
+
+
+class StyleSheet:
+    """The rules of a page's `style` elements, outside media queries."""
+
+    def __init__(self, tree: LexborHTMLParser, tag_count: int) -> None:
+        rules = [
+            (tinycss2.serialize(rule.prelude).strip(), declarations)
+            for element in tree.css("style")
+            for rule in tinycss2.parse_stylesheet(element.text(), skip_comments=True)
+            if rule.type == "qualified-rule" and (declarations := _parse_declarations(rule.content))
+        ]
+        if len(rules) * tag_count > MAX_SELECTOR_TESTS:
+            raise InputError("too_large", f"style rules times tags exceed {MAX_SELECTOR_TESTS}")
+        rules.sort(key=lambda rule: ("#" in rule[0], "." in rule[0]))  # By specificity.
+        self._properties: dict[int, dict[str, str]] = defaultdict(dict)
+        for selector, declarations in rules:
+            with suppress(SelectolaxError):  # A browser also ignores an invalid selector.
+                for node in tree.css(selector):
+                    self._properties[node.mem_id] |= declarations
+
+    def compute_style(self, node: LexborNode, parent: TextStyle) -> TextStyle | None:
+        """Return the style of `node`, or None if neither it nor its descendants are displayed."""
+        attributes, properties = node.attributes, self._properties.get(node.mem_id, {})
+        if not attributes and not properties:
+            return parent
+        get = defaultdict(str, properties | _parse_style(attributes.get("style") or "")).__getitem__
+        is_collapsed = any(_ZERO.fullmatch(get(name)) for name in ("height", "max-height", "width"))
+        if (
+            "hidden" in attributes
+            or get("display") == "none"
+            or get("mso-hide") == "all"
+            or _ZERO.fullmatch(get("opacity"))
+            or (is_collapsed and get("overflow") == "hidden")
+            or any(_OFF_SCREEN.match(get(name)) for name in ("left", "top", "text-indent"))
+        ):
+            return None
+        background = parent.background
+        fill = get("background-color") or get("background") or attributes.get("bgcolor")
+        if fill and fill not in ("transparent", "none", "inherit", "initial"):
+            background = _parse_color(fill)
+        has_image = "(" in get("background-image") or "background" in attributes
+        return TextStyle(
+            _parse_color(get("color") or attributes.get("color") or "") or parent.color,
+            None if has_image else background,
+            not _ZERO.fullmatch(get("font-size")) if get("font-size") else parent.has_size,
+            get("visibility") not in ("hidden", "collapse")
+            and (parent.is_shown or get("visibility") == "visible"),
+        )
+
+
+def _parse_declarations(source: Any) -> dict[str, str]:
+    return {
+        item.lower_name: tinycss2.serialize(item.value).strip().lower()
+        for item in tinycss2.parse_blocks_contents(source, skip_comments=True)
+        if item.type == "declaration" and item.lower_name in _PROPERTY_NAMES
+    }
+
+
+_parse_style = lru_cache(maxsize=256)(_parse_declarations)
+
+
+def _parse_color(text: str) -> Color | None:
+    color = parse_color(text) if text else None
+    if not isinstance(color, tuple) or color[3] < 1:
+        return None
+    return bytes(min(max(round(255 * channel), 0), 255) for channel in color[:3])

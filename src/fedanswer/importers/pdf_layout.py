@@ -1,0 +1,303 @@
+"""Put the positioned words of a PDF's pages in reading order, as paragraphs and tables.
+
+Distances are in ems, which are heights of the text.
+"""
+
+import re
+from collections import Counter
+from collections.abc import Iterator
+from dataclasses import dataclass
+from itertools import groupby, pairwise
+from statistics import median
+
+from fedanswer.importers.grids import CellKind, classify_cell, format_table, is_header
+from fedanswer.importers.pdf_words import Box, Word, join_words
+from fedanswer.importers.source import InputError
+
+MIN_COLUMN_GAP = 0.75  # A space of a monospaced font is 0.6.
+MAX_LINE_PITCH = 1.6
+MAX_ROW_PITCH = 4.5
+MIN_PROSE_WORDS = 4
+MARGIN_SHARE = 0.075  # Of a page's height. Repeated headers and footers may reach twice as far.
+
+_PAGE_NUMBER = re.compile(r"[-\u2013 ]*(?:page )?\d{1,3}(?: ?(?:of|/) ?\d{1,4})?[-\u2013 ]*", re.I)
+_PAGE_REFERENCE = re.compile(r"\bpage \d+", re.I)
+_SHORT_NUMBER = re.compile(r"(?<![\d-])\d{1,3}(?![\d-])|(?<=[A-Z])[-_ ]?0\d+")  # Or a Bates number.
+_LIST_MARKER = re.compile(r"[^\w\s#]|\(?\w{1,2}[.)]")
+
+Columns = list[tuple[float, float]]  # The left and right edges.
+
+
+@dataclass
+class Line:
+    """`position` is 0 at the bottom of the page, and 1 at its top."""
+
+    words: list[Word]
+    cells: list[Word]
+    page_number: int
+    position: float
+    middle: float
+    height: float
+
+    @property
+    def text(self) -> str:
+        return " ".join(cell.text for cell in self.cells)
+
+    def measure_pitch(self, previous: "Line") -> float:
+        """Return the distance below `previous`. A page break counts as an ordinary line break."""
+        if previous.page_number != self.page_number:
+            return MAX_LINE_PITCH
+        return abs(previous.middle - self.middle) / max(self.height, previous.height)
+
+
+def find_lines(words: list[Word], page_box: Box, page_number: int) -> list[Line]:
+    """Return a page's lines from the top, or raise if their order is in doubt."""
+    groups: list[list[Word]] = []
+    for word in sorted(words, key=lambda word: -word.middle):
+        first = groups[-1][0] if groups else None
+        if first and first.middle - word.middle < max(first.height, word.height) / 2:
+            groups[-1].append(word)
+        else:
+            groups.append([word])
+    lines = []
+    for group in groups:
+        ordered = _order_words(group)
+        middle, height = median(w.middle for w in group), median(w.height for w in group)
+        position = (middle - page_box[1]) / (page_box[3] - page_box[1])
+        cells = _split_cells(ordered)
+        lines.append(Line(ordered, cells, page_number, position, middle, max(height, 1)))
+    return lines
+
+
+def _order_words(words: list[Word]) -> list[Word]:
+    ordered: list[Word] = []
+    for word in sorted(words, key=lambda word: word.left):
+        if not ordered:
+            ordered.append(word)
+        elif (last := ordered[-1]).text == word.text and word.left - last.left < word.height / 5:
+            continue  # Printed twice, for a bold face or a shadow.
+        elif min(last.right, word.right) - word.left > word.height:
+            raise InputError("ambiguous_layout", "texts overlap, so their order is unclear")
+        elif max(abs(word.left - last.right), abs(word.top - last.top)) < word.height / 20:
+            ordered[-1] = join_words([last, word], "")
+        else:
+            ordered.append(word)
+    return ordered
+
+
+def _split_cells(words: list[Word]) -> list[Word]:
+    gaps = [(b.left - a.right) / max(a.height, b.height, 1) for a, b in pairwise(words)]
+    is_justified = len(gaps) > 2 and max(gaps) < 1.2 * min(gaps)
+    if is_justified and _is_prose(" ".join(word.text for word in words)):
+        return [join_words(words)]
+    cells = [words[:1]]
+    for gap, (previous, word) in zip(gaps, pairwise(words), strict=True):
+        is_item = previous is words[0] and gap < 3 and _LIST_MARKER.fullmatch(previous.text)
+        is_sentence_gap = gap < 1.3 and previous.text.endswith(".") and len(cells[-1]) > 2
+        if gap < MIN_COLUMN_GAP or is_sentence_gap or (is_item and previous.text != "No."):
+            cells[-1].append(word)
+        else:
+            cells.append([word])
+    return list(map(join_words, cells))
+
+
+def _is_prose(text: str) -> bool:
+    words = text.split()
+    return len(words) >= MIN_PROSE_WORDS and 2 * sum(map(str.islower, words)) >= len(words)
+
+
+def remove_margins(pages: list[list[Line]]) -> tuple[list[str], list[Line]]:
+    """Remove what interrupts the text of `pages`. Return the headers and footers, and footnotes."""
+
+    def get_key(line: Line) -> tuple[str, int]:
+        return _SHORT_NUMBER.sub("", line.text), round(100 * line.position)
+
+    def count_margin_lines(lines: list[Line]) -> int:
+        """`lines` start at an edge of the page."""
+        count = 0
+        for index, (line, inner) in enumerate(pairwise(lines)):
+            distance = min(line.position, 1 - line.position)
+            is_repeated = counts[get_key(line)] > 1 and not is_header([c.text for c in line.cells])
+            is_running = is_repeated or _PAGE_REFERENCE.search(line.text)
+            is_likely = is_running or _PAGE_NUMBER.fullmatch(line.text)
+            if distance > MARGIN_SHARE * (2 if is_likely else 1):
+                break
+            is_apart = inner.measure_pitch(line) > MAX_LINE_PITCH
+            if len(line.cells) > 1 and len(inner.cells) > 1 and not is_running:
+                is_apart = inner.measure_pitch(line) > MAX_ROW_PITCH
+            if is_apart or (is_running and distance < MARGIN_SHARE):
+                count = index + 1
+        return count
+
+    counts = Counter(key for lines in pages for key in set(map(get_key, lines)))
+    margins: list[Line] = []
+    footnotes: list[Line] = []
+    for lines in pages:
+        if all(min(line.position, 1 - line.position) < MARGIN_SHARE / 2 for line in lines):
+            margins += lines
+            lines.clear()
+            continue
+        start = count_margin_lines(lines)
+        end = len(lines) - count_margin_lines(lines[start:][::-1])
+        margins += lines[:start] + lines[end:]
+        body_end, height = end, median(line.height for line in lines[start:end])
+        while lines[body_end - 1].height < 0.9 * height and len(lines[body_end - 1].cells) == 1:
+            body_end -= 1
+        if body_end < end and lines[body_end].measure_pitch(lines[body_end - 1]) <= MAX_LINE_PITCH:
+            body_end = end
+        footnotes += lines[body_end:end]
+        lines[:] = lines[start:body_end]
+    return [line.text for line in margins if not _PAGE_NUMBER.fullmatch(line.text)], footnotes
+
+
+def read_paragraphs(lines: list[Line]) -> Iterator[str | int]:
+    """Yield the paragraphs of `lines`, and the number of each page that has an unclear row."""
+    index = 0
+    while index < len(lines):
+        start = index
+        if len(lines[index].cells) > 1:
+            index, columns = _find_block(lines, start)
+            yield from _read_block(lines[start:index], columns)
+        else:
+            while index < len(lines) and len(lines[index].cells) == 1:
+                index += 1
+            yield from _join_lines([(line, line.cells[0]) for line in lines[start:index]])
+
+
+def _join_lines(items: list[tuple[Line, Word]]) -> list[str]:
+    """Return the paragraphs of one column. Disclosure decides on the line breaks that remain."""
+    right = max(cell.right for _, cell in items)
+    pitches = [line.measure_pitch(previous) for (previous, _), (line, _) in pairwise(items)]
+    pieces = [items[0][1].text]
+    for pitch, ((_, previous), (_, cell)) in zip(pitches, pairwise(items), strict=True):
+        is_full = previous.right + cell.height * (1 + len(cell.text.split()[0])) > right
+        is_wrapped = is_full and _is_prose(previous.text) and previous.text[-1] not in ".!?"
+        is_label = CellKind.LABEL in map(classify_cell, (previous.text, cell.text))
+        is_field = is_label and not _is_prose(previous.text)
+        is_apart = pitch > MAX_LINE_PITCH and not is_wrapped and cell.top < previous.top
+        pieces += ["\n\n" if is_field or is_apart else "\n", cell.text]
+    return "".join(pieces).split("\n\n")
+
+
+def _list_overlaps(word: Word, columns: Columns) -> list[int]:
+    return [i for i, (left, right) in enumerate(columns) if word.left < right and left < word.right]
+
+
+def _find_block(lines: list[Line], start: int) -> tuple[int, Columns]:
+    """Return the end of the lines that share the columns of `lines[start]`, and those columns."""
+    columns = [(cell.left, cell.right) for cell in lines[start].cells]
+    has_header = is_header([cell.text for cell in lines[start].cells])
+    for index in range(start + 1, len(lines)):
+        line, cells = lines[index], lines[index].cells
+        pitch = line.measure_pitch(lines[index - 1])
+        overlaps = [_list_overlaps(cell, columns) for cell in cells]
+        is_spanning = any(len(indexes) > 1 for indexes in overlaps)
+        if pitch > MAX_ROW_PITCH and len(cells) != len(columns):
+            return index, columns
+        if len(cells) == 1:
+            is_last = index + 1 == len(lines) or len(lines[index + 1].cells) == 1
+            is_after = overlaps == [[0]] and pitch > MAX_LINE_PITCH and is_last
+            if (is_spanning and not _assign_cells(line, columns)) or (
+                is_after and not (has_header and index == start + 1)
+            ):
+                return index, columns
+        elif len(cells) != len(columns) or is_spanning:
+            is_divided = any(a and a == b for a, b in pairwise(overlaps))
+            if is_header([c.text for c in cells]) and pitch >= MAX_LINE_PITCH:
+                return index, columns
+            if (is_divided or is_spanning) and not has_header:
+                return index, columns
+        for cell, indexes in zip(cells, overlaps, strict=True):
+            if len(indexes) == 1:
+                left, right = columns[indexes[0]]
+                columns[indexes[0]] = min(left, cell.left), max(right, cell.right)
+            elif not indexes and len(cells) > len(columns):
+                columns.append((cell.left, cell.right))
+        columns.sort()
+    return len(lines), columns
+
+
+def _assign_cells(line: Line, columns: Columns) -> dict[int, Word]:
+    """Return the cells of `line` by column, or nothing if one could be in either of two."""
+    if len(line.cells) == len(columns):
+        return dict(enumerate(line.cells))
+    groups: dict[int, list[Word]] = {}
+    for cell in line.cells:
+        distances = [max(left - cell.right, cell.left - right) for left, right in columns]
+        first, *others = _list_overlaps(cell, columns) or [distances.index(min(distances))]
+        words = [word for word in line.words if cell.left <= word.left <= cell.right]
+        for index in reversed(others):  # A full cell leaves no gap before the next one.
+            offsets = [abs(word.left - columns[index][0]) for word in words]
+            if not offsets or min(offsets) > 0.1 or offsets.index(min(offsets)) == 0:
+                return {}
+            boundary = offsets.index(min(offsets))
+            words, groups[index] = words[:boundary], words[boundary:]
+        groups.setdefault(first, []).extend(words)
+    return {index: join_words(words) for index, words in groups.items()}
+
+
+def _read_block(lines: list[Line], columns: Columns) -> Iterator[str | int]:
+    rows = [(line, _assign_cells(line, columns)) for line in lines]
+    yield from (line.page_number for line, cells in rows if not cells)
+    rows = [row for row in rows if row[1]]
+    texts = [[cells[i].text for _, cells in rows if i in cells] for i in range(len(columns))]
+    has_header = is_header([cell.text for cell in lines[0].cells])
+    if has_header or len(rows) == 1 or not all(map(_is_prose_column, texts)):
+        yield from format_table(_join_wrapped_rows(rows, len(columns), has_header))
+        return
+    items = []
+    for _, group in groupby(rows, lambda row: row[0].page_number):
+        page_rows = list(group)
+        for index in range(len(columns)):
+            items += [(line, cells[index]) for line, cells in page_rows if index in cells]
+    yield from _join_lines(items)
+
+
+def _is_prose_column(texts: list[str]) -> bool:
+    return 2 * sum(_is_prose(text) and not text.endswith(":") for text in texts) >= len(texts)
+
+
+def _join_wrapped_rows(
+    rows: list[tuple[Line, dict[int, Word]]], column_count: int, has_header: bool
+) -> list[list[str]]:
+    """Return the table's rows, each of which may take several lines."""
+    pitches = [line.measure_pitch(previous) for (previous, _), (line, _) in pairwise(rows)]
+    full_pitches = [
+        pitch
+        for pitch, ((previous, _), (line, cells)) in zip(pitches, pairwise(rows), strict=True)
+        if len(cells) > 1 and 0 in cells and previous.page_number == line.page_number
+    ]
+    row_pitch = max(full_pitches, default=0)
+    table: list[list[str]] = []
+    for pitch, (line, cells) in zip([MAX_ROW_PITCH, *pitches], rows, strict=True):
+        texts = [cells[index].text if index in cells else "" for index in range(column_count)]
+        pairs = [pair for pair in zip(table[-1], texts, strict=True) if pair[1]] if table else []
+        continues_sentence = any(
+            _is_prose(above) and above[-1] not in ".!?" and text[0].islower()
+            for above, text in pairs
+        )
+        has_new_value = any(
+            above[-1:].isalnum() and _is_code(above) and _is_code(text) for above, text in pairs
+        )
+        has_new_label = not has_header and classify_cell(texts[0]) >= CellKind.HEADING
+        is_partial = len(cells) == 1 or 0 not in cells
+        is_tight = pitch < min(0.88 * row_pitch, MAX_LINE_PITCH)
+        if (
+            pitch <= MAX_LINE_PITCH
+            and all(above for above, _ in pairs)
+            and not (has_new_label and not texts[0].islower())
+            and (is_partial or is_tight or (continues_sentence and not has_header))
+            and not (has_new_value and (len(line.cells) > 1 or not is_tight))
+        ):
+            table[-1] = list(map(_join_wrapped_text, table[-1], texts))
+        else:
+            table.append(texts)
+    return table
+
+
+def _is_code(text: str) -> bool:
+    return text.count(" ") < 2 and classify_cell(text) == CellKind.VALUE
+
+
+def _join_wrapped_text(above: str, text: str) -> str:
+    return above + text if above.endswith("-") else f"{above} {text}".strip()
