@@ -1,6 +1,7 @@
 """Dispatch to a command's module, importing only that one, and map errors to exit codes."""
 
 import gc
+import io
 import json
 import os
 import sys
@@ -56,6 +57,8 @@ def run_command(name: str, arguments: list[str]) -> None:
 
 
 def main() -> None:
+    if isinstance(sys.stdout, io.TextIOWrapper):  # A locale may lack a document's characters.
+        sys.stdout.reconfigure(errors="backslashreplace")
     name, *arguments = sys.argv[1:] or [""]
     if name in COMMANDS:
         run_command(name, arguments)

@@ -53,16 +53,16 @@ def format_link(text: str, target: str) -> str:
     return "" if address.strip("/") in text else f" ({target.strip()})"
 
 
-def get_id_prefix(source: Source) -> str:
+def get_id_prefix(path: str) -> str:
     """Return the file's stem, which alone is no ID: many directories have a `notes.txt`."""
-    return "".join(filter(str.isprintable, PurePath(source.path).stem))[:_MAX_PREFIX_LENGTH]
+    return "".join(filter(str.isprintable, PurePath(path).stem))[:_MAX_PREFIX_LENGTH]
 
 
 def convert_content(source: Source, content: Content, read_flat_text: Callable[[], str]) -> Rows:
     """Yield a rejection for each unread part, and then the document."""
     for page_number, error in content.unread_parts:
         yield source.reject_row(page_number, error)
-    text, prefix = content.format_text(), get_id_prefix(source)
+    text, prefix = content.format_text(), get_id_prefix(source.path)
     if text or not content.unread_parts:
         marking = read_legends(content.margins, text)
         document = build_document({"text": text}, source.options, prefix)

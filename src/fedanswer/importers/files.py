@@ -66,20 +66,28 @@ def read_documents(
     paths: Iterable[str | Path],
     options: ImportOptions = DEFAULT_OPTIONS,
     report_progress: Callable[[int], object] = lambda byte_count: None,
-    skipped_formats: Collection[FileFormat] = (),
 ) -> Rows:
     """Yield every record of `paths` as a Document or a RejectedRow, in a deterministic order.
 
     A path is a file, a directory, a pipe, or `-` for standard input. `report_progress` receives
-    increments in bytes that sum to `get_total_bytes(paths)`. A file of `skipped_formats` is not
-    read, and gives a rejection with the code `skipped_format`.
+    increments in bytes that sum to `get_total_bytes(paths)`.
 
     Raises:
         UsageError: before the first row, if a path does not exist.
         OSError: if a directory cannot be listed.
     """
+    return read_files(list_files(paths), options, report_progress)
+
+
+def read_files(
+    files: Iterable[tuple[Path, Path]],
+    options: ImportOptions = DEFAULT_OPTIONS,
+    report_progress: Callable[[int], object] = lambda byte_count: None,
+    skipped_formats: Collection[FileFormat] = (),
+) -> Rows:
+    """Read the result of `list_files`. A file of `skipped_formats` is rejected unread."""
     with closing(IdRegistry()) as id_registry:
-        for root, path in list_files(paths):
+        for root, path in files:
             # A file name may hold bytes that are not UTF-8, which a report could not encode.
             name = str(path).encode(errors="replace").decode()
             marking = _apply_options(read_path_marking(root, path), options)
@@ -155,9 +163,17 @@ def _is_hidden(name: str) -> bool:
     return name.startswith((".", "~$", "__MACOSX")) and name != ".."
 
 
+def _get_suffix(name: str) -> str:
+    return PurePath(name.lower().removesuffix(".gz")).suffix
+
+
+def get_suffix_format(name: str) -> FileFormat | None:
+    return FORMAT_BY_SUFFIX.get(_get_suffix(name))
+
+
 def _get_format(source: Source) -> FileFormat:
     path = Path(source.path)
-    suffix = Path(path.name.lower().removesuffix(".gz")).suffix
+    suffix = _get_suffix(path.name)
     if suffix == ".txt" and is_table(source):
         return "tsv"
     if suffix in FORMAT_BY_SUFFIX:

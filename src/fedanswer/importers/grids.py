@@ -11,7 +11,7 @@ from itertools import groupby, zip_longest
 
 from fedanswer.importers.markings import find_marking_columns
 from fedanswer.importers.source import InputError, check_text_length
-from fedanswer.member.text.labels import LABEL_PHRASES
+from fedanswer.member.text.labels import get_heading_kind, read_phrases
 
 MAX_LABEL_WORDS = 8
 MAX_TABLE_CELLS = 1_000_000
@@ -27,10 +27,13 @@ customer date description detail details document email field first full holder 
 location mail e member memo middle name no note notes number of online originator party payee payer
 question reason recipient ref reference role s security sender source state status subject summary
 surname suspect text time title type user username value victim zip"""
-_KNOWN_WORDS = frozenset(_WORD.findall(" ".join([_HEADING_WORDS, *LABEL_PHRASES])))
-_LABEL_PHRASE = re.compile(
-    rf"\b(?:{'|'.join(' '.join(_WORD.findall(phrase)) for phrase in LABEL_PHRASES)})s?\b"
+_PHRASES = read_phrases("labels.toml")
+_KNOWN_WORDS = frozenset(_HEADING_WORDS.split()).union(
+    *(" ".join(phrases).split() for table in _PHRASES.values() for phrases in table.values())
 )
+_LABEL_KINDS = _PHRASES["labels"].keys() - {"reference", "address", "code", "id"}
+# Under such a heading, the cell to the left says what a value is.
+_GENERIC_HEADING = re.compile(r"(?:value|number|no|answer|details?|id|data|entry)?\W*", re.I)
 
 
 class CellKind(IntEnum):
@@ -54,10 +57,14 @@ def _classify_words(text: str) -> CellKind:
         return CellKind.UNKNOWN if text in ("", "#") else CellKind.VALUE
     if ": " in text:
         return CellKind.VALUE
-    if text.endswith(":") or _LABEL_PHRASE.search(" ".join(words)):
+    is_known = _KNOWN_WORDS.issuperset(words)
+    is_phrase = is_known or text[1:].partition(" ")[2].islower()  # "SSN of holder", "PIN given".
+    ends = range(1 if is_phrase else len(words), len(words) + 1)
+    kinds = {get_heading_kind(text), *(get_heading_kind(" ".join(words[:end])) for end in ends[:2])}
+    if text.endswith(":") or kinds & _LABEL_KINDS:
         return CellKind.LABEL
     is_marking = any(find_marking_columns(["".join(words)], ()))
-    return CellKind.HEADING if is_marking or _KNOWN_WORDS.issuperset(words) else CellKind.UNKNOWN
+    return CellKind.HEADING if is_marking or is_known else CellKind.UNKNOWN
 
 
 def is_bare_label(text: str) -> bool:
@@ -223,7 +230,8 @@ def _label_cells(row: Row, header: Row) -> list[tuple[str, str]]:
         )
         if not value:
             continue
-        if follows_label and classify_cell(label) != CellKind.LABEL and not is_bare_label(value):
+        is_generic = _GENERIC_HEADING.fullmatch(label) or classify_cell(label) < CellKind.HEADING
+        if follows_label and is_generic and not is_bare_label(value):
             fields[-1] = (previous, value)
         else:
             fields.append((label, value))

@@ -87,4 +87,4 @@ def _convert_record(record: Any, source: Source) -> Document:
         case _:
             return convert_object(source, record)
     fields = {"id": job_name, "text": text, "type": "call_transcript"}
-    return build_document(fields, source.options, None if job_name else get_id_prefix(source))
+    return build_document(fields, source.options, None if job_name else get_id_prefix(source.path))

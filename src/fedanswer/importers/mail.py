@@ -25,7 +25,7 @@ from fedanswer.importers.files import FORMAT_BY_SUFFIX, read_member
 from fedanswer.importers.flat_text import flatten_message, list_fragment_ids
 from fedanswer.importers.html_file import parse_html, read_html
 from fedanswer.importers.identity import derive_id
-from fedanswer.importers.markings import Marking, read_legends, read_name_marking
+from fedanswer.importers.markings import Marking, get_marking, read_legends, read_name_marking
 from fedanswer.importers.options import ImportOptions
 from fedanswer.importers.source import (
     MAX_LOGO_BYTES,
@@ -200,8 +200,7 @@ class _MessageReader:
         stream = io.BufferedReader(io.BytesIO(payload))
         for row in read_member(source, f"attachment{suffix}", stream) if payload.strip() else ():
             if isinstance(row, Document):
-                row_marking = Marking(row.type == "sar", row.is_restricted)
-                self.texts[row_marking] += [row.title or "", row.text]
+                self.texts[get_marking(row)] += [row.title or "", row.text]
             else:
                 location = f"row {row.row}: " if row.row else ""
                 self._reject_part(part_number, row.code, location + row.cause)

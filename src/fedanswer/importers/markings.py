@@ -71,6 +71,10 @@ class Marking(NamedTuple):
 UNMARKED = Marking()
 
 
+def get_marking(document: Document) -> Marking:
+    return Marking(document.type == "sar", document.is_restricted)
+
+
 def normalize_name(name: object) -> str:
     """Return `name` in lower case with only its letters and digits."""
     return _SEPARATORS.sub("", name).casefold() if isinstance(name, str) else ""

@@ -12,7 +12,7 @@ from fedanswer.importers.tables import MAX_HEADER_ROW
 
 def read_rows(source: Source) -> Rows:
     text = source.read_text(MAX_DOCUMENT_LENGTH).strip()
-    yield build_document({"text": text}, source.options, get_id_prefix(source))
+    yield build_document({"text": text}, source.options, get_id_prefix(source.path))
 
 
 def is_table(source: Source) -> bool:

@@ -19,7 +19,7 @@ def read_rows(source: Source) -> Rows:
     if not content.startswith("WEBVTT"):
         raise InputError("malformed_file", "the file does not start with WEBVTT")
     fields = {"text": join_turns(_read_cue_lines(content)), "type": "call_transcript"}
-    yield build_document(fields, source.options, get_id_prefix(source))
+    yield build_document(fields, source.options, get_id_prefix(source.path))
 
 
 def _read_cue_lines(content: str) -> Iterator[tuple[str | None, str]]:

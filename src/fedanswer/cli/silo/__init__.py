@@ -41,6 +41,7 @@ _COMMANDS: dict[str, Callable[..., None]] = {
     "backup": maintenance.back_up_silo,
     "restore": maintenance.restore_silo,
     "compact": maintenance.compact_documents,
+    "prepare-upgrade": maintenance.prepare_upgrade,
     "accept-loss": maintenance.accept_loss,
 }
 for _name, _function in _COMMANDS.items():

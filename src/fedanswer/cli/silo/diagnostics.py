@@ -41,6 +41,9 @@ def print_status(config: ConfigPath, as_json: JsonFlag = False) -> None:
             **{f"{link.role} {link.address}": link.error or "verified" for link in status.links},
         }
     )
+    if status.outdated_count:
+        print(f"{status.outdated_count:,} documents are not searched until you import these again:")
+        print("\n".join(f"  {item}" for item in status.outdated_imports))
 
 
 def print_metrics(config: ConfigPath) -> None:

@@ -1,5 +1,6 @@
 """Look after the data directory."""
 
+import os
 from pathlib import Path
 from typing import Annotated
 
@@ -8,6 +9,7 @@ import typer
 from fedanswer.cli.silo.options import ConfigPath
 from fedanswer.common.config import read_config
 from fedanswer.member.silo.admin.client import SiloAdmin
+from fedanswer.member.silo.admin.messages import MissingImport
 from fedanswer.member.silo.backup import restore_backup
 from fedanswer.member.silo.config import SiloConfig
 
@@ -34,14 +36,39 @@ def compact_documents(config: ConfigPath) -> None:
     print("Compacted.")
 
 
+def prepare_upgrade(
+    config: ConfigPath,
+    process_count: Annotated[
+        int | None, typer.Option(min=1, max=256, help="Default: half of the CPUs.")
+    ] = None,
+) -> None:
+    """Build this release's index while an earlier release still serves. Repeat it to catch up."""
+    from fedanswer.member.silo import upgrade
+
+    os.nice(5)  # The running silo's searches come first.
+    process_count = process_count or max(len(os.sched_getaffinity(0)) // 2, 1)
+    result = upgrade.prepare_upgrade(read_config(config, SiloConfig), process_count)
+    print(f"Prepared. {result.analyzed_count:,} documents were analyzed.")
+    for item in sorted(result.outdated_counts.items()):
+        print(f"After the upgrade, import again: {MissingImport(*item)}")
+
+
 def accept_loss(
     config: ConfigPath,
     ledger: Annotated[
         bool,
         typer.Option("--ledger", help="Instead, accept that the stores lost records."),
     ] = False,
+    outdated: Annotated[
+        bool,
+        typer.Option("--outdated", help="Instead, give up the documents that an upgrade outdated."),
+    ] = False,
 ) -> None:
     """Serve without the missing imports that `status` names. They can still be imported later."""
+    if outdated:
+        document_count = SiloAdmin.from_config(config).accept_outdated_loss()
+        print(f"Accepted. {document_count:,} outdated documents are now restricted.")
+        return
     if ledger:
         is_paused = SiloAdmin.from_config(config).accept_ledger_loss()
         advice = "The silo is paused. Repeat your retractions, then run `fedanswer silo resume`."

@@ -33,8 +33,10 @@ from fedanswer.member.index.kernels.layout import (
 from fedanswer.member.index.records import SIZE_BYTES, RecordWriter, encode_record
 from fedanswer.member.index.segment import SEGMENT_SUFFIX, Segment, write_segment
 from fedanswer.member.index.snapshot import Snapshot
+from fedanswer.member.index.types import OUTDATED_FLAG
 from fedanswer.member.names.terms import NAME_TERMS_VERSION
 
+SEGMENT_DIRECTORY_NAME = "segments"
 DOCUMENT_TYPES: tuple[DocumentType, ...] = get_args(DocumentType)
 # The encoded documents of one imported segment, which keeps it under MAX_SEGMENT_PASSAGES.
 MAX_IMPORT_SEGMENT_BYTES = 12 << 20
@@ -103,26 +105,33 @@ class SegmentBuilder:
         writer = RecordWriter(is_compressed)
         types: list[int] = []
         record_sizes: list[int] = []
-        parts = []
+        parts, digests = [], compute_digests(encoded)
         for group in split_by_size(encoded, _ANALYSIS_BYTES):
             documents = [_decode_document(item) for item in group]
-            included = np.flatnonzero([item.type not in self.excluded_types for item in documents])
+            included = np.flatnonzero(list(map(self._is_indexed, documents)))
             batch = analyze_documents([documents[index] for index in included.tolist()], self.rules)
             vocabulary, passages = _convert_batch(batch, included, documents)
             record_sizes += _write_records(writer, group, memoryview(batch.text), passages)
             passages.documents[:] += len(types)
-            types += [DOCUMENT_TYPES.index(item.type) for item in documents]
+            for item in documents:
+                if item.outdated_source:  # Its digest groups it by source, and equals no import's.
+                    digests[len(types)] = xxh3_64_intdigest(item.outdated_source.encode())
+                flags = OUTDATED_FLAG if item.outdated_source and not item.is_restricted else 0
+                types.append(DOCUMENT_TYPES.index(item.type) | flags)
             parts.append((vocabulary, passages))
         vocabulary, passages = _concatenate_passages(parts)
         rows = np.arange(len(passages.documents))
         columns = build_index(references, vocabulary, passages, rows)
         columns |= {
             "references": references,
-            "digests": compute_digests(encoded),
+            "digests": digests,
             "document_types": np.array(types),
             "record_offsets": compute_offsets(record_sizes),
         }
         return self._write_columns(columns | writer.finish_columns())
+
+    def _is_indexed(self, document: Document) -> bool:
+        return document.type not in self.excluded_types and not document.outdated_source
 
     def merge_segments(self, sources: Snapshot, is_compressed: bool) -> str:
         """Copy the live documents of `sources` into a new segment, and return its name."""

@@ -1,7 +1,7 @@
 """A silo's documents and their index, behind one blocking, thread-safe interface."""
 
 import time
-from collections.abc import Iterable, Iterator, Sequence
+from collections.abc import Callable, Iterable, Iterator, Sequence
 from contextlib import ExitStack, closing, suppress
 from pathlib import Path
 from typing import Self
@@ -13,10 +13,11 @@ from fedanswer.common.protocol.document import Document, DocumentType
 from fedanswer.common.protocol.plans import encode_plans
 from fedanswer.common.protocol.replies import PlanBatch, Records
 from fedanswer.member.disclosure import DEFAULT_RULES, DisclosureRules
-from fedanswer.member.index.building import SegmentBuilder
+from fedanswer.member.index.building import SEGMENT_DIRECTORY_NAME, SegmentBuilder
 from fedanswer.member.index.importing import Importer
 from fedanswer.member.index.kernels.layout import ABSENT, Array
 from fedanswer.member.index.merging import Merger
+from fedanswer.member.index.outdated import count_outdated_sources, restrict_outdated_documents
 from fedanswer.member.index.scrubbing import Scrubber
 from fedanswer.member.index.search import Search
 from fedanswer.member.index.searching import Searcher
@@ -56,12 +57,16 @@ class Collection:
         excluded_types: frozenset[DocumentType] = frozenset(),
         rules: DisclosureRules = DEFAULT_RULES,
         thread_count: int = 1,
+        upgrade_store: Callable[[DocumentStore], None] = lambda store: None,
     ) -> None:
-        builder = SegmentBuilder(directory.absolute() / "segments", excluded_types, rules)
+        builder = SegmentBuilder(
+            directory.absolute() / SEGMENT_DIRECTORY_NAME, excluded_types, rules
+        )
         with report_storage_errors(), ExitStack() as stack:
             prepare_kernels()
             enter = stack.enter_context
             self._store = enter(closing(DocumentStore(directory, reference_key, builder)))
+            upgrade_store(self._store)
             workers = enter(closing(WorkerPool()))
             self._merger = enter(closing(Merger(self._store, workers, thread_count)))
             self._scrubber = enter(closing(Scrubber(self._store)))
@@ -185,6 +190,20 @@ class Collection:
     def get_statistics(self) -> CollectionStatistics:
         """Return the current counts."""
         return self._store.get_statistics()
+
+    @property
+    def outdated_count(self) -> int:
+        """The number of documents that are not searched until they are imported again."""
+        return self._store.snapshot.outdated_count
+
+    def count_outdated_sources(self, max_source_count: int) -> dict[str, int]:
+        """Return the number of outdated documents, by the file to import again."""
+        return count_outdated_sources(self._store.snapshot, max_source_count)
+
+    def restrict_outdated_documents(self) -> int:
+        """Turn the outdated documents into restricted ones, and return their number."""
+        batches = restrict_outdated_documents(self._store)
+        return sum(self.add_documents(batch).updated_count for batch in batches)
 
     @report_storage_errors()
     def compact(self) -> None:

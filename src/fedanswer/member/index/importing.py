@@ -10,6 +10,7 @@ import msgspec
 
 from fedanswer.common.errors import UsageError
 from fedanswer.common.protocol.document import Document
+from fedanswer.member.index.outdated import AliasResolver
 from fedanswer.member.index.records import COMPRESSION_THRESHOLD_BYTES
 from fedanswer.member.index.segment import Segment
 from fedanswer.member.index.store import DocumentStore, ImportPlan, report_storage_errors
@@ -27,6 +28,7 @@ class Importer:
         self, store: DocumentStore, workers: WorkerPool, wait_for_merges: Callable[[], None]
     ) -> None:
         self._store, self._workers, self._wait_for_merges = store, workers, wait_for_merges
+        self._aliases = AliasResolver(store)
 
     @report_storage_errors()
     def import_batch(
@@ -36,7 +38,8 @@ class Importer:
         predecessor: Future[ImportCounts] | None = None,
     ) -> ImportCounts:
         """Analyze `batch`, on `executor` if given, and commit it if `predecessor` succeeds."""
-        documents, counts = _validate_documents(batch), None
+        originals, counts = _validate_documents(batch), None
+        documents = self._aliases.resolve_aliases(originals)
         while counts is None:
             self._wait_for_merges()
             plan = self._store.plan_import(documents)
@@ -45,7 +48,7 @@ class Importer:
                 if predecessor:
                     predecessor.result()
                 counts = self._store.commit_import(plan, segments, batch.token)
-        repeated_count = len(documents) - sum(counts)
+        repeated_count = len(originals) - sum(counts)
         return counts._replace(updated_count=counts.updated_count + repeated_count)
 
     def import_batches(

@@ -52,7 +52,7 @@ def choose_merge(sizes: Sequence[float], is_idle: bool) -> list[int]:
     return []
 
 
-def _measure_size(view: SegmentView) -> float:
+def measure_size(view: SegmentView) -> float:
     live_bytes = len(view.segment.content) * view.document_count / view.segment.document_count
     return max(view.passage_count / MAX_SEGMENT_PASSAGES, live_bytes / MAX_SEGMENT_BYTES)
 
@@ -101,7 +101,7 @@ class Merger:
         """While too many small segments await merging, start another merge or else block."""
         while not self._has_failed:
             with self._claims_lock:
-                count = sum(_measure_size(view) < 0.25 for view in self._list_unclaimed_views())
+                count = sum(measure_size(view) < 0.25 for view in self._list_unclaimed_views())
             if count <= MAX_UNMERGED_SEGMENTS or self._stopped.is_set():
                 return
             if not self._slots_lock.locked() and self._slots.acquire(blocking=False):
@@ -143,7 +143,7 @@ class Merger:
             # A merge copies terms, so a segment of an earlier analyzer is rebuilt by itself.
             outdated = list(filter(self._is_outdated, self._list_unclaimed_views()))
             views = list(filterfalse(self._is_outdated, self._list_unclaimed_views()))
-            indexes = choose_merge([_measure_size(view) for view in views], is_idle)
+            indexes = choose_merge([measure_size(view) for view in views], is_idle)
             sources = [views[index] for index in sorted(indexes)] or outdated[:1]
             sources = sources or [view for view in views if _needs_compaction(view)][:1]
             self._claimed_names.update(view.segment.name for view in sources)
@@ -200,7 +200,7 @@ class Merger:
         finally:
             self._release_claims(view.segment.name for view in sources)
         # Freeing a large removed file blocks whoever unmaps it, so let running searches end first.
-        self._stopped.wait(_RELEASE_DELAY_S * sum(map(_measure_size, sources)))
+        self._stopped.wait(_RELEASE_DELAY_S * sum(map(measure_size, sources)))
         return True
 
     def _should_compress(self) -> bool:

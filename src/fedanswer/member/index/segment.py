@@ -40,6 +40,7 @@ _READ_BYTES = 1 << 20
 class _Footer(msgspec.Struct):
     fingerprint: str
     columns: dict[str, tuple[int, int, int]]  # Byte offset, element count and checksum.
+    is_legacy: bool = True  # Releases up to 0.2.0, whose documents an upgrade reviews, omit it.
 
 
 class _ThreadContext(threading.local):
@@ -67,7 +68,7 @@ def _compute_range_checksum(descriptor: int, offset: int, size: int) -> int:
 
 def write_segment(path: Path, columns: Mapping[str, Array], fingerprint: str) -> None:
     """Write a durable segment. It belongs to a collection only once the catalog names it."""
-    footer = _Footer(fingerprint, {})
+    footer = _Footer(fingerprint, {}, is_legacy=False)
     path.touch(PRIVATE_MODE, exist_ok=False)
     with path.open("wb") as file:
         for name, dtype in COLUMN_DTYPES.items():
@@ -103,6 +104,7 @@ class Segment:
             self._file_version = self._read_file_version()
             self.content = memoryview(mmap.mmap(self._descriptor, 0, access=mmap.ACCESS_READ))
             footer = self._read_footer()
+            self.is_legacy = footer.is_legacy
             self.is_compressed = footer.columns["block_offsets"][1] > 0
             if not self.is_compressed:
                 memory = mmap.mmap(-1, len(self.content), mmap.MAP_PRIVATE)

@@ -18,6 +18,7 @@ from fedanswer.member.index.kernels.layout import (
     Array,
 )
 from fedanswer.member.index.segment import Segment
+from fedanswer.member.index.types import OUTDATED_FLAG
 
 BM25_K1, BM25_B = 1.2, 0.75
 # Eight classes for each doubling, which is the resolution of Lucene's length norms.
@@ -36,6 +37,9 @@ class SegmentView:
         self.segment, self.deleted_at = segment, deleted_at
         self.is_live = np.ones(segment.document_count, np.bool_) if is_live is None else is_live
         self.document_count = int(np.count_nonzero(self.is_live))
+        self.outdated_documents = np.flatnonzero(
+            self.is_live & (columns.document_types >= OUTDATED_FLAG)
+        )
         self._live_passages = np.zeros(len(columns.passage_days) // 64, np.int64)
         documents = columns.passage_documents[: 0 if segment.fingerprint is None else None]
         self.passage_count = mark_live_passages(self.is_live, documents, self._live_passages)
@@ -79,6 +83,7 @@ class Snapshot:
         self.passage_count = sum(view.segment.passage_count for view in views)
         self.total_length = sum(int(view.segment.columns.totals[0]) for view in views)
         self.record_bytes = sum(view.segment.record_bytes for view in views)
+        self.outdated_count = sum(len(view.outdated_documents) for view in views)
         self.saturations = _compute_saturations(self.total_length / max(self.passage_count, 1))
 
     def find_documents(

@@ -213,6 +213,15 @@ class DocumentStore:
         for name in commit.removed_segments:
             self.builder.remove_segment(name)
 
+    def replace_legacy_segments(
+        self, sources: Sequence[SegmentView], outputs: Sequence[Segment], is_live: Array
+    ) -> None:
+        """Replace `sources` before any other thread writes. Deleted text is compacted at once."""
+        commit = Commit(deleted_at=0, removed_segments=[view.segment.name for view in sources])
+        self._apply_commit(commit, outputs, is_live)
+        for name in commit.removed_segments:
+            self.builder.remove_segment(name)
+
     @contextmanager
     def stage_segments(self) -> Iterator[list[Segment]]:
         """Yield a list for new segments, and on exit remove the files of the uncommitted ones."""

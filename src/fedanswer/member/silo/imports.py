@@ -25,7 +25,7 @@ def _split_fingerprints(content: bytes) -> list[bytes]:
     return [content[offset : offset + FINGERPRINT_BYTES] for offset in offsets]
 
 
-def _compute_batch_digest(fingerprints: list[bytes]) -> bytes:
+def compute_batch_digest(fingerprints: list[bytes]) -> bytes:
     return compute_digest(b"".join(sorted(fingerprints)))
 
 
@@ -34,7 +34,7 @@ def _describe_documents(entry: Import, fingerprints: list[bytes]) -> Import:
     return msgspec.structs.replace(
         entry,
         document_count=len(fingerprints),
-        digest=_compute_batch_digest(fingerprints),
+        digest=compute_batch_digest(fingerprints),
         fingerprints=b"".join(listed),
     )
 
@@ -95,7 +95,7 @@ class _TrackedBatch:
         elif batch_digest == self.entry.digest:
             indexes = list(window.batch)
         elif run and run[-1] in window.batch:
-            digest = _compute_batch_digest(window.fingerprints[run.start : run.stop])
+            digest = compute_batch_digest(window.fingerprints[run.start : run.stop])
             indexes = list(run) if digest == self.entry.digest else []
         if indexes:
             self.is_missing = self.is_missing and bool(self._awaited)
@@ -185,7 +185,7 @@ class ImportTracker:
             # The ledger must learn that a stored batch is missing, or a restart would forget it.
             stored = self._stored_tokens
             was_missing = [b.is_missing and b.entry.token not in stored for b in self._batches]
-            new_indexes = self._recognize_repetitions(_compute_batch_digest(fingerprints))
+            new_indexes = self._recognize_repetitions(compute_batch_digest(fingerprints))
             changes = self._record_changes(was_missing, token)
             if new_indexes:  # These documents are newer than all lost ones.
                 if len(new_indexes) <= MAX_LISTED_FINGERPRINTS:

@@ -13,8 +13,8 @@ from fedanswer.common.errors import VerificationError
 from fedanswer.common.logs import log_error, log_event
 from fedanswer.common.protocol.encoding import decode_message, encode_message
 from fedanswer.common.replication.streams import RecordKey
-from fedanswer.member.silo.ledger import Entry, decode_entry, encode_entry
-from fedanswer.member.silo.ledger_replay import Codec, compute_segment_digest
+from fedanswer.member.silo.ledger import Entry, LedgerState, decode_entry, encode_entry
+from fedanswer.member.silo.ledger_replay import Codec, Replay, compute_segment_digest
 from fedanswer.member.silo.record_log import RecordLog, list_log_files, parse_records
 from fedanswer.member.silo.trust import TrustDirectory
 
@@ -67,6 +67,20 @@ class LedgerReader:
 
     def _get_segment_path(self, digest: bytes) -> Path:
         return self._directory / f"{digest.hex()}{SEGMENT_SUFFIX}"
+
+
+def read_local_ledger(
+    directory: Path, trust_directory: Path, codec: Codec
+) -> tuple[LedgerState, bool]:
+    """Return the local copy without its segments of retractions, and whether it is complete."""
+    reader, replay = LedgerReader(directory, TrustDirectory(trust_directory)), Replay()
+    for key, payload in reader.read_log():
+        replay.apply_record(key, codec.decode_entry(payload))
+    digests = [item.digest for item in replay.state.segments.values() if not item.is_retraction]
+    payloads = reader.read_segments(digests)
+    for payload in payloads.values():
+        replay.state.apply_entry(codec.decode_entry(payload))
+    return replay.state, len(payloads) == len(digests) and replay.has_reached(reader.read_mark())
 
 
 class LedgerFiles(LedgerReader):

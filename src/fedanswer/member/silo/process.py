@@ -20,6 +20,7 @@ from fedanswer.member.silo.key_rotation import activate_next_keys
 from fedanswer.member.silo.locks import lock_data_directory
 from fedanswer.member.silo.service import Silo
 from fedanswer.member.silo.trust import TrustDirectory
+from fedanswer.member.silo.upgrade import upgrade_store
 from fedanswer.member.silo.word_vectors import follow_word_vectors
 
 DAMAGE_POLL_INTERVAL_S = 1.0
@@ -61,6 +62,7 @@ def _run_boot(config: SiloConfig) -> None:
             excluded_types=config.disclosure.excluded_types,
             rules=config.disclosure.rules,
             thread_count=config.search_thread_count or len(os.sched_getaffinity(0)),
+            upgrade_store=partial(upgrade_store, config),
         ) as collection,
     ):
         chain.listeners.append(partial(_apply_policy, chain, collection))

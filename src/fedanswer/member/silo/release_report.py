@@ -12,26 +12,17 @@ from fedanswer.member.silo.admin.client import SiloAdmin
 from fedanswer.member.silo.config import SiloConfig
 from fedanswer.member.silo.finding_references import resolve_finding_references
 from fedanswer.member.silo.ledger import LogAnchor
-from fedanswer.member.silo.ledger_files import LedgerReader, create_codec
-from fedanswer.member.silo.ledger_replay import Replay
+from fedanswer.member.silo.ledger_files import create_codec, read_local_ledger
 from fedanswer.member.silo.release_log import Release, read_releases
-from fedanswer.member.silo.trust import TrustDirectory
 
 
 def _read_anchors(config: SiloConfig) -> list[LogAnchor] | None:
     """Ask the silo, or else read the local ledger. Return None if that is incomplete."""
     with suppress(FedanswerError):
         return SiloAdmin(config).get_log_anchors()
-    reader = LedgerReader(config.ledger_directory, TrustDirectory(config.trust_directory))
-    codec, replay = create_codec(PrivateKeys.read(config.key_file)), Replay()
-    for key, payload in reader.read_log():
-        replay.apply_record(key, codec.decode_entry(payload))
-    digests = [item.digest for item in replay.state.segments.values() if not item.is_retraction]
-    payloads = reader.read_segments(digests)
-    for payload in payloads.values():
-        replay.state.apply_entry(codec.decode_entry(payload))
-    is_complete = len(payloads) == len(digests) and replay.has_reached(reader.read_mark())
-    return replay.state.get_entries(LogAnchor) if is_complete else None
+    codec = create_codec(PrivateKeys.read(config.key_file))
+    state, is_complete = read_local_ledger(config.ledger_directory, config.trust_directory, codec)
+    return state.get_entries(LogAnchor) if is_complete else None
 
 
 def _require_known_document(config: SiloConfig, document: str, references: set[str]) -> None:

@@ -1,9 +1,15 @@
 """What a silo reports about itself."""
 
+import asyncio
 import os
 import shutil
 
-from fedanswer.member.silo.admin.messages import SiloState, SiloStatus
+from fedanswer.member.silo.admin.messages import (
+    MAX_OUTDATED_IMPORTS,
+    MissingImport,
+    SiloState,
+    SiloStatus,
+)
 from fedanswer.member.silo.record_log import EXTENSION_BYTES
 from fedanswer.member.silo.service import Silo
 
@@ -54,6 +60,10 @@ def get_state(silo: Silo) -> tuple[SiloState, str]:
 
 async def get_status(silo: Silo) -> SiloStatus:
     """A coroutine, so that other threads read the silo's state on the event loop."""
+    outdated_counts = {}
+    if silo.collection.outdated_count:
+        count_sources = silo.collection.count_outdated_sources
+        outdated_counts = await asyncio.to_thread(count_sources, MAX_OUTDATED_IMPORTS)
     statistics = silo.collection.get_statistics()
     state, waiting_for = get_state(silo)
     boot, error = silo.aggregators.boot, silo.releaser.last_error
@@ -64,6 +74,8 @@ async def get_status(silo: Silo) -> SiloStatus:
         state=state,
         waiting_for=waiting_for,
         missing_imports=silo.imports.get_missing_imports(),
+        outdated_count=silo.collection.outdated_count,
+        outdated_imports=[MissingImport(*item) for item in outdated_counts.items()],
         ledger_error=silo.ledger.incomplete_cause,
         has_store_loss=silo.trust.has_store_loss,
         is_disk_full=_is_disk_full(silo),

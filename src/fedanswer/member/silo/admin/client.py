@@ -173,6 +173,10 @@ class SiloAdmin:
         """Serve without the imports that the data directory lacks, and return them."""
         return self._send_command(messages.AcceptLoss(), list[MissingImport])
 
+    def accept_outdated_loss(self) -> int:
+        """Keep the outdated documents as restricted ones, and return their number."""
+        return self._send_command(messages.AcceptOutdatedLoss(), int, has_timeout=False)
+
     def accept_ledger_loss(self) -> bool:
         """Accept that the stores lost records, and return whether the ledger stays incomplete.
 

@@ -13,6 +13,7 @@ from fedanswer.member.index.types import ImportCounts
 
 FINGERPRINT_BYTES = 8
 MAX_BATCH_DOCUMENTS = 10_000
+MAX_OUTDATED_IMPORTS = 1000
 MAX_REQUEST_IDS = 100_000
 MAX_SOURCE_LENGTH = 500
 
@@ -77,6 +78,10 @@ class AcceptLedgerLoss(Command, frozen=True):
     """None."""
 
 
+class AcceptOutdatedLoss(Command, frozen=True):
+    """int: the number of outdated documents that are now restricted."""
+
+
 class Compact(Command, frozen=True):
     """None."""
 
@@ -99,6 +104,7 @@ class Request(msgspec.Struct, frozen=True):
         | StartImport
         | AcceptLoss
         | AcceptLedgerLoss
+        | AcceptOutdatedLoss
         | Compact
         | Backup
     )
@@ -143,7 +149,7 @@ class RetractionResult(msgspec.Struct, frozen=True):
 
 
 class MissingImport(msgspec.Struct, frozen=True):
-    """Documents that the ledger records and the data directory lacks."""
+    """Documents to import again: the data directory lacks them, or they are outdated."""
 
     source: str
     document_count: int
@@ -168,6 +174,8 @@ class SiloStatus(msgspec.Struct, frozen=True, kw_only=True):
     state: SiloState
     waiting_for: str
     missing_imports: list[MissingImport]
+    outdated_count: int  # Documents of an earlier release that are not searched.
+    outdated_imports: list[MissingImport]  # Their files, up to MAX_OUTDATED_IMPORTS.
     ledger_error: str  # Why confirmed ledger entries cannot be found, if so.
     has_store_loss: bool  # The stores lost confirmed records, even if the silo has restored them.
     is_disk_full: bool

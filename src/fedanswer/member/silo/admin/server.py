@@ -138,6 +138,9 @@ class _RequestHandler:
                 return self._run_on_loop(self._accept_loss())
             case messages.AcceptLedgerLoss():
                 return self._run_on_loop(self._accept_ledger_loss())
+            case messages.AcceptOutdatedLoss():
+                with self._admit_long_request():
+                    return collection.restrict_outdated_documents()
             case messages.ReloadControls():
                 self._run_on_loop(self._reload_controls())
                 return len(silo.aggregators.measurements)
@@ -220,7 +223,8 @@ class _RequestHandler:
         imports.confirm_tokens(self._tokens)
 
     def _find_blocked_ids(self, batch: messages.DocumentBatch) -> list[str]:
-        ids = dict.fromkeys(item.id for item in decode_message(batch.documents, list[Document]))
+        documents = decode_message(batch.documents, list[Document])
+        ids = dict.fromkeys(name for item in documents for name in (item.id, *item.alias_ids))
         return self._silo.collection.find_retracted(list(ids))
 
     def _commit_batches(self, command: messages.StartImport) -> Iterator[ImportCounts]:

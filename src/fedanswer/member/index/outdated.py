@@ -1,0 +1,100 @@
+"""The documents that an upgrade keeps unsearched until their files are imported again."""
+
+import threading
+from collections import Counter
+from collections.abc import Iterator, Sequence
+
+import msgspec
+import numpy as np
+from msgspec.structs import replace
+
+from fedanswer.common.protocol.document import Document
+from fedanswer.member.index.kernels.layout import ABSENT, INDEX_MASK
+from fedanswer.member.index.records import get_encoded_document
+from fedanswer.member.index.segment import Segment
+from fedanswer.member.index.snapshot import Snapshot
+from fedanswer.member.index.store import DocumentStore, find_documents, pack_references
+
+_BATCH_SIZE = 1000
+
+
+def _read_documents(segment: Segment, indexes: list[int]) -> Iterator[Document]:
+    for record in segment.read_records(indexes):
+        yield msgspec.msgpack.decode(get_encoded_document(record), type=Document)
+
+
+def restrict_outdated_documents(store: DocumentStore) -> Iterator[list[Document]]:
+    """Yield restricted copies of outdated documents. The caller imports each batch in turn."""
+    while view := next((v for v in store.snapshot.views if len(v.outdated_documents)), None):
+        documents = _read_documents(view.segment, view.outdated_documents[:_BATCH_SIZE].tolist())
+        yield [replace(item, is_restricted=True) for item in documents]
+
+
+def count_outdated_sources(snapshot: Snapshot, max_source_count: int) -> dict[str, int]:
+    """Return the number of outdated documents of the sources that have the most."""
+    counts: Counter[int] = Counter()
+    examples: dict[int, tuple[Segment, list[int]]] = {}
+    for view in snapshot.views:
+        digests = view.segment.columns.digests[view.outdated_documents]  # Of their sources.
+        groups = np.unique(digests, return_index=True, return_counts=True)
+        for digest, index, count in zip(*(array.tolist() for array in groups), strict=True):
+            counts[digest] += count
+            examples[digest] = view.segment, [int(view.outdated_documents[index])]
+    return {
+        str(next(_read_documents(*examples[digest])).outdated_source): count
+        for digest, count in counts.most_common(max_source_count)
+    }
+
+
+class AliasResolver:
+    """Gives a document the one of its `alias_ids` by which the store knows it. Thread-safe.
+
+    The stored document then has its own ID as its alias, so that a later import finds it again.
+    """
+
+    def __init__(self, store: DocumentStore) -> None:
+        self._store = store
+        self._lock = threading.Lock()
+        self._owners: dict[str, str] = {}  # Of outdated IDs, whose batches may be uncommitted.
+
+    def resolve_aliases(self, documents: Sequence[Document]) -> list[Document]:
+        """Return `documents` with their final IDs, and then placeholders for surplus aliases."""
+        ids = {name for item in documents if item.alias_ids for name in (item.id, *item.alias_ids)}
+        if not ids:
+            return list(documents)
+        results, placeholders = [], []
+        with self._lock:
+            # In this order, a concurrent retraction cannot hide an ID from both lookups.
+            stored = self._find_documents(list(ids))
+            retracted = set(self._store.find_retracted(list(ids)))
+            self._owners |= {item.id: item.id for item in documents if item.id in stored}
+            for document in documents:
+                if blocked := retracted.intersection((document.id, *document.alias_ids)):
+                    results.append(replace(document, id=min(blocked)))
+                    continue
+                claimed = [
+                    replace(document, id=name, alias_ids=(document.id,))
+                    for name in document.alias_ids
+                    if name in stored and self._claim_id(stored[name], document.id)
+                ]
+                results.append(
+                    claimed.pop(0) if claimed and document.id not in stored else document
+                )
+                placeholders += [replace(item, is_restricted=True) for item in claimed]
+        return results + placeholders
+
+    def _claim_id(self, stored: Document, document_id: str) -> bool:
+        if stored.outdated_source:
+            return self._owners.setdefault(stored.id, document_id) == document_id
+        return stored.alias_ids == (document_id,)
+
+    def _find_documents(self, ids: list[str]) -> dict[str, Document]:
+        snapshot = self._store.snapshot
+        locations, _ = find_documents(
+            snapshot, pack_references(map(self._store.get_reference, ids))
+        )
+        return {
+            name: next(_read_documents(snapshot.views[index >> 32].segment, [index & INDEX_MASK]))
+            for name, index in zip(ids, locations.tolist(), strict=True)
+            if index != ABSENT
+        }

@@ -1,0 +1,99 @@
+"""What is known about the origin of stored documents, which do not record their files."""
+
+import re
+from collections.abc import Callable, Sequence
+
+import msgspec
+import numpy as np
+
+from fedanswer.common.protocol.document import Document
+from fedanswer.common.protocol.encoding import compute_digest
+from fedanswer.importers.identity import derive_id
+from fedanswer.importers.markings import Marking
+from fedanswer.member.index.kernels.layout import Array
+from fedanswer.member.index.records import get_encoded_document
+from fedanswer.member.index.snapshot import SegmentView
+from fedanswer.member.index.upgrade import KeySet, get_content_keys, get_reference_keys
+from fedanswer.member.silo.admin.messages import FINGERPRINT_BYTES
+from fedanswer.member.silo.imports import compute_batch_digest
+from fedanswer.member.silo.ledger import Import
+
+_DERIVED_ID = re.compile(r"(.*)-[0-9a-f]{24}")
+
+
+class _SortedColumn:
+    def __init__(self, values: Array) -> None:
+        self._order = np.argsort(values)
+        self._values = values[self._order]
+
+    def find_indexes(self, values: Array) -> Array:
+        """Return the index of every element that is among `values`."""
+        starts = np.searchsorted(self._values, values)
+        counts = np.searchsorted(self._values, values, "right") - starts
+        offsets = np.repeat(starts - counts.cumsum() + counts, counts)
+        return self._order[offsets + np.arange(counts.sum())]
+
+
+class Inventory:
+    """The documents of `views` that are not `reviewed`, deleted ones included, by index.
+
+    `file_prefixes` has the prefix of each ID that was derived from content: a file's stem.
+    """
+
+    def __init__(
+        self, views: Sequence[SegmentView], reviewed: KeySet, get_reference: Callable[[str], bytes]
+    ) -> None:
+        self._get_reference = get_reference
+        self.file_prefixes: dict[int, str] = {}
+        content_keys, reference_keys, fingerprints, markings = [], [], bytearray(), bytearray()
+        decode_document = msgspec.msgpack.Decoder(Document).decode
+        for segment in (view.segment for view in views):
+            indexes = np.flatnonzero(~reviewed.contains_keys(keys := get_content_keys(segment)))
+            content_keys.append(keys[indexes])
+            reference_keys.append(get_reference_keys(segment)[indexes])
+            for encoded in map(get_encoded_document, segment.read_records(indexes.tolist())):
+                document = decode_document(encoded)
+                if prefix := _get_file_prefix(document):
+                    self.file_prefixes[len(fingerprints) // FINGERPRINT_BYTES] = prefix
+                fingerprints += compute_digest(encoded)[:FINGERPRINT_BYTES]
+                markings.extend((document.type == "sar", document.is_restricted))
+        self.content_keys = np.concatenate(content_keys)
+        self._is_sar, self._is_restricted = np.frombuffer(markings, np.bool_).reshape(-1, 2).T
+        self._fingerprints = np.frombuffer(fingerprints, "<u8")
+        self._by_fingerprint = _SortedColumn(self._fingerprints)
+        self._by_reference = _SortedColumn(np.concatenate(reference_keys))
+
+    def select_unmarked(self, indexes: Array, marking: Marking) -> Array:
+        """Return those of `indexes` that are disclosed more than `marking` allows."""
+        lacks_marking = marking.is_restricted | (marking.is_sar & ~self._is_sar[indexes])
+        return indexes[lacks_marking & ~self._is_restricted[indexes]]
+
+    def find_by_id(self, documents: Sequence[Document]) -> Array:
+        keys = b"".join(self._get_reference(document.id)[:8] for document in documents)
+        return self._by_reference.find_indexes(np.frombuffer(keys, "<u8"))
+
+    def find_identical(self, documents: Sequence[Document]) -> Array:
+        digests = (compute_digest(msgspec.msgpack.encode(document)) for document in documents)
+        keys = b"".join(digest[:FINGERPRINT_BYTES] for digest in digests)
+        return self._by_fingerprint.find_indexes(np.frombuffer(keys, "<u8"))
+
+    def find_batch(self, entry: Import) -> Array | None:
+        """Return the documents of `entry`, or None for a large batch that is no longer whole."""
+        indexes = self._by_fingerprint.find_indexes(np.frombuffer(entry.fingerprints, "<u8"))
+        if len(entry.fingerprints) == FINGERPRINT_BYTES * entry.document_count:
+            return indexes
+        for start in indexes.tolist():
+            run = self._fingerprints[start : start + entry.document_count]
+            if compute_batch_digest([value.tobytes() for value in run]) == entry.digest:
+                return np.arange(start, start + len(run))
+        return None
+
+
+def _get_file_prefix(document: Document) -> str | None:
+    match = _DERIVED_ID.fullmatch(document.id)
+    if not match or (match[1] != "mail" and (document.title or document.created_at)):
+        return None
+    is_derived = document.id == derive_id(
+        match[1], document.text, document.title, document.created_at
+    )
+    return match[1] if is_derived else None
