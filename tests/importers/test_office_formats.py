@@ -1,5 +1,3 @@
-import io
-import zipfile
 from datetime import UTC, datetime
 from email.message import EmailMessage
 
@@ -11,13 +9,9 @@ import pytest
 from pypdf.generic import DecodedStreamObject, DictionaryObject, NameObject
 
 from fedanswer.common.protocol.document import Document
+from tests.importers.writers import create_zip, serialize
 
 TEXT = "Funds went to account 71100050."
-
-
-def serialize(write):
-    write(buffer := io.BytesIO())
-    return buffer.getvalue()
 
 
 def create_pdf(text, password=None):
@@ -50,13 +44,6 @@ def create_message(text=TEXT):
     return message
 
 
-def create_zip(files):
-    with zipfile.ZipFile(buffer := io.BytesIO(), "w", zipfile.ZIP_DEFLATED) as archive:
-        for name, content in files.items():
-            archive.writestr(name, content)
-    return buffer.getvalue()
-
-
 FILES = {
     "a.pdf": lambda: create_pdf(TEXT),
     "a.docx": create_docx,
@@ -82,7 +69,7 @@ def test_mailbox_gives_each_message_and_names_unread_attachments(read_file):
         ("Wire", "See the invoice."),
     ]
     assert documents[0].created_at == datetime(2026, 3, 14, 14, 30, tzinfo=UTC)
-    assert (rejection.row, rejection.code) == (2, "unsupported_format")
+    assert (rejection.row, rejection.code) == (2, "malformed_file")
 
 
 def test_parquet_rows_and_mapped_party_fields(read_file):

@@ -231,7 +231,7 @@ def _read_archive(source: Source) -> Rows:
         members = sorted(archive.infolist(), key=lambda member: member.filename)
         source.budget.charge_bytes(sum(max(each.file_size, MIN_MEMBER_BYTES) for each in members))
         for member in members:
-            source.budget.charge_bytes(0)  # An earlier member may have exhausted it.
+            source.budget.charge_bytes(0)  # Name this archive too, if a member has exhausted it.
             if not (member.is_dir() or any(map(_is_hidden, PurePath(member.filename).parts))):
                 yield from _report_failure(f"{source.path}/{member.filename}", read_rows(member))
 

@@ -32,6 +32,7 @@ _KNOWN_WORDS = frozenset(_HEADING_WORDS.split()).union(
     *(" ".join(phrases).split() for table in _PHRASES.values() for phrases in table.values())
 )
 _LABEL_KINDS = _PHRASES["labels"].keys() - {"reference", "address", "code", "id"}
+_SENSITIVE_KINDS = ("tax_id", "pin", "identity_document", "password", "security_answer")
 # Under such a heading, the cell to the left says what a value is.
 _GENERIC_HEADING = re.compile(r"(?:value|number|no|answer|details?|id|data|entry)?\W*", re.I)
 
@@ -72,6 +73,10 @@ def is_bare_label(text: str) -> bool:
     return classify_cell(text) == CellKind.LABEL and (
         text.endswith(":") or _KNOWN_WORDS.issuperset(_WORD.findall(text.lower()))
     )
+
+
+def _is_sensitive_label(text: str) -> bool:
+    return is_bare_label(text) and get_heading_kind(text) in _SENSITIVE_KINDS
 
 
 def is_header(row: Row) -> bool:
@@ -181,9 +186,11 @@ def _label_section(rows: list[Row]) -> Iterator[Iterable[tuple[str, str]]]:
         if not has_header:
             yield _label_cells(columns[0], ())
             return
+    elif len(columns) == 2 and any(map(_is_sensitive_label, (rows[0][1], *columns[0][1:]))):
+        has_header = len(rows) > 1 and _is_sensitive_label(rows[0][1])
     else:
         has_header = len(rows) > 1 and (
-            (top >= max(left, 0) and (len(columns) > 2 or left <= 0 or top > left))
+            (top >= max(left, 0) and (len(columns) > 2 or left < 1))
             or (len(columns) > 2 and is_header(rows[0]) and is_header(rows[0][1:]))
             or (has_top_label and max(left, inner) <= 0)
         )
@@ -211,7 +218,7 @@ def _label_pair(label: str, value: str) -> list[tuple[str, str]]:
 
 def _split_records(fields: list[tuple[str, str]]) -> Iterator[list[tuple[str, str]]]:
     """Start a record whenever a label repeats."""
-    start, labels = 0, set()
+    start, labels = 0, set[str]()
     for index, (label, _) in enumerate(fields):
         if label and label in labels:
             yield fields[start:index]
@@ -233,6 +240,8 @@ def _label_cells(row: Row, header: Row) -> list[tuple[str, str]]:
         is_generic = _GENERIC_HEADING.fullmatch(label) or classify_cell(label) < CellKind.HEADING
         if follows_label and is_generic and not is_bare_label(value):
             fields[-1] = (previous, value)
+        elif len(header) == 2 and _is_sensitive_label(previous):  # Either could be its label.
+            fields.append((f"{label} {previous}", value))
         else:
             fields.append((label, value))
     return fields

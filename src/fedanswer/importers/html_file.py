@@ -130,7 +130,7 @@ class _TreeReader:
             self._add_text(text if is_preformatted else _WHITESPACE.sub(" ", text))
         elif node.is_element_node and node.tag not in _SKIPPED_TAGS:
             style = self._styles.compute_style(node, parent)
-            if style and self._open_element(node) and node.first_child:
+            if style and self._open_element(node, style) and node.first_child:
                 is_preformatted |= node.tag in ("pre", "textarea")
                 visit = partial(self._visit_node, node.first_child, style, is_preformatted)
                 self._pending.append(visit)
@@ -139,7 +139,7 @@ class _TreeReader:
         self._content.count_text(text.strip())
         self._flows[-1].pieces.append(text)
 
-    def _open_element(self, node: LexborNode) -> bool:
+    def _open_element(self, node: LexborNode, style: TextStyle) -> bool:
         """Start `node`, schedule its end, and return whether its children are to be read."""
         flow, tag, attributes = self._flows[-1], node.tag, node.attributes
         if tag in ("table", "dl"):
@@ -155,6 +155,8 @@ class _TreeReader:
             self._pending.append(flow.end_paragraph)
         elif tag == "br":
             flow.pieces.append("\n")
+        elif not style.is_shown:
+            pass
         elif tag == "a":
             link = format_link(node.text(), attributes.get("href") or "")
             self._pending.append(partial(self._add_text, link))

@@ -9,6 +9,7 @@ from fedanswer.importers.columns import find_layout
 from fedanswer.importers.content import get_id_prefix
 from fedanswer.importers.fields import build_document
 from fedanswer.importers.json_lines import convert_object, decode_json
+from fedanswer.importers.markings import UNMARKED, Marking, read_name_marking, read_nested_marking
 from fedanswer.importers.source import InputError, Rows, Source
 from fedanswer.importers.turns import join_turns
 
@@ -40,9 +41,10 @@ def read_rows(source: Source) -> Rows:
         content = decode_json(source.read_text(MAX_JSON_FILE_LENGTH))
     except InputError as error:
         raise InputError(error.code, f"{error}; for JSON Lines, set --format jsonl") from None
-    for number, record in enumerate(_list_records(content, source), 1):
+    records, marking = _list_records(content, source)
+    for number, record in enumerate(records, 1):
         try:
-            yield _convert_record(record, source)
+            yield marking.mark_document(_convert_record(record, source))
         except InputError as error:
             yield source.reject_row(number, error)
         except msgspec.ValidationError as error:
@@ -51,7 +53,7 @@ def read_rows(source: Source) -> Rows:
             yield source.reject_row(number, InputError("invalid_document", cause))
 
 
-def _list_records(content: Any, source: Source) -> list[Any]:
+def _list_records(content: Any, source: Source) -> tuple[list[Any], Marking]:
     """An object without text is an API's envelope if it has exactly one array of records."""
 
     def has_text(value: Any) -> bool:
@@ -65,8 +67,11 @@ def _list_records(content: Any, source: Source) -> list[Any]:
             if key != "Transcript" and isinstance(value, list) and any(map(has_text, value[:100]))
         }
         if len(arrays) == 1 and not has_text(dict.fromkeys(content.keys() - arrays.keys())):
-            [content] = arrays.values()
-    return content if isinstance(content, list) else [content]
+            [(name, records)] = arrays.items()
+            return records, read_nested_marking(content | {name: []}).combine(
+                read_name_marking(name)
+            )
+    return content if isinstance(content, list) else [content], UNMARKED
 
 
 def _convert_record(record: Any, source: Source) -> Document:

@@ -25,7 +25,13 @@ from fedanswer.importers.files import FORMAT_BY_SUFFIX, read_member
 from fedanswer.importers.flat_text import flatten_message, list_fragment_ids
 from fedanswer.importers.html_file import parse_html, read_html
 from fedanswer.importers.identity import derive_id
-from fedanswer.importers.markings import Marking, get_marking, read_legends, read_name_marking
+from fedanswer.importers.markings import (
+    Marking,
+    get_marking,
+    read_legends,
+    read_name_marking,
+    read_title_marking,
+)
 from fedanswer.importers.options import ImportOptions
 from fedanswer.importers.source import (
     MAX_LOGO_BYTES,
@@ -99,11 +105,11 @@ def _convert_message(source: Source, number: int, content: bytes) -> Rows:
     flat_id = derive_id("mail", flat_text, documents[0].title, documents[0].created_at)
     is_fragmented = source.options.file_format == "mbox" and b"\nFrom " in content
     alias_ids = list_fragment_ids(content) if is_fragmented else (flat_id,)
-    for index, document in enumerate(documents):
+    for document in documents:
         if document.created_at and date.datetime and date.datetime.day != document.created_at.day:
             # A date filter means the day that the message shows, and the index has UTC days.
             document = replace(document, created_at=date.datetime.replace(tzinfo=UTC))
-        if index or is_fragmented:
+        if len(documents) > 1 or is_fragmented:
             yield replace(document, alias_ids=alias_ids)
         else:
             yield assign_flat_id(document, flat_id, flat_text) if flat_text else document
@@ -122,8 +128,8 @@ class _MessageReader:
             raise InputError("encrypted_file", "the message is encrypted")
         attachments: list[tuple[int, Any]] = []
         body = self._read_body(message, attachments).strip()
-        headers = (str(message[name] or "").replace("=", " ") for name in _MARKING_HEADERS)
-        marking = marking.combine(read_legends((), body), *map(read_name_marking, headers))
+        headers = (str(message[name] or "") for name in _MARKING_HEADERS)
+        marking = marking.combine(read_legends((), body), *map(read_title_marking, headers))
         names = (*_ADDRESS_HEADERS, "Subject") if is_forwarded else _ADDRESS_HEADERS
         fields = [(name, value) for name in names for value in message.get_all(name, ())]
         self.texts[marking] += [*(f"{name}: {value}" for name, value in fields if value), body]

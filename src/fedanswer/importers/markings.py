@@ -45,6 +45,7 @@ _QUALIFIERS = re.compile(
     re.I,
 )
 _LEGEND_SEPARATOR = re.compile(r" [-\u2013\u2014] |[|\u2022]|//")
+_STATUS_WORD = re.compile("[Rr]estricted")  # In a bank's text, this usually describes an account.
 _DISCLAIMER = re.compile(r"\b(?:may|might|if)\b(?!,? \d)", re.I)
 _NEGATIVE_VALUES = ("0", "n", "no", "f", "false")
 _FALSE_VALUES = (*_NEGATIVE_VALUES, "", "none", "null", "na")
@@ -86,7 +87,7 @@ def split_name(name: str) -> str:
 
 
 def read_name_marking(name: str) -> Marking:
-    """Return the marking that the name of a file, directory, sheet or message mentions."""
+    """Return the marking that the name of a file, directory or sheet mentions."""
     if "=" in name:  # A partition of a dataset, such as `type=sar`, is a column of all its rows.
         key, _, value = unquote(name).partition("=")
         if any(find_marking_columns([normalize_name(key)], ())):
@@ -104,13 +105,22 @@ def read_whole_marking(name: str) -> Marking:
     return UNMARKED if _QUALIFIERS.sub("", remainder) else marking
 
 
+def read_title_marking(title: str) -> Marking:
+    """Return the marking of a subject, header or footer."""
+    title = title.replace("=", " ")
+    legends = map(read_whole_marking, _LEGEND_SEPARATOR.split(re.sub(r"[][():]", "|", title)))
+    return read_name_marking(_STATUS_WORD.sub("", title)).combine(*legends)
+
+
 def read_legends(margins: Iterable[str], body: str = "") -> Marking:
     """Return the marking of a document with `margins` (headers, footers, stamps) and `body`.
 
     A line of `body` must be only a legend. Below the first line, `SAR` is a section's heading.
     """
-    markings = [read_name_marking(text) for text in margins if not _DISCLAIMER.search(text)]
+    markings = [read_title_marking(text) for text in margins if not _DISCLAIMER.search(text)]
     for index, line in enumerate(body.splitlines()):
+        if index and _STATUS_WORD.fullmatch(line.strip(" .")):
+            continue
         if len(line) <= MAX_LEGEND_LENGTH and (index == 0 or _RESTRICTED_VALUE.search(line)):
             for marking in map(read_whole_marking, _LEGEND_SEPARATOR.split(line.replace("=", " "))):
                 markings.append(marking if index == 0 else marking._replace(is_sar=False))

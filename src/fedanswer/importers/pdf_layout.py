@@ -196,7 +196,11 @@ def _find_block(lines: list[Line], start: int) -> tuple[int, Columns]:
             return index, columns
         if len(cells) == 1:
             is_last = index + 1 == len(lines) or len(lines[index + 1].cells) == 1
-            is_after = overlaps == [[0]] and pitch > MAX_LINE_PITCH and is_last
+            is_sentence = _is_prose(line.text) and line.text[0].isupper()
+            is_sentence &= not _is_prose(lines[index - 1].cells[0].text)
+            is_after = (
+                overlaps in ([[0]], [[]]) and is_last and (pitch > MAX_LINE_PITCH or is_sentence)
+            )
             if (is_spanning and not _assign_cells(line, columns)) or (
                 is_after and not (has_header and index == start + 1)
             ):

@@ -76,6 +76,23 @@ def contains_center(outer: Box, box: Box) -> bool:
     return outer[0] <= x <= outer[2] and outer[1] <= y <= outer[3]
 
 
+def _get_bounds(item: Any) -> Box:
+    box: Box = item.get_bounds()
+    while item := item.container:
+        box = item.get_matrix().on_rect(*box)
+    return box
+
+
+def _is_opaque_box(path: Any) -> bool:
+    pdfium.FPDFPath_GetDrawMode(path, fill_mode := ctypes.c_int(), ctypes.c_int())
+    return bool(
+        fill_mode.value
+        and pdfium.FPDFPath_CountSegments(path) <= 5
+        and not pdfium.FPDFPageObj_HasTransparency(path)
+        and pdfium.FPDFClipPath_CountPaths(pdfium.FPDFPageObj_GetClipPath(path)) < 1
+    )
+
+
 class _Rendering:
     """Which parts of `page` show text. Afterwards the page's text objects are invisible."""
 
@@ -86,14 +103,20 @@ class _Rendering:
         self._scale = min(PIXELS_PER_POINT, math.sqrt(MAX_PAGE_PIXELS / self.area))
         self._pixels = self._render_page(page)
         self.images: list[Box] = []
-        for item in page.get_objects(max_depth=64):
+        self._orders: dict[int, int] = {}  # Of the text objects, by address.
+        self._captioned_boxes: list[tuple[int, Box]] = []
+        cover = None
+        for order, item in enumerate(page.get_objects(max_depth=64)):
             if item.type == pdfium.FPDF_PAGEOBJ_TEXT:
+                self._orders[ctypes.addressof(item.raw.contents)] = order
+                if cover and contains_center(box := _get_bounds(cover), _get_bounds(item)):
+                    self._captioned_boxes.append((order, box))
+                cover = None
                 pdfium.FPDFTextObj_SetTextRenderMode(item, pdfium.FPDF_TEXTRENDERMODE_INVISIBLE)
             elif item.type == pdfium.FPDF_PAGEOBJ_IMAGE:
-                box, container = item.get_bounds(), item.container
-                while container:
-                    box, container = container.get_matrix().on_rect(*box), container.container
-                self.images.append(box)
+                self.images.append(_get_bounds(item))
+            elif item.type == pdfium.FPDF_PAGEOBJ_PATH and _is_opaque_box(item):
+                cover = item
         self._is_text = np.abs(self._pixels - self._render_page(page)) >= MIN_CONTRAST
 
     def _render_page(self, page: Any) -> NDArray[np.int16]:
@@ -107,6 +130,11 @@ class _Rendering:
         top, bottom = (self._top - box[3]) * self._scale, (self._top - box[1]) * self._scale
         rows = slice(max(int(top), 0), max(math.ceil(bottom), 0))
         return rows, slice(max(int(left), 0), max(math.ceil(right), 0))
+
+    def list_covers(self, text_address: int) -> list[Box]:
+        """Return the boxes over a text object whose captions would pass for its own pixels."""
+        text_order = self._orders.get(text_address, math.inf)
+        return [box for order, box in self._captioned_boxes if order > text_order]
 
     def shows_glyph(self, box: Box) -> bool:
         """A box that is drawn by hand often leaves the tips of the tall letters uncovered."""
@@ -135,10 +163,9 @@ def read_page_text(page: Any, redactions: list[Box]) -> PageText:
     visible: list[Word] = []
     recognized: list[Word] = []  # What OCR has placed invisibly on the words of a scan.
     overprinted_count = 0
-    for glyphs in words:
-        glyphs = [
-            (g, box) for g, box in glyphs if not any(contains_center(r, box) for r in redactions)
-        ]
+    for glyphs, text_address in words:
+        covers = redactions + rendering.list_covers(text_address)
+        glyphs = [(g, box) for g, box in glyphs if not any(contains_center(r, box) for r in covers)]
         if not glyphs:
             continue
         is_on_image = has_large_image and any(
@@ -181,18 +208,22 @@ def _check_characters(text: str) -> None:
         raise InputError("no_text_layer", "the page's fonts do not map to text; run OCR on it")
 
 
-def _read_glyphs(text_page: Any) -> Iterator[list[tuple[Word, Box]]]:
-    """Yield each word's characters, one em high on their baseline, and the bounds of their ink."""
+def _read_glyphs(text_page: Any) -> Iterator[tuple[list[tuple[Word, Box]], int]]:
+    """Yield each word's characters with the bounds of their ink, and its text object's address.
+
+    A character is one em high on its baseline.
+    """
     handle, matrix, advance = text_page.raw, pdfium.FS_MATRIX(), pdfium.FS_RECTF()
     x, y = ctypes.c_double(), ctypes.c_double()
     if (count := text_page.count_chars()) > MAX_PAGE_CHARACTERS:
         raise InputError("too_large", f"the page exceeds {MAX_PAGE_CHARACTERS} characters")
     glyphs: list[tuple[Word, Box]] = []
+    address = 0
     for index in range(count):
         character = chr(pdfium.FPDFText_GetUnicode(handle, index))
         if character.isspace():
             if pdfium.FPDFText_IsGenerated(handle, index) != 1:
-                yield glyphs
+                yield glyphs, address
                 glyphs = []
             continue
         if not character.isprintable():
@@ -208,10 +239,12 @@ def _read_glyphs(text_page: Any) -> Iterator[list[tuple[Word, Box]]]:
         bottom = rotate_box((x.value, y.value, x.value, y.value), angle)[1] - size / 5
         glyph = Word(character, bounds[0], bottom, bounds[2], bottom + size, angle)
         if glyphs and not _continues_word(glyphs[-1][0], glyph):
-            yield glyphs
+            yield glyphs, address
             glyphs = []
+        if not glyphs and (text_object := pdfium.FPDFText_GetTextObject(handle, index)):
+            address = ctypes.addressof(text_object.contents)
         glyphs.append((glyph, text_page.get_charbox(index)))
-    yield glyphs
+    yield glyphs, address
 
 
 def _continues_word(previous: Word, glyph: Word) -> bool:

@@ -31,7 +31,7 @@ class _SortedColumn:
         starts = np.searchsorted(self._values, values)
         counts = np.searchsorted(self._values, values, "right") - starts
         offsets = np.repeat(starts - counts.cumsum() + counts, counts)
-        return self._order[offsets + np.arange(counts.sum())]
+        return np.asarray(self._order[offsets + np.arange(counts.sum())])
 
 
 class Inventory:

@@ -1,0 +1,171 @@
+"""HTML, Word and e-mail give what their reader sees, and name what they cannot give."""
+
+import copy
+import io
+from datetime import date
+
+import pytest
+from docx.enum.style import WD_STYLE_TYPE
+from docx.oxml import parse_xml
+from docx.oxml.ns import nsdecls
+from docx.shared import Inches
+from PIL import Image
+
+from tests.importers.writers import create_mail, draw_pdf, serialize, write_docx, write_xlsx
+
+TEXT = "Funds went to account 71100050."
+
+
+@pytest.mark.parametrize(
+    "markup",
+    [
+        "<p hidden>CANARY</p>",
+        '<div style="DISPLAY: none !important"><p>CANARY</p></div>',
+        '<style>div > .a {visibility: hidden}</style><div><b class="a">CANARY</b></div>',
+        '<span style="background: #000">CANARY</span>',
+        '<font color="white">CANARY</font>',
+        '<p style="font-size: 0px">CANARY</p>',
+        '<input type="hidden" value="CANARY"><input type="password" value="CANARY">',
+        '<p style="visibility:hidden"><input value="CANARY"><a href="http://canary.example"></a>',
+        "<!-- CANARY --><template>CANARY</template>",
+    ],
+)
+def test_concealed_html_is_not_imported(read_file, markup):
+    [document], _ = read_file("a.html", f"<p>{TEXT}</p>{markup}")
+    assert document.text == TEXT
+
+
+@pytest.mark.parametrize(
+    ("markup", "expected"),
+    [
+        ('<a href="https://a.example/b">Pay</a>', "Pay (https://a.example/b)"),
+        ('<a href="mailto:a@b.example">a@b.example</a> <a href="#top">Up</a>', "a@b.example Up"),
+        ("<html><body></body></html><p>After</p>", "After"),
+        ("<div>" * 1500 + "Deep", "Deep"),
+        ('<p style="background: navy; color: white">Light</p>', "Light"),
+        ('<div style="font-size: 0"><p style="font-size: 9pt">Sized</p></div>', "Sized"),
+        ('<label>PIN</label> <input value="7294">', "PIN: 7294;"),
+        ("<div><span>PIN</span><span>7294</span></div>", "PIN: 7294"),
+        ("<div>Password</div><div>tulip</div>", "Password: tulip."),
+        ("<dl><dt>Name<dd>Ana<dt>PIN<dd>7294</dl>", "Name: Ana; PIN: 7294."),
+        (
+            "<table><td>4 May<br>2026<td>Paid to Ana<br>Ruiz.</table>",
+            "4 May 2026; Paid to Ana Ruiz.",
+        ),
+        (b'<meta charset="windows-1252">Zo\xeb', "Zoë"),
+    ],
+    ids=lambda value: repr(value)[:30],
+)
+def test_html_text(read_file, markup, expected):
+    [document], rejections = read_file("a.html", markup)
+    assert (document.text, rejections) == (expected, [])
+
+
+def write_docx_xml(content):
+    def add_content(document):
+        document.styles.add_style("Secret", WD_STYLE_TYPE.CHARACTER).font.hidden = True
+        for element in parse_xml(f"<w:body {nsdecls('w')}>{content}</w:body>"):
+            document.element.body.insert(1, copy.deepcopy(element))
+
+    return write_docx([TEXT], add_content)
+
+
+@pytest.mark.parametrize(
+    "properties",
+    [
+        "<w:vanish/>",
+        '<w:rStyle w:val="Secret"/>',
+        '<w:highlight w:val="black"/>',
+        '<w:shd w:val="clear" w:fill="000000"/>',
+        '<w:color w:val="FFFFFF"/>',
+    ],
+)
+def test_concealed_and_deleted_word_text_is_not_imported(read_file, properties):
+    run = f"<w:r><w:rPr>{properties}</w:rPr><w:t>CANARY</w:t></w:r>"
+    deletion = "<w:moveFrom><w:r><w:t>CANARY</w:t></w:r></w:moveFrom>"
+    [document], _ = read_file("a.docx", write_docx_xml(f"<w:p>{run}{deletion}</w:p>"))
+    assert document.text == TEXT
+
+
+def test_word_comments_and_endnotes_are_read(read_file):
+    def add_notes(document):
+        from docx.opc.packuri import PackURI
+        from docx.opc.part import Part
+
+        document.add_comment(document.paragraphs[0].runs, "A comment.")
+        note = '<w:endnote w:id="2"><w:p><w:r><w:t>An endnote.</w:t></w:r></w:p></w:endnote>'
+        xml = f"<w:endnotes {nsdecls('w')}>{note}</w:endnotes>".encode()
+        part = Part(PackURI("/word/endnotes.xml"), "application/xml", xml, document.part.package)
+        namespace = "http://schemas.openxmlformats.org/officeDocument/2006/relationships"
+        document.part.relate_to(part, f"{namespace}/endnotes")
+
+    [document], rejections = read_file("a.docx", write_docx([TEXT], add_notes))
+    assert (set(document.text.split("\n\n")), rejections) == (
+        {TEXT, "A comment.", "An endnote."},
+        [],
+    )
+
+
+def write_docx_scan():
+    image = io.BytesIO(serialize(lambda buffer: Image.new("L", (8, 11)).save(buffer, "PNG")))
+    return write_docx([TEXT], lambda document: document.add_picture(image, Inches(6)))
+
+
+UNREAD_PARTS = {
+    "chunk.docx": lambda: write_docx_xml("<w:altChunk/>"),
+    "object.docx": lambda: write_docx_xml("<w:p><w:r><w:object/></w:r></w:p>"),
+    "scan.docx": write_docx_scan,
+    "frame.html": lambda: f'<p>{TEXT}</p><iframe src="CANARY.html"></iframe>',
+    "a.eml": lambda: bytes(create_mail(TEXT, attachments={"CANARY.tif": b"CANARY"})),
+}
+
+
+@pytest.mark.parametrize("name", UNREAD_PARTS)
+def test_unread_part_is_named_and_the_rest_is_imported(read_file, name):
+    [document], [_] = read_file(name, UNREAD_PARTS[name]())
+    assert document.text == TEXT
+
+
+def create_forwarded_mail():
+    (inner := create_mail())["From"] = "account-71100050@a.example"
+    (message := create_mail()).add_attachment(inner)
+    return message
+
+
+MESSAGES = {
+    "plain stub": lambda: create_mail("View this message as HTML.", f"<p>{TEXT}</p>"),
+    "HTML stub": lambda: create_mail(TEXT, "<p>See the text.</p>"),
+    "forwarded sender": create_forwarded_mail,
+    "PDF": lambda: create_mail(attachments={"a.pdf": draw_pdf([(72, 700, TEXT)])}),
+    "Word": lambda: create_mail(attachments={"a.docx": write_docx([TEXT])}),
+    "xlsx": lambda: create_mail(attachments={"a.xlsx": write_xlsx([["Payee"], ["71100050"]])}),
+    "other column": lambda: create_mail(attachments={"a.csv": "id,text,DDA\n1,Paid,71100050"}),
+    **{
+        charset: lambda charset=charset: (
+            f"Content-Type: text/plain; charset={charset}\n\n{TEXT}".encode()
+        )
+        for charset in ("unknown-8bit", "iso-8859-8-i", "windows-874", "x-mac-roman")
+    },
+}
+
+
+@pytest.mark.parametrize("name", MESSAGES)
+def test_every_part_of_a_message_is_read(read_file, name):
+    [document], rejections = read_file("a.eml", bytes(MESSAGES[name]()))
+    assert (document.text.count("71100050"), rejections) == (1, [])
+
+
+def test_plain_alternative_does_not_reveal_concealed_html(read_file):
+    message = create_mail(f"{TEXT}\n\nCANARY", f"<p>{TEXT}</p><p hidden>CANARY</p>")
+    assert read_file("a.eml", bytes(message))[0][0].text == TEXT
+
+
+def test_unescaped_from_line_stays_in_its_message(read_file):
+    body = "Summary follows.\n\nFrom account 71100050 at 10:15 in 2026 he sent wires.\nNote: both left."
+    message = (
+        f"From a@x.example Tue Mar 31 17:30:00 2026\nDate: 31 Mar 2026 17:30 -0700\n\n{body}\n\n"
+    )
+    documents, _ = read_file("a.mbox", message * 2)
+    assert [(each.text, each.created_at.date()) for each in documents] == [
+        (body, date(2026, 3, 31))
+    ] * 2

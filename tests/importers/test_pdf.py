@@ -1,0 +1,169 @@
+import io
+import random
+
+import pypdf
+import pypdfium2
+import pytest
+from PIL import Image
+from pypdf.generic import NameObject
+from reportlab.lib.utils import ImageReader
+
+from fedanswer.member.disclosure import disclose_document
+from tests.importers.writers import draw_pdf, serialize
+
+VISIBLE = (72, 700, "The tip came from")
+SECRET = (165, 700, "Perpetua Lindqvist")
+NOISE = Image.frombytes("L", (200, 30), random.Random(0).randbytes(6000))
+
+
+def edit_pdf(content, edit_writer):
+    edit_writer(writer := pypdf.PdfWriter(io.BytesIO(content)))
+    return serialize(writer.write)
+
+
+def annotate_pdf(content, subtype, **entries):
+    annotation = {"/Subtype": NameObject(subtype), "/Rect": [163, 696, 280, 712]}
+    annotation |= {f"/{key}": value for key, value in entries.items()}
+    return edit_pdf(content, lambda writer: writer.add_annotation(0, annotation))
+
+
+def clip_page(canvas):
+    (path := canvas.beginPath()).rect(0, 0, 163, 792)
+    canvas.clipPath(path, stroke=0)
+
+
+def draw_invisible_text(canvas):
+    for x, y, text in (VISIBLE, SECRET):
+        canvas.drawString(x, y, text, mode=3)
+
+
+def draw_scan(items):
+    image = pypdfium2.PdfDocument(draw_pdf(items))[0].render(2).to_pil()
+    return lambda canvas: canvas.drawImage(ImageReader(image), 0, 0, 612, 792)
+
+
+def draw_box(canvas):
+    canvas.rect(163, 696, 120, 15, stroke=0, fill=1)
+
+
+CONCEALMENTS = {
+    "box above": [SECRET, draw_box],
+    "box below": [draw_box, SECRET],
+    "low box": [SECRET, lambda canvas: canvas.rect(163, 699, 120, 8, stroke=0, fill=1)],
+    "white box": [SECRET, lambda canvas: canvas.setFillGray(1), draw_box],
+    "thick line": [SECRET, lambda c: c.setLineWidth(14), lambda c: c.line(163, 703, 280, 703)],
+    "image": [SECRET, lambda canvas: canvas.drawImage(ImageReader(NOISE), 163, 696, 120, 15)],
+    "white text": [lambda canvas: canvas.setFillGray(1), SECRET],
+    "transparent text": [lambda canvas: canvas.setFillAlpha(0), SECRET],
+    "invisible text": [lambda canvas: canvas.drawString(*SECRET, mode=3)],
+    "clipped": [clip_page, SECRET],
+    "outside the page": [(700, 700, SECRET[2])],
+}
+
+
+@pytest.mark.parametrize("name", CONCEALMENTS)
+def test_concealed_text_is_not_imported(read_file, name):
+    [document], rejections = read_file("a.pdf", draw_pdf([VISIBLE, *CONCEALMENTS[name]]))
+    assert (document.text, rejections) == (VISIBLE[2], [])
+
+
+@pytest.mark.parametrize("subtype", ["/Redact", "/Square"])
+def test_text_under_an_annotation_is_not_imported(read_file, subtype):
+    content = annotate_pdf(draw_pdf([VISIBLE, SECRET]), subtype, IC=[0, 0, 0], F=4)
+    assert read_file("a.pdf", content)[0][0].text == VISIBLE[2]
+
+
+def test_caption_on_a_box_does_not_reveal_the_text_below(read_file):
+    caption = [draw_box, lambda canvas: canvas.setFillGray(1), (170, 700, "REDACTED (b)(6)")]
+    [document], rejections = read_file("a.pdf", draw_pdf([VISIBLE, SECRET, *caption]))
+    assert (document.text.rstrip(".").replace(";", ""), rejections) == (
+        "The tip came from REDACTED (b)(6)",
+        [],
+    )
+
+
+def test_scan_gives_its_recognized_text_outside_black_boxes(read_file):
+    content = draw_pdf([draw_scan([VISIBLE, SECRET, draw_box]), draw_invisible_text])
+    [document], rejections = read_file("a.pdf", content)
+    assert (document.text, rejections) == (VISIBLE[2], [])
+
+
+def test_stamped_scan_is_named_by_its_page(read_file):
+    content = draw_pdf([VISIBLE], [draw_scan([SECRET]), (400, 20, "ALD-000412")])
+    _, [rejection] = read_file("a.pdf", content)
+    assert (rejection.row, rejection.code) == (2, "no_text_layer")
+
+
+def test_page_with_overlapping_texts_is_refused(read_file):
+    overlapping = [(72, 700, "Password: marigoldfield"), (80, 701, "Beneficiary: Wrenfield")]
+    [document], [rejection] = read_file("a.pdf", draw_pdf([VISIBLE], overlapping))
+    assert (document.text, rejection.row, rejection.code) == (VISIBLE[2], 2, "ambiguous_layout")
+
+
+@pytest.mark.parametrize(
+    ("head", "tail", "secret"),
+    [
+        ("The caller read out card 4111 1111", "1111 1111 and hung up.", "4111"),
+        ("After the review the bank decided to file a SAR naming", "Tobias Wrenfield.", "Tobias"),
+        ("The account was opened with passport number", "K4820917 last spring.", "4820917"),
+    ],
+)
+@pytest.mark.parametrize("footer", ["Page {} of 2", "{}", "Printed 4 May 2026   ALD-00041{}"])
+def test_sentence_continues_across_a_footer_and_a_header(read_file, head, tail, secret, footer):
+    pages = (
+        [(72, 750, "Alder Bank"), (400, 750, "Case 7710"), line, (280, 50, footer.format(number))]
+        for number, line in enumerate([(72, 90, head), (72, 710, tail)], 1)
+    )
+    [document], _ = read_file("a.pdf", draw_pdf(*pages))
+    assert f"{head}\n{tail}" in document.text
+    assert document.text.count("Case 7710") == 1
+    assert secret not in disclose_document(document).text
+
+
+def test_columns_of_prose_are_read_one_after_the_other(read_file):
+    left = [
+        "The caller said that her password is",
+        "marigoldfield and then she hung up",
+        "before the teller could ask for",
+    ]
+    right = ["the name of the man who had", "collected all of the checks."]
+    items = [
+        (x, 700 - 14 * index, text)
+        for x, lines in ((320, right), (72, left))
+        for index, text in enumerate(lines)
+    ]
+    [document], _ = read_file("a.pdf", draw_pdf(items))
+    assert document.text.splitlines() == left + right
+
+
+def create_form(account):
+    def add_fields(canvas):
+        for name, value, y in (("f1", account, 695), ("f2", "tulip", 655), ("txtPIN", "7294", 500)):
+            canvas.acroForm.textfield(name=name, value=value, x=200, y=y, height=18)
+
+    return draw_pdf([(72, 700, "Account"), (72, 660, "Password:"), add_fields])
+
+
+def test_form_fields_follow_their_printed_labels_or_their_names(read_file):
+    [document], _ = read_file("a.pdf", create_form("71100050"))
+    for field in ("Account: 71100050", "Password: tulip", "PIN: 7294"):
+        assert field in document.text
+
+
+def test_filled_copies_of_one_form_have_distinct_ids(read_file):
+    [first], _ = read_file("a/form.pdf", create_form("71100050"))
+    [second], _ = read_file("b/form.pdf", create_form("71100061"))
+    assert first.id != second.id
+
+
+def test_comments_and_link_targets_are_read(read_file):
+    content = draw_pdf([VISIBLE, lambda c: c.linkURL("https://a.example/b", (72, 690, 99, 710))])
+    [document], _ = read_file("a.pdf", annotate_pdf(content, "/Text", Contents="See 71100050."))
+    assert "https://a.example/b" in document.text
+    assert "See 71100050." in document.text
+
+
+def test_attachment_is_named(read_file):
+    content = edit_pdf(draw_pdf([VISIBLE]), lambda writer: writer.add_attachment("a", b"CANARY"))
+    [_], [rejection] = read_file("a.pdf", content)
+    assert rejection.code == "unsupported_format"
