@@ -20,7 +20,7 @@ def write_repeated_text():
 
 
 def write_nested_zip():
-    inner = create_zip({f"{index}.txt": "" for index in range(300)})
+    inner = create_zip({f"{index}.txt": "a" for index in range(900)})
     return create_zip(
         {f"{index}.zip": create_zip({"a.zip": inner, "b.zip": inner}) for index in range(9)}
     )

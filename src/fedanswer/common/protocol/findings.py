@@ -61,8 +61,8 @@ class Findings(msgspec.Struct, frozen=True, array_like=True, gc=False):
     """`grades` has two bits for each cell [column, silo], starting at the low bits.
 
     The columns are the member's own `Grade`, each subject's `Grade`, and from record format 3 each
-    subject's `Omission`. They are never compressed or omitted, so no silo's reply can remove
-    another member from the answer.
+    subject's `Omission` and the silo's `has_outdated_records`. They are never compressed or
+    omitted, so no silo's reply can remove another member from the answer.
     """
 
     grades: bytes
@@ -80,7 +80,7 @@ def get_details_capacity(subject_capacity: int) -> int:
 
 def get_findings_capacity(silo_count: int, subject_capacity: int) -> int:
     """Return an upper bound on the encoded size of `Findings`, from public values only."""
-    grades_size = -(-silo_count * (1 + 2 * subject_capacity) // 4)
+    grades_size = -(-silo_count * (2 + 2 * subject_capacity) // 4)
     return _FRAMING_BYTES + grades_size + get_details_capacity(subject_capacity)
 
 

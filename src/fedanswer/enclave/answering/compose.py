@@ -83,6 +83,7 @@ class _QueryComposer:
         # [silo, subject]: the grade of each subject's best record.
         self._subject_grades = np.minimum(replies["subject_grades"][:, columns], max_grades)
         self._omissions = np.minimum(replies["subject_omissions"][:, columns], _MAX_OMISSION)
+        self._is_outdated = (replies["has_outdated_records"] != 0) & is_contributed
         if plan.subjects:
             claims = np.minimum(replies["passage_grades"][:, :, columns], max_grades)
             claims *= (claims >= _POSSIBLE) & is_released[:, :, None]
@@ -96,7 +97,8 @@ class _QueryComposer:
     def compose_findings(self) -> Findings:
         member_grades = np.hstack((self._grades, self._subject_grades)).max(axis=1)
         member_grades *= member_grades >= _POSSIBLE
-        cells = np.vstack((member_grades, self._subject_grades.T, self._omissions.T)).ravel()
+        columns = member_grades, self._subject_grades.T, self._omissions.T, self._is_outdated
+        cells = np.vstack(columns).ravel()
         packed = np.packbits(cells[:, None] >> _GRADE_SHIFTS & 1, bitorder="little")
         citations = self._list_citations()
         details = Details(citations, self._list_subjects(), self._select_excerpts(citations))

@@ -33,6 +33,8 @@ _REASON_NAMES = [name.lower() for name in Reason.__members__]
 _FORMAT_2_OMISSION_TEXTS: dict[int, str] = {
     Grade.NOT_SEARCHED: "A member that releases no excerpts searches no phrase, prefix or range."
 }
+OUTDATED_RECORDS = "some older records"  # The text of an omission that concerns every subject.
+_OUTDATED_REASON = "After an upgrade, their files must be imported again."
 _OMISSION_TEXTS: dict[int, str] = {
     Omission.DISCLOSURE_MODE: "A member that releases no excerpts confirms no free text.",
     Omission.WORK_LIMIT: "Too many records resemble it. Add a birth date, an identifier or dates.",
@@ -47,7 +49,7 @@ def expand_record(saved: SavedAnswer, chain: PolicyChain) -> Answer:
     record = decode_message(saved.record, AnswerRecord)
     query, policy = record.query, chain.get_policy(record.policy_version)
     details = decompress_details(record.findings)
-    column_count = 1 + 2 * len(query.subjects)
+    column_count = 2 + 2 * len(query.subjects)
     grades = _unpack_grades(record.findings.grades, column_count, len(policy.members))
     answer = create_answer(saved, record, chain, query.question, query.since, query.until)
     answer.citations = _list_citations(details, policy)
@@ -177,11 +179,13 @@ def _get_reference(
 
 def _list_not_searched(record: AnswerRecord, grades: Grades, policy: Policy) -> list[NotSearched]:
     subjects, items = record.query.subjects, list(record.query.not_searched)
-    columns, texts = grades[1 + len(subjects) :], _OMISSION_TEXTS
+    columns, texts = grades[1 + len(subjects) : -1], _OMISSION_TEXTS
     if record.format_version == 2:
         columns, texts = grades[1 : 1 + len(subjects)], _FORMAT_2_OMISSION_TEXTS
     for subject, column in zip(subjects, columns, strict=True):
         for value in sorted(texts.keys() & column.values()):
             names = [policy.member_names[silo] for silo, cell in column.items() if cell == value]
             items.append(NotSearched(subject.label, texts[value], silos=names))
+    if names := [policy.member_names[silo] for silo in grades[-1]]:
+        items.append(NotSearched(OUTDATED_RECORDS, _OUTDATED_REASON, silos=names))
     return items

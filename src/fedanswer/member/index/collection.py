@@ -127,6 +127,8 @@ class Collection:
         """
         check_mappings(snapshot := self._store.snapshot)
         self._searcher.search_batch(snapshot, search, deadline)
+        if snapshot.outdated_count:
+            search.get_reply()["has_outdated_records"] = True
         check_mappings(snapshot)
 
     def remove_retracted(self, search: Search) -> None:

@@ -14,6 +14,7 @@ from fedanswer.common.protocol.answer import Answer
 from fedanswer.common.protocol.encoding import encode_message
 from fedanswer.common.protocol.query import MAX_SUBJECTS, Query, Subject
 from fedanswer.common.protocol.requests import DEFAULT_PURPOSE
+from fedanswer.member.answers.findings import OUTDATED_RECORDS
 from fedanswer.member.screening.results import ScreeningRow
 from fedanswer.member.screening.subject_list import ListedSubject
 
@@ -140,7 +141,11 @@ def _group_results(results: list[_Result], subjects_per_silo: int) -> list[list[
 def _record_answer(group: list[_Result], answer: Answer) -> None:
     for result in group:
         label = result.subject.label
-        declining_silos = [each.silos for each in answer.not_searched or () if each.text == label]
+        declining_silos = [
+            each.silos
+            for each in answer.not_searched or ()
+            if each.text in (label, OUTDATED_RECORDS)
+        ]
         silos = {*answer.missed_deadline, *answer.excluded}.union(*declining_silos)
         previous = result.unsearched_silos
         result.unsearched_silos = silos if previous is None else silos & previous
