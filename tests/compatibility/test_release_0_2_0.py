@@ -1,7 +1,9 @@
 """The current code opens the kinds of data that release 0.2.0 added (see additions_0_2_0.py)."""
 
 import csv
+import json
 import shutil
+from pathlib import Path
 
 import pytest
 
@@ -74,16 +76,6 @@ def test_blocks_and_vetoes_hold(cluster):
     assert answer.audit.outcomes[BIRCH] == "blocked"
 
 
-def test_files_that_are_imported_again_keep_their_references(stopped_cluster, expected):
-    with run_upgraded_cluster(stopped_cluster) as cluster:
-        for name, record in FILE_RECORDS.items():
-            cluster.run_silo_command(BIRCH, "import", f"files/{name}")
-            documents = cluster.find_cited_documents(f"account {record.account}")
-            assert documents == expected["file_documents"][name]
-        document_count = cluster.get_silo_status(BIRCH)["document_count"]
-        assert document_count == expected["document_counts"][BIRCH]
-
-
 def test_one_archive_is_adopted_serves_audits_and_refills_the_other(stopped_cluster, expected):
     """The answer "before-key-rotation" is only in the archives."""
     shutil.rmtree(stopped_cluster.directory / "archives/first")
@@ -97,3 +89,31 @@ def test_one_archive_is_adopted_serves_audits_and_refills_the_other(stopped_clus
         config = ("--config", "nodes/replica-0/replica.toml")
         cluster.run_command("replica", "init-archive", *config, "archives/first")
         wait_until(lambda: list(cluster.directory.glob("archives/first/*/*.answers.v1")))
+
+
+def ask_account(cluster, account):
+    return json.loads(cluster.run_request("ask", f"account {account}", "--wait-for-all"))
+
+
+def test_flattened_files_are_not_searched_until_they_are_imported_again(stopped_cluster, expected):
+    flattened_names = FILE_RECORDS.keys() - {"cases.csv"}
+    output = stopped_cluster.run_silo_command(BIRCH, "prepare-upgrade")
+    assert {name for name in FILE_RECORDS if name in output} == flattened_names
+    with run_upgraded_cluster(stopped_cluster) as cluster:
+        imports = cluster.get_silo_status(BIRCH)["outdated_imports"]
+        assert {Path(item["source"]).name for item in imports} == flattened_names
+        for name, record in FILE_RECORDS.items():
+            answer = ask_account(cluster, record.account)
+            assert bool(answer["matches"]) == (name not in flattened_names)
+            assert [item["silos"] for item in answer["not_searched"]] == [[BIRCH]]
+            assert BIRCH in answer["contributed"]
+            cluster.run_silo_command(BIRCH, "import", f"files/{name}")
+            answer = ask_account(cluster, record.account)
+            [citation] = answer["citations"]
+            assert [citation["reference"]] == list(expected["file_documents"][name][BIRCH])
+            assert record.password not in citation["excerpt"]
+            assert record.tax_id not in citation["excerpt"]
+        assert answer["not_searched"] == []
+        status = cluster.get_silo_status(BIRCH)
+        assert status["document_count"] == expected["document_counts"][BIRCH]
+        assert status["outdated_imports"] == []

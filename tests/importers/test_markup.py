@@ -141,10 +141,8 @@ MESSAGES = {
     "xlsx": lambda: create_mail(attachments={"a.xlsx": write_xlsx([["Payee"], ["71100050"]])}),
     "other column": lambda: create_mail(attachments={"a.csv": "id,text,DDA\n1,Paid,71100050"}),
     **{
-        charset: lambda charset=charset: (
-            f"Content-Type: text/plain; charset={charset}\n\n{TEXT}".encode()
-        )
-        for charset in ("unknown-8bit", "iso-8859-8-i", "windows-874", "x-mac-roman")
+        name: lambda name=name: f"Content-Type: text/plain; charset={name}\n\n{TEXT}".encode()
+        for name in ("unknown-8bit", "iso-8859-8-i", "windows-874", "x-mac-roman")
     },
 }
 
@@ -161,10 +159,8 @@ def test_plain_alternative_does_not_reveal_concealed_html(read_file):
 
 
 def test_unescaped_from_line_stays_in_its_message(read_file):
-    body = "Summary follows.\n\nFrom account 71100050 at 10:15 in 2026 he sent wires.\nNote: both left."
-    message = (
-        f"From a@x.example Tue Mar 31 17:30:00 2026\nDate: 31 Mar 2026 17:30 -0700\n\n{body}\n\n"
-    )
+    body = "Summary.\n\nFrom account 71100050 at 10:15 in 2026 he sent wires.\nNote: both left."
+    message = f"From - Tue Mar 31 17:30 2026\nDate: 31 Mar 2026 17:30 -0700\n\n{body}\n\n"
     documents, _ = read_file("a.mbox", message * 2)
     assert [(each.text, each.created_at.date()) for each in documents] == [
         (body, date(2026, 3, 31))

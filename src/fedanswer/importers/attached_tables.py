@@ -4,8 +4,8 @@ from collections import defaultdict
 from collections.abc import Iterable, Sequence
 from itertools import zip_longest
 
+from fedanswer.importers.content import convert_table
 from fedanswer.importers.fields import build_document
-from fedanswer.importers.grids import format_table, join_paragraphs
 from fedanswer.importers.markings import (
     UNMARKED,
     Marking,
@@ -14,6 +14,7 @@ from fedanswer.importers.markings import (
     read_nested_marking,
 )
 from fedanswer.importers.source import InputError, Rows, Source, check_text_length
+from fedanswer.member.text.grids import join_paragraphs
 
 
 def read_attached_table(
@@ -35,7 +36,7 @@ def read_attached_table(
             marking = Marking("type" in fields, bool(fields.get("is_restricted")))
             tables[marking.combine(read_nested_marking(list(row)))].append(texts)
     for marking in list(tables) or [UNMARKED]:
-        text = join_paragraphs([*titles, *format_table(tables[marking])])
+        text = join_paragraphs([*titles, *convert_table(tables[marking])])
         yield marking.mark_document(build_document({"text": text}, source.options, "table"))
 
 

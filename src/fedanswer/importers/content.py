@@ -1,7 +1,7 @@
 """The document of a file that holds one record."""
 
 import re
-from collections.abc import Callable
+from collections.abc import Callable, Sequence
 from dataclasses import dataclass, field
 from pathlib import PurePath
 
@@ -9,12 +9,13 @@ import msgspec
 
 from fedanswer.common.protocol.document import Document
 from fedanswer.importers.fields import build_document
-from fedanswer.importers.grids import join_paragraphs
-from fedanswer.importers.identity import derive_id
+from fedanswer.importers.identity import compute_fingerprint, derive_id
 from fedanswer.importers.markings import read_legends
-from fedanswer.importers.source import InputError, Rows, Source, check_text_length
+from fedanswer.importers.source import InputError, Rows, Source, check_cell_count, check_text_length
+from fedanswer.member.text.grids import CellKind, classify_cell, format_table, join_paragraphs
 
 _MAX_PREFIX_LENGTH = 200
+_MAX_DIVIDED_WORDS = 1000
 _WORD = re.compile(r"[^\W_]+")
 
 
@@ -43,6 +44,22 @@ class Content:
         return join_paragraphs([*self.paragraphs, *dict.fromkeys(self.margins)])
 
 
+def convert_table(
+    rows: Sequence[Sequence[str | None]], has_nested_table: bool = False
+) -> list[str]:
+    """Return the paragraphs of `format_table`, within the limits of a document."""
+    check_cell_count(len(rows) * max(map(len, rows), default=0))
+    cells = [cell for row in rows for cell in row if cell]
+    check_text_length(sum(map(len, cells)))  # A merged cell counts once for each of its rows.
+    if has_nested_table and CellKind.LABEL not in map(classify_cell, cells):
+        return cells  # The table only lays out a page.
+    paragraphs, length = [], 0
+    for paragraph in format_table(rows):
+        check_text_length(length := length + len(paragraph))
+        paragraphs.append(paragraph)
+    return paragraphs
+
+
 def format_link(text: str, target: str) -> str:
     """Return what follows a link's `text`: its external `target`, unless the text shows it."""
     scheme, _, address = target.strip().partition(":")
@@ -67,17 +84,21 @@ def convert_content(source: Source, content: Content, read_flat_text: Callable[[
         marking = read_legends(content.margins, text)
         document = build_document({"text": text}, source.options, prefix)
         if not source.is_attachment and (flat_text := read_flat_text()):
-            document = assign_flat_id(document, derive_id(prefix, flat_text, None, None), flat_text)
+            flat_type = "sar" if source.marking.is_sar else document.type
+            flat = Document(derive_id(prefix, flat_text, None, None), flat_text, flat_type)
+            document = assign_flat_id(document, flat)
         yield marking.mark_document(document)
 
 
-def assign_flat_id(document: Document, flat_id: str, flat_text: str) -> Document:
-    """Identify `document` by its flat text, unless that lacks words that could tell files apart.
+def assign_flat_id(document: Document, flat: Document) -> Document:
+    """Give `document` the ID of `flat`, unless that lacks words that could tell files apart.
 
-    Two filled copies of one form have the same flat text. `flat_id` is then only their alias.
+    Two filled copies of one form have the same flat text. Its ID is then only their alias.
     """
-    flat_words = _WORD.findall(flat_text)
-    joined = "".join(flat_words)
-    if all(word in joined for word in set(_WORD.findall(document.text)).difference(flat_words)):
-        return msgspec.structs.replace(document, id=flat_id)
-    return msgspec.structs.replace(document, alias_ids=(flat_id,))
+    document = msgspec.structs.replace(document, flat_fingerprint=compute_fingerprint(flat))
+    flat_words = _WORD.findall(flat.text)
+    new_words = set(_WORD.findall(document.text)).difference(flat_words)
+    joined = "".join(flat_words)  # The two texts may divide words differently.
+    if len(new_words) <= _MAX_DIVIDED_WORDS and all(word in joined for word in new_words):
+        return msgspec.structs.replace(document, id=flat.id)
+    return msgspec.structs.replace(document, alias_ids=(flat.id,))

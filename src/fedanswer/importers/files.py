@@ -1,5 +1,6 @@
 """Expand paths to files and pass each file to the reader of its format."""
 
+import copy
 import dataclasses
 import gzip
 import io
@@ -7,7 +8,7 @@ import sys
 import zipfile
 import zlib
 from collections.abc import Callable, Collection, Iterable, Iterator
-from contextlib import ExitStack, closing
+from contextlib import ExitStack, closing, suppress
 from importlib import import_module
 from pathlib import Path, PurePath
 from typing import BinaryIO, get_args
@@ -216,6 +217,20 @@ def read_member(container: Source, name: str, stream: BinaryIO) -> Rows:
     return _report_failure(source.path, _read_source(source))
 
 
+def _measure_archive(archive: zipfile.ZipFile) -> int:
+    return sum(max(member.file_size, MIN_MEMBER_BYTES) for member in archive.infolist())
+
+
+def _check_expansion(archive: zipfile.ZipFile, budget: ExpansionBudget, depth: int) -> None:
+    """Charge `budget` for nested archives too, so that a refusal precedes the first document."""
+    budget.charge_bytes(_measure_archive(archive))
+    for member in archive.infolist() if depth < MAX_ARCHIVE_DEPTH else ():
+        if member.filename.lower().endswith(".zip") and member.file_size <= MAX_BUFFERED_BYTES:
+            with suppress(Exception), open_zip_member(archive, member) as stream:
+                _check_expansion(zipfile.ZipFile(io.BytesIO(stream.read())), budget, depth + 1)
+            budget.charge_bytes(0)  # Any other error is reported when the member is read.
+
+
 def _read_archive(source: Source) -> Rows:
     """Stream each member in name order."""
 
@@ -229,9 +244,9 @@ def _read_archive(source: Source) -> Rows:
 
     with report_damage("zip"), zipfile.ZipFile(source.open_random_access()) as archive:
         members = sorted(archive.infolist(), key=lambda member: member.filename)
-        source.budget.charge_bytes(sum(max(each.file_size, MIN_MEMBER_BYTES) for each in members))
+        _check_expansion(archive, copy.copy(source.budget), source.depth + 1)
+        source.budget.charge_bytes(_measure_archive(archive))
         for member in members:
-            source.budget.charge_bytes(0)  # Name this archive too, if a member has exhausted it.
             if not (member.is_dir() or any(map(_is_hidden, PurePath(member.filename).parts))):
                 yield from _report_failure(f"{source.path}/{member.filename}", read_rows(member))
 

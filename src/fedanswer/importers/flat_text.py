@@ -18,7 +18,7 @@ from fedanswer.importers.source import MAX_MARKUP_BYTES
 
 def flatten_pdf(reader: Any) -> str:
     with suppress(Exception):
-        return "\n".join(page.extract_text() for page in reader.pages).strip()
+        return "\n".join(page.extract_text().strip() for page in reader.pages).strip()
     return ""
 
 
@@ -34,7 +34,7 @@ def flatten_html(markup: str) -> str:
     from inscriptis import get_text  # type: ignore[import-untyped]
 
     with suppress(Exception):
-        return str(get_text(markup)).strip() if len(markup) <= MAX_MARKUP_BYTES else ""
+        return str(get_text(markup)) if len(markup) <= MAX_MARKUP_BYTES else ""
     return ""
 
 
@@ -46,7 +46,7 @@ def flatten_message(message: Any) -> str:
             if part.get_content_maintype() == "text":
                 text = part.get_content()
                 texts.append(flatten_html(text) if part.get_content_subtype() == "html" else text)
-        return "\n\n".join(texts).strip()
+        return "\n\n".join(texts).replace("\r\n", "\n").strip()
     return ""
 
 

@@ -7,14 +7,8 @@ from functools import partial
 
 from selectolax.lexbor import LexborHTMLParser, LexborNode
 
-from fedanswer.importers.content import Content, convert_content, format_link
+from fedanswer.importers.content import Content, convert_content, convert_table, format_link
 from fedanswer.importers.flat_text import flatten_html
-from fedanswer.importers.grids import (
-    check_cell_count,
-    format_table,
-    is_bare_label,
-    join_paragraphs,
-)
 from fedanswer.importers.html_styles import StyleSheet, TextStyle
 from fedanswer.importers.source import (
     MAX_LOGO_BYTES,
@@ -22,7 +16,12 @@ from fedanswer.importers.source import (
     InputError,
     Rows,
     Source,
+    check_cell_count,
     check_markup_size,
+)
+from fedanswer.member.text.grids import (
+    is_bare_label,
+    join_paragraphs,
 )
 
 # The parser takes time in proportion to the number of tags times their depth.
@@ -50,7 +49,11 @@ def read_rows(source: Source) -> Rows:
     check_markup_size(markup)
     tree = parse_html(markup if source.encoding == "utf-8" else markup.decode(source.encoding))
     content = read_html(tree)
-    yield from convert_content(source, content, lambda: flatten_html(tree.raw_html.decode()))
+    yield from convert_content(source, content, lambda: _flatten_file(tree))
+
+
+def _flatten_file(tree: LexborHTMLParser) -> str:
+    return flatten_html(tree.raw_html.decode().replace("\r\n", "\n")).strip()
 
 
 def parse_html(markup: str | bytes) -> LexborHTMLParser:
@@ -205,7 +208,7 @@ class _TreeReader:
 
     def _close_table(self) -> None:
         table = self._tables.pop()
-        self._flows[-1].paragraphs += format_table(table.rows, table.has_nested_table)
+        self._flows[-1].paragraphs += convert_table(table.rows, table.has_nested_table)
 
 
 def _read_field(node: LexborNode) -> str:

@@ -7,7 +7,8 @@ from unicodedata import normalize
 
 import msgspec
 
-from fedanswer.common.protocol.document import Document
+from fedanswer.common.protocol.document import FINGERPRINT_BYTES, Document
+from fedanswer.common.protocol.encoding import compute_digest, encode_message
 
 
 def derive_id(prefix: str, text: str, title: str | None, created_at: datetime | None) -> str:
@@ -19,6 +20,11 @@ def derive_id(prefix: str, text: str, title: str | None, created_at: datetime | 
     texts = [" ".join(normalize("NFC", value or "").split()) for value in (text, title)]
     content = msgspec.json.encode([*texts, created_at and created_at.isoformat()])
     return f"{prefix}-{hashlib.sha256(content).hexdigest()[:24]}"
+
+
+def compute_fingerprint(document: Document) -> bytes:
+    """Return the value by which a silo's ledger knows this version of `document`."""
+    return compute_digest(encode_message(document))[:FINGERPRINT_BYTES]
 
 
 class IdRegistry:

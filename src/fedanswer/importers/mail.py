@@ -103,6 +103,8 @@ def _convert_message(source: Source, number: int, content: bytes) -> Rows:
         raise InputError("invalid_document", "text is missing or empty")
     flat_text = flatten_message(message)
     flat_id = derive_id("mail", flat_text, documents[0].title, documents[0].created_at)
+    flat_type = source.options.default_type or "case_note"
+    flat = replace(documents[0], id=flat_id, text=flat_text, type=flat_type, is_restricted=False)
     is_fragmented = source.options.file_format == "mbox" and b"\nFrom " in content
     alias_ids = list_fragment_ids(content) if is_fragmented else (flat_id,)
     for document in documents:
@@ -112,7 +114,7 @@ def _convert_message(source: Source, number: int, content: bytes) -> Rows:
         if len(documents) > 1 or is_fragmented:
             yield replace(document, alias_ids=alias_ids)
         else:
-            yield assign_flat_id(document, flat_id, flat_text) if flat_text else document
+            yield assign_flat_id(document, flat) if flat_text else document
 
 
 class _MessageReader:

@@ -11,7 +11,6 @@ import pypdfium2  # type: ignore[import-untyped]
 
 from fedanswer.importers.content import Content, convert_content, format_link
 from fedanswer.importers.flat_text import flatten_pdf
-from fedanswer.importers.grids import CellKind, classify_cell, format_record
 from fedanswer.importers.markings import split_name
 from fedanswer.importers.pdf_layout import Line, find_lines, read_paragraphs, remove_margins
 from fedanswer.importers.pdf_words import (
@@ -24,6 +23,7 @@ from fedanswer.importers.pdf_words import (
     rotate_box,
 )
 from fedanswer.importers.source import InputError, Rows, Source, report_damage
+from fedanswer.member.text.grids import CellKind, classify_cell, format_record
 
 MAX_PAGES = 2000
 

@@ -10,9 +10,9 @@ from dataclasses import dataclass
 from itertools import groupby, pairwise
 from statistics import median
 
-from fedanswer.importers.grids import CellKind, classify_cell, format_table, is_header
 from fedanswer.importers.pdf_words import Box, Word, join_words
 from fedanswer.importers.source import InputError
+from fedanswer.member.text.grids import CellKind, classify_cell, format_table, is_header
 
 MIN_COLUMN_GAP = 0.75  # A space of a monospaced font is 0.6.
 MAX_LINE_PITCH = 1.6

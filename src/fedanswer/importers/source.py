@@ -20,6 +20,7 @@ from fedanswer.importers.options import ImportOptions
 MAX_LINE_LENGTH = 16 * MAX_DOCUMENT_LENGTH
 MAX_MARKUP_BYTES = 32 * 2**20  # Of one HTML page, or of one Word file's XML.
 MAX_MARKUP_TAGS = 1_000_000
+MAX_TABLE_CELLS = 1_000_000
 MAX_BUFFERED_BYTES = 512 * 2**20
 MAX_LOGO_BYTES = 32 * 2**10  # A larger inline image may be a scan, so it is reported.
 MAX_EXPANDED_BYTES = 64 * 2**30
@@ -148,6 +149,11 @@ def report_damage(format_name: str) -> Iterator[None]:
 def check_text_length(length: int) -> None:
     if length > MAX_DOCUMENT_LENGTH:
         raise InputError("too_large", f"the text exceeds {MAX_DOCUMENT_LENGTH} characters")
+
+
+def check_cell_count(cell_count: int) -> None:
+    if cell_count > MAX_TABLE_CELLS:
+        raise InputError("too_large", f"a table exceeds {MAX_TABLE_CELLS} cells")
 
 
 def check_markup_size(markup: bytes) -> None:

@@ -8,18 +8,19 @@ from typing import Any
 
 from lxml import etree  # type: ignore[import-untyped]
 
-from fedanswer.importers.content import Content, convert_content, format_link
+from fedanswer.importers.content import Content, convert_content, convert_table, format_link
 from fedanswer.importers.flat_text import flatten_docx
-from fedanswer.importers.grids import check_cell_count, format_table, join_paragraphs
 from fedanswer.importers.source import (
     MAX_MARKUP_BYTES,
     InputError,
     Rows,
     Source,
+    check_cell_count,
     check_markup_size,
     report_damage,
 )
 from fedanswer.importers.word_styles import Styles, W, get_value
+from fedanswer.member.text.grids import join_paragraphs
 
 MAX_LOGO_AREA = 12 * 914_400**2  # 12 square inches, an eighth of a page.
 
@@ -113,10 +114,10 @@ class _PackageReader:
             if text and all("\t" in line.strip() for line in text.split("\n")):
                 tabbed_rows += [re.split("\t+", line.strip()) for line in text.split("\n")]
             elif text or is_table:
-                paragraphs += format_table(tabbed_rows)
+                paragraphs += convert_table(tabbed_rows)
                 paragraphs += self._read_table(block) if is_table else [text]
                 tabbed_rows = []
-        return paragraphs + format_table(tabbed_rows)
+        return paragraphs + convert_table(tabbed_rows)
 
     def _read_paragraph(self, paragraph: Any) -> str:
         instructions: list[str] = []
@@ -139,7 +140,7 @@ class _PackageReader:
                 check_cell_count((len(rows) + 1) * (len(row) + column_count))
                 row += [text, *[None] * (column_count - 1)]
             rows.append(row)
-        return format_table(rows, table.find(f".//{W}tbl") is not None)
+        return convert_table(rows, table.find(f".//{W}tbl") is not None)
 
     def _read_inline(self, element: Any, instructions: list[str]) -> Iterator[str]:
         """Yield the visible text of `element`, and add its field codes to `instructions`."""

@@ -7,6 +7,7 @@ import msgspec
 
 MAX_DOCUMENT_ID_LENGTH = 256
 MAX_DOCUMENT_LENGTH = 2_000_000
+FINGERPRINT_BYTES = 8
 INPUT_FIELDS = ("id", "text", "type", "title", "created_at", "is_restricted")
 
 DocumentType = Literal["case_note", "sar", "call_transcript"]
@@ -16,9 +17,9 @@ Disclosure = Literal["excerpt", "match_only", "exclude"]
 class Document(msgspec.Struct, frozen=True, omit_defaults=True, gc=False):
     """One record. A `created_at` without a time zone is UTC.
 
-    A restricted record is stored, but never searched or quoted. `alias_ids` are other IDs by which
-    the silo may know the record (journal/import-identity.md). `outdated_source` is set only by an
-    upgrade, and names the file to import again before the record is searched.
+    A restricted record is stored, but never searched or quoted. The fields after INPUT_FIELDS are
+    internal (journal/import-identity.md): a silo may know the record by one of `alias_ids`, and its
+    ledger by `flat_fingerprint`. An upgrade sets `outdated_source` to the file to import again.
     """
 
     id: Annotated[str, msgspec.Meta(min_length=1, max_length=MAX_DOCUMENT_ID_LENGTH)]
@@ -28,6 +29,7 @@ class Document(msgspec.Struct, frozen=True, omit_defaults=True, gc=False):
     created_at: datetime | None = None
     is_restricted: bool = False
     alias_ids: tuple[str, ...] = ()
+    flat_fingerprint: bytes = b""
     outdated_source: str | None = None
 
     def __repr__(self) -> str:

@@ -34,6 +34,7 @@ def decode_findings(content: bytes | bytearray) -> list[Finding]:
     """Return the findings of a batch, which are ordered by query."""
     return list(map(Finding._make, _FINDING.iter_unpack(content)))
 
+
 # The high bits of a segment's `document_types` column.
 OUTDATED_FLAG = 0x80
 WITHHELD_PARTIES_FLAG = 0x40

@@ -8,9 +8,9 @@ import msgspec
 import numpy as np
 from numpy.typing import NDArray
 
+from fedanswer.common.protocol.document import FINGERPRINT_BYTES
 from fedanswer.common.protocol.encoding import compute_digest
 from fedanswer.member.silo.admin.messages import (
-    FINGERPRINT_BYTES,
     MAX_BATCH_DOCUMENTS,
     MissingImport,
 )
@@ -136,6 +136,7 @@ class ImportTracker:
                 is_missing = entry.sequence > first_lost or entry.token not in self._stored_tokens
                 self._batches.append(_TrackedBatch(entry, is_missing))
         self._window = _Window()
+        self._seen_flat_starts: set[bytes] = set()  # Of large batches, which list only their first.
 
     @property
     def is_complete(self) -> bool:
@@ -171,6 +172,20 @@ class ImportTracker:
         """Return whether the ledger and the document store have the same other batches."""
         with self._lock:
             return self.is_complete and self._unconfirmed_tokens <= ignored_tokens
+
+    def substitute_fingerprints(self, content: bytes, flat_fingerprints: list[bytes]) -> bytes:
+        """Return `content` with the fingerprints by which an earlier release recorded files."""
+        with self._lock:
+            entries = self._list_missing()
+            awaited = {value for e in entries for value in _split_fingerprints(e.fingerprints)}
+            seen = {*flat_fingerprints, *self._seen_flat_starts}
+            self._seen_flat_starts = {
+                e.fingerprints for e in entries if e.document_count > 1 and e.fingerprints in seen
+            }
+            return b"".join(
+                flat if flat and (flat in awaited or self._seen_flat_starts) else value
+                for value, flat in zip(_split_fingerprints(content), flat_fingerprints, strict=True)
+            )
 
     def record_batch(
         self, token: bytes, source: str, content: bytes, id_digests: bytes

@@ -4,10 +4,9 @@ from collections.abc import Iterable, Iterator
 
 import msgspec
 
-from fedanswer.common.protocol.document import Document
+from fedanswer.common.protocol.document import FINGERPRINT_BYTES, Document
 from fedanswer.common.protocol.encoding import compute_digest, encode_message
 from fedanswer.member.silo.admin.messages import (
-    FINGERPRINT_BYTES,
     MAX_BATCH_DOCUMENTS,
     DocumentBatch,
 )

@@ -7,11 +7,10 @@ from typing import Annotated, Literal
 
 import msgspec
 
-from fedanswer.common.protocol.document import MAX_DOCUMENT_ID_LENGTH
+from fedanswer.common.protocol.document import FINGERPRINT_BYTES, MAX_DOCUMENT_ID_LENGTH
 from fedanswer.common.protocol.launch import EnclaveRole
 from fedanswer.member.index.types import ImportCounts
 
-FINGERPRINT_BYTES = 8
 MAX_BATCH_DOCUMENTS = 10_000
 MAX_OUTDATED_IMPORTS = 1000
 MAX_REQUEST_IDS = 100_000

@@ -210,7 +210,7 @@ class _RequestHandler:
                 entries: list[Entry] = [Import(token, command.source, 0, b"", b"")]
             else:
                 entries = imports.record_batch(
-                    token, command.source, batch.fingerprints, batch.id_digests
+                    token, command.source, self._get_fingerprints(batch), batch.id_digests
                 )
             if append:  # A dismissal must not precede the batches that justify it.
                 append.result()
@@ -221,6 +221,12 @@ class _RequestHandler:
         if append:
             append.result()
         imports.confirm_tokens(self._tokens)
+
+    def _get_fingerprints(self, batch: messages.DocumentBatch) -> bytes:
+        if self._silo.imports.is_complete:
+            return batch.fingerprints
+        flat = [item.flat_fingerprint for item in decode_message(batch.documents, list[Document])]
+        return self._silo.imports.substitute_fingerprints(batch.fingerprints, flat)
 
     def _find_blocked_ids(self, batch: messages.DocumentBatch) -> list[str]:
         documents = decode_message(batch.documents, list[Document])

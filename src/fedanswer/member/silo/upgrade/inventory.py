@@ -6,15 +6,14 @@ from collections.abc import Callable, Sequence
 import msgspec
 import numpy as np
 
-from fedanswer.common.protocol.document import Document
+from fedanswer.common.protocol.document import FINGERPRINT_BYTES, Document
 from fedanswer.common.protocol.encoding import compute_digest
-from fedanswer.importers.identity import derive_id
+from fedanswer.importers.identity import compute_fingerprint, derive_id
 from fedanswer.importers.markings import Marking
 from fedanswer.member.index.kernels.layout import Array
 from fedanswer.member.index.records import get_encoded_document
 from fedanswer.member.index.snapshot import SegmentView
 from fedanswer.member.index.upgrade import KeySet, get_content_keys, get_reference_keys
-from fedanswer.member.silo.admin.messages import FINGERPRINT_BYTES
 from fedanswer.member.silo.imports import compute_batch_digest
 from fedanswer.member.silo.ledger import Import
 
@@ -73,8 +72,7 @@ class Inventory:
         return self._by_reference.find_indexes(np.frombuffer(keys, "<u8"))
 
     def find_identical(self, documents: Sequence[Document]) -> Array:
-        digests = (compute_digest(msgspec.msgpack.encode(document)) for document in documents)
-        keys = b"".join(digest[:FINGERPRINT_BYTES] for digest in digests)
+        keys = b"".join(map(compute_fingerprint, documents))
         return self._by_fingerprint.find_indexes(np.frombuffer(keys, "<u8"))
 
     def find_batch(self, entry: Import) -> Array | None:

@@ -9,12 +9,11 @@ from enum import IntEnum
 from functools import lru_cache
 from itertools import groupby, zip_longest
 
-from fedanswer.importers.markings import find_marking_columns
-from fedanswer.importers.source import InputError, check_text_length
 from fedanswer.member.text.labels import get_heading_kind, read_phrases
 
 MAX_LABEL_WORDS = 8
-MAX_TABLE_CELLS = 1_000_000
+MAX_LABEL_LENGTH = 96
+MAX_REPEATED_LENGTH = 400  # A header is repeated for each record.
 
 Row = Sequence[str]
 
@@ -26,7 +25,8 @@ business case category city code comment comments company contact counterparty c
 customer date description detail details document email field first full holder id item last
 location mail e member memo middle name no note notes number of online originator party payee payer
 question reason recipient ref reference role s security sender source state status subject summary
-surname suspect text time title type user username value victim zip"""
+surname suspect text time title type user username value victim zip
+confidential do not privileged restricted sar"""
 _PHRASES = read_phrases("labels.toml")
 _KNOWN_WORDS = frozenset(_HEADING_WORDS.split()).union(
     *(" ".join(phrases).split() for table in _PHRASES.values() for phrases in table.values())
@@ -47,7 +47,7 @@ class CellKind(IntEnum):
 
 
 def classify_cell(text: str) -> CellKind:
-    is_short = len(text) <= 12 * MAX_LABEL_WORDS and not _VALUE_SHAPE.search(text)
+    is_short = len(text) <= MAX_LABEL_LENGTH and not _VALUE_SHAPE.search(text)
     return _classify_words(text) if is_short else CellKind.VALUE
 
 
@@ -64,8 +64,7 @@ def _classify_words(text: str) -> CellKind:
     kinds = {get_heading_kind(text), *(get_heading_kind(" ".join(words[:end])) for end in ends[:2])}
     if text.endswith(":") or kinds & _LABEL_KINDS:
         return CellKind.LABEL
-    is_marking = any(find_marking_columns(["".join(words)], ()))
-    return CellKind.HEADING if is_marking or is_known else CellKind.UNKNOWN
+    return CellKind.HEADING if is_known else CellKind.UNKNOWN
 
 
 def is_bare_label(text: str) -> bool:
@@ -105,35 +104,38 @@ def format_record(fields: Iterable[tuple[str, str]]) -> str:
     return text if not text or text.endswith((".", "?")) else f"{text}."
 
 
-def check_cell_count(cell_count: int) -> None:
-    if cell_count > MAX_TABLE_CELLS:
-        raise InputError("too_large", f"a table exceeds {MAX_TABLE_CELLS} cells")
-
-
-def format_table(rows: Sequence[Sequence[str | None]], has_nested_table: bool = False) -> list[str]:
-    """Return the paragraphs of a table. None continues a cell that is merged from the left."""
-    check_cell_count(len(rows) * max(map(len, rows), default=0))
-    cells = [cell for row in rows for cell in row if cell]
-    check_text_length(sum(map(len, cells)))  # A merged cell counts once for each of its rows.
-    if has_nested_table and CellKind.LABEL not in map(classify_cell, cells):
-        return cells  # The table only lays out a page.
-    paragraphs: list[str] = []
+def format_table(rows: Sequence[Sequence[str | None]]) -> Iterator[str]:
+    """Yield the paragraphs of a table. None continues a cell that is merged from the left."""
+    rows = list(filter(any, rows))
+    if all(len(row) == 1 for row in rows):
+        yield from _format_column([row[0] or "" for row in rows])
+        return
     header: Row = ()
-    length = 0
+    first_index = next((i for i, row in enumerate(rows) if sum(map(bool, row)) > 1), 0)
+    if not is_header([cell or "" for cell in rows[first_index]]):
+        first_index = 0
+    yield from (cell for title in rows[:first_index] for cell in title if cell)
     for is_caption, group in groupby(
-        filter(any, rows), lambda row: sum(cell is not None for cell in row) == 1
+        rows[first_index:], lambda row: sum(cell is not None for cell in row) == 1
     ):
         if is_caption:
-            paragraphs += [cell for row in group for cell in row if cell]
-        else:
-            for section in _split_sections(_merge_header_rows(list(group))):
-                if len(header) == len(section[0]) and _is_continuation(section):
-                    section = [header, *section]
-                header = section[0] if is_header(section[0]) else ()
-                for record in map(format_record, _label_section(section)):
-                    check_text_length(length := length + len(record))
-                    paragraphs.append(record)
-    return paragraphs
+            yield from (cell for row in group for cell in row if cell)
+            continue
+        for section in _split_sections(_merge_header_rows(list(group))):
+            if len(header) == len(section[0]) and _is_continuation(section):
+                section = [header, *section]
+            header = section[0] if is_header(section[0]) else ()
+            yield from filter(None, map(format_record, _label_section(section)))
+
+
+def _format_column(cells: list[str]) -> list[str]:
+    if (
+        len(cells) > 1
+        and is_bare_label(cells[0])
+        and max(map(classify_cell, cells[1:])) < CellKind.HEADING
+    ):
+        return [format_record([(cells[0], cell)]) for cell in cells[1:]]
+    return [join_paragraphs(cells)] if cells else []
 
 
 def _merge_header_rows(rows: list[Sequence[str | None]]) -> list[Row]:
@@ -181,12 +183,7 @@ def _label_section(rows: list[Row]) -> Iterator[Iterable[tuple[str, str]]]:
     top, left = _measure_labels(rows[0][1:]), _measure_labels(columns[0][1:])
     inner = max((_measure_labels(column[1:]) for column in columns[1:-1]), default=0)
     has_top_label = CellKind.LABEL in map(classify_cell, rows[0][1:])
-    if len(rows) > 1 and len(columns) == 1:
-        has_header = _measure_labels(rows[0]) > 0 >= left
-        if not has_header:
-            yield _label_cells(columns[0], ())
-            return
-    elif len(columns) == 2 and any(map(_is_sensitive_label, (rows[0][1], *columns[0][1:]))):
+    if len(columns) == 2 and any(map(_is_sensitive_label, (rows[0][1], *columns[0][1:]))):
         has_header = len(rows) > 1 and _is_sensitive_label(rows[0][1])
     else:
         has_header = len(rows) > 1 and (
@@ -194,16 +191,21 @@ def _label_section(rows: list[Row]) -> Iterator[Iterable[tuple[str, str]]]:
             or (len(columns) > 2 and is_header(rows[0]) and is_header(rows[0][1:]))
             or (has_top_label and max(left, inner) <= 0)
         )
+    if max(map(classify_cell, rows[0])) < CellKind.HEADING:  # Unknown words, above numbers.
+        has_header &= _measure_labels(rows[0]) == 0 > _measure_labels(rows[-1])
     is_paired = len(columns) > 3 and all(
         _measure_labels(column) > 0 and _measure_labels(column[1:]) > 0 for column in columns[::2]
     )
+    has_header &= max(map(len, rows[0])) <= MAX_REPEATED_LENGTH
     if has_header and (is_header(rows[0]) or not is_paired):
         unused = [label for label, *values in columns if not any(values)]
         yield [("", label) for label in unused if classify_cell(label) < CellKind.HEADING]
         yield from (_label_cells(row, rows[0]) for row in rows[1:] if row != rows[0])
     elif len(columns) == 2 and left >= 0 and _measure_labels(columns[0]) > 0:
         yield from _split_records([field for row in rows for field in _label_pair(*row)])
-    elif left > 0 and not is_paired:
+    elif (
+        left > 0 and not is_paired and all(len(cell) <= MAX_REPEATED_LENGTH for cell in columns[0])
+    ):
         yield [("", label) for label, *values in rows if not any(values)]
         yield from (_label_cells(column, columns[0]) for column in columns[1:])
     else:

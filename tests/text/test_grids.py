@@ -1,6 +1,6 @@
 import pytest
 
-from fedanswer.importers.grids import format_table
+from fedanswer.member.text.grids import format_table
 
 
 @pytest.mark.parametrize(
@@ -35,7 +35,7 @@ from fedanswer.importers.grids import format_table
         ),
         (
             "Holders in 2026||/Name|PIN|City/Ana|7294|Reno",
-            "Holders in 2026./Name: Ana; PIN: 7294; City: Reno.",
+            "Holders in 2026/Name: Ana; PIN: 7294; City: Reno.",
         ),
         ("|Ana|Bo/PIN|7294|7295", "Ana; PIN: 7294./Bo; PIN: 7295."),
         ("Password/tulip/aster", "Password: tulip./Password: aster."),
