@@ -42,7 +42,6 @@ class FaultyCoordinator:
         self._upstream_url = profile.coordinators[0]
         application = web.Application()
         application.router.add_get("/v1/relay", self._relay_messages)
-        application.router.add_get("/v1/aggregators", self._redirect_request)
         runner = web.AppRunner(application, shutdown_timeout=1)
         with asyncio.Runner() as loop_runner:
             loop_runner.run(runner.setup())
@@ -59,9 +58,6 @@ class FaultyCoordinator:
                 loop.call_soon_threadsafe(loop.stop)
                 thread.join()
                 loop_runner.run(runner.cleanup())
-
-    async def _redirect_request(self, request: web.Request) -> web.Response:
-        raise web.HTTPTemporaryRedirect(self._upstream_url + request.path_qs)
 
     async def _relay_messages(self, request: web.Request) -> web.StreamResponse:
         client = web.WebSocketResponse()

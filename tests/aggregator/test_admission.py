@@ -50,11 +50,12 @@ def test_queries_with_distinct_exclusions_cannot_starve_the_others():
     assert [counts["alice"], counts["bob"]] == pytest.approx([16, 48], abs=1)
 
 
-def test_query_expires_after_half_of_its_time():
+def test_query_expires_when_too_little_time_remains_for_a_batch():
     queue, queries = AdmissionQueue(1), [create_query(deadline_s=value) for value in (2.5, 0.4)]
     for query in queries:
         queue.add_entry(query)
-    assert [queue.pop_expired(now_s) for now_s in (0.1, 0.3, 1.3)] == [[], queries[1:], queries[:1]]
+    queue.record_duration(0.2)
+    assert [queue.pop_expired(now_s) for now_s in (0.1, 0.2, 2.3)] == [[], queries[1:], queries[:1]]
 
 
 def test_idle_aggregator_sends_at_once_and_a_busy_one_after_its_turn():
@@ -85,7 +86,7 @@ def test_window_follows_the_silos_speed():
     for duration_s in (0.05, 0.05, 2, 2, 2, 2, 2):
         sizes.append(len(queue.pop_batch(0, 0, 120)))
         queue.record_duration(duration_s)
-    assert sizes == [32, 48, 64, 36, 18, 16, 16]  # A batch holds at most 64.
+    assert sizes == [32, 56, 64, 47, 28, 20, 17]  # A batch holds at most 64.
 
 
 def test_plan_frame_size_hides_the_question_and_the_asker():

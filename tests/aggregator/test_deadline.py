@@ -1,10 +1,11 @@
 import math
+from random import Random
 from types import SimpleNamespace
 
 import pytest
 
 from fedanswer.common.protocol.answer import Outcome
-from fedanswer.enclave.aggregator.deadline import STALL_THRESHOLD, Collector, SiloMonitor
+from fedanswer.enclave.aggregator.deadline import LAGGING_GRACE_S, Collector, SiloMonitor
 
 CONTRIBUTED = bytes([Outcome.CONTRIBUTED] * 2)
 POLICY = SimpleNamespace(members="abc", quorum=2, grace_period_ms=250, silence_margin_ms=60)
@@ -20,7 +21,7 @@ def create_monitor(*round_trips_s):
 
 def create_collector(last_monitor=None, reply_times_s=(0.01, 0.02), acknowledged_at_s=0.005):
     monitors = {0: SiloMonitor(), 1: SiloMonitor(), 2: last_monitor or create_monitor(0.04)}
-    collector = Collector(POLICY, 2, monitors, 0)
+    collector = Collector(2, POLICY, 2, monitors, 0)
     for silo, now_s in enumerate(reply_times_s):
         collector.record_acknowledgment(silo, acknowledged_at_s)
         collector.record_reply(silo, CONTRIBUTED, now_s)
@@ -56,26 +57,55 @@ def test_pause_barely_raises_the_round_trip_and_distance_does():
 
 def test_silo_that_was_given_up_is_awaited_only_for_quorum_until_it_acknowledges():
     monitor = create_monitor(0.04)
-    create_collector(monitor).mark_overdue(2)
-    assert create_collector(monitor).get_wait_limit() == (-math.inf, "responsive_replied")
-    assert not create_collector(monitor, reply_times_s=(0,)).has_quorum
+    create_collector(monitor).record_first_answer(0.1)
+    expected_limit = 0.02 + LAGGING_GRACE_S, "responsive_replied"
+    assert create_collector(monitor).get_wait_limit() == expected_limit
+    assert create_collector(monitor, reply_times_s=(0,)).get_wait_limit()[0] == math.inf
     collector = create_collector(monitor)
-    monitor.record_acknowledgment(3, 0)
+    monitor.record_acknowledgment(2, 0)
     collector.record_acknowledgment(2, 0)
     assert collector.get_wait_limit()[1] == "grace_period"
 
 
-def test_silo_that_only_acknowledges_is_stalled_until_it_catches_up():
-    monitor, states = create_monitor(*[0.04] * 5), []
-    for batch_id in range(1, STALL_THRESHOLD + 3):
-        create_collector(monitor).mark_overdue(batch_id)
-        states.append(monitor.is_stalled)
-    assert states == [False, False, True, True, True]
-    monitor.clear_overdue(1)
-    monitor.clear_overdue(5)
-    assert monitor.is_stalled
-    monitor.clear_overdue(4)
-    assert not monitor.is_stalled
+def list_waits(delays_s, interval_s=0.1):
+    """Return each first answer's wait, if one silo acknowledges and then takes `delays_s`."""
+    monitors, waits_s = {silo: SiloMonitor() for silo in range(3)}, []
+    for batch_id, delay_s in enumerate(delays_s, 1):
+        collector = Collector(batch_id, POLICY, 2, monitors, sent_at_s := batch_id * interval_s)
+        for silo, monitor in monitors.items():
+            monitor.record_send(batch_id, sent_at_s)
+            monitor.record_acknowledgment(batch_id, sent_at_s)
+            collector.record_acknowledgment(silo, sent_at_s)
+        for silo in (0, 1):
+            collector.record_reply(silo, CONTRIBUTED, sent_at_s)
+        waits_s.append(min(collector.get_wait_limit()[0] - sent_at_s, delay_s))
+        if waits_s[-1] < delay_s:
+            collector.record_first_answer(sent_at_s + waits_s[-1])
+        collector.record_reply(2, CONTRIBUTED, sent_at_s + delay_s)
+    return waits_s
+
+
+def test_silo_with_occasional_slow_batches_is_always_awaited():
+    delays_s = ([0.03] * 18 + [0.2] * 2) * 20
+    assert list_waits(delays_s) == delays_s
+
+
+@pytest.mark.parametrize(("min_delay_s", "max_delay_s"), [(0, 0.15), (0.2, 0.2), (1, 2)])
+def test_slow_or_jittery_silo_soon_stops_setting_the_latency(min_delay_s, max_delay_s):
+    random = Random(0)
+    waits_s = list_waits([random.uniform(min_delay_s, max_delay_s) for _ in range(1000)])
+    assert max(waits_s[10:]) == pytest.approx(LAGGING_GRACE_S)
+
+
+@pytest.mark.parametrize(
+    ("timely_count", "interval_s", "expected_wait_s"),
+    [(5, 0.1, LAGGING_GRACE_S), (30, 0.1, 0.05), (1, 10, 0.05)],
+)
+def test_silo_is_awaited_again_only_after_it_has_stayed_current(
+    timely_count, interval_s, expected_wait_s
+):
+    waits_s = list_waits([0.3] * 10 + [0] * timely_count + [0.05], interval_s)
+    assert waits_s[-1] == pytest.approx(expected_wait_s)
 
 
 def test_quorum_counts_each_query_separately():

@@ -30,7 +30,7 @@ class Harness:
         policy = replace(policy, members=policy.members[:3], quorum=2, grace_period_ms=60_000)
         self.chain = SimpleNamespace(current=policy, listeners=[])
         self.fan_out = FanOut(
-            self.chain, mock.Mock(), RevocationSet(), mock.Mock(), mock.Mock(), mock.Mock()
+            self.chain, mock.Mock(), RevocationSet(), *(mock.Mock() for _ in range(4))
         )
         peers = [VerifiedMember(member.name, b"") for member in policy.members]
         self.links = [mock.Mock(peer=peer, queued_bytes=0) for peer in peers]
@@ -74,7 +74,8 @@ async def test_stalled_silo_is_awaited_only_by_wait_for_all(harness):
     rule = await first.wait_for_replies(first.expires_at_s, wait_for_all=False)
     assert rule == "responsive_replied"
     harness.send_replies(second := harness.send_batch(), 0, 1)
-    assert (second.is_answerable.is_set(), second.is_closed.is_set()) == (True, False)
+    await second.wait_for_replies(second.expires_at_s, wait_for_all=False)
+    assert not second.is_closed.is_set()
     harness.send_replies(second, 2)
     await second.wait_for_replies(second.expires_at_s, wait_for_all=True)
     assert second.is_closed.is_set()
@@ -85,20 +86,22 @@ async def test_batches_that_never_got_a_reply_do_not_stall_a_silo_forever(harnes
         harness.send_acknowledgment(batch, 2)
         harness.send_replies(batch, 0, 1)
     await asyncio.gather(*(batch.is_closed.wait() for batch in batches))
-    harness.send_replies(batch := harness.send_batch(), 0, 1)
-    assert not batch.is_answerable.is_set()
+    for _ in range(30):
+        harness.send_replies(harness.send_batch(), 2, 0, 1)
+    harness.send_acknowledgment(batch := harness.send_batch(), 2)
+    harness.send_replies(batch, 0, 1)
+    assert batch.collector.get_wait_limit()[1] == "grace_period"
 
 
-async def test_silence_below_the_quorum_frees_the_window_but_ends_no_wait(harness):
+async def test_window_is_freed_at_the_quorum_and_a_silent_quorum_is_a_stall(harness):
+    fan_out = harness.fan_out
     harness.send_replies(batch := harness.send_batch(), 0)
-    while harness.fan_out.outstanding_cost:
-        await asyncio.sleep(0.01)
-    assert not batch.is_answerable.is_set()
-    assert harness.fan_out.count_reachable_silos(time.monotonic()) == 1
-    assert harness.fan_out.count_reachable_silos(-math.inf) == 3
-    harness.send_replies(batch, 1, 2)
-    assert (batch.is_answerable.is_set(), batch.rule) == (True, "all_replied")
-    assert harness.fan_out.count_reachable_silos(time.monotonic()) == 3
+    assert (fan_out.outstanding_cost, batch.is_answerable.is_set()) == (1, False)
+    assert (fan_out.is_stalled(time.monotonic()), fan_out.is_stalled(-math.inf)) == (True, False)
+    harness.send_acknowledgment(batch, 2)
+    harness.send_replies(batch, 1)
+    assert (fan_out.outstanding_cost, batch.is_answerable.is_set()) == (0, False)
+    assert not fan_out.is_stalled(time.monotonic())
 
 
 @pytest.mark.parametrize("change", ["removed", "suspended", "new_key", "superseded", "top_k"])

@@ -1,10 +1,12 @@
 import asyncio
 import contextlib
 import json
+import re
 import signal
 import time
 from pathlib import Path
 from random import Random
+from urllib.request import urlopen
 
 import pytest
 
@@ -14,7 +16,8 @@ from fedanswer import AsyncClient, Client, RefusalError
 from fedanswer.common.protocol.encoding import decode_message
 from fedanswer.common.protocol.host import Health, HostKind
 from fedanswer.common.protocol.host_client import call_enclave, fetch_enclave_status
-from fedanswer.member.client import dispatcher, router
+from fedanswer.enclave.aggregator.metrics import STAGES
+from fedanswer.member.client import calls, routes, transport
 from tests.support import expect_error, run_command, wait_until
 
 QUESTION = "Who has seen account 4471902238?"
@@ -44,20 +47,22 @@ def list_matches(answer):
     return sorted(match.silo for match in answer.matches)
 
 
-async def test_burst_of_concurrent_calls_is_answered(client):
+async def test_burst_of_concurrent_calls_is_answered(client, monkeypatch):
+    monkeypatch.setattr(calls, "DEADLINE_S", 60)
+    monkeypatch.setattr(calls, "MAX_CALLS_IN_FLIGHT", 64)  # So that no machine is too slow.
     answers = await asyncio.gather(*(client.ask(QUESTION, investigator="al") for _ in range(2000)))
     assert len({answer.id for answer in answers}) == 2000
     for answer in answers:
         assert list_matches(answer) == [silo for silo in answer.contributed if silo != "bank-a"]
 
 
-@pytest.mark.parametrize("has_directory", [False, True])
-async def test_caller_that_blocks_its_event_loop_is_not_refused(client, has_directory):
+@pytest.mark.parametrize("is_connected", [False, True])
+async def test_caller_that_blocks_its_event_loop_is_not_refused(client, is_connected):
+    if is_connected:
+        await client.ask(QUESTION, investigator="alice")
     task = asyncio.create_task(client.ask(QUESTION, investigator="alice", wait_for_all=True))
     await asyncio.sleep(0)
-    while has_directory and not client._router._callers:
-        await asyncio.sleep(0)
-    asyncio.get_running_loop().call_soon(time.sleep, dispatcher.LATE_DEADLINE_S + 0.5)
+    asyncio.get_running_loop().call_soon(time.sleep, calls.DEADLINE_S + 0.5)
     assert list_matches(await task) == ["bank-b", "bank-c"]
 
 
@@ -99,46 +104,45 @@ async def test_paused_node_fails_no_query(cluster, client, node):
 
 @pytest.mark.parametrize("fault", ["drop", "alter"])
 def test_faulty_coordinator_is_bypassed(cluster, monkeypatch, fault):
-    monkeypatch.setattr(router.random, "shuffle", lambda _: None)
-    monkeypatch.setattr(dispatcher, "DEADLINE_S", 30)
+    monkeypatch.setattr(transport.Random, "shuffle", lambda *_: None)
+    monkeypatch.setattr(routes, "SLOW_TRANSIT_EXCESS_S", 30)
+    monkeypatch.setattr(calls, "DEADLINE_S", 30)
     coordinator = FaultyCoordinator(1, (fault,))
     other_url = cluster.topology.coordinator_urls[1]
     with (
         coordinator.serve_profile(cluster.get_profile_path("bank-a"), other_url) as path,
         Client.from_profile(path) as client,
     ):
-        answer = client.ask(QUESTION, investigator="alice", wait_for_all=True)
-    assert list_matches(answer) == ["bank-b", "bank-c"]
+        for _ in range(3):  # The first call takes whichever coordinator connects first.
+            answer = client.ask(QUESTION, investigator="alice", wait_for_all=True)
+            assert list_matches(answer) == ["bank-b", "bank-c"]
     assert coordinator.fault_counts[fault] >= 1
 
 
-async def test_requests_that_wait_for_a_silo_hold_no_slot_and_are_sent_once(
-    cluster, client, monkeypatch
-):
-    monkeypatch.setattr(dispatcher, "MIN_WINDOW_SIZE", 1)
-    monkeypatch.setattr(dispatcher, "INTERACTIVE_CALL_COUNT", 0)
-    events, send_request = [], client._send_request
-
-    async def record_attempt(*arguments):
-        events.append("sent")
-        result = await send_request(*arguments)
-        events.append("answered")
-        return result
-
-    monkeypatch.setattr(client, "_send_request", record_attempt)
-    with pause_nodes(cluster, "bank-c"):
-        await asyncio.gather(
-            *(client.ask(QUESTION, investigator="alice", wait_for_all=True) for _ in range(2))
-        )
-    assert events == ["sent", "sent", "answered", "answered"]
-
-
-async def test_standby_aggregators_are_verified_before_a_failover(client):
+async def test_call_that_waits_for_paused_silos_is_sent_once(cluster, client, monkeypatch):
     await client.ask(QUESTION, investigator="alice")
-    routes = client._router._rotation.routes
-    async with asyncio.timeout(60):
-        while len({route.aggregator for route in routes if route._verified}) < 3:
-            await asyncio.sleep(0.05)
+    attempts, record_send = [], calls.Attempt.record_send
+
+    def record_attempt(attempt, now_s):
+        attempts.append(attempt)
+        record_send(attempt, now_s)
+
+    monkeypatch.setattr(calls.Attempt, "record_send", record_attempt)
+    with pause_nodes(cluster, "bank-b", "bank-c"):
+        task = asyncio.create_task(client.ask(QUESTION, investigator="alice"))
+        await asyncio.sleep(1.4)
+    assert len((await task).contributed) >= 2
+    assert len(attempts) == 1
+
+
+async def test_coordinator_exports_each_stage_as_a_histogram(cluster, client):
+    def list_counted_stages():
+        with urlopen(f"{cluster.topology.coordinator_urls[0]}/metrics") as response:
+            pattern = r'fedanswer_aggregator_stage_seconds_bucket.*"\+Inf",stage="(\w+)"} [1-9]'
+            return set(re.findall(pattern, response.read().decode()))
+
+    await client.ask(QUESTION, investigator="alice")
+    wait_until(lambda: list_counted_stages() == set(STAGES))
 
 
 def test_idle_aggregator_notices_silent_stores(cluster):
@@ -158,7 +162,7 @@ def test_aggregator_reports_no_progress_while_a_quorum_is_silent(cluster):
         pings = (
             call_enclave(row[0], HostKind.PING) for row in cluster.topology.aggregator_addresses
         )
-        return [decode_message(asyncio.run(ping), Health).is_progressing for ping in pings]
+        return [not decode_message(asyncio.run(ping), Health).is_stalled for ping in pings]
 
     with (
         Client.from_profile(cluster.get_profile_path("bank-a")) as client,

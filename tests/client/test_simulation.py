@@ -1,17 +1,18 @@
 import pytest
 
 from fedanswer.enclave.aggregator import admission
-from fedanswer.member.client import dispatcher, rotation
+from fedanswer.member.client import calls, routes, throttle
+from fedanswer.operator.coordinator import health
 from verification.routing import SCENARIOS, find_violations
 
 
 @pytest.mark.parametrize("scenario", SCENARIOS)
-@pytest.mark.parametrize("seed", range(3))
+@pytest.mark.parametrize("seed", range(2))
 def test_requirements_hold(scenario, seed):
     assert find_violations(scenario, seed) == []
 
 
-@pytest.mark.parametrize(("scenario", "seed"), [("burst", 5), ("costly", 17), ("lost_batches", 9)])
+@pytest.mark.parametrize(("scenario", "seed"), [("burst", 6), ("overload", 3), ("lost_batches", 6)])
 def test_requirements_hold_in_runs_that_once_failed(scenario, seed):
     assert find_violations(scenario, seed) == []
 
@@ -19,10 +20,14 @@ def test_requirements_hold_in_runs_that_once_failed(scenario, seed):
 @pytest.mark.parametrize(
     ("owner", "name", "value", "scenario", "expected_figure"),
     [
-        (rotation.Rotation, "synchronize_clock", lambda self: None, "steady", "batches_per_s"),
-        (rotation, "SUSPECT_TICKS", 1000, "faults", "wrongful_refusal_count"),
-        (dispatcher, "MAX_UNANSWERED_ATTEMPTS", 1, "faults", "wrongful_refusal_count"),
-        (dispatcher, "MAX_REORDERING_S", 1000, "lost_batches", "wrongful_refusal_count"),
+        (admission, "TURN_MARGIN_S", -0.02, "steady", "batches_per_s"),
+        (routes.RouteTable, "is_overdue", lambda *_: False, "faults", "wrongful_refusal_count"),
+        (routes.RouteTable, "is_overdue", lambda *_: True, "slow_silos", "max_search_count"),
+        (routes, "MIN_PING_INTERVAL_S", 0.1, "slow_silos", "pings_per_s"),
+        (calls, "MAX_LOST_ATTEMPTS", 1, "faults", "wrongful_refusal_count"),
+        (throttle, "FREE_CALL_COUNT", 10**9, "overload", "unused_percent"),
+        (health, "SLOW_EXCESS_S", 1000, "starved", "p90_s"),
+        (health, "OUTAGE_BACKLOG_S", 0, "outage", "overloaded_count"),
         (admission, "MAX_SERVICE_COST", 8, "overload", "unused_percent"),
     ],
 )

@@ -1,5 +1,6 @@
 import asyncio
 import json
+import signal
 import subprocess
 from contextlib import ExitStack
 
@@ -7,6 +8,7 @@ import pytest
 
 from benchmarks.faults.injection import pause_nodes
 from fedanswer import AsyncClient, Client, SiloAdmin
+from fedanswer.member.client.arguments import create_ask
 from tests.support import COMMAND, expect_error, open_process, run_command
 
 QUESTION = "Who has seen account 4471902238?"
@@ -112,13 +114,43 @@ def test_terminal_prints_both_answers_and_json_only_the_first(cluster):
     assert ("Cash left" in first, "Cash left" in second) == (False, True)
 
 
-def test_replies_die_with_their_aggregator(cluster, client):
-    first = ask_while_paused(cluster, client, "jane")
-    slot = cluster.topology.aggregator_addresses.index([vars(first)["_aggregator"]])
-    cluster.kill_node(f"replica-{slot}")
+@pytest.mark.parametrize("fault", [signal.SIGKILL, signal.SIGSTOP])
+def test_call_is_repeated_without_a_charge_if_its_aggregator_fails(cluster, client, fault):
+    first = ask_while_paused(cluster, client, name := f"jane-{fault}")
+    address = client._client._incomplete_calls._calls[first.id].aggregator
+    replica = f"replica-{cluster.topology.aggregator_addresses.index([address])}"
+    cluster.signal_node(replica, fault)
     try:
-        for answer in (first, client.fetch(first.id, investigator="jane")):
-            with expect_error("unavailable"):
-                client.wait_for_missed(answer, investigator="jane")
+        second = client.wait_for_missed(first, investigator=name)
+        assert (second.previous_answer_id, second.contributed) == (first.id, SILOS)
+        admin = SiloAdmin.from_config(cluster.get_silo_config_path("bank-c"))
+        assert admin.get_usage()[f"bank-a/{name}"] == 1
+        with (
+            Client.from_profile(cluster.get_profile_path("bank-a")) as other,
+            expect_error("unavailable"),
+        ):
+            other.wait_for_missed(first, investigator=name)
     finally:
-        cluster.start_node(f"replica-{slot}")
+        cluster.kill_node(replica)
+        cluster.start_node(replica)
+
+
+async def test_repeat_cannot_claim_to_complete_another_call(cluster):
+    async with AsyncClient.from_profile(cluster.get_profile_path("bank-a")) as client:
+        first = await client.ask(QUESTION, investigator="kim")
+        for question, name in ((QUESTION, "lee"), ("account 5501288170", "kim")):
+            with expect_error("forbidden"):
+                await client._request_answer(
+                    create_ask(question, previous_answer_id=first.id), name
+                )
+
+
+def test_missed_silo_that_dies_without_replying_causes_no_second_answer(cluster, client):
+    cluster.signal_node("bank-c", signal.SIGSTOP)
+    try:
+        first = client.ask(QUESTION, investigator="max")
+        cluster.kill_node("bank-c")
+        assert client.wait_for_missed(first, investigator="max") == first
+    finally:
+        cluster.kill_node("bank-c")
+        cluster.start_node("bank-c")

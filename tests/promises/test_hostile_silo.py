@@ -18,7 +18,7 @@ from fedanswer.common.protocol.encoding import encode_message
 from fedanswer.common.protocol.fanout import REPLY_HEADER, FanoutKind, SiloHello
 from fedanswer.common.protocol.host_client import fetch_enclave_status
 from fedanswer.common.protocol.policy import PolicyChain
-from fedanswer.enclave.aggregator.deadline import STALL_THRESHOLD
+from fedanswer.enclave.aggregator.deadline import LAGGING_SCORE
 from fedanswer.member.silo.config import SiloConfig
 from fedanswer.member.silo.gate import decode_batch
 from tests.index.support import open_collection
@@ -169,7 +169,7 @@ async def test_silo_that_never_reads_is_missed(cluster, collection, monkeypatch)
     monkeypatch.setattr(links, "IDLE_TIMEOUT_TICKS", 600)  # Of the mock, so it keeps its link.
     async with connect_silo(cluster, MockSilo(collection)) as silo:
         silo.link.transport.pause_reading()  # It still sends heartbeats.
-        for _ in range(2 * STALL_THRESHOLD):
+        for _ in range(2 * LAGGING_SCORE):
             answer = await ask_question(cluster, wait_for_all=False)
             assert_hostile_silo_is_missed(answer, "timeout")
     assert answer.audit.deadline_rule == "responsive_replied"

@@ -5,7 +5,6 @@ import asyncio
 import pytest
 
 from fedanswer import AsyncClient
-from fedanswer.common.protocol.encoding import encode_message
 from fedanswer.common.protocol.host import HostKind
 from fedanswer.common.protocol.host_client import call_enclave
 from fedanswer.member.client import session
@@ -42,9 +41,8 @@ async def test_padding_of_one_request_fails_no_other_query_of_its_batch(
     assert [result for result in results if isinstance(result, Exception)] == []
 
 
-async def test_long_list_of_tags_is_refused(cluster):
+async def test_long_host_request_is_refused(cluster):
     [[address]] = cluster.topology.aggregator_addresses
-    tags = [index.to_bytes(16) for index in range(100_000)]
-    assert await call_enclave(address, HostKind.FIND_ABSENT, encode_message(tags[:4096]))
+    assert await call_enclave(address, HostKind.STATUS, bytes(2**16))
     with expect_error("message_too_large"):
-        await call_enclave(address, HostKind.FIND_ABSENT, encode_message(tags))
+        await call_enclave(address, HostKind.STATUS, bytes(2**20))

@@ -218,16 +218,11 @@ class Enclave:
         def exchange_policies(request: HostRequest) -> None:
             request.send_response(answer_exchange(self.chain, request.payload))
 
-        def find_absent_requests(request: HostRequest) -> None:
-            tags = decode_message(request.payload, set[bytes])
-            request.send_response(encode_message(tags - state.pending_tags))
-
         # The other half of the descriptors is for attested links and files.
         max_size = min(MAX_UNAUTHENTICATED_CONNECTIONS, get_descriptor_limit() // 2)
         state = _ListenerState(ConnectionPool(max_size))
         self._pool_ticker = asyncio.create_task(state.unauthenticated.tick_forever())
         handlers: HostHandlers = {
-            HostKind.FIND_ABSENT: find_absent_requests,
             HostKind.STATUS: send_status,
             HostKind.EXCHANGE_POLICIES: exchange_policies,
             **(host_handlers or {}),

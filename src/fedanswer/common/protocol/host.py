@@ -6,7 +6,7 @@ response repeats the ID.
 
 import struct
 from enum import IntEnum
-from typing import Annotated, Literal
+from typing import Literal
 
 import msgspec
 
@@ -15,6 +15,8 @@ from fedanswer.common.protocol.policy import SignedPolicy
 from fedanswer.common.protocol.signatures import Signed
 
 REQUEST_ID = struct.Struct(">Q")
+# The first bucket hides the microseconds that a match adds (docs/threat-model.md).
+STAGE_BUCKETS_S = (0.01, 0.02, 0.035, 0.05, 0.075, 0.1, 0.15, 0.25, 0.5, 1.0)
 
 
 class HostKind(IntEnum):
@@ -23,11 +25,10 @@ class HostKind(IntEnum):
     STATUS = 224  # Empty; EnclaveStatus.
     EXCHANGE_POLICIES = 225  # PolicyPage; PolicyPage.
     CREATE_STORAGE_KEY = 226  # The proposed Policy; AttestedManifest.
-    PING = 227  # Empty; Health.
+    PING = 227  # Empty, or one byte to also test the silos' links; Health.
     ENCRYPTED_REQUEST = 228  # A session header and a Request; a Response. All are encrypted.
     RESPONSE = 229
     ERROR = 230  # In place of RESPONSE: HostError.
-    FIND_ABSENT = 231  # Tags of requests; those that the enclave is not processing.
     GET_VETOES = 232  # A member's name; its signed VetoList or None. A coordinator answers it.
 
 
@@ -44,12 +45,17 @@ class HostError(msgspec.Struct, frozen=True):
 
 
 class Health(msgspec.Struct, frozen=True, array_like=True):
-    """What a client needs to choose an aggregator."""
+    """What a coordinator needs to grade an aggregator."""
 
-    is_progressing: bool = True
-    unreachable_share: Annotated[float, msgspec.Meta(ge=0, le=1)] = 0  # Of the roster's silos.
-    queue_wait_s: float = 0  # Every request older than this has left the queue.
-    time_s: Annotated[float, msgspec.Meta(ge=0, le=1e12)] = 0  # The clock that clients rotate by.
+    time_s: float  # The clock that clients rotate by.
+    is_accepting: bool = True
+    can_finish: bool = True  # It can save the answers to the questions that it has accepted.
+    is_stalled: bool = False  # A quorum of silos has long owed an acknowledgment.
+    has_heard_quorum: bool = False  # Just now.
+    unreachable_share: float = 0  # Of the roster's silos.
+    queue_wait_s: float = 0
+    # Of its oldest ordinary request, and of its oldest that waits for every silo.
+    oldest_ages_s: tuple[float, float] = (0, 0)
 
 
 class EnclaveStatus(msgspec.Struct, frozen=True, kw_only=True):
@@ -59,6 +65,7 @@ class EnclaveStatus(msgspec.Struct, frozen=True, kw_only=True):
     waiting_for: str = ""
     metrics: dict[str, float] = {}
     silo_metrics: dict[str, dict[str, float]] = {}
+    stage_counts: dict[str, list[int]] = {}  # Batches in each of STAGE_BUCKETS_S, and beyond.
     policy_version: int = 0
     evidence: bytes = b""
     request_key: Signed | None = None  # An aggregator's ephemeral key, signed by its boot key.

@@ -22,6 +22,8 @@ SESSION_HEADER_BYTES = 1600  # The padded Envelope, with HPKE's encapsulated key
 SESSION_LIFETIME_S = 600.0
 MAX_CLOCK_SKEW_S = 60.0
 TURN_S = 0.025  # All clients send to one aggregator for this long, and then to the next.
+MAX_TURN_WAIT_S = 0.25
+LATE_REPLY_RETENTION_S = 5.0
 DEFAULT_PURPOSE = "fraud investigation"
 
 CallId = Annotated[bytes, msgspec.Meta(min_length=CALL_ID_BYTES, max_length=CALL_ID_BYTES)]
@@ -31,6 +33,7 @@ class Ask(msgspec.Struct, frozen=True, tag=True, omit_defaults=True, forbid_unkn
     """A query and its options. Silos learn `purpose` but not `case_reference`.
 
     All attempts of one call have the same `call_id`, by which silos charge it only once.
+    With `previous_answer_id`, it repeats a call whose late replies died with their aggregator.
     """
 
     query: Query
@@ -40,6 +43,7 @@ class Ask(msgspec.Struct, frozen=True, tag=True, omit_defaults=True, forbid_unkn
     wait_for_all: bool = False
     exclude_silos: Annotated[frozenset[str], msgspec.Meta(max_length=MAX_MEMBERS)] = frozenset()
     call_id: CallId = msgspec.field(default_factory=partial(secrets.token_bytes, CALL_ID_BYTES))
+    previous_answer_id: str | None = None
 
 
 class Fetch(msgspec.Struct, frozen=True, tag=True):
@@ -62,6 +66,14 @@ class ListAnswers(msgspec.Struct, frozen=True, tag=True):
 Operation = Ask | Fetch | WaitForMissed | ListAnswers
 
 
+def waits_for_all_silos(operation: Operation) -> bool:
+    return (
+        operation.wait_for_all
+        if isinstance(operation, Ask)
+        else isinstance(operation, WaitForMissed)
+    )
+
+
 class Request(msgspec.Struct, frozen=True):
     """Encrypted under a session's key. The random `response_key` also makes it single-use."""
 
@@ -71,7 +83,7 @@ class Request(msgspec.Struct, frozen=True):
     policy_version: int
     issued_at_s: float
     timeout_s: Annotated[float, msgspec.Meta(ge=0, le=60)]
-    turn_remaining_s: Annotated[float, msgspec.Meta(ge=0, le=TURN_S)] = 0
+    turn_remaining_s: Annotated[float, msgspec.Meta(ge=0, le=MAX_TURN_WAIT_S)] = 0
 
 
 class SessionGrant(msgspec.Struct, frozen=True, array_like=True):

@@ -1,4 +1,4 @@
-"""Which queries leave for the silos, and when. Sans-IO (journal/failover-and-overload.md)."""
+"""Which queries leave for the silos, and when. Sans-IO (journal/routing-model.md)."""
 
 import math
 from dataclasses import dataclass
@@ -11,10 +11,14 @@ from fedanswer.common.protocol.requests import TURN_S
 TURN_MARGIN_S = 0.004  # For requests that are in transit when their turn ends.
 IDLE_BURST_S = 1.0  # An idle service sends this many seconds' worth of batches without a wait.
 MAX_QUEUED_COST = 2048
-# The window is the cost outstanding at the silos. These sizes are of all aggregators together.
+# The queue holds this much of the silos' time: a long burst, but little once it has overflowed.
+BURST_QUEUE_S, OVERLOAD_QUEUE_S = 2.0, 1.0
+# The window is the cost that awaits a quorum. These sizes are of all aggregators together.
 INITIAL_SERVICE_COST, MAX_SERVICE_COST = 128, 1024
 MIN_WINDOW = 16  # Of each aggregator, because a turn's load does not shrink with their number.
-TARGET_BATCH_DURATION_S = 0.5
+TARGET_BATCH_DURATION_S = 0.35  # Until the quorum.
+STALL_TIMEOUT_S = 0.6
+BACKLOG_S = 2.5  # For so long after an overflow or a stall, the queue holds its backlog.
 MAX_BATCH_REPLY_COST = 60_000  # A batch's cost times the number of silos: about 100 MB.
 
 
@@ -39,6 +43,8 @@ class AdmissionQueue(Generic[E]):
     def __init__(self, aggregator_count: int) -> None:
         self.entries: FairQueue[E] = FairQueue()
         self.due_at_s = math.inf
+        self._is_stalled = False
+        self._stalled_at_s = self._overflowed_at_s = self._scanned_at_s = -math.inf
         self._max_window = MAX_SERVICE_COST / aggregator_count
         self._window = max(INITIAL_SERVICE_COST / aggregator_count, MIN_WINDOW)
         self._is_window_full = False
@@ -54,21 +60,33 @@ class AdmissionQueue(Generic[E]):
         due_at_s = now_s if debt_s < IDLE_BURST_S else entry.turn_ends_at_s + TURN_MARGIN_S
         self.due_at_s = min(self.due_at_s, due_at_s) if self.entries else due_at_s
         self.entries.add_item(entry, (entry.member, entry.investigator), entry.cost)
+        queue_s = OVERLOAD_QUEUE_S if now_s < self._overflowed_at_s + BACKLOG_S else BURST_QUEUE_S
+        capacity = queue_s * self._window / max(self._last_duration_s, TURN_S)
         excess = []
-        while self.entries.cost > MAX_QUEUED_COST:
+        while self.entries.cost > min(max(capacity, self._max_window), MAX_QUEUED_COST):
             excess.append(self.entries.pop_excess())
+            self._overflowed_at_s = now_s
         return excess
 
     def get_wait_s(self, now_s: float) -> float:
         return next((now_s - entry.received_at_s for entry in self.entries), 0.0)
 
+    def set_stalled(self, is_stalled: bool, now_s: float) -> None:
+        """A silent quorum is no sign of load, so the window neither applies nor shrinks then."""
+        self._is_stalled = is_stalled
+        self._stalled_at_s = now_s if is_stalled else self._stalled_at_s
+
+    def has_met_stall(self, entry: E) -> bool:
+        """Whether `entry`, if it ran out of time, lacked a quorum and not capacity."""
+        return entry.received_at_s < self._stalled_at_s + BACKLOG_S
+
     def pop_expired(self, now_s: float) -> list[E]:
-        """A query needs half of its time, and as much as the last batch took, for the silos."""
-        expired = [
-            entry
-            for entry in self.entries
-            if entry.deadline_s - now_s < max(now_s - entry.received_at_s, self._last_duration_s)
-        ]
+        """Return the entries whose remaining time is too short for a batch."""
+        if now_s < self._scanned_at_s + TURN_S:
+            return []
+        self._scanned_at_s = now_s
+        finished_at_s = now_s + self._last_duration_s + TARGET_BATCH_DURATION_S / 4
+        expired = [entry for entry in self.entries if entry.deadline_s < finished_at_s]
         if len(expired) == len(self.entries):  # Otherwise no batch would correct the estimate.
             self._last_duration_s /= 2
         return [self.entries.remove_item(entry) for entry in expired]
@@ -76,9 +94,11 @@ class AdmissionQueue(Generic[E]):
     def pop_batch(self, now_s: float, outstanding_cost: int, silo_count: int) -> list[E]:
         """Return the entries to send now, if any. Silos are working on `outstanding_cost`."""
         batch: list[E] = []
-        free_cost = self._window - outstanding_cost
+        free_cost = self._window - (0 if self._is_stalled else outstanding_cost)
         # Filling every small gap in the window would split a backlog into many small batches.
-        if now_s >= self.due_at_s and free_cost >= min(self._window / 2, self.entries.cost):
+        if now_s >= self.due_at_s and free_cost >= min(
+            self._window, MAX_BATCH_QUERIES, self.entries.cost
+        ):
             budget = min(free_cost, MAX_BATCH_REPLY_COST / silo_count)
             while self.entries and budget > 0 and len(batch) < MAX_BATCH_QUERIES:
                 batch.append(self.entries.pop_next())
@@ -87,9 +107,13 @@ class AdmissionQueue(Generic[E]):
         return batch
 
     def record_duration(self, duration_s: float) -> None:
-        """Resize the window by the time that silos took for a batch. Only a full window grows."""
+        """Resize the window by a batch's time to a quorum. Only a full window grows."""
+        if self._is_stalled:
+            return
         self._last_duration_s = min(duration_s, 2 * TARGET_BATCH_DURATION_S)
         max_factor = 1.5 if self._is_window_full else 1
         factor = min(math.sqrt(TARGET_BATCH_DURATION_S / max(duration_s, 0.001)), max_factor)
-        self._window = max(min(self._window * factor, self._max_window), MIN_WINDOW)
+        # The additive term makes the windows of aggregators that share the silos converge.
+        window = self._window * factor + self._is_window_full * self._max_window / 32
+        self._window = max(min(window, self._max_window), MIN_WINDOW)
         self._is_window_full = False

@@ -52,7 +52,7 @@ class Batch:
         self.expires_at_s = max(query.deadline_s for query in queries)
         plans = [create_plan(query.ask.query, query.ask.page) for query in queries]
         self.plans = PlanBatch(plans, policy.top_k)
-        self.collector = Collector(policy, len(queries), monitors, self.sent_at_s)
+        self.collector = Collector(batch_id, policy, len(queries), monitors, self.sent_at_s)
         self.outstanding_cost = sum(query.cost for query in queries)
         self.rule: DeadlineRule = "maximum"  # Why `is_answerable` was set.
         self.is_answerable = asyncio.Event()

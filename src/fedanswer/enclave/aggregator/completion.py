@@ -10,7 +10,7 @@ from numpy.typing import NDArray
 from fedanswer.common.errors import FedanswerError, RefusalError
 from fedanswer.common.logs import log_error
 from fedanswer.common.protocol.answer import DeadlineRule, Outcome
-from fedanswer.common.protocol.encoding import add_padding, encode_message
+from fedanswer.common.protocol.encoding import add_padding, decode_message, encode_message
 from fedanswer.common.protocol.findings import Findings, get_findings_capacity
 from fedanswer.common.protocol.grades import create_query_id
 from fedanswer.common.protocol.policy import Policy
@@ -19,6 +19,7 @@ from fedanswer.common.protocol.requests import (
     INTERNAL_ERROR,
     SESSION_HEADER_BYTES,
     AnswerRecord,
+    AuditRecord,
     Refusal,
     SavedAnswer,
     encode_receipt_statement,
@@ -117,7 +118,15 @@ class Completion:
     rule: DeadlineRule
     previous: SavedAnswer | None = None
     result: SavedAnswer | Refusal = INTERNAL_ERROR
-    pending_count: int = 0  # The silos that could still reply when `result` was composed.
+
+
+def adds_contributor(previous: SavedAnswer, policy: Policy, outcomes: Outcomes) -> bool:
+    """Whether a query's `outcomes` have a contributing silo that `previous` lacks."""
+    record = decode_message(previous.record, AuditRecord)
+    if record.policy_version != policy.version:
+        return True
+    was_absent = np.frombuffer(record.outcomes, np.uint8) != Outcome.CONTRIBUTED
+    return bool((outcomes[was_absent] == Outcome.CONTRIBUTED).any())
 
 
 class Completer:
@@ -151,6 +160,8 @@ class Completer:
         self._save_times_s.append(started_at_s := time.monotonic())
         try:
             await batch.fence_read
+            if any(each.previous for each in group):  # A standby may have taken over since.
+                await self._store.start_fence_read()
             await self._save_answers(batch, {batch.queries.index(c.query): c for c in group})
         except Exception as error:
             log_error("batch_failed", error)
@@ -182,9 +193,16 @@ class Completer:
         policy, outcomes = batch.policy, self._get_valid_outcomes(batch)
         first_indexes = [index for index, each in group.items() if not each.previous]
         self._metrics.count_outcomes(policy.member_names, outcomes[:, first_indexes])
-        for index, refusal in find_refusals(policy, outcomes).items():
-            if index in group:
-                group.pop(index).result = refusal
+        started_at_s, refusals = time.monotonic(), find_refusals(policy, outcomes)
+        for index, completion in list(group.items()):
+            result: SavedAnswer | Refusal | None = refusals.get(index)
+            if previous := completion.previous:
+                if not adds_contributor(previous, policy, outcomes[:, index]):
+                    result = result or previous
+                elif (outcomes[:, index] == Outcome.CONTRIBUTED).sum() >= policy.quorum:
+                    result = None  # A late silo's limit must not discard another's charged reply.
+            if result:
+                group.pop(index).result = result
         if not group:
             return
         if not self._key_manager.can_save:
@@ -197,14 +215,15 @@ class Completer:
             )
         records, padded = [], []
         for index, completion in group.items():
-            completion.pending_count = len(batch.collector.pending_silos)
-            completion.rule = completion.rule if completion.pending_count else "all_replied"
+            completion.rule = completion.rule if batch.collector.pending_silos else "all_replied"
             column, findings = outcomes[:, index].tobytes(), batch.findings[key][index]
             record = self._encode_record(batch, index, completion, column, findings)
             records.append(record)
             padded.append(add_padding(record, compute_record_capacity(policy, completion.query)))
         members, keys = [each.query.member for each in group.values()], self._key_manager.keys
+        self._metrics.count_stage("composition", (composed_at_s := time.monotonic()) - started_at_s)
         answer_ids = await save_records(self._store, keys, padded, members, batch.timestamp_s)
+        self._metrics.count_stage("save", time.monotonic() - composed_at_s)
         self._metrics.saved_answer_count += len(padded)
         self._metrics.saved_byte_count += sum(map(len, padded))
         for completion, answer_id, record in zip(group.values(), answer_ids, records, strict=True):

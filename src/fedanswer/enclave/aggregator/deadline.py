@@ -1,17 +1,18 @@
-"""Sans-IO rules for when a batch stops waiting for silos."""
+"""Sans-IO rules for when a batch stops waiting for silos (journal/slow-silos.md)."""
 
 import math
-from collections import deque
 
 import numpy as np
 
 from fedanswer.common.protocol.answer import DeadlineRule, Outcome
 from fedanswer.common.protocol.policy import Policy
 
-STALL_THRESHOLD = 3
-MAX_TRACKED_BATCHES = 256
 INITIAL_ROUND_TRIP_S = 0.1
 MAX_SAMPLE_EXCESS_S = 0.1  # Over the estimate, so that a pause is not taken for distance.
+# A late batch adds 1 to a silo's lag score. It lags from LAGGING_SCORE until the score is 0 again.
+LAGGING_SCORE, MAX_LAG_SCORE = 3, 6
+TIMELY_CREDIT = 0.25  # For a timely batch, or 1 for each second since the last if that is more.
+LAGGING_GRACE_S = 0.01  # So a silo that has caught up is rarely missed while its score falls.
 
 _REPORTABLE_OUTCOMES = bytes(
     [Outcome.CONTRIBUTED, *(outcome for outcome in Outcome if outcome >= Outcome.LIMIT_EXCEEDED)]
@@ -19,20 +20,17 @@ _REPORTABLE_OUTCOMES = bytes(
 
 
 class SiloMonitor:
-    """One link's round trip, estimated as in TCP (RFC 6298), and its overdue batches."""
+    """One link's time to a first response, estimated as in TCP (RFC 6298), and its lag."""
 
     def __init__(self) -> None:
         self.round_trip_s = INITIAL_ROUND_TRIP_S  # The mean plus four deviations.
         self.silent_since_s = math.inf  # Finite while an acknowledgment is outstanding.
-        self.overdue_ids: deque[int] = deque(maxlen=MAX_TRACKED_BATCHES)
+        self.heard_at_s = -math.inf
+        self.is_keeping_up = True
+        self._is_lagging = False
         self._mean_s = self._deviation_s = self._timed_at_s = 0.0
-        self._sent_id = self._acknowledged_id = self._timed_id = 0
-
-    @property
-    def is_stalled(self) -> bool:
-        """Whether it is still silent after it was given up, or is several batches behind."""
-        ids = self.overdue_ids
-        return bool(ids) and (len(ids) >= STALL_THRESHOLD or ids[-1] > self._acknowledged_id)
+        self._lag_score = self._judged_at_s = 0.0
+        self._sent_id = self._acknowledged_id = self._timed_id = self._late_id = 0
 
     def record_send(self, batch_id: int, now_s: float) -> None:
         self._sent_id, self.silent_since_s = batch_id, min(self.silent_since_s, now_s)
@@ -40,7 +38,12 @@ class SiloMonitor:
             self._timed_id, self._timed_at_s = batch_id, now_s
 
     def record_acknowledgment(self, batch_id: int, now_s: float) -> None:
+        """A reply counts as one too."""
+        self.heard_at_s = now_s
+        if batch_id <= self._acknowledged_id:
+            return
         self._acknowledged_id = batch_id
+        self.is_keeping_up = not self._is_lagging and self._late_id <= batch_id
         self.silent_since_s = now_s if batch_id < self._sent_id else math.inf
         if 0 < self._timed_id <= batch_id:
             sample_s = min(now_s - self._timed_at_s, self.round_trip_s + MAX_SAMPLE_EXCESS_S)
@@ -49,26 +52,46 @@ class SiloMonitor:
             self._mean_s = mean_s + (sample_s - mean_s) / 8
             self._timed_id, self.round_trip_s = 0, self._mean_s + 4 * self._deviation_s
 
-    def clear_overdue(self, batch_id: int) -> None:
-        if batch_id in self.overdue_ids:
-            self.overdue_ids.remove(batch_id)
+    def record_late_batch(self, batch_id: int, now_s: float) -> None:
+        self._lag_score, self._judged_at_s = min(self._lag_score + 1, MAX_LAG_SCORE), now_s
+        self._is_lagging |= self._lag_score >= LAGGING_SCORE
+        self._late_id = max(self._late_id, batch_id)
+        self.is_keeping_up = not self._is_lagging and self._late_id <= self._acknowledged_id
+
+    def record_timely_batch(self, now_s: float) -> None:
+        if self._lag_score:
+            credit = max(TIMELY_CREDIT, now_s - self._judged_at_s)
+            self._lag_score, self._judged_at_s = max(self._lag_score - credit, 0), now_s
+            if not self._lag_score:
+                self._is_lagging, self.is_keeping_up = False, self._late_id <= self._acknowledged_id
 
 
 class Collector:
-    """Each silo's outcomes for one batch, which was sent at `sent_at_s` to `monitors`' silos."""
+    """Each silo's outcomes for one batch, which was sent at `sent_at_s` to `monitors`' silos.
+
+    Each silo is judged once. It is late if the first answer gave it up, or if it replied after the
+    quorum by more than both the silence margin and the quorum's own time.
+    """
 
     def __init__(
-        self, policy: Policy, query_count: int, monitors: dict[int, SiloMonitor], sent_at_s: float
+        self,
+        batch_id: int,
+        policy: Policy,
+        query_count: int,
+        monitors: dict[int, SiloMonitor],
+        sent_at_s: float,
     ) -> None:
         self.pending_silos = set(monitors)
+        self.acknowledged_silos: set[int] = set()
         self.has_quorum = False
+        self.quorum_at_s = self._late_from_s = math.inf
+        self._batch_id = batch_id
         self._monitors = monitors
-        self._awaited_silos = {silo for silo, each in monitors.items() if not each.is_stalled}
-        self._acknowledged_silos: set[int] = set()
-        self._round_trips = sorted((each.round_trip_s, silo) for silo, each in monitors.items())
+        self._awaited_silos = {silo for silo, each in monitors.items() if each.is_keeping_up}
+        self._late_silos: set[int] = set()
         self._policy, self._quorum = policy, policy.quorum
+        self._margin_s = policy.silence_margin_ms / 1000
         self._sent_at_s = self._progress_at_s = sent_at_s
-        self._grace_ends_at_s = math.inf
         self._query_count = query_count
         self._all_contributed = bytes([Outcome.CONTRIBUTED]) * query_count
         self._rows = [bytes([Outcome.TIMEOUT]) * query_count] * len(policy.members)
@@ -79,10 +102,10 @@ class Collector:
 
     def record_acknowledgment(self, silo: int, now_s: float) -> None:
         # A delay that a quorum shares is the aggregator's or the network's, and not a silence.
-        if silo not in self._acknowledged_silos and len(self._acknowledged_silos) < self._quorum:
+        if silo not in self.acknowledged_silos and len(self.acknowledged_silos) < self._quorum:
             self._progress_at_s = now_s
-        self._acknowledged_silos.add(silo)
-        if not self._monitors[silo].is_stalled:
+        self.acknowledged_silos.add(silo)
+        if self._monitors[silo].is_keeping_up:
             self._awaited_silos.add(silo)
 
     def record_absence(self, silo: int, outcome: Outcome) -> None:
@@ -90,6 +113,10 @@ class Collector:
 
     def record_reply(self, silo: int, outcomes: bytes, now_s: float) -> None:
         """Record the untrusted per-query `outcomes` of a silo in `pending_silos`."""
+        if now_s > self._late_from_s or silo in self._late_silos:
+            self._record_late_silos({silo}, now_s)
+        elif outcomes[0] not in (Outcome.OVERLOADED, Outcome.EXPIRED):
+            self._monitors[silo].record_timely_batch(now_s)
         if outcomes == self._all_contributed:
             self._full_count += 1
         elif outcomes.translate(None, _REPORTABLE_OUTCOMES):
@@ -104,34 +131,41 @@ class Collector:
             self._min_partial_count = int(self._partial_counts.min())
         self._record_row(silo, outcomes)
         if not self.has_quorum and self._full_count + self._min_partial_count >= self._quorum:
-            self.has_quorum = True
-            self._grace_ends_at_s = now_s + self._policy.grace_period_ms / 1000
+            self.has_quorum, self.quorum_at_s = True, now_s
+            self._late_from_s = now_s + max(self._margin_s, now_s - self._sent_at_s)
 
     def get_wait_limit(self) -> tuple[float, DeadlineRule]:
-        """Return when and why no more replies are expected, unless a frame arrives before."""
-        silos = self._awaited_silos if self.has_quorum else self.pending_silos
-        if not silos:
-            return -math.inf, "responsive_replied" if self.pending_silos else "all_replied"
-        if self._acknowledged_silos.isdisjoint(silos):
-            round_trip_s = next(s for s, silo in reversed(self._round_trips) if silo in silos)
-            expected_at_s = max(self._sent_at_s + round_trip_s, self._progress_at_s)
-            silent_at_s = expected_at_s + self._policy.silence_margin_ms / 1000
-            if silent_at_s < self._grace_ends_at_s:
-                return silent_at_s, "responsive_replied"
-        return self._grace_ends_at_s, "grace_period"
+        """Return when and why the first answer stops waiting, unless a frame arrives before."""
+        if not self.pending_silos:
+            return -math.inf, "all_replied"
+        grace_ends_at_s = self.quorum_at_s + self._policy.grace_period_ms / 1000
+        if not (self.has_quorum and self.acknowledged_silos.isdisjoint(self._awaited_silos)):
+            return grace_ends_at_s, "grace_period"
+        limit_s = self.quorum_at_s + LAGGING_GRACE_S
+        if self._awaited_silos:
+            round_trip_s = max([self._monitors[silo].round_trip_s for silo in self._awaited_silos])
+            limit_s = max(self._sent_at_s + round_trip_s, self._progress_at_s) + self._margin_s
+        if limit_s < grace_ends_at_s:
+            return limit_s, "responsive_replied"
+        return grace_ends_at_s, "grace_period"
 
-    def mark_overdue(self, batch_id: int) -> None:
-        for silo in self.pending_silos:
-            self._monitors[silo].overdue_ids.append(batch_id)
+    def record_first_answer(self, now_s: float) -> None:
+        if self.has_quorum:
+            self._record_late_silos(self._awaited_silos, now_s)
 
-    def clear_overdue(self, batch_id: int) -> None:
-        for silo in self.pending_silos:
-            self._monitors[silo].clear_overdue(batch_id)
+    def record_close(self, now_s: float) -> None:
+        if self.has_quorum:
+            self._record_late_silos(self.pending_silos, now_s)
 
     def get_outcomes(self) -> np.typing.NDArray[np.uint8]:
         """Return a new array indexed by silo and query."""
         rows = bytearray().join(self._rows)
         return np.frombuffer(rows, np.uint8).reshape(-1, self._query_count)
+
+    def _record_late_silos(self, silos: set[int], now_s: float) -> None:
+        for silo in silos - self._late_silos:
+            self._monitors[silo].record_late_batch(self._batch_id, now_s)
+        self._late_silos |= silos
 
     def _record_row(self, silo: int, outcomes: bytes) -> None:
         self._rows[silo] = outcomes

@@ -28,6 +28,7 @@ from fedanswer.enclave.aggregator.batch import Batch
 from fedanswer.enclave.aggregator.deadline import SiloMonitor
 from fedanswer.enclave.aggregator.freshness import FreshnessChecker
 from fedanswer.enclave.aggregator.key_manager import KeyManager
+from fedanswer.enclave.aggregator.metrics import Metrics
 from fedanswer.enclave.aggregator.query import AdmittedQuery
 
 MAX_SESSIONS_PER_MEMBER = 4
@@ -53,14 +54,16 @@ class FanOut:
         revocations: RevocationSet,
         freshness: FreshnessChecker,
         store: StoreClient,
+        metrics: Metrics,
         record_duration: Callable[[float], None],
     ) -> None:
         self._revocations = revocations
         self._freshness = freshness
         self._store = store
+        self._metrics = metrics
         self._record_duration = record_duration
         self.batch_count = self.byte_count = 0
-        self.outstanding_cost = 0  # Of the batches that responsive silos are working on.
+        self.outstanding_cost = 0  # Of the batches that have yet to reach a quorum.
         self.batches: dict[int, Batch] = {}
         self.active_sessions: dict[str, SiloSession] = {}
         self.connected_members: set[str] = set()
@@ -104,14 +107,31 @@ class FanOut:
         batch.boots, batch.fence_read = boots, self._store.start_fence_read()
         self._askers.add_askers(batch.timestamp_s, batch.askers, excluded)
         self.batches[batch.id] = batch
+        oldest_s = min(query.received_at_s for query in queries)
+        self._metrics.count_stage("queue", batch.sent_at_s - oldest_s)
         self.outstanding_cost += batch.outstanding_cost
         self._update_batch(batch)
         return batch
 
-    def count_reachable_silos(self, since_s: float) -> int:
+    def list_reachable_silos(self, since_s: float) -> list[str]:
         """Omit those that are silent since `since_s`: a link that drops packets stays open."""
-        sessions = map(self.active_sessions.__getitem__, self.connected_members)
-        return sum(session.monitor.silent_since_s > since_s for session in sessions)
+        sessions = self.active_sessions
+        return [n for n in self.connected_members if sessions[n].monitor.silent_since_s > since_s]
+
+    def has_heard_quorum(self, since_s: float) -> bool:
+        count = sum(each.monitor.heard_at_s > since_s for each in self.active_sessions.values())
+        return count >= self._chain.current.quorum
+
+    def is_stalled(self, since_s: float) -> bool:
+        """Whether a quorum is connected, and has owed an acknowledgment since `since_s`."""
+        quorum = self._chain.current.quorum
+        counts = [
+            len(batch.collector.acknowledged_silos)
+            for batch in self.batches.values()
+            if batch.sent_at_s < since_s and batch.outstanding_cost
+        ]
+        responsive_count = min([len(self.list_reachable_silos(since_s)), *counts])
+        return responsive_count < quorum <= len(self.connected_members)
 
     def handle_open(self, link: Link) -> None:
         if not isinstance(link.peer, VerifiedMember):
@@ -141,6 +161,7 @@ class FanOut:
             self._key_manager.handle_share(session.member, payload)
         elif kind == FanoutKind.CONFIRMATION:
             confirmation = decode_message(payload, Confirmation)
+            session.monitor.heard_at_s = time.monotonic()
             self._freshness.add_confirmation(session.member, link, confirmation)
         elif kind == FanoutKind.REVOCATIONS:
             self._add_revocations(decode_message(payload, list[Signed]))
@@ -197,19 +218,15 @@ class FanOut:
 
     def _handle_batch_response(self, session: SiloSession, kind: int, payload: bytes) -> None:
         (batch_id,), now_s = REPLY_HEADER.unpack_from(payload), time.monotonic()
-        if is_reply := kind == FanoutKind.REPLY:
-            session.monitor.clear_overdue(batch_id)
-        else:
-            session.monitor.record_acknowledgment(batch_id, now_s)
+        session.monitor.record_acknowledgment(batch_id, now_s)
         batch = self.batches.get(batch_id)
         silo = batch.silo_indexes.get(session.link, -1) if batch else -1
         if batch is None or silo not in batch.collector.pending_silos:
             return
-        if is_reply:
+        batch.collector.record_acknowledgment(silo, now_s)
+        if kind == FanoutKind.REPLY:
             batch.record_reply(silo, memoryview(payload)[REPLY_HEADER.size :], now_s)
             self._update_batch(batch)
-        else:
-            batch.collector.record_acknowledgment(silo, now_s)
 
     def _handle_timeout(self, batch_id: int) -> None:
         if batch := self.batches.get(batch_id):
@@ -220,24 +237,25 @@ class FanOut:
         """Only the timer passes `now_s`, so frames that are already received are never late."""
         collector, due_at_s = batch.collector, batch.expires_at_s
         is_closed = now_s >= due_at_s or not collector.pending_silos
+        if batch.outstanding_cost and (collector.has_quorum or is_closed):
+            self.outstanding_cost -= batch.outstanding_cost
+            batch.outstanding_cost = 0
+            self._record_duration(duration_s := time.monotonic() - batch.sent_at_s)
+            self._metrics.count_stage("quorum", duration_s)
         if not batch.is_answerable.is_set():
             limit_s, rule = collector.get_wait_limit()
             if now_s < limit_s and not is_closed:
                 due_at_s = min(due_at_s, limit_s)
             else:
-                if batch.outstanding_cost:
-                    self._record_duration(time.monotonic() - batch.sent_at_s)
-                self.outstanding_cost -= batch.outstanding_cost
-                batch.outstanding_cost = 0
-                if collector.has_quorum or is_closed:
-                    batch.rule = "maximum" if now_s >= due_at_s else rule
-                    collector.mark_overdue(batch.id)
-                    batch.is_answerable.set()
+                batch.rule = "maximum" if now_s >= due_at_s else rule
+                collector.record_first_answer(answered_at_s := time.monotonic())
+                self._metrics.count_stage("remaining_silos", answered_at_s - collector.quorum_at_s)
+                batch.is_answerable.set()
         if batch.timer and (is_closed or due_at_s < batch.timer_due_at_s):
             batch.timer.cancel()
         if is_closed:
             del self.batches[batch.id]
-            collector.clear_overdue(batch.id)
+            collector.record_close(time.monotonic())
             batch.is_closed.set()
         elif due_at_s < batch.timer_due_at_s:
             # After a pause of this process, the extra millisecond lets it read the frames that

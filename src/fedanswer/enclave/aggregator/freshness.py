@@ -61,6 +61,11 @@ class FreshnessChecker:
             silo.changed.set()
             silo.changed.clear()
 
+    def probe_links(self) -> None:
+        """Have every silo respond, although no request needs it."""
+        self._challenge += 1
+        self._broadcast_challenge()
+
     async def wait_for_confirmation(self, member: str = "") -> float:
         """Return a time that a quorum of silos confirmed after this call, or raise RefusalError.
 

@@ -5,13 +5,12 @@ import time
 from dataclasses import dataclass
 from weakref import WeakKeyDictionary
 
-from fedanswer.common.protocol.requests import Refusal, SavedAnswer
+from fedanswer.common.protocol.requests import LATE_REPLY_RETENTION_S, Refusal, SavedAnswer
 from fedanswer.enclave.aggregator.batch import Batch
 from fedanswer.enclave.aggregator.completion import Completer, Completion
 
-RETENTION_S = 5.0
 # A silo that resumes completes seconds of batches at once, which must not delay first answers.
-MAX_SERVICE_BATCHES_PER_S = 50
+MAX_SERVICE_BATCHES_PER_S = 80
 
 
 @dataclass(slots=True, repr=False)
@@ -25,7 +24,7 @@ class IncompleteAnswer:
 
 
 class LateReplies:
-    """`answers` holds each incomplete answer by its ID, for RETENTION_S."""
+    """`answers` holds each incomplete answer by its ID, for LATE_REPLY_RETENTION_S."""
 
     def __init__(self, completer: Completer, aggregator_count: int) -> None:
         self.answers: dict[str, IncompleteAnswer] = {}
@@ -36,13 +35,13 @@ class LateReplies:
 
     def add_answer(self, batch: Batch, first: Completion, saved: SavedAnswer) -> None:
         self.answers[saved.answer_id] = IncompleteAnswer(batch, first, saved)
-        asyncio.get_running_loop().call_later(RETENTION_S, self.answers.pop, saved.answer_id)
+        asyncio.get_running_loop().call_later(
+            LATE_REPLY_RETENTION_S, self.answers.pop, saved.answer_id
+        )
 
     async def wait_for_second(self, answer: IncompleteAnswer) -> SavedAnswer | Refusal:
         """Return one result to every caller: the first answer if no silo has replied since."""
         await (batch := answer.batch).is_closed.wait()
-        if len(batch.collector.pending_silos) == answer.first.pending_count:
-            return answer.saved
         if batch not in self._delays:
             start_s = max(min(self._next_start_s, batch.expires_at_s), now_s := time.monotonic())
             self._next_start_s = start_s + self._interval_s

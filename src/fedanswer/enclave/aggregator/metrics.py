@@ -1,5 +1,6 @@
 """Counters for the host. None depends on whether, or where, a question matched."""
 
+from bisect import bisect_left
 from collections import Counter
 from collections.abc import Sequence
 
@@ -7,7 +8,9 @@ import numpy as np
 from numpy.typing import NDArray
 
 from fedanswer.common.protocol.answer import Outcome
+from fedanswer.common.protocol.host import STAGE_BUCKETS_S
 
+STAGES = ("queue", "quorum", "remaining_silos", "composition", "save")
 LATENCY_BOUNDS_MS = (100, 250, 500, 3000)
 RESULT_CODES = (
     "answered",
@@ -39,8 +42,12 @@ class Metrics:
     def __init__(self) -> None:
         self.missed_counts: Counter[str] = Counter()
         self.saved_byte_count = self.saved_answer_count = 0
+        self.stage_counts = {stage: [0] * (len(STAGE_BUCKETS_S) + 1) for stage in STAGES}
         self._result_counts = Counter(dict.fromkeys(RESULT_CODES, 0))
         self._slow_counts = dict.fromkeys(LATENCY_BOUNDS_MS, 0)
+
+    def count_stage(self, stage: str, duration_s: float) -> None:
+        self.stage_counts[stage][bisect_left(STAGE_BUCKETS_S, duration_s)] += 1
 
     def count_refusal(self, code: str) -> None:
         self._result_counts[code if code in RESULT_CODES else "rejected"] += 1

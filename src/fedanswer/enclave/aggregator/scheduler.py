@@ -46,6 +46,7 @@ class BatchScheduler:
             if self.queue.entries:
                 delay_s = self.queue.due_at_s - now_s
                 await asyncio.sleep(max(delay_s, 0.001) if delay_s > 0 else POLL_INTERVAL_S)
+                await asyncio.sleep(0)  # Timers run before the loop reads the turn's last requests.
             else:
                 self._has_queries.clear()
 

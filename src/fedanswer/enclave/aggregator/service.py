@@ -3,7 +3,6 @@
 import asyncio
 import math
 import time
-from functools import lru_cache
 
 from fedanswer.common.errors import RefusalError
 from fedanswer.common.protocol.answer import EARLY_RULES
@@ -20,6 +19,7 @@ from fedanswer.common.protocol.requests import (
     NOT_HELD,
     OVERLOADED,
     AnswerList,
+    AnswerRecord,
     Ask,
     AuditRecord,
     Fetch,
@@ -28,9 +28,10 @@ from fedanswer.common.protocol.requests import (
     Request,
     SavedAnswer,
     WaitForMissed,
+    waits_for_all_silos,
 )
 from fedanswer.common.replication.client import StoreClient
-from fedanswer.enclave.aggregator.admission import AdmissionQueue
+from fedanswer.enclave.aggregator.admission import STALL_TIMEOUT_S, AdmissionQueue
 from fedanswer.enclave.aggregator.archive import LIST_CAPACITY, fetch_record, list_answers
 from fedanswer.enclave.aggregator.authentication import Authenticator, AuthorizedResponder
 from fedanswer.enclave.aggregator.completion import (
@@ -50,13 +51,13 @@ from fedanswer.enclave.aggregator.query import AdmittedQuery, Responder, compute
 from fedanswer.enclave.aggregator.scheduler import BatchScheduler
 from fedanswer.enclave.runtime import Enclave, HostRequest
 
-TICK_INTERVAL_S = 0.25
-STALL_TIMEOUT_S = 0.6
+TICK_INTERVAL_S = 0.1
 SILENT_LINK_S = 2.5
 MAX_SAVE_DELAY_S = 0.3
+STUCK_SAVE_S = 1.0
 JOIN_WINDOW_S = 1.0
 DRAIN_TIMEOUT_S = 5.0
-MAX_READS = 8192  # Concurrent requests other than questions.
+MAX_REQUESTS = 8192  # Of ordinary ones, and again of those that wait for every silo.
 
 # With the capacity that its response is padded to.
 PaddedResult = tuple[SavedAnswer | AnswerList | Refusal, int]
@@ -92,17 +93,18 @@ class Aggregator:
             revocations,
             self._freshness,
             self._store,
+            self._metrics,
             queue.record_duration,
         )
-        self._count_reachable_silos = lru_cache(2)(self._fan_out.count_reachable_silos)
         self._completer = Completer(enclave, self._store, self._key_manager, self._metrics)
         self._late_replies = LateReplies(self._completer, aggregator_count)
         self._scheduler = BatchScheduler(
             self._fan_out, queue, lambda: self._completer.get_delay_s() < MAX_SAVE_DELAY_S
         )
         self._authenticator = Authenticator(self._chain, enclave.keys, revocations)
-        self._questions: set[asyncio.Task[None]] = set()
-        self._reads: set[asyncio.Task[None]] = set()
+        # The arrival times of ordinary requests, and of those that wait for every silo.
+        self._requests: list[dict[asyncio.Task[None], float]] = [{}, {}]
+        self._stall_refusal = OVERLOADED
         self._joined_at_s = math.inf
 
     async def serve(self) -> None:
@@ -124,10 +126,9 @@ class Aggregator:
                 await asyncio.sleep(TICK_INTERVAL_S)
                 self._authenticator.rotate_request_key_if_due(time.monotonic())
                 self._find_missing_dependency()
+                self._update_stall(time.monotonic())
             deadline_s = time.monotonic() + DRAIN_TIMEOUT_S
-            while time.monotonic() < deadline_s and (
-                self._questions or self._reads or self._fan_out.batches
-            ):
+            while time.monotonic() < deadline_s and (any(self._requests) or self._fan_out.batches):
                 await asyncio.sleep(TICK_INTERVAL_S)
             sender.cancel()
         self._store.close()
@@ -158,6 +159,8 @@ class Aggregator:
         dependency = self._find_missing_dependency()
         is_stopping = self._enclave.stop.is_set()
         names = self._chain.current.member_names
+        sessions = self._fan_out.active_sessions
+        lagging = {name for name, each in sessions.items() if not each.monitor.is_keeping_up}
         return EnclaveStatus(
             state="stopping" if is_stopping else "recovering" if dependency else "ready",
             waiting_for=dependency,
@@ -167,27 +170,39 @@ class Aggregator:
                 "batch_bytes_total": self._fan_out.byte_count,
                 **self._metrics.get_values(),
             },
+            stage_counts=self._metrics.stage_counts,
             silo_metrics={
                 "silo_connected": {n: int(n in self._fan_out.connected_members) for n in names},
+                "silo_lagging": {n: int(n in lagging) for n in names},
                 "silo_sessions_total": {n: self._fan_out.session_counts[n] for n in names},
                 "silo_missed_total": {n: self._metrics.missed_counts[n] for n in names},
             },
         )
 
+    def _update_stall(self, now_s: float) -> None:
+        fan_out, policy, since_s = self._fan_out, self._chain.current, now_s - STALL_TIMEOUT_S
+        if is_silent := fan_out.is_stalled(since_s) and not fan_out.has_heard_quorum(since_s):
+            reachable = fan_out.list_reachable_silos(since_s)
+            absent = [name for name in policy.member_names if name not in reachable]
+            self._stall_refusal = create_quorum_refusal(policy, absent, is_retryable=True)
+        self._scheduler.queue.set_stalled(is_silent, now_s)
+
     def _handle_ping(self, request: HostRequest) -> None:
-        now_s, policy = time.monotonic(), self._chain.current
-        tick_s = round(now_s, 1)  # Pings share the counts, which take a pass over the roster.
-        is_stalled = (
-            self._count_reachable_silos(tick_s - STALL_TIMEOUT_S) < policy.quorum
-            or self._completer.get_delay_s() > STALL_TIMEOUT_S
-            or self._enclave.stop.is_set()
-        )
-        reachable_count = self._count_reachable_silos(tick_s - SILENT_LINK_S)
+        if request.payload:
+            self._freshness.probe_links()
+        now_s, fan_out = time.monotonic(), self._fan_out
+        reachable_count = len(fan_out.list_reachable_silos(now_s - SILENT_LINK_S))
+        ordinary_s, waiting_s = (next(iter(each.values()), now_s) for each in self._requests)
+        is_saving = self._completer.get_delay_s() < STUCK_SAVE_S
         health = Health(
-            is_progressing=not (is_stalled or self._find_missing_dependency()),
-            unreachable_share=max(0, 1 - reachable_count / len(policy.members)),
-            queue_wait_s=math.ceil(10 * self._scheduler.queue.get_wait_s(now_s)) / 10,
             time_s=time.time(),
+            is_accepting=not (self._enclave.stop.is_set() or self._find_missing_dependency()),
+            can_finish=is_saving and not self._store.find_missing_dependency(),
+            is_stalled=fan_out.is_stalled(now_s - STALL_TIMEOUT_S),
+            has_heard_quorum=fan_out.has_heard_quorum(now_s - STALL_TIMEOUT_S / 2),
+            unreachable_share=1 - reachable_count / len(self._chain.current.members),
+            queue_wait_s=self._scheduler.queue.get_wait_s(now_s),
+            oldest_ages_s=(now_s - ordinary_s, now_s - waiting_s),
         )
         request.send_response(encode_message(health))
 
@@ -207,15 +222,15 @@ class Aggregator:
             now_s = time.time()
             self._chain.get_unexpired(now_s)
             credential = self._authenticator.authenticate(session, request, now_s)
-            tasks = self._questions if isinstance(request.operation, Ask) else self._reads
-            if tasks is self._reads and len(tasks) >= MAX_READS:
+            tasks = self._requests[waits_for_all_silos(request.operation)]
+            if len(tasks) >= MAX_REQUESTS:
                 raise RefusalError(OVERLOADED.code, OVERLOADED.message)
         except Exception as error:
             self._send_result(responder, (convert_error(error), 0))
         else:
             task = asyncio.create_task(self._serve_request(responder, credential, request))
-            tasks.add(task)
-            task.add_done_callback(tasks.discard)
+            tasks[task] = time.monotonic()
+            task.add_done_callback(tasks.pop)
 
     async def _serve_request(
         self, responder: Responder, credential: Credential, request: Request
@@ -251,8 +266,10 @@ class Aggregator:
             absent = [
                 n for n in policy.member_names if n in ask.exclude_silos or n not in connected
             ]
-            return create_quorum_refusal(policy, absent, is_retryable=True), 0
+            is_retryable = len(policy.members) - len(ask.exclude_silos) >= policy.quorum
+            return create_quorum_refusal(policy, absent, is_retryable), 0
         self._check_dependencies()
+        previous = await self._fetch_previous_answer(credential.member, request.investigator, ask)
         query = AdmittedQuery(
             member=credential.member,
             investigator=request.investigator,
@@ -266,8 +283,19 @@ class Aggregator:
         batch = await self._scheduler.send_query(query)
         if batch is None:
             self._check_dependencies()
-            return OVERLOADED, 0
-        first = Completion(query, await batch.wait_for_replies(query.deadline_s, ask.wait_for_all))
+            return self._explain_expiry(query), 0
+        rule = await batch.wait_for_replies(query.deadline_s, ask.wait_for_all)
+        is_cut_short = (
+            rule == "maximum"
+            and not batch.collector.has_quorum
+            and (
+                query.deadline_s - batch.sent_at_s
+                < policy.max_deadline_ms / 1000 - STALL_TIMEOUT_S / 2
+            )
+        )
+        if is_cut_short and self._fan_out.has_heard_quorum(time.monotonic() - STALL_TIMEOUT_S):
+            return self._explain_expiry(query), compute_record_capacity(batch.policy, query)
+        first = Completion(query, rule, previous)
         result = await self._completer.complete_query(batch, first)
         if isinstance(result, SavedAnswer):
             self._authenticator.record_confirmed_time(batch.timestamp_s)
@@ -275,6 +303,22 @@ class Aggregator:
             if first.rule in EARLY_RULES:
                 self._late_replies.add_answer(batch, first, result)
         return result, compute_record_capacity(batch.policy, query)
+
+    def _explain_expiry(self, query: AdmittedQuery) -> Refusal:
+        """Return the refusal of a query whose waits left the silos too little of its time."""
+        return self._stall_refusal if self._scheduler.queue.has_met_stall(query) else OVERLOADED
+
+    async def _fetch_previous_answer(
+        self, member: str, investigator: str, ask: Ask
+    ) -> SavedAnswer | None:
+        if (answer_id := ask.previous_answer_id) is None:
+            return None
+        encoded = remove_padding(await fetch_record(self._store, self._key_manager.keys, answer_id))
+        record = decode_message(encoded, AnswerRecord)
+        call = member, investigator, ask.query, ask.page
+        if (record.member, record.investigator, record.query, record.page) != call:
+            raise RefusalError("forbidden", "previous_answer_id is the answer to another call")
+        return sign_answer(self._enclave, answer_id, encoded)
 
     async def _answer_again(
         self, credential: Credential, investigator: str, request: WaitForMissed

@@ -3,7 +3,6 @@
 import asyncio
 import contextlib
 import os
-import time
 from collections.abc import Iterable
 from datetime import date
 from functools import partial
@@ -13,13 +12,11 @@ from typing import TYPE_CHECKING, Any, Literal, Self, cast
 import msgspec
 
 from fedanswer.common.config import read_config, read_json
-from fedanswer.common.crypto.keys import PrivateKeys
-from fedanswer.common.crypto.symmetric import KEY_BYTES, decrypt_record
-from fedanswer.common.errors import FedanswerError, RefusalError
+from fedanswer.common.errors import RefusalError
 from fedanswer.common.protocol.answer import EARLY_RULES, Answer
 from fedanswer.common.protocol.credentials import Credential, InvestigatorName
-from fedanswer.common.protocol.encoding import decode_message, remove_padding
-from fedanswer.common.protocol.host import HostKind
+from fedanswer.common.protocol.encoding import decode_message
+from fedanswer.common.protocol.grades import CALL_ID_BYTES
 from fedanswer.common.protocol.policy import Policy, PolicyChain, SignedPolicy
 from fedanswer.common.protocol.query import Query, Subject
 from fedanswer.common.protocol.requests import (
@@ -29,28 +26,24 @@ from fedanswer.common.protocol.requests import (
     Fetch,
     ListAnswers,
     Operation,
-    Refusal,
-    Request,
-    Response,
     SavedAnswer,
     WaitForMissed,
+    waits_for_all_silos,
 )
 from fedanswer.member.answers.expansion import expand_answer
 from fedanswer.member.client.arguments import create_ask, load_parser, validate_argument
-from fedanswer.member.client.dispatcher import Attempt, Call
+from fedanswer.member.client.calls import Call
+from fedanswer.member.client.late_replies import IncompleteCalls
 from fedanswer.member.client.listing import ListedAnswer, collect_answers
 from fedanswer.member.client.policy_proof import CachedChain
 from fedanswer.member.client.profile import Profile, get_chain_path
 from fedanswer.member.client.receipt import create_receipt
-from fedanswer.member.client.route import Route
-from fedanswer.member.client.router import ResponseLostError, Result, Router
-from fedanswer.member.client.session import RequestSession
+from fedanswer.member.client.transport import Result, Transport
 
 if TYPE_CHECKING:
     from fedanswer.member.screening.results import ScreeningRow
 
 MAX_ANSWER_ID_LENGTH = 256
-LATE_REPLY_WAIT_S = 2.0  # Probing routes during this wait would multiply the number of messages.
 MAX_INLINE_PARSE_LENGTH = 4000  # A longer question could block the event loop for over 50 ms.
 
 
@@ -64,11 +57,10 @@ class AsyncClient:
         self.credential = decode_message(profile.credential.body, Credential)
         self.member = self.credential.member
         self._profile = profile
-        self._keys = PrivateKeys(profile.private_seed)
         self._chain = chain or PolicyChain(profile.service_id)
-        self._router: Router | None = None
+        self._transport: Transport | None = None
         self._parser_lock = asyncio.Lock()
-        self._sessions: dict[str, RequestSession] = {}
+        self._incomplete_calls = IncompleteCalls(self._request_answer)
 
     @classmethod
     def from_profile(cls, profile_path: str | os.PathLike[str]) -> Self:
@@ -100,9 +92,9 @@ class AsyncClient:
         await self.close()
 
     async def close(self) -> None:
-        router, self._router = self._router, None
-        if router:
-            await router.close()
+        transport, self._transport = self._transport, None
+        if transport:
+            await transport.close()
 
     async def ask(
         self,
@@ -116,12 +108,14 @@ class AsyncClient:
         page: int = 1,
         wait_for_all: bool = False,
         exclude_silos: Iterable[str] = (),
+        call_id: bytes | None = None,
     ) -> Answer:
         """Ask every silo and return the saved answer.
 
         Text is read by `parse_question`. `investigator` defaults to the person that the profile was
         issued to. `since` and `until` bound the documents' dates, inclusively. A later `page` is a
         new query for the next records. `wait_for_all` waits up to 2.5 s for slow silos.
+        `call_id` is 16 unguessable bytes, random by default. A prompt repeat is charged once.
         """
         create_operation = partial(
             create_ask,
@@ -132,6 +126,7 @@ class AsyncClient:
             case_reference=case_reference,
             page=page,
             wait_for_all=wait_for_all,
+            call_id=os.urandom(CALL_ID_BYTES) if call_id is None else call_id,
             exclude_silos=exclude_silos if isinstance(exclude_silos, str) else [*exclude_silos],
         )
         text = question.question if isinstance(question, Query) else question
@@ -147,18 +142,19 @@ class AsyncClient:
     ) -> Answer:
         """Return a second saved answer that adds the replies which came too late for `answer`.
 
-        If none comes by the deadline, the result is `answer`. No silo is asked or charged
-        again, and repeated calls return one ID. The call is `unavailable` from 5 s after `answer`
-        was saved, or if its aggregator has died. `owner` is as for `fetch`.
+        If none comes by the deadline, the result is `answer`. No silo charges again, and repeated
+        calls return one ID. If the aggregator has died, the client that asked sends the call to
+        another. It is `unavailable` from 5 s after `answer` was saved. `owner` is as for `fetch`.
         """
         if not isinstance(answer, Answer):
             raise RefusalError("invalid_request", f"Invalid answer: got {type(answer).__name__}")
         if answer.audit.deadline_rule not in EARLY_RULES:
             return answer
-        operation: Operation = validate_argument(
+        operation: WaitForMissed = validate_argument(
             "owner", WaitForMissed(answer.id, owner), WaitForMissed
         )
-        return await self._request_answer(operation, investigator, vars(answer).get("_aggregator"))
+        name = self._validate_investigator(investigator)
+        return await self._incomplete_calls.complete_answer(answer, operation, name)
 
     async def screen(
         self,
@@ -220,55 +216,19 @@ class AsyncClient:
         result = await self._run_operation(operation, investigator, aggregator)
         answer = expand_answer(cast(SavedAnswer, result.content), self._chain)
         vars(answer)["_result"] = result
-        if isinstance(operation, Ask):
-            vars(answer)["_aggregator"] = result.aggregator
+        if isinstance(operation, Ask) and answer.audit.deadline_rule in EARLY_RULES:
+            self._incomplete_calls.add_call(answer.id, operation, result.aggregator)
         return answer
+
+    def _validate_investigator(self, investigator: str | None) -> str:
+        name = self.credential.investigator if investigator is None else investigator
+        return validate_argument("investigator", name, InvestigatorName)
 
     async def _run_operation(
         self, operation: Operation, investigator: str | None, aggregator: str | None = None
     ) -> Result:
-        if investigator is None:
-            investigator = self.credential.investigator
-        name: str = validate_argument("investigator", investigator, InvestigatorName)
-        router = self._router = self._router or Router(self._profile, self._chain)
-        wait_for_all = isinstance(operation, Ask) and operation.wait_for_all
-        call = Call(name, isinstance(operation, WaitForMissed), aggregator, wait_for_all)
-        return await router.run_call(call, partial(self._send_request, operation))
-
-    async def _send_request(
-        self, operation: Operation, route: Route, attempt: Attempt
-    ) -> Result | Refusal:
-        aggregator = await route.verify_aggregator()
-        enclave, key, now_s = aggregator.enclave, aggregator.request_key, time.time()
-        session = self._sessions.get(route.aggregator)
-        if not (session and session.is_valid(key, now_s)):
-            session = RequestSession(self._keys, self._profile.credential, key, now_s)
-            self._sessions[route.aggregator] = session
-        elapsed_s = time.monotonic() - attempt.sent_at_s
-        request = Request(
-            operation=operation,
-            investigator=attempt.call.investigator,
-            response_key=os.urandom(KEY_BYTES),
-            policy_version=self._chain.version,
-            issued_at_s=now_s,
-            timeout_s=max(attempt.timeout_s - elapsed_s, attempt.timeout_s / 2),
-            turn_remaining_s=max(attempt.turn_remaining_s - elapsed_s, 0),
-        )
-        try:
-            payload = session.encrypt_request(request)
-        except RefusalError as error:
-            return Refusal(error.code, error.message)
-        delay_s = LATE_REPLY_WAIT_S if attempt.call.is_follow_up else 0
-        try:
-            ciphertext = await route.send_request(HostKind.ENCRYPTED_REQUEST, payload, delay_s)
-            plaintext = decrypt_record(request.response_key, "response", ciphertext)
-        except FedanswerError as error:
-            code = "overloaded" if error.code == "overloaded" else "unavailable"
-            raise ResponseLostError(code, error.message) from None
-        result = decode_message(remove_padding(plaintext), Response).result
-        if isinstance(result, Refusal):
-            return result
-        if isinstance(result, SavedAnswer) and result.policy_version > self._chain.version:
-            await route.verify_aggregator(result.policy_version)
-            enclave.check_approval(self._chain.get_policy(result.policy_version))
-        return Result(result, enclave.evidence, route.aggregator)
+        name = self._validate_investigator(investigator)
+        self._transport = self._transport or Transport(self._profile, self._chain)
+        is_follow_up = isinstance(operation, WaitForMissed)
+        call = Call(name, waits_for_all_silos(operation), is_follow_up, aggregator)
+        return await self._transport.run_call(call, operation)

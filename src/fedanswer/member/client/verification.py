@@ -33,6 +33,10 @@ class VerifiedAggregator:
     verified_at_s: float
     expires_at_s: float
 
+    @property
+    def renews_at_s(self) -> float:
+        return self.expires_at_s - (self.expires_at_s - self.verified_at_s) / 4
+
 
 class AggregatorVerifier:
     """Applies one profile's policy chain and vetoes to every route."""

@@ -9,6 +9,7 @@ import msgspec
 
 from fedanswer.common.errors import RefusalError
 from fedanswer.common.protocol.answer import Answer
+from fedanswer.common.protocol.grades import CALL_ID_BYTES
 from fedanswer.common.protocol.plans import create_plan
 from fedanswer.common.protocol.query import MAX_PAGE, Part, Query
 from fedanswer.common.protocol.requests import DEFAULT_PURPOSE
@@ -126,6 +127,8 @@ class Questions:
     async def _send_question(self, person: Person, ask: Ask, request_digest: str | None) -> Answer:
         fields = msgspec.structs.asdict(ask)
         del fields["request_id"]
+        if request_digest:  # If this process dies before it has stored the answer, silos remember.
+            fields["call_id"] = bytes.fromhex(request_digest)[:CALL_ID_BYTES]
         try:
             answer = await self._client.ask(investigator=person.investigator, **fields)
         except RefusalError as error:

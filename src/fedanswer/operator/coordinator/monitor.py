@@ -4,14 +4,26 @@ import asyncio
 import contextlib
 from collections.abc import Iterator
 from functools import partial
+from itertools import accumulate
 
-from prometheus_client.core import CounterMetricFamily, GaugeMetricFamily, Metric
+from prometheus_client.core import (
+    CounterMetricFamily,
+    GaugeMetricFamily,
+    HistogramMetricFamily,
+    Metric,
+)
 from prometheus_client.registry import Collector
 
 from fedanswer.common.errors import FedanswerError
 from fedanswer.common.logs import log_event
 from fedanswer.common.protocol.encoding import decode_message, encode_message
-from fedanswer.common.protocol.host import Directory, DirectoryEntry, EnclaveStatus, HostKind
+from fedanswer.common.protocol.host import (
+    STAGE_BUCKETS_S,
+    Directory,
+    DirectoryEntry,
+    EnclaveStatus,
+    HostKind,
+)
 from fedanswer.common.protocol.host_client import call_enclave, fetch_enclave_status
 from fedanswer.common.protocol.launch import EnclaveRole
 from fedanswer.common.protocol.policy import PolicyChain, SignedPolicy
@@ -77,6 +89,19 @@ class Monitor(Collector):
         if self.chain:
             add_sample("policy_expiry_timestamp_seconds", self.chain.current.expires_at_s)
         yield from families.values()
+        yield self._collect_stages()
+
+    def _collect_stages(self) -> Metric:
+        """The histogram has no sum, which would be finer than its buckets."""
+        family = HistogramMetricFamily(
+            "fedanswer_aggregator_stage_seconds", "A batch's time", labels=["address", "stage"]
+        )
+        bounds = [*map(str, STAGE_BUCKETS_S), "+Inf"]
+        for address, status in self._statuses.items():
+            for stage, counts in status.stage_counts.items():
+                buckets = list(zip(bounds, accumulate(counts), strict=False))
+                family.add_metric([address, stage], buckets, None)
+        return family
 
     def _list_entries(self, role: EnclaveRole) -> list[DirectoryEntry]:
         return [entry for entry in self._entries.values() if entry.role == role]

@@ -1,28 +1,23 @@
-"""Relay one client's WebSocket messages to an aggregator and back."""
+"""Relay one client's WebSocket messages to the aggregators and back."""
 
 import asyncio
 import contextlib
+import time
 from collections.abc import Callable
+from functools import partial
 
 from aiohttp import WSMsgType, web
 
+from fedanswer.common.errors import ProtocolError
 from fedanswer.common.protocol.credentials import VetoRegistry
-from fedanswer.common.protocol.encoding import encode_message
+from fedanswer.common.protocol.encoding import decode_message, encode_message
 from fedanswer.common.protocol.framing import MAX_FRAME_BYTES
-from fedanswer.common.protocol.host import REQUEST_ID, HostError, HostKind
-from fedanswer.common.protocol.host_client import HostConnection
+from fedanswer.common.protocol.host import HostError, HostKind
+from fedanswer.common.protocol.relay import RELAY_HEADER_BYTES, RelayRequest, RelayResponse
+from fedanswer.operator.coordinator.upstreams import UNREACHABLE, Upstreams
 
-CONNECT_TIMEOUT_S = 2.0
-CLIENT_KINDS = frozenset(
-    {
-        HostKind.STATUS,
-        HostKind.EXCHANGE_POLICIES,
-        HostKind.PING,
-        HostKind.ENCRYPTED_REQUEST,
-        HostKind.FIND_ABSENT,
-        HostKind.GET_VETOES,
-    }
-)
+_CONTROL_KINDS = (HostKind.STATUS, HostKind.EXCHANGE_POLICIES)
+_FULL = encode_message(HostError("overloaded", "The connection has too many pending requests"))
 
 
 class Relay:
@@ -31,75 +26,91 @@ class Relay:
     def __init__(
         self,
         websocket: web.WebSocketResponse,
+        upstreams: Upstreams,
         max_pending_requests: int,
         vetoes: VetoRegistry,
         mark_active: Callable[[], None],
     ) -> None:
+        self._websocket = websocket
+        self._upstreams = upstreams
+        self._max_pending_requests = max_pending_requests
         self._vetoes = vetoes
         self._mark_active = mark_active
-        self._queued_bytes = 0
-        self._websocket = websocket
-        self._max_pending_requests = max_pending_requests
-        self._pending_count = 0
+        self._is_draining = False
+        self._pending_count = self._request_bytes = self._response_bytes = 0
         self._responses: asyncio.Queue[bytes | None] = asyncio.Queue()
-        self._connection = HostConnection(self._queue_response)
+        self._tasks: set[asyncio.Task[None]] = set()
 
-    async def run(self, address: str) -> None:
-        """Return when either side has closed."""
-        writer = asyncio.create_task(self._forward_responses())
+    async def run(self) -> None:
+        """Return when the client has closed, sent a malformed message or stopped reading."""
+        self._tasks.add(asyncio.create_task(self._forward_requests()))
+        self._tasks.add(asyncio.create_task(self._forward_responses()))
         try:
-            with contextlib.suppress(OSError):
-                await asyncio.wait_for(self._connection.connect(address), CONNECT_TIMEOUT_S)
-                await self._forward_requests()
+            await asyncio.wait([*self._tasks], return_when=asyncio.FIRST_COMPLETED)
         finally:
-            writer.cancel()
-            self._connection.close()
+            self._cancel_tasks()
 
     async def drain(self) -> None:
         """Refuse new requests, and close once the pending ones are answered."""
-        self._max_pending_requests = 0
-        while self._pending_count and self._connection.is_open:
+        self._is_draining = True
+        while self._pending_count and self._tasks:
             await asyncio.sleep(0.02)
-        self._connection.close()
+        self._responses.put_nowait(None)
+
+    def _cancel_tasks(self) -> None:
+        while self._tasks:
+            self._tasks.pop().cancel()
 
     async def _forward_requests(self) -> None:
-        async for message in self._websocket:
-            request = message.data
-            is_binary = message.type == WSMsgType.BINARY
-            if not is_binary or len(request) <= REQUEST_ID.size or request[0] not in CLIENT_KINDS:
-                return
-            self._mark_active()
-            if request[0] == HostKind.GET_VETOES:
-                member = request[1 + REQUEST_ID.size :].decode(errors="replace")
-                veto_list = self._vetoes.signed_lists.get(member)
-                await self._send_own_response(request, HostKind.RESPONSE, veto_list)
-                continue
-            if self._pending_count < self._max_pending_requests:
-                self._pending_count += 1
-                self._connection.send_frame(request[0], request[1:])
-                continue
-            limit = self._max_pending_requests
-            error = (
-                HostError("overloaded", f"The connection has max_pending_requests={limit}")
-                if limit
-                else HostError("unavailable", "The coordinator is stopping")
-            )
-            await self._send_own_response(request, HostKind.ERROR, error)
+        with contextlib.suppress(ProtocolError):
+            async for message in self._websocket:
+                if message.type != WSMsgType.BINARY:
+                    return
+                self._handle_request(message.data)
+                self._mark_active()
 
-    async def _send_own_response(self, request: bytes, kind: HostKind, message: object) -> None:
-        header = bytes([kind]) + request[1 : 1 + REQUEST_ID.size]
-        await self._websocket.send_bytes(header + encode_message(message))
+    def _handle_request(self, message: bytes) -> None:
+        request = decode_message(memoryview(message)[RELAY_HEADER_BYTES:], RelayRequest)
+        kind, payload, request_id = message[0], request.payload, message[1:RELAY_HEADER_BYTES]
+        respond = partial(self._queue_response, request_id, len(payload), time.monotonic())
+        upstream = self._upstreams.by_address.get(request.aggregator)
+        self._pending_count += 1
+        self._request_bytes += len(payload)
+        if kind == HostKind.PING:
+            respond(HostKind.RESPONSE, b"")
+        elif kind == HostKind.GET_VETOES:
+            veto_list = self._vetoes.signed_lists.get(payload.decode(errors="replace"))
+            respond(HostKind.RESPONSE, encode_message(veto_list))
+        elif upstream is None or self._is_draining:
+            respond(HostKind.ERROR, UNREACHABLE)
+        elif (
+            self._pending_count > self._max_pending_requests
+            or self._request_bytes > MAX_FRAME_BYTES
+        ):
+            respond(HostKind.ERROR, _FULL)
+        elif kind == HostKind.ENCRYPTED_REQUEST:
+            upstream.send_request(kind, payload, respond)
+        elif kind in _CONTROL_KINDS:
+            task = asyncio.create_task(upstream.send_control_request(kind, payload, respond))
+            self._tasks.add(task)
+            task.add_done_callback(self._tasks.discard)
+        else:
+            raise ProtocolError("unexpected_frame", f"kind={kind} is not a client's message")
 
-    def _queue_response(self, response: bytes | None) -> None:
-        self._responses.put_nowait(response)
-        self._queued_bytes += len(response or b"")
-        if self._queued_bytes > MAX_FRAME_BYTES:  # The client does not read.
-            self._connection.close()
+    def _queue_response(
+        self, request_id: bytes, request_size: int, received_at_s: float, kind: int, payload: bytes
+    ) -> None:
+        report = self._upstreams.health.report
+        body = encode_message(RelayResponse(received_at_s, time.monotonic(), report, payload))
+        self._responses.put_nowait(response := b"".join((bytes((kind,)), request_id, body)))
+        self._request_bytes -= request_size
+        self._response_bytes += len(response)
+        if self._response_bytes > MAX_FRAME_BYTES:
+            self._cancel_tasks()
 
     async def _forward_responses(self) -> None:
         with contextlib.suppress(OSError):
             while response := await self._responses.get():
                 await self._websocket.send_bytes(response)
                 self._pending_count -= 1
-                self._queued_bytes -= len(response)
-        await self._websocket.close()
+                self._response_bytes -= len(response)

@@ -29,7 +29,8 @@ from fedanswer.common.websocket_bridge import MAX_CHUNK_BYTES, bridge_stream
 from fedanswer.operator.coordinator.config import CoordinatorConfig
 from fedanswer.operator.coordinator.monitor import Monitor
 from fedanswer.operator.coordinator.proposals import ProposalRegistry
-from fedanswer.operator.coordinator.relay import CONNECT_TIMEOUT_S, Relay
+from fedanswer.operator.coordinator.relay import Relay
+from fedanswer.operator.coordinator.upstreams import CONNECT_TIMEOUT_S, Upstreams
 
 DRAIN_TIMEOUT_S = 3.0
 KEY_CREATION_TIMEOUT_S = 240.0
@@ -69,12 +70,13 @@ class Coordinator:
     def __init__(self, config: CoordinatorConfig) -> None:
         self._config = config
         self._monitor = Monitor(config)
+        self._upstreams = Upstreams(config.aggregator_addresses)
         self._relays: set[Relay] = set()
         self._vetoes = VetoRegistry()
         self._proposals = ProposalRegistry()
         self._tunnel_count = 0
         self._post_slots = asyncio.Semaphore(MAX_CONCURRENT_POSTS)
-        # A relay has a second descriptor, for its connection to the aggregator.
+        # A tunnel has a second descriptor, for its connection to the enclave.
         capacity = (get_descriptor_limit() - RESERVED_DESCRIPTORS) // 2
         self._pool = ConnectionPool(min(config.max_connections + MAX_HTTP_CONNECTIONS, capacity))
 
@@ -89,12 +91,14 @@ class Coordinator:
         log_event("listening", address=self._config.listen_address)
         poller = asyncio.create_task(self._monitor.poll_forever())
         ticker = asyncio.create_task(self._pool.tick_forever())
+        pinger = asyncio.create_task(self._upstreams.run_forever())
         await stop.wait()
         with contextlib.suppress(TimeoutError):
             async with asyncio.timeout(DRAIN_TIMEOUT_S):
                 await asyncio.gather(*(relay.drain() for relay in self._relays))
         poller.cancel()
         ticker.cancel()
+        pinger.cancel()
         listener.close()
         await runner.cleanup()
 
@@ -112,7 +116,6 @@ class Coordinator:
                 web.get("/healthz", self._get_health),
                 web.get("/readyz", self._get_readiness),
                 web.get("/metrics", make_aiohttp_handler(registry)),
-                web.get("/v1/aggregators", self._list_aggregators),
                 web.get("/v1/clock", self._get_clock),
                 web.get("/v1/directory", self._get_directory),
                 web.get("/v1/relay", self._open_relay),
@@ -147,9 +150,6 @@ class Coordinator:
         count = sum(entry.state == "ready" for entry in aggregators)
         return _respond_with_json({"ready_aggregator_count": count}, 200 if count else 503)
 
-    async def _list_aggregators(self, request: web.Request) -> web.Response:
-        return _respond_with_json(self._monitor.list_aggregators())
-
     async def _get_clock(self, request: web.Request) -> web.Response:
         """The common reference of load generators on different machines."""
         return _respond_with_json(time.monotonic())
@@ -162,19 +162,18 @@ class Coordinator:
         return _respond_with_json(self._monitor.build_directory(policy_version))
 
     async def _open_relay(self, request: web.Request) -> web.StreamResponse:
-        address = request.query.get("aggregator", "")
-        if address not in self._config.aggregator_addresses:
-            raise web.HTTPNotFound(text="aggregator is not a configured address")
         self._check_connection_count()
         websocket = web.WebSocketResponse(
             compress=False, max_msg_size=MAX_POLICY_MESSAGE_BYTES, timeout=1
         )
         await websocket.prepare(request)
         mark_active = partial(self._pool.mark_active, request.transport)
-        relay = Relay(websocket, self._config.max_pending_requests, self._vetoes, mark_active)
+        relay = Relay(
+            websocket, self._upstreams, self._config.max_pending_requests, self._vetoes, mark_active
+        )
         self._relays.add(relay)
         try:
-            await relay.run(address)
+            await relay.run()
         finally:
             self._relays.remove(relay)
         return websocket

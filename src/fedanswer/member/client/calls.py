@@ -1,0 +1,290 @@
+"""When a call is sent, sent again and refused. Sans-IO (journal/routing-model.md)."""
+
+import math
+from collections.abc import Callable
+from dataclasses import dataclass, field
+from enum import IntEnum, auto
+from random import Random
+
+from fedanswer.common.fair_queue import FairQueue
+from fedanswer.common.protocol.relay import AggregatorState
+from fedanswer.common.protocol.requests import NOT_HELD, OVERLOADED, Refusal
+from fedanswer.member.client.routes import TRANSIT_MARGIN_S, Route, RouteTable
+from fedanswer.member.client.throttle import Throttle
+
+TICK_INTERVAL_S = 0.05
+DEADLINE_S = 2.8
+MIN_ATTEMPT_S = 0.35
+MAX_CALLS_IN_FLIGHT = 512
+MAX_LOST_ATTEMPTS = 4  # Silos waive the charge of three repeats.
+RETRY_DELAY_S = 0.25  # On the same route.
+RETRY_TOKENS_PER_CALL = 0.25
+MAX_RETRY_TOKENS = 2 * MAX_CALLS_IN_FLIGHT
+
+TIMED_OUT = Refusal("unavailable", "No aggregator responded in time")
+DISCONNECTED = Refusal("unavailable", "None of the profile's coordinators is reachable")
+
+
+class Cause(IntEnum):
+    """Why an attempt failed. A call that fails reports the greatest cause that it met."""
+
+    NONE = 0
+    NOT_HELD = auto()  # The aggregator lacks the replies that a follow-up needs.
+    LOST = auto()  # No authentic response came back.
+    UNVERIFIED = auto()  # The aggregator's evidence or policy was rejected.
+    UNAVAILABLE = auto()  # The aggregator starts, stops or waits for a dependency.
+    LOCAL = auto()  # Any other refusal that another aggregator may not repeat.
+    BELOW_QUORUM = auto()
+    OVERLOADED = auto()
+    FINAL = auto()  # Every aggregator would refuse.
+
+
+_RETRYABLE_CAUSES = {
+    "unavailable": Cause.UNAVAILABLE,
+    "quorum_not_met": Cause.BELOW_QUORUM,
+    "overloaded": Cause.OVERLOADED,
+}
+
+
+def classify_refusal(refusal: Refusal) -> Cause:
+    """Return the cause of an authentic `refusal`."""
+    if not refusal.is_retryable:
+        return Cause.FINAL
+    cause = _RETRYABLE_CAUSES.get(refusal.code, Cause.LOCAL)
+    return Cause.NOT_HELD if refusal == NOT_HELD else cause
+
+
+@dataclass(slots=True, eq=False)
+class Call:
+    """One request of a caller.
+
+    A follow-up needs state that only one aggregator holds: `aggregator`, if known. It causes no
+    search, so the bound on calls in flight, the retry budget and throttling do not apply to it.
+    """
+
+    investigator: str
+    waits_for_all: bool = False
+    is_follow_up: bool = False
+    aggregator: str | None = None
+    deadline_s: float = 0.0
+    attempt: "Attempt | None" = None  # The one that is expected to be answered.
+    overdue_attempts: set["Attempt"] = field(default_factory=set)  # They still may be.
+    tried_at_s: dict[Route, float] = field(default_factory=dict)
+    refusing_aggregators: dict[str, Cause] = field(default_factory=dict)  # Never asked again.
+    lost_count: int = 0
+    cause: Cause = Cause.NONE
+    refusal: Refusal = TIMED_OUT
+
+
+@dataclass(slots=True, eq=False)
+class Attempt:
+    call: Call
+    route: Route
+    turn_ends_at_s: float
+    sent_at_s: float
+    is_sent: bool = False  # The aggregator may first have to be verified.
+    overdue_since_s: float = math.inf
+
+    def get_timeout_s(self, now_s: float) -> float:
+        """Return the aggregator's time, which leaves enough to save the answer and return it."""
+        return_s = MIN_ATTEMPT_S / 2 + self.route.coordinator.transit_s
+        return max(self.call.deadline_s - now_s - return_s, 0)
+
+    def record_send(self, now_s: float) -> None:
+        self.is_sent, self.sent_at_s, coordinator = True, now_s, self.route.coordinator
+        if not self.call.waits_for_all:
+            coordinator.silent_since_s = min(coordinator.silent_since_s, now_s)
+
+
+class CallScheduler:
+    """Calls `start_attempt` and `refuse_call`, which must not call back before they return."""
+
+    def __init__(
+        self,
+        table: RouteTable,
+        random: Random,
+        start_attempt: Callable[[Attempt], None],
+        refuse_call: Callable[[Call, Refusal], None],
+    ) -> None:
+        self._table = table
+        self._random = random
+        self._start_attempt = start_attempt
+        self._refuse_call = refuse_call
+        self._throttle = Throttle()
+        self._held: FairQueue[Call] = FairQueue()
+        self._started: dict[Call, None] = {}  # An ordered set, so the oldest retry first.
+        self._in_flight_count = 0
+        self._retry_tokens: float = MAX_RETRY_TOKENS
+        self._outage_refusal = TIMED_OUT
+
+    def get_oldest_start_s(self) -> float:
+        return next((call.deadline_s - DEADLINE_S for call in self._started), math.inf)
+
+    def add_call(self, call: Call, now_s: float) -> None:
+        call.deadline_s = now_s + DEADLINE_S
+        self._throttle.decay_counts(now_s)
+        is_full = self._in_flight_count >= MAX_CALLS_IN_FLIGHT
+        if call.is_follow_up:
+            self._start_call(call, now_s)
+        elif self._is_throttled(call.investigator, is_full):
+            self._fail_call(call, OVERLOADED, now_s)
+        elif is_full:
+            call.refusal = OVERLOADED
+            self._held.add_item(call, (call.investigator,))
+        else:
+            self._start_call(call, now_s)
+
+    def remove_call(self, call: Call, now_s: float) -> None:
+        """Forget a call that was answered or cancelled."""
+        if call in self._started:
+            self._throttle.record_outcome(call.investigator, is_overloaded=False)
+        self._forget_call(call)
+        self._start_held_calls(now_s)
+
+    def handle_failure(
+        self, attempt: Attempt, cause: Cause, refusal: Refusal, now_s: float
+    ) -> None:
+        if attempt.call in self._started:
+            attempt.call.overdue_attempts.discard(attempt)
+            self._record_failure(attempt, cause, refusal, now_s)
+            self._update_call(attempt.call, now_s)
+            self._start_held_calls(now_s)
+
+    def handle_tick(self, now_s: float) -> None:
+        """Call it every TICK_INTERVAL_S while there are calls, and when a coordinator connects."""
+        for call in list(self._started):
+            if not call.attempt or now_s - call.attempt.sent_at_s > 2 * TRANSIT_MARGIN_S:
+                self._update_call(call, now_s)
+        self._start_held_calls(now_s)
+
+    def _is_throttled(self, investigator: str, is_full: bool) -> bool:
+        """Holding calls smooths a burst, but in overload it only uses up their time."""
+        if is_full:
+            return self._throttle.was_refused(investigator)
+        probability = self._throttle.get_send_probability(investigator)
+        return self._random.random() > probability and self._is_congested()
+
+    def _is_congested(self) -> bool:
+        states = (route.state for route in self._table.routes)
+        return bool(self._held) or AggregatorState.CONGESTED in states
+
+    def _start_held_calls(self, now_s: float) -> None:
+        while self._held:
+            if (oldest := next(iter(self._held))).deadline_s - now_s < 2 * MIN_ATTEMPT_S:
+                self._fail_call(oldest, OVERLOADED, now_s)
+            elif self._in_flight_count < MAX_CALLS_IN_FLIGHT:
+                self._start_call(self._held.pop_next(), now_s)
+            else:
+                break
+
+    def _start_call(self, call: Call, now_s: float) -> None:
+        self._started[call] = None
+        self._in_flight_count += not call.is_follow_up
+        self._retry_tokens = min(self._retry_tokens + RETRY_TOKENS_PER_CALL, MAX_RETRY_TOKENS)
+        self._update_call(call, now_s)
+
+    def _forget_call(self, call: Call) -> None:
+        if call in self._started:
+            del self._started[call]
+            self._in_flight_count -= not call.is_follow_up
+        elif call in self._held:
+            self._held.remove_item(call)
+        call.attempt = None
+
+    def _fail_call(self, call: Call, refusal: Refusal, now_s: float) -> None:
+        if not self._table.routes and call.cause <= Cause.LOST:
+            refusal = DISCONNECTED
+        elif refusal.code == "overloaded":
+            self._throttle.record_outcome(call.investigator, is_overloaded=True)
+            is_serving = any(route.is_serving(now_s) for route in self._table.routes)
+            # An outage fills every queue at any load.
+            if not is_serving or self._table.get_newest_report().has_recent_outage:
+                refusal = self._outage_refusal
+        self._forget_call(call)
+        self._refuse_call(call, refusal)
+
+    def _record_failure(
+        self, attempt: Attempt, cause: Cause, refusal: Refusal, now_s: float
+    ) -> None:
+        call, route = attempt.call, attempt.route
+        if attempt is call.attempt:
+            call.attempt = None
+            call.lost_count += cause is Cause.LOST and attempt.is_sent
+        if cause > call.cause:
+            call.cause, call.refusal = cause, refusal
+        if cause > Cause.UNAVAILABLE or cause is Cause.NOT_HELD:
+            call.refusing_aggregators[route.aggregator] = cause
+        if cause in (Cause.UNAVAILABLE, Cause.BELOW_QUORUM):
+            self._outage_refusal = refusal
+        # A failure that the report explains needs no breaker, because reports show its end too.
+        if Cause.LOST <= cause < Cause.OVERLOADED and route.state <= AggregatorState.SLOW:
+            route.breaker.record_failure(now_s)
+
+    def _update_call(self, call: Call, now_s: float) -> None:
+        """Keep waiting, start another attempt, or refuse the call."""
+        if (attempt := call.attempt) and self._is_lost(attempt, now_s):
+            call.overdue_attempts.add(attempt)
+            self._record_failure(attempt, Cause.LOST, call.refusal, now_s)
+        has_time = call.deadline_s - now_s > MIN_ATTEMPT_S
+        if not call.attempt and has_time and (routes := self._list_candidates(call, now_s)):
+            self._retry_tokens -= bool(call.tried_at_s) and not call.is_follow_up
+            route, turn_ends_at_s = self._table.choose_route(routes, call.tried_at_s, now_s)
+            call.tried_at_s[route] = now_s
+            call.attempt = Attempt(call, route, turn_ends_at_s, now_s)
+            self._start_attempt(call.attempt)
+        elif now_s >= call.deadline_s or not self._can_succeed(call, has_time):
+            is_queued = call.cause <= Cause.LOST and self._is_congested()
+            self._fail_call(call, OVERLOADED if is_queued else call.refusal, now_s)
+
+    def _is_lost(self, attempt: Attempt, now_s: float) -> bool:
+        """A report can overtake a response through another coordinator, so both get a margin."""
+        if self._table.is_overdue(
+            attempt.route, attempt.sent_at_s, attempt.call.waits_for_all, now_s
+        ):
+            attempt.overdue_since_s = min(attempt.overdue_since_s, now_s)
+        else:
+            attempt.overdue_since_s = math.inf
+        return now_s - attempt.overdue_since_s >= TRANSIT_MARGIN_S
+
+    def _can_succeed(self, call: Call, has_time: bool) -> bool:
+        if call.cause is Cause.FINAL:
+            return False
+        if call.attempt or not call.cause or (call.overdue_attempts and not call.is_follow_up):
+            return True
+        if call.cause is Cause.OVERLOADED or not has_time:
+            return False
+        # Once an aggregator has refused for good, only one that is alive is worth a wait.
+        return not (call.refusing_aggregators or call.is_follow_up) or any(
+            call.aggregator in (None, each) and each not in call.refusing_aggregators
+            for each in self._table.list_live_aggregators()
+        )
+
+    def _list_candidates(self, call: Call, now_s: float) -> list[Route]:
+        if not (call.tried_at_s or call.aggregator):
+            return self._table.routes
+        tokens = MAX_RETRY_TOKENS if call.is_follow_up else self._retry_tokens
+        overloaded_count = [*call.refusing_aggregators.values()].count(Cause.OVERLOADED)
+        is_exhausted = call.lost_count >= MAX_LOST_ATTEMPTS or overloaded_count > 1 or tokens < 1
+        if is_exhausted or call.cause is Cause.FINAL:
+            return []
+        tried_aggregators = {route.aggregator for route in call.tried_at_s}
+
+        def is_candidate(route: Route) -> bool:
+            if route.is_serving(now_s):
+                is_rested = now_s - call.tried_at_s.get(route, -math.inf) > RETRY_DELAY_S
+                return is_rested and not (
+                    call.refusing_aggregators
+                    and not call.is_follow_up
+                    and route.state > AggregatorState.PARTIAL
+                )
+            # It refuses a question at once and names the cause, and may still serve a fetch.
+            is_new = route.aggregator not in tried_aggregators and tokens > MAX_RETRY_TOKENS / 2
+            return is_new and (route.state is AggregatorState.UNAVAILABLE or bool(call.aggregator))
+
+        return [
+            route
+            for route in self._table.routes
+            if call.aggregator in (None, route.aggregator)
+            and route.aggregator not in call.refusing_aggregators
+            and is_candidate(route)
+        ]

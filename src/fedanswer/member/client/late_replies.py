@@ -1,0 +1,60 @@
+"""Complete an answer with late replies, by asking again if their aggregator has died."""
+
+import asyncio
+import time
+from collections import OrderedDict
+from collections.abc import Awaitable, Callable
+from dataclasses import dataclass, field
+
+from msgspec.structs import replace
+
+from fedanswer.common.errors import RefusalError
+from fedanswer.common.protocol.answer import Answer
+from fedanswer.common.protocol.requests import LATE_REPLY_RETENTION_S, Ask, Operation, WaitForMissed
+
+# Takes the operation, the investigator, and the only aggregator that can serve it, if one is known.
+RequestAnswer = Callable[[Operation, str, str | None], Awaitable[Answer]]
+
+
+@dataclass(slots=True, repr=False)
+class _IncompleteCall:
+    ask: Ask
+    aggregator: str
+    expires_at_s: float
+    lock: asyncio.Lock = field(default_factory=asyncio.Lock)
+    repeat: Answer | None = None
+
+
+class IncompleteCalls:
+    """The calls of the last LATE_REPLY_RETENTION_S whose missed silos could still reply."""
+
+    def __init__(self, request_answer: RequestAnswer) -> None:
+        self._request_answer = request_answer
+        self._calls: OrderedDict[str, _IncompleteCall] = OrderedDict()  # By answer ID.
+
+    def add_call(self, answer_id: str, ask: Ask, aggregator: str) -> None:
+        self._remove_expired()
+        expires_at_s = time.monotonic() + LATE_REPLY_RETENTION_S
+        self._calls.setdefault(answer_id, _IncompleteCall(ask, aggregator, expires_at_s))
+
+    async def complete_answer(
+        self, first: Answer, operation: WaitForMissed, investigator: str
+    ) -> Answer:
+        """A repeat has the call's ID, so silos do not charge it. It never depends on a match."""
+        self._remove_expired()
+        call = self._calls.get(first.id)
+        try:
+            return await self._request_answer(
+                operation, investigator, call.aggregator if call else None
+            )
+        except RefusalError as error:
+            if not call or error.code != "unavailable" or investigator != first.audit.investigator:
+                raise
+        async with call.lock:
+            ask = replace(call.ask, wait_for_all=True, previous_answer_id=first.id)
+            call.repeat = call.repeat or await self._request_answer(ask, investigator, None)
+        return call.repeat
+
+    def _remove_expired(self) -> None:
+        while self._calls and next(iter(self._calls.values())).expires_at_s < time.monotonic():
+            self._calls.popitem(last=False)

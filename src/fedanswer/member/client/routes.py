@@ -1,0 +1,175 @@
+"""What a client knows of its routes, and which one a request takes. Sans-IO."""
+
+import math
+from collections import deque
+from collections.abc import Collection, Container, Iterable, Sequence
+from dataclasses import dataclass, field
+
+from fedanswer.common.circuit_breaker import CircuitBreaker
+from fedanswer.common.protocol.fanout import MAX_BATCH_QUERIES
+from fedanswer.common.protocol.relay import AggregatorState, HealthReport, RelayResponse
+from fedanswer.common.protocol.requests import TURN_S
+
+MIN_PING_INTERVAL_S = 1.0  # Over all coordinators.
+KEEPALIVE_INTERVAL_S = 5.0
+SILENCE_S = 0.4
+TRANSIT_MARGIN_S = 0.1
+SLOW_TRANSIT_EXCESS_S = 0.01  # Beyond twice that of the fastest coordinator.
+
+
+@dataclass(slots=True, eq=False)
+class Coordinator:
+    """Times are on the client's clock."""
+
+    url: str
+    routes: list["Route"] = field(default_factory=list)  # Empty while it is disconnected.
+    report: HealthReport = field(default_factory=lambda: HealthReport(0, {}))
+    heard_at_s: float = -math.inf
+    pinged_at_s: float = math.inf  # Finite while a ping is outstanding.
+    silent_since_s: float = math.inf  # The first request since `heard_at_s`.
+    transit_s: float = 0.0  # The mean round trip, without the time that aggregators work.
+    # These include the one-way delay, so that near and far clients' turns arrive together.
+    clock_offsets_s: deque[float] = field(default_factory=lambda: deque(maxlen=16))
+
+    def is_silent(self, now_s: float) -> bool:
+        return now_s - max(self.pinged_at_s, self.heard_at_s) > SILENCE_S
+
+
+@dataclass(slots=True, eq=False)
+class Route:
+    """One path through a coordinator to an aggregator."""
+
+    coordinator: Coordinator
+    aggregator: str
+    breaker: CircuitBreaker = field(default_factory=CircuitBreaker)
+
+    @property
+    def state(self) -> AggregatorState:
+        report = self.coordinator.report.aggregators.get(self.aggregator)
+        return report.state if report else AggregatorState.DOWN
+
+    def is_serving(self, now_s: float) -> bool:
+        return self.state <= AggregatorState.SLOW and not self.coordinator.is_silent(now_s)
+
+
+class RouteTable:
+    """Clients that hold the same report choose the same aggregator at the same time."""
+
+    def __init__(self, coordinator_urls: Iterable[str], verified: Container[str]) -> None:
+        self.coordinators = list(map(Coordinator, coordinator_urls))  # The first is preferred.
+        self.routes: list[Route] = []
+        self._verified = verified  # The aggregators that a request can be encrypted to.
+        self._pinged_at_s = -math.inf
+        self._turn = self._turn_call_count = 0
+
+    def record_response(
+        self, coordinator: Coordinator, response: RelayResponse, sent_at_s: float, now_s: float
+    ) -> None:
+        self._set_report(coordinator, response.report)
+        coordinator.heard_at_s, coordinator.silent_since_s = now_s, math.inf
+        coordinator.clock_offsets_s.append(response.received_at_s - sent_at_s)
+        transit_s = max(now_s - sent_at_s - (response.responded_at_s - response.received_at_s), 0)
+        weight = 1 / min(len(coordinator.clock_offsets_s), 4)
+        coordinator.transit_s += weight * (transit_s - coordinator.transit_s)
+
+    def record_pong(self, coordinator: Coordinator, response: RelayResponse, now_s: float) -> None:
+        self.record_response(coordinator, response, coordinator.pinged_at_s, now_s)
+        coordinator.pinged_at_s = math.inf
+
+    def record_disconnection(self, coordinator: Coordinator) -> None:
+        self._set_report(coordinator, HealthReport(0, {}))
+        coordinator.heard_at_s, coordinator.pinged_at_s = -math.inf, math.inf
+        coordinator.clock_offsets_s.clear()
+
+    def record_clock_stop(self, stopped_s: float) -> None:
+        for offsets_s in (each.clock_offsets_s for each in self.coordinators):
+            offsets_s.extend([offsets_s.popleft() + stopped_s for _ in range(len(offsets_s))])
+
+    def start_ping(self, waiting_since_s: float, now_s: float) -> Coordinator | None:
+        """Return the coordinator to ping now, if any. The oldest attempt left at `waiting_since_s`.
+
+        The one that has been quiet longest is asked, so no coordinator alone vouches for itself.
+        """
+        connected = [each for each in self.coordinators if each.routes]
+        idle = [each for each in connected if each.pinged_at_s == math.inf]
+        if not idle or now_s - self._pinged_at_s < MIN_PING_INTERVAL_S:
+            return None
+        chosen = min(idle, key=lambda each: each.heard_at_s)
+        is_needed = now_s - max(waiting_since_s, chosen.heard_at_s) > SILENCE_S
+        if not is_needed and now_s - chosen.heard_at_s < KEEPALIVE_INTERVAL_S:
+            return None
+        chosen.pinged_at_s = self._pinged_at_s = now_s
+        return chosen
+
+    def get_newest_report(self) -> HealthReport:
+        return max(self.coordinators, key=lambda each: each.heard_at_s).report
+
+    def list_live_aggregators(self) -> list[str]:
+        reports = self.get_newest_report().aggregators
+        return [address for address, each in reports.items() if each.state < AggregatorState.DOWN]
+
+    def is_overdue(self, route: Route, sent_at_s: float, waits_for_all: bool, now_s: float) -> bool:
+        """Whether the response should be here by now. Time spent waiting for silos never counts."""
+        return route.coordinator.is_silent(now_s) or any(
+            sent_at_s + min(each.clock_offsets_s) + TRANSIT_MARGIN_S
+            < report.settled_until_s[waits_for_all]
+            for each in self.coordinators
+            if (report := each.report.aggregators.get(route.aggregator))
+        )
+
+    def choose_route(
+        self, candidates: Sequence[Route], tried: Collection[Route], now_s: float
+    ) -> tuple[Route, float]:
+        """Return the route for a call that has already used `tried`, and the end of its turn."""
+        fastest_s = min(each.transit_s for each in self.coordinators if each.routes)
+        # Either end of a failed route may be at fault, so a retry avoids both.
+        tried_aggregators = [route.aggregator for route in tried]
+        penalties = {
+            each: (
+                each.is_silent(now_s),
+                now_s - each.silent_since_s > SILENCE_S,
+                sum(route.coordinator is each for route in tried),
+                each.transit_s > 2 * fastest_s + SLOW_TRANSIT_EXCESS_S,
+            )
+            for each in self.coordinators
+        }
+        ranks = [
+            (
+                max(state := route.state, AggregatorState.SLOW),
+                penalties[route.coordinator],
+                route.aggregator in tried_aggregators,
+                now_s < route.breaker.open_until_s,
+                state,
+            )
+            for route in candidates
+        ]
+        coordinator = candidates[ranks.index(best_rank := min(ranks))].coordinator
+        best = [
+            route
+            for route, rank in zip(candidates, ranks, strict=True)
+            if rank == best_rank and route.coordinator is coordinator
+        ]
+        offset_s = min(coordinator.clock_offsets_s) + coordinator.report.turn_offset_s
+        turn = int((now_s + offset_s) // TURN_S)
+        self._turn_call_count = self._turn_call_count + 1 if turn == self._turn else 0
+        self._turn = turn
+        # The rest of a large burst goes to the next aggregators.
+        chosen = _get_scheduled_route(best, turn + self._turn_call_count // MAX_BATCH_QUERIES)
+        if chosen.aggregator not in self._verified and self._turn_call_count < MAX_BATCH_QUERIES:
+            # Verifying takes a round trip, and a request that misses its turn costs a whole batch.
+            turn = int((now_s + offset_s + coordinator.transit_s) / TURN_S + 0.5)
+            chosen = _get_scheduled_route(best, turn)
+        return chosen, (turn + 1) * TURN_S - offset_s
+
+    def _set_report(self, coordinator: Coordinator, report: HealthReport) -> None:
+        if report.aggregators.keys() != coordinator.report.aggregators.keys():
+            coordinator.routes = [Route(coordinator, address) for address in report.aggregators]
+            self.routes = [route for each in self.coordinators for route in each.routes]
+        coordinator.report = report
+
+
+def _get_scheduled_route(routes: Sequence[Route], turn: int) -> Route:
+    """`routes` keep their own turns, and share those of the aggregators that are passed over."""
+    schedule = routes[0].coordinator.routes
+    cycle, index = divmod(turn, len(schedule))
+    return schedule[index] if schedule[index] in routes else routes[(cycle + index) % len(routes)]

@@ -1,0 +1,131 @@
+"""Grade the aggregators by their pings, and by comparison with each other. Sans-IO."""
+
+import math
+from collections import deque
+from collections.abc import Iterable, Mapping
+from random import Random
+from statistics import median_low
+
+from fedanswer.common.circuit_breaker import CircuitBreaker
+from fedanswer.common.protocol.host import Health
+from fedanswer.common.protocol.relay import AggregatorReport, AggregatorState, HealthReport
+
+PING_INTERVAL_S = 0.1
+SAMPLE_COUNT = 32
+SHORT_WAIT_S = 0.3
+# Beyond three times the median round trip: of the mean for SLOW, and of a single ping for SUSPECT.
+SLOW_EXCESS_S, SUSPECT_EXCESS_S = 0.02, 0.15
+DOWN_TIMEOUT_S = 0.75
+OUTAGE_BACKLOG_S = 5.0
+# On a large roster some link is always down, and that must not send all load to one aggregator.
+UNREACHABLE_SHARE_MARGIN = 0.005
+
+
+def sample_ping_interval_s(random: Random) -> float:
+    """A fixed interval could always meet a throttled process in the slice in which it runs."""
+    return PING_INTERVAL_S * random.uniform(0.5, 1.5)
+
+
+class PingHistory:
+    """What a coordinator knows of one aggregator. At most one ping is outstanding."""
+
+    def __init__(self) -> None:
+        self.health: Health | None = None  # None while disconnected.
+        self.sampled_at_s = 0.0  # `health` is no older.
+        self.pinged_at_s = math.inf  # Finite while a ping is outstanding.
+        self.round_trip_s = 0.0  # The mean.
+        self.round_trips_s: deque[float] = deque(maxlen=SAMPLE_COUNT)
+        self.clock_offsets_s: deque[float] = deque(maxlen=SAMPLE_COUNT)
+        self.breaker = CircuitBreaker()
+
+    def record_health(self, health: Health, now_s: float) -> None:
+        self.health, self.sampled_at_s, self.pinged_at_s = health, self.pinged_at_s, math.inf
+        self.clock_offsets_s.append(health.time_s - self.sampled_at_s)
+        self.round_trips_s.append(sample_s := now_s - self.sampled_at_s)
+        # A single pause must not raise the mean to that of a slow machine.
+        self.round_trip_s += min(sample_s - self.round_trip_s, PING_INTERVAL_S) / 8
+
+    def record_disconnection(self) -> None:
+        self.health, self.pinged_at_s = None, math.inf
+
+
+class HealthTracker:
+    """`report` is what clients receive. Call `update_report` once every PING_INTERVAL_S."""
+
+    def __init__(self, addresses: Iterable[str]) -> None:
+        self.histories = {address: PingHistory() for address in sorted(addresses)}
+        self._has_served = False
+        self._outage_at_s = -math.inf
+        self.update_report(0.0)
+
+    @property
+    def needs_probe(self) -> bool:
+        """Whether idle aggregators should test their links, to tell slow silos from a partition."""
+        return any(each.health and each.health.is_stalled for each in self.histories.values())
+
+    def update_report(self, now_s: float) -> None:
+        live = {
+            each: each.health
+            for each in self.histories.values()
+            if each.health and now_s - each.pinged_at_s < DOWN_TIMEOUT_S
+        }
+        states = _grade_aggregators(live, now_s) if live else {}
+        if 2 * sum(state <= AggregatorState.SLOW for state in states.values()) > len(
+            self.histories
+        ):
+            self._has_served = True
+        elif self._has_served:
+            self._outage_at_s = now_s
+        is_service_prompt = (
+            median_low([h.oldest_ages_s[0] for h in live.values()] or [0]) < SHORT_WAIT_S
+        )
+        reports = {}
+        for address, each in self.histories.items():
+            state, ordinary_s, waiting_s = states.get(each, AggregatorState.DOWN), now_s, now_s
+            if (health := live.get(each)) and health.can_finish:
+                # An age omits the time that its request waited in the connection.
+                sampled_at_s = each.sampled_at_s - min(max(each.round_trips_s), DOWN_TIMEOUT_S)
+                if state is not AggregatorState.SUSPECT:
+                    ordinary_s = sampled_at_s - health.oldest_ages_s[0]
+                if state is AggregatorState.SLOW and is_service_prompt:
+                    ordinary_s = max(ordinary_s, now_s - SHORT_WAIT_S)
+                # A short silence must not repeat every call that waits for a paused silo.
+                if state is not AggregatorState.SUSPECT or not health.is_stalled:
+                    waiting_s = sampled_at_s - health.oldest_ages_s[1]
+            reports[address] = AggregatorReport(state, (ordinary_s, waiting_s))
+        offset_s = median_low([min(each.clock_offsets_s) for each in live] or [0.0])
+        self.report = HealthReport(offset_s, reports, now_s < self._outage_at_s + OUTAGE_BACKLOG_S)
+
+
+def _grade_aggregators(
+    live: Mapping[PingHistory, Health], now_s: float
+) -> dict[PingHistory, AggregatorState]:
+    usual_s = 3 * median_low(max(each.round_trip_s, now_s - each.pinged_at_s) for each in live)
+    for each in live:
+        if each.round_trip_s > usual_s + SLOW_EXCESS_S:
+            each.breaker.record_failure(now_s)
+    # Load makes any aggregator slower than an idle one, so only a minority can be passed over.
+    slowest = sorted(live, key=lambda each: -each.breaker.open_until_s)[: (len(live) - 1) // 2]
+    least_unreachable = min(health.unreachable_share for health in live.values())
+    are_silos_responsive = any(
+        health.has_heard_quorum and not health.is_stalled and health.oldest_ages_s[0] < SHORT_WAIT_S
+        for health in live.values()
+    )
+
+    def grade_aggregator(each: PingHistory, health: Health) -> AggregatorState:
+        if now_s - each.pinged_at_s > usual_s + SUSPECT_EXCESS_S + health.oldest_ages_s[0]:
+            return AggregatorState.SUSPECT
+        if health.is_stalled and are_silos_responsive:
+            return AggregatorState.SUSPECT
+        if not (health.is_accepting and health.can_finish):
+            return AggregatorState.UNAVAILABLE
+        if health.is_stalled and not health.has_heard_quorum:
+            return AggregatorState.STALLED
+        if each in slowest and now_s < each.breaker.open_until_s:
+            return AggregatorState.SLOW
+        if health.queue_wait_s > SHORT_WAIT_S:
+            return AggregatorState.CONGESTED
+        is_partial = health.unreachable_share > least_unreachable + UNREACHABLE_SHARE_MARGIN
+        return AggregatorState.PARTIAL if is_partial else AggregatorState.READY
+
+    return {each: grade_aggregator(each, health) for each, health in live.items()}

@@ -1,0 +1,112 @@
+"""The coordinator's one connection to each aggregator, which all clients share."""
+
+import asyncio
+import contextlib
+import itertools
+import math
+import time
+from collections.abc import Callable, Iterable
+from random import Random
+
+from fedanswer.common.errors import FedanswerError
+from fedanswer.common.protocol.encoding import Buffer, decode_message, encode_message
+from fedanswer.common.protocol.framing import MAX_FRAME_BYTES
+from fedanswer.common.protocol.host import REQUEST_ID, Health, HostError, HostKind
+from fedanswer.common.protocol.host_client import HostConnection, call_enclave
+from fedanswer.common.protocol.relay import RELAY_HEADER_BYTES
+from fedanswer.operator.coordinator.health import (
+    PING_INTERVAL_S,
+    HealthTracker,
+    PingHistory,
+    sample_ping_interval_s,
+)
+
+CONNECT_TIMEOUT_S = 2.0
+RESPONSE_TIMEOUT_S = 10.0
+MAX_CONTROL_CONNECTIONS = 8  # To each aggregator.
+UNREACHABLE = encode_message(HostError("unavailable", "The aggregator is unreachable"))
+
+Respond = Callable[[int, bytes], None]  # Takes the kind and the payload of a response.
+
+
+class Upstream:
+    """Pings share the connection with requests, so their round trip includes its backlog."""
+
+    def __init__(self, address: str, history: PingHistory) -> None:
+        self._history = history
+        self._address = address
+        self._connection = HostConnection(self._handle_message)
+        self._request_ids = itertools.count()
+        self._pending: dict[bytes, Respond] = {}
+        self._control_slots = asyncio.Semaphore(MAX_CONTROL_CONNECTIONS)
+
+    async def reconnect_forever(self) -> None:
+        while True:
+            self._connection = HostConnection(self._handle_message)
+            with contextlib.suppress(OSError), contextlib.closing(self._connection):
+                async with asyncio.timeout(CONNECT_TIMEOUT_S):
+                    await self._connection.connect(self._address)
+                await self._connection.closed.wait()
+            await asyncio.sleep(PING_INTERVAL_S)
+
+    def send_ping(self, is_probe: bool, now_s: float) -> None:
+        if now_s - self._history.pinged_at_s > RESPONSE_TIMEOUT_S:
+            self._connection.close()
+        elif self._connection.is_open and self._history.pinged_at_s == math.inf:
+            self._history.pinged_at_s = now_s
+            self.send_request(HostKind.PING, bytes(is_probe), self._handle_pong)
+
+    def send_request(self, kind: int, payload: Buffer, respond: Respond) -> None:
+        """Call `respond` exactly once."""
+        if self._connection.is_open and self._connection.queued_bytes < MAX_FRAME_BYTES:
+            request_id = REQUEST_ID.pack(next(self._request_ids))
+            self._pending[request_id] = respond
+            self._connection.send_frame(kind, request_id + payload)
+        else:
+            respond(HostKind.ERROR, UNREACHABLE)
+
+    async def send_control_request(self, kind: int, payload: bytes, respond: Respond) -> None:
+        """Use a new connection: anyone may ask for these responses, which can be large."""
+        try:
+            async with self._control_slots:
+                response = await call_enclave(
+                    self._address, HostKind(kind), payload, RESPONSE_TIMEOUT_S
+                )
+        except FedanswerError as error:
+            respond(HostKind.ERROR, encode_message(HostError(error.code, error.message)))
+        else:
+            respond(HostKind.RESPONSE, response)
+
+    def _handle_pong(self, kind: int, payload: bytes) -> None:
+        if kind == HostKind.RESPONSE:
+            self._history.record_health(decode_message(payload, Health), time.monotonic())
+        else:
+            self._connection.close()
+
+    def _handle_message(self, message: bytes | None) -> None:
+        if message is None:
+            self._history.record_disconnection()
+            while self._pending:
+                self._pending.popitem()[1](HostKind.ERROR, UNREACHABLE)
+        elif respond := self._pending.pop(message[1:RELAY_HEADER_BYTES], None):
+            respond(message[0], message[RELAY_HEADER_BYTES:])
+
+
+class Upstreams:
+    """Pings every aggregator, however many clients there are."""
+
+    def __init__(self, addresses: Iterable[str]) -> None:
+        self.health = HealthTracker(addresses)
+        self.by_address = {item[0]: Upstream(*item) for item in self.health.histories.items()}
+
+    async def run_forever(self) -> None:
+        random = Random()
+        async with asyncio.TaskGroup() as tasks:
+            for upstream in self.by_address.values():
+                tasks.create_task(upstream.reconnect_forever())
+            while True:
+                await asyncio.sleep(sample_ping_interval_s(random))
+                self.health.update_report(now_s := time.monotonic())
+                is_probe = self.health.needs_probe
+                for upstream in self.by_address.values():
+                    upstream.send_ping(is_probe, now_s)

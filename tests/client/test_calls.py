@@ -1,0 +1,225 @@
+from collections import Counter, deque
+from random import Random
+
+import pytest
+
+from fedanswer.common.protocol.relay import AggregatorReport, HealthReport, RelayResponse
+from fedanswer.common.protocol.relay import AggregatorState as State
+from fedanswer.common.protocol.requests import NOT_HELD, OVERLOADED, TURN_S, Refusal
+from fedanswer.member.client import calls
+from fedanswer.member.client.calls import Call, CallScheduler, Cause, classify_refusal
+from fedanswer.member.client.routes import RouteTable
+
+UNAVAILABLE = Refusal("unavailable", "Starting", is_retryable=True)
+BELOW_QUORUM = Refusal("quorum_not_met", "", is_retryable=True)
+
+
+class Harness:
+    """A client of two coordinators and the aggregators a, b and c."""
+
+    def __init__(self):
+        self.now_s, self.attempts, self.refused, self.ping_count = 0.0, deque(), [], 0
+        self.states, self.settled_until_s = dict.fromkeys("abc", State.READY), -1.0
+        self.table = RouteTable(["first", "second"], "abc")
+        self.scheduler = CallScheduler(
+            self.table, Random(0), self.attempts.append, self.record_refusal
+        )
+        self.send_reports()
+
+    def record_refusal(self, call, refusal):
+        latency_s = self.now_s - call.deadline_s + calls.DEADLINE_S
+        self.refused.append((call.investigator, refusal.code, latency_s))
+
+    def create_response(self):
+        times_s = self.settled_until_s, self.settled_until_s
+        reports = {name: AggregatorReport(state, times_s) for name, state in self.states.items()}
+        return RelayResponse(self.now_s, self.now_s, HealthReport(0, reports), b"")
+
+    def send_reports(self, **states):
+        self.states.update(states)
+        for coordinator in self.table.coordinators:
+            self.table.record_response(coordinator, self.create_response(), self.now_s, self.now_s)
+
+    def add_calls(self, count, investigator="alice"):
+        for _ in range(count):
+            self.scheduler.add_call(Call(investigator), self.now_s)
+
+    def advance_time(self, duration_s):
+        for _ in range(round(duration_s / calls.TICK_INTERVAL_S)):
+            self.now_s += calls.TICK_INTERVAL_S
+            self.scheduler.handle_tick(self.now_s)
+            if pinged := self.table.start_ping(self.scheduler.get_oldest_start_s(), self.now_s):
+                self.ping_count += 1
+                self.table.record_pong(pinged, self.create_response(), self.now_s)
+
+    def answer_attempts(self, count):
+        for _ in range(min(count, len(self.attempts))):
+            self.scheduler.remove_call(self.attempts.popleft().call, self.now_s)
+
+    def refuse_attempts(self, refusal, **refusals):
+        """Refuse until no attempt is left, and return the aggregators that were asked."""
+        aggregators = []
+        while self.attempts:
+            aggregators.append((attempt := self.attempts.pop()).route.aggregator)
+            chosen = refusals.get(aggregators[-1], refusal)
+            self.scheduler.handle_failure(attempt, classify_refusal(chosen), chosen, self.now_s)
+        return aggregators
+
+    def list_turns(self):
+        times_s = [self.now_s + (turn + 0.5) * TURN_S for turn in range(6)]
+        return "".join(
+            self.table.choose_route(self.table.routes, (), s)[0].aggregator for s in times_s
+        )
+
+
+@pytest.fixture
+def harness():
+    return Harness()
+
+
+def test_fixed_set_of_callers_within_the_deadline_is_never_refused(harness):
+    harness.add_calls(3000)
+    for _ in range(200):
+        assert len(harness.attempts) == calls.MAX_CALLS_IN_FLIGHT
+        harness.advance_time(calls.TICK_INTERVAL_S)
+        harness.answer_attempts(75)
+        harness.add_calls(75)
+    assert harness.refused == []
+
+
+def test_overload_promptly_refuses_only_the_investigator_who_causes_it(harness):
+    for _ in range(200):
+        harness.add_calls(90)
+        harness.add_calls(2, "bob")
+        harness.advance_time(calls.TICK_INTERVAL_S)
+        harness.answer_attempts(60)
+    assert {each[:2] for each in harness.refused} == {("alice", "overloaded")}
+    assert max(latency_s for *_, latency_s in harness.refused) < 3
+    assert len(harness.refused) > 0.8 * 200 * 32
+
+
+@pytest.mark.parametrize("state", [*State][1:])
+def test_others_share_the_turns_of_a_degraded_aggregator_until_it_recovers(harness, state):
+    harness.send_reports(c=state)
+    assert harness.list_turns() == "abaabb"
+    harness.send_reports(c=State.READY)
+    assert harness.list_turns() == "abcabc"
+
+
+def test_route_with_an_open_breaker_is_passed_over_until_it_closes(harness):
+    harness.table.routes[2].breaker.record_failure(0)
+    assert harness.list_turns() == "abaabb"
+    harness.now_s = 1.5
+    assert harness.list_turns() == "abcabc"
+
+
+def test_slow_coordinator_is_passed_over(harness):
+    first, second = harness.table.coordinators
+    harness.add_calls(1)
+    harness.table.record_response(first, harness.create_response(), -0.1, 0)
+    harness.add_calls(1)
+    assert [attempt.route.coordinator for attempt in harness.attempts] == [first, second]
+
+
+def test_burst_is_spread_over_the_aggregators(harness):
+    harness.add_calls(384)
+    assert set(Counter(attempt.route for attempt in harness.attempts).values()) == {128}
+
+
+def test_answer_that_waits_for_silos_is_not_retried_and_pings_stay_bounded(harness):
+    harness.add_calls(100)
+    harness.advance_time(2.5)
+    assert (len(harness.attempts), harness.refused) == (100, [])
+    assert 1 <= harness.ping_count <= 3
+
+
+def test_dropped_request_is_sent_again_through_both_other_ends(harness):
+    harness.add_calls(1)
+    harness.settled_until_s = 0.2
+    harness.advance_time(1)
+    first, second = (attempt.route for attempt in harness.attempts)
+    assert first.coordinator is not second.coordinator
+    assert first.aggregator != second.aggregator
+
+
+def test_no_more_attempts_are_lost_than_silos_waive(harness):
+    harness.add_calls(1)
+    attempt_count = 0
+    while not harness.refused:
+        while harness.attempts:
+            attempt_count += 1
+            (attempt := harness.attempts.pop()).record_send(harness.now_s)
+            harness.scheduler.handle_failure(attempt, Cause.LOST, calls.TIMED_OUT, harness.now_s)
+        harness.advance_time(0.1)
+    assert attempt_count == 4
+
+
+def test_budget_bounds_the_retries(harness):
+    call_count, attempt_count = 4000, 0
+    for _ in range(call_count):
+        harness.add_calls(1)
+        attempt_count += len(harness.refuse_attempts(BELOW_QUORUM))
+        harness.advance_time(3 * (len(harness.refused) < call_count and attempt_count % 50 == 0))
+    expected_retry_count = calls.MAX_RETRY_TOKENS + calls.RETRY_TOKENS_PER_CALL * call_count
+    assert attempt_count - call_count == pytest.approx(expected_retry_count, abs=2)
+
+
+def test_overloaded_call_is_retried_once_and_only_where_the_queue_is_short(harness):
+    harness.add_calls(1)
+    assert len(harness.refuse_attempts(OVERLOADED)) == 2
+    harness.send_reports(**dict.fromkeys("abc", State.CONGESTED))
+    harness.add_calls(1)
+    assert len(harness.refuse_attempts(OVERLOADED)) == 1
+
+
+def test_refused_investigator_is_throttled_only_while_the_service_is_congested(harness):
+    harness.send_reports(**dict.fromkeys("abc", State.CONGESTED))
+    harness.add_calls(400)
+    harness.refuse_attempts(OVERLOADED)
+    harness.add_calls(100)
+    harness.add_calls(100, "bob")
+    counts = Counter(attempt.call.investigator for attempt in harness.attempts)
+    assert (counts["alice"] < 10, counts["bob"]) == (True, 100)
+    harness.answer_attempts(200)
+    harness.send_reports(**dict.fromkeys("abc", State.READY))
+    harness.add_calls(100)
+    assert len(harness.attempts) == 100
+
+
+def test_call_waits_for_a_recovery_without_polling(harness):
+    harness.send_reports(**dict.fromkeys("abc", State.UNAVAILABLE))
+    harness.add_calls(1)
+    assert sorted(harness.refuse_attempts(UNAVAILABLE)) == [*"abc"]
+    harness.advance_time(2)
+    assert (len(harness.attempts), harness.refused) == (0, [])
+    harness.send_reports(b=State.READY)
+    harness.advance_time(0.1)
+    assert [attempt.route.aggregator for attempt in harness.attempts] == ["b"]
+
+
+def test_refusal_by_every_aggregator_is_final(harness):
+    harness.add_calls(1)
+    assert sorted(harness.refuse_attempts(BELOW_QUORUM)) == [*"abc"]
+    assert harness.refused == [("alice", "quorum_not_met", 0)]
+
+
+def test_local_refusal_does_not_end_the_wait_for_an_unavailable_aggregator(harness):
+    harness.add_calls(1)
+    harness.refuse_attempts(BELOW_QUORUM, b=UNAVAILABLE)
+    harness.advance_time(0.5)
+    assert [attempt.route.aggregator for attempt in harness.attempts] == ["b"]
+
+
+def test_calls_that_an_outage_holds_back_report_its_cause(harness):
+    harness.send_reports(**dict.fromkeys("abc", State.UNAVAILABLE))
+    harness.add_calls(2000)
+    harness.refuse_attempts(UNAVAILABLE)
+    harness.advance_time(2.9)
+    assert Counter(code for _, code, _ in harness.refused) == {"unavailable": 2000}
+
+
+def test_follow_up_ends_when_no_live_aggregator_holds_the_replies(harness):
+    harness.send_reports(c=State.DOWN)
+    harness.scheduler.add_call(Call("alice", waits_for_all=True, is_follow_up=True), 0)
+    assert sorted(harness.refuse_attempts(NOT_HELD)) == [*"ab"]
+    assert harness.refused == [("alice", "unavailable", 0)]

@@ -1,0 +1,55 @@
+"""The coordinator's grades of aggregators."""
+
+import math
+
+import pytest
+
+from fedanswer.common.circuit_breaker import CircuitBreaker
+from fedanswer.common.protocol.host import Health
+from fedanswer.operator.coordinator.health import PING_INTERVAL_S, HealthTracker
+
+
+def grade_aggregators(round_trips_s=(0, 0, 0), fields=({}, {}, {}), tick_count=20):
+    tracker = HealthTracker("abc")
+    for tick in range(tick_count):
+        for history, delay_s, values in zip(
+            tracker.histories.values(), round_trips_s, fields, strict=True
+        ):
+            history.pinged_at_s = min(history.pinged_at_s, now_s := tick * PING_INTERVAL_S)
+            if delay_s < math.inf or not tick:
+                history.record_health(Health(now_s, **values), now_s + (delay_s if tick else 0))
+        tracker.update_report(now_s + PING_INTERVAL_S)
+    return " ".join(each.state.name for each in tracker.report.aggregators.values())
+
+
+@pytest.mark.parametrize(
+    ("round_trips_s", "tick_count", "expected"),
+    [
+        ((0.002, 0.06, 0.005), 20, "READY SLOW READY"),
+        ((0.06, 0.06, 0.05), 20, "READY READY READY"),
+        ((0, math.inf, 0), 3, "READY SUSPECT READY"),
+        ((math.inf, math.inf, 0), 20, "DOWN DOWN READY"),
+    ],
+)
+def test_only_an_outlier_is_slow(round_trips_s, tick_count, expected):
+    assert grade_aggregators(round_trips_s, tick_count=tick_count) == expected
+
+
+@pytest.mark.parametrize(("has_heard_quorum", "expected"), [(False, "STALLED"), (True, "SUSPECT")])
+def test_stalled_aggregator_is_suspect_only_if_another_hears_the_silos(has_heard_quorum, expected):
+    fields = {"is_stalled": True}, {"has_heard_quorum": has_heard_quorum}, {}
+    assert grade_aggregators(fields=fields) == f"{expected} READY READY"
+
+
+@pytest.mark.parametrize(("share", "expected"), [(1 / 120, "PARTIAL"), (5 / 2700, "READY")])
+def test_few_broken_links_of_a_large_roster_change_no_grade(share, expected):
+    fields = {"unreachable_share": share}, {}, {}
+    assert grade_aggregators(fields=fields) == f"{expected} READY READY"
+
+
+def test_breaker_stays_open_for_as_long_as_failures_have_lasted():
+    breaker, durations_s = CircuitBreaker(), []
+    for now_s in (0, 0.25, 1, 3, 60):
+        breaker.record_failure(now_s)
+        durations_s.append(breaker.open_until_s - now_s)
+    assert durations_s == [0.5, 0.5, 1, 3, 0.5]

@@ -1,0 +1,418 @@
+"""The nodes of the routing simulation.
+
+Clients run the production `CallScheduler` and `RouteTable`, coordinators `HealthTracker`, and
+aggregators `AdmissionQueue`. The network, each process's CPU and the silos, whose quorum is one
+shared server, are modelled. A paused node loses its messages, which is worse than delaying them.
+"""
+
+import heapq
+import itertools
+import math
+from collections.abc import Callable
+from dataclasses import dataclass
+from random import Random
+from typing import Any
+
+from fedanswer.common.protocol.host import Health
+from fedanswer.common.protocol.relay import RelayResponse
+from fedanswer.common.protocol.requests import OVERLOADED, Refusal
+from fedanswer.enclave.aggregator.admission import STALL_TIMEOUT_S, AdmissionQueue, QueueEntry
+from fedanswer.member.client.calls import (
+    TICK_INTERVAL_S,
+    TIMED_OUT,
+    Attempt,
+    Call,
+    CallScheduler,
+    Cause,
+    classify_refusal,
+)
+from fedanswer.member.client.routes import MIN_PING_INTERVAL_S, RouteTable
+from fedanswer.member.client.routes import Coordinator as Link
+from fedanswer.operator.coordinator import health
+
+WARM_UP_S, END_S = 3.0, 12.0
+CAPACITY = 800  # The silos' cost units a second.
+BATCH_OVERHEAD_S = 0.002
+SILO_ROUND_TRIP_S = 0.04
+MAX_SILO_WAIT_S = 2.5
+# CPU time. Three aggregators are 72% busy at CAPACITY, and cannot refuse twice as much again.
+AUTHENTICATION_S, REFUSAL_S, ANSWER_S, RELAY_S = 0.0004, 0.0003, 0.0023, 0.00005
+STARVED_SLOWDOWN = 100
+STARVED_PERIOD_S = 0.1  # It runs once in each.
+UNAVAILABLE = Refusal("unavailable", "", is_retryable=True)
+BELOW_QUORUM = Refusal("quorum_not_met", "", is_retryable=True)
+
+
+@dataclass(slots=True, eq=False)
+class Question(Call):
+    called_at_s: float = 0.0
+    cost: int = 1
+    search_count: int = 0
+    latency_s: float = 0.0
+    result: str = ""
+
+
+@dataclass(slots=True, eq=False)
+class Request(QueueEntry):
+    """Until it arrives, `turn_ends_at_s` and `deadline_s` are durations."""
+
+    client: "Client"
+    attempt: Attempt
+    question: Question
+    relayed_at_s: float = 0.0
+
+
+class World:
+    def __init__(self, random: Random, aggregator_count: int, loses_batches: bool) -> None:
+        self.random, self.loses_batches = random, loses_batches
+        self.now_s = self.silos_busy_until_s = 0.0
+        self.capacity: float = CAPACITY
+        self.faults: dict[str, str] = {}
+        self.questions: list[Question] = []
+        self.batch_count, self.min_ping_interval_s = 0, math.inf
+        self._events: list[tuple[float, int, Callable[..., object], Any]] = []
+        self._serials = itertools.count()
+        names = [f"aggregator-{index}" for index in range(aggregator_count)]
+        self.aggregators = {name: Aggregator(self, name, aggregator_count) for name in names}
+        self.coordinators = {
+            f"coordinator-{n}": Coordinator(self, f"coordinator-{n}") for n in "01"
+        }
+        self.clients: list[Client] = []
+
+    def schedule_event(self, delay_s: float, handler: Callable[..., object], *args: object) -> None:
+        heapq.heappush(self._events, (self.now_s + delay_s, next(self._serials), handler, args))
+
+    def run_until(self, end_s: float) -> None:
+        while self._events[0][0] < end_s:
+            self.now_s, _, handler, args = heapq.heappop(self._events)
+            handler(*args)
+
+    def inject_fault(self, node: str, kind: str, duration_s: float) -> None:
+        self.faults[node] = kind
+        self.schedule_event(duration_s, self.faults.pop, node)
+        for client in self.clients if kind == "killed" else ():
+            client.handle_kill(node)
+
+
+class Node:
+    def __init__(self, world: World, name: str) -> None:
+        self._world, self._name = world, name
+        self._busy_until_s = 0.0
+
+    @property
+    def fault(self) -> str | None:
+        return self._world.faults.get(self._name)
+
+    @property
+    def is_running(self) -> bool:
+        return self.fault not in ("killed", "paused")
+
+    def run_task(self, cpu_s: float, handler: Callable[..., object], *args: object) -> None:
+        """Call `handler` once the CPU has finished its earlier tasks and spent `cpu_s`."""
+        if self.is_running:
+            start_s = max(self._busy_until_s, now_s := self._world.now_s)
+            if self.fault == "starved":
+                start_s = max(start_s, now_s + -now_s % STARVED_PERIOD_S)
+                cpu_s *= STARVED_SLOWDOWN
+            self._busy_until_s = start_s + cpu_s
+            self._world.schedule_event(self._busy_until_s - now_s, handler, *args)
+
+
+class Aggregator(Node):
+    def __init__(self, world: World, name: str, aggregator_count: int) -> None:
+        super().__init__(world, name)
+        self._queue: AdmissionQueue[Request] = AdmissionQueue(aggregator_count)
+        self._requests: dict[Request, None] = {}
+        self._unacknowledged_s: list[float] = []  # When each such batch was sent.
+        self._heard_at_s = -math.inf
+        self._outstanding_cost = 0
+        self._is_polling = False
+
+    def get_health(self, is_probe: bool) -> Health:
+        now_s = self._world.now_s
+        if is_probe and self._can_reach_silos():
+            self._heard_at_s = now_s
+        is_stalled = now_s - min(self._unacknowledged_s, default=now_s) > STALL_TIMEOUT_S
+        self._queue.set_stalled(is_stalled and now_s - self._heard_at_s > STALL_TIMEOUT_S, now_s)
+        return Health(
+            time_s=1e9 + now_s,
+            is_accepting=self.fault != "starting",
+            is_stalled=is_stalled,
+            has_heard_quorum=now_s - self._heard_at_s < STALL_TIMEOUT_S / 2,
+            queue_wait_s=self._queue.get_wait_s(now_s),
+            oldest_ages_s=(next((now_s - each.received_at_s for each in self._requests), 0), 0),
+        )
+
+    def handle_request(self, request: Request) -> None:
+        request.received_at_s = now_s = self._world.now_s
+        request.turn_ends_at_s += now_s
+        request.deadline_s += now_s
+        self._requests[request] = None
+        if self.fault == "starting":
+            self._send_result(request, UNAVAILABLE)
+            return
+        for excess in self._queue.add_entry(request):
+            self._refuse_expired(excess)
+        if not self._is_polling:
+            self._send_batches()
+
+    def _schedule_task(self, delay_s: float, handler: Callable[..., object], *args: object) -> None:
+        """Call `handler` after `delay_s`, and after the tasks that the CPU has by then."""
+        world = self._world
+        world.schedule_event(
+            delay_s,
+            lambda: world.schedule_event(max(self._busy_until_s - world.now_s, 0), handler, *args),
+        )
+
+    def _can_reach_silos(self) -> bool:
+        return self.fault in (None, "starved") and "silos" not in self._world.faults
+
+    def _refuse_expired(self, request: Request) -> None:
+        self._send_result(
+            request, BELOW_QUORUM if self._queue.has_met_stall(request) else OVERLOADED
+        )
+
+    def _send_result(self, request: Request, refusal: Refusal | None) -> None:
+        if self.is_running:
+            self.run_task(
+                REFUSAL_S if refusal else ANSWER_S, self._finish_request, request, refusal
+            )
+        else:
+            self._requests.pop(request, None)
+
+    def _finish_request(self, request: Request, refusal: Refusal | None) -> None:
+        if request in self._requests:
+            del self._requests[request]
+            coordinator = self._world.coordinators[request.attempt.route.coordinator.url]
+            handler = request.client.handle_response
+            coordinator.send_response(
+                request.client, request.relayed_at_s, handler, request, refusal
+            )
+
+    def _send_batches(self) -> None:
+        world, now_s = self._world, self._world.now_s
+        for request in self._queue.pop_expired(now_s):
+            self._refuse_expired(request)
+        while batch := self._queue.pop_batch(now_s, self._outstanding_cost, 120):
+            self._outstanding_cost += sum(request.cost for request in batch)
+            self._unacknowledged_s.append(now_s)
+            self._search_batch(batch, now_s, world.loses_batches and not self._can_reach_silos())
+        self._is_polling = bool(self._queue.entries)
+        if self._is_polling:
+            self._schedule_task(max(self._queue.due_at_s - now_s, 0.005), self._send_batches)
+
+    def _search_batch(self, batch: list[Request], sent_at_s: float, is_lost: bool) -> None:
+        """As over TCP, a batch that is not lost arrives when the fault ends."""
+        world, now_s = self._world, self._world.now_s
+        cost = sum(request.cost for request in batch)
+        is_expired = now_s > max(request.deadline_s for request in batch)
+        for request in batch:
+            if 0 <= now_s - request.deadline_s < TICK_INTERVAL_S:
+                self._outstanding_cost -= request.cost
+                self._send_result(request, BELOW_QUORUM)
+        if not self._can_reach_silos() or (is_lost and not is_expired):
+            world.schedule_event(TICK_INTERVAL_S, self._search_batch, batch, sent_at_s, is_lost)
+            return
+        self._unacknowledged_s.remove(sent_at_s)
+        self._heard_at_s = now_s
+        if not is_expired:
+            world.batch_count += WARM_UP_S < now_s < END_S
+            started_at_s = max(world.silos_busy_until_s, now_s)
+            world.silos_busy_until_s = started_at_s + BATCH_OVERHEAD_S + cost / world.capacity
+            delay_s = world.silos_busy_until_s - now_s + SILO_ROUND_TRIP_S
+            live = [request for request in batch if request.deadline_s > now_s]
+            self._schedule_task(delay_s, self._answer_batch, live, sent_at_s)
+            for request in live:
+                if request.deadline_s < now_s + delay_s:
+                    world.schedule_event(request.deadline_s - now_s, self._refuse_expired, request)
+
+    def _answer_batch(self, batch: list[Request], sent_at_s: float) -> None:
+        self._queue.record_duration(self._world.now_s - sent_at_s)
+        for request in batch:
+            self._outstanding_cost -= request.cost
+            request.question.search_count += 1
+            if self._world.now_s <= request.deadline_s:
+                self._send_result(request, None)
+
+
+class Coordinator(Node):
+    def __init__(self, world: World, name: str) -> None:
+        super().__init__(world, name)
+        self._tracker = health.HealthTracker(world.aggregators)
+        world.schedule_event(world.random.uniform(0, health.PING_INTERVAL_S), self._handle_tick)
+
+    def relay_request(self, request: Request) -> None:
+        request.relayed_at_s = now_s = self._world.now_s
+        aggregator, client = (
+            self._world.aggregators[request.attempt.route.aggregator],
+            request.client,
+        )
+        if aggregator.fault == "killed":
+            self.send_response(client, now_s, client.handle_response, request, TIMED_OUT)
+        aggregator.run_task(AUTHENTICATION_S, aggregator.handle_request, request)
+
+    def send_response(
+        self, client: "Client", received_at_s: float, handler: Callable[..., None], *args: object
+    ) -> None:
+        response = RelayResponse(received_at_s, self._world.now_s, self._tracker.report, b"")
+        self.run_task(RELAY_S, self._world.schedule_event, client.delay_s, handler, response, *args)
+
+    def _handle_tick(self) -> None:
+        self._world.schedule_event(
+            health.sample_ping_interval_s(self._world.random), self._handle_tick
+        )
+        self.run_task(0, self._send_pings)
+
+    def _send_pings(self) -> None:
+        self._tracker.update_report(self._world.now_s)
+        is_probe = self._tracker.needs_probe
+        for name, history in self._tracker.histories.items():
+            if history.pinged_at_s == math.inf:
+                history.pinged_at_s = self._world.now_s
+                self._deliver_ping(self._world.aggregators[name], history, is_probe)
+
+    def _deliver_ping(
+        self, aggregator: Aggregator, history: health.PingHistory, is_probe: bool
+    ) -> None:
+        world = self._world
+        if aggregator.fault == "killed":
+            history.record_disconnection()
+        elif aggregator.fault == "paused":
+            world.schedule_event(TICK_INTERVAL_S, self._deliver_ping, aggregator, history, is_probe)
+        else:
+            aggregator.run_task(
+                0, lambda: history.record_health(aggregator.get_health(is_probe), world.now_s)
+            )
+
+
+class Client:
+    """Its clock is wrong by up to 30 s, and it is up to 20 ms from the coordinators."""
+
+    def __init__(self, world: World, member: str) -> None:
+        self._world, self._member, random = world, member, world.random
+        self.delay_s, self._clock_error_s = random.uniform(0, 0.02), random.uniform(0, 30)
+        self._table = RouteTable(random.sample(list(world.coordinators), 2), world.aggregators)
+        self._scheduler = CallScheduler(self._table, random, self._send_attempt, self._finish_call)
+        self._questions: dict[Call, Question] = {}
+        self._pending: dict[Attempt, None] = {}
+        self._pinged_at_s = -math.inf
+        self._is_ticking = False
+        world.clients.append(self)
+        world.schedule_event(random.random(), self._handle_idle_tick)
+        for link in self._table.coordinators:
+            world.schedule_event(0.25, self._connect_link, link)
+
+    @property
+    def _now_s(self) -> float:
+        return self._world.now_s + self._clock_error_s
+
+    def ask_question(self, investigator: str, cost: int = 1) -> None:
+        question = Question(investigator, called_at_s=self._world.now_s, cost=cost)
+        self._world.questions.append(question)
+        self._questions[question] = question
+        self._scheduler.add_call(question, self._now_s)
+        if not self._is_ticking:
+            self._is_ticking = True
+            self._world.schedule_event(TICK_INTERVAL_S, self._handle_tick)
+
+    def ask_questions(self, investigator: str, rate: float, cost: int = 1) -> None:
+        at_s = 2 * TICK_INTERVAL_S
+        while (at_s := at_s + self._world.random.expovariate(rate)) < END_S:
+            self._world.schedule_event(at_s, self.ask_question, investigator, cost)
+
+    def handle_response(
+        self, response: RelayResponse, request: Request, refusal: Refusal | None
+    ) -> None:
+        if (attempt := request.attempt) not in self._pending:
+            return
+        del self._pending[attempt]
+        now_s = self._now_s
+        self._table.record_response(attempt.route.coordinator, response, attempt.sent_at_s, now_s)
+        if refusal:
+            cause = Cause.LOST if refusal is TIMED_OUT else classify_refusal(refusal)
+            self._scheduler.handle_failure(attempt, cause, refusal, now_s)
+        else:
+            self._finish_call(attempt.call, None)
+            self._scheduler.remove_call(attempt.call, now_s)
+
+    def handle_kill(self, node: str) -> None:
+        for link in self._table.coordinators:
+            if link.url == node and link.routes:
+                self._table.record_disconnection(link)
+                self._world.schedule_event(0.25, self._connect_link, link)
+        for attempt in list(self._pending):
+            if node in (attempt.route.aggregator, attempt.route.coordinator.url):
+                del self._pending[attempt]
+                self._scheduler.handle_failure(attempt, Cause.LOST, TIMED_OUT, self._now_s)
+
+    def _sample_delay_s(self) -> float:
+        return self.delay_s + self._world.random.expovariate(1000)
+
+    def _connect_link(self, link: Link) -> None:
+        if self._world.coordinators[link.url].is_running:
+            link.pinged_at_s = self._now_s
+            self._world.schedule_event(self._sample_delay_s(), self._deliver_ping, link)
+        else:
+            self._world.schedule_event(0.25, self._connect_link, link)
+
+    def _deliver_ping(self, link: Link) -> None:
+        world, coordinator = self._world, self._world.coordinators[link.url]
+        if coordinator.is_running:
+            coordinator.run_task(
+                RELAY_S,
+                lambda: coordinator.send_response(self, world.now_s, self._handle_pong, link),
+            )
+        elif link.pinged_at_s < math.inf:
+            world.schedule_event(TICK_INTERVAL_S, self._deliver_ping, link)
+
+    def _handle_pong(self, response: RelayResponse, link: Link) -> None:
+        if link.pinged_at_s < math.inf:
+            self._table.record_pong(link, response, self._now_s)
+            self._scheduler.handle_tick(self._now_s)
+
+    def _send_attempt(self, attempt: Attempt) -> None:
+        question, now_s = self._questions[attempt.call], self._now_s
+        attempt.record_send(now_s)
+        self._pending[attempt] = None
+        request = Request(
+            member=self._member,
+            investigator=question.investigator,
+            cost=question.cost,
+            received_at_s=0,
+            turn_ends_at_s=attempt.turn_ends_at_s - now_s,
+            deadline_s=min(attempt.get_timeout_s(now_s), MAX_SILO_WAIT_S),
+            client=self,
+            attempt=attempt,
+            question=question,
+        )
+        coordinator = self._world.coordinators[attempt.route.coordinator.url]
+        self._world.schedule_event(
+            self._sample_delay_s(),
+            coordinator.run_task,
+            RELAY_S,
+            coordinator.relay_request,
+            request,
+        )
+
+    def _finish_call(self, call: Call, refusal: Refusal | None) -> None:
+        if question := self._questions.pop(call, None):
+            question.result = refusal.code if refusal else "answered"
+            question.latency_s = self._world.now_s - question.called_at_s
+
+    def _handle_tick(self) -> None:
+        self._is_ticking = bool(self._questions)
+        if self._is_ticking:
+            self._world.schedule_event(TICK_INTERVAL_S, self._handle_tick)
+        self._update_calls()
+
+    def _handle_idle_tick(self) -> None:
+        self._world.schedule_event(MIN_PING_INTERVAL_S, self._handle_idle_tick)
+        self._update_calls()
+
+    def _update_calls(self) -> None:
+        world, now_s = self._world, self._now_s
+        self._scheduler.handle_tick(now_s)
+        if link := self._table.start_ping(self._scheduler.get_oldest_start_s(), now_s):
+            world.min_ping_interval_s = min(world.min_ping_interval_s, now_s - self._pinged_at_s)
+            self._pinged_at_s = now_s
+            world.schedule_event(self._sample_delay_s(), self._deliver_ping, link)
