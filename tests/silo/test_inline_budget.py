@@ -1,6 +1,4 @@
-from fedanswer.common.protocol.replies import PlanBatch
-from fedanswer.member.silo.inline_budget import MAX_WORK, InlineBudget, estimate_work
-from tests.index.support import create_plan
+from fedanswer.member.silo.inline_budget import MAX_WORK, InlineBudget
 
 
 def count_inline_batches(duration_s, interval_s, work=1):
@@ -13,13 +11,6 @@ def count_inline_batches(duration_s, interval_s, work=1):
             inline_count += 1
         budget.last_duration_s = duration_s
     return inline_count
-
-
-def test_a_name_runs_inline_only_in_a_small_silo():
-    name = PlanBatch([create_plan("", ["name:Customer Care Center"])], 3)
-    account = PlanBatch([create_plan("", ["account:5501288170"])], 3)
-    assert estimate_work(name, 10_000) <= MAX_WORK < estimate_work(name, 400_000)
-    assert estimate_work(account, 400_000) <= MAX_WORK
 
 
 def test_only_cheap_batches_run_inline():

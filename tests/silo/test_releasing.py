@@ -14,7 +14,7 @@ from msgspec.structs import replace
 
 from fedanswer.common.protocol.answer import Outcome
 from fedanswer.common.protocol.document import Document
-from fedanswer.common.protocol.fanout import REPLY_HEADER
+from fedanswer.common.protocol.fanout import REPLY_HEADER, FanoutKind
 from fedanswer.common.protocol.replies import get_reply_dtype
 from fedanswer.member.index.search import Search
 from fedanswer.member.silo import calls
@@ -86,6 +86,8 @@ class Harness:
         return self.submit_batch(create_batch(*questions, **fields))
 
     def send(self, kind, payload):
+        if kind == FanoutKind.ACKNOWLEDGMENT:
+            return
         future, dtype = self._pending[REPLY_HEADER.unpack_from(payload)[0]]
         assert len(payload) == REPLY_HEADER.size + dtype.itemsize
         future.set_result(np.ndarray((), dtype, bytes(payload[REPLY_HEADER.size :])))
@@ -352,7 +354,7 @@ async def test_charge_that_a_sent_repeat_relies_on_is_not_refunded(harness):
 
 
 async def test_query_is_refused_for_its_worst_case_whatever_it_finds(harness):
-    harness.set_limit(7, commits_top_ups=True)
+    harness.set_limit(5, commits_top_ups=True)
     replies = [await harness.ask(f"{number} or 3125550177") for number in (HIT, MISS)]
     assert_is_blank(replies[0], Outcome.LIMIT_EXCEEDED)
     assert replies[0] == replies[1]

@@ -28,7 +28,7 @@ class FanoutKind(IntEnum):
     SHARE = 5  # Silo: its decrypted share of the current policy's manifest, if it has one.
     REVOCATIONS = 6  # Either side: list[Signed] that are new to the sender.
     ASKERS = 7  # Aggregator: padded KnownAskers, after the link's first SiloHello with a `boot`.
-    ACKNOWLEDGMENT = 8  # Silo: REPLY_HEADER, for every batch, before it is checked or searched.
+    ACKNOWLEDGMENT = 8  # Silo: REPLY_HEADER, for each batch that it does not answer at once.
     CHALLENGE = 16  # Aggregator: an integer that is greater than the last.
     CONFIRMATION = 17  # Silo: Confirmation.
 

@@ -23,8 +23,6 @@ from fedanswer.member.index.search import Search
 from fedanswer.member.index.searching import Searcher
 from fedanswer.member.index.store import (
     DocumentStore,
-    check_mappings,
-    find_documents,
     pack_references,
     report_storage_errors,
 )
@@ -125,11 +123,11 @@ class Collection:
         A query that is unfinished at `deadline`, a value of `time.monotonic()`, is TRUNCATED and
         has no passages.
         """
-        check_mappings(snapshot := self._store.snapshot)
+        self._store.check_mappings(snapshot := self._store.snapshot)
         self._searcher.search_batch(snapshot, search, deadline)
         if snapshot.outdated_count:
-            search.get_reply()["has_outdated_records"] = True
-        check_mappings(snapshot)
+            search.get_field("has_outdated_records")[...] = True
+        self._store.check_mappings(snapshot)
 
     def remove_retracted(self, search: Search) -> None:
         """Repeat `search` while one of its findings is of a document that is now retracted.
@@ -139,7 +137,7 @@ class Collection:
         while True:
             findings = decode_findings(search.copy_findings())
             references = pack_references(finding.reference for finding in findings)
-            if ABSENT not in find_documents(self._store.snapshot, references)[0]:
+            if ABSENT not in self._store.find_documents(self._store.snapshot, references)[0]:
                 return
             deadline = time.monotonic() + _REPEATED_SEARCH_TIMEOUT_S
             self.run_search(search, max(deadline, search.deadline))

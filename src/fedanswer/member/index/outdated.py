@@ -13,7 +13,7 @@ from fedanswer.member.index.kernels.layout import ABSENT, INDEX_MASK
 from fedanswer.member.index.records import get_encoded_document
 from fedanswer.member.index.segment import Segment
 from fedanswer.member.index.snapshot import Snapshot
-from fedanswer.member.index.store import DocumentStore, find_documents, pack_references
+from fedanswer.member.index.store import DocumentStore, pack_references
 
 _BATCH_SIZE = 1000
 
@@ -90,7 +90,7 @@ class AliasResolver:
 
     def _find_documents(self, ids: list[str]) -> dict[str, Document]:
         snapshot = self._store.snapshot
-        locations, _ = find_documents(
+        locations, _ = self._store.find_documents(
             snapshot, pack_references(map(self._store.get_reference, ids))
         )
         return {

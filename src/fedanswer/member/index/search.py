@@ -9,7 +9,8 @@ import numpy as np
 from fedanswer.common.errors import ProtocolError
 from fedanswer.common.protocol.answer import Outcome
 from fedanswer.common.protocol.fanout import REPLY_HEADER
-from fedanswer.common.protocol.plans import decode_plans
+from fedanswer.common.protocol.plans import PART_KINDS, decode_plans
+from fedanswer.common.protocol.query import Part
 from fedanswer.common.protocol.replies import BatchShape, PlanBatch, Records, get_reply_dtype
 from fedanswer.member.index.kernels.batch import (
     AXIS_PARAMETERS,
@@ -20,9 +21,9 @@ from fedanswer.member.index.kernels.batch import (
 )
 from fedanswer.member.index.kernels.findings import list_findings
 from fedanswer.member.index.kernels.layout import MAX_TOP_K, Array
-from fedanswer.member.index.kernels.plans import MALFORMED, unpack_plans
+from fedanswer.member.index.kernels.plans import MALFORMED, count_lookups, unpack_plans
 from fedanswer.member.index.snapshot import Snapshot
-from fedanswer.member.text.lookups import OPTIONAL_LOOKUP, REQUIRED_LOOKUP, classify_lookup
+from fedanswer.member.text.lookups import classify_lookup
 from fedanswer.member.text.terms import hash_word
 
 _BYTE, _COUNT = np.dtype(np.uint8), np.dtype(np.int64)
@@ -48,16 +49,14 @@ class Search:
         self._is_started = False
         self.batch: Array = np.ndarray(size, _BYTE, self._content)
         unpack_plans(self.batch, encoded_plans, top_k)
-        terms, lookups = self.get_field("terms"), []
-        for index, plan in enumerate(self.plans.plans):
-            words, start = plan.terms + plan.cues, self.plans.term_offsets[index]
-            terms[start : start + len(words)] = list(map(hash_word, words))
-            own = [classify_lookup(p) for s in plan.subjects for p in s.parts + s.exclusions]
-            self.get_field("lookup_counts")[index] = own.count(REQUIRED_LOOKUP)
-            if plan.searches_masked_values:
-                self.get_field("shape_lookup_counts")[index] = own.count(OPTIONAL_LOOKUP)
-            lookups += own
-        self.get_field("part_lookups")[:] = lookups
+        if other_count := self._get_scalar("other_word_count"):
+            for column in self.get_field("other_words")[:other_count].tolist():
+                self.get_field("terms")[column] = hash_word(self._decode_string("word", column))
+        if part_count := self.get_parameter("part_count"):
+            self.get_field("part_lookups")[:] = [
+                classify_lookup(self.decode_part(index)) for index in range(part_count)
+            ]
+            count_lookups(self.batch)
 
     @cached_property
     def plans(self) -> PlanBatch:
@@ -73,6 +72,11 @@ class Search:
         header[HEADER_INDEXES["deadline_us"]] = int(min(deadline, _MAX_DEADLINE) * 1e6)
         header[HEADER_INDEXES["population"]] = population
         header[HEADER_INDEXES["is_quoting"]] = is_quoting
+
+    def decode_part(self, index: int) -> Part:
+        """Return the part or exclusion with `index` on the part axis."""
+        kind = PART_KINDS[self._content[self._header[HEADER_INDEXES["part_kinds"]] + index]]
+        return Part(kind, self._decode_string("part", index))
 
     def get_parameter(self, name: str) -> int:
         """Return the value of one of PARAMETER_NAMES."""
@@ -98,10 +102,8 @@ class Search:
 
     def copy_findings(self) -> bytearray:
         """Return the findings of the active queries, in the format of `decode_findings`."""
-        header = self._header
-        start = header[HEADER_INDEXES["findings"]]
-        size = header[header[HEADER_INDEXES["findings_size"]] // _COUNT.itemsize]
-        return self._content[start : start + size]
+        start = self._header[HEADER_INDEXES["findings"]]
+        return self._content[start : start + self._get_scalar("findings_size")]
 
     def copy_texts(self) -> bytearray:
         """Return the reply's `texts` column."""
@@ -145,3 +147,13 @@ class Search:
         head = REPLY_HEADER.pack(batch_id).ljust(outcomes_offset, b"\0")
         outcomes = bytes([outcome]) * self.get_parameter("query_count")
         return (head + outcomes).ljust(len(self._content) - start, b"\0")
+
+    def _get_scalar(self, name: str) -> int:
+        return self._header[self._header[HEADER_INDEXES[name]] // _COUNT.itemsize]
+
+    def _decode_string(self, axis: str, index: int) -> str:
+        start, stop = (
+            self.get_field(f"{axis}_starts")[index],
+            self.get_field(f"{axis}_stops")[index],
+        )
+        return self._encoded_plans[start:stop].decode(errors="replace")

@@ -37,7 +37,7 @@ class Searcher:
         """Fill the reply and the findings of the active queries of `search`."""
         search.start(snapshot, deadline, self.population, self._is_quoting)
         plans = search.plans
-        prepare_batch(search.batch, snapshot.table)
+        prepare_batch(search.batch, snapshot.table, get_workspace())
         self._run_on_threads(_rank_patterns, search, len(plans.plans))
         if indexes := [index for index, plan in enumerate(plans.plans) if plan.subjects]:
             # The shortest lists come first, so that a deadline truncates the costliest.

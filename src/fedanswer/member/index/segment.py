@@ -10,7 +10,7 @@ import struct
 import threading
 import weakref
 from bisect import bisect_right
-from collections.abc import Iterator, Mapping
+from collections.abc import Callable, Iterator, Mapping
 from pathlib import Path
 from typing import BinaryIO, NoReturn
 
@@ -97,6 +97,7 @@ class Segment:
     def __init__(self, path: Path) -> None:
         self.path, self.name = path, path.stem
         self.may_be_committed = self.is_damaged = False
+        self.handle_damage: Callable[[], None] = lambda: None
         self._verified_ranges: list[tuple[int, int, int]] = []  # Offset, size and checksum.
         try:
             self._descriptor = os.open(path, os.O_RDONLY)
@@ -162,6 +163,7 @@ class Segment:
         if not self.is_damaged:
             log_event("segment_damaged", file=self.path.name)
         self.is_damaged = True
+        self.handle_damage()
         message = f"{self.path} changed after its verification. The silo now verifies it again."
         raise ProtocolError("corrupt_segment", message) from None
 

@@ -28,6 +28,7 @@ from fedanswer.member.index.building import (
     compute_digests,
 )
 from fedanswer.member.index.catalog import Catalog, Commit
+from fedanswer.member.index.file_watching import FileWatcher
 from fedanswer.member.index.kernels.layout import ABSENT, INDEX_MASK, Array
 from fedanswer.member.index.records import get_encoded_document
 from fedanswer.member.index.references import create_reference_function
@@ -65,22 +66,6 @@ def report_storage_errors() -> Iterator[None]:
         raise FedanswerError("storage_failed", f"The document store failed: {error}") from error
 
 
-def check_mappings(snapshot: Snapshot) -> None:
-    """Call this before kernels read `snapshot`, and again before their results are used."""
-    for view in snapshot.views:
-        view.segment.check_mapping()
-
-
-def find_documents(
-    snapshot: Snapshot, references: Array, older: Snapshot | None = None
-) -> tuple[Array, Array]:
-    """Return the result of `Snapshot.find_documents`, or raise if a segment was modified."""
-    check_mappings(snapshot)
-    result = snapshot.find_documents(references, older)
-    check_mappings(snapshot)
-    return result
-
-
 def pack_references(references: Iterable[bytes]) -> Array:
     """Return `references` as rows of three uint32."""
     return np.frombuffer(bytearray().join(references), "<u4").reshape(-1, 3)
@@ -94,6 +79,7 @@ class DocumentStore:
         self.retraction_version = 0
         self.changed = threading.Event()
         self._lock = threading.Lock()
+        self._watcher = FileWatcher()
         self.get_reference = create_reference_function(reference_key)
         create_directory(directory, 0o700)
         has_segments = any(builder.directory.glob("*"))
@@ -108,6 +94,7 @@ class DocumentStore:
             ]
         except BaseException:
             self._catalog.close()
+            self._watcher.close()
             raise
         self.snapshot = Snapshot(views)
         names = {path.name.partition(".")[0] for path in builder.directory.iterdir()}
@@ -116,6 +103,21 @@ class DocumentStore:
         self._migrate_retractions()
         self.rewrite_catalog()
         self._delete_retracted_documents()
+
+    def check_mappings(self, snapshot: Snapshot) -> None:
+        """Call this before kernels read `snapshot`, and again before their results are used."""
+        if self._watcher.needs_polling():
+            for view in (*snapshot.views, *self.snapshot.views):
+                view.segment.check_mapping()
+
+    def find_documents(
+        self, snapshot: Snapshot, references: Array, older: Snapshot | None = None
+    ) -> tuple[Array, Array]:
+        """Return the result of `Snapshot.find_documents`, or raise if a segment was modified."""
+        self.check_mappings(snapshot)
+        result = snapshot.find_documents(references, older)
+        self.check_mappings(snapshot)
+        return result
 
     def plan_import(self, documents: Sequence[Document]) -> ImportPlan:
         """Find the `documents` that need analysis. Of those with one ID, the last counts."""
@@ -126,7 +128,7 @@ class DocumentStore:
         with self._lock:
             snapshot, version = self.snapshot, self.retraction_version
             is_retracted = self.retractions.find_blocked(references)
-        locations, stored_digests = find_documents(snapshot, references)
+        locations, stored_digests = self.find_documents(snapshot, references)
         was_stored = locations != ABSENT
         is_changed = ~is_retracted & ~(was_stored & (stored_digests == digests))
         return ImportPlan(
@@ -152,8 +154,8 @@ class DocumentStore:
             snapshot, is_retracted = self.snapshot, plan.is_retracted
             if plan.retraction_version != self.retraction_version:
                 is_retracted = self.retractions.find_blocked(plan.references)
-            locations, digests = find_documents(snapshot, plan.references, older=plan.snapshot)
-            found = find_documents(snapshot, plan.references[plan.was_stored])
+            locations, digests = self.find_documents(snapshot, plan.references, older=plan.snapshot)
+            found = self.find_documents(snapshot, plan.references[plan.was_stored])
             locations[plan.was_stored], digests[plan.was_stored] = found
             is_unchanged, is_written = (
                 ~plan.is_changed & ~is_retracted,
@@ -178,7 +180,7 @@ class DocumentStore:
         ids = list(dict.fromkeys(document_ids))
         references = pack_references(map(self.get_reference, ids))
         with self._lock:
-            locations, _ = find_documents(self.snapshot, references)
+            locations, _ = self.find_documents(self.snapshot, references)
             states = self.retractions.find_states(references)
             is_new = states == NOT_RETRACTED
             states[is_new] = np.where(locations[is_new] == ABSENT, NEVER_STORED, WAS_STORED)
@@ -239,7 +241,7 @@ class DocumentStore:
         snapshot, packed = self.snapshot, pack_references(keys)
         retracted = self.retractions.find_ids(packed)
         ids = {self.get_reference(document_id): document_id for document_id in retracted}
-        locations, _ = find_documents(snapshot, packed)
+        locations, _ = self.find_documents(snapshot, packed)
         for key, location in zip(keys, locations.tolist(), strict=True):
             if location != ABSENT:
                 segment = snapshot.views[location >> 32].segment
@@ -296,11 +298,19 @@ class DocumentStore:
         self.rewrite_catalog()
         with self._lock:
             self._catalog.close()
+        self._watcher.close()
 
     def _open_segment(self, name: str) -> Segment:
         segment = self.builder.open_segment(name)
         segment.arrival_times[:] = self._catalog.read_arrival_times(name)
+        self._watch_segment(segment)
         return segment
+
+    def _watch_segment(self, segment: Segment) -> None:
+        segment.handle_damage = self._watcher.require_polling
+        if segment.is_compressed:
+            self._watcher.add_file(segment.path)
+            segment.check_mapping()
 
     def _migrate_retractions(self) -> None:
         """Move the rows of version 0.1 out of the catalog. The ledger replaces a damaged one."""
@@ -345,6 +355,7 @@ class DocumentStore:
             if segment.fingerprint != self.builder.fingerprint:
                 message = "A new segment's index is corrupt, or a worker ran an upgraded analyzer."
                 raise FedanswerError("import_failed", f"{message} Restart the silo.")
+            self._watch_segment(segment)
             commit.added_segments.append(segment.name)
             commit.arrival_times[segment.name] = segment.arrival_times
             if is_import:

@@ -70,7 +70,7 @@ def _search_glossary(search: Search, plan: Plan, typologies: list[Typology]) -> 
     result = Search(encode_plans(plans), max(CANDIDATE_COUNT, search.plans.shape.top_k))
     snapshot, workspace = search.snapshot, get_workspace()
     result.start(snapshot, search.deadline, population=0, is_quoting=False)
-    prepare_batch(result.batch, snapshot.table)
+    prepare_batch(result.batch, snapshot.table, workspace)
     rank_passages(result.batch, snapshot.table, snapshot.saturations, workspace)
     fill_pattern_features(result.batch, snapshot.table, load_word_table(), workspace)
     return result

@@ -1,6 +1,5 @@
 """The silo's side of its links to aggregators."""
 
-import asyncio
 import itertools
 import math
 import time
@@ -89,10 +88,7 @@ class AggregatorLinks:
             batch, search = decode_batch(payload)
             self._record_arrival(link, batch)
             link.send(FanoutKind.ACKNOWLEDGMENT, REPLY_HEADER.pack(batch.batch_id))
-            # The loop writes frames between callbacks, and a search may run on the loop.
-            asyncio.get_running_loop().call_soon(
-                self._releaser.handle_batch, link, self.measurements[link], batch, search
-            )
+            self._releaser.handle_batch(link, self.measurements[link], batch, search)
         elif kind == FanoutKind.ASKERS:
             known = decode_message(remove_padding(payload), KnownAskers)
             self._releaser.quota.add_askers(known.timestamp_s, known.askers)

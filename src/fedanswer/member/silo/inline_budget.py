@@ -5,22 +5,9 @@ The hand-off to a thread and back is a large part of a small silo's cost per bat
 slow disk writes.
 """
 
-from fedanswer.common.protocol.query import NAME_KINDS
-from fedanswer.common.protocol.replies import PlanBatch
-
-# A name of frequent words is checked in thousands of passages (journal/search-cost.md).
-TERM_COLUMNS_PER_NAME = 256
-MAX_WORK = 10**8  # Passages times term columns, which bounds the postings that a search can read.
+MAX_WORK = 10**8  # Passages times columns, which bounds the postings that a search can read.
 MAX_DURATION_S = 0.02
 MAX_UTILIZATION = 0.5
-
-
-def estimate_work(plans: PlanBatch, passage_count: int) -> int:
-    """Return the cost of searching `plans`, in the unit of MAX_WORK."""
-    subjects = [subject for plan in plans.plans for subject in plan.subjects]
-    name_count = sum(part.kind in NAME_KINDS for subject in subjects for part in subject.parts)
-    column_count = plans.shape.term_count + plans.shape.subject_count
-    return passage_count * (column_count + TERM_COLUMNS_PER_NAME * name_count)
 
 
 class InlineBudget:

@@ -11,6 +11,7 @@ the same size, whatever happens to it.
 """
 
 import asyncio
+import os
 import time
 from bisect import bisect_left
 from collections import Counter, deque
@@ -22,20 +23,20 @@ from fedanswer.common.logs import log_error
 from fedanswer.common.network.links import Link
 from fedanswer.common.protocol.answer import Outcome
 from fedanswer.common.protocol.encoding import encode_message
-from fedanswer.common.protocol.fanout import FanoutKind, SearchBatch
+from fedanswer.common.protocol.fanout import REPLY_HEADER, FanoutKind, SearchBatch
 from fedanswer.member.index.collection import Collection
 from fedanswer.member.index.search import Search
+from fedanswer.member.silo.batch_queue import BatchQueue
 from fedanswer.member.silo.budgets import Budgets
 from fedanswer.member.silo.calls import Charge
 from fedanswer.member.silo.gate import Gate
-from fedanswer.member.silo.inline_budget import InlineBudget, estimate_work
+from fedanswer.member.silo.inline_budget import InlineBudget
 from fedanswer.member.silo.record_log import RecordLog
 from fedanswer.member.silo.release_log import ReleaseRecord
 
 # The kernel shares the CPUs between this many batches, so that a costly one delays no other.
-WORKER_THREAD_COUNT = 8
+WORKER_THREAD_COUNT = max(8, len(os.sched_getaffinity(0)))
 MAX_UNSENT_BYTES = 8 * 2**20
-OVERLOAD_HOLD_S = 1.0  # After a batch has expired in the queue.
 POLL_INTERVAL_S = 0.001
 ERROR_LOG_INTERVAL_S = 10.0
 # The search of so few queries is padded in time, which hides a match (journal/silo-latency.md).
@@ -56,6 +57,7 @@ class _Job:
     charge: Charge
     received_at_s: float
     stage_start_s: float
+    is_acknowledged: bool = True
     is_releasing: bool = False  # Set before the last check of retractions and of the pause flag.
     record: bytes = b""  # The ReleaseRecord, once the reply is charged.
 
@@ -92,8 +94,7 @@ class Releaser:
         self._inline_budget = inline_budget
         self._jobs: set[_Job] = set()
         self._unreserved_jobs: deque[_Job] = deque()
-        self._queued_jobs: deque[_Job] = deque()
-        self._overloaded_until_s = 0.0
+        self._queue = BatchQueue[_Job](max_queued_batches)
         self._error_logged_s = -ERROR_LOG_INTERVAL_S
 
     @property
@@ -143,21 +144,23 @@ class Releaser:
         await asyncio.to_thread(self._workers.shutdown)
 
     def _enqueue_job(self, job: _Job) -> None:
-        work = estimate_work(job.search.plans, self._collection.passage_count)
+        search = job.search
+        column_count = search.get_parameter("term_count") + search.get_parameter("subject_count")
+        work = self._collection.passage_count * column_count
         if self._inline_budget.admit_work(work, time.monotonic()):
             self._finish_job(job, self._run_job(job))
             self._inline_budget.charge_work(time.monotonic())
             return
-        self._queued_jobs.append(job)
-        if not self._shed_oldest(self._queued_jobs):
+        self._acknowledge_batch(job)
+        if shed_job := self._queue.add_job(job):
+            self._finish_job(shed_job, Outcome.OVERLOADED)
+        else:
             self._workers.submit(self._run_next_job)
 
-    def _shed_oldest(self, jobs: deque[_Job]) -> bool:
-        """Each queued job but the newest has a task, so the workers cannot empty `jobs` now."""
-        is_full = len(jobs) > self._max_queued_batches
-        if is_full:
-            self._finish_job(jobs.popleft(), Outcome.OVERLOADED)
-        return is_full
+    def _acknowledge_batch(self, job: _Job) -> None:
+        if not job.is_acknowledged:
+            job.is_acknowledged = True
+            job.link.send(FanoutKind.ACKNOWLEDGMENT, REPLY_HEADER.pack(job.batch.batch_id))
 
     def _expire_unreserved_job(self, job: _Job) -> None:
         if job in self._unreserved_jobs:
@@ -168,7 +171,9 @@ class Releaser:
         """Send the reply. If `result` is None, hold the job until its top-up or its deadline."""
         if result is None:
             self._unreserved_jobs.append(job)
-            self._shed_oldest(self._unreserved_jobs)
+            self._acknowledge_batch(job)
+            if len(self._unreserved_jobs) > self._max_queued_batches:
+                self._finish_job(self._unreserved_jobs.popleft(), Outcome.OVERLOADED)
             timeout_s = job.deadline_s - time.monotonic()
             self._loop.call_later(timeout_s, self._expire_unreserved_job, job)
             self.resume_reserved_jobs()
@@ -194,12 +199,11 @@ class Releaser:
     # The remaining methods may run on worker threads.
 
     def _run_next_job(self) -> None:
-        """Oldest-first order meets every deadline after a pause, and none under overload."""
-        is_overloaded = time.monotonic() < self._overloaded_until_s
-        job = self._queued_jobs.pop() if is_overloaded else self._queued_jobs.popleft()
-        if (now_s := time.monotonic()) >= job.deadline_s:
-            self._overloaded_until_s = now_s + OVERLOAD_HOLD_S
-        self._loop.call_soon_threadsafe(self._finish_job, job, self._run_job(job))
+        expired, job = self._queue.pop_jobs(time.monotonic(), self._inline_budget.last_duration_s)
+        for expired_job in expired:
+            self._loop.call_soon_threadsafe(self._finish_job, expired_job, Outcome.EXPIRED)
+        if job:
+            self._loop.call_soon_threadsafe(self._finish_job, job, self._run_job(job))
 
     def _run_job(self, job: _Job) -> Outcome | None:
         start_s = time.monotonic()

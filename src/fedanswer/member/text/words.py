@@ -26,7 +26,7 @@ _SEPARATOR = re.compile(r"[\W_]+")
 
 # PyStemmer holds the GIL during a call, and without its cache a call keeps no state.
 _STEMMER = Stemmer.Stemmer("english", 0)
-_GROUP_STEMS = {
+GROUP_STEMS = {
     _STEMMER.stemWord(word): _STEMMER.stemWord(head) for word, head in WORD_GROUPS.items()
 }
 
@@ -68,7 +68,7 @@ def split_words(text: str) -> list[str]:
 def stem_word(word: str) -> str:
     """Return the English Snowball stem of the folded `word`, or that of its group."""
     stem = _STEMMER.stemWord(word)
-    group_stem: str = _GROUP_STEMS.get(stem, stem)
+    group_stem: str = GROUP_STEMS.get(stem, stem)
     return group_stem
 
 

@@ -46,6 +46,8 @@ COLUMNS: tuple[tuple[str, str, tuple[str | int, ...]], ...] = (
     ("word_starts", "i4", ("term",)),  # Into `plan_bytes`.
     ("word_stops", "i4", ("term",)),  # Zero for padding.
     ("terms", "u8", ("term",)),  # Zero for padding.
+    ("other_words", "i4", ("term",)),  # The columns of the words that are not ASCII letters.
+    ("other_word_count", "i8", ()),
     ("part_offsets", "i4", ("subject",)),  # A subject's parts, and then its exclusions.
     ("exclusion_offsets", "i4", ("subject",)),
     ("part_starts", "i4", ("part",)),  # Into `plan_bytes`.

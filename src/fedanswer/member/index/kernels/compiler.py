@@ -23,7 +23,7 @@ from fedanswer.common.protocol import grades, plans, query, replies
 from fedanswer.member.cache import find_cache_root
 from fedanswer.member.index import types as index_types
 from fedanswer.member.names import keys
-from fedanswer.member.text import chunks, layout
+from fedanswer.member.text import chunks, layout, lexicon, words
 from fedanswer.member.vectors import table
 
 Function = TypeVar("Function", bound=Callable[..., Any])
@@ -38,7 +38,7 @@ def _find_cache_directory() -> Path:
         Path(str(module.__file__))
         for module in (chunks, layout, grades, keys, query, replies, table)
     ]
-    paths += [Path(str(module.__file__)) for module in (index_types, plans)]
+    paths += [Path(str(module.__file__)) for module in (index_types, lexicon, plans, words)]
     identity = (
         [(str(path), path.stat().st_mtime_ns, path.read_bytes()) for path in paths],
         (sys.version, numba.__version__, os.environ.get("NUMBA_CPU_NAME")),

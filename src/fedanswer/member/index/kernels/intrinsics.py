@@ -40,7 +40,7 @@ extending.register_model(_TileType)(
 )
 
 
-def _call_function(builder: Any, name: str, return_type: Any, *arguments: Any) -> Any:
+def call_function(builder: Any, name: str, return_type: Any, *arguments: Any) -> Any:
     signature = ir.FunctionType(return_type, [argument.type for argument in arguments])
     return builder.call(cgutils.get_or_insert_function(builder.module, signature, name), arguments)
 
@@ -114,7 +114,7 @@ def create_zstd_context(_: Any, memory: Any, size: Any) -> Any:
     """Return the address of a decompression context, created in `size` bytes at `memory`."""
 
     def generate(_: Any, builder: Any, __: Any, arguments: Any) -> Any:
-        return _call_function(builder, "ZSTD_initStaticDCtx", _I64, *arguments)
+        return call_function(builder, "ZSTD_initStaticDCtx", _I64, *arguments)
 
     return types.int64(memory, types.int64), generate
 
@@ -126,7 +126,7 @@ def decompress_block(
     """Decompress `size` bytes at `source` to `target`. An error returns less than 0."""
 
     def generate(_: Any, builder: Any, __: Any, arguments: Any) -> Any:
-        return _call_function(builder, "ZSTD_decompressDCtx", _I64, *arguments)
+        return call_function(builder, "ZSTD_decompressDCtx", _I64, *arguments)
 
     return types.int64(types.int64, target, types.int64, source, types.int64), generate
 
@@ -161,7 +161,7 @@ def prefetch_line(_: Any, pointer: Any) -> Any:
     def generate(context: Any, builder: Any, _: Any, arguments: Any) -> Any:
         address = builder.bitcast(arguments[0], _I8.as_pointer())
         options = _I32(0), _I32(2), _I32(1)  # For reading, into the L2 cache, as data.
-        _call_function(builder, "llvm.prefetch.p0", ir.VoidType(), address, *options)
+        call_function(builder, "llvm.prefetch.p0", ir.VoidType(), address, *options)
         return context.get_dummy_value()
 
     return types.none(pointer), generate
@@ -248,9 +248,9 @@ def find_maximum(_: Any, tile: Any) -> Any:
     def generate(_: Any, builder: Any, __: Any, arguments: Any) -> Any:
         vectors = [builder.extract_value(arguments[0], index) for index in range(_TILE.count)]
         while len(vectors) > 1:
-            maxima = _call_function(builder, "llvm.umax.v32i16", _VECTOR, *vectors[:2])
+            maxima = call_function(builder, "llvm.umax.v32i16", _VECTOR, *vectors[:2])
             vectors = [*vectors[2:], maxima]
-        maximum = _call_function(builder, "llvm.vector.reduce.umax.v32i16", _I16, vectors[0])
+        maximum = call_function(builder, "llvm.vector.reduce.umax.v32i16", _I16, vectors[0])
         return builder.zext(maximum, _I64)
 
     return types.int64(tile), generate
@@ -262,7 +262,7 @@ def read_clock(_: Any, clock_id: Any) -> Any:
 
     def generate(_: Any, builder: Any, __: Any, arguments: Any) -> Any:
         timespec = cgutils.alloca_once(builder, ir.ArrayType(_I64, 2))
-        _call_function(builder, "clock_gettime", _I32, arguments[0], timespec)
+        call_function(builder, "clock_gettime", _I32, arguments[0], timespec)
         return builder.load(timespec)
 
     return types.UniTuple(types.int64, 2)(types.int32), generate

@@ -6,7 +6,7 @@ import numpy as np
 import zstandard
 from numpy.typing import NDArray
 
-from fedanswer.common.protocol.query import MAX_PAGE, MAX_PATTERN_TERMS
+from fedanswer.common.protocol.query import MAX_PAGE, MAX_PATTERN_TERMS, MAX_TERM_LENGTH
 from fedanswer.member.names.keys import PART_COUNT
 from fedanswer.member.vectors.table import DIMENSION_COUNT
 
@@ -192,6 +192,8 @@ WORKSPACE_DTYPE = _define_struct(
     candidates=(CANDIDATE_DTYPE, MAX_CANDIDATES),
     hits=(HIT_DTYPE, MAX_HITS),
     sentence_bounds=("i4", 2 * MAX_PASSAGE_SENTENCES + 1),  # Of an excerpt's passage and the next.
+    stemmer="i8",
+    word=("u1", MAX_TERM_LENGTH),  # The stemmer's input.
     block=("u1", 1 << 25),  # Decompressed records.
     zstd_context="i8",  # Created once, because that runs CPUID, which a hypervisor traps.
     zstd_memory=("u1", zstandard.estimate_decompression_context_size()),  # Aligned to 8 bytes.

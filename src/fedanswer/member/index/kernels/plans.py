@@ -22,8 +22,10 @@ from fedanswer.common.protocol.replies import (
 )
 from fedanswer.member.index.kernels.batch import FIELD_LAYOUTS, HEADER_INDEXES, PARAMETER_NAMES
 from fedanswer.member.index.kernels.compiler import short_kernel, subroutine
-from fedanswer.member.index.kernels.intrinsics import cast_address, get_fields
+from fedanswer.member.index.kernels.intrinsics import cast_address, get_fields, get_pointer
 from fedanswer.member.index.kernels.layout import MAX_DAY, MIN_DAY, Array
+from fedanswer.member.index.kernels.words import is_ascii_word
+from fedanswer.member.text.lookups import OPTIONAL_LOOKUP, REQUIRED_LOOKUP
 
 MALFORMED = -1
 
@@ -168,6 +170,10 @@ def _unpack_strings(batch: Array, content: bytes, query_index: int) -> None:
         fields.word_starts[column] = offset + STRING_SIZE_BYTES
         offset += STRING_SIZE_BYTES + _read_integer(content, offset, STRING_SIZE_BYTES)
         fields.word_stops[column] = offset
+        word = get_pointer(fields.plan_bytes, fields.word_starts[column])
+        if not is_ascii_word(word, offset - fields.word_starts[column]):
+            fields.other_words[fields.other_word_count[0]] = column
+            fields.other_word_count[0] += 1
     first_subject = fields.subject_offsets[query_index]
     for column in range(first_subject, fields.subject_offsets[query_index + 1]):
         first_part = first_exclusion = stop = np.int64(fields.part_offsets[column])
@@ -185,15 +191,15 @@ def _unpack_strings(batch: Array, content: bytes, query_index: int) -> None:
 
 @subroutine
 def _count_max_findings(batch: Array, query_index: int) -> int:
-    """Return the findings of a page whose records each hold every subject, and are not its best.
+    """Return the findings of a page whose records each hold every subject, and of uncited records.
 
-    The best record of a single subject is among the first two of the first page.
+    Each slot of the first page has a best record of a further subject, as long as one is left.
     """
     fields = get_fields(batch)
     start, subject_count = fields.subject_offsets[query_index], fields.subject_counts[query_index]
     count: int = fields.top_k * max(subject_count, 1)
-    if subject_count > 1 or fields.page_numbers[query_index] > 1 or fields.top_k == 1:
-        count += subject_count
+    if fields.page_numbers[query_index] == 1:
+        count += max(subject_count - fields.top_k, 0)
     for column in range(start, start + subject_count):
         can_remove = fields.exclusion_offsets[column] < fields.part_offsets[column + 1]
         for part in range(fields.part_offsets[column], fields.exclusion_offsets[column]):
@@ -217,8 +223,12 @@ def unpack_plans(batch: Array, content: bytes, top_k: int) -> int:
     shape = query_count, term_count, subject_count, text_size, top_k
     finding_capacity = query_count * top_k + subject_count * (top_k + 2)
     size = _lay_out_fields(batch, (*shape, part_count, len(content), finding_capacity))
-    for index in range(query_count if len(batch) else 0):
-        fields = get_fields(batch)
+    if not len(batch):
+        return size
+    fields = get_fields(batch)
+    for position in range(len(content)):
+        fields.plan_bytes[position] = content[position]
+    for index in range(query_count):
         terms, subjects, text = _measure_slots(content, fields.plan_offsets[index], top_k)
         fields.term_offsets[index + 1] = fields.term_offsets[index] + terms
         fields.subject_offsets[index + 1] = fields.subject_offsets[index] + subjects
@@ -226,6 +236,16 @@ def unpack_plans(batch: Array, content: bytes, top_k: int) -> int:
         _unpack_options(batch, content, index)
         _unpack_strings(batch, content, index)
         fields.max_finding_counts[index] = _count_max_findings(batch, index)
-        for position in range(fields.plan_offsets[index], fields.plan_offsets[index + 1]):
-            fields.plan_bytes[position] = content[position]
     return size
+
+
+@short_kernel
+def count_lookups(batch: Array) -> None:
+    """Sum the `part_lookups` of each query."""
+    fields = get_fields(batch)
+    for index in range(fields.query_count):
+        first_part = fields.part_offsets[fields.subject_offsets[index]]
+        for part in range(first_part, fields.part_offsets[fields.subject_offsets[index + 1]]):
+            fields.lookup_counts[index] += fields.part_lookups[part] == REQUIRED_LOOKUP
+            if fields.searches_masked_values[index]:
+                fields.shape_lookup_counts[index] += fields.part_lookups[part] == OPTIONAL_LOOKUP

@@ -20,6 +20,7 @@ from fedanswer.member.index.kernels.layout import (
     Array,
     Struct,
 )
+from fedanswer.member.index.kernels.words import hash_words
 
 MIN_WEIGHT = 16
 IDF_EXPONENT_STEPS = (4, 24)  # The exponent rises by one above each of these numbers of terms.
@@ -28,8 +29,9 @@ _TRUNCATED = Outcome.TRUNCATED.value
 
 
 @kernel
-def prepare_batch(batch: Array, segments: Array) -> None:
-    """Order the active plans, mark them as TRUNCATED, and fill the statistics."""
+def prepare_batch(batch: Array, segments: Array, workspaces: Array) -> None:
+    """Order the active plans, mark them as TRUNCATED, and fill the terms and their statistics."""
+    hash_words(batch, workspaces[0])
     fields = get_fields(batch)
     for row in range(fields.query_count * fields.top_k):
         fields.passages[row] = fields.best_sentences[row] = ABSENT

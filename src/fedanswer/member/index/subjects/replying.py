@@ -58,7 +58,13 @@ def search_subjects(search: Search, query_index: int, population: int, is_quotin
     if any(subject_records):
         page = list(order.values())[count - top_k : count]
         for index, (column, records) in enumerate(zip(subjects, subject_records, strict=True)):
-            shown = records if plan.page == 1 else [item[index] for item in page if index in item]
+            shown = [item[index] for item in page if index in item]
+            if (
+                plan.page == 1
+                and records
+                and max(map(get_rank, records)) not in map(get_rank, shown)
+            ):
+                shown = records
             if shown:
                 _write_subject(search, column, find_best_record(shown), records, is_quoting)
             else:
