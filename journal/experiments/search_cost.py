@@ -1,4 +1,4 @@
-"""Times `Collection.search` of this commit or of 28f1b5c, on the same documents and questions.
+"""Times `Collection.search` of 5182248 or of 28f1b5c, on the same documents and questions.
 
 python journal/experiments/search_cost.py generate INPUT COMPLAINTS_CSV_GZ 1000000
 python journal/experiments/search_cost.py import INPUT COLLECTION   # with each installation
@@ -16,10 +16,11 @@ import msgspec
 import numpy as np
 
 try:
+    from fedanswer.member.index.subjects import compiling
+
     from fedanswer.common.protocol.plans import create_plan
     from fedanswer.common.protocol.replies import PlanBatch
     from fedanswer.member.index.collection import Collection
-    from fedanswer.member.index.subjects import compiling
     from fedanswer.member.index.types import ImportBatch
     from fedanswer.member.query import parse_question
     from fedanswer.member.vectors.model import HUB_DIGEST

@@ -2,8 +2,6 @@
 
 import threading
 
-import pytest
-
 from fedanswer.member.disclosure import DisclosureRules
 from fedanswer.member.index import analysis, building, importing, merging
 from tests.index.support import (
@@ -18,10 +16,9 @@ from tests.index.support import (
 TEXT = "Account 48392017 is a mule. Project Heron watches it."
 
 
-@pytest.mark.parametrize("version_name", ["ANALYZER_VERSION", "NAME_TERMS_VERSION"])
-def test_index_of_an_earlier_analyzer_is_rebuilt(tmp_path, monkeypatch, version_name):
+def test_index_of_an_earlier_analyzer_is_rebuilt(tmp_path, monkeypatch):
     with monkeypatch.context() as patch:
-        patch.setattr(building, version_name, getattr(building, version_name) - 1)
+        patch.setattr(building, "ANALYZER_VERSION", building.ANALYZER_VERSION - 1)
         patch.setattr(analysis.ValueTable, "add_scan", lambda *_: None)
         with open_collection(tmp_path) as collection:
             add_texts(collection, note=TEXT)

@@ -12,7 +12,7 @@ import pytest
 from fedanswer.common.protocol.answer import Outcome
 from fedanswer.common.protocol.document import Document
 from fedanswer.member.index import merging, searching
-from fedanswer.member.index.subjects import compiling, records, replying
+from fedanswer.member.index.analysis import analyze_documents
 from tests.index import oracle
 from tests.index.support import create_plan, find_ids, open_collection, search_plans
 
@@ -65,15 +65,12 @@ def generate_plan(generator, document_count, name_length):
     return create_plan(choose_words(generator, generator.choice(term_counts)), subjects, **options)
 
 
-# A part of a longer name is searched only where at most MAX_RARE_PASSAGES passages have it.
 @pytest.mark.parametrize(("document_count", "name_length"), [(30_000, 2), (900, 3)])
 def test_pruned_replies_equal_exhaustive_replies(
     tmp_path, monkeypatch, document_count, name_length
 ):
     monkeypatch.setattr(merging, "choose_merge", lambda sizes, is_idle: [])
     monkeypatch.setattr(searching, "PASSAGES_PER_THREAD", 1)
-    for limit in "MAX_SUBJECT_WORK", "MAX_QUERY_WORK", "MAX_REORDERING_WORK":
-        monkeypatch.setattr(records, limit, 2**60)
     generator = np.random.default_rng(0)
     plans = [generate_plan(generator, document_count, name_length) for _ in range(80)]
     with open_collection(tmp_path, thread_count=3) as collection:
@@ -83,8 +80,6 @@ def test_pruned_replies_equal_exhaustive_replies(
         with ThreadPoolExecutor(2) as executor:
             replies = list(executor.map(lambda k: search_plans(collection, plans, k), (1, 10)))
         monkeypatch.setattr(searching, "rank_passages", oracle.rank_passages)
-        monkeypatch.setattr(records, "find_records", oracle.find_records)
-        monkeypatch.setattr(replying, "compile_subject", compiling.CompiledSubject)  # Uncached.
         for top_k, reply in zip((1, 10), replies, strict=True):
             expected = search_plans(collection, plans, top_k)
             assert (expected["outcomes"] == Outcome.CONTRIBUTED).all()
@@ -98,11 +93,13 @@ def test_ranking_is_within_quantization_error_of_bm25(tmp_path):
     documents = [item for item in generate_documents(generator, 3000) if len(item.text) < 500]
     counts = {item.id: Counter(item.text.replace("!", "").split()) for item in documents}
     frequencies = Counter(word for counter in counts.values() for word in counter)
-    mean_length = np.mean([counter.total() for counter in counts.values()])
+    batch = analyze_documents(documents)
+    term_counts = np.diff(batch.sentence_term_offsets[batch.passage_sentence_offsets])
+    lengths = dict(zip(counts, term_counts / term_counts.mean(), strict=True))
 
     def compute_score(document_id, words):
         counter = counts[document_id]
-        norm = 1.2 * (0.25 + 0.75 * counter.total() / mean_length)
+        norm = 1.2 * (0.25 + 0.75 * lengths[document_id])
         return sum(
             math.log((len(counts) + 1) / (frequencies[word] + 0.5)) ** 2
             / (1 + norm / counter[word])

@@ -6,12 +6,11 @@ import pytest
 
 from fedanswer.common.protocol.answer import Outcome
 from fedanswer.common.protocol.document import Document
-from fedanswer.common.protocol.grades import PassageKind
+from fedanswer.common.protocol.grades import Grade, Omission, PassageKind
 from fedanswer.common.protocol.plans import encode_plans
 from fedanswer.common.protocol.replies import PlanBatch
 from fedanswer.member.index import merging
 from fedanswer.member.index.search import Search
-from fedanswer.member.index.subjects import compiling, records, replying
 from tests.index.support import (
     add_texts,
     create_plan,
@@ -129,7 +128,7 @@ def test_date_filter_includes_its_bounds_in_utc_and_omits_undated_documents(coll
 
 
 def test_changed_disclosure_applies_to_stored_documents(tmp_path):
-    replies, plans = {}, [create_plan("paid", ["identifier:falcon"])]
+    replies, plans = {}, [create_plan("paid", ["identifier:ZX-4471"])]
     modes = {
         "match_only": {"is_quoting": False},
         "exclude": {"excluded_types": frozenset({"sar"})},
@@ -138,13 +137,13 @@ def test_changed_disclosure_applies_to_stored_documents(tmp_path):
     for disclosure, options in modes.items():
         with open_collection(tmp_path, **options) as collection:
             if not replies:
-                collection.add_documents([Document("1", "The falcon paid.", type="sar")])
+                collection.add_documents([Document("1", "ZX-4471 paid.", type="sar")])
             replies[disclosure] = search_plans(collection, plans)
     assert replies["match_only"]["kinds"][0, 0] == PassageKind.MATCH_ONLY
     assert not replies["match_only"]["texts"].any()
     with open_collection(tmp_path / "empty") as collection:
         assert replies["exclude"] == search_plans(collection, plans)
-    assert get_text(replies["excerpt"]) == "The falcon paid."
+    assert get_text(replies["excerpt"]) == "ZX-4471 paid."
 
 
 def test_expired_search_is_truncated_and_releases_nothing(collection):
@@ -178,21 +177,16 @@ def test_document_retracted_after_search_is_replaced_by_the_next_best(collection
     assert reply == collection.search(batch, np.ones(2, bool), math.inf)
 
 
-def test_costly_phrase_truncates_only_its_query(tmp_path, monkeypatch):
-    plans = [
-        create_plan("wire falcon"),
-        create_plan("", ["wire cash"]),
-        create_plan("", ["falcon"]),
-    ]
+def test_costly_subject_is_omitted_alone(tmp_path, monkeypatch):
+    plans = [create_plan("", ["wire the cash", "falcon"])]
     with open_collection(tmp_path) as collection:
-        add_texts(collection, rare="Falcon.", **{str(i): "Cash wire." for i in range(1000)})
+        add_texts(collection, rare="Falcon.", **{str(i): "Wired cash." for i in range(1000)})
+        assert not search_plans(collection, plans)["subject_omissions"].any()
+        monkeypatch.setattr("fedanswer.member.index.search.BASE_WORK_LIMIT", 100_000)
         reply = search_plans(collection, plans)
-        assert reply["outcomes"].tolist() == [Outcome.CONTRIBUTED] * 3
-        assert reply["kinds"].sum(axis=1).tolist() == [3, 0, 1]
-        monkeypatch.setattr(records, "MAX_SUBJECT_WORK", 20_000)
-        monkeypatch.setattr(replying, "compile_subject", compiling.CompiledSubject)  # Uncached.
-        reply = search_plans(collection, plans)
-        assert (reply["outcomes"] == Outcome.TRUNCATED).tolist() == [False, True, False]
+    assert reply["outcomes"] == Outcome.CONTRIBUTED
+    assert reply["subject_omissions"].tolist() == [Omission.WORK_LIMIT, 0, 0, 0]
+    assert reply["subject_grades"].tolist() == [0, Grade.MATCH, 0, 0]
 
 
 def test_long_plan_prefers_one_rare_word_to_several_routine_ones(collection):

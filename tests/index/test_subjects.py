@@ -1,20 +1,12 @@
-import math
 from datetime import UTC, datetime, timedelta
-from itertools import count
-from random import Random
 
 import pytest
 
 from fedanswer import parse_question
 from fedanswer.common.protocol import plans
-from fedanswer.common.protocol.answer import Outcome
 from fedanswer.common.protocol.document import Document
 from fedanswer.common.protocol.grades import Grade, Omission, PassageKind, Reason
-from fedanswer.common.protocol.plans import encode_plans
-from fedanswer.common.protocol.replies import PlanBatch
 from fedanswer.member.index import merging
-from fedanswer.member.index.search import Search
-from fedanswer.member.index.subjects import compiling, grading, records, replying
 from tests.index.support import (
     add_texts,
     create_plan,
@@ -173,7 +165,6 @@ def test_newer_namesakes_do_not_displace_the_subject(collection):
 
 def test_large_silo_samples_a_common_name_but_still_finds_its_birth_date(collection, monkeypatch):
     monkeypatch.setattr(merging, "choose_merge", lambda sizes, is_idle: [])
-    monkeypatch.setattr(records, "MIN_SAMPLED_PASSAGES", 1)
     add_texts(collection, subject=f"James Smith called. {FILLER * 99}His DOB is 02/17/1984.")
     add_history(collection, ["J. Smith called."] * 30)
     collection.set_population(FULL_POPULATION // 10)
@@ -184,17 +175,15 @@ def test_large_silo_samples_a_common_name_but_still_finds_its_birth_date(collect
     assert find_ids(collection, "", ["name:James Smith"]) == ["subject"]
 
 
-def test_typing_error_reaches_a_frequent_name_and_not_a_frequent_word(collection):
-    add_history(collection, ["Tunde Smith paid.", "Tunde Late paid."] * 1001)
-    assert find_ids(collection, "", ["person:Tunde Smiht"])
+def test_typing_error_reaches_a_frequent_mention(collection):
+    add_history(collection, ["Tunde Smith paid.", "Tunde paid late."] * 1100)
+    assert find_ids(collection, "", ["person:Tunde Smiht"], top_k=2) == ["2198", "2196"]
     assert not find_ids(collection, "", ["person:Tunde Laate"])
 
 
-def test_unconfirmed_candidates_never_read_as_no_match(collection):
-    add_history(collection, ["Login from 203.0.113.7.", *["Login from 203.0.113.207."] * 500])
-    assert find_ids(collection, "", ["ip_range:203.0.113.0/25"]) == ["0"]
+def test_range_finds_its_address_among_many_neighbours(collection):
     add_history(collection, ["Login from 203.0.113.7.", *["Login from 203.0.113.207."] * 2000])
-    assert search_subjects(collection, "ip_range:203.0.113.0/25")["outcomes"] == Outcome.TRUNCATED
+    assert find_ids(collection, "", ["ip_range:203.0.113.0/25"]) == ["0"]
 
 
 @pytest.mark.parametrize("record_count", [6, 200])
@@ -265,40 +254,3 @@ def test_unlabelled_code_finds_only_its_holder(collection, question, holder, oth
     assert find_ids(collection, "", plans.create_plan(parse_question(question)).subjects) == [
         "holder"
     ]
-
-
-def test_cached_candidates_equal_a_fresh_search_after_every_write(collection, monkeypatch):
-    monkeypatch.setattr(merging, "choose_merge", lambda sizes, is_idle: [])
-    random, days = Random(0), count()
-    names = ["Tunde Oyelaran", "Tunde Oyeleran", "Lena Marchetti", "Clearwater Freight LLC"]
-    verbs = ["paid", "wired", "called"]
-    for step in range(120):
-        document_id = str(step // 2 + random.randrange(20))
-        if step % 40 == 39:
-            collection.compact()
-        elif step % 4 == 3:
-            collection.retract_documents([str(random.randrange(step // 2))])
-        else:
-            text = " ".join(f"{random.choice(names)} {verb}." for verb in random.sample(verbs, 2))
-            created_at = datetime(2025, 1, 1, tzinfo=UTC) + timedelta(next(days) * 37 % 127)
-            collection.add_documents([Document(document_id, text, created_at=created_at)])
-        batch = PlanBatch([create_plan(random.choice(verbs), [f"name:{n}"]) for n in names], 3)
-        # Both searches read one snapshot, since segments are rewritten in the background.
-        search = Search(encode_plans(batch.plans), 3)
-        arguments = collection._store.snapshot, search, math.inf
-        collection._searcher.search_batch(*arguments)
-        reply = search.get_reply()
-        expected = reply.tobytes()
-        with monkeypatch.context() as patch:
-            patch.setattr(replying, "compile_subject", compiling.CompiledSubject)
-            collection._searcher.search_batch(*arguments)
-            assert reply.tobytes() == expected
-    assert reply["subject_grades"].any()
-
-
-def test_repeated_name_is_not_searched_or_read_again(collection, monkeypatch):
-    add_history(collection, [f"Tunde Oyelaran {verb}." for verb in ("wired", "paid", "left")])
-    assert find_ids(collection, "paid", ["name:Tunde Oyelaran"], top_k=2) == ["2", "1"]
-    monkeypatch.delattr(records, "find_records")
-    monkeypatch.delattr(grading.RecordText, "decode_hit")
-    assert find_ids(collection, "wired", ["name:Tunde Oyelaran"], top_k=2) == ["2", "0"]

@@ -4,14 +4,11 @@ from itertools import product
 
 import pytest
 from hypothesis import given, settings, strategies
-from rapidfuzz.distance import OSA
 
 from fedanswer.common.protocol.answer import Outcome
 from fedanswer.common.protocol.grades import Grade
 from fedanswer.common.protocol.plans import SubjectPlan
 from fedanswer.common.protocol.query import NAME_KINDS, Part
-from fedanswer.member.names.keys import hash_spelling
-from fedanswer.member.names.variants import list_edit_terms
 from tests.index.support import add_texts, create_plan, open_collection, search_plans
 
 EQUIVALENT_FORMS = [
@@ -189,10 +186,3 @@ def test_other_name_does_not_match(collection, name, text):
 def test_any_name_is_searched_without_an_error(collection, kind, words):
     name = " ".join(words)[:512]
     grade_names(collection, [name], f"Paid {name} twice.", kind)
-
-
-@given(*[strategies.text("abz", min_size=3, max_size=5)] * 2)
-def test_edit_terms_are_those_of_keys_one_edit_away(key, other):
-    assert (hash_spelling(other) in list_edit_terms(key).tolist()) == (
-        OSA.distance(key, other) == 1
-    )

@@ -1,12 +1,23 @@
-"""A reference search of the analyzer's output, with no index."""
+"""A reference search of the analyzer's output. Only a part with a text check needs an index."""
 
+import math
+import tempfile
 from functools import lru_cache
 from itertools import pairwise
+from pathlib import Path
+
+import msgspec
+import numpy as np
 
 from fedanswer.common.protocol.document import Document
+from fedanswer.common.protocol.plans import Plan, SubjectPlan, encode_plans
 from fedanswer.common.protocol.query import Part
 from fedanswer.member.index.analysis import analyze_documents
-from fedanswer.member.text.parts import get_text_check, list_phrases
+from fedanswer.member.index.building import SegmentBuilder
+from fedanswer.member.index.search import Search
+from fedanswer.member.index.searching import Searcher
+from fedanswer.member.index.snapshot import SegmentView, Snapshot
+from fedanswer.member.text.parts import create_lookup, list_phrases
 
 
 @lru_cache(maxsize=256)
@@ -25,11 +36,25 @@ def get_sentence_terms(batch):
 
 def is_match(kind, value, text):
     """Return whether a document with `text` holds `Part(kind, value)`."""
-    batch, part = analyze_text(text), Part(kind, value)
-    check = get_text_check(part)
+    part = Part(kind, value)
+    if create_lookup(part).check:
+        return _search_text(part, text)
     return any(
-        terms[start : start + len(phrase)] == phrase and (check is None or check(sentence))
-        for sentence, terms in zip(get_sentences(batch), get_sentence_terms(batch), strict=True)
+        terms[start : start + len(phrase)] == phrase
+        for terms in get_sentence_terms(analyze_text(text))
         for phrase in list_phrases(part)
         for start in range(len(terms))
     )
+
+
+def _search_text(part, text):
+    with tempfile.TemporaryDirectory() as directory:
+        builder, encoded = (
+            SegmentBuilder(Path(directory)),
+            msgspec.msgpack.encode(Document("1", text)),
+        )
+        name = builder.build_segment([encoded], np.ones((1, 3), np.uint32), False)
+        snapshot = Snapshot([SegmentView(builder.open_segment(name))])
+    search = Search(encode_plans([Plan((SubjectPlan((part,)),))]), top_k=1)
+    Searcher(is_quoting=True, thread_count=1).search_batch(snapshot, search, math.inf)
+    return bool(search.get_field("subject_grades")[0])

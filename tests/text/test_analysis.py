@@ -12,7 +12,7 @@ from fedanswer.member.index.analysis import PASSAGE_WORDS, analyze_documents
 from fedanswer.member.index.kernels.analysis import MAX_SENTENCE_BYTES
 from fedanswer.member.index.kernels.layout import MAX_PASSAGE_TOKENS
 from fedanswer.member.text.lexicon import ABBREVIATIONS
-from fedanswer.member.text.parts import get_text_check, list_phrases
+from fedanswer.member.text.parts import list_phrases
 from fedanswer.member.text.terms import hash_word
 from fedanswer.member.text.values import find_values
 from tests.text.support import analyze_text, get_sentence_terms, get_sentences, is_match
@@ -148,8 +148,6 @@ def test_any_text_has_disjoint_values_and_valid_phrases(kind, text):
     assert offsets == sorted(offsets)
     phrases = list_phrases(Part(kind, text))
     assert all(phrase and 0 < min(phrase) <= max(phrase) < 1 << 63 for phrase in phrases)
-    if phrases and (check := get_text_check(Part(kind, text))):
-        assert not check("Unrelated")
 
 
 def test_terms_are_unchanged_by_table_growth_and_eviction(monkeypatch):

@@ -9,7 +9,7 @@ from fedanswer.common.protocol.query import NAME_KINDS, Part
 from fedanswer.member.index.kernels.intrinsics import get_pointer
 from fedanswer.member.index.kernels.parts import MAX_PART_TERMS, NEEDS_PYTHON, write_part_terms
 from fedanswer.member.text.lookups import NO_LOOKUP, classify_lookup
-from fedanswer.member.text.parts import get_text_check, list_phrases
+from fedanswer.member.text.parts import create_lookup, list_phrases
 from fedanswer.member.text.scanner.parts import PART_KINDS
 from tests.text.test_identifiers import EQUIVALENT_FORMS
 
@@ -48,4 +48,4 @@ def test_kernel_reads_usual_parts_and_agrees_with_python_on_any():
         for lookup in (NO_LOOKUP, classify_lookup(part)):
             if (phrases := list_kernel_phrases(part, lookup)) is not None:
                 assert phrases == list_phrases(part, lookup), part
-                assert get_text_check(part, lookup) is None, part
+                assert not create_lookup(part, lookup).check, part

@@ -1,7 +1,7 @@
 import pytest
 
-from fedanswer.common.protocol.query import Part
-from fedanswer.member.text.parts import QUALIFIER_MARKERS, list_phrases
+from fedanswer.common.protocol.query import QUALIFIER_KINDS, Part
+from fedanswer.member.text.parts import list_phrases
 from fedanswer.member.text.terms import hash_word
 from fedanswer.member.text.values import find_values
 from tests.text.support import analyze_text, is_match
@@ -190,10 +190,8 @@ def test_part_matches_only_its_holders(kind, value, holders, others, template):
         ("opened 02/17/1984, routing 3 payments to acct 123456780", set()),
     ],
 )
-def test_only_a_labelled_qualifier_has_its_marker(text, expected_kinds):
-    terms = analyze_text(text).terms.tolist()
-    assert {kind for kind, term in QUALIFIER_MARKERS.items() if term in terms} == expected_kinds
-    assert {value.kind for value in find_values(text)} & set(QUALIFIER_MARKERS) == expected_kinds
+def test_only_a_labelled_value_is_a_qualifier(text, expected_kinds):
+    assert {value.kind for value in find_values(text)} & QUALIFIER_KINDS == expected_kinds
 
 
 @pytest.mark.parametrize(

@@ -16,6 +16,8 @@ from fedanswer.member.index.arrays import compute_offsets
 from fedanswer.member.index.chunk_table import ChunkTable
 from fedanswer.member.index.kernels import analysis as kernels
 from fedanswer.member.index.kernels.layout import Array
+from fedanswer.member.index.kernels.names.mentions import Mentions
+from fedanswer.member.index.mentions import analyze_mentions
 from fedanswer.member.index.value_table import ValueTable
 from fedanswer.member.text.chunks import COMPOUND_HEAD, COMPOUND_TAIL
 from fedanswer.member.text.lexicon import COMPOUNDS
@@ -58,6 +60,7 @@ class AnalyzedBatch:
     terms: Array
     sentence_term_offsets: Array
     values: Array
+    mentions: Mentions
     has_withheld_text: Array  # For each document.
 
 
@@ -121,7 +124,8 @@ def analyze_documents(
     SCANNER.load_code()
     text = _BatchText(disclose_documents(documents, rules))
     offsets = text.convert_to_bytes(text.sentence_offsets)
-    chunks, *entry_columns = _CHUNK_TABLE.analyze_chunks(text.searchable.encode(), offsets)
+    searchable = text.searchable.encode()
+    chunks, *entry_columns = _CHUNK_TABLE.analyze_chunks(searchable, offsets)
     document_offsets = offsets[text.document_sentence_offsets]
     _add_compound_keys(text, chunks)
     values, value_terms, key_offsets = text.values.collect_columns()
@@ -133,7 +137,10 @@ def analyze_documents(
     divided_offsets = np.empty_like(chunks.starts)
     offsets = divided_offsets[: kernels.divide_sentences(chunks, offsets, divided_offsets)]
     text_offsets = chunks.starts[offsets]
-    key_offsets = text.convert_to_bytes(key_offsets)
+    mentions, mention_offsets, mention_terms = analyze_mentions(
+        searchable, chunks.starts[document_offsets], text_offsets, values
+    )
+    key_offsets = np.concatenate([mention_offsets, text.convert_to_bytes(key_offsets)])
     order = np.argsort(key_offsets, kind="stable")
     sources = kernels.TermSources(
         entries=chunks.entries,
@@ -141,7 +148,7 @@ def analyze_documents(
         entry_offsets=entry_columns[0],
         entry_terms=entry_columns[1],
         value_offsets=np.searchsorted(key_offsets[order], text_offsets),
-        value_terms=value_terms[order],
+        value_terms=np.concatenate([mention_terms, value_terms])[order],
     )
     terms, term_offsets, negations = _collect_terms(sources, offsets)
     sentence_documents = np.searchsorted(document_offsets, offsets[:-1], "right") - 1
@@ -155,6 +162,7 @@ def analyze_documents(
         terms=terms,
         sentence_term_offsets=term_offsets,
         values=values,
+        mentions=mentions,
         has_withheld_text=np.array(text.has_withheld_text, np.bool_),
     )
 

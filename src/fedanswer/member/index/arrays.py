@@ -6,7 +6,9 @@ import threading
 import numpy as np
 from numpy.typing import ArrayLike, DTypeLike
 
+from fedanswer.member.index.kernels.dictionary import intern_terms
 from fedanswer.member.index.kernels.layout import ABSENT, WORKSPACE_DTYPE, Array
+from fedanswer.member.names.table import load_name_table
 
 _thread_state = threading.local()
 
@@ -16,6 +18,7 @@ def get_workspace() -> Array:
     if not hasattr(_thread_state, "workspace"):
         memory = mmap.mmap(-1, WORKSPACE_DTYPE.itemsize, mmap.MAP_PRIVATE)
         _thread_state.workspace = np.frombuffer(memory, WORKSPACE_DTYPE)
+        _thread_state.workspace["aligner"]["text"]["table"] = load_name_table().ctypes.data
     workspace: Array = _thread_state.workspace
     return workspace
 
@@ -28,3 +31,10 @@ def compute_offsets(sizes: ArrayLike, dtype: DTypeLike = np.int64) -> Array:
 def create_slots(key_count: int) -> Array:
     """Return an empty hash table that is half full with `key_count` keys."""
     return np.full(2 * key_count + 1, ABSENT, np.int32)
+
+
+def build_vocabulary(terms: Array) -> tuple[Array, Array]:
+    """Return the distinct hashes in `terms`, and the index of each term among them."""
+    vocabulary, indexes = np.empty_like(terms), np.empty(len(terms), np.int32)
+    count = intern_terms(terms, create_slots(len(terms)), vocabulary, indexes)
+    return vocabulary[:count], indexes

@@ -21,8 +21,8 @@ from fedanswer.member.index.analysis import (
     AnalyzedBatch,
     analyze_documents,
 )
-from fedanswer.member.index.arrays import compute_offsets
-from fedanswer.member.index.indexing import build_index, build_vocabulary, decode_passages
+from fedanswer.member.index.arrays import build_vocabulary, compute_offsets
+from fedanswer.member.index.indexing import build_index, decode_passages
 from fedanswer.member.index.kernels.forward import Passages
 from fedanswer.member.index.kernels.layout import (
     MAX_PASSAGE_SENTENCES,
@@ -30,11 +30,12 @@ from fedanswer.member.index.kernels.layout import (
     MIN_DAY,
     Array,
 )
+from fedanswer.member.index.kernels.names.mentions import Mentions
+from fedanswer.member.index.mentions import build_name_dictionary
 from fedanswer.member.index.records import SIZE_BYTES, RecordWriter, encode_record
 from fedanswer.member.index.segment import SEGMENT_SUFFIX, Segment, write_segment
 from fedanswer.member.index.snapshot import Snapshot
 from fedanswer.member.index.types import OUTDATED_FLAG
-from fedanswer.member.names.terms import NAME_TERMS_VERSION
 
 SEGMENT_DIRECTORY_NAME = "segments"
 DOCUMENT_TYPES: tuple[DocumentType, ...] = get_args(DocumentType)
@@ -85,8 +86,7 @@ class SegmentBuilder:
         return segment.fingerprint in set(map(self._format_fingerprint, versions))
 
     def _format_fingerprint(self, analyzer_version: int) -> str:
-        versions = analyzer_version, NAME_TERMS_VERSION
-        return repr((*versions, sorted(self.excluded_types), self.rules.fingerprint))
+        return repr((analyzer_version, sorted(self.excluded_types), self.rules.fingerprint))
 
     def open_segment(self, name: str) -> Segment:
         """Map and verify a segment."""
@@ -105,7 +105,7 @@ class SegmentBuilder:
         writer = RecordWriter(is_compressed)
         types: list[int] = []
         record_sizes: list[int] = []
-        parts, digests = [], compute_digests(encoded)
+        parts, mentions, digests = [], [], compute_digests(encoded)
         for group in split_by_size(encoded, _ANALYSIS_BYTES):
             documents = [_decode_document(item) for item in group]
             included = np.flatnonzero(list(map(self._is_indexed, documents)))
@@ -119,9 +119,11 @@ class SegmentBuilder:
                 flags = OUTDATED_FLAG if item.outdated_source and not item.is_restricted else 0
                 types.append(DOCUMENT_TYPES.index(item.type) | flags)
             parts.append((vocabulary, passages))
+            mentions.append(batch.mentions)
         vocabulary, passages = _concatenate_passages(parts)
         rows = np.arange(len(passages.documents))
         columns = build_index(references, vocabulary, passages, rows)
+        columns |= build_name_dictionary(mentions, columns)
         columns |= {
             "references": references,
             "digests": digests,
@@ -149,6 +151,8 @@ class SegmentBuilder:
             "record_offsets": compute_offsets(record_sizes[is_live]),
         }
         del vocabulary, passages
+        mentions = [Mentions(c.term_hashes, c.mention_offsets, c.mention_texts) for c in inputs]
+        columns |= build_name_dictionary(mentions, columns)
         writer = RecordWriter(is_compressed)
         for view in sources.views:
             writer.copy_records(view.segment, view.is_live)

@@ -14,7 +14,6 @@ from fedanswer.member.index.arrays import create_slots
 from fedanswer.member.index.kernels.analysis import Chunks, intern_chunks, split_chunks
 from fedanswer.member.index.kernels.dictionary import fill_slots
 from fedanswer.member.index.kernels.layout import Array
-from fedanswer.member.names.terms import list_name_terms
 from fedanswer.member.text.chunks import analyze_chunk
 
 MAX_ENTRIES = 600_000  # About 40 MiB. A fuller table is emptied.
@@ -66,14 +65,12 @@ class ChunkTable:
 
     def _add_entries(self, chunks: list[str]) -> None:
         flags, offsets, terms = array("i"), array("i"), array("Q")
-        # A separate pass keeps the name table in cache. Garbage collection skips tuples of ints.
-        name_terms = list(map(tuple, map(list_name_terms, chunks)))
-        for chunk, chunk_name_terms in zip(chunks, name_terms, strict=True):
+        for chunk in chunks:
             chunk_flags, word_terms, auxiliary_terms = analyze_chunk(chunk)
             flags.append(chunk_flags)
             terms.fromlist(word_terms)
             offsets.append(len(terms))
-            terms.fromlist([*chunk_name_terms, *auxiliary_terms])
+            terms.fromlist(auxiliary_terms)
             offsets.append(len(terms))
         self._flags = np.concatenate([self._flags, flags])
         self._offsets = np.concatenate([self._offsets, np.asarray(offsets) + len(self._terms)])

@@ -2,9 +2,14 @@
 
 import numpy as np
 
-from fedanswer.member.index.arrays import compute_offsets, create_slots, get_workspace
+from fedanswer.member.index.arrays import (
+    build_vocabulary,
+    compute_offsets,
+    create_slots,
+    get_workspace,
+)
 from fedanswer.member.index.kernels import indexing as kernels
-from fedanswer.member.index.kernels.dictionary import fill_slots, intern_terms
+from fedanswer.member.index.kernels.dictionary import fill_slots
 from fedanswer.member.index.kernels.forward import Passages, decode_segment, encode_passages
 from fedanswer.member.index.kernels.layout import (
     BITMAP_SPARSITY,
@@ -14,17 +19,11 @@ from fedanswer.member.index.kernels.layout import (
     TILE_PASSAGES,
     Array,
 )
+from fedanswer.member.index.kernels.pairs import MIN_PAIRED_PASSAGES, PAIR_ROW_COUNT, write_pairs
 from fedanswer.member.index.snapshot import LENGTH_CLASS_LIMITS, Snapshot
 
 MIN_BITMAP_PASSAGES = 1024
 _MAX_VARINT_BYTES = 5
-
-
-def build_vocabulary(terms: Array) -> tuple[Array, Array]:
-    """Return the distinct hashes in `terms`, and the index of each term among them."""
-    vocabulary, indexes = np.empty_like(terms), np.empty(len(terms), np.int32)
-    count = intern_terms(terms, create_slots(len(terms)), vocabulary, indexes)
-    return vocabulary[:count], indexes
 
 
 def decode_passages(snapshot: Snapshot) -> tuple[Array, Passages]:
@@ -125,7 +124,13 @@ def _invert_passages(
     bitmaps = np.zeros((bitmap_offsets[-1], word_count), np.int64)
     postings, cursors = np.empty(posting_offsets[-1], np.int32), posting_offsets.copy()
     kernels.write_postings(passages, order, frequencies, bitmap_offsets, bitmaps, cursors, postings)
+    pair_bitmaps = np.empty(
+        (PAIR_ROW_COUNT, word_count * (len(order) >= MIN_PAIRED_PASSAGES)), np.int64
+    )
+    paired_order = order[: len(order) if pair_bitmaps.size else 0]
+    write_pairs(passages, paired_order, np.zeros(PAIR_ROW_COUNT, np.int64), pair_bitmaps)
     return {
+        "pair_bitmaps": pair_bitmaps,
         "term_slots": _build_slots(vocabulary[ranking]),
         "term_hashes": vocabulary[ranking],
         "passage_frequencies": passage_frequencies[ranking],

@@ -26,6 +26,9 @@ from fedanswer.member.index.snapshot import Snapshot
 from fedanswer.member.text.lookups import classify_lookup
 from fedanswer.member.text.terms import hash_word
 
+# The work limit of each subject, in units of about a nanosecond. It grows with the silo.
+BASE_WORK_LIMIT, WORK_LIMIT_PER_PASSAGE = 6_000_000, 2
+
 _BYTE, _COUNT = np.dtype(np.uint8), np.dtype(np.int64)
 _NO_BUFFER = np.empty(0, _BYTE)
 _FIELD_AXES = {name: axes for name, _, axes in COLUMNS}
@@ -70,6 +73,8 @@ class Search:
             self.batch[header[HEADER_INDEXES[FIRST_STATE_FIELD]] :] = 0
         self.snapshot, self.deadline, self._is_started = snapshot, deadline, True
         header[HEADER_INDEXES["deadline_us"]] = int(min(deadline, _MAX_DEADLINE) * 1e6)
+        work_limit = BASE_WORK_LIMIT + WORK_LIMIT_PER_PASSAGE * snapshot.passage_count
+        header[HEADER_INDEXES["work_limit"]] = work_limit
         header[HEADER_INDEXES["population"]] = population
         header[HEADER_INDEXES["is_quoting"]] = is_quoting
 

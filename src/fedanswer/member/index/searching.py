@@ -1,11 +1,9 @@
 """Turns a batch of plans into a reply."""
 
-from collections.abc import Callable, Iterator
+from collections.abc import Callable
 from concurrent.futures import ThreadPoolExecutor
-from functools import partial
 
 from fedanswer.common.errors import ProtocolError
-from fedanswer.common.protocol.answer import Outcome
 from fedanswer.common.protocol.policy import DEFAULT_PEOPLE_PER_MEMBER
 from fedanswer.member.index.arrays import get_workspace
 from fedanswer.member.index.kernels.findings import list_findings
@@ -13,9 +11,10 @@ from fedanswer.member.index.kernels.patterns import fill_pattern_features
 from fedanswer.member.index.kernels.query import prepare_batch
 from fedanswer.member.index.kernels.reply import fill_passages
 from fedanswer.member.index.kernels.scoring import rank_passages
+from fedanswer.member.index.kernels.subjects.search import search_all_subjects
+from fedanswer.member.index.lookups import encode_lookups
 from fedanswer.member.index.search import Search
 from fedanswer.member.index.snapshot import Snapshot
-from fedanswer.member.index.subjects.replying import search_subjects
 from fedanswer.member.index.typologies import add_typology_leads
 from fedanswer.member.vectors.table import load_word_table
 
@@ -39,12 +38,10 @@ class Searcher:
         plans = search.plans
         prepare_batch(search.batch, snapshot.table, get_workspace())
         self._run_on_threads(_rank_patterns, search, len(plans.plans))
-        if indexes := [index for index, plan in enumerate(plans.plans) if plan.subjects]:
-            # The shortest lists come first, so that a deadline truncates the costliest.
-            indexes.sort(key=lambda index: len(plans.plans[index].subjects))
-            self._run_on_threads(
-                partial(self._search_subjects, iter(indexes)), search, len(indexes)
-            )
+        if search.get_parameter("part_count"):
+            lookups = encode_lookups(search)
+            self._run_on_threads(_search_subjects, search, len(plans.plans))
+            del lookups
         add_typology_leads(search)
         fill_pattern_features(search.batch, snapshot.table, self.word_table, get_workspace())
         if not fill_passages(search.batch, snapshot.table, self._is_quoting, get_workspace()):
@@ -55,12 +52,6 @@ class Searcher:
     def close(self) -> None:
         """Stop the shared threads."""
         self._helpers.shutdown()
-
-    def _search_subjects(self, query_indexes: Iterator[int], search: Search) -> None:
-        outcomes = search.get_field("outcomes").data
-        for query_index in query_indexes:
-            if outcomes[query_index] == Outcome.CONTRIBUTED:
-                search_subjects(search, query_index, self.population, self._is_quoting)
 
     def _run_on_threads(
         self, stage: Callable[[Search], None], search: Search, query_count: int
@@ -79,3 +70,8 @@ class Searcher:
 
 def _rank_patterns(search: Search) -> None:
     rank_passages(search.batch, search.snapshot.table, search.snapshot.saturations, get_workspace())
+
+
+def _search_subjects(search: Search) -> None:
+    if not search_all_subjects(search.batch, search.snapshot.table, get_workspace()):
+        raise ProtocolError("corrupt_segment", "A block of records fails its checksum.")

@@ -1,7 +1,6 @@
 """Immutable views of a collection. A search reads one snapshot and takes no lock."""
 
 import math
-import weakref
 from collections.abc import Sequence
 from typing import Self
 
@@ -23,8 +22,6 @@ from fedanswer.member.index.types import OUTDATED_FLAG
 BM25_K1, BM25_B = 1.2, 0.75
 # Eight classes for each doubling, which is the resolution of Lucene's length norms.
 LENGTH_CLASS_LIMITS = 16 * 2 ** (np.arange(LENGTH_CLASS_COUNT + 1) / 8) - 16
-
-SegmentKey = weakref.ref[Segment]  # It does not keep a merged segment's file open.
 
 
 class SegmentView:
@@ -51,6 +48,7 @@ class SegmentView:
             len(columns.reference_slots),
             len(columns.term_slots),
             len(columns.bitmap_offsets) - 1,
+            len(columns.name_buckets) - 1,
             segment.is_compressed,
             len(columns.block_offsets) - 1,
             columns.passage_days[: len(documents)].max(initial=MIN_DAY),
@@ -76,8 +74,6 @@ class Snapshot:
 
     def __init__(self, views: Sequence[SegmentView]) -> None:
         self.views = tuple(views)
-        self.segment_keys = tuple(weakref.ref(view.segment) for view in views)
-        self.segment_indexes = {key: index for index, key in enumerate(self.segment_keys)}
         self.table = np.array([view.table_row for view in views], SEGMENT_DTYPE)
         self.table["location"] = np.arange(len(views)) << 32
         self.passage_count = sum(view.segment.passage_count for view in views)

@@ -10,8 +10,7 @@ import numpy as np
 
 from fedanswer.common.protocol.document import Document
 from fedanswer.common.protocol.grades import REFERENCE_BYTES
-from fedanswer.common.protocol.plans import Plan, SubjectPlan, encode_plan
-from fedanswer.common.protocol.query import Part
+from fedanswer.common.protocol.plans import Plan, encode_plan
 from fedanswer.member.disclosure.topics import map_topic_model
 from fedanswer.member.index.arrays import get_workspace
 from fedanswer.member.index.building import SegmentBuilder
@@ -21,12 +20,11 @@ from fedanswer.member.index.kernels.accounts import (
     find_exhausted_queries,
 )
 from fedanswer.member.index.kernels.compiler import fill_cache
-from fedanswer.member.index.kernels.subjects import score_candidates
+from fedanswer.member.index.kernels.subjects.search import search_all_subjects
 from fedanswer.member.index.search import Search
 from fedanswer.member.index.searching import Searcher
 from fedanswer.member.index.snapshot import SegmentView, Snapshot
 from fedanswer.member.index.store import pack_references
-from fedanswer.member.index.subjects.replying import search_subjects
 
 _REFERENCES = pack_references([bytes(REFERENCE_BYTES)])
 
@@ -56,12 +54,9 @@ def _load_pattern_kernels() -> None:
 
 
 def _load_subject_kernels() -> None:
-    search = Search(encode_plan(Plan((SubjectPlan((Part("name", "Ana Lopez"),)),))), top_k=1)
+    search = Search(encode_plan(Plan(terms=("wire",))), top_k=1)
     search.start(Snapshot([]), math.inf, population=1, is_quoting=True)
-    search_subjects(search, query_index=0, population=1, is_quoting=True)
-    workspace = get_workspace()
-    rows, hits = workspace["candidates"][0, :0], workspace["hits"][0, :0]
-    score_candidates(search.batch, 0, rows, hits, search.snapshot.table, workspace)
+    search_all_subjects(search.batch, search.snapshot.table, get_workspace())
 
 
 def _load_account_kernels() -> None:

@@ -73,26 +73,32 @@ def _read_dictionary() -> set[str]:
     return {word for word in words if word.isascii() and word.isalpha() and word.islower()}
 
 
-def _build_table() -> bytes:
+def list_frequencies() -> dict[str, Frequencies]:
+    """Read the frequencies of every listed spelling key from their sources."""
     import names  # type: ignore[import-untyped]
     import wordfreq
 
-    rows: dict[int, list[float]] = defaultdict(lambda: list(Frequencies()))
+    rows: dict[str, list[float]] = defaultdict(lambda: list(Frequencies()))
     for source, column, weight in (
         ("first:male", 0, 0.5),
         ("first:female", 0, 0.5),
         ("last", 1, 1),
     ):
         for name, share in _read_census_file(names.FILES[source]):
-            rows[keys.hash_spelling(name)][column] += weight * share
+            rows[name][column] += weight * share
     buckets = wordfreq.read_cBpack(wordfreq.available_languages("large")["en"])
     for centibels, words in enumerate(buckets):
         if (frequency := wordfreq.cB_to_freq(-centibels)) >= _MIN_WORD_FREQUENCY:
             for word in words:
                 if (key := word.replace("'", "")).isascii() and key.isalpha():
-                    rows[keys.hash_spelling(key)][2] += frequency
+                    rows[key][2] += frequency
     for word in _read_dictionary():
-        rows[keys.hash_spelling(word)][3] = 1
+        rows[word][3] = 1
+    return {key: Frequencies._make(row) for key, row in rows.items()}
+
+
+def _build_table() -> bytes:
+    rows = {keys.hash_spelling(key): row for key, row in list_frequencies().items()}
     terms = sorted(rows)
     values = array("f", [value for term in terms for value in rows[term]])
     return array("Q", terms).tobytes() + values.tobytes()

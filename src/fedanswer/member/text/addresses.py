@@ -80,16 +80,6 @@ class Address(NamedTuple):
         fields = self.direction, self.route, self.unit, self.city, self.postal_code
         return [f"address:{self.street}", *[f"address_field:{field}" for field in fields]]
 
-    def agrees_with(self, other: "Address") -> bool:
-        """Return whether the streets are equal, and no field that both addresses have differs."""
-        # One postal code can have several city names.
-        locality = "postal_code" if self.postal_code and other.postal_code else "city"
-        pairs = [
-            (getattr(self, name), getattr(other, name))
-            for name in ("street", "direction", "route", "unit", locality)
-        ]
-        return all(left == right for left, right in pairs if left and right)
-
 
 def _normalize_spelling(text: str) -> str:
     if not text:

@@ -24,7 +24,13 @@ AXIS_PARAMETERS = {
     "plan_byte": "plan_size",
     "finding": "finding_capacity",
 }
-PARAMETER_NAMES = (*AXIS_PARAMETERS.values(), "deadline_us", "population", "is_quoting")
+PARAMETER_NAMES = (
+    *AXIS_PARAMETERS.values(),
+    "deadline_us",
+    "work_limit",
+    "population",
+    "is_quoting",
+)
 # An excerpt joins byte ranges of a record: an optional earlier one, the main one, and a later one.
 EXCERPT_RANGE_COUNT = 3
 
@@ -53,6 +59,8 @@ COLUMNS: tuple[tuple[str, str, tuple[str | int, ...]], ...] = (
     ("part_starts", "i4", ("part",)),  # Into `plan_bytes`.
     ("part_stops", "i4", ("part",)),
     ("part_kinds", "u1", ("part",)),  # Indexes of PART_KINDS.
+    ("lookup_offsets", "i4", ("part",)),  # In the int64 array of `encode_lookups`.
+    ("lookups_address", "i8", ()),
     # What a query can cost, which depends only on its plan.
     ("part_lookups", "u1", ("part",)),  # Values of `classify_lookup`.
     ("max_finding_counts", "i8", ("query",)),
@@ -65,6 +73,7 @@ COLUMNS: tuple[tuple[str, str, tuple[str | int, ...]], ...] = (
     ("order", "i8", ("query",)),  # The first `order_length` are the queries to search.
     ("order_length", "i8", ()),
     ("claimed_count", "i8", ()),
+    ("claimed_subject_count", "i8", ()),
     ("passages", "i8", ("query", "slot")),  # Locations, best first, and then ABSENT.
     # The same for the pattern alone, from the first page to the asked one.
     ("rankings", "i8", ("query", MAX_PAGE, "slot")),

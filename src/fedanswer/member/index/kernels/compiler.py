@@ -11,19 +11,22 @@ import subprocess
 import sys
 from collections.abc import Callable
 from pathlib import Path
+from types import SimpleNamespace
 from typing import Any, TypeVar, cast
 
 import numba
 from llvmlite import binding  # type: ignore[import-untyped]
 from numba.core import types
 from numba.core.caching import FunctionCache
+from numba.core.codegen import JITCodeLibrary
+from numba.core.compiler import Compiler
 
 from fedanswer.common.errors import FedanswerError
 from fedanswer.common.protocol import grades, plans, query, replies
 from fedanswer.member.cache import find_cache_root
 from fedanswer.member.index import types as index_types
-from fedanswer.member.names import keys
-from fedanswer.member.text import chunks, layout, lexicon, words
+from fedanswer.member.names import flags
+from fedanswer.member.text import checks, chunks, layout, lexicon, words
 from fedanswer.member.vectors import table
 
 Function = TypeVar("Function", bound=Callable[..., Any])
@@ -32,11 +35,11 @@ _OPTIONS: dict[str, Any] = {"error_model": "numpy", "no_cfunc_wrapper": True, "_
 
 
 def _find_cache_directory() -> Path:
-    paths = sorted(Path(__file__).parent.glob("*.py"))
+    paths = sorted(Path(__file__).parent.rglob("*.py"))
     # Kernels embed constants of these modules.
     paths += [
         Path(str(module.__file__))
-        for module in (chunks, layout, grades, keys, query, replies, table)
+        for module in (checks, chunks, layout, grades, flags, query, replies, table)
     ]
     paths += [Path(str(module.__file__)) for module in (index_types, lexicon, plans, words)]
     identity = (
@@ -58,6 +61,30 @@ class _KernelCache(FunctionCache):
 
     def load_overload(self, sig: Any, target_context: Any) -> Any:
         return cast(Any, self)._load_overload(sig, target_context)
+
+
+class _SubroutineLibrary(JITCodeLibrary):
+    """Keeps a subroutine as LLVM IR, which only a kernel optimizes and turns into machine code.
+
+    numba does both for every function with all its callees, so once for each level of calls.
+    """
+
+    def _optimize_final_module(self) -> None:
+        pass
+
+    def _finalize_final_module(self) -> None:
+        self._finalized, self._codegen = True, cast(Any, SimpleNamespace(set_env=lambda *_: None))
+
+    def get_pointer_to_function(self, name: str) -> int:
+        cast(Any, self).finalize()
+        return 0
+
+
+class _SubroutineCompiler(Compiler):
+    def compile_extra(self, func: Any) -> Any:
+        state: Any = self.state
+        state.library = cast(Any, _SubroutineLibrary)(state.targetctx.codegen(), func.__qualname__)
+        return cast(Any, super()).compile_extra(func)
 
 
 def kernel(function: Function) -> Function:
@@ -86,7 +113,7 @@ def subroutine(function: Function) -> Function:
 
     By default numba compiles one copy for each combination of integer widths and literal values.
     """
-    options: Any = {**_OPTIONS, "no_cpython_wrapper": True}
+    options: Any = {**_OPTIONS, "no_cpython_wrapper": True, "pipeline_class": _SubroutineCompiler}
     dispatcher: Any = numba.njit(**options)(function)
     get_call_template = dispatcher.get_call_template
     dispatcher.get_call_template = lambda arguments, keywords: get_call_template(

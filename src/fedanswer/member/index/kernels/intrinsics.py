@@ -155,6 +155,16 @@ def get_pointer(_: Any, values: Any, index: Any) -> Any:
 
 
 @intrinsic
+def get_address(_: Any, pointer: Any, index: Any) -> Any:
+    """Return the address of element `index` of `pointer` as an integer."""
+
+    def generate(_: Any, builder: Any, __: Any, arguments: Any) -> Any:
+        return builder.ptrtoint(builder.gep(arguments[0], [arguments[1]]), _I64)
+
+    return types.int64(pointer, types.int64), generate
+
+
+@intrinsic
 def prefetch_line(_: Any, pointer: Any) -> Any:
     """Start loading the cache line at `pointer`, which may be invalid."""
 

@@ -1,17 +1,22 @@
 """The columns of a segment and the working memory of a search thread."""
 
-from typing import Any, NamedTuple
+from typing import NamedTuple
 
 import numpy as np
 import zstandard
-from numpy.typing import NDArray
 
 from fedanswer.common.protocol.query import MAX_PAGE, MAX_PATTERN_TERMS, MAX_TERM_LENGTH
-from fedanswer.member.names.keys import PART_COUNT
+from fedanswer.member.index.kernels.names.layout import ALIGNER_DTYPE
+from fedanswer.member.index.kernels.structs import Array as Array
+from fedanswer.member.index.kernels.structs import Struct as Struct
+from fedanswer.member.index.kernels.structs import define_struct
+from fedanswer.member.index.kernels.subjects.layout import (
+    HEAP_DTYPE,
+    MAX_CANDIDATES,
+    RESULTS_DTYPE,
+    SUBJECT_DTYPE,
+)
 from fedanswer.member.vectors.table import DIMENSION_COUNT
-
-Array = NDArray[Any]
-Struct = Any  # A numpy record, which compiled code passes by address.
 
 MAX_SEGMENT_PASSAGES = 1 << 20
 MAX_PASSAGE_TOKENS = 1 << 13
@@ -20,13 +25,6 @@ MAX_TOP_K = 64
 # A pattern is ranked by its rarest terms. Each block of that ranking is then ordered by all terms.
 MAX_RANKING_TERMS = 16
 RESCORING_BLOCK = 16
-
-MAX_CONDITIONS = 32  # Of one subject.
-MAX_PROGRAM_SIZE = 1 << 20  # Of one subject, in int64 values.
-MAX_CONDITION_HITS = 8  # Of one record, unless a further hit is cheaper than those.
-MAX_CANDIDATES = 1 << 16  # Of all subjects of one call.
-MAX_HITS = 1 << 20
-NAME_BUCKET_COUNT = 1 << 11
 
 MIN_DAY, MAX_DAY = -(2**31), 2**31 - 1  # Days since 1970. MIN_DAY means undated.
 
@@ -78,26 +76,33 @@ class Columns(NamedTuple):
     posting_offsets: Array
     postings: Array  # passage << FREQUENCY_BITS | frequency, if above the term's bitmap count.
     next_passages: Array  # Of the same document. Its last passage points to its first.
+    pair_bitmaps: Array  # See `pairs`.
+    # The name dictionary. See `names.dictionary`.
+    mention_offsets: Array  # For each term.
+    mention_texts: Array
+    name_buckets: Array  # Offsets into the ascending `name_codes`.
+    name_codes: Array
+    name_ranges: Array  # The start and stop of each code's entries.
+    name_entries: Array
 
 
 COLUMN_DTYPES = {name: np.dtype("<i4") for name in Columns._fields} | {
     name: np.dtype(dtype)
     for dtype, names in {
-        "u1": ("document_types", "records", "forward"),
+        "u1": ("document_types", "records", "forward", "mention_texts"),
         "<u4": ("references",),
-        "<i8": ("record_offsets", "block_offsets", "class_offsets", "bitmaps"),
+        "<i8": (
+            *("record_offsets", "block_offsets", "class_offsets", "bitmaps"),
+            *("pair_bitmaps", "name_codes", "name_entries"),
+        ),
         "<u8": ("digests", "term_hashes"),
     }.items()
     for name in names
 }
 
 
-def _define_struct(**fields: Any) -> np.dtype[Any]:
-    return np.dtype(list(fields.items()), align=True)
-
-
 # One row of the segment table, through which a single kernel call reaches every segment.
-SEGMENT_DTYPE = _define_struct(
+SEGMENT_DTYPE = define_struct(
     addresses=("i8", len(Columns._fields)),
     location="i8",  # segment_index << 32.
     passage_count="i8",
@@ -105,6 +110,7 @@ SEGMENT_DTYPE = _define_struct(
     reference_slot_count="i8",
     term_slot_count="i8",
     frequent_term_count="i8",
+    name_bucket_count="i8",
     is_compressed="i8",
     block_count="i8",
     last_day="i8",
@@ -114,21 +120,12 @@ SEGMENT_DTYPE = _define_struct(
     last_arrival_time="i8",
 )
 
-# A record that has the terms of a subject. Its hits are consecutive.
-CANDIDATE_DTYPE = _define_struct(
-    key="i8", document="i8", day="i4", cost="i4", score="i4", first_hit="i4", hit_count="i4"
-)
-# The sentences of one passage in which a condition holds, as bytes of the document's record.
-HIT_DTYPE = _define_struct(
-    condition="i4", cost="i4", score="i4", start="i4", stop="i4", passage="i8"
-)
-
 _SEGMENT_WORDS = MAX_SEGMENT_PASSAGES // 64
 _QUERY_BITMAPS = MAX_PATTERN_TERMS * MAX_TERM_BITMAPS
 
-WORKSPACE_DTYPE = _define_struct(
+WORKSPACE_DTYPE = define_struct(
     scores=("u2", CHUNK_TILES * TILE_PASSAGES),  # First, so that vector loads are aligned.
-    query=_define_struct(
+    query=define_struct(
         term_count="i8",
         is_rescored="i8",
         is_dated="i8",
@@ -140,7 +137,7 @@ WORKSPACE_DTYPE = _define_struct(
         ranking_weights=("i4", MAX_PATTERN_TERMS),  # Zero beyond the MAX_RANKING_TERMS rarest.
         term_indexes=("i4", MAX_PATTERN_TERMS),  # In the current segment, or ABSENT.
     ),
-    passage=_define_struct(
+    passage=define_struct(
         text_offset="i8",  # From the start of its document's record.
         sentence_count="i8",
         token_offsets=("i4", MAX_PASSAGE_SENTENCES + 1),
@@ -148,7 +145,7 @@ WORKSPACE_DTYPE = _define_struct(
         negations=("i8", MAX_PASSAGE_SENTENCES),  # Bit i: token i of the sentence is negated.
         tokens=("i4", MAX_PASSAGE_TOKENS),
     ),
-    pattern=_define_struct(
+    pattern=define_struct(
         term_count="i8",
         position="i8",  # Of the next word of the passage.
         terms=("u8", MAX_PATTERN_TERMS),
@@ -157,40 +154,33 @@ WORKSPACE_DTYPE = _define_struct(
         sentence_vector=("i4", DIMENSION_COUNT),
         matches=("i4", MAX_PATTERN_TERMS),
     ),
-    collector=_define_struct(
+    collector=define_struct(
         query_index="i8",
         capacity="i8",
         results=(
-            _define_struct(score="i8", passage="i8", document="i8"),
+            define_struct(score="i8", passage="i8", document="i8"),
             MAX_PAGE * MAX_TOP_K + RESCORING_BLOCK,
         ),
     ),
-    scorer=_define_struct(
+    scorer=define_struct(
         list_count="i8",
         bitmap_count="i8",
-        lists=(_define_struct(cursor="i8", end="i8", weight="i4", level="i4"), MAX_PATTERN_TERMS),
+        lists=(define_struct(cursor="i8", end="i8", weight="i4", level="i4"), MAX_PATTERN_TERMS),
         bitmaps=(
-            _define_struct(offset="i8", weight="i4", level="i4", increment="i4", bound="i4"),
+            define_struct(offset="i8", weight="i4", level="i4", increment="i4", bound="i4"),
             _QUERY_BITMAPS + 1,
         ),
     ),
-    matcher=_define_struct(
-        remaining_work="i8",
-        hit_count="i8",
-        costs=("i4", MAX_CONDITIONS),  # Of each condition's best hit in the record, or ABSENT.
-        hit_counts=("i4", MAX_CONDITIONS),
-        part_costs=("i4", PART_COUNT),  # Of the two parts of each word of a name.
-        # These two have an element for each value of the subject's program.
-        term_indexes=("i4", MAX_PROGRAM_SIZE),
-        next_entries=("i4", MAX_PROGRAM_SIZE),
-        first_entries=("i4", MAX_CONDITIONS * NAME_BUCKET_COUNT),  # Hash chains by term index.
-        bitmap=("i8", _SEGMENT_WORDS),  # The passages that remain to be checked.
-        hints=("i8", _SEGMENT_WORDS),  # Those in which an optional condition can lower the cost.
-        intersection=("i8", _SEGMENT_WORDS),
-        union=("i8", _SEGMENT_WORDS),  # Zero between uses.
-    ),
-    candidates=(CANDIDATE_DTYPE, MAX_CANDIDATES),
-    hits=(HIT_DTYPE, MAX_HITS),
+    subject=SUBJECT_DTYPE,
+    aligner=ALIGNER_DTYPE,
+    results=RESULTS_DTYPE,
+    heap=(HEAP_DTYPE, MAX_CANDIDATES),
+    hints=("i8", _SEGMENT_WORDS),  # The passages whose records may have a subject's qualifier.
+    whole_mentions=("i8", _SEGMENT_WORDS),  # Those in which the dictionary has its whole name.
+    is_owner=(
+        "u1",
+        MAX_PASSAGE_TOKENS,
+    ),  # The token names it, and so a later birth date is its own.
     sentence_bounds=("i4", 2 * MAX_PASSAGE_SENTENCES + 1),  # Of an excerpt's passage and the next.
     stemmer="i8",
     word=("u1", MAX_TERM_LENGTH),  # The stemmer's input.

@@ -1,0 +1,115 @@
+"""Builds a segment's name dictionary, which leads from a word to the mentions that have it.
+
+A *code* is a word's key, some bits of its hash, and its signature. The keys of a word are its
+sound, its first letters and its last letters, and most variants of it share one of them. Each code
+has a range of *entries*: the term of a mention, and the signature of a nearby word in it.
+"""
+
+from fedanswer.member.index.kernels.compiler import kernel, subroutine
+from fedanswer.member.index.kernels.dictionary import find_term_slot, get_first_slot
+from fedanswer.member.index.kernels.intrinsics import copy_bytes, get_pointer
+from fedanswer.member.index.kernels.layout import ABSENT
+from fedanswer.member.index.kernels.names.alignment import INNER_WORD
+from fedanswer.member.index.kernels.names.mentions import Mentions
+from fedanswer.member.index.kernels.names.spellings import describe_sound
+from fedanswer.member.index.kernels.names.words import SIGNATURE_BITS, hash_letters, read_words
+from fedanswer.member.index.kernels.structs import Array, Struct
+from fedanswer.member.names import flags as flag
+
+SOUND_KEY, PREFIX_KEY, SUFFIX_KEY = range(3)
+KEY_COUNT = 3
+KEY_SHIFT, KEY_BITS = SIGNATURE_BITS + 7, 21
+AFFIX_LETTERS = 4
+
+_MAX_PARTNER_DISTANCE = 3
+
+
+@subroutine
+def compute_code(word: Struct, key_kind: int) -> int:
+    """Return a code of `word`. Only one of more than AFFIX_LETTERS letters has all kinds."""
+    if key_kind == SOUND_KEY:
+        describe_sound(word)
+        key = word.sound_prefix
+    else:
+        offset = word.length - AFFIX_LETTERS if key_kind == SUFFIX_KEY else 0
+        key = hash_letters(word.address + offset, AFFIX_LETTERS) - key_kind
+    code = get_first_slot(key, 1 << KEY_BITS) << KEY_SHIFT
+    return int(code | word.hash >> 56 << SIGNATURE_BITS | word.signature)
+
+
+@kernel
+def copy_texts(
+    mentions: Mentions, slots: Array, hashes: Array, sources: Array, offsets: Array, texts: Array
+) -> None:
+    """Fill the `offsets` and `texts` of the terms `hashes`. `sources` starts as all ABSENT."""
+    bounds = mentions.text_offsets
+    for row in range(len(mentions.terms)):
+        if bounds[row] < bounds[row + 1]:
+            term = slots[find_term_slot(slots, len(slots), hashes, mentions.terms[row])]
+            if term != ABSENT:
+                sources[term] = row
+    for term, row in enumerate(sources):
+        size = 0 if row == ABSENT else bounds[row + 1] - bounds[row]
+        copy_bytes(
+            get_pointer(texts, offsets[term]), get_pointer(mentions.texts, bounds[row]), size
+        )
+        offsets[term + 1] = offsets[term] + size
+
+
+@subroutine
+def _write_partners(text: Struct, index: int, entries: Array) -> int:
+    """Write the signatures of the words near word `index`, and return their count."""
+    word, count = text.words[index], 0
+    for step in range(-1, 2, 2):
+        position, distance = index + step, 0
+        while 0 <= position < text.count and distance < _MAX_PARTNER_DISTANCE:
+            other = text.words[position]
+            is_prose = distance > 0 and word.flags & other.flags & flag.NON_NAME != 0
+            is_reversed = word.length == 1 and other.length > 1  # The longer word is the rarer.
+            if not (is_prose or is_reversed or other.flags & flag.FUNCTION_WORD):
+                entries[count], count = other.signature, count + 1
+            position, distance = position + step, distance + (not other.flags & INNER_WORD)
+    if not count and word.length > 1:
+        entries[0], count = 0, 1
+    return count
+
+
+@kernel
+def list_entries(
+    offsets: Array, texts: Array, first_term: int, words: Array, entries: Array, aligners: Array
+) -> tuple[int, int, int]:
+    """Fill `entries`, and a row of `words` with each word's codes or zeros and its entry count.
+
+    Start at `first_term`, and stop before `entries` or the equally long `words` can overflow.
+    Return the next term, and the numbers of words and entries.
+    """
+    text, word_count, entry_count = aligners[0].text, 0, 0
+    for term in range(first_term, len(offsets) - 1):
+        read_words(text, get_pointer(texts, 0), offsets[term], offsets[term + 1])
+        if entry_count + text.count * (text.count - 1) + 1 > len(entries):
+            return term, word_count, entry_count
+        for index in range(text.count):
+            word = text.words[index]
+            if word.flags & (flag.FUNCTION_WORD | flag.FREQUENT_LEGAL_FORM):
+                continue
+            count = _write_partners(text, index, get_pointer(entries, entry_count))
+            for row in range(entry_count, entry_count + count):
+                entries[row] |= term << SIGNATURE_BITS
+            for key_kind in range(KEY_COUNT):
+                has_key = key_kind == SOUND_KEY or word.length > AFFIX_LETTERS
+                words[word_count, key_kind] = compute_code(word, key_kind) if has_key else 0
+            words[word_count, KEY_COUNT] = count
+            word_count, entry_count = word_count + (count > 0), entry_count + count
+    return len(offsets) - 1, word_count, entry_count
+
+
+@kernel
+def group_entries(
+    groups: Array, counts: Array, entries: Array, cursors: Array, output: Array
+) -> None:
+    """Copy the next `counts[i]` of `entries` to `output`, at the cursor of `groups[i]`."""
+    position = 0
+    for row, group in enumerate(groups):
+        for _ in range(counts[row]):
+            output[cursors[group]], position = entries[position], position + 1
+            cursors[group] += 1

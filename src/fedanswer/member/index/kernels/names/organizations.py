@@ -1,0 +1,155 @@
+"""Decides whether aligned words name the asked organization."""
+
+import numpy as np
+
+from fedanswer.common.protocol.grades import Reason
+from fedanswer.member.index.kernels.compiler import subroutine
+from fedanswer.member.index.kernels.intrinsics import cast_address, count_bits
+from fedanswer.member.index.kernels.names.layout import CLOSE, LOOSE, MINOR, NO_MATCH
+from fedanswer.member.index.kernels.names.parsing import (
+    MAX_DISTINCTIVE_SHARE,
+    MIN_SUFFICIENT_WORDS,
+    ORGANIZATIONS_PER_PERSON,
+)
+from fedanswer.member.index.kernels.names.spellings import compare_spellings
+from fedanswer.member.index.kernels.names.words import (
+    count_legal_words,
+    get_flags,
+    get_length,
+    have_same_letters,
+)
+from fedanswer.member.index.kernels.structs import Struct
+from fedanswer.member.names import flags as flag
+
+_CONNECTORS = flag.PARTICLE | flag.CONNECTOR
+_DIVIDES_WORDS = flag.SEPARATOR & ~(flag.SPACE | flag.HYPHEN | flag.AMPERSAND)
+_VARIANT, _INCOMPLETE = Reason.VARIANT_SPELLING.value, Reason.INCOMPLETE_NAME.value
+
+
+@subroutine
+def compare_organization_word(name: Struct, index: int, found: Struct) -> int:
+    """Return the cost of the different word `found` in the role of word `index`."""
+    asked = name.words[index]
+    if asked.length < (4 if name.count > 1 else 6):
+        return NO_MATCH
+    shorter = min(asked.length, found.length)
+    longer = cast_address(asked.address if asked.length > shorter else found.address, np.uint8)
+    is_plural = abs(asked.length - found.length) == 1 and longer[shorter] == ord("s")
+    if is_plural and have_same_letters(asked.address, found.address, shorter):
+        return MINOR
+    cost = compare_spellings(asked, found)
+    if cost < NO_MATCH and asked.flags & found.flags & flag.ORDINARY:
+        # "Rail" and "Mail" are different words, unlike "Organisation" and "Organization".
+        size = 4 if asked.sound == found.sound else 6
+        if size > shorter or not have_same_letters(asked.address, found.address, size):
+            return NO_MATCH
+    return cost
+
+
+@subroutine
+def is_distinctive(name: Struct, words: int) -> bool:
+    """Return whether these `words` of the name suffice. Numbers and initials are required."""
+    missing, whole_count, share = name.core & ~words, count_bits(words & ~name.initials), 1.0
+    for index in range(name.count):
+        share *= name.shares[index] if words >> index & 1 else 1.0
+        if missing >> index & 1 and name.words[index].flags & flag.HAS_DIGIT:
+            return False
+    return not missing or bool(
+        (words >> name.rarest & 1 != 0 or whole_count >= MIN_SUFFICIENT_WORDS)
+        and count_bits(missing) <= count_bits(words)
+        and (whole_count > 1 or not name.words[name.rarest].flags & flag.ENGLISH)
+        and not missing & name.initials
+        and share <= MAX_DISTINCTIVE_SHARE
+    )
+
+
+@subroutine
+def _has_leading_word(text: Struct, start: int, is_partial: bool) -> bool:
+    """An English word before a whole name is usually its role, such as "Beneficiary"."""
+    flags = get_flags(text, start - 1)
+    if not start or get_flags(text, start) & _DIVIDES_WORDS or flags & flag.HAS_DIGIT:
+        return False
+    if is_partial:
+        return not flags & flag.LOWER_CASE
+    is_unlisted = not cast_address(text.words[start - 1].row, np.float32)[flag.WORD_SHARE]
+    is_name = is_unlisted or flags & (flag.CENSUS_NAME | flag.ORDINARY) == flag.CENSUS_NAME
+    return is_name and flags & flag.TITLE_CASE != 0
+
+
+@subroutine
+def _is_continued(text: Struct, stop: int) -> bool:
+    """Return whether the words after a part of a name may be the rest of another name."""
+    for index in range(stop, stop + 2):
+        flags = get_flags(text, index)
+        if flags & _DIVIDES_WORDS & ~flag.QUOTE:
+            break
+        if not flags & _CONNECTORS:
+            return not flags & flag.LOWER_CASE
+    return False
+
+
+@subroutine
+def _count_trailing_words(text: Struct, stop: int) -> tuple[int, int]:
+    """Return the numbers of further words of the name, and of words of its legal form."""
+    titled_count = 0
+    for count in range(min(4, text.count - stop)):
+        flags = get_flags(text, stop + count)
+        legal_count = count_legal_words(text, stop + count, text.count, 1)
+        if legal_count:
+            return count, legal_count
+        if flags & (_DIVIDES_WORDS | flag.AND | ~get_flags(text, stop - 1) & flag.LOWER_CASE):
+            break
+        if flags & flag.FUNCTION_WORD and not flags & (_CONNECTORS | flag.TITLE_CASE):
+            break
+        is_titled = flags & (flag.TITLE_CASE | flag.HAS_DIGIT) == flag.TITLE_CASE
+        titled_count += titled_count == count and is_titled
+    return titled_count, 0
+
+
+@subroutine
+def evaluate_organization(aligner: Struct, name: Struct) -> bool:
+    """Fill `aligner.mention` from the links, unless the words around them contradict it."""
+    text, mention, links = aligner.text, aligner.mention, aligner.links
+    first, last = links[0], links[aligner.link_count - 1]
+    linked = inner = cost = 0
+    is_reordered = has_prose = False
+    for number in range(aligner.link_count):
+        link, previous = links[number], links[max(number - 1, 0)]
+        linked, cost = linked | link.asked & name.core, cost + link.cost
+        is_reordered |= link.index < previous.index
+        for index in range(previous.stop, link.start):
+            inner += not get_flags(text, index) & (_CONNECTORS | flag.LEGAL_FORM)
+    if not (first.asked & linked and last.asked & linked and is_distinctive(name, linked)):
+        return False
+    for index in range(first.start, last.stop):
+        flags = get_flags(text, index)
+        has_prose |= flags & (flag.PROSE | _CONNECTORS) == flag.PROSE
+        is_separated = flags & (flag.TERMINATOR | flag.COLON | flag.FULL_STOP) != 0
+        if is_separated and index > first.start and get_length(text, index - 1) > 4:
+            return False
+    missing_count, linked_count = count_bits(name.core & ~linked), count_bits(linked)
+    is_altered = missing_count + inner > 0 or is_reordered
+    if is_altered and has_prose:
+        return False
+    before = _has_leading_word(text, first.start, missing_count > 0)
+    after, legal_count = _count_trailing_words(text, last.stop)
+    extra_count = before + inner + after
+    is_continued = extra_count > 0 or (not legal_count and _is_continued(text, last.stop))
+    if missing_count and is_continued and linked_count < MIN_SUFFICIENT_WORDS + missing_count:
+        return False
+    mention.reasons = (_VARIANT if cost else 0) | (
+        _INCOMPLETE if missing_count + extra_count else 0
+    )
+    if is_altered or before or (after and name.has_legal_form):
+        cost += LOOSE
+    elif after:
+        cost += CLOSE
+    mention.cost, mention.share, mention.is_whole = (
+        cost,
+        ORGANIZATIONS_PER_PERSON,
+        not missing_count,
+    )
+    mention.start, mention.stop = first.start - before, last.stop + after + legal_count
+    for index in range(name.count):
+        mention.share *= name.shares[index] if linked >> index & 1 else 1.0
+    return bool(cost <= LOOSE + CLOSE * (linked_count - 1))

@@ -1,0 +1,268 @@
+"""Decides whether aligned words name the asked person, and how many people they would fit."""
+
+import numpy as np
+
+from fedanswer.common.protocol.grades import Reason
+from fedanswer.member.index.kernels.compiler import subroutine
+from fedanswer.member.index.kernels.intrinsics import cast_address, count_bits
+from fedanswer.member.index.kernels.names.layout import CLOSE, LOOSE, MINOR, NO_MATCH
+from fedanswer.member.index.kernels.names.parsing import INITIAL_SHARE
+from fedanswer.member.index.kernels.names.spellings import (
+    compare_spellings,
+    measure_plain_distance,
+    sum_neighbour_shares,
+)
+from fedanswer.member.index.kernels.names.words import (
+    combine_flags,
+    find_row,
+    get_flags,
+    get_length,
+    have_same_letters,
+)
+from fedanswer.member.index.kernels.structs import Struct
+from fedanswer.member.names import flags as flag
+
+# Words that a record may have inside a person's name.
+IGNORED = flag.PARTICLE | flag.HONORIFIC | flag.GENERATION | flag.NAME_LABEL
+
+_MIN_LONE_MISSPELLED_LENGTH = 7
+_MAX_ADJACENT_NAMES = 3
+_VARIANT, _INCOMPLETE = Reason.VARIANT_SPELLING.value, Reason.INCOMPLETE_NAME.value
+
+
+@subroutine
+def is_transliteration(asked: Struct, found: Struct) -> bool:
+    """Return whether two words differ only in how they write a letter such as "ü"."""
+    is_ascii = asked.end - asked.start == asked.length and found.end - found.start == found.length
+    return not is_ascii and not measure_plain_distance(asked, found)
+
+
+@subroutine
+def compare_personal_word(name: Struct, index: int, found: Struct) -> int:
+    """Return the cost of the different word `found` in the role of word `index`."""
+    asked = name.words[index]
+    if not name.core >> index & 1 or found.flags & flag.HONORIFIC:
+        return NO_MATCH
+    if asked.length == 1 or (found.length == 1 and index != name.last):
+        if found.flags & flag.NON_NAME or not have_same_letters(asked.address, found.address, 1):
+            return NO_MATCH
+        return MINOR if name.first < index < name.last else LOOSE
+    if name.count == 1 and asked.length < _MIN_LONE_MISSPELLED_LENGTH:
+        return CLOSE if is_transliteration(asked, found) else NO_MATCH
+    if name.count > 1 and count_bits(name.core & ~name.initials) < 2:
+        return NO_MATCH
+    return compare_spellings(asked, found)
+
+
+@subroutine
+def has_person(text: Struct, start: int, stop: int) -> bool:
+    """Return whether two adjacent words from `start` to `stop` are probably someone's name."""
+    for index in range(start + 1, stop):
+        left, right = get_flags(text, index - 1), get_flags(text, index)
+        separator = right & flag.SEPARATOR
+        if (left | right) & (flag.LOWER_CASE | flag.HAS_DIGIT):
+            continue
+        is_foreign = not (left | right) & flag.ENGLISH and left & right & flag.HAS_LOWER != 0
+        if separator == flag.SPACE and (left & flag.GIVEN_NAME or is_foreign):
+            return True
+        if separator == flag.SPACE | flag.COMMA | flag.DIVIDER and right & flag.GIVEN_NAME:
+            return True
+    return False
+
+
+@subroutine
+def _is_given_or_initial(text: Struct, index: int) -> bool:
+    return get_length(text, index) == 1 or get_flags(text, index) & flag.GIVEN_NAME != 0
+
+
+@subroutine
+def _count_inner_names(text: Struct, left: Struct, right: Struct) -> int:
+    """Return the further names between two links, or NO_MATCH if another word is there."""
+    start, stop, count = left.stop, right.start, 0
+    if start < stop and get_flags(text, start) & flag.AND:  # "Jose and Ana Munoz"
+        is_couple = stop - start == 2 and not get_flags(text, start + 1) & flag.NON_NAME
+        return 0 if is_couple and left.index < right.index else NO_MATCH
+    for index in range(start, stop):
+        flags = get_flags(text, index)
+        if flags & IGNORED & ~flag.HONORIFIC:
+            continue
+        if (
+            flags & (flag.HONORIFIC | flag.VALUE_LABEL)
+            or flags & ~get_flags(text, stop) & flag.LOWER_CASE
+            or flags & (flag.NON_NAME | flag.TITLE_CASE) == flag.NON_NAME
+        ):
+            return NO_MATCH
+        count += not flags & flag.QUOTE  # A nickname.
+    return count
+
+
+@subroutine
+def _get_order_cost(name: Struct, text: Struct, left: Struct, right: Struct) -> int:
+    """Return the cost of the order of two links, or NO_MATCH if punctuation separates them."""
+    if combine_flags(text, left.stop, right.start) & flag.NAME_LABEL:
+        return 0
+    flags, has_inner_name = 0, False
+    for index in range(left.start + 1, right.stop):
+        is_abbreviation = get_length(text, index - 1) == 1 or get_flags(text, index - 1) & IGNORED
+        flags |= get_flags(text, index) & ~(flag.FULL_STOP if is_abbreviation else 0)
+        has_inner_name |= left.stop <= index < right.start and not get_flags(text, index) & IGNORED
+    if flags & (flag.TERMINATOR | flag.COLON | flag.AMPERSAND | flag.FULL_STOP):
+        return NO_MATCH
+    if left.index < right.index:  # With a divider, the question may have the surname first.
+        return (NO_MATCH if has_inner_name else CLOSE) if flags & flag.DIVIDER else 0
+    is_rotation = right.index <= name.first and left.asked & name.anchors != 0
+    is_initial = get_length(text, right.start) == 1 or name.initials & left.asked != 0
+    if flags & flag.DIVIDER or (is_rotation and is_initial and not has_inner_name):  # "SMITH J"
+        return 0
+    return CLOSE if is_rotation else LOOSE
+
+
+@subroutine
+def _is_prose(aligner: Struct, first: Struct, last: Struct) -> bool:
+    """Return whether a linked word is in its ordinary sense: "banks will", "a Smith"."""
+    text, has_prose, is_exact = aligner.text, False, True
+    is_mixed = (get_flags(text, first.start) ^ get_flags(text, last.stop - 1)) & flag.LOWER_CASE
+    for number in range(aligner.link_count):
+        link = aligner.links[number]
+        flags = get_flags(text, link.start)
+        if is_mixed and link.cost >= LOOSE and flags & flag.LOWER_CASE:
+            return True
+        is_initial = get_length(text, link.start) == 1 and get_flags(text, link.stop) & flag.PERIOD
+        if link.stop - link.start == 1 and not is_initial:
+            has_prose |= flags & (flag.PROSE | flag.PARTICLE) == flag.PROSE
+            is_exact &= not (link.cost and flags & flag.ORDINARY)
+    for index in range(first.start + 1, last.stop):
+        is_exact &= get_flags(text, index) & flag.LOWER_CASE != 0
+    is_in_order = first.index <= last.index or get_flags(text, last.stop - 1) & flag.COMMA != 0
+    return has_prose and not (is_in_order and is_exact)
+
+
+@subroutine
+def _count_adjacent_names(text: Struct, edge: int, step: int, is_uncertain: bool) -> int:
+    """Return the number of names that continue word `edge` in the direction of `step`.
+
+    An unlisted word can be jargon such as "Bene", so it counts only if `is_uncertain`.
+    """
+    count = 0
+    for distance in range(1, _MAX_ADJACENT_NAMES + 1):
+        index = edge + step * distance
+        if not 0 <= index < text.count:
+            break
+        flags, length, right = get_flags(text, index), get_length(text, index), index + (step < 0)
+        separator = get_flags(text, right) & flag.SEPARATOR
+        follows_initial = (
+            get_length(text, right - 1) == 1 and separator & ~flag.SPACE == flag.PERIOD
+        )
+        if length == 1:
+            is_name = flags & (flag.UPPER_CASE | flag.ORDINARY) == flag.UPPER_CASE
+        elif flags & flag.TITLE_CASE or (is_uncertain and flags & flag.UPPER_CASE and length > 4):
+            is_name = not flags & flag.NON_NAME and (is_uncertain or flags & flag.CENSUS_NAME != 0)
+        else:
+            is_name = flags & (flag.CENSUS_NAME | flag.ORDINARY) == flag.CENSUS_NAME
+        cases = flag.LOWER_CASE | (
+            flag.UPPER_CASE if min(length, get_length(text, edge)) > 1 else 0
+        )
+        is_name &= not (flags ^ get_flags(text, edge)) & cases
+        is_name &= not flags & (IGNORED | flag.VALUE_LABEL)
+        is_name |= separator == flag.HYPHEN and is_uncertain and not flags & flag.HAS_DIGIT
+        is_adjacent = get_flags(text, right) & flag.ADJACENT != 0 or follows_initial
+        if not is_adjacent or not (is_name or flags & flag.PARTICLE):
+            break
+        count = count if flags & flag.PARTICLE else distance
+    return count
+
+
+@subroutine
+def _get_omission_cost(name: Struct, missing: int, before: int, middle: int, after: int) -> int:
+    """Return the cost of the words that only one side has, or NO_MATCH if they are in conflict."""
+    end_count = (missing >> name.first & 1) + (missing >> name.last & 1)
+    lacks_middle = count_bits(missing) > end_count
+    if end_count == 2 or (lacks_middle and middle) or (end_count and before + middle + after):
+        return NO_MATCH
+    cost = LOOSE if end_count or before or (lacks_middle and after) else 0
+    return cost + (CLOSE + MINOR if after else 0) + (MINOR if lacks_middle or middle else 0)
+
+
+@subroutine
+def _get_context_cost(
+    aligner: Struct, name: Struct, missing: int, initials: int, inner: int
+) -> int:
+    """Return the cost of the names around the links, and extend the mention over them."""
+    text, mention = aligner.text, aligner.mention
+    first, last = aligner.links[0], aligner.links[aligner.link_count - 1]
+    is_divided = combine_flags(text, first.start + 1, last.stop) & flag.DIVIDER != 0
+    is_inverted = is_divided or first.index > last.index
+    is_uncertain = missing | initials != 0 or is_inverted
+    before = _count_adjacent_names(text, first.start, -1, is_uncertain)
+    after = _count_adjacent_names(text, last.stop - 1, 1, is_uncertain)
+    precedes_given = after > 0 and _is_given_or_initial(text, last.stop)
+    # "Wells Fargo Lena Marchetti", "ACCT HOLDER NGUYEN, BAO THANH"
+    is_complete = not (missing or initials or (is_inverted and after and not precedes_given))
+    if before and is_complete and not _is_given_or_initial(text, first.start - before):
+        before = 0
+    mention.start, mention.stop = first.start - before, last.stop + after
+    mention.reasons |= _INCOMPLETE if missing | initials | before | inner | after else 0
+    if name.count == 1:
+        return 0
+    # "Paolo L. Marchetti" is no "L. Marchetti", nor "Ana Lopez, Jose Ruiz" a "Jose Lopez".
+    is_list = is_inverted and (after > 0 or get_flags(text, mention.start) & flag.GIVEN_NAME != 0)
+    if before and (is_list or initials & first.asked):
+        return NO_MATCH
+    if is_divided or (is_inverted and precedes_given):
+        inner, after = after, inner
+    return _get_omission_cost(name, missing, before, inner, after)
+
+
+@subroutine
+def _get_variant_share(aligner: Struct, name: Struct, index: int) -> float:
+    """Return the share of people who have a close variant of word `index` in its role."""
+    if name.variant_shares[index] < 0:
+        column = flag.SURNAME_SHARE if name.anchors >> index & 1 else flag.GIVEN_NAME_SHARE
+        share = sum_neighbour_shares(aligner, name.words[index], column)
+        for number in range(name.synonym_count if column == flag.GIVEN_NAME_SHARE else 0):
+            synonym = name.synonyms[number]
+            if synonym.index == index:
+                share += cast_address(find_row(aligner.text.table, synonym.hash), np.float32)[
+                    column
+                ]
+        name.variant_shares[index] = share
+    return float(name.variant_shares[index])
+
+
+@subroutine
+def evaluate_person(aligner: Struct, name: Struct) -> bool:
+    """Fill `aligner.mention` from the links, unless the words around them contradict it."""
+    text, mention, links = aligner.text, aligner.mention, aligner.links
+    first, last = links[0], links[aligner.link_count - 1]
+    linked = initials = variants = inner = cost = mention.reasons = 0
+    for number in range(aligner.link_count):
+        link = links[number]
+        linked, cost = linked | link.asked & name.core, cost + link.cost
+        is_single = link.stop - link.start == count_bits(link.asked) == 1
+        if is_single and (name.initials & link.asked or get_length(text, link.start) == 1):
+            initials |= link.asked
+        elif link.cost:
+            mention.reasons, variants = _VARIANT, variants | link.asked * (link.cost >= CLOSE)
+        if number:
+            inner += _count_inner_names(text, links[number - 1], link)
+            cost += _get_order_cost(name, text, links[number - 1], link)
+    if count_bits(linked) < min(name.count, 2) or not linked & name.anchors:
+        return False
+    if max(inner, cost) >= NO_MATCH or _is_prose(aligner, first, last):
+        return False
+    context_cost = _get_context_cost(aligner, name, name.core & ~linked, initials, inner)
+    cost += context_cost + (CLOSE if context_cost and variants & name.anchors else 0)
+    for index in range(first.start, last.stop + 1 if name.generation else 0):
+        if get_flags(text, index) & flag.GENERATION and text.words[index].hash != name.generation:
+            cost += LOOSE
+    # Each further word that agrees allows more differences.
+    if cost > max(LOOSE + MINOR, 4 * count_bits(linked & ~initials) - 1):
+        return False
+    mention.cost, mention.share, mention.is_whole = cost, 1.0, linked == name.core
+    for index in range(name.count):
+        if initials >> index & 1:
+            mention.share *= INITIAL_SHARE
+        elif linked >> index & 1:  # A variant is as frequent as all, since any would match.
+            variant_share = _get_variant_share(aligner, name, index) if variants else 0.0
+            mention.share *= name.shares[index] + variant_share
+    return True

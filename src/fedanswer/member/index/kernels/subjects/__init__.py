@@ -1,0 +1,1 @@
+"""The compiled search for subjects: conditions, candidates, their grades and their order."""

@@ -1,0 +1,75 @@
+"""Confirms on a sentence's text what its terms only suggest: they omit endings and stop words."""
+
+import numpy as np
+
+from fedanswer.member.index.kernels.compiler import subroutine
+from fedanswer.member.index.kernels.intrinsics import cast_address, copy_bytes, get_pointer
+from fedanswer.member.index.kernels.names.words import get_flags, have_same_letters
+from fedanswer.member.index.kernels.structs import Struct
+from fedanswer.member.names import flags as flag
+
+_AND = np.frombuffer(b"and", np.uint8)
+_MAX_COUNTRY_CODE_LENGTH = 5  # With the prefix for international calls.
+
+
+@subroutine
+def _count_letters(text: Struct, index: int) -> int:
+    """Return the length of word `index`, without the zeros that end a decimal fraction."""
+    word = text.words[index]
+    length, is_number = word.length, word.flags & get_flags(text, index - 1) & flag.HAS_DIGIT
+    if is_number and word.flags & flag.SEPARATOR == flag.PERIOD and length <= 2:
+        while length and cast_address(word.address, np.uint8)[length - 1] == ord("0"):
+            length -= 1
+    return int(length)
+
+
+@subroutine
+def copy_letters(condition: Struct, text: Struct) -> None:
+    """Make `condition` look for the letters and digits of `text`."""
+    condition.letter_count = 0
+    for index in range(text.count):
+        target = get_pointer(condition.letters, condition.letter_count)
+        count = _count_letters(text, index)
+        copy_bytes(target, cast_address(text.words[index].address, np.uint8), count)
+        condition.letter_count += count
+
+
+@subroutine
+def has_spelling(condition: Struct, text: Struct) -> bool:
+    """Return whether whole words of `text` have the letters of `condition`, however spaced."""
+    address, size = int(np.int64(condition.letters.ctypes.data)), condition.letter_count
+    for start in range(text.count):
+        offset = 0
+        for index in range(start, text.count):
+            word, count = text.words[index], _count_letters(text, index)
+            if offset and word.flags & flag.AMPERSAND and offset + len(_AND) < size:
+                is_spelled = word.flags & flag.SPACE != 0
+                for position in range(len(_AND)):
+                    is_spelled &= condition.letters[offset + position] == _AND[position]
+                offset += len(_AND) * is_spelled
+            if offset + count > size or not have_same_letters(
+                address + offset, word.address, count
+            ):
+                break
+            offset += count
+            if offset == size:
+                return True
+    return False
+
+
+@subroutine
+def has_prefix(condition: Struct, text: Struct) -> bool:
+    """Return if a word starts with the letters of `condition`, after a country code or "0x"."""
+    address, size = int(np.int64(condition.letters.ctypes.data)), condition.letter_count
+    for index in range(text.count):
+        word, last = text.words[index], text.words[text.count - 1]
+        has_code = word.flags & flag.AMPERSAND or cast_address(word.address, np.uint8)[0] <= ord(
+            "1"
+        )
+        for skipped in range(_MAX_COUNTRY_CODE_LENGTH + 1 if has_code else 1):
+            start = word.address + skipped
+            if start + size <= last.address + last.length and have_same_letters(
+                address, start, size
+            ):
+                return True
+    return False

@@ -1,0 +1,118 @@
+"""The working memory of the search for one query's subjects."""
+
+from fedanswer.common.protocol.query import MAX_SUBJECT_PARTS, MAX_SUBJECTS
+from fedanswer.common.protocol.replies import SPELLING_BYTES
+from fedanswer.member.index.kernels.names.layout import MAX_TEXT_LETTERS, NAME_DTYPE
+from fedanswer.member.index.kernels.structs import define_struct
+
+MAX_CONDITION_TERMS = 1 << 12
+MAX_CANDIDATES = 1 << 20  # Of one subject in one segment.
+MAX_RECORDS = 1 << 16  # Of all subjects of a query.
+MAX_FILTERS = 9
+MENTION_SLOTS = 1 << 9
+
+# What it means that a record has a condition. The last two are qualifiers.
+REQUIRED, EXCLUDED, BIRTH_DATE, ROUTING_NUMBER = range(4)
+
+# The sentences of one passage in which a condition holds, as bytes of the document's record.
+HIT_DTYPE = define_struct(start="i4", stop="i4", score="i8", passage="i8")
+
+# One part or exclusion.
+CONDITION_DTYPE = define_struct(
+    role="i8",
+    check="i8",  # A `TextCheck`.
+    part_bit="i8",  # In a reply.
+    number="i8",  # A qualifier's digits, or an account's last four, or ABSENT.
+    term_count="i8",
+    letter_count="i8",
+    passage_count="i8",  # A bound on the passages of the current segment that have a phrase.
+    # Its best occurrence in the current record. `cost` is NO_MATCH if there is none.
+    cost="i8",
+    share="f8",  # Of people whom that occurrence fits by chance.
+    reasons="i8",
+    is_whole="i8",
+    hit=HIT_DTYPE,
+    name=NAME_DTYPE,
+    # Alternative phrases, each of which ends with a zero term, and their indexes in the segment.
+    terms=(define_struct(hash="i8", index="i8"), MAX_CONDITION_TERMS),
+    letters=("u1", MAX_TEXT_LETTERS),  # What `check` looks for.
+)
+
+# A document that matches a subject.
+RECORD_DTYPE = define_struct(
+    key="i8",  # See `grades`.
+    document="i8",
+    passage="i8",  # That of the first hit.
+    subject="i4",
+    reasons="i4",
+    parts="i4",
+    score="i4",  # The pattern's terms in its passage, plus those in its sentence.
+    is_newest="u1",  # Of the subject's best rank.
+    is_best="u1",
+    is_cited="u1",
+    has_best_rank="u1",
+    is_in_window="u1",  # Relevance orders only the first records of a subject.
+    hit_count="i4",
+    hits=("i4", 2 * MAX_SUBJECT_PARTS),  # Starts and stops.
+    spelling=("u1", SPELLING_BYTES),
+)
+
+SUBJECT_DTYPE = define_struct(
+    population="i8",
+    is_quoting="i8",
+    searches_masked_values="i8",
+    omission="i8",
+    remaining_work="i8",  # In units of about a nanosecond.
+    is_corrupt="i8",  # A block of records failed its checksum.
+    condition_count="i8",
+    name_count="i8",  # Of required names.
+    has_person="i8",
+    is_ambiguous="i8",  # Strangers can share all of its required parts.
+    needs_qualifier="i8",
+    is_sampled="i8",  # It is a name so common that its records are only counted.
+    reasons="i8",  # Of every record.
+    required_parts="i8",
+    qualifier_parts="i8",
+    spelled_part="i8",  # The bit of its first name.
+    # The shares of people that its names, its other parts and its qualifiers fit at best.
+    name_share="f8",
+    value_share="f8",
+    qualifier_share="f8",
+    # Its records so far: the `capacity` best are `records[start:stop]`.
+    capacity="i8",
+    start="i8",
+    stop="i8",
+    weakest="i8",
+    min_key="i8",  # What a record must exceed to join them.
+    removed_key="i8",
+    removed_document="i8",
+    best=RECORD_DTYPE,
+    record=RECORD_DTYPE,  # The one that is being graded.
+    own_qualifiers="i8",  # Bit `role`: that record gives the subject a qualifier of that kind.
+    # The search of the current segment.
+    driver="i8",  # The condition whose postings give the candidates.
+    serial="i8",  # It differs for each dictionary lookup of this thread.
+    candidate_count="i8",
+    has_hints="i8",
+    has_whole_mentions="i8",
+    loaded_document="i8",
+    loaded_address="i8",
+    person_marker="i8",  # Term indexes.
+    mention_marker="i8",
+    qualifier_marker="i8",
+    filters=("i8", MAX_FILTERS),  # The addresses of bitmaps.
+    matched_mentions=("i8", 64),  # A Bloom filter of the terms that mention the driver.
+    graded_mentions=("i8", MENTION_SLOTS),  # Serials and terms, so that few are graded twice.
+    conditions=(CONDITION_DTYPE, 2 * MAX_SUBJECT_PARTS),
+)
+
+# The records of one document, which are consecutive in `workspace.heap`.
+DOCUMENT_DTYPE = define_struct(key="i8", priority="i8", coverage="i8", start="i4", stop="i4")
+HEAP_DTYPE = define_struct(key="i8", value="i8")
+RESULTS_DTYPE = define_struct(
+    record_count="i8",
+    counts=("i8", 2 * MAX_SUBJECTS),  # Of each subject's possible and full matches.
+    cells=("i8", MAX_SUBJECTS),  # The record that the reply describes, or ABSENT.
+    records=(RECORD_DTYPE, MAX_RECORDS),
+    documents=(DOCUMENT_DTYPE, MAX_RECORDS),
+)

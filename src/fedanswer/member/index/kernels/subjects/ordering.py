@@ -1,0 +1,205 @@
+"""Orders the documents of a query's subjects, and writes one page of them to the reply."""
+
+from fedanswer.common.protocol.grades import MAX_RECORD_COUNT, PassageKind
+from fedanswer.common.protocol.query import MAX_PAGE
+from fedanswer.common.protocol.replies import MAX_EXCERPT_BYTES, SPELLING_BYTES
+from fedanswer.member.index.kernels.batch import EXCERPT_RANGE_COUNT
+from fedanswer.member.index.kernels.compiler import subroutine
+from fedanswer.member.index.kernels.excerpts import OMISSION_MARK
+from fedanswer.member.index.kernels.intrinsics import (
+    copy_bytes,
+    count_bits,
+    get_columns,
+    get_fields,
+    get_pointer,
+)
+from fedanswer.member.index.kernels.layout import ABSENT, INDEX_MASK
+from fedanswer.member.index.kernels.structs import Array, Struct
+from fedanswer.member.index.kernels.subjects.grades import (
+    IS_MATCH,
+    IS_QUOTED,
+    LISTING_MASK,
+    RANK_SHIFT,
+    RECENCY_MASK,
+    STRENGTH_SHIFT,
+    get_grade,
+)
+from fedanswer.member.index.kernels.subjects.heap import sort_heap
+
+_EXCERPT, _COMMON_NAME = PassageKind.EXCERPT.value, PassageKind.COMMON_NAME.value
+_MARKS_SIZE = 2 * len(OMISSION_MARK)
+_BY_COVERAGE, _BY_PRIORITY, _BY_KEY = range(3)
+
+
+@subroutine
+def _group_documents(workspace: Struct) -> int:
+    """Fill `results.documents` from the records, and return their count."""
+    results, heap, count = workspace.results, workspace.heap, 0
+    for row in range(results.record_count):
+        heap[row].key, heap[row].value = results.records[row].document << 16 | row, row
+    sort_heap(heap, results.record_count)
+    start = 0
+    while start < results.record_count:
+        document, stop, count = results.documents[count], start, count + 1
+        document.key = document.coverage = window_key = subject_count = score = is_essential = 0
+        while stop < results.record_count and heap[stop].key >> 16 == heap[start].key >> 16:
+            record, stop = results.records[heap[stop].value], stop + 1
+            document.key = max(document.key, record.key & LISTING_MASK)
+            if record.is_in_window:  # The others depend on the page, and must not affect the order.
+                window_key, score = max(window_key, record.key), max(score, record.score)
+                document.coverage |= (record.has_best_rank != 0) << record.subject
+                is_essential |= record.is_best != 0 or record.is_newest != 0
+                subject_count += 1
+        rank = (window_key if subject_count else document.key) >> RANK_SHIFT
+        priority = (2 * (subject_count > 0) + is_essential) << 7 | rank
+        priority = (priority << 2 | min(subject_count, 3)) << 5 | min(score, 31)
+        document.priority = priority << STRENGTH_SHIFT | document.key & RECENCY_MASK
+        document.start, document.stop, start = start, stop, stop
+    return count
+
+
+@subroutine
+def _select_document(documents: Array, start: int, stop: int, order: int, uncovered: int) -> bool:
+    """Move the first in `order` of the documents from `start` there, unless none qualifies."""
+    best, max_key = ABSENT, -1
+    for index in range(start, stop):
+        document = documents[index]
+        key = document.priority if order == _BY_PRIORITY else document.key
+        if order == _BY_COVERAGE:
+            count = count_bits(document.coverage & uncovered)
+            key = key & (IS_MATCH | IS_QUOTED | RECENCY_MASK) | count << STRENGTH_SHIFT
+            key = key if count else -1
+        if key > max_key:
+            best, max_key = index, key
+    if best != ABSENT:
+        documents[-1] = documents[best]
+        documents[best] = documents[start]
+        documents[start] = documents[-1]
+    return best != ABSENT
+
+
+@subroutine
+def _choose_excerpt(workspace: Struct, document: Struct, ranges: Array, budget: int) -> int:
+    """Fill the three `ranges` that hold the most hits in `budget`, and return the main passage."""
+    records, main = workspace.results.records, workspace.heap[document.start].value
+    for position in range(document.start, document.stop):
+        row = workspace.heap[position].value
+        main = row if records[row].key >> RANK_SHIFT > records[main].key >> RANK_SHIFT else main
+    ranges[2], ranges[3] = records[main].hits[0], records[main].hits[1]
+    for position in range(document.start - 1, document.stop):
+        record = records[main if position < document.start else workspace.heap[position].value]
+        for hit in range(record.hit_count):
+            start, stop = record.hits[2 * hit], record.hits[2 * hit + 1]
+            if ranges[2] <= start < ranges[3]:
+                continue
+            side = 0 if start < ranges[2] else 4
+            start, stop = min(ranges[side] or start, start), max(ranges[side + 1], stop)
+            size = stop - start + ranges[3] - ranges[2] + ranges[5 - side] - ranges[4 - side]
+            if size + _MARKS_SIZE <= budget:
+                ranges[side], ranges[side + 1] = start, stop
+    return int(records[main].passage)
+
+
+@subroutine
+def _write_slot(
+    workspace: Struct, batch: Array, query_index: int, slot: int, document: Struct, budget: int
+) -> None:
+    fields, results = get_fields(batch), workspace.results
+    cell, first_column = query_index * fields.top_k + slot, fields.subject_offsets[query_index]
+    ranges = get_pointer(fields.excerpt_ranges, cell * 2 * EXCERPT_RANGE_COUNT)
+    fields.passages[cell] = _choose_excerpt(workspace, document, ranges, budget)
+    fields.kinds[cell] = _EXCERPT if document.key & IS_QUOTED else _COMMON_NAME
+    for position in range(document.start, document.stop):
+        row = workspace.heap[position].value
+        record = results.records[row]
+        column, other = first_column + record.subject, results.cells[record.subject]
+        fields.passage_grades[slot * fields.subject_count + column] = get_grade(record.key)
+        # A cell that describes a cited record costs no further finding.
+        is_equivalent = record.has_best_rank != 0 and not results.records[other].is_cited
+        record.is_cited = True
+        if other == ABSENT or is_equivalent or record.key > results.records[other].key:
+            results.cells[record.subject] = row
+
+
+@subroutine
+def _write_cell(results: Struct, batch: Array, column: int, record: Struct) -> None:
+    fields = get_fields(batch)
+    fields.finding_documents[column] = record.document
+    fields.subject_grades[column] = get_grade(record.key)
+    fields.subject_reasons[column], fields.subject_parts[column] = record.reasons, record.parts
+    count = results.counts[2 * record.subject + (record.key & IS_MATCH != 0)]
+    fields.subject_record_counts[column] = min(count, MAX_RECORD_COUNT)
+    if fields.is_quoting and record.spelling[0]:
+        target = get_pointer(fields.subject_spellings, column * SPELLING_BYTES)
+        copy_bytes(target, get_pointer(record.spelling, 0), SPELLING_BYTES)
+
+
+@subroutine
+def _count_records(workspace: Struct, document_count: int) -> int:
+    """Return the number of records of the subjects that have a cell."""
+    results, total = workspace.results, 0
+    for index in range(document_count):
+        count = 0
+        for position in range(results.documents[index].start, results.documents[index].stop):
+            record = results.records[workspace.heap[position].value]
+            if results.cells[record.subject] != ABSENT:  # A common name keeps one of its records.
+                count = max(
+                    count, 1 if record.key & IS_QUOTED else results.counts[2 * record.subject]
+                )
+        total += count
+    return total
+
+
+@subroutine
+def _write_pattern_slots(
+    workspace: Struct, batch: Array, query_index: int, segments: Array, document_count: int
+) -> None:
+    """Fill the slots after the subjects' `document_count` documents with the pattern's others."""
+    fields, results = get_fields(batch), workspace.results
+    page, top_k = fields.page_numbers[query_index], fields.top_k
+    slot, passages = (
+        document_count - (page - 1) * top_k,
+        get_pointer(fields.passages, query_index * top_k),
+    )
+    ranking = get_pointer(fields.rankings, query_index * MAX_PAGE * top_k)
+    for rank in range(page * top_k if fields.pages[query_index] else 0):
+        if slot >= top_k or ranking[rank] == ABSENT:
+            break
+        segment, is_cited = segments[ranking[rank] >> 32], False
+        document = (
+            segment.location | get_columns(segment).passage_documents[ranking[rank] & INDEX_MASK]
+        )
+        for row in range(results.record_count):
+            is_cited |= results.records[row].document == document
+        if not is_cited and slot >= 0:
+            passages[slot] = ranking[rank]
+        slot += not is_cited
+    for empty_slot in range(max(slot, 0), top_k):
+        passages[empty_slot] = ABSENT
+
+
+@subroutine
+def write_page(workspace: Struct, batch: Array, query_index: int, segments: Array) -> None:
+    """Write the asked page of `workspace.results`, and the subjects' cells.
+
+    First come documents that cover all subjects, then each subject's newest and strongest record,
+    and then the rest by grade, relevance and date. Within a page, the best and newest are first.
+    """
+    fields, results, count = get_fields(batch), workspace.results, _group_documents(workspace)
+    start = (fields.page_numbers[query_index] - 1) * fields.top_k
+    stop, uncovered = min(start + fields.top_k, count), -1
+    for index in range(stop):
+        if not _select_document(results.documents, index, count, _BY_COVERAGE, uncovered):
+            _select_document(results.documents, index, count, _BY_PRIORITY, 0)
+        uncovered &= ~results.documents[index].coverage
+    text_size = fields.text_offsets[query_index + 1] - fields.text_offsets[query_index]
+    for index in range(start, stop):
+        _select_document(results.documents, index, stop, _BY_KEY, 0)
+        budget = min(text_size // (stop - start), MAX_EXCERPT_BYTES)
+        _write_slot(workspace, batch, query_index, index - start, results.documents[index], budget)
+    for index in range(fields.subject_counts[query_index]):
+        if results.cells[index] != ABSENT:
+            column = fields.subject_offsets[query_index] + index
+            _write_cell(results, batch, column, results.records[results.cells[index]])
+    fields.record_counts[query_index] = min(_count_records(workspace, count), MAX_RECORD_COUNT)
+    _write_pattern_slots(workspace, batch, query_index, segments, count)

@@ -1,0 +1,358 @@
+"""Finds each condition in a candidate's record, and grades the record."""
+
+import numpy as np
+
+from fedanswer.common.protocol.grades import Reason
+from fedanswer.common.protocol.replies import SPELLING_BYTES
+from fedanswer.member.index.kernels.compiler import subroutine
+from fedanswer.member.index.kernels.forward import count_term, count_tokens, decode_passage
+from fedanswer.member.index.kernels.intrinsics import cast_address, get_address, get_columns
+from fedanswer.member.index.kernels.layout import ABSENT, INDEX_MASK
+from fedanswer.member.index.kernels.names.layout import LOOSE, NO_MATCH
+from fedanswer.member.index.kernels.names.people import has_person
+from fedanswer.member.index.kernels.names.words import split_words
+from fedanswer.member.index.kernels.structs import Array, Struct
+from fedanswer.member.index.kernels.subjects.checks import has_prefix, has_spelling
+from fedanswer.member.index.kernels.subjects.conditions import (
+    ADDRESS_CHECK,
+    NAME_CHECK,
+    NO_CHECK,
+    PREFIX_CHECK,
+)
+from fedanswer.member.index.kernels.subjects.grades import compute_recency, compute_strength
+from fedanswer.member.index.kernels.subjects.layout import (
+    BIRTH_DATE,
+    EXCLUDED,
+    REQUIRED,
+    ROUTING_NUMBER,
+)
+from fedanswer.member.index.kernels.subjects.mentions import grade_mention, match_text
+from fedanswer.member.index.kernels.subjects.qualifiers import (
+    ROUTING_NUMBER_SHARE,
+    compare_qualifier,
+    get_role,
+    is_own_account,
+)
+from fedanswer.member.index.kernels.texts import load_record
+from fedanswer.member.text.checks import ADDRESS_FIELD_COUNT, EMPTY_ADDRESS_FIELD
+
+# What `grade_record` finds. Only an exclusion or a conflicting qualifier makes a record REMOVED.
+UNMATCHED, REMOVED, MATCHED = range(3)
+
+_VARIANT = Reason.VARIANT_SPELLING.value
+_HAS_ROUTING_NUMBER = 1 << ROUTING_NUMBER + 1  # In `own_qualifiers`, whoever owns it.
+_PASSAGE_WORK, _TOKEN_WORK, _DECOMPRESSION_WORK, _SENTENCE_WORK = 500, 3, 20_000, 1500
+
+
+@subroutine
+def _count_pattern_terms(workspace: Struct, start: int, stop: int) -> int:
+    """Weights are not used, because an import changes them, and so would change the pages."""
+    query, count = workspace.query, 0
+    for column in range(query.term_count):
+        count += count_term(workspace.passage, query.term_indexes[column], start, stop) > 0
+    return count
+
+
+@subroutine
+def _score_sentence(workspace: Struct, condition: Struct, sentence: int) -> int:
+    """The first part's best hit has the most pattern terms. Another part's is nearest to that."""
+    passage, first = workspace.passage, workspace.subject.conditions[0]
+    if condition.part_bit > 1 and first.cost < NO_MATCH:
+        return int(-abs(passage.text_offset + passage.text_offsets[sentence] - first.hit.start))
+    offsets = passage.token_offsets
+    return _count_pattern_terms(workspace, offsets[sentence], offsets[sentence + 1])
+
+
+@subroutine
+def _set_hit(workspace: Struct, condition: Struct, first: int, last: int, score: int) -> None:
+    passage, hit = workspace.passage, condition.hit
+    hit.start = passage.text_offset + passage.text_offsets[first]
+    hit.stop = passage.text_offset + passage.text_offsets[min(last + 1, passage.sentence_count)]
+    hit.score, hit.passage = score, workspace.subject.record.passage
+
+
+@subroutine
+def _copy_spelling(record: Struct, source: Array, start: int, stop: int) -> None:
+    """Copy the whole characters that fit, with each run of whitespace as one space."""
+    size = 0
+    for position in range(start, stop):
+        byte = max(source[position], np.uint8(ord(" ")))
+        if size + (byte >= 0xC0) + (byte >= 0xE0) + (byte >= 0xF0) >= SPELLING_BYTES:
+            break
+        if byte > ord(" ") or record.spelling[size - 1] > ord(" "):
+            record.spelling[size], size = byte, size + 1
+    for position in range(size, SPELLING_BYTES):
+        record.spelling[position] = 0
+
+
+@subroutine
+def _offer_mention(workspace: Struct, condition: Struct, source: Array, sentence: int) -> bool:
+    """Keep `aligner.best` if it is the name's best. Return whether it owns the next birth date."""
+    subject, text, mention = workspace.subject, workspace.aligner.text, workspace.aligner.best
+    first, last = text.words[mention.start], text.words[mention.stop - 1]
+    condition.is_whole |= mention.is_whole
+    # A name excludes only in its own spelling, since a variant may be the subject itself.
+    if condition.role == EXCLUDED and (mention.cost >= LOOSE or mention.reasons & _VARIANT):
+        return False
+    first_sentence = min(sentence + first.sentence, workspace.passage.sentence_count - 1)
+    score = _score_sentence(workspace, condition, first_sentence)
+    difference = mention.cost - condition.cost + (mention.share - condition.share)
+    if difference < 0 or (not difference and score > condition.hit.score):
+        condition.cost, condition.share, condition.reasons = (
+            mention.cost,
+            mention.share,
+            mention.reasons,
+        )
+        _set_hit(workspace, condition, first_sentence, sentence + last.sentence, score)
+        if condition.part_bit == subject.spelled_part:
+            _copy_spelling(subject.record, source, first.start, last.end)
+    return condition.role == REQUIRED and not has_person(text, mention.stop, text.count)
+
+
+@subroutine
+def _match_mentions(workspace: Struct, segments: Array, segment: Struct, number: int) -> None:
+    subject, passage, condition = (
+        workspace.subject,
+        workspace.passage,
+        workspace.subject.conditions[number],
+    )
+    sentence, condition.is_whole = 0, False
+    for position in range(1, count_tokens(passage)):
+        marker, term = passage.tokens[position - 1], passage.tokens[position]
+        if marker != subject.person_marker and marker != subject.mention_marker:
+            continue
+        if (
+            number == subject.driver
+            and not subject.matched_mentions[term >> 6 & 63] >> (term & 63) & 1
+        ):
+            continue
+        while position >= passage.token_offsets[sentence + 1]:
+            sentence += 1
+        if grade_mention(workspace, condition.name, segments, segment, term):
+            source = get_columns(segment).mention_texts
+            workspace.is_owner[position] |= _offer_mention(workspace, condition, source, sentence)
+
+
+@subroutine
+def _check_sentence(workspace: Struct, segment: Struct, condition: Struct, sentence: int) -> bool:
+    """Return whether the text of `sentence` passes the check of `condition`."""
+    subject, passage, text = workspace.subject, workspace.passage, workspace.aligner.text
+    if subject.loaded_document != subject.record.document:
+        source, is_readable = load_record(workspace, segment, subject.record.document & INDEX_MASK)
+        if not is_readable:
+            subject.is_corrupt, subject.remaining_work = True, -1
+            return False
+        subject.loaded_document, subject.loaded_address = (
+            subject.record.document,
+            get_address(source, 0),
+        )
+        subject.remaining_work -= _DECOMPRESSION_WORK * segment.is_compressed
+    subject.remaining_work -= _SENTENCE_WORK
+    source = cast_address(subject.loaded_address + passage.text_offset, np.uint8)
+    start, stop = passage.text_offsets[sentence], passage.text_offsets[sentence + 1]
+    if condition.check == NAME_CHECK:
+        is_match = match_text(workspace, condition.name, source, start, stop)
+        return is_match and _offer_mention(workspace, condition, source, sentence)
+    split_words(text, source, start, stop)
+    if condition.check == PREFIX_CHECK:
+        return has_prefix(condition, text)
+    return has_spelling(condition, text)
+
+
+@subroutine
+def _has_address_fields(
+    workspace: Struct, segment: Struct, condition: Struct, position: int
+) -> bool:
+    """Return whether no field that both addresses have differs. A ZIP code overrides the city."""
+    asked, hashes = (
+        cast_address(condition.letters.ctypes.data, np.int64),
+        get_columns(segment).term_hashes,
+    )
+    field = min(ADDRESS_FIELD_COUNT, count_tokens(workspace.passage) - position - 1) - 1
+    while field >= 0:
+        found = np.int64(hashes[workspace.passage.tokens[position + 1 + field]])
+        is_compared = found != EMPTY_ADDRESS_FIELD and asked[field] != EMPTY_ADDRESS_FIELD
+        if is_compared and found != asked[field]:
+            return False
+        field -= 1 + (is_compared and field == ADDRESS_FIELD_COUNT - 1)
+    return True
+
+
+@subroutine
+def _offer_phrase(
+    workspace: Struct, segment: Struct, condition: Struct, sentence: int, position: int
+) -> None:
+    """Keep the phrase at token `position` if it passes its check and is the condition's best."""
+    if condition.check == NAME_CHECK:
+        if not condition.is_whole and condition.cost:
+            workspace.is_owner[position] |= _check_sentence(workspace, segment, condition, sentence)
+        return
+    score = _score_sentence(workspace, condition, sentence)
+    if condition.cost < NO_MATCH and score <= condition.hit.score:
+        return
+    if condition.check == ADDRESS_CHECK:
+        is_match = _has_address_fields(workspace, segment, condition, position)
+    else:
+        is_match = condition.check == NO_CHECK or _check_sentence(
+            workspace, segment, condition, sentence
+        )
+    if is_match:
+        condition.cost = 0
+        _set_hit(workspace, condition, sentence, sentence, score)
+
+
+@subroutine
+def _match_phrases(workspace: Struct, segment: Struct, condition: Struct) -> None:
+    passage, terms, stop = workspace.passage, condition.terms, -1
+    while stop + 1 < condition.term_count:
+        start = stop = stop + 1
+        while terms[stop].hash:
+            stop += 1
+        if start == stop or terms[stop - 1].index == ABSENT:
+            continue
+        if not count_term(passage, terms[start].index, 0, count_tokens(passage)):
+            continue
+        workspace.subject.remaining_work -= count_tokens(passage)
+        for sentence in range(passage.sentence_count):
+            last = passage.token_offsets[sentence + 1] - (stop - start)
+            for position in range(passage.token_offsets[sentence], last + 1):
+                offset = start
+                while (
+                    offset < stop
+                    and passage.tokens[position + offset - start] == terms[offset].index
+                ):
+                    offset += 1
+                if offset == stop:
+                    _offer_phrase(workspace, segment, condition, sentence, position)
+
+
+@subroutine
+def _offer_qualifier(workspace: Struct, term: int, sentence: int) -> None:
+    subject = workspace.subject
+    subject.own_qualifiers |= 1 << get_role(term)
+    for number in range(subject.condition_count):
+        condition = subject.conditions[number]
+        if condition.role == get_role(term):
+            share, reasons, is_equal = compare_qualifier(condition, term)
+            if share < condition.share:
+                condition.cost, condition.share = 0, share
+                condition.reasons, condition.is_whole = reasons, is_equal
+                _set_hit(workspace, condition, sentence, sentence, 0)
+
+
+@subroutine
+def _match_qualifiers(workspace: Struct, segment: Struct, is_owner: bool) -> bool:
+    """`is_owner` and the result tell whether the subject is the last person before and after."""
+    subject, passage, marker = workspace.subject, workspace.passage, ABSENT - 1
+    for sentence in range(passage.sentence_count):
+        for position in range(passage.token_offsets[sentence], passage.token_offsets[sentence + 1]):
+            if workspace.is_owner[position] or marker == subject.person_marker:
+                is_owner = workspace.is_owner[position] != 0
+            elif marker == subject.qualifier_marker:
+                term = int(np.int64(get_columns(segment).term_hashes[passage.tokens[position]]))
+                is_own = is_owner or not subject.name_count
+                if get_role(term) == ROUTING_NUMBER:
+                    subject.own_qualifiers |= _HAS_ROUTING_NUMBER
+                    is_own = is_own_account(subject, term)
+                if is_own:
+                    _offer_qualifier(workspace, term, sentence)
+            marker = passage.tokens[position]
+    return is_owner
+
+
+@subroutine
+def _match_passage(workspace: Struct, segments: Array, segment: Struct, index: int) -> None:
+    subject, record = workspace.subject, workspace.subject.record
+    decode_passage(workspace.passage, segment, index)
+    record.passage, token_count = segment.location | index, count_tokens(workspace.passage)
+    subject.remaining_work -= _PASSAGE_WORK + _TOKEN_WORK * token_count * (
+        1 + subject.condition_count
+    )
+    for position in range(token_count if subject.qualifier_parts else 0):
+        workspace.is_owner[position] = False
+    has_hit = False
+    for number in range(subject.condition_count):
+        condition = subject.conditions[number]
+        if condition.check == NAME_CHECK:
+            _match_mentions(workspace, segments, segment, number)
+        if condition.role != BIRTH_DATE and not condition.is_whole:
+            _match_phrases(workspace, segment, condition)
+        has_hit |= condition.cost < NO_MATCH and condition.hit.passage == record.passage
+    if has_hit:
+        record.score = max(record.score, _count_pattern_terms(workspace, 0, token_count))
+
+
+@subroutine
+def _find_first_passage(workspace: Struct, segment: Struct, index: int) -> int:
+    following, offset = get_columns(segment).next_passages, -1
+    while following[index] != index:
+        decode_passage(workspace.passage, segment, index)
+        if workspace.passage.text_offset < offset:
+            break
+        index, offset = following[index], workspace.passage.text_offset
+    return index
+
+
+@subroutine
+def _combine_conditions(subject: Struct, recency: int) -> int:
+    """Complete `subject.record` from the conditions' hits, and return what `grade_record` does."""
+    record, name_share, birth_share, routing_share = subject.record, 1.0, 1.0, 1.0
+    record.parts = record.hit_count = cost = reasons = birth_reasons = conflicts = agreements = 0
+    for number in range(subject.condition_count):
+        condition = subject.conditions[number]
+        is_found, role = condition.cost < NO_MATCH, condition.role
+        if role == ROUTING_NUMBER and is_found and not subject.own_qualifiers & _HAS_ROUTING_NUMBER:
+            condition.share, condition.is_whole = ROUTING_NUMBER_SHARE, True  # It has no label.
+        if role == REQUIRED:
+            if not is_found:
+                return UNMATCHED
+            cost, name_share = max(cost, condition.cost), name_share * condition.share
+            reasons |= condition.reasons
+        elif role == EXCLUDED or condition.share == 1:
+            conflicts |= (
+                is_found << role if role == EXCLUDED else subject.own_qualifiers & 1 << role
+            )
+            continue
+        elif role == ROUTING_NUMBER:
+            routing_share = condition.share
+        elif condition.share < birth_share:
+            birth_share, birth_reasons = condition.share, condition.reasons
+        agreements |= 1 << role
+        record.parts |= condition.part_bit if role == REQUIRED or condition.is_whole else 0
+        if not record.hit_count:
+            record.passage = condition.hit.passage
+            record.score += max(condition.hit.score, 0)
+        record.hits[2 * record.hit_count] = condition.hit.start
+        record.hits[2 * record.hit_count + 1] = condition.hit.stop
+        record.hit_count += 1
+    strength, record.reasons = compute_strength(
+        subject,
+        cost,
+        name_share,
+        birth_share * routing_share,
+        record.parts,
+        reasons | birth_reasons,
+    )
+    record.key = strength | recency
+    return REMOVED if conflicts & ~agreements else MATCHED
+
+
+@subroutine
+def grade_record(workspace: Struct, segments: Array, segment: Struct, index: int) -> int:
+    """Fill `subject.record` for the document of passage `index`. Return whether it is MATCHED."""
+    subject, record, columns = workspace.subject, workspace.subject.record, get_columns(segment)
+    record.document = segment.location | columns.passage_documents[index]
+    record.score = record.spelling[0] = subject.own_qualifiers = 0
+    subject.loaded_document = ABSENT
+    for number in range(subject.condition_count):
+        condition = subject.conditions[number]
+        condition.cost, condition.share, condition.reasons, condition.is_whole = NO_MATCH, 1.0, 0, 0
+    first = passage = _find_first_passage(workspace, segment, index)
+    is_owner = is_finished = False
+    while not is_finished:
+        _match_passage(workspace, segments, segment, passage)
+        if subject.qualifier_parts:
+            is_owner = _match_qualifiers(workspace, segment, is_owner)
+        passage = columns.next_passages[passage]
+        is_finished = passage == first
+    return _combine_conditions(subject, compute_recency(segment, index))

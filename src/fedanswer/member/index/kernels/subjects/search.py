@@ -1,0 +1,218 @@
+"""Collects the best records of each subject of a query, from all segments."""
+
+from fedanswer.common.protocol.answer import Outcome
+from fedanswer.common.protocol.grades import MAX_RECORD_COUNT, Omission
+from fedanswer.member.index.kernels.compiler import kernel, subroutine
+from fedanswer.member.index.kernels.intrinsics import get_columns, get_fields, increment_atomically
+from fedanswer.member.index.kernels.layout import ABSENT
+from fedanswer.member.index.kernels.names.mentions import MENTION_MARKER, PERSON_MARKER
+from fedanswer.member.index.kernels.query import bind_query, find_term, load_query
+from fedanswer.member.index.kernels.scoring import is_expired
+from fedanswer.member.index.kernels.structs import Array, Struct
+from fedanswer.member.index.kernels.subjects.candidates import compute_bounds, list_candidates
+from fedanswer.member.index.kernels.subjects.conditions import NO_CHECK, load_subject
+from fedanswer.member.index.kernels.subjects.grades import (
+    IS_MATCH,
+    IS_QUOTED,
+    LISTING_MASK,
+    RANK_SHIFT,
+    REFERENCE_BITS,
+    encode_day,
+    is_competitive,
+)
+from fedanswer.member.index.kernels.subjects.heap import build_heap, pop_heap, sort_heap
+from fedanswer.member.index.kernels.subjects.ordering import write_page
+from fedanswer.member.index.kernels.subjects.qualifiers import QUALIFIER_MARKER
+from fedanswer.member.index.kernels.subjects.records import MATCHED, REMOVED, grade_record
+
+MAX_UNSHARED_SUBJECTS = 16  # More subjects share the limits of this many.
+# The pattern orders only this many of a subject's newest records: of an identifier, and of a
+# subject with a name or a phrase, whose records cost more to grade.
+RELEVANCE_WINDOWS = 256, 24
+
+_CONTRIBUTED, _TRUNCATED = Outcome.CONTRIBUTED.value, Outcome.TRUNCATED.value
+_WORK_LIMIT = Omission.WORK_LIMIT.value
+
+
+@subroutine
+def _is_listed(workspace: Struct, document: int) -> bool:
+    for row in range(workspace.subject.start, workspace.subject.stop):
+        if workspace.results.records[row].document == document:
+            return True
+    return False
+
+
+@subroutine
+def _add_record(workspace: Struct) -> None:
+    """Keep `subject.record` if it is among the subject's best."""
+    subject, records = workspace.subject, workspace.results.records
+    if subject.record.key > subject.best.key:
+        subject.best = subject.record
+    if subject.record.key & LISTING_MASK <= subject.min_key:
+        return
+    is_full = subject.stop - subject.start == subject.capacity
+    records[subject.weakest if is_full else subject.stop] = subject.record
+    subject.stop += not is_full
+    if subject.stop - subject.start == subject.capacity:
+        subject.min_key = LISTING_MASK
+        for row in range(subject.start, subject.stop):
+            if records[row].key & LISTING_MASK <= subject.min_key:
+                subject.weakest, subject.min_key = row, records[row].key & LISTING_MASK
+
+
+@subroutine
+def _grade_candidates(workspace: Struct, segments: Array, segment: Struct, count: int) -> None:
+    """Grade the first `count` of `workspace.heap`, best bound first, while they can matter."""
+    subject, heap, previous = workspace.subject, workspace.heap, ABSENT
+    bind_query(workspace.query, segment)
+    subject.person_marker = find_term(segment, PERSON_MARKER)
+    subject.mention_marker = find_term(segment, MENTION_MARKER)
+    subject.qualifier_marker = find_term(segment, QUALIFIER_MARKER)
+    build_heap(heap, count)
+    while count and subject.remaining_work >= 0:
+        if not is_competitive(subject, heap[0].key):  # A weaker candidate may still be newer.
+            subject.remaining_work, stop, count = subject.remaining_work - count, count, 0
+            for index in range(stop):
+                heap[count] = heap[index]
+                count += is_competitive(subject, heap[index].key)
+            build_heap(heap, count)
+            continue
+        pop_heap(heap, count)
+        passage, count = heap[count - 1].value, count - 1
+        document = segment.location | get_columns(segment).passage_documents[passage]
+        if document == previous or _is_listed(workspace, document):
+            continue
+        previous, result = document, grade_record(workspace, segments, segment, passage)
+        if result == MATCHED:
+            _add_record(workspace)
+        elif result == REMOVED and subject.record.key > subject.removed_key:
+            subject.removed_key, subject.removed_document = subject.record.key, document
+
+
+@subroutine
+def _search_segments(workspace: Struct, segments: Array) -> None:
+    subject = workspace.subject
+    max_key = compute_bounds(subject, 0, subject.name_share)[1] | (1 << REFERENCE_BITS) - 1
+    for segment in segments:
+        if subject.remaining_work < 0 or (subject.is_sampled and subject.min_key >= 0):
+            break
+        has_arrivals = segment.last_arrival_time >= workspace.query.imported_since
+        if has_arrivals and is_competitive(subject, max_key | encode_day(segment.last_day)):
+            count = list_candidates(workspace, segments, segment)
+            if count:
+                _grade_candidates(workspace, segments, segment, count)
+
+
+@subroutine
+def _keep_records(workspace: Struct, index: int, window: int) -> int:
+    """Add the records of subject `index` to the results, and return the row of its best.
+
+    A subject has records of a common name only if it has no others, and then only one is cited.
+    """
+    subject, results, heap, best = workspace.subject, workspace.results, workspace.heap, ABSENT
+    if not _is_listed(workspace, subject.best.document):
+        results.records[subject.stop], subject.stop = subject.best, subject.stop + 1
+    count = subject.stop - subject.start
+    for position in range(count):
+        heap[position].key = results.records[subject.start + position].key & LISTING_MASK
+    sort_heap(heap, count)
+    results.counts[2 * index] = results.counts[2 * index + 1] = 0
+    for row in range(subject.start, subject.stop):
+        record = results.records[row]
+        key, is_best = record.key & LISTING_MASK, record.document == subject.best.document
+        record.subject, record.is_best, record.is_newest = (
+            index,
+            is_best,
+            key == heap[count - 1].key,
+        )
+        record.is_in_window = is_best or key >= heap[max(count - window, 0)].key
+        record.is_cited = False
+        record.has_best_rank = key >> RANK_SHIFT == subject.best.key >> RANK_SHIFT
+        results.counts[2 * index + (key & IS_MATCH != 0)] += (
+            not (key ^ subject.best.key) & IS_QUOTED
+        )
+        if key & IS_QUOTED or is_best:
+            best = results.record_count if is_best else best
+            results.records[results.record_count] = record
+            results.record_count += 1
+    return best
+
+
+@subroutine
+def _choose_window(workspace: Struct, batch: Array, query_index: int) -> int:
+    fields, subject = get_fields(batch), workspace.subject
+    is_ranked = fields.is_ranking_only[query_index] != 0 and workspace.query.term_count > 0
+    # With more subjects, their newest records fill the page.
+    if not is_ranked or subject.is_sampled or fields.subject_counts[query_index] >= fields.top_k:
+        return MAX_RECORD_COUNT
+    for number in range(subject.condition_count):
+        if subject.conditions[number].check != NO_CHECK:
+            return RELEVANCE_WINDOWS[1]
+    return RELEVANCE_WINDOWS[0]
+
+
+@subroutine
+def _search_subject(
+    workspace: Struct, batch: Array, query_index: int, segments: Array, index: int
+) -> None:
+    fields, subject, results = get_fields(batch), workspace.subject, workspace.results
+    column, page = fields.subject_offsets[query_index] + index, fields.page_numbers[query_index]
+    results.cells[index] = ABSENT
+    if load_subject(workspace, batch, column):
+        window = _choose_window(workspace, batch, query_index)
+        work = fields.work_limit * MAX_UNSHARED_SUBJECTS
+        subject.remaining_work = work // max(
+            fields.subject_counts[query_index], MAX_UNSHARED_SUBJECTS
+        )
+        subject.capacity = (
+            MAX_RECORD_COUNT if subject.is_sampled else max(window, page * fields.top_k)
+        )
+        subject.start = subject.stop = results.record_count
+        subject.min_key = subject.best.key = subject.removed_key = subject.removed_document = ABSENT
+        _search_segments(workspace, segments)
+        fields.removed_documents[column] = subject.removed_document
+        if subject.remaining_work < 0:
+            subject.omission = _WORK_LIMIT
+        if subject.start < subject.stop:
+            best = _keep_records(workspace, index, window)
+            # A later page describes only the records that are on it.
+            results.cells[index] = best if page == 1 else ABSENT
+    if subject.omission:
+        fields.subject_omissions[column] = subject.omission
+
+
+@subroutine
+def search_subjects(batch: Array, query_index: int, segments: Array, workspace: Struct) -> bool:
+    """Search the subjects of a query whose pattern is ranked. Return False if a text is corrupt."""
+    fields, subject = get_fields(batch), workspace.subject
+    first_column = fields.subject_offsets[query_index]
+    load_query(workspace.query, batch, query_index)
+    subject.population, subject.is_quoting = fields.population, fields.is_quoting
+    subject.searches_masked_values = fields.searches_masked_values[query_index]
+    subject.is_corrupt = workspace.results.record_count = 0
+    for index in range(fields.subject_counts[query_index]):
+        if is_expired(batch):
+            fields.outcomes[query_index] = _TRUNCATED
+            for slot in range(fields.top_k):
+                fields.passages[query_index * fields.top_k + slot] = ABSENT
+            for column in range(first_column, first_column + index):
+                fields.removed_documents[column], fields.subject_omissions[column] = ABSENT, 0
+            return True
+        _search_subject(workspace, batch, query_index, segments, index)
+    if workspace.results.record_count:
+        write_page(workspace, batch, query_index, segments)
+    return not subject.is_corrupt
+
+
+@kernel
+def search_all_subjects(batch: Array, segments: Array, workspaces: Array) -> bool:
+    """Call `search_subjects` for the queries that no other thread claims first."""
+    fields, is_intact = get_fields(batch), True
+    while True:
+        query_index = increment_atomically(fields.claimed_subject_count)
+        if query_index >= fields.query_count:
+            break
+        is_ranked = fields.is_active[query_index] and fields.outcomes[query_index] == _CONTRIBUTED
+        if is_ranked and fields.subject_counts[query_index]:
+            is_intact &= search_subjects(batch, query_index, segments, workspaces[0])
+    return is_intact

@@ -1,1 +1,0 @@
-"""The search for subjects: programs for the kernel, grades for its candidates, and their order."""

@@ -1,0 +1,74 @@
+"""The flags of a word, and the layout of the table that compiled code reads them from."""
+
+# Of the word's spelling. A word that the table lacks has none of them.
+ORDINARY = 1 << 0  # `Frequencies.is_ordinary`
+ENGLISH = 1 << 1  # `Frequencies.is_word`
+NON_NAME = 1 << 2  # It has a digit, or is English and not a frequent name.
+CENSUS_NAME = 1 << 3
+FREQUENT_NAME = 1 << 4
+GIVEN_NAME = 1 << 5  # It is mostly a given name.
+FUNCTION_WORD = 1 << 6  # Even capitalized, it starts no mention.
+NEEDS_CAPITAL = 1 << 7  # In lower case, it starts no mention.
+PARTICLE = 1 << 8
+HONORIFIC = 1 << 9
+GENERATION = 1 << 10
+DEGREE = 1 << 11
+NAME_LABEL = 1 << 12  # As in "Last name: Munoz, First name: Jose".
+VALUE_LABEL = 1 << 13  # As "DOB" is. It is never part of a name.
+CONNECTOR = 1 << 14  # As "of" is.
+AND = 1 << 15
+LEGAL_FORM = 1 << 16
+FREQUENT_LEGAL_FORM = 1 << 17
+ABBREVIATION = 1 << 18
+SYNONYM_SHIFT = 19  # In the table, the higher bits are the index of the word's synonym list.
+
+# Of its characters.
+HAS_LOWER = 1 << 19
+HAS_UPPER = 1 << 20
+HAS_DIGIT = 1 << 21
+HAS_UNCASED = 1 << 22
+UNSPACED = 1 << 23  # In a script without spaces, each character is a word.
+WORD_CHARACTER = HAS_LOWER | HAS_UPPER | HAS_DIGIT | HAS_UNCASED
+
+# Of the characters between the previous word and this one.
+SPACE = 1 << 24
+HYPHEN = 1 << 25
+PERIOD = 1 << 26
+COMMA = 1 << 27
+DIVIDER = 1 << 28  # A comma, slash, vertical bar or line break.
+COLON = 1 << 29
+TERMINATOR = 1 << 30
+AMPERSAND = 1 << 31
+QUOTE = 1 << 32  # Or an opening parenthesis.
+APOSTROPHE = 1 << 33
+ASTERISK = 1 << 34
+SYMBOL = 1 << 35  # Any other character.
+SEPARATOR = (SYMBOL << 1) - SPACE
+# In the table, a character's higher bits are the length and offset of its transliteration.
+LETTER_COUNT_SHIFT, LETTER_OFFSET_SHIFT = 36, 40
+MAX_CHARACTER_LETTERS = 7
+
+# Derived from those.
+LOWER_CASE = 1 << 36
+UPPER_CASE = 1 << 37
+TITLE_CASE = 1 << 38
+FULL_STOP = 1 << 39  # A period and a space precede the word.
+ADJACENT = 1 << 40  # Only spaces, or only a hyphen, precede it.
+PROSE = 1 << 41  # It is ordinary and in lower case.
+IN_MENTION = 1 << 42
+HAS_SOUND = 1 << 43  # Its `sound`, `sound_prefix` and `plain_letters` are filled.
+
+# In a stored mention, this byte precedes a word that starts a sentence.
+SENTENCE_MARK = 0x1E
+
+# A row is a word's hash and index term as int64, its shares of given names, surnames and English
+# words as float32, and its flags as uint32. Rows are in a linear-probing hash table.
+ROW_BYTES, ROW_COUNT, ROW_SHIFT = 32, 1 << 19, 44
+GIVEN_NAME_SHARE, SURNAME_SHARE, WORD_SHARE, ROW_FLAGS = range(4, 8)
+HASH_MULTIPLIER = 0x2545F4914F6CDD1D
+LAST_CHARACTER = 0x20000  # It stands for all later code points.
+# Byte offsets in the table, which starts with the rows.
+CHARACTERS_OFFSET = ROW_BYTES * ROW_COUNT  # int64
+SYNONYM_BOUNDS_OFFSET = CHARACTERS_OFFSET + 8 * (LAST_CHARACTER + 1)  # int64
+SYNONYM_LIST_COUNT = 1 << 32 - SYNONYM_SHIFT
+STRINGS_OFFSET = SYNONYM_BOUNDS_OFFSET + 8 * SYNONYM_LIST_COUNT

@@ -1,0 +1,165 @@
+"""Builds the table of public facts about words and characters. `flags` has its layout."""
+
+import hashlib
+import re
+import unicodedata
+from functools import cache
+from pathlib import Path
+
+import numpy as np
+from anyascii import anyascii
+from numpy.typing import NDArray
+
+from fedanswer.member.cache import map_cached_file
+from fedanswer.member.names import flags
+from fedanswer.member.names.frequencies import Frequencies, list_frequencies
+from fedanswer.member.names.keys import EXACT_SCRIPT, PARTICLES
+from fedanswer.member.text.lexicon import WORD_GROUPS
+from fedanswer.member.text.terms import hash_key
+from fedanswer.member.text.words import stem_word
+
+# The least share of people with which an English word counts as a name.
+_MIN_CAPITALIZED_SHARE, _MIN_NAME_SHARE, _MIN_LOWER_CASE_SHARE = 5e-6, 2e-5, 5e-5
+_MIN_FREQUENT_NAME_SHARE = 3e-5
+_MIN_FUNCTION_WORD_FREQUENCY = 1e-3
+
+_LISTED_WORDS = {
+    flags.PARTICLE: " ".join(PARTICLES),
+    flags.HONORIFIC: "mr mrs ms miss mx dr prof rev sir",
+    flags.GENERATION: "jr sr ii iii iv",
+    flags.DEGREE: "esq phd md cpa dds",
+    flags.NAME_LABEL: "name surname first last middle given family nee",
+    flags.VALUE_LABEL: "dob yob ssn acct aka dba fka",
+    flags.CONNECTOR: "and the of for in et und",
+    flags.AND: "and",
+    flags.FREQUENT_LEGAL_FORM: "co company corp gmbh inc llc ltd plc",
+}
+_SEPARATORS = {
+    flags.SPACE: " \t\n\xa0",
+    flags.HYPHEN: "-\u2010\u2011",
+    flags.PERIOD: ".",
+    flags.COMMA: ",",
+    flags.DIVIDER: ",/|\n",
+    flags.COLON: ":",
+    flags.TERMINATOR: ";!?%",
+    flags.AMPERSAND: "&+",
+    flags.QUOTE: "\"'(\u201c\u2018",
+    flags.APOSTROPHE: "'`\u2019",
+    flags.ASTERISK: "*",
+}
+_ROW_DTYPE = np.dtype([("hash", "<i8"), ("term", "<i8"), ("shares", "<f4", 3), ("flags", "<u4")])
+
+
+def _hash_letters(key: str) -> int:
+    """Return what the compiled `hash_letters` does."""
+    state = 0
+    for letter in key.encode():
+        state = (state + letter) * flags.HASH_MULTIPLIER % 2**64
+    return state >> 1 | 1
+
+
+def _classify_word(key: str, frequencies: Frequencies) -> int:
+    share, is_ordinary, is_word = frequencies.name, frequencies.is_ordinary, frequencies.is_word
+    if len(key) == 1:
+        return flags.NEEDS_CAPITAL | flags.ORDINARY if key in "ai" else 0
+    is_function_word = frequencies.word >= _MIN_FUNCTION_WORD_FREQUENCY
+    is_prose = is_ordinary and share < _MIN_LOWER_CASE_SHARE and key not in PARTICLES
+    return (
+        flags.ORDINARY * is_ordinary
+        | flags.ENGLISH * is_word
+        | flags.NON_NAME * (is_word and share < _MIN_NAME_SHARE)
+        | flags.CENSUS_NAME * (share > 0)
+        | flags.FREQUENT_NAME * (share >= _MIN_FREQUENT_NAME_SHARE)
+        | flags.GIVEN_NAME * (frequencies.given_name > frequencies.surname and not is_ordinary)
+        | flags.FUNCTION_WORD * (is_function_word and share < _MIN_CAPITALIZED_SHARE)
+        | flags.NEEDS_CAPITAL * (is_function_word or is_prose)
+    )
+
+
+def _list_synonyms() -> dict[str, str]:
+    """Return "NICKNAMES ; NICKNAMES OF THE SAME FORMAL NAME / ABBREVIATIONS" for each word."""
+    from nicknames import NickNamer
+    from rapidfuzz.distance import OSA
+
+    from fedanswer.member.names.organizations import ABBREVIATIONS
+
+    table, lists = NickNamer(), {}
+    abbreviated = [key for pair in ABBREVIATIONS for key in pair]
+    for key in sorted({*table.nickname_lookup, *table.canonical_lookup, *abbreviated}):
+        formal_names = table.canonicals_of(key)
+        nicknames = formal_names | table.nicknames_of(key)
+        siblings = {
+            name
+            for formal_name in formal_names
+            for name in table.nicknames_of(formal_name) - nicknames
+            if OSA.normalized_similarity(key, name) >= 0.5
+        }
+        abbreviations = {other for pair in ABBREVIATIONS if key in pair for other in pair}
+        groups = [
+            " ".join(sorted(filter(str.isalpha, group - {key})))
+            for group in (nicknames, siblings, abbreviations)
+        ]
+        lists[key] = "{};{}/{}".format(*groups)
+    return lists
+
+
+def _build_rows(synonym_keys: list[str]) -> bytes:
+    from fedanswer.member.names.organizations import ABBREVIATIONS, LEGAL_FORMS
+
+    frequencies = list_frequencies()
+    word_flags = {key: _classify_word(key, value) for key, value in frequencies.items()}
+    lists = {flag: text.split() for flag, text in _LISTED_WORDS.items()}
+    lists[flags.LEGAL_FORM] = sorted(LEGAL_FORMS)
+    lists[flags.ABBREVIATION] = [short for short, _ in ABBREVIATIONS]
+    lists |= {index << flags.SYNONYM_SHIFT: [key] for index, key in enumerate(synonym_keys, 1)}
+    for flag, keys in lists.items():
+        for key in keys:
+            word_flags[key] = word_flags.get(key, 0) | flag
+    rows = {}
+    for key, value in word_flags.items():
+        slot = (digest := _hash_letters(key)) >> flags.ROW_SHIFT
+        while slot in rows:
+            slot = (slot + 1) % flags.ROW_COUNT
+        shares = frequencies.get(key, Frequencies())[:3]
+        rows[slot] = digest, hash_key(stem_word(key)), shares, value
+    table = np.zeros(flags.ROW_COUNT, _ROW_DTYPE)
+    table[list(rows)] = np.array(list(rows.values()), _ROW_DTYPE)
+    return table.tobytes()
+
+
+def _describe_character(character: str, strings: bytearray) -> int:
+    """Return the table's entry, and append the transliteration to `strings`. Zero is ignored."""
+    if unicodedata.category(character) in ("Mn", "Mc", "Cf"):
+        return 0
+    if not character.isalnum():
+        return sum(flag for flag, text in _SEPARATORS.items() if character in text) or flags.SYMBOL
+    letters = re.sub("[^a-z0-9]", "", anyascii(character).lower())[: flags.MAX_CHARACTER_LETTERS]
+    entry = len(strings) << flags.LETTER_OFFSET_SHIFT | len(letters) << flags.LETTER_COUNT_SHIFT
+    strings += letters.encode()
+    case = (
+        flags.HAS_LOWER * character.islower()
+        | flags.HAS_UPPER * character.isupper()
+        | flags.HAS_DIGIT * character.isdigit()
+    )
+    is_unspaced = bool(EXACT_SCRIPT.match(character))
+    return entry | (case or flags.HAS_UNCASED) | flags.UNSPACED * is_unspaced
+
+
+def _build_table() -> bytes:
+    strings, synonyms = bytearray(), _list_synonyms()
+    bounds = np.zeros(flags.SYNONYM_LIST_COUNT, np.int64)
+    for index, text in enumerate(synonyms.values(), 1):
+        strings += text.encode()
+        bounds[index + 1] = len(strings)
+    codes = range(flags.LAST_CHARACTER + 1)
+    characters = np.array([_describe_character(chr(code), strings) for code in codes], np.int64)
+    return _build_rows(list(synonyms)) + characters.tobytes() + bounds.tobytes() + strings
+
+
+@cache
+def load_name_table() -> NDArray[np.uint8]:
+    """Return the table, which stays mapped until the process ends."""
+    sources = [path.read_bytes() for path in sorted(Path(__file__).parent.glob("*.py"))]
+    identity = repr((sources, WORD_GROUPS, hash_key(stem_word("names")))).encode()
+    name = f"name-table-{hashlib.sha256(identity).hexdigest()[:16]}.bin"
+    return np.frombuffer(map_cached_file(name, _build_table), np.uint8)
