@@ -1,4 +1,4 @@
-"""Print the terms of the score that tells a party from a description (member/query/scoring.py).
+"""Fit the score that tells a name from a description, and write member/query/log_odds.py.
 
 python -m benchmarks.quality.fit_name_score DATA_DIRECTORY
 """
@@ -6,6 +6,7 @@ python -m benchmarks.quality.fit_name_score DATA_DIRECTORY
 import csv
 import gzip
 import json
+import os
 import re
 import sys
 import tomllib
@@ -22,12 +23,12 @@ import numpy as np
 
 from benchmarks.quality import parties
 from fedanswer import RefusalError, parse_question
-from fedanswer.member.query import evidence, names
+from fedanswer.member.query import log_odds, scoring
 from fedanswer.member.query.lexicon import get_word
 from fedanswer.workload.corpus import Consortium
 from fedanswer.workload.questions import create_question
 
-TERM_COUNT = 80
+TERM_COUNT = 100
 PENALTY = 2.0
 PAIR_DISCOUNT = 0.5  # A pair of features must gain more than a single one to be selected.
 MIN_PAIR_SUPPORT = 200  # A rarer pair would describe a few examples, and not a kind.
@@ -77,6 +78,9 @@ def generate_examples(data_directory: Path, random: Random) -> Iterator[Example]
         surname = surnames[int(len(surnames) ** random.random() ** 0.4) - 1].title()
         prefix = random.choice([surname, *random.sample(lists["company_prefixes"], 2)])
         shop = f"{prefix} {random.choice(lists['company_heads'])}"
+        if random.random() < 0.1:
+            shop = f"{random.choice(['House', 'Friends', 'World', 'Sons'])} of {prefix}"
+        surname = re.sub("^O(?=[b-n])", "O'", surname).title()
         *given_names, last_name = person.title().split()
         inverted = ", ".join([random.choice([surname, last_name]), *given_names[:1]])
         return random.choice([person, person, inverted, company, shop, shop, surname, last_name])
@@ -97,6 +101,10 @@ def generate_examples(data_directory: Path, random: Random) -> Iterator[Example]
                 yield Example(template.format(name), [], 1)
                 yield Example(template.format(name).lower(), [], 0.5)
                 yield Example(template.format(name.upper()), [], 0.3)
+    for template in lists["alert_templates"]:
+        for _ in range(SAMPLES_PER_TEMPLATE):
+            name, events = choose_name().upper(), random.sample(lists["alert_events"], 2)
+            yield Example(template.format(*events, name=name), [name], 1)
     for serial in range(1000):
         question = create_question(
             Consortium(0, 12), ("pattern", "narrative")[serial % 10 == 0], serial
@@ -139,15 +147,14 @@ def label_candidates(example: Example) -> list[tuple[list[str], bool, float]]:
     """Return the features, label and weight of each candidate that the parser scores."""
     rows = []
 
-    def record_features(question, candidates):
-        features = evidence.list_features(question, candidates)
-        for tokens, row in zip(candidates, features, strict=True):
-            if not names.is_explicit_name(question, tokens):
-                rows.append((question.text[tokens[0].start : tokens[-1].end], row))
+    def record_features(question, span, content):
+        features = list_features(question, span, content)
+        rows.append((span.values[0], sorted(features)))
         return features
 
+    list_features = scoring.list_features
     try:
-        with patch.object(names, "list_features", record_features):
+        with patch.object(scoring, "list_features", record_features):
             notices = parse_question(example.text).not_searched
     except RefusalError:
         return []
@@ -184,22 +191,22 @@ def fit_terms(rows: list[tuple[list[str], bool, float]]) -> dict[str, float]:
     selected, gains = [], np.ones(1)
     for count in range(1, TERM_COUNT + 1):
         selected.append(gains.argmax())
-        design, log_odds = matrix[:, selected], np.zeros(count, np.float32)
+        design, values = matrix[:, selected], np.zeros(count, np.float32)
         for _ in range(8):  # Newton's method.
-            predicted = 1 / (1 + np.exp(-design @ log_odds))
+            predicted = 1 / (1 + np.exp(-design @ values))
             errors, curvatures = (
                 weights * (predicted - labels),
                 weights * predicted * (1 - predicted),
             )
             hessian = design.T * curvatures @ design + PENALTY * np.eye(count)
-            log_odds -= np.linalg.solve(hessian, errors @ design + PENALTY * log_odds)
+            values -= np.linalg.solve(hessian, errors @ design + PENALTY * values)
         overlaps = design.T * curvatures @ matrix
         explained = (overlaps * np.linalg.solve(hessian, overlaps)).sum(axis=0)
         gains = discounts * (errors @ matrix) ** 2 / (curvatures @ matrix + PENALTY - explained)
         gains[selected] = 0
     accuracy = np.average((predicted > 0.5) == labels, weights=weights)
     print(f"{len(rows)} candidates; training accuracy {accuracy:.3f}", file=sys.stderr)
-    return {" ".join(terms[i]): value for i, value in zip(selected, log_odds, strict=True)}
+    return {" ".join(terms[i]): value for i, value in zip(selected, values, strict=True)}
 
 
 def main() -> None:
@@ -209,10 +216,11 @@ def main() -> None:
         *generate_examples(data_directory, Random(0)),
         *list_public_examples(data_directory),
     ]
-    with Pool(4) as pool:
+    with Pool(len(os.sched_getaffinity(0))) as pool:
         terms = fit_terms([row for rows in pool.map(label_candidates, examples) for row in rows])
-    for term in sorted(terms, key=terms.get, reverse=True):
-        print(f'    "{term}": {terms[term]:.1f},')
+    path = Path(log_odds.__file__)
+    lines = [f'    "{term}": {terms[term]:.1f},\n' for term in sorted(terms, key=terms.get)[::-1]]
+    path.write_text(path.read_text().partition("{")[0] + "{\n" + "".join(lines) + "}\n")
 
 
 if __name__ == "__main__":

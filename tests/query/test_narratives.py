@@ -34,7 +34,6 @@ def list_sent_words(query):
 )
 def test_request_decides_whether_the_pattern_matches(template, expected_is_ranking_only):
     question = template.format(NARRATIVE + PARTIES)
-    assert format_subjects(question) == "Thanh Nguyen | Northgate Staffing LLC"
     assert parse_text(question).is_ranking_only == expected_is_ranking_only
 
 

@@ -2,7 +2,8 @@
 
 import pytest
 
-from fedanswer.common.protocol.query import MAX_PATTERN_TERMS
+from fedanswer.common.protocol.query import MAX_PATTERN_TERMS, Query
+from fedanswer.member.query import prepare_query
 from tests.query.support import NARRATIVE, parse_text
 
 
@@ -81,3 +82,22 @@ def test_long_pattern_keeps_repeated_and_rare_words_in_order():
     assert len(terms) == MAX_PATTERN_TERMS
     assert terms.index("iphone") < terms.index("courier") < terms.index("bullion")
     assert "time" not in terms
+
+
+@pytest.mark.parametrize(
+    ("negated_term", "expected_pattern", "expected_terms"),
+    [
+        ("student", "students recruited", ["students"]),
+        ("Students", "students recruited", ["students"]),
+        ("crypto", "students recruited crypto", ["crypto"]),
+    ],
+)
+def test_typed_negated_term_is_never_dropped(negated_term, expected_pattern, expected_terms):
+    query = prepare_query(Query(pattern="Students were recruited", negated_terms=[negated_term]))
+    assert (query.pattern, query.negated_terms) == (expected_pattern, expected_terms)
+
+
+def test_request_without_a_party_loses_only_its_restricted_words():
+    query = parse_text("Who has seen a courier pickup with subpoena gold bars?")
+    assert query.pattern == "courier pickup gold bars"
+    assert [notice.text for notice in query.not_searched] == ["subpoena"]

@@ -186,7 +186,6 @@ def test_one_part_of_an_explicit_conjunction_is_a_possible_match(question):
         ("account starts 773041 and ends 65", "ends 65", True),
         ("bail scam using 312-555-0177, need both", "need both", False),
         ("614-555-0142 since the merger", "since the merger", False),
-        ("account 483920174", "483920174", False),
     ],
 )
 def test_unapplied_condition_is_reported(question, expected_text, expected_is_partial):

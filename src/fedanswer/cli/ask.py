@@ -17,7 +17,7 @@ from fedanswer.cli.request import (
 from fedanswer.common.errors import RefusalError
 from fedanswer.common.protocol.answer import Answer
 from fedanswer.common.protocol.query import MAX_PAGE
-from fedanswer.member.client.arguments import create_ask
+from fedanswer.member.client.arguments import prepare_ask
 from fedanswer.member.client.asynchronous import AsyncClient
 
 
@@ -76,7 +76,7 @@ def ask_question(arguments: list[str], prog_name: str) -> None:
     if options.dry_run:
         client = create_client(options)
         asker = f"{client.member}/{options.investigator or client.credential.investigator}"
-        print_preview(create_ask(question, **fields), asker, is_json=options.json)
+        print_preview(prepare_ask(question, **fields), asker, is_json=options.json)
     else:
         run_request(options, partial(_request_answers, options, question, fields))
 

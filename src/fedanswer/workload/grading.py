@@ -93,10 +93,17 @@ def _has_irrelevant_excerpt(question: Question, answer: Answer) -> bool:
     )
 
 
+def _is_same_question(saved: str, asked: str) -> bool:
+    """Return whether `saved` is `asked`, apart from the private text that the client removes."""
+    if "[...]" not in saved:
+        return saved == asked
+    return _collect_words(saved) <= _collect_words(asked)
+
+
 def find_defect(question: Question, answer: Answer) -> str | None:
     """Return why `answer` is a wrong answer to `question`, or None if it is right."""
     matched_silos = {match.silo for match in answer.matches}
-    if answer.question != question.text:
+    if not _is_same_question(answer.question, question.text):
         return "different_question"
     if question.expected_silos.intersection(answer.contributed) - matched_silos:
         return "missing_member"

@@ -26,14 +26,23 @@ def validate_argument(parameter: str, value: object, expected_type: type[T] | An
     return converted
 
 
-def create_ask(
+def create_ask(question: str | Query, **options: Any) -> Ask:
+    """Return exactly what is sent for `question`: `prepare_ask` without the private text."""
+    from fedanswer.member.query import redact_query
+
+    ask = prepare_ask(question, **options)
+    query = redact_query(ask.query, is_parsed=isinstance(question, str))
+    return msgspec.structs.replace(ask, query=query)
+
+
+def prepare_ask(
     question: str | Query,
     *,
     since: date | None = None,
     until: date | None = None,
     **options: object,
 ) -> Ask:
-    """Return exactly what is sent for `question`. `options` are the other fields of `Ask`."""
+    """Return the request that a preview shows. `options` are the other fields of `Ask`."""
     # Imported on demand, because `fetch` needs no parser.
     from fedanswer.member.query import check_purpose, prepare_query
 

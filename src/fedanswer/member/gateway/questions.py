@@ -13,7 +13,7 @@ from fedanswer.common.protocol.grades import CALL_ID_BYTES
 from fedanswer.common.protocol.plans import create_plan
 from fedanswer.common.protocol.query import MAX_PAGE, Part, Query
 from fedanswer.common.protocol.requests import DEFAULT_PURPOSE
-from fedanswer.member.client.arguments import create_ask
+from fedanswer.member.client.arguments import prepare_ask
 from fedanswer.member.client.asynchronous import AsyncClient
 from fedanswer.member.disclosure import normalize_text
 from fedanswer.member.gateway.database import Database
@@ -76,11 +76,11 @@ class Preview(msgspec.Struct, frozen=True):
 
 def _create_preview(ask: Ask, asker: str) -> Preview:
     with attribute_errors("question"):
-        query = create_ask(ask.question).query
+        query = prepare_ask(ask.question).query
     with attribute_errors("since" if ask.since else "until"):
-        query = create_ask(query, since=ask.since, until=ask.until).query
+        query = prepare_ask(query, since=ask.since, until=ask.until).query
     with attribute_errors("purpose"):
-        create_ask(query, purpose=ask.purpose)
+        prepare_ask(query, purpose=ask.purpose)
     plan = create_plan(query, ask.page)
     fields: dict[str, Any] = msgspec.structs.asdict(plan)
     fields["subjects"] = [ReceivedSubject(each.parts, each.exclusions) for each in plan.subjects]

@@ -1,5 +1,10 @@
 """Turns a question into a typed query at the asker's member (docs/questions.md)."""
 
-from fedanswer.member.query.parsing import check_purpose, parse_question, prepare_query
+from fedanswer.member.query.parsing import (
+    check_purpose,
+    parse_question,
+    prepare_query,
+    redact_query,
+)
 
-__all__ = ["check_purpose", "parse_question", "prepare_query"]
+__all__ = ["check_purpose", "parse_question", "prepare_query", "redact_query"]

@@ -13,7 +13,7 @@ from dateutil.relativedelta import relativedelta
 from fedanswer.common.errors import RefusalError
 from fedanswer.member.query.spans import Span
 from fedanswer.member.query.tokens import Question
-from fedanswer.member.query.vocabulary import PERSONAL_PRONOUNS, WEEKDAYS
+from fedanswer.member.query.vocabulary import WEEKDAYS, WORDS
 from fedanswer.member.text.dates import DATE_PATTERN, parse_date
 from fedanswer.member.text.lexicon import MONTHS, parse_words
 from fedanswer.member.text.words import join_alternatives
@@ -56,7 +56,8 @@ _EXPRESSION = rf"""(?<![\w$#/.-])(?:
     | (?:(?:in|within|over|during|from|for)\ )?
       (?:(?:the\ )?(?:past|previous)|the\ last|last(?=\ {_COUNT}))
       \ (?:(?P<count>{_COUNT})\ ?)?(?P<unit>{_UNIT}|(?<=\d)[dh]\b)
-    | (?P<ytd>ytd|year[ -]to[ -]date|since\ (?:the\ )?new\ year(?:'?s(?:\ day)?)?+(?!\ \d|\ eve))\b
+    | (?P<ytd>ytd|year[ -]to[ -]date
+        |since\ (?:the\ )?new\ year(?:'?s(?:\ day)?)?(?!'|\ \d|\ eve))\b
     | (?:(?P<relation>on\ or\ after|on\ or\ before|since|after|before|prior\ to|until|till|through
           |thru|up\ to|starting|(?:older|newer|earlier|later)\ than|in|during|from|for|on|dated)\ )?
       (?P<period>{_PERIOD})(?P<open>\ (?:onwards?|forward|or\ later|to\ (?:date|now|present)))?
@@ -69,10 +70,11 @@ _EVENT_WORDS = parse_words(
     """born opened issued expired expires expiring registered incorporated formed founded dormant
     inactive customer client died deceased"""
 )
-_SEARCH_WORDS = parse_words("any anyone anything seen hits records cases members activity")
+_SEARCH_WORDS = parse_words("any anyone anything seen hits records cases members activity appeared")
 _FACTUAL_WORDS = parse_words("who what which when where why how i my")
-_NARRATION_WORDS = PERSONAL_PRONOUNS | {"was", "were", "sent"}
+_NARRATION_WORDS = WORDS["pronoun"] | {"was", "were", "sent"}
 _RELATIVE = re.compile("last|this|ago|yesterday|today")
+_BIRTH_LABEL = re.compile(r"\b(?:born|[dy]ob|birth|b\.)\W{0,2}(?:\w+\.? |~)?\Z", re.IGNORECASE)
 _MAX_RELATION_LENGTH = 40
 _TRIGGERS = _UNIT_WORDS.union(MONTHS, WEEKDAYS, _SEASONS, ["today", "yesterday", "ytd"])
 _UPPER_BOUNDS = ("on or before", "until", "till", "through", "thru", "up to")
@@ -84,31 +86,25 @@ def find_dates(question: Question, values: list[Value], today: date) -> Iterator
         if value.kind == "birth_date":
             yield Span(value.start, value.end, "birth_date", tuple(value.readings))
     for match in _find_expressions(question, values):
-        span = Span(*match.span(), "date", (match[0],))
-        is_bare = match["period"] and not (match["relation"] or match["open"])
-        if is_bare and match[0].isalpha() and match[0].lower() not in ("today", "yesterday"):
-            continue  # "May" or "April" alone can be a verb or a name.
-        if question.list_keys_before(span, 1) in (["ending"], ["ends"]):
-            continue  # The last four digits of a number.
-        following = question.list_tokens_after(span.end, 1)
-        if match[0][-1].isalpha() and any(
-            t.gap == " " and t.text.istitle() and t.word.word_class in ("name", "rare")
-            for t in following
-        ):
-            continue  # "June Carter"
-        year = re.search(_YEAR, match[0])
-        if (
-            year
-            and match["relation"] in (None, "in")
-            and question.list_keys_before(span, 1) in (["born"], ["dob"])
-            and not parse_date(match[0])
-        ):
-            span.kind, span.values = "birth_date", (year[0],)
-        elif is_bare and (readings := _read_unlabelled_birth_date(match[0], today)):
+        span = Span(*match.span(), "date", (match[0],), tokens=question.get_tokens(*match.span()))
+        if not _is_date(question, span, match):
+            continue
+        if readings := _read_birth_date(question, span, match, today):
             span.kind, span.values = "birth_date", readings
         elif match.lastgroup and _is_filter(question, span, match):
             span.kind = "period"
         yield span
+
+
+def _is_date(question: Question, span: Span, match: re.Match[str]) -> bool:
+    """Return whether `match` is a date, unlike "May", "in June Carter's" or "ending 1983"."""
+    if match["period"] and match[0].isalpha() and match[0].lower() not in ("today", "yesterday"):
+        return False
+    is_name = match[0][-1].isalpha() and any(
+        token.gap == " " and token.text.istitle() and token.word.word_class in ("name", "rare")
+        for token in question.list_tokens_after(span.end, 1)
+    )
+    return not is_name and question.list_keys_before(span, 1) not in (["ending"], ["ends"])
 
 
 def _find_expressions(question: Question, values: list[Value]) -> Iterator[re.Match[str]]:
@@ -130,52 +126,47 @@ def _compile_expression() -> re.Pattern[str]:
     return re.compile(_EXPRESSION, re.IGNORECASE | re.VERBOSE | re.ASCII)
 
 
-def _read_unlabelled_birth_date(text: str, today: date) -> tuple[str, ...]:
-    """A whole date that is too old for a record is an adult's birth date."""
-    readings = parse_date(text, today.year + 10)
-    return tuple(day.isoformat() for day in readings if day.year <= today.year - 18)
+def _read_birth_date(
+    question: Question, span: Span, match: re.Match[str], today: date
+) -> tuple[str, ...]:
+    """Read a labelled year of birth, or a whole date that is too old for a record."""
+    if match["relation"] not in (None, "in") or match["open"]:
+        return ()
+    if readings := parse_date(match[0], today.year + 10):
+        return tuple(day.isoformat() for day in readings if day.year <= today.year - 18)
+    year = match["period"] and re.search(_YEAR, match[0])
+    return (year[0],) if year and question.search_before(_BIRTH_LABEL, span) else ()
 
 
 def _is_filter(question: Question, span: Span, match: re.Match[str]) -> bool:
     """Return whether the date bounds the requested records, and does not date a described event."""
-    sentence, before = (
-        question.get_sentence(span.start),
-        question.list_tokens_before(span.start, 64),
-    )
-    keys, relation = {token.word.key for token in sentence}, (match["relation"] or "").lower()
-    if (before and before[0].word.key in _EVENT_WORDS) or relation in ("on", "dated"):
+    first, relation = span.tokens[0], (match["relation"] or "").lower()
+    before = question.list_keys_before(span, 64)
+    others = [token.word for token in question.get_sentence(first) if token not in span.tokens]
+    keys = {word.key for word in others}
+    if _EVENT_WORDS.intersection(before[:1]) or relation in ("on", "dated"):
         return False
     is_bound = relation not in ("", "in", "during", "for", "from") or match["unit"] or match["open"]
-    if not is_bound:
-        is_day = match["period"] and not relation and re.search(rf"\b{_DAY}", match[0])
-        is_day = is_day or (
-            match[0].lower() in ("today", "yesterday")
-            and span.end < sentence[-1].end
-            and _SEARCH_WORDS.isdisjoint(token.word.key for token in before)
-        )
-        # "Who won in 2015?" asks about the event.
-        is_factual = keys.isdisjoint(_SEARCH_WORDS) and not keys.isdisjoint(_FACTUAL_WORDS)
-        # "I am working a case this week" is about the asker.
-        is_own = any(token.word.key in ("i", "we") for token in before[:6])
-        if (
-            is_day
-            or is_factual
-            or (is_own and _SEARCH_WORDS.isdisjoint(t.word.key for t in before))
-        ):
-            return False
-    tokens = question.get_span_tokens(span)
-    if tokens[0].is_request:
-        return True
-    others = [token.word for token in sentence if token not in tokens]
-    if all(word.word_class in ("grammar", "request") for word in others):
-        return True
-    is_narration = any(
-        word.key in _NARRATION_WORDS or (word.word_class == "common" and word.key.endswith("ed"))
-        for word in others
-    )
-    if question.is_narrative or (is_narration and not is_bound):
+    if not is_bound and _dates_event(match, before, keys):
         return False
-    return not any(token.is_request for token in question.tokens)
+    if question.is_narrative:
+        return first.is_request and not keys & {"i", "my"}  # Else a customer's own words.
+    if first.is_request or not any(word.is_content for word in others):
+        return True
+    is_narration = keys & _NARRATION_WORDS or any(w.is_verb and w.key[-2:] == "ed" for w in others)
+    return not question.request and bool(is_bound or not is_narration)
+
+
+def _dates_event(match: re.Match[str], before: list[str], keys: set[str]) -> bool:
+    """Return whether a date without "since" or the like says when something happened."""
+    if match["period"] and not match["relation"] and re.search(rf"\b{_DAY}", match[0]):
+        return True
+    if _SEARCH_WORDS.intersection(before):
+        return False
+    # "Who won in 2015?" asks about the event, and "I am working a case this week" is the asker's.
+    is_factual = keys.isdisjoint(_SEARCH_WORDS) and keys & _FACTUAL_WORDS
+    is_opening = match[0].lower() in ("today", "yesterday") and len(before) < len(keys)
+    return bool(is_factual or is_opening or {"i", "we"}.intersection(before[:6]))
 
 
 def resolve_period(text: str, today: date) -> tuple[date | None, date | None]:

@@ -10,18 +10,16 @@ from itertools import pairwise
 from typing import TYPE_CHECKING
 
 from fedanswer.common.protocol.query import Part
-from fedanswer.member.query import vocabulary
 from fedanswer.member.query.lexicon import get_word
 from fedanswer.member.query.spans import Confidence, Span
 from fedanswer.member.query.tokens import Question, Token
+from fedanswer.member.query.vocabulary import WORDS
 from fedanswer.member.text.labels import get_label_words
 from fedanswer.member.text.lexicon import MONTHS
 from fedanswer.member.text.lookups import has_masked_shape
 
 if TYPE_CHECKING:
     from fedanswer.member.text.values import Value
-
-MIN_PHRASE_WORDS = 3
 
 _NETWORK = re.compile(
     r"(?<![\w.:])(?:(?P<between>between )?(?P<first>(?:\d{1,3}\.){3}\d{1,3})"
@@ -40,20 +38,12 @@ _PREFIX = re.compile(
     r"|(?<![\w.-])(?P<wildcard>\d[\d-]{3,20}\d)-?(?:[x*]{2,6}|(?<=-\d\d)\?\?)(?!\w)",
     re.IGNORECASE,
 )
-_QUOTATION = re.compile(
-    r"""(?<!\w)(?:"(\S[^"\n]{1,120})"|(?<!')'(\w\w[^'\n]{1,120})(?<! )'"""
-    r"""|\u00ab([^\n]{2,200}?)\u00bb)(?!\w)"""
-)
 _POSTAL_CODE = re.compile(r"[A-Z]\w+,? [A-Z]{2} \d{5}\Z")
 _ROUND_NUMBER = re.compile(r"\d{1,3}0{4}")
 _SORT_CODE = re.compile(r"(?<=sort code)\W{1,3}(\d\d[- ]?\d\d[- ]?\d\d)\b", re.IGNORECASE)
-_UNQUOTED_MEMO = re.compile(r"\bmemo(?: line| field)?: ?(\w[^\n\x22;,.?]{2,80})", re.IGNORECASE)
-_PHRASE_LABELS = frozenset(
-    ["memo", "memos", "phrase", "wording", "reference", "descriptor", "line", "exact", "username"]
-)
 _REDACTED_VALUE = re.compile(r"XX/XX/.*|(?!.*\d{3}).*XXXX.*")
 _SPACED_SERIES = re.compile(r"(?:[A-Z]{1,2}|[b-df-hj-np-tv-z]{2}) \d+")
-_WORDS_BEFORE_NUMBERS = vocabulary.PREPOSITIONS | {"a", "i", "is", "no", "or"}
+_WORDS_BEFORE_NUMBERS = WORDS["preposition"] | {"a", "i", "is", "no", "or"}
 _CARD_LABELS = get_label_words("card")
 # An ordinal, a time of day, a measure such as "24-hour", a range of years, a redacted value
 # or a section of a statute.
@@ -142,6 +132,15 @@ def _convert_value(question: Question, value: Value) -> Span | None:
     day_or_year = re.match(r"(?:20)?\d\d? (?=\w{3})", text)
     if day_or_year and MONTHS.keys() & question.list_keys_before(span, 1):
         span.start, span.values = span.start + day_or_year.end(), (text[day_or_year.end() :],)
+    if (
+        value.kind in ("identifier", "account") and " " in text
+    ):  # Capitals join a label to it: "ALERT 7710".
+        tokens = [t for t in question.get_span_tokens(span) if t.word.word_class != "request"]
+        if len(tokens) == 1:
+            text = tokens[0].text
+            span = Span(tokens[0].start, tokens[0].end, "identifier", (text,))
+            span.confidence = _grade_code(question, span, text)
+            return span
     previous = question.list_tokens_before(span.start, 1)
     if previous and text.startswith("+ "):  # "Ann Lee + 614-555-0188"
         return Span(span.start + 2, span.end, "identifier", (text[2:],))
@@ -200,7 +199,7 @@ def _grade_code(question: Question, span: Span, code: str) -> Confidence:
     digit_count = sum(map(str.isdigit, code))
     keys = question.list_keys_before(span, 2)
     label = next((key for key in keys if key not in ("is", "was", "no")), "")
-    is_labelled = label in vocabulary.LABELS or question.text[: span.start].endswith("#")
+    is_labelled = label in WORDS["label"] or question.text[: span.start].endswith("#")
     # Check numbers, postal codes and round figures are shared by unrelated records.
     if (label in ("check", "chk", "cheque", "zip") and code.isdigit() and len(code) < 7) or (
         not is_labelled
@@ -222,22 +221,3 @@ def _grade_code(question: Question, span: Span, code: str) -> Confidence:
         is_term = len(stem) < 3 or get_word(stem).frequencies.word > 0
         return Confidence.TENTATIVE if is_term else Confidence.CERTAIN
     return Confidence.CERTAIN
-
-
-def find_phrases(question: Question) -> Iterator[Span]:
-    """Yield quotations. A short, ordinary one may only be a figure of speech: a "safe account"."""
-    for match in _UNQUOTED_MEMO.finditer(question.text) if "memo" in question.keys else ():
-        yield Span(*match.span(1), "phrase", (match[1].strip(),))
-    for match in _QUOTATION.finditer(question.text):
-        span = Span(*match.span(), "phrase", (match[match.lastindex or 0].strip(" .,;:!?"),))
-        words = [token.word for token in question.get_tokens(*match.span())]
-        content = [word for word in words if word.word_class != "grammar"]
-        following = [token.word.key for token in question.list_tokens_after(span.end, 3)]
-        if not _PHRASE_LABELS.isdisjoint(question.list_keys_before(span, 4) + following):
-            span.confidence = Confidence.CERTAIN
-        elif len(content) >= MIN_PHRASE_WORDS or any(w.word_class == "rare" for w in content):
-            span.confidence = Confidence.LIKELY
-        else:
-            span.confidence = Confidence.TENTATIVE
-        if content and vocabulary.PATTERN_NOUNS.isdisjoint(following[:1]):
-            yield span

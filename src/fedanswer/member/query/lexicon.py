@@ -9,37 +9,36 @@ import re
 from array import array
 from bisect import bisect_left
 from collections import defaultdict
-from dataclasses import dataclass
 from functools import cache, lru_cache
 from importlib.util import find_spec
 from pathlib import Path
 from typing import Literal
 
+import msgspec
 from xxhash import xxh3_64_hexdigest, xxh3_64_intdigest
 
+from fedanswer.common.protocol.query import MAX_TERM_LENGTH
 from fedanswer.member.cache import map_cached_file
 from fedanswer.member.names.frequencies import Frequencies, get_frequencies
 from fedanswer.member.names.keys import get_spelling_key
-from fedanswer.member.query import vocabulary
-from fedanswer.member.text.lexicon import ABBREVIATIONS, COMPOUNDS, MONTHS, WORD_GROUPS
-from fedanswer.member.text.words import split_words
+from fedanswer.member.query.vocabulary import TAGS, WORDS, Tag
+from fedanswer.member.text.lexicon import ABBREVIATIONS, COMPOUNDS
+from fedanswer.member.text.words import split_words, stem_word
 
 WordClass = Literal[
     "grammar",
     "request",  # Part of a request, or a label: "seen", "payee".
     "common",
     "foreign",  # Common in another language.
-    "famous",  # Frequent, but in no dictionary and mostly not a person's name: "PayPal", "Tampa".
+    "well_known",  # Frequent, but in no dictionary and seldom a person's name: "PayPal", "Tampa".
     "name",
     "rare",
     "number",
 ]
 
-MODAL_NAMES = ("will", "may")
-
 # A name's share of running text is about 1% of its bearers' share of the population.
 _MENTION_RATE = 0.012
-_FAMOUS_FREQUENCY = 1e-6
+_WELL_KNOWN_FREQUENCY = 1e-6
 # The census undercounts immigrants' names, so a less frequent word needs a lower probability.
 _MIN_NAME_PROBABILITY, _PROBABILITY_PER_FREQUENCY = 0.15, 5000
 _MIN_COMMON_NAME_PROBABILITY = 0.3
@@ -49,45 +48,33 @@ _FOREIGN_LANGUAGES = ("es", "pt", "fr", "de", "it")
 # _SPELLED marks a spelling dictionary's words, which include proper nouns.
 _LISTED, _VERB, _FOREIGN, _SPELLED, _DELETION, _LEGAL = 1, 2, 4, 8, 16, 32
 _FLAG_MASK = 63
-_REQUEST_WORDS = vocabulary.REQUEST_WORDS.union(
-    vocabulary.FRAME_WORDS,
-    vocabulary.SUBJECT_NOUNS,
-    vocabulary.NAMING_WORDS,
-    vocabulary.PARTY_WORDS,
-    vocabulary.CUSTOMER_WORDS,
-    vocabulary.VICTIM_WORDS,
-)
-_TRADE_WORDS = vocabulary.TRADE_WORDS.union(ABBREVIATIONS, WORD_GROUPS)
-_FINANCIAL_WORDS = vocabulary.TRADE_WORDS.union(
-    vocabulary.BANKING_WORDS,
-    vocabulary.LABELS,
-    vocabulary.CUSTOMER_WORDS,
-    ABBREVIATIONS,
-    ["anyone", "anything", "seen", "case", "cash", "money", "bank"],
-)
+_CLOSED_CLASSES: dict[WordClass, set[Tag]] = {
+    "grammar": {"grammar"},
+    "request": {"request", "frame", "label", "introducing", "naming"},
+    "common": {"jargon", "abbreviation", "synonym", "calendar"},
+}
 _DERIVED_WORD = re.compile(
     r"([a-z]{3,}?)(?:(?<=(.))\2)?(?:ing|[st]ions?|ed|ly|ments?|ware|ness|able|ity|ism)"
 )
 _UNPRONOUNCEABLE = re.compile(r"[^aeiouy]{6}|[^aeiouy]{2}[qx][^aeiouy]{2}|^[^aeiouy]{5}$")
 
 
-@dataclass(slots=True, frozen=True)
-class Word:
+class Word(msgspec.Struct, frozen=True, eq=False, gc=False):
     """One spelling. `key` is transliterated, and `terms` are its words as a pattern has them."""
 
     key: str
+    stem: str
     terms: tuple[str, ...]
     word_class: WordClass
     frequencies: Frequencies
-    is_content: bool  # Neither grammar nor a request's word.
-    is_financial: bool  # It names a party, an identifier, a payment or a scheme.
-    may_be_name: bool
-    is_given_name: bool
-    is_notable: bool  # It can be a name, or end one, without help from the words after it.
-    is_english: bool
-    is_verb: bool
-    is_capitalized: bool
-    is_caseless: bool
+    tags: frozenset[Tag] = frozenset()
+    is_content: bool = True  # Neither grammar nor a request's word.
+    is_financial: bool = False  # It names an identifier, a payment or a scheme.
+    may_be_name: bool = False
+    is_given_name: bool = False
+    is_english: bool = False
+    is_verb: bool = False
+    is_capitalized: bool = False
 
     @property
     def is_unpronounceable(self) -> bool:
@@ -156,8 +143,8 @@ def is_collocation(first: Word, second: Word) -> bool:
         return True
     # Words that occur only together are equally frequent: "Hong Kong".
     low, high = sorted((first.frequencies.word, second.frequencies.word))
-    is_famous = first.word_class == second.word_class == "famous" and low > 2e-5
-    return is_famous and high < 1.3 * low
+    is_well_known = first.word_class == second.word_class == "well_known" and low > 2e-5
+    return is_well_known and high < 1.3 * low
 
 
 def _list_deletions(key: str) -> list[str]:
@@ -170,74 +157,91 @@ def is_misspelling(key: str) -> bool:
     return 5 < len(key) < 20 and any(_get_flags(form) & _DELETION for form in _list_deletions(key))
 
 
+def _is_english(text: str, key: str, flags: int, frequencies: Frequencies) -> bool:
+    """Return whether a dictionary has `key`, or the word that it is derived from."""
+    if flags & _LISTED:
+        return True
+    if key[-1] == "s" and frequencies.name < 1e-5 and _get_flags(key[:-1]) & _LISTED:
+        return True
+    if frequencies.name:
+        return False
+    if flags & _SPELLED and frequencies.word < _WELL_KNOWN_FREQUENCY:
+        return True
+    derivation = _DERIVED_WORD.fullmatch(key)
+    return bool(derivation and (text.islower() or _get_flags(derivation[1]) & (_LISTED | _SPELLED)))
+
+
+def _classify_form(text: str, key: str, tags: frozenset[Tag]) -> WordClass | None:
+    """Return the class that needs no frequency. A compound has its most name-like component's."""
+    if (len(key) > 1 and not key.strip("x")) or ("XXXX" in text and key.isalpha()):
+        return "grammar"  # A redaction mark.
+    for word_class, class_tags in _CLOSED_CLASSES.items():
+        if tags & class_tags:
+            return word_class
+    if len(key) == 1 or not key.isalpha():
+        return "common" if len(key) == 1 else "number"
+    if "-" not in text:
+        return None
+    words = list(map(get_word, text.split("-")))
+    if any(w.word_class == "name" or (w.may_be_name and not w.is_english) for w in words):
+        return "name"
+    return "rare" if any(word.word_class == "rare" for word in words) else "common"
+
+
+def _classify_frequencies(frequencies: Frequencies, flags: int, is_english: bool) -> WordClass:
+    probability = _compute_name_probability(frequencies)
+    if is_english:
+        is_name = probability >= _MIN_COMMON_NAME_PROBABILITY and frequencies.name > 1e-5
+        return "name" if is_name else "common"
+    min_probability = min(_MIN_NAME_PROBABILITY, frequencies.word * _PROBABILITY_PER_FREQUENCY)
+    if frequencies.name and probability >= min_probability:
+        return "name"
+    if frequencies.word >= _WELL_KNOWN_FREQUENCY:
+        return "well_known"
+    return "foreign" if flags & _FOREIGN else "rare"
+
+
+def _compute_name_probability(frequencies: Frequencies) -> float:
+    return _MENTION_RATE * frequencies.name / (frequencies.word or 1e-12)
+
+
+def _list_terms(words: list[str]) -> tuple[str, ...]:
+    """Return the pattern terms of `words`, with trade abbreviations replaced by their words."""
+    return tuple(
+        term
+        for word in words
+        for term in ABBREVIATIONS.get(word, (word,))
+        if term not in WORDS["grammar"]
+        and len(term) <= MAX_TERM_LENGTH
+        and (len(term) > 1 or not term.isascii())
+    )
+
+
 @lru_cache(maxsize=1 << 16)
 def get_word(text: str) -> Word:
-    """Classify one token. A hyphenated one is classified by its most name-like component."""
-    key, terms = get_spelling_key(text) or text, tuple(split_words(text))
-    if "'" in text and terms and terms[0] in vocabulary.GRAMMAR_WORDS:
-        key = terms[0]
+    """Classify one token."""
+    key, words = get_spelling_key(text) or text, split_words(text)
+    if "'" in text and words and words[0] in WORDS["grammar"]:
+        key = words[0]
     flags, frequencies = _get_flags(key), get_frequencies(key[:31])
-    derivation = None if frequencies.name else _DERIVED_WORD.fullmatch(key)
-    is_derived = derivation and (text.islower() or _get_flags(derivation[1]) & (_LISTED | _SPELLED))
-    is_english = bool(flags & _LISTED or is_derived)
-    probability = min(1.0, _MENTION_RATE * frequencies.name / (frequencies.word or 1e-12))
-    is_frequent = frequencies.word >= _FAMOUS_FREQUENCY
-    word_class: WordClass
-    is_english |= bool(flags & _SPELLED) and not (is_frequent or frequencies.name)
-    is_english |= (
-        key[-1] == "s" and frequencies.name < 1e-5 and bool(_get_flags(key[:-1]) & _LISTED)
-    )
-    is_redaction_mark = (len(key) > 1 and not key.strip("x")) or ("XXXX" in text and key.isalpha())
-    if key in vocabulary.GRAMMAR_WORDS or is_redaction_mark:
-        word_class = "grammar"
-    elif key in _REQUEST_WORDS:
-        word_class = "request"
-    elif (
-        key in _TRADE_WORDS
-        or key.removesuffix("s") in ABBREVIATIONS
-        or key in MONTHS
-        or key in vocabulary.WEEKDAYS
-        or len(key) == 1
-    ):
-        word_class = "common"
-    elif not key.isalpha():
-        word_class = "number"
-    elif "-" in text:
-        components = list(map(get_word, text.split("-")))
-        classes = {
-            "name" if w.may_be_name and not w.is_english else w.word_class for w in components
-        }
-        word_class = "name" if "name" in classes else "rare" if "rare" in classes else "common"
-    elif is_english:
-        is_name = probability >= _MIN_COMMON_NAME_PROBABILITY and frequencies.name > 1e-5
-        word_class = "name" if is_name else "common"
-    elif frequencies.name and probability >= min(
-        _MIN_NAME_PROBABILITY, frequencies.word * _PROBABILITY_PER_FREQUENCY
-    ):
-        word_class = "name"
-    else:
-        word_class = "famous" if is_frequent else "foreign" if flags & _FOREIGN else "rare"
-    may_be_name = (
-        (probability >= _MIN_POSSIBLE_NAME_PROBABILITY and frequencies.name > 2e-6)
-        or key in MODAL_NAMES
-        or word_class == "name"
-    )
-    is_capitalized = text[0].isupper() or text.partition("-")[2].istitle() or text[2:].istitle()
-    is_caseless = text.upper() == text.lower() and text[0].isalpha()
-    is_surname = word_class != "grammar" and (may_be_name or frequencies.name > 1e-5)
-    is_head = key in vocabulary.BUSINESS_WORDS or key in vocabulary.LEGAL_FORMS
+    tags, is_english = TAGS.get(key, frozenset()), _is_english(text, key, flags, frequencies)
+    word_class = _classify_form(text, key, tags)
+    word_class = word_class or _classify_frequencies(frequencies, flags, is_english)
+    may_be_name = word_class == "name" or key in ("will", "may")
+    if frequencies.name > 2e-6:
+        may_be_name |= _compute_name_probability(frequencies) >= _MIN_POSSIBLE_NAME_PROBABILITY
     return Word(
-        key=key,
-        terms=terms,
-        word_class=word_class,
-        frequencies=frequencies,
+        key,
+        stem_word(key),
+        _list_terms(words),
+        word_class,
+        frequencies,
+        tags,
         is_content=word_class not in ("grammar", "request"),
-        is_financial=key in _FINANCIAL_WORDS or key.removesuffix("s") in _FINANCIAL_WORDS,
+        is_financial=not tags.isdisjoint(("jargon", "banking", "label", "abbreviation")),
         may_be_name=may_be_name,
         is_given_name=may_be_name and frequencies.given_name > frequencies.surname / 2,
         is_english=is_english,
         is_verb=bool(flags & _VERB),
-        is_notable=is_capitalized or is_caseless or is_surname or is_head or word_class == "rare",
-        is_capitalized=is_capitalized,
-        is_caseless=is_caseless,
+        is_capitalized=text[0].isupper() or text.partition("-")[2].istitle() or text[2:].istitle(),
     )

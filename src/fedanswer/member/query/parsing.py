@@ -8,7 +8,11 @@ from msgspec.structs import replace
 from fedanswer.common.errors import RefusalError
 from fedanswer.common.protocol.query import MAX_QUESTION_LENGTH, Part, Query, validate_query
 from fedanswer.member.disclosure import normalize_text
+from fedanswer.member.query.patterns import list_terms
 from fedanswer.member.query.resolver import Resolver
+from fedanswer.member.query.tokens import Question
+from fedanswer.member.query.withholding import remove_private_text
+from fedanswer.member.text.words import split_words, stem_word
 
 MAX_QUESTION_WORDS = 3000
 
@@ -73,13 +77,39 @@ def prepare_query(
     The free-text pattern of a Query is reduced and disclosed like a question's. A second call
     changes nothing.
     """
-    query = parse_question(question) if isinstance(question, str) else _reduce_pattern(question)
+    query = (
+        parse_question(question)
+        if isinstance(question, str)
+        else _reduce_pattern(_add_negated_terms(question))
+    )
     if since or until:
         since = max(filter(None, (since, query.since)), default=None)
         until = min(filter(None, (until, query.until)), default=None)
         query = replace(query, since=since, until=until)
         validate_query(query)
     return query
+
+
+def redact_query(query: Query, *, is_parsed: bool = False) -> Query:
+    """Return `query` without the restricted statements, secrets and unsearched masked values.
+
+    Unless `is_parsed`, the asker may have edited `not_searched`, so the question is read again.
+    """
+    if is_parsed or not query.question:
+        return remove_private_text(query, [])
+    parsed = _create_resolver(query.question).resolve_query(has_dates=False)
+    return remove_private_text(query, parsed.not_searched)
+
+
+def _add_negated_terms(query: Query) -> Query:
+    """Map each negated word to the pattern's word of the same stem, or add it to the pattern."""
+    if set(query.negated_terms).issubset(query.pattern.split()):
+        return query
+    words = {stem_word(word): word for word in split_words(query.pattern)}
+    terms = list_terms(Question(normalize_text(" ".join(query.negated_terms))).tokens)
+    added = [term for term in terms if stem_word(term) not in words]
+    negated_terms = [words.get(stem_word(term), term) for term in terms]
+    return replace(query, pattern=" ".join([query.pattern, *added]), negated_terms=negated_terms)
 
 
 def _reduce_pattern(query: Query) -> Query:

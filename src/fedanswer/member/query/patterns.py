@@ -7,62 +7,58 @@ from collections.abc import Iterator
 from functools import lru_cache
 from itertools import dropwhile
 
-from fedanswer.common.protocol.query import MAX_PATTERN_TERMS, MAX_TERM_LENGTH
-from fedanswer.member.query import vocabulary
+from fedanswer.common.protocol.query import MAX_PATTERN_TERMS
 from fedanswer.member.query.lexicon import get_word
 from fedanswer.member.query.tokens import Question, Token
-from fedanswer.member.text.lexicon import ABBREVIATIONS, CLAUSE_OPENERS
+from fedanswer.member.query.vocabulary import WORDS
+from fedanswer.member.text.lexicon import CLAUSE_OPENERS
 
 # Rarer words weigh no more than this, since many of them are typing errors.
 _MIN_FREQUENCY = 1e-6
 _NUMBER_FREQUENCY = 1e-3
 _ADDRESSEES = frozenset(["your", "our", "other", "any", "which", "these", "this"])
+_REFERRING_WORDS = frozenset(["this", "these", "similar", "same", "such"])
 _GENERIC_MODIFIERS = frozenset(["fraud", "call", "suspicious", "aml"])
 _NUMBER_AFTER_SIGN = re.compile(r"[.:#] ?\w?\d| [\d-]{5}")
 _LABEL_LINKS = frozenset(["no", "date", "digits", "is", "was", "are", "in", "on", "of", "with"])
 _CLAUSE_ENDS = CLAUSE_OPENERS | {"and"}
 
 
-def list_content_tokens(question: Question) -> list[Token]:
+def list_content_tokens(sentences: list[list[Token]]) -> list[Token]:
     """Return the tokens that describe something: neither grammar nor the request's frame."""
-    return [token for sentence in question.sentences for token in _filter_sentence(sentence)]
+    return [token for sentence in sentences for token in _filter_sentence(sentence)]
 
 
 def _filter_sentence(sentence: list[Token]) -> Iterator[Token]:
     """A frame word counts if it modifies a content word, or follows one within a description."""
-    # A customer's own words have no frame: "a hold on my account".
-    is_description = any(token.word.key == "my" for token in sentence)
-    category = _find_category(sentence)
-    for index, token in enumerate(sentence):
-        key, word_class = token.word.key, token.word.word_class
-        if index and token.is_request and not sentence[index - 1].is_request:
-            is_description = False
-        if token.is_consumed or word_class == "grammar" or key in vocabulary.REQUEST_WORDS:
+    keys = [token.word.key for token in sentence]
+    is_description = "my" in keys  # A customer's own words have no frame: "a hold on my account".
+    category = _find_category(sentence) if "pattern" in keys else []
+    for previous, token in zip(sentence[:1] + sentence, sentence, strict=False):
+        word = token.word
+        is_description &= token.is_request == previous.is_request
+        if token.is_consumed or word.word_class == "grammar" or token in category:
             continue
-        if token in category or (
-            key in _GENERIC_MODIFIERS and _precedes_frame_noun(sentence, index)
+        if not (word.tags or word.key in _GENERIC_MODIFIERS) or not _is_frame(
+            sentence, token.index, is_description
         ):
-            continue
-        if word_class == "request" and not _is_modifier(sentence, index):
-            is_addressed = index and sentence[index - 1].word.key in _ADDRESSEES
-            is_frame = key in vocabulary.FRAME_WORDS and not is_description
-            is_frame &= key not in vocabulary.BANKING_WORDS or sentence[index - 1].text != "a"
-            if (
-                is_addressed
-                or is_frame
-                or _is_label(sentence, index)
-                or key in vocabulary.RECORD_NOUNS
-            ):
-                continue
-        elif (
-            key in vocabulary.PATTERN_NOUNS
-            and sentence[index - 1].word.key in ("this", "these", "similar", "same", "such")
-            and not is_description
-            and not _is_modifier(sentence, index)
-        ):
-            continue
-        is_description = True
-        yield token
+            is_description = True
+            yield token
+
+
+def _is_frame(sentence: list[Token], index: int, is_description: bool) -> bool:
+    word, previous_key = sentence[index].word, sentence[index - 1].word.key if index else ""
+    if "request" in word.tags or (
+        word.key in _GENERIC_MODIFIERS and _precedes_frame_noun(sentence, index)
+    ):
+        return True
+    if word.word_class != "request":
+        is_reference = "scheme" in word.tags and previous_key in _REFERRING_WORDS
+        return is_reference and not (is_description or _is_modifier(sentence, index))
+    is_frame = "frame" in word.tags and not is_description
+    is_frame &= "banking" not in word.tags or previous_key != "a"
+    is_frame |= previous_key in _ADDRESSEES or not word.tags.isdisjoint(("record", "honorific"))
+    return (is_frame or _is_label(sentence, index)) and not _is_modifier(sentence, index)
 
 
 def _find_category(sentence: list[Token]) -> list[Token]:
@@ -84,13 +80,13 @@ def _precedes_frame_noun(sentence: list[Token], index: int) -> bool:
 def _is_modifier(sentence: list[Token], index: int) -> bool:
     """Return whether the noun at `index` opens a compound: "check or wire fraud"."""
     key = sentence[index].word.key
-    if key.endswith(("ing", "ed")) or (key.endswith("s") and key in vocabulary.FRAME_WORDS):
+    if key.endswith(("ing", "ed")) or (key.endswith("s") and key in WORDS["frame"]):
         return False
     for token in sentence[index + 1 : index + 3]:
         if token.gap != " " or token.is_consumed:
             break
-        if token.word.key not in ("or", "and") and token.word.key not in vocabulary.SUBJECT_NOUNS:
-            return token.word.word_class in ("common", "famous")
+        if token.word.key not in ("or", "and") and not token.word.tags & {"label", "introducing"}:
+            return token.word.word_class in ("common", "well_known")
     return False
 
 
@@ -107,7 +103,7 @@ def _is_label(sentence: list[Token], index: int) -> bool:
 def list_negations(question: Question, content: list[Token]) -> list[tuple[Token, list[Token]]]:
     """Return each negating word, with the content tokens that follow it in its clause."""
     negations: list[tuple[Token, list[Token]]] = []
-    if question.keys.isdisjoint(vocabulary.NEGATING_WORDS):
+    if question.keys.isdisjoint(WORDS["negating"]):
         return negations
     content_set, scope = set(content), None
     for token in question.tokens:
@@ -115,12 +111,10 @@ def list_negations(question: Question, content: list[Token]) -> list[tuple[Token
         if (
             token.gap.strip(" \"'$")
             or key in _CLAUSE_ENDS
-            or (scope and key in vocabulary.PREPOSITIONS)
+            or (scope and key in WORDS["preposition"])
         ):
             scope = None
-        if key in vocabulary.NEGATING_WORDS and not (
-            token.is_consumed or _is_number_sign(question, token)
-        ):
+        if key in WORDS["negating"] and not (token.is_consumed or _is_number_sign(question, token)):
             scope = list[Token]()
             negations.append((token, scope))
         elif scope is not None and token in content_set:
@@ -134,20 +128,7 @@ def _is_number_sign(question: Question, token: Token) -> bool:
 
 
 def list_terms(tokens: list[Token]) -> list[str]:
-    """Return the terms of `tokens` in order, with trade abbreviations replaced by their words."""
-    return [term for token in tokens for term in _expand_words(token.word.terms)]
-
-
-@lru_cache(maxsize=1 << 16)
-def _expand_words(words: tuple[str, ...]) -> list[str]:
-    return [
-        term
-        for word in words
-        for term in ABBREVIATIONS.get(word, (word,))
-        if term not in vocabulary.GRAMMAR_WORDS
-        and len(term) <= MAX_TERM_LENGTH
-        and (len(term) > 1 or not term.isascii())
-    ]
+    return [term for token in tokens for term in token.word.terms]
 
 
 def select_terms(terms: list[str]) -> list[str]:

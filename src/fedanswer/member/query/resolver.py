@@ -7,46 +7,22 @@ pattern, or an entry of `not_searched`.
 import re
 from datetime import date
 
-from fedanswer.common.protocol.query import NAME_KINDS, QUALIFIER_KINDS, Query, Subject
-from fedanswer.member.disclosure.shapes import has_card_checksum
-from fedanswer.member.query import patterns, vocabulary
-from fedanswer.member.query.conjunctions import (
-    create_subjects,
-    find_excluding_token,
-    group_spans,
-)
+from fedanswer.common.protocol.query import QUALIFIER_KINDS, Query
+from fedanswer.member.query import patterns
 from fedanswer.member.query.dates import resolve_period
 from fedanswer.member.query.notices import Notices, Reason
-from fedanswer.member.query.proposals import mark_redactions, propose_spans
-from fedanswer.member.query.readings import list_readings
-from fedanswer.member.query.requests import is_pattern_requested
-from fedanswer.member.query.roles import list_name_keys
-from fedanswer.member.query.selection import limit_confidence, select_spans
-from fedanswer.member.query.spans import Confidence, Span
+from fedanswer.member.query.proposals import propose_spans
+from fedanswer.member.query.selection import is_pattern_requested, select_spans
+from fedanswer.member.query.spans import DATE_KINDS, Confidence, Role, Span
+from fedanswer.member.query.subjects import create_subjects, find_excluding_token, list_subjects
 from fedanswer.member.query.tokens import Question, Token
-from fedanswer.member.query.withholding import find_withheld_spans, select_withheld_spans
-from fedanswer.member.text.lookups import TAX_ID_LENGTH, canonicalize_value
+from fedanswer.member.query.withholding import mark_redactions
 
 # A sentence this short that holds the asker's contact details describes nothing else.
-MAX_ASIDE_WORDS = 3
+MAX_CONTACT_SENTENCE_WORDS = 3
 MAX_DATE_WORDS = 3
 
-_FRAGMENT_CUE = re.compile(
-    r"\b(?:(?:start|begin|end)(?:s|n?ing)(?: with| in)?|bin) \Z", re.IGNORECASE
-)
-_SHORT_SUFFIX = re.compile(r",? (?:and )?(end(?:s|ing)(?: with| in)? \w{0,2}\d)\b", re.IGNORECASE)
 _BOTH_REQUIRED = re.compile(r"\b(?:need|want|requires?|must (?:have|match)) both\W*$", re.I)
-_DATE_KINDS = ("period", "date")
-
-
-def _may_be_masked(account: str) -> bool:
-    """Return whether a record masks the unbroken digits of `account` unless it labels them."""
-    digits = canonicalize_value(account)
-    return (
-        digits.isdecimal()
-        and digits.isascii()
-        and (len(digits) == TAX_ID_LENGTH or has_card_checksum(digits))
-    )
 
 
 class Resolver:
@@ -58,26 +34,23 @@ class Resolver:
         self._notices = Notices(text)
         self._private_terms: set[str] = set()
 
-    def resolve_query(self) -> Query:
+    def resolve_query(self, *, has_dates: bool = True) -> Query:
         """Return the query. It is not validated, and its `question` is empty."""
         question = self._question
         spans = propose_spans(question, self._notices, self._today)
-        since, until = self._resolve_dates([span for span in spans if span.kind in _DATE_KINDS])
-        spans = [span for span in spans if span.kind not in _DATE_KINDS]
-        selected = self._select_spans(spans) if spans else []
-        subjects = self._create_subjects(selected) if selected else []
-        content = patterns.list_content_tokens(question)
-        subject_tokens = {token for span in selected for token in question.get_span_tokens(span)}
-        if subject_tokens.issuperset(content):
+        dates = [span for span in spans if span.kind in DATE_KINDS and has_dates]
+        since, until = self._resolve_dates(dates)
+        spans = [span for span in spans if span.kind not in DATE_KINDS]
+        selected, withheld = select_spans(question, spans) if spans else ([], {})
+        for span, reason in withheld.items():
+            self._withhold_span(span, reason)
+        subjects = list_subjects(question, self._notices, selected) if selected else []
+        content = patterns.list_content_tokens(question.sentences)
+        if {token for span in selected for token in span.tokens}.issuperset(content):
             content = [] if subjects else self._list_frame_tokens()
-        is_ranking_only = bool(subjects) and not is_pattern_requested(question, selected)
+        is_ranking_only = bool(subjects) and not is_pattern_requested(question, selected, content)
         terms, negated_terms = self._create_pattern(content, is_ranking_only)
-        if len(selected) == 1 and (requirement := _BOTH_REQUIRED.search(question.text)):
-            self._notices.add_notice(*requirement.span(), Reason.RANKING_ONLY)
-        for span in spans:
-            tokens = [token for token in question.get_span_tokens(span) if not token.is_consumed]
-            if span not in selected and not set(patterns.list_terms(tokens)).issubset(terms):
-                self._add_notice(span, Reason.INCIDENTAL)
+        self._report_omissions(spans, selected, terms)
         return Query(
             subjects=subjects,
             pattern=" ".join(terms),
@@ -85,9 +58,7 @@ class Resolver:
             is_ranking_only=is_ranking_only and bool(terms),
             since=since,
             until=until,
-            not_searched=[
-                each for each in self._notices.list_notices() if each.subject not in subjects
-            ],
+            not_searched=self._notices.list_notices(subjects),
         )
 
     def resolve_pattern(self) -> Query:
@@ -96,14 +67,15 @@ class Resolver:
         # Terms that are already reduced have no frame, and their order states no roles.
         is_reduced = patterns.list_terms(question.tokens) == question.text.split()
         if is_reduced:
-            spans, withheld = mark_redactions(question, self._notices, []), {}
+            spans = mark_redactions(question, self._notices, [])
         else:
             spans = propose_spans(question, self._notices, self._today)
-            withheld = find_withheld_spans(question, spans)
-        withheld |= {span: Reason.MASKED for span in spans if span.is_masked}
-        for span, reason in withheld.items():
-            self._withhold_span(span, reason)
-        tokens = question.tokens if is_reduced else patterns.list_content_tokens(question)
+        for span in spans:
+            if span.is_masked or (span.cue.role > Role.SETTING and span.confidence):
+                self._withhold_span(
+                    span, Reason["MASKED" if span.is_masked else span.cue.role.name]
+                )
+        tokens = question.tokens if is_reduced else patterns.list_content_tokens(question.sentences)
         content = [token for token in tokens if not (token.is_restricted or token.is_secret)]
         terms, negated_terms = self._create_pattern(content, is_ranking_only=False)
         notices = self._notices.list_notices()
@@ -113,25 +85,13 @@ class Resolver:
         """Return the restricted statements, secrets, names and identifiers of the text."""
         spans = propose_spans(self._question, self._notices, self._today)
         return [notice.text for notice in self._notices.list_notices()] + [
-            self._question.text[span.start : span.end]
-            for span in spans
-            if span.confidence == Confidence.CERTAIN and self._is_specific(span)
+            self._question.text[span.start : span.end] for span in filter(_is_specific, spans)
         ]
 
-    def _is_specific(self, span: Span) -> bool:
-        """Return whether `span` identifies someone even outside a question, unlike "KYC"."""
-        words = [token.word for token in self._question.get_span_tokens(span)]
-        if span.kind == "name":
-            classes = ("name", "rare") if len(words) > 1 else ("name",)
-            return any(word.word_class in classes and len(word.key) > 3 for word in words)
-        return (
-            span.kind not in (*_DATE_KINDS, "phrase")
-            and not span.values[0].replace("-", "").isalpha()
-        )
-
     def _add_notice(self, span: Span, reason: Reason) -> None:
-        is_selectable = span.kind not in (*_DATE_KINDS, *QUALIFIER_KINDS)
+        is_selectable = span.kind not in (*DATE_KINDS, *QUALIFIER_KINDS)
         subject = create_subjects([span], [])[0] if is_selectable else None
+        reason = Reason.MASKED if span.is_masked else reason
         self._notices.add_notice(span.start, span.end, reason, subject)
 
     def _resolve_dates(self, spans: list[Span]) -> tuple[date | None, date | None]:
@@ -139,7 +99,7 @@ class Resolver:
         question, periods = self._question, {}
         for span in spans:
             question.consume_range(span.start, span.end)
-            if question.get_span_tokens(span)[0].is_restricted:
+            if span.tokens[0].is_restricted:
                 continue
             if span.kind == "date":
                 self._add_notice(span, Reason.EVENT_DATE)
@@ -147,11 +107,6 @@ class Resolver:
                 self._add_notice(span, Reason.DISJOINT_DATES)
             else:
                 periods[span] = resolve_period(span.values[0], self._today)
-        for token in question.tokens if "since" in question.keys else ():
-            is_bound = token.word.key == "since" and (token.is_request or not question.is_narrative)
-            if is_bound and not (token.is_consumed or token.is_restricted):
-                for last in question.list_tokens_after(token.end, MAX_DATE_WORDS)[-1:]:
-                    self._notices.add_notice(token.start, last.end, Reason.UNREAD_DATE)
         since = min((first for first, _ in periods.values() if first), default=None)
         until = max((last for _, last in periods.values() if last), default=None)
         if len(periods) > 1 and since and until and since > until:
@@ -160,81 +115,43 @@ class Resolver:
             return None, None
         return since, until
 
-    def _select_spans(self, spans: list[Span]) -> list[Span]:
-        """Return the spans that are sent as subjects, in order, and withhold the asker's own."""
+    def _report_omissions(self, spans: list[Span], selected: list[Span], terms: list[str]) -> None:
+        """Give notice of the spans and conditions that neither `selected` nor `terms` express."""
         question = self._question
-        withheld = find_withheld_spans(question, spans)
-        limit_confidence(question, spans)
-        for span in spans:
-            if span in withheld or span.confidence == Confidence.CERTAIN:
-                question.consume_range(span.start, span.end)
-        selected = select_spans(question, [span for span in spans if span not in withheld])
-        for span in selected:
-            # The words of a doubtful subject also stay in a short question's pattern.
-            if span.confidence == Confidence.CERTAIN or question.is_narrative:
-                question.consume_range(span.start, span.end)
-        selected += select_withheld_spans(question, withheld, selected)
-        for span, reason in withheld.items():
-            if span not in selected:
-                self._withhold_span(span, reason)
-        return sorted(selected, key=lambda span: span.start)
+        if len(selected) == 1 and "both" in question.keys:
+            for requirement in _BOTH_REQUIRED.finditer(question.text):
+                self._notices.add_notice(*requirement.span(), Reason.RANKING_ONLY)
+        for span in set(spans).difference(selected):
+            tokens = [token for token in span.tokens if not token.is_consumed]
+            # A party that is not searched as one is reported, even if the pattern has its words.
+            is_proposed = span.is_name and (span.confidence or span.cue.role is Role.PARTY)
+            is_proposed = is_proposed and question.is_narrative
+            if (is_proposed and tokens) or not set(patterns.list_terms(tokens)).issubset(terms):
+                self._add_notice(span, Reason.INCIDENTAL)
+        for token in question.request if question.is_narrative else question.tokens:
+            if token.word.key == "since" and not token.is_consumed:
+                for last in question.list_tokens_after(token.end, MAX_DATE_WORDS)[-1:]:
+                    self._notices.add_notice(token.start, last.end, Reason.UNREAD_DATE)
 
     def _withhold_span(self, span: Span, reason: Reason) -> None:
         """Give notice of `span`, and keep its words out of the pattern wherever else they occur."""
-        question = self._question
         if reason is Reason.IN_RESTRICTED and span.confidence < Confidence.LIKELY:
             return
-        self._private_terms.update(patterns.list_terms(question.get_span_tokens(span)))
+        self._private_terms.update(patterns.list_terms(span.tokens))
         self._add_notice(span, reason)
-        sentence = question.get_sentence(span.start)
-        if reason is Reason.STAFF and len(question.sentences) > 1 and not sentence[-1].is_request:
+        sentence = self._question.get_sentence(span.tokens[0])
+        if reason is Reason.STAFF and self._question.sentences[1:] and not sentence[-1].is_request:
             word_count = sum(token.word.is_content and not token.is_consumed for token in sentence)
-            for token in sentence if word_count <= MAX_ASIDE_WORDS else ():
-                is_plain = token.text.islower() or (token.gap == "\n" and token.word.is_verb)
-                token.is_consumed |= is_plain and token.word.word_class in ("common", "request")
-
-    def _create_subjects(self, spans: list[Span]) -> list[Subject]:
-        question = self._question
-        if question.is_narrative:  # "Nguyen" only mentions Thanh Nguyen again.
-            names = {s: list_name_keys(question, s) for s in spans if s.kind in NAME_KINDS}
-            mentions = {s for s, keys in names.items() if any(keys < k for k in names.values())}
-            spans = [span for span in spans if span not in mentions]
-        groups, exclusions, unattached = group_spans(question, spans)
-        for span in spans:
-            cue = _FRAGMENT_CUE.search(question.text, max(0, span.start - 20), span.start)
-            if cue and span.kind in ("identifier", "name") and not span.partial_reading:
-                self._notices.add_notice(cue.start(), span.end, Reason.FRAGMENT)
-            if span.kind == "account" and _may_be_masked(span.values[0]):
-                self._notices.add_notice(span.start, span.end, Reason.UNLABELLED_ACCOUNT)
-        for span in unattached:
-            self._add_notice(span, Reason.LONE_QUALIFIER)
-        for span in [] if groups else exclusions:
-            start = (find_excluding_token(question, span.start) or span).start
-            self._notices.add_notice(start, span.end, Reason.LONE_EXCLUSION)
-        subjects = []
-        for group, is_partial in list_readings(question, groups):
-            suffix = _SHORT_SUFFIX.match(question.text, group[-1].end)
-            if suffix and group[-1].kind == "prefix":
-                self._notices.add_notice(*suffix.span(1), Reason.SHORT_SUFFIX)
-                is_partial = True
-            # An exclusion applies to the subjects before it, or to all if it comes first.
-            applied = [s for s in exclusions if not groups[0][0].start < s.start < group[0].start]
-            subjects += create_subjects(group, applied, is_partial)
-        distinct: dict[str, Subject] = {}
-        for subject in subjects:
-            key = repr((subject.list_parts(), subject.exclusions)).lower()
-            if key not in distinct or not subject.is_partial:
-                distinct[key] = subject
-        return list(distinct.values())
+            for token in sentence if word_count <= MAX_CONTACT_SENTENCE_WORDS else ():
+                token.is_consumed |= token.word.is_verb and (
+                    token.text.islower() or not token.index
+                )
 
     def _list_frame_tokens(self) -> list[Token]:
         """Return the nouns of the request's frame, if they are all that is asked: "Any alerts?"."""
-        if self._notices.list_notices():
-            return []
+        tokens = [] if self._notices.list_notices() else self._question.tokens
         return [
-            token
-            for token in self._question.tokens
-            if not token.is_consumed and token.word.key not in vocabulary.REQUEST_WORDS
+            token for token in tokens if not (token.is_consumed or "request" in token.word.tags)
         ]
 
     def _create_pattern(
@@ -254,7 +171,16 @@ class Resolver:
         negated_terms = [term for term in terms if term not in affirmed]
         for negation, scope in negations:
             if is_ranking_only or set(patterns.list_terms(scope)).isdisjoint(negated_terms):
-                self._notices.add_notice(
-                    negation.start, [negation, *scope][-1].end, Reason.NEGATION
-                )
+                end = [negation, *scope][-1].end
+                self._notices.add_notice(negation.start, end, Reason.NEGATION)
         return terms, negated_terms
+
+
+def _is_specific(span: Span) -> bool:
+    """Return whether `span` identifies someone even outside a question, unlike "KYC"."""
+    if span.confidence < Confidence.CERTAIN or span.kind in (*DATE_KINDS, "phrase"):
+        return False
+    if span.kind == "name":
+        classes = ("name", "rare") if span.tokens[1:] else ("name",)
+        return any(each.word.word_class in classes and len(each.text) > 3 for each in span.tokens)
+    return not span.values[0].replace("-", "").isalpha()

@@ -1,23 +1,66 @@
-"""Decides which of the spans that may be sent are subjects."""
+"""Decides which spans are sent as subjects, and why each other one stays with the asker."""
 
 import re
+from collections.abc import Callable
 from itertools import pairwise
 
-from fedanswer.member.query import vocabulary
-from fedanswer.member.query.conjunctions import NARROWING_KINDS
+from fedanswer.common.protocol.query import MASKED_KINDS, QUALIFIER_KINDS
+from fedanswer.member.query.notices import Reason
 from fedanswer.member.query.patterns import list_content_tokens
-from fedanswer.member.query.spans import Confidence, Span
-from fedanswer.member.query.tokens import Question
+from fedanswer.member.query.roles import is_organization
+from fedanswer.member.query.spans import STATED_WEIGHT, Confidence, Role, Span
+from fedanswer.member.query.subjects import NARROWING_KINDS
+from fedanswer.member.query.tokens import Question, Token
+from fedanswer.member.query.vocabulary import GENDERS, REFERENTS, WORDS, get_noun
 
 # Among more content words than this, a round amount or a price is part of a description.
 MAX_AMOUNT_CONTEXT = 2
 
-_PHRASE = re.compile(r"[A-Z].* [A-Z].*")
+_ROLE_REASONS = {
+    Role.UNSTATED: Reason.NO_ROLE,
+    Role.SETTING: Reason.INCIDENTAL,
+    Role.BYSTANDER: Reason.BYSTANDER,
+    Role.CUSTOMER: Reason.CUSTOMER,
+    Role.VICTIM: Reason.VICTIM,
+    Role.STAFF: Reason.STAFF,
+}
+# Which spans a request means by each class of `REFERENTS`.
+_REFERENT_TESTS: dict[str, Callable[[Span], object]] = {
+    "organization": lambda span: span.is_name and is_organization(span),
+    "person": lambda span: span.is_name and not is_organization(span),
+    "customer": lambda span: span.is_name and span.cue.role is Role.CUSTOMER,
+    "account": lambda span: span.kind in ("account", "last_four"),
+    "value": lambda span: not span.is_name,
+    "everything": lambda span: True,
+}
 _CITY = re.compile(r"(?:[a-z]{2}\. )?[a-z]+(?:,? [a-z]{2})?", re.IGNORECASE)
 _LIST_SEPARATOR = re.compile(r"\W*(?:\b(?:or|and|aka|vs)\b\W*)+|\s*[,;/|\n][\W\d]*", re.IGNORECASE)
 
 
-def limit_confidence(question: Question, spans: list[Span]) -> None:
+def select_spans(question: Question, spans: list[Span]) -> tuple[list[Span], dict[Span, Reason]]:
+    """Return the spans that are sent, in order, and the reason for each one that is withheld."""
+    _limit_confidence(question, spans)
+    requested = {span for span in spans if _is_requested(question, span)}
+    reasons = ((span, _find_reason(question, span, span in requested)) for span in spans)
+    withheld = {span: reason for span, reason in reasons if reason}
+    for span in spans:
+        if span in withheld or span.confidence == Confidence.CERTAIN:
+            question.consume_range(span.start, span.end)
+    selected = _select_confident_spans(question, [span for span in spans if span not in withheld])
+    if all(span.kind in QUALIFIER_KINDS for span in selected):
+        selected += _select_withheld_spans(question, withheld)
+    elif asked := _list_asked_spans(question, selected, requested):
+        withheld |= {span: Reason.NOT_ASKED for span in selected if span not in asked}
+        selected = asked
+    for span in selected:
+        withheld.pop(span, None)
+        # The words of an uncertain subject also stay in a short question's pattern.
+        if span.confidence == Confidence.CERTAIN or question.is_narrative:
+            question.consume_range(span.start, span.end)
+    return sorted(selected, key=lambda span: span.start), withheld
+
+
+def _limit_confidence(question: Question, spans: list[Span]) -> None:
     """Lower the confidence of an address's city, and of the words of general prose."""
     for first, second in pairwise(spans):
         is_adjacent = question.text[first.end : second.start] in (" ", ", ", " in ")
@@ -25,73 +68,195 @@ def limit_confidence(question: Question, spans: list[Span]) -> None:
             second.confidence = Confidence.DESCRIPTIVE
     for span in spans if question.is_general else ():
         is_word = span.kind == "identifier" and not re.search(r"[@$.]|(?:\d\D*){5}", span.values[0])
-        if span.kind == "name" or (
-            is_word and not question.get_span_tokens(span)[0].word.is_unpronounceable
-        ):
+        if span.kind == "name" or (is_word and not span.tokens[0].word.is_unpronounceable):
             span.confidence = min(span.confidence, Confidence.LIKELY)
 
 
-def select_spans(question: Question, spans: list[Span]) -> list[Span]:
-    """Return the likely `spans`, and the tentative ones that are alone or listed beside those."""
-    selected = [span for span in spans if span.confidence >= Confidence.LIKELY]
+def _is_requested(question: Question, span: Span) -> bool:
+    """Return whether `span` is the object of the request: "Has anyone seen customer Ann Lee?"."""
+    if not span.tokens[0].is_request or (span.cue.role is Role.SETTING and span.cue.weight > 4):
+        return False
+    return {"our", "my"}.isdisjoint(question.list_keys_before(span, 6))
+
+
+def _find_reason(question: Question, span: Span, is_requested: bool) -> Reason | None:
+    """Return why `span` is sent only if the asker selects it, or None."""
+    token = span.tokens[0]
+    if token.is_restricted and not (token.is_suspected and span.confidence >= Confidence.LIKELY):
+        return Reason.IN_RESTRICTED
+    reason = _find_role_reason(question, span, is_requested)
+    is_masked = span.is_masked or span.kind in MASKED_KINDS
+    if is_masked and (reason or (question.is_narrative and not is_requested)):
+        return Reason.MASKED
+    return reason
+
+
+def _find_role_reason(question: Question, span: Span, is_requested: bool) -> Reason | None:
+    weight, role = span.cue
+    is_word = span.is_name or span.values[0].isalpha()
+    if role is Role.PARTY or (is_word and not span.confidence and not span.noun):
+        return None
+    if role >= Role.VICTIM and weight >= STATED_WEIGHT:
+        return _ROLE_REASONS[role]
+    if is_requested or (role <= Role.SETTING and not span.is_name):
+        return None
+    if question.is_narrative:
+        return _ROLE_REASONS[role]
+    # Whom a short question names, it asks about, unless it gives them another role.
+    is_stated = weight > STATED_WEIGHT or (role > Role.SETTING and len(question.sentences) > 1)
+    return _ROLE_REASONS[role] if is_stated else None
+
+
+def _select_confident_spans(question: Question, spans: list[Span]) -> list[Span]:
+    """Return the likely `spans`, and the tentative ones that their role or company supports."""
     tentative = [span for span in spans if span.confidence == Confidence.TENTATIVE]
-    is_narrowing = all(span.kind in NARROWING_KINDS for span in selected)
-    if (
-        tentative
-        and is_narrowing
-        and not question.is_narrative
-        and _is_sole_topic(question, tentative)
-    ):
-        # The model that grades a name has already weighed the rest of the question.
-        for span in tentative:
-            if span.kind != "name":
+    likely = [span for span in spans if span.confidence > Confidence.TENTATIVE]
+    if question.is_narrative:
+        for span in tentative + likely:
+            is_company = "business" in span.tokens[-1].word.tags
+            if (
+                span.is_name
+                and span.tokens[1:]
+                and span.cue.weight + span.confidence + 2 * is_company > 3
+            ):
                 span.confidence = Confidence.CERTAIN
-    elif not (selected or question.is_narrative):
-        for span in filter(_is_distinctive, tentative):
-            span.confidence = Confidence.LIKELY
-    elif selected and question.is_narrative:
-        # One more lookup changes nothing else, and its holders are only possible matches.
-        selected += [s for s in tentative if s.kind == "name" and _PHRASE.fullmatch(s.values[0])]
+    elif tentative and all(span.kind in NARROWING_KINDS for span in likely):
+        likely += _select_topics(question, tentative)
     pairs = [pair for pair in pairwise(spans) if _is_list(question, *pair)]
     for first, second in pairs + [pair[::-1] for pair in reversed(pairs)]:
-        if second.confidence >= Confidence.TENTATIVE:
+        if second.confidence:
             second.confidence = max(first.confidence, second.confidence)
-    return [span for span in spans if span.confidence >= Confidence.LIKELY or span in selected]
+    return [span for span in spans if span.confidence >= Confidence.LIKELY or span in likely]
 
 
-def _is_distinctive(span: Span) -> bool:
-    """Return whether `span` is an amount that few unrelated records share: "$8,744.59"."""
-    digits = re.sub(r"\D", "", span.values[0]).rstrip("0")
-    return span.kind == "amount" and len(digits) > 4 and not digits.endswith(("99", "95"))
+def _select_topics(question: Question, spans: list[Span]) -> list[Span]:
+    """Return those of the tentative `spans` that a question without a subject is about."""
+    covered = {token for span in spans for token in span.tokens}
+    context = [token for token in list_content_tokens(question.sentences) if token not in covered]
+    if len(amounts := [span for span in spans if span.kind == "amount"]) == 1:
+        amounts[0].confidence = _grade_amount(question, amounts[0], context)
+        return []
+    is_keyword_list = any(question.text[a.end : b.start] == " " for a, b in pairwise(spans))
+    if is_keyword_list or any(token.word.is_content for token in context):
+        return []
+    for span in spans:  # The score of a name has already weighed the rest of the question.
+        span.confidence = span.confidence if span.is_name else Confidence.CERTAIN
+    return spans
 
 
-def _is_sole_topic(question: Question, spans: list[Span]) -> bool:
-    covered = {token for span in spans for token in question.get_span_tokens(span)}
-    context = [token for token in list_content_tokens(question) if token not in covered]
-    if len(spans) > 1 or spans[0].kind != "amount":
-        is_keyword_list = any(question.text[a.end : b.start] == " " for a, b in pairwise(spans))
-        return not (is_keyword_list or any(token.word.is_content for token in context))
-    (span,) = spans
-    is_modifier = any(token in context for token in question.list_tokens_after(span.end, 1))
-    is_exact = vocabulary.APPROXIMATIONS.isdisjoint(question.list_keys_before(span, 1))
+def _grade_amount(question: Question, span: Span, context: list[Token]) -> Confidence:
     digits = re.sub(r"\D", "", span.values[0]).rstrip("0")
     is_round = len(digits) < 4 or digits.endswith(("99", "95"))
-    return is_exact and len(context) + is_modifier <= MAX_AMOUNT_CONTEXT * (1 if is_round else 4)
+    is_modifier = any(token in context for token in question.list_tokens_after(span.end, 1))
+    is_exact = WORDS["approximating"].isdisjoint(question.list_keys_before(span, 1))
+    if is_exact and len(context) + is_modifier <= MAX_AMOUNT_CONTEXT * (1 if is_round else 4):
+        return Confidence.CERTAIN
+    return Confidence.TENTATIVE if is_round or len(digits) < 5 else Confidence.LIKELY
 
 
 def _is_list(question: Question, first: Span, second: Span) -> bool:
     """Return whether two adjacent spans are items of one list: "Price or account 123"."""
+    if first.confidence == second.confidence == Confidence.CERTAIN:
+        return False
     between = question.get_tokens(first.end, second.start)
-    label_start = next((t.start for t in between if t.word.word_class == "request"), second.start)
-    gap = question.text[first.end : label_start]
     if any(token.word.is_content and not token.text.isdigit() for token in between):
         return False
+    label_start = next((t.start for t in between if t.word.word_class == "request"), second.start)
+    gap = question.text[first.end : label_start]
     is_mixed = first.kind == second.kind and first.values[0].islower() != second.values[0].islower()
-    is_phrase_pair = " " in first.values[0] and " " in second.values[0]
-    if (
-        is_mixed
-        or "amount" in (first.kind, second.kind)
-        or (question.is_narrative and not is_phrase_pair)
-    ):
+    if is_mixed or "amount" in (first.kind, second.kind) or question.is_narrative:
         return gap.strip(" ,") == "or"
     return bool(_LIST_SEPARATOR.fullmatch(gap))
+
+
+def _list_references(question: Question) -> list[Token]:
+    """Return the request's words that refer back: "him", and "company" in "this company"."""
+    references, is_definite = [], False
+    for token in question.request:
+        key = token.word.key
+        if key in REFERENTS and not token.is_consumed and (is_definite or key in WORDS["pronoun"]):
+            references.append(token)
+        elif token.word.word_class == "grammar" and key not in ("or", "and", "of"):
+            is_definite = False
+        is_definite |= key in (
+            "this",
+            "these",
+            "that",
+            "those",
+            "the",
+            "either",
+            "its",
+            "his",
+            "her",
+        )
+    return references
+
+
+def _list_asked_spans(question: Question, selected: list[Span], requested: set[Span]) -> list[Span]:
+    """Return those of `selected` that the request names or refers to, with their attributes."""
+    if len(question.sentences) == 1 or question.request_keys & WORDS["scheme"]:
+        return []
+    asked = requested.intersection(selected)
+    references = _list_references(question)
+    for token in references:
+        noun, test = get_noun(token.word.key), _REFERENT_TESTS[REFERENTS[token.word.key]]
+        # "The payees are X and Y" says who "these payees" are, and "the payee X" does not.
+        is_defined = noun and any(
+            each.word.key == token.word.key and not each.is_request for each in question.tokens
+        )
+        called = [span for span in selected if is_defined and span.noun == noun]
+        asked.update(called or list(filter(test, selected)) or selected)
+    if not (references or (asked and question.is_narrative)):
+        return []
+    names = [span.keys for span in asked if span.is_name]
+    asked.update(span for span in selected if any(keys <= span.keys for keys in names))
+    return [s for s in selected if s in asked or s.owner in asked or s.kind == "routing_number"]
+
+
+def _select_withheld_spans(question: Question, withheld: dict[Span, Reason]) -> list[Span]:
+    """Return the `withheld` spans that a question without any other subject is about."""
+    spans = [span for span in withheld if span.confidence >= Confidence.LIKELY]
+    if not spans:
+        return []
+    customers = [span for span in spans if withheld[span] in (Reason.CUSTOMER, Reason.NO_ROLE)]
+    names = [span for span in customers if span.is_name or span.kind == "birth_date"]
+    # With two genders, the requested person can be one whom the question does not name.
+    genders = {GENDERS[key] for key in question.keys.intersection(GENDERS)}
+    is_requested = _is_subject_requested(question) and len(genders) < 2
+    if question.is_narrative:
+        return _select_sole_party(question, names) if is_requested else []
+    if is_requested or not list_content_tokens(question.sentences):
+        return names or customers or [s for s in spans if withheld[s] is not Reason.STAFF] or spans
+    is_lookup = len(question.sentences) == 1 and "our" not in question.keys  # "cust Ann Lee kiting"
+    return [span for span in names or customers if is_lookup or span.tokens[0].is_request]
+
+
+def _select_sole_party(question: Question, spans: list[Span]) -> list[Span]:
+    """Return the first of `spans` that "him" or "this company" can mean, with its attributes."""
+    if question.keys & {"suspect", "fraudster", "scammer", "caller", "impostor", "recruiter"}:
+        return []  # The text has a suspect without a name.
+    kinds = {REFERENTS[token.word.key] for token in _list_references(question)} - {"everything"}
+    asked = [s for s in spans if s.is_name and any(_REFERENT_TESTS[kind](s) for kind in kinds)][:1]
+    return [span for span in spans if span in asked or (span.owner in asked and not span.is_name)]
+
+
+def _is_subject_requested(question: Question) -> bool:
+    """Return whether the request refers only to parties: "Has anyone seen this account?"."""
+    if question.request_keys & WORDS["scheme"] or not (references := _list_references(question)):
+        return False
+    content = list_content_tokens([question.get_sentence(references[0])])
+    has_content = any(token.is_request and token not in references for token in content)
+    return not has_content or not question.request_keys.isdisjoint(GENDERS)
+
+
+def is_pattern_requested(question: Question, selected: list[Span], content: list[Token]) -> bool:
+    """Return whether members that match only the pattern are listed beside the holders."""
+    if all(span.confidence < Confidence.CERTAIN for span in selected):
+        return True
+    is_in_request = any(span.tokens[0].is_request for span in selected)
+    if question.request_keys & WORDS["scheme"]:
+        return not is_in_request or "similar" in question.request_keys
+    # Every word of a general statement describes, since none is a label or a request's frame.
+    word_count = len(question.tokens if question.is_general else content)
+    is_description = question.is_narrative or (not question.request and word_count >= 8)
+    return is_description and not (is_in_request or _is_subject_requested(question))

@@ -1,28 +1,29 @@
-"""A question as tokens, with the context that recognizers and the resolver share."""
+"""A question as sentences of tokens, with the context that all stages share."""
 
 import re
 from bisect import bisect_left
 from functools import cached_property
-from itertools import accumulate, takewhile
+from itertools import accumulate, count, repeat
 
 import msgspec
 
 from fedanswer.member.disclosure import split_sentences
-from fedanswer.member.query import vocabulary
 from fedanswer.member.query.lexicon import Word, get_word
 from fedanswer.member.query.spans import Span
+from fedanswer.member.query.vocabulary import WORDS
 
 MIN_NARRATIVE_WORDS = 45
 MAX_FRAME_SENTENCES = 3  # At each end of a narrative: a request, and a greeting or signature.
 
+_COMPLAINT_WORDS = frozenset(["i", "my", "why", "how", "what", "where", "when"])
 _LETTER = r"[\w\u0300-\u036f\u0591-\u05c7\u064b-\u065f\u0900-\u0963\u0970-\u109f\u1780-\u17d3]"
 _TOKEN = re.compile(
-    rf"((?:[^\W\d]\.){{2,5}}(?:[^\W\d]\b)?|\d++(?:[.,]\d++)++(?!\w)"
-    rf"|{_LETTER}++(?:(?:-'|['&-]|(?<=[\u05d0-\u05ea])\x22){_LETTER}++)*+|&)"
+    rf"((?:[^\W\d]\.){{2,5}}(?:[^\W\d]\b)?|\d+(?:[.,]\d+){{1,8}}(?![.,]?\d|\w)|(?i:[adf]/[kb]/a\b)"
+    rf"|{_LETTER}+(?:(?:-'|['&-]|(?<=[\u05d0-\u05ea])\x22){_LETTER}+)*|&)"
 )
 # The start of a clause that asks for a search.
 _REQUEST = re.compile(
-    r"\b(?:(?<!there |never )(?<!\bi )(?<!not |n't )"
+    r"\b(?:(?=[hdiac])(?<!there |never )(?<!\bi )(?<!not |n't )"
     r"(?:ha[sd]|have|d(?:o|oes|id)|is|are|can|could) (?:any\w*|others?|members|(?P<you>you))\b"
     r"|any(?:one|body) (?:else|seen?|seeing|ha[dsv]e?|got|know)\b|(?:which|what) (?:other )?"
     r"(?:members?|banks?|institutions?)\b|who (?:else|has seen)\b|any (?:hits|matches|records|info)"
@@ -44,11 +45,14 @@ class Token(msgspec.Struct, eq=False, gc=False):
     start: int
     end: int
     gap: str
+    sentence_index: int
+    index: int  # Within its sentence.
     is_request: bool
     is_consumed: bool = False
     is_restricted: bool = False  # Its sentence is withheld.
-    is_doubtful: bool = False  # The evidence for withholding its sentence is weak.
+    is_suspected: bool = False  # The evidence for withholding its sentence is weak.
     is_secret: bool = False  # It is masked and not searchable.
+    is_signature: bool = False  # It is in the asker's signature or mail header.
 
 
 class Question:
@@ -56,49 +60,60 @@ class Question:
 
     def __init__(self, text: str) -> None:
         self.text = text
-        self.is_addressed = False  # Whether a clause explicitly asks the members.
-        self.sentences = [self._split_tokens(*span) for span in split_sentences(text)]
+        self.addressed_indexes: set[int] = set()  # Of the sentences that explicitly ask members.
+        self.sentences: list[list[Token]] = []
+        for start, end in split_sentences(text):
+            if tokens := self._split_tokens(start, end):
+                self.sentences.append(tokens)
         self.tokens = [token for sentence in self.sentences for token in sentence]
         self.keys = {token.word.key for token in self.tokens}
         self._starts = [token.start for token in self.tokens]
         # A long list of names or numbers has few grammar words, and is no narrative.
-        self.is_narrative = len(self.tokens) >= MIN_NARRATIVE_WORDS and (
-            len(self.keys & vocabulary.GRAMMAR_WORDS) > 3
+        self.is_narrative = (
+            len(self.tokens) >= MIN_NARRATIVE_WORDS and len(self.keys & WORDS["grammar"]) > 3
         )
         if self.is_narrative:
             self._unmark_quoted_questions()
-        self.request_keys = {token.word.key for token in self.tokens if token.is_request}
+        self.request = [token for token in self.tokens if token.is_request]
+        self.request_keys = {token.word.key for token in self.request}
 
     def _unmark_quoted_questions(self) -> None:
-        """Deep inside a narrative, a question is a request only if it addresses the members."""
-        for tokens in self.sentences[MAX_FRAME_SENTENCES:-MAX_FRAME_SENTENCES]:
-            if tokens and tokens[-1].is_request:
-                request = _REQUEST.search(self.text[tokens[0].start : tokens[-1].end + 1].lower())
-                for token in tokens if not request or request["you"] else ():
+        """A question in a narrative is a request only at its ends, or if it addresses members."""
+        for index, tokens in enumerate(self.sentences):
+            if tokens[-1].is_request:
+                keys = [token.word.key for token in tokens if token.is_request]
+                is_inside = MAX_FRAME_SENTENCES <= index < len(self.sentences) - MAX_FRAME_SENTENCES
+                is_quoted = is_inside or not _COMPLAINT_WORDS.isdisjoint(keys)
+                for token in tokens if is_quoted and index not in self.addressed_indexes else ():
                     token.is_request = False
 
     @cached_property
     def is_general(self) -> bool:
         """Whether it is a sentence with content that mentions no records, payments or schemes."""
+        if self.addressed_indexes or self.is_narrative:
+            return False
         words = [token.word for token in self.tokens]
-        if self.is_addressed or any(word.is_financial for word in words):
+        if any(word.is_financial or "title" in word.tags for word in words):
+            return False
+        if self.keys & {"anyone", "anything", "seen", "case", "cash", "money", "bank"}:
             return False
         return sum(word.word_class == "common" and not word.is_capitalized for word in words) > 1
 
     def _split_tokens(self, start: int, end: int) -> list[Token]:
-        text = self.text
-        request_start = start if "?" in text[start:end][-3:] else end
-        if request := _REQUEST.search(text[start:end].lower()):
+        text, index = self.text[start:end], len(self.sentences)
+        request_start = start if "?" in text[-3:] else end
+        if request := _REQUEST.search(text.lower()):
             request_start = start + request.start()
-            self.is_addressed |= not request["you"]
-        pieces = _TOKEN.split(text[start:end])  # Gaps and words alternate.
+            if not request["you"]:
+                self.addressed_indexes.add(index)
+        pieces = _TOKEN.split(text)  # Gaps and words alternate.
         offsets, spellings = list(accumulate(map(len, pieces), initial=start)), pieces[1::2]
         starts, ends, gaps = offsets[1::2], offsets[2::2], ["\n", *pieces[2::2]]
-        flags = map(request_start.__le__, starts)
-        return list(map(Token, spellings, map(get_word, spellings), starts, ends, gaps, flags))
+        words, flags = map(get_word, spellings), map(request_start.__le__, starts)
+        return list(map(Token, spellings, words, starts, ends, gaps, repeat(index), count(), flags))
 
-    def get_sentence(self, offset: int) -> list[Token]:
-        return next(tokens for tokens in self.sentences if tokens and tokens[-1].end > offset)
+    def get_sentence(self, token: Token) -> list[Token]:
+        return self.sentences[token.sentence_index]
 
     def get_tokens(self, start: int, end: int) -> list[Token]:
         """Return the tokens that overlap `text[start:end]`."""
@@ -111,21 +126,24 @@ class Question:
 
     def list_tokens_before(self, offset: int, count: int) -> list[Token]:
         """Return up to `count` tokens before `offset` in its sentence, nearest first."""
-        index, tokens = bisect_left(self._starts, offset), list[Token]()
-        while 0 < index < len(self.tokens) and len(tokens) < count:
-            if self.tokens[index].gap == "\n":
-                break
-            index -= 1
-            tokens.append(self.tokens[index])
-        return tokens
+        index = bisect_left(self._starts, offset)
+        if index == len(self.tokens):
+            return []
+        return self.tokens[index - min(count, self.tokens[index].index) : index][::-1]
 
     def list_tokens_after(self, offset: int, count: int) -> list[Token]:
         """Return up to `count` tokens from `offset` in its sentence."""
         index = bisect_left(self._starts, offset)
-        return list(takewhile(lambda token: token.gap != "\n", self.tokens[index : index + count]))
+        if index == len(self.tokens) or not (token := self.tokens[index]).index:
+            return []
+        return self.sentences[token.sentence_index][token.index : token.index + count]
 
     def list_keys_before(self, span: Span, count: int) -> list[str]:
         return [token.word.key for token in self.list_tokens_before(span.start, count)]
+
+    def search_before(self, expression: re.Pattern[str], span: Span) -> re.Match[str] | None:
+        """Search the few words before `span` for an `expression` that ends with \\Z."""
+        return expression.search(self.text, max(0, span.start - 64), span.start)
 
     def consume_range(self, start: int, end: int) -> None:
         for token in self.get_tokens(start, end):

@@ -1,62 +1,167 @@
-"""Decides which names and identifiers stay with the asker."""
+"""Applies the disclosure rules to a question, and removes what they find from a request."""
 
-from fedanswer.common.protocol.query import MASKED_KINDS, NAME_KINDS, QUALIFIER_KINDS
-from fedanswer.member.query import vocabulary
-from fedanswer.member.query.notices import Reason
-from fedanswer.member.query.patterns import list_content_tokens
-from fedanswer.member.query.requests import is_subject_requested
-from fedanswer.member.query.roles import Role, assign_roles
-from fedanswer.member.query.spans import Confidence, Span
-from fedanswer.member.query.tokens import Question
+import re
+from bisect import bisect
+from collections.abc import Sequence
+from dataclasses import replace
+from typing import cast
 
+import msgspec
 
-def find_withheld_spans(question: Question, spans: list[Span]) -> dict[Span, Reason]:
-    """Return the spans that are not sent unless the asker selects them."""
-    roles = assign_roles(question, [span for span in spans if _can_identify_party(span)])
-    withheld = {}
-    for span in spans:
-        role = roles.get(span, Role.COUNTERPARTY)
-        is_masked = question.is_narrative and (span.is_masked or span.kind in MASKED_KINDS)
-        if any(t.is_restricted and not t.is_doubtful for t in question.get_span_tokens(span)):
-            withheld[span] = Reason.IN_RESTRICTED
-        elif role in (Role.VICTIM, Role.BYSTANDER, Role.STAFF):
-            withheld[span] = Reason[role.name]
-        elif (role is Role.CUSTOMER or is_masked) and not _is_requested(question, span):
-            withheld[span] = Reason.MASKED if is_masked else Reason.CUSTOMER
-    return withheld
+from fedanswer.common.protocol.query import MASKED_KINDS, MAX_PATTERN_TERMS, NotSearched, Query
+from fedanswer.member.disclosure import find_redactions, normalize_text
+from fedanswer.member.query.notices import PRIVATE_REASONS, Notices, Reason
+from fedanswer.member.query.spans import Confidence, Span, SpanKind
+from fedanswer.member.query.tokens import Question, Token
+from fedanswer.member.query.vocabulary import WORDS
+from fedanswer.member.text.labels import get_label_words
 
+Redaction = tuple[int, int, str, bool]  # Its start, end and rule, and whether it withholds.
 
-def _can_identify_party(span: Span) -> bool:
-    is_plain_word = span.values[0].islower() and span.values[0].isalpha()
-    return span.kind != "amount" and (span.confidence >= Confidence.LIKELY or not is_plain_word)
+MIN_MASKED_LENGTH = 5
+CERTAIN_LOG_ODDS = 3
+MIN_DESCRIPTION_WORDS = 3
+REMOVAL_MARK = "[...]"
+
+_TECHNICAL_FREQUENCY = 1e-5
+_TAX_LABELS = get_label_words("tax_id")
+_MASKED_LABELS = get_label_words("card", "tax_id", "identity_document")
+_GROUPED_NUMBER = re.compile(r"\d{3,4}(?:[- ]\d{3,4}){2,}")
 
 
-def _is_requested(question: Question, span: Span) -> bool:
-    """Return whether `span` is the object of the request: "Has anyone seen customer Ann Lee?"."""
-    before = [token for token in question.list_tokens_before(span.start, 6) if token.is_request]
-    return question.get_span_tokens(span)[0].is_request and not any(
-        token.word.key in ("our", "my") or (token.word.is_content and question.is_narrative)
-        for token in before
-    )
+def _list_redactions(question: Question) -> Sequence[Redaction]:
+    """Return the redactions to apply, and mark the sentences that are withheld only on suspicion.
+
+    Such a sentence gives no pattern terms, but its subjects are sent. It is not withheld if it is
+    the request, or a list of search terms, and does not speak for the asker's institution.
+    """
+    redactions = find_redactions(question.text)
+    if not any(each.is_withheld for each in redactions):
+        return redactions
+    certain = {each[:2] for each in find_redactions(question.text, max_prior=-CERTAIN_LOG_ODDS)}
+    applied: list[Redaction] = []
+    for redaction in redactions:
+        tokens = question.get_tokens(*redaction[:2]) if redaction.is_withheld else []
+        if tokens and redaction[:2] not in certain and not _is_statement(question, tokens):
+            continue
+        for token in tokens:
+            token.is_suspected = redaction[:2] not in certain
+        words = _list_topic_words(question, tokens)
+        applied += [(word.start, word.end, redaction.rule, True) for word in words] or [redaction]
+    return applied
 
 
-def select_withheld_spans(
-    question: Question, withheld: dict[Span, Reason], selected: list[Span]
-) -> list[Span]:
-    """Return the `withheld` spans that the question is about, when `selected` has no subject."""
-    spans = [span for span in withheld if span.confidence >= Confidence.LIKELY]
-    if not spans or any(span.kind not in QUALIFIER_KINDS for span in selected):
+def _list_topic_words(question: Question, tokens: list[Token]) -> list[Token]:
+    """Return the words without which a described pattern is on no restricted topic.
+
+    A request that names nobody discloses nobody's case, so its other words can be searched.
+    """
+    content = [token for token in tokens if token.word.is_content]
+    is_request = bool(tokens) and tokens[0].is_request
+    if not is_request or len(content) > MAX_PATTERN_TERMS or any(map(_may_identify, content)):
         return []
-    customers = [span for span in spans if withheld[span] is Reason.CUSTOMER]
-    names = [span for span in customers if span.kind in (*NAME_KINDS, "birth_date")]
-    # With two genders, the requested person can be one whom the question does not name.
-    genders = {vocabulary.GENDERS[key] for key in question.keys.intersection(vocabulary.GENDERS)}
-    is_requested = is_subject_requested(question) and len(genders) < 2
-    if question.is_narrative:
-        is_personal = not question.request_keys.isdisjoint((*vocabulary.GENDERS, "customer"))
-        is_sole_party = question.keys.isdisjoint(vocabulary.SUSPECT_WORDS)
-        return names if is_requested and is_personal and is_sole_party else []
-    if is_requested or not list_content_tokens(question):
-        return names or customers or [s for s in spans if withheld[s] is not Reason.STAFF] or spans
-    is_lookup = len(question.sentences) == 1 and "our" not in question.keys  # "cust Ann Lee kiting"
-    return [s for s in names or customers if is_lookup or question.get_span_tokens(s)[0].is_request]
+    text, start, end = question.text, tokens[0].start, tokens[-1].end
+    words = [
+        token
+        for token in tokens
+        if token.word.word_class != "grammar"
+        and not find_redactions(text[start : token.start] + text[token.end + 1 : end + 1])
+    ]
+    return words if len(set(content).difference(words)) >= MIN_DESCRIPTION_WORDS else []
+
+
+def _may_identify(token: Token) -> bool:
+    word = token.word
+    is_marked = word.is_capitalized and token.index > 0 and not token.text[:3].isupper()
+    return is_marked or word.word_class in ("name", "number")
+
+
+def _is_statement(question: Question, tokens: list[Token]) -> bool:
+    """Return whether a sentence reads as a case note, and not as a request or search terms."""
+    if any(token.word.key in ("we", "our", "us") for token in tokens):
+        return True
+    if tokens[-1].is_request or len(question.sentences) > 1:
+        return not tokens[-1].is_request
+    is_sentence = question.text.endswith(".") or bool(question.keys & WORDS["auxiliary"])
+    technical_count = sum(0 < each.word.frequencies.word < _TECHNICAL_FREQUENCY for each in tokens)
+    return is_sentence and not (question.is_general and technical_count > 1)
+
+
+def mark_redactions(question: Question, notices: Notices, values: list[Span]) -> list[Span]:
+    """Mark the restricted and secret tokens, and return the searchable masked values.
+
+    `values` are the ordered spans that the scanner proposed.
+    """
+    spans = []
+    for start, end, rule, is_withheld in _list_redactions(question):
+        if not is_withheld and (masked := _list_masked_values(question, values, start, end, rule)):
+            spans += masked
+            continue
+        for token in question.get_tokens(start, end):
+            token.is_restricted |= is_withheld
+            token.is_secret |= not is_withheld
+        mask_reason = Reason.PARTIAL_VALUE if rule in MASKED_KINDS else Reason.SECRET
+        notices.add_notice(start, end, Reason.RESTRICTED if is_withheld else mask_reason)
+    for span in values:
+        if span.kind == "last_four" and _TAX_LABELS.intersection(
+            question.list_keys_before(span, 4)
+        ):
+            question.get_span_tokens(span)[-1].is_secret = True
+            notices.add_notice(span.start, span.end, Reason.PARTIAL_VALUE)
+    for span in spans:
+        span.tokens = question.get_span_tokens(span)
+    return spans
+
+
+def _list_masked_values(
+    question: Question, values: list[Span], start: int, end: int, rule: str
+) -> list[Span]:
+    """Return the searchable values that the mask of `rule` at `start:end` stands for.
+
+    A mask that covers only part of a value, such as nine digits of a telephone number, makes all of
+    it a masked value. A secret's mask does so only for one group of a long number.
+    """
+    index = bisect(values, end - 1, key=lambda span: span.start)
+    wholes = [
+        span
+        for span in values[max(0, index - 8) : index]
+        if span.end > start
+        and span.kind in ("identifier", "phone", "account")
+        and span.confidence == Confidence.CERTAIN
+    ]
+    for outer in wholes:
+        is_longer = outer.start <= start and end <= outer.end and len(outer.values[0]) > end - start
+        if is_longer and (rule in MASKED_KINDS or _GROUPED_NUMBER.fullmatch(outer.values[0])):
+            return [replace(outer, is_masked=True)]
+    if rule not in MASKED_KINDS or end - start < MIN_MASKED_LENGTH:
+        return []
+    span = Span(start, end, "identifier", (question.text[start:end],), is_masked=True)
+    # Without a label it can equally be an account number.
+    if _MASKED_LABELS.intersection(question.list_keys_before(span, 4)):
+        span.kind = cast(SpanKind, rule)
+    elif len(wholes) > 1:  # "4839-2017, 5501-2881" is likelier to be two accounts than one card.
+        return [replace(each, is_masked=True) for each in wholes]
+    return [span]
+
+
+def remove_private_text(query: Query, notices: Sequence[NotSearched]) -> Query:
+    """Return `query` without the text that is never sent. `notices` are those of its question.
+
+    A value that the asker made a subject is sent, so it stays.
+    """
+    texts = {
+        each.text for each in (*notices, *query.not_searched) if each.reason in PRIVATE_REASONS
+    }
+    texts -= {part.value for subject in query.subjects for part in subject.list_parts()}
+    if not (texts := {text for text in texts if any(map(str.isalnum, text))}):
+        return query
+    alternatives = "|".join(map(re.escape, sorted(texts, key=len, reverse=True)))
+    expression = re.compile(rf"(?<!\d(?=\d))(?:{alternatives})(?!(?<=\d)\d)", re.IGNORECASE)
+    remaining = []
+    for notice in query.not_searched:
+        text = expression.sub(REMOVAL_MARK, notice.text)
+        redacted = notice if text == notice.text else NotSearched(text, notice.reason)
+        if redacted not in remaining and notice.reason != Reason.IN_RESTRICTED:
+            remaining.append(redacted)
+    question = expression.sub(REMOVAL_MARK, normalize_text(query.question))
+    return msgspec.structs.replace(query, question=question, not_searched=remaining)

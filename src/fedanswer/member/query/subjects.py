@@ -1,0 +1,303 @@
+"""Groups the selected spans into subjects: conjunctions of parts, with exclusions.
+
+"X with Y" asks for both, but is often meant as either. Both readings are searched, and the looser
+one is partial, since choosing one would give either a false all-clear or a false match.
+"""
+
+import re
+from dataclasses import replace
+from datetime import date
+from enum import IntEnum
+from itertools import pairwise
+from typing import Literal, cast
+
+from fedanswer.common.protocol.query import NAME_KINDS, QUALIFIER_KINDS, Part, PartKind, Subject
+from fedanswer.member.query.notices import Notices, Reason
+from fedanswer.member.query.spans import Confidence, Span
+from fedanswer.member.query.tokens import Question, Token
+from fedanswer.member.query.vocabulary import WORDS
+
+MAX_EXCLUDED_PHRASE_WORDS = 3
+MAX_RELATED_SUBJECTS = 3
+
+# The kinds that identify nobody alone, and the kinds of span that each narrows.
+NARROWING_KINDS = {
+    "last_four": NAME_KINDS,
+    "card_last_four": NAME_KINDS,
+    "birth_date": frozenset({"name"}),
+    "routing_number": frozenset({"account", "identifier", "last_four", "prefix"}),
+}
+_EXCLUDING_PAIRS = {("other", "than"), ("rather", "than")} | {
+    (negation, verb) for negation in ("dont", "not") for verb in ("want", "need")
+}
+_RELATING_WORDS = {"with", "w", "to", "by", "where", "who", "whose", "that", "using"}
+_ALTERNATIVE = re.compile(r"\bor\b|[;\n]|[a-z\d]{3}[.?] [A-Z]", re.IGNORECASE)
+_LISTING = re.compile(r"[,;(|]|\b(?:and|or|as|vs|aka|dba)\b", re.IGNORECASE)
+_SAME_RECORD = re.compile(
+    r"\btogether\b|\b(?:same|one|single) (?:record|case|note|file|document|report|account)\b"
+    r"|\b(?:links?|connections?) between\b|\bboth\W*$",
+    re.IGNORECASE,
+)
+_FRAGMENT_CUE = re.compile(
+    r"\b(?:(?:start|begin|end)(?:s|n?ing)(?: with| in)?|bin) \Z", re.IGNORECASE
+)
+_SHORT_SUFFIX = re.compile(r",? (?:and )?(end(?:s|ing)(?: with| in)? \w{0,2}\d)\b", re.IGNORECASE)
+
+
+class _Link(IntEnum):
+    LISTED = 0  # "X or Y": either matches.
+    RELATED = 1  # "X with Y": an identifier matches alone, and a name does not.
+    JOINED = 2  # "X + Y": only both match.
+
+
+def list_subjects(question: Question, notices: Notices, spans: list[Span]) -> list[Subject]:
+    """Return the distinct subjects of `spans`, and give notice of what they leave out."""
+    if len(question.sentences) > 1:  # "Nguyen" only mentions Thanh Nguyen again.
+        words = {key for span in spans if span.is_name and span.tokens[1:] for key in span.keys}
+        spans = [s for s in spans if s.tokens[1:] or s.tokens[0].word.key not in words]
+    exclusions = _find_exclusions(question, spans)
+    groups = _attach_qualifiers(question, notices, [s for s in spans if s not in exclusions])
+    for span in [] if groups else exclusions:
+        start = (find_excluding_token(question, span.start) or span).start
+        notices.add_notice(start, span.end, Reason.LONE_EXCLUSION)
+    subjects: dict[str, Subject] = {}
+    for group, is_partial in _list_readings(question, _join_conjunctions(question, groups)):
+        is_incomplete = _report_fragment(question, notices, group[-1])
+        # An exclusion applies to the subjects before it, or to all if it comes first.
+        applied = [s for s in exclusions if not groups[0][0].start < s.start < group[0].start]
+        for subject in create_subjects(group, applied, is_partial or is_incomplete):
+            key = repr((subject.list_parts(), subject.exclusions)).lower()
+            if key not in subjects or not subject.is_partial:
+                subjects[key] = subject
+    return list(subjects.values())
+
+
+def _report_fragment(question: Question, notices: Notices, span: Span) -> bool:
+    """Give notice of a fragment that has no index, and return whether `span` is only a part."""
+    if span.kind == "prefix" and (suffix := _SHORT_SUFFIX.match(question.text, span.end)):
+        notices.add_notice(*suffix.span(1), Reason.SHORT_SUFFIX)
+        return True
+    is_whole = span.kind in ("identifier", "name") and not (span.partial_reading or span.tokens[1:])
+    if is_whole and (cue := question.search_before(_FRAGMENT_CUE, span)):
+        notices.add_notice(cue.start(), span.end, Reason.FRAGMENT)
+    return False
+
+
+def find_excluding_token(question: Question, offset: int) -> Token | None:
+    """Return the word that excludes the text at `offset`: "not" in "but not the one born 1951"."""
+    if question.text.endswith((", ", "; "), 0, offset):
+        return None
+    following_key = ""
+    for token in question.list_tokens_before(offset, 7):
+        key = token.word.key
+        if "excluding" in token.word.tags or (key, following_key) in _EXCLUDING_PAIRS:
+            return token
+        if key in ("not", "without"):  # "We have not seen X" and "X is not Y" are statements.
+            before = question.list_tokens_before(token.start, 1)
+            return None if any("auxiliary" in each.word.tags for each in before) else token
+        if token.word.is_content or token.gap.strip(" (") or key == "but":
+            break
+        following_key = key
+    return None
+
+
+def _find_exclusions(question: Question, spans: list[Span]) -> list[Span]:
+    """Return the excluded spans and short phrases, and consume the words that exclude them."""
+    exclusions: list[Span] = []
+    keys = question.request_keys if question.is_narrative else question.keys
+    if keys.isdisjoint(WORDS["negating"]) and "than" not in keys:
+        return exclusions
+    phrases = [span for span in _list_free_phrases(question) if spans[0].start < span.start]
+    for span in sorted(spans + phrases, key=lambda span: span.start):
+        end = exclusions[-1].end if exclusions else 0
+        token = find_excluding_token(question, span.start)
+        if token and (token.is_request or not question.is_narrative):
+            is_excluded = span in spans or _is_contrast(question, token, span)
+        else:  # A further item of a list, or the excluded person's birth date.
+            gap = question.text[end : span.start].strip(" ,(").lower()
+            is_excluded = end > 0 and gap in ("or", "and", "nor", "dob", "born")
+        if is_excluded and span.start >= end:
+            exclusions.append(span)
+            question.consume_range((token or span).start, span.end)
+    return exclusions
+
+
+def _is_contrast(question: Question, token: Token, span: Span) -> bool:
+    """Return whether `token` excludes a referent, unlike the one in ", not sure"."""
+    if token.word.key not in ("not", "without"):
+        return True
+    is_referent = question.text[token.end : span.start].strip() or span.values[0].istitle()
+    before = question.list_tokens_before(token.start, 1)
+    is_new_clause = token.gap != " " or any(t.is_consumed or t.word.key == "but" for t in before)
+    return bool(is_referent and is_new_clause)
+
+
+def _list_free_phrases(question: Question) -> list[Span]:
+    """Return the short runs of content words that no subject covers, like "dentist"."""
+    runs: list[list[Token]] = [[]]
+    for token in question.tokens:
+        is_free = token.word.is_content and not token.is_consumed
+        if runs[-1] and not (is_free and token.gap == " "):
+            runs.append([])
+        if is_free:
+            runs[-1].append(token)
+    return [
+        Span(run[0].start, run[-1].end, "phrase", (question.text[run[0].start : run[-1].end],))
+        for run in runs
+        if 0 < len(run) <= MAX_EXCLUDED_PHRASE_WORDS
+    ]
+
+
+def _attach_qualifiers(question: Question, notices: Notices, spans: list[Span]) -> list[list[Span]]:
+    """Return a group for each of `spans` that narrows no other, with those that narrow it."""
+    groups = {span: [span] for span in spans}
+    for kind in NARROWING_KINDS:
+        for span in [span for span in spans if span.kind == kind]:
+            if host := _find_host(question, spans, span, groups):
+                for each in _list_sharing_hosts(question, spans, host, span):
+                    groups[each].append(span)
+                groups[span] = groups[host]
+            elif all(s.kind == "routing_number" for s in spans) and not question.is_narrative:
+                # A record that does not label it masks it as a tax ID, so both kinds are searched.
+                groups[span] = [replace(span, kind="identifier")]
+            elif kind in QUALIFIER_KINDS:
+                del groups[span]
+                notices.add_notice(span.start, span.end, Reason.LONE_QUALIFIER)
+    return list({id(group): group for group in groups.values()}.values())
+
+
+def _find_host(
+    question: Question, spans: list[Span], span: Span, groups: dict[Span, list[Span]]
+) -> Span | None:
+    """Return the span that `span` narrows: the nearest before it, or else after it."""
+    index = spans.index(span)
+    hosts = [
+        host
+        for host in (*reversed(spans[max(0, index - 8) : index]), *spans[index + 1 : index + 3])
+        if ("name" if host.values[0].isalpha() else host.kind) in NARROWING_KINDS[span.kind]
+        and all(part.kind != span.kind for part in groups[host])
+        and (host.is_name or not re.search(r"[@(]|[a-z]\.", host.values[0]))
+    ]
+    hosts.sort(key=lambda host: span.kind == "routing_number" and host.kind == "identifier")
+    for host in hosts:
+        if not _ALTERNATIVE.search(
+            question.text, min(host.end, span.end), max(host.start, span.start)
+        ):
+            return host
+    # A form has one field a line, and a short question can give the qualifier in its own sentence.
+    is_near = span.kind in QUALIFIER_KINDS and hosts and abs(hosts[0].end - span.start) < 80
+    return hosts[0] if is_near else None
+
+
+def _list_sharing_hosts(
+    question: Question, spans: list[Span], host: Span, span: Span
+) -> list[Span]:
+    """Return `host` with its aliases, or with the other items of its list: "accounts X and Y"."""
+    if span.kind != "routing_number":
+        party = [s for s in spans if (s.owner or s) is (host.owner or host)]
+        is_shared = sum(each.kind == span.kind for each in party) < 2
+        return [s for s in party if s is host or (is_shared and s.is_alias and host.is_alias)]
+    hosts = [host]
+    for previous, account in pairwise([span, *spans]):
+        gap = question.text[previous.end : account.start].strip(" ,;\n")
+        if account.kind != "account" or previous.kind != "account" or gap not in ("", "and", "or"):
+            if account.start > host.start:
+                break
+            hosts = []
+        hosts.append(account)
+    is_plural = any(key.endswith("s") for key in question.list_keys_before(hosts[0], 1))
+    return hosts if is_plural else [host]
+
+
+def _join_conjunctions(question: Question, groups: list[list[Span]]) -> list[list[Span]]:
+    """Join "both X and Y", and all groups of a request for one record that holds them together."""
+    if (
+        _is_short(question, groups)
+        and "or" not in question.keys
+        and _SAME_RECORD.search(question.text)
+    ):
+        return [[span for group in groups for span in group]]
+    if "both" not in (question.request_keys if question.is_narrative else question.keys):
+        return groups
+    joined = groups[:1]
+    for group in groups[1:]:
+        first = min(joined[-1], key=lambda span: span.start)
+        gap = question.text[max(span.end for span in joined[-1]) : group[0].start]
+        is_pair = re.search(r"\band\b|&", gap, re.IGNORECASE) and not _ALTERNATIVE.search(gap)
+        is_joined = is_pair and "both" in question.list_keys_before(first, 4)
+        joined.append(joined.pop() + group if is_joined else group)
+    return joined
+
+
+def _is_short(question: Question, groups: list[list[Span]]) -> bool:
+    return not question.is_narrative and 1 < len(groups) <= MAX_RELATED_SUBJECTS
+
+
+def _list_readings(question: Question, groups: list[list[Span]]) -> list[tuple[list[Span], bool]]:
+    """Return each conjunction to search, and whether it is only a part of what is asked."""
+    spans, is_short = [span for group in groups for span in group], _is_short(question, groups)
+    link = min(
+        (_find_link(question, *p) for p in pairwise(groups) if is_short), default=_Link.LISTED
+    )
+    readings = []
+    for head, *rest in groups:
+        is_partial = head.confidence < Confidence.LIKELY
+        if is_short and not rest:
+            is_partial = _is_partial(head, spans, link)
+        readings.append(([head, *rest], is_partial or link is _Link.JOINED))
+    if link and all(is_partial for _, is_partial in readings):
+        readings.insert(0, (spans, False))
+    return readings + [
+        ([replace(head, kind=part.kind, values=(part.value,)), *rest], True)
+        for head, *rest in groups
+        if (part := head.partial_reading)
+    ]
+
+
+def _is_partial(span: Span, spans: list[Span], link: _Link) -> bool:
+    is_word = span.values[0].isalpha()
+    other_confidence = max(other.confidence for other in spans if other is not span)
+    if link is _Link.RELATED and (is_word or span.is_name):
+        return span.confidence <= other_confidence
+    # An uncertain word beside a certain subject is often its label or its bank.
+    return is_word and span.confidence < other_confidence
+
+
+def _find_link(question: Question, first: list[Span], second: list[Span]) -> _Link:
+    start, end, token = max(span.end for span in first), second[0].start, first[0].tokens[0]
+    gap = question.text[start:end]
+    if gap == " + " or (gap.startswith(" AND ") and not question.text.isupper()):
+        return _Link.JOINED
+    is_requested = len(question.sentences) == 1 or token.is_request
+    if not is_requested or question.get_sentence(token)[-1].end < end or _LISTING.search(gap):
+        return _Link.LISTED
+    keys = {token.word.key for token in question.get_tokens(start, end)}
+    # After "at" or "on", one word is likelier to be a bank or a payment system.
+    if keys & _RELATING_WORDS or (keys & {"at", "on"} and not second[0].values[0].isalpha()):
+        return _Link.JOINED if "only" in question.keys else _Link.RELATED
+    return _Link.LISTED
+
+
+def _list_parts(spans: list[Span]) -> list[Part]:
+    return [Part(cast(PartKind, span.kind), value) for span in spans for value in span.values]
+
+
+def create_subjects(
+    group: list[Span], exclusions: list[Span], is_partial: bool = False
+) -> list[Subject]:
+    """Return the subject of `group`, or one for each network of an IP address range."""
+    parts, excluded_parts = _list_parts(group), _list_parts(exclusions)
+    if len(group) == 1 and group[0].kind == "ip_range":
+        return [Subject(identifiers=[part], exclusions=excluded_parts) for part in parts]
+    name = next((part for part in parts if part.kind in NAME_KINDS), None)
+    births = [part for part in parts if part.kind == "birth_date"]
+    birth = births[0] if len(births) == 1 and "-" in births[0].value else None
+    subject = Subject(
+        name=name.value if name else None,
+        name_kind=cast(Literal["name", "organization"], name.kind) if name else "name",
+        birth_date=date.fromisoformat(birth.value) if birth else None,
+        identifiers=[part for part in parts if part not in (name, birth)],
+        exclusions=excluded_parts,
+        is_partial=is_partial,
+    )
+    return [subject]

@@ -1,0 +1,44 @@
+"""What a preview says is never sent is in no request, and so in no saved answer or receipt."""
+
+import pytest
+from msgspec.structs import replace
+
+from fedanswer import Query, parse_question
+from fedanswer.common.protocol.encoding import encode_message
+from fedanswer.common.protocol.plans import create_plan
+from fedanswer.member.client.arguments import create_ask, prepare_ask
+from tests.query.support import NARRATIVE
+
+SHORT_QUESTION = (
+    "Our customer's SSN is 219-09-9999 and her password is hunter22. We filed a SAR on Osric "
+    "Bellwether. Who has seen account 5501288170?"
+)
+QUESTIONS = [SHORT_QUESTION, f"{NARRATIVE}She typed hunter22 twice. {SHORT_QUESTION}"]
+INTERFACES = {
+    "text": str,
+    "preview": parse_question,
+    "edited": lambda text: replace(parse_question(text), not_searched=[]),
+    "pattern": lambda text: Query(pattern=text, question=text),
+}
+
+
+@pytest.mark.parametrize("text", QUESTIONS)
+@pytest.mark.parametrize("interface", INTERFACES)
+def test_request_holds_no_private_text(text, interface):
+    question = INTERFACES[interface](text)
+    ask = create_ask(question)
+    for value in (b"219-09", b"9999", b"hunter22", b"SAR", b"Bellwether"):
+        assert value not in encode_message(ask)
+    assert "password is [...]. [...] Who has seen account" in ask.query.question
+    assert create_plan(ask.query) == create_plan(prepare_ask(question).query)
+    assert create_ask(ask.query).query == ask.query  # A later page sends the saved query again.
+
+
+def test_answer_keeps_the_reasons_and_the_preview_the_text():
+    preview, sent = prepare_ask(SHORT_QUESTION).query, create_ask(SHORT_QUESTION).query
+    assert "219-09-9999" in [notice.text for notice in preview.not_searched]
+    assert [notice.text for notice in sent.not_searched] == ["[...]"] * 3
+
+
+def test_searched_value_stays_in_the_question():
+    assert create_ask("SSN 219-09-9999").query.question == "SSN 219-09-9999"

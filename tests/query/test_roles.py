@@ -1,0 +1,121 @@
+"""Only the parties that a question asks about are sent, and each other name is reported."""
+
+import pytest
+
+from tests.query.support import NARRATIVE, format_subjects, parse_text
+
+PARTIES = (
+    "The suspect is Thanh Nguyen, phone 415-555-0134. She wired the money to Northgate Staffing "
+    "LLC, account 5501288170. "
+)
+EVERY_PARTY = "Thanh Nguyen | 415-555-0134 | Northgate Staffing LLC | 5501288170"
+
+
+@pytest.mark.parametrize(
+    ("request_text", "expected"),
+    [
+        ("", EVERY_PARTY),
+        ("Has anyone seen these names?", EVERY_PARTY),
+        ("Has anyone seen this company or a similar scheme?", EVERY_PARTY),
+        ("Who has seen this company?", "Northgate Staffing LLC | 5501288170"),
+        ("Does anyone know him?", "Thanh Nguyen | 415-555-0134"),
+        ("Which members have seen Nguyen?", "Thanh Nguyen | 415-555-0134"),
+        ("Has anyone seen this account?", "5501288170"),
+    ],
+)
+def test_request_narrows_the_subjects_and_reports_the_others(request_text, expected):
+    question = NARRATIVE + PARTIES + request_text
+    assert format_subjects(question) == expected
+    proposed = {each.subject.label for each in parse_text(question).not_searched if each.subject}
+    assert proposed >= set(EVERY_PARTY.split(" | ")) - set(expected.split(" | "))
+
+
+def test_request_for_a_listed_role_sends_only_that_list():
+    question = (
+        f"{NARRATIVE}She works for Alder Textiles LLC in Cedar Rapids, and paid Acme Towing twice. "
+        "The beneficiaries are Tavira Okolanti, account 5501288170; and Brenna Kowalczyk. "
+        "Who has seen these beneficiaries?"
+    )
+    assert format_subjects(question) == "Tavira Okolanti | 5501288170 | Brenna Kowalczyk"
+
+
+@pytest.mark.parametrize("opening", ["", NARRATIVE])
+@pytest.mark.parametrize(
+    "template",
+    [
+        "{} sent four wires to Kestrel Motors LLC. Who has seen this company?",
+        "Who has seen Kestrel Motors LLC?\n{}, Fraud Investigations",
+        "Who has seen Kestrel Motors LLC?\nRegards,\n{}\nAlder Bank\n12 Main Street",
+        "Her daughter {} says that it went to Kestrel Motors LLC. Anyone else?",
+        "{} drove her. The check was payable to Kestrel Motors LLC.",
+        "Detective {} has the file. The payee is Kestrel Motors LLC.",
+    ],
+)
+def test_name_without_a_partys_role_is_proposed_and_not_sent(opening, template):
+    query = parse_text(opening + template.format("June Halloran"))
+    assert [subject.label for subject in query.subjects] == ["Kestrel Motors LLC"]
+    assert "halloran" not in query.pattern
+    assert "June Halloran" in [each.subject.name for each in query.not_searched if each.subject]
+
+
+@pytest.mark.parametrize(
+    "sentence",
+    [
+        "The cash was withdrawn in Baton Rouge and Lake Charles.",
+        "She came to our Maple Grove branch.",
+        "\nNext Steps\nWe closed the account.",
+        "\nReview Status: Pending Approval",
+        "We reported it to the Dayton Police Department.",
+    ],
+)
+def test_place_heading_or_label_is_no_party(sentence):
+    assert format_subjects(NARRATIVE + sentence) == "-"
+
+
+@pytest.mark.parametrize("opening", ["", NARRATIVE])
+@pytest.mark.parametrize(
+    "reference", ["tovik belaro sundri", "amber falcon ledger", "Rose Hill Fund"]
+)
+@pytest.mark.parametrize(
+    "template",
+    [
+        "Who has seen rental deposits with the payment reference {}?",
+        "wires with memo {} to new accounts",
+        "The memo line reads {}.",
+        'Each had the reference "{}".',
+        "Ref: {}",
+    ],
+)
+def test_payment_reference_is_a_phrase(opening, template, reference):
+    (subject,) = parse_text(opening + template.format(reference)).subjects
+    assert [(part.kind, part.value) for part in subject.list_parts()] == [("phrase", reference)]
+
+
+@pytest.mark.parametrize(
+    ("question", "expected"),
+    [
+        ("ALERT 7710 | PH 314-555-0187 | MOBILE DEP 3,100.00 REVERSED", "314-555-0187"),
+        ("BNF: MARLOW TERN SUPPLY CORP BBK: FIRST PLAINS", "MARLOW TERN SUPPLY CORP"),
+        ("Yuxuan Wen DOB 1993-08-12", "Yuxuan Wen + 1993-08-12"),
+        (
+            "Seen these accounts? account 5501288170 at routing 123456780 or account 77310045",
+            "5501288170 + 123456780 | 77310045",
+        ),
+        (
+            "accounts 5501288170 and 77310045 at routing 123456780",
+            "5501288170 + 123456780 | 77310045 + 123456780",
+        ),
+        (
+            "Olumide Fashanu aka Olu Fashanu dob 9/14/1971",
+            "Olumide Fashanu + 1971-09-14 | Olu Fashanu + 1971-09-14",
+        ),
+        (
+            "Ann Ruiz dob 9/14/1971 a/k/a Ann Soto, or Pavel Novotny",
+            "Ann Ruiz + 1971-09-14 | Ann Soto + 1971-09-14 | Pavel Novotny",
+        ),
+        ("Olumide Fashanu born circa 1968", "Olumide Fashanu + 1968"),
+    ],
+)
+def test_labels_and_qualifiers_belong_to_their_own_values(question, expected):
+    assert format_subjects(question) == expected
+    assert parse_text(question).since is None
