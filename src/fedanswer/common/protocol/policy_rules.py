@@ -1,17 +1,12 @@
 """The rules that bind a policy's values and its storage key to those of its predecessors."""
 
-from __future__ import annotations
-
 from collections.abc import Iterable
-from typing import TYPE_CHECKING
 
 from cryptography.hazmat.primitives.asymmetric.x25519 import X25519PrivateKey, X25519PublicKey
 
 from fedanswer.common.errors import VerificationError
 from fedanswer.common.protocol.encoding import compute_digest, encode_message
-
-if TYPE_CHECKING:
-    from fedanswer.common.protocol.policy import KeyManifest, Member, Policy, PolicyChain
+from fedanswer.common.protocol.policy_types import KeyManifest, Member, Policy, PolicyHistory
 
 Holder = tuple[str, bytes]  # A member's name and encryption key.
 
@@ -34,7 +29,7 @@ def compute_holders_digest(members: Iterable[Member]) -> bytes:
     return compute_digest(encode_message(sorted(_list_holders(members))))
 
 
-def check_policy(chain: PolicyChain, policy: Policy) -> None:
+def check_policy(chain: PolicyHistory, policy: Policy) -> None:
     """Raise VerificationError unless the values of `policy` may follow those of `chain`."""
     previous = chain.current if chain.version else None
     _check_roster(policy)
@@ -90,7 +85,7 @@ def check_key_succession(old: KeyManifest | None, new: KeyManifest) -> None:
     )
 
 
-def find_key_exposure(chain: PolicyChain, policy: Policy) -> str:
+def find_key_exposure(chain: PolicyHistory, policy: Policy) -> str:
     """Return why the storage key must be rotated, or an empty string.
 
     `policy` is the current policy of `chain`, or a proposed successor.
@@ -127,7 +122,7 @@ def _list_holders(members: Iterable[Member]) -> set[Holder]:
     return {(member.name, member.encryption_key) for member in members}
 
 
-def _find_holders(chain: PolicyChain, policy: Policy, manifest: KeyManifest) -> set[Holder]:
+def _find_holders(chain: PolicyHistory, policy: Policy, manifest: KeyManifest) -> set[Holder]:
     index = chain.digests.index(manifest.policy_digest)
     creating_policy, adopting_policy, *_ = *chain.policies[index : index + 2], policy
     return _list_holders((adopting_policy if manifest.holders_digest else creating_policy).members)
