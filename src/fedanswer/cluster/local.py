@@ -182,7 +182,7 @@ class LocalCluster:
         try:
             load_word_table(HUB_DIGEST, Path(directory) if directory else None)
         except FedanswerError as error:
-            if directory:
+            if directory or error.code != "word_vectors_unavailable":
                 raise
             self._report(f"{error.message}\nStarting without them, so words match only exactly.")
             return None

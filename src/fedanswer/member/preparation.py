@@ -20,6 +20,8 @@ def fill_caches() -> None:
         try:
             load_word_table(HUB_DIGEST)
         except FedanswerError as error:
+            if error.code != "word_vectors_unavailable":
+                raise
             print(f"{error.message}\nA cluster tries again when it starts.", file=sys.stderr)
         compilation.result()
 

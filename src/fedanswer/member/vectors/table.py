@@ -56,7 +56,7 @@ def load_word_table(digest: str | None = None, directory: Path | None = None) ->
         result = subprocess.run(command, input=files, stdout=subprocess.PIPE)
         if result.returncode:
             message = f"Building the word table failed with exit_code={result.returncode}"
-            raise FedanswerError("word_vectors_unavailable", message)
+            raise FedanswerError("internal_error", message)
         return result.stdout
 
     sources = [(Path(__file__).parents[1] / f"{name}.py").read_bytes() for name in _SOURCES.split()]
