@@ -88,3 +88,17 @@ fencing successor, and checks only durability. These runs shared their CPU.
 The second fault multiplies the states by 490 and the successor by 320, so either next step extrapolates to billions of states and days.
 
 The simulation does not run the asyncio adapters or the files; the process tests do.
+
+## Two votes that should not have counted
+
+**A repairing store.** A store that finds a corrupt answer kept voting, because a fetch needs only one copy. Audit listings came later, and
+trust a majority to omit nothing. With one store corrupt, one behind and one paused, `audit` listed 5 of 10 answers and exited with 0.
+Starting a new incarnation, as for a corrupt ledger entry, would also stop that store's appends, so one bad sector and one stopped
+replica would stop the service. It now refuses only listings. Recovery made the same assumption: with five slots, a wiped store could count a
+repairing peer among its three, and become `ready` without the record. It now counts only `ready` peers.
+
+**A vote from before a total loss.** An operation merged the vectors of all replies that it had ever received. Emptied stores count their
+incarnations from 1 again, so one earlier vote could supersede all later ones, and a silo noticed the loss only at its 120 s timeout.
+A shorter timeout would repeat large appends on slow links. Resetting the operation at each superseded vote lets a fast stale clone starve it.
+The operation now keeps each slot's latest vote, and asks the voters again after 1 s while a vote is superseded. That needs no new proof,
+because forgetting a reply equals losing it, which the model already allows.

@@ -57,7 +57,7 @@ groups:
         for: 10m
         labels: {severity: warning}
         annotations:
-          summary: The store at {{ $labels.address }} lacks two working archives. See its log.
+          summary: The store at {{ $labels.address }} cannot keep two archived copies. Its status names the cause.
 
       - alert: FedanswerStoreDiskFull
         expr: min by (address) (fedanswer_store_disk_free_bytes) < 2^30
