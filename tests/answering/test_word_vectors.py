@@ -16,7 +16,7 @@ from fedanswer.member.index.warm_up import prepare_kernels
 from fedanswer.member.text.terms import hash_word
 from fedanswer.member.vectors.model import FILE_NAMES, read_model
 from fedanswer.member.vectors.table import UNLISTED_WORD, load_word_table
-from tests.support import wait_until
+from tests.support import expect_error, wait_until
 
 
 def write_model(directory):
@@ -44,6 +44,19 @@ def test_table_has_the_vectors_of_a_directory_and_public_rarities(tmp_path):
 def test_model_with_another_digest_is_refused(tmp_path):
     with pytest.raises(FedanswerError, match=f"but {tmp_path} has {write_model(tmp_path)}"):
         load_word_table("0" * 64, tmp_path)
+
+
+def test_cluster_does_not_start_without_word_vectors_after_a_programming_error(
+    start_cluster, monkeypatch
+):
+    corpus = {"a": [{"id": "1", "text": "A smuggled jewel was pawned."}]}
+    monkeypatch.setattr(local, "HUB_DIGEST", "1" * 64)
+    monkeypatch.setattr("fedanswer.member.vectors.model._download_file", lambda: None)
+    with pytest.raises(TypeError):
+        start_cluster(corpus)
+    monkeypatch.setattr("fedanswer.member.vectors.table.read_model", lambda *_: (b"", b""))
+    with expect_error("internal_error"):
+        start_cluster(corpus)
 
 
 def test_silo_is_missed_until_it_has_the_pinned_model(start_cluster, tmp_path, monkeypatch):

@@ -1,7 +1,9 @@
 import sys
 
+import numpy as np
 import pytest
 
+from fedanswer.member.vectors.table import WORD_TABLE_DTYPE
 from fedanswer.workload.demo import DEMO_MATCHING_SILOS
 from tests.deployment.machines import REPOSITORY, run_shell
 from tests.deployment.test_documentation import README_BLOCKS
@@ -29,6 +31,10 @@ def test_installed_package_runs_the_demo_outside_the_checkout(install_command, t
     run_shell(install_command, timeout_s=TIMEOUT_S, cwd=tmp_path)
     check_demo_output(run_shell("env -u PYTHONPATH environment/bin/fedanswer demo", cwd=tmp_path))
     [package_directory] = tmp_path.glob("environment/lib/*/site-packages/fedanswer")
+    tables = [
+        np.fromfile(path, WORD_TABLE_DTYPE) for path in package_directory.rglob("words-*.bin")
+    ]
+    assert any(table["has_vectors"] for table in tables)
     assert (package_directory / "member/gateway/console/index.html").exists()
 
 
