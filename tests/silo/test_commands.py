@@ -185,6 +185,20 @@ def test_issued_credentials_work_until_revoked(run, tmp_path):
         wait_until(lambda: is_refused(auditor))
 
 
+def test_revocation_of_an_unknown_person_or_key_fails_and_names_similar_ids(run, cluster):
+    with Client.from_profile(cluster.get_profile_path(MEMBER)) as client:
+        client.ask(PHONE, investigator="bob@bank.example", wait_for_all=True)
+        for name in ("BOB@Bank.Example", "bob@bank.example ", "bob@bank"):
+            assert "['bob@bank.example']" in run("revoke", "--investigator", name, exit_code=1).err
+        assert "no record" in run("revoke", "--public-key", "ab" * 32, exit_code=1).err
+        run("revoke", "--investigator", "never-asked", exit_code=1)
+        run("revoke", "--investigator", "future-hire", "--allow-unknown")
+        run("revoke", "--investigator", "bob@bank.example")
+        for name in ("never-asked", "future-hire", "bob@bank.example"):
+            with expect_error("credential_revoked"):
+                wait_until(lambda name=name: not client.ask(PHONE, investigator=name))
+
+
 def test_restore_keeps_later_retractions_and_release_records(run, ask, admin, cluster, tmp_path):
     admin.import_documents([{"id": "GONE", "text": "He called 6465550177."}])
     run("backup", tmp_path / "backup")

@@ -187,7 +187,7 @@ def test_former_primary_takes_the_standbys_controls_from_the_ledger(cluster, tmp
     cluster.start_node("alder")
     admin.set_paused(True)
     admin.set_veto(measurement)
-    run_silo_command(cluster, "alder", "revoke", "--investigator", "carol")
+    run_silo_command(cluster, "alder", "revoke", "--investigator", "carol", "--allow-unknown")
     cluster.kill_node("alder")
     for directory in directories:
         replace_directory(directory, tmp_path / directory.name)

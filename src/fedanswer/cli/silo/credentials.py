@@ -46,6 +46,7 @@ def issue_credential(
     from fedanswer.common.crypto.keys import PrivateKeys
     from fedanswer.member.client.profile import issue_profile
     from fedanswer.member.client.proxy import remove_credentials
+    from fedanswer.member.silo.issued_credentials import record_credential
 
     if (investigator is not None) == any_investigator:
         raise UsageError("invalid_argument", "Pass either --investigator or --any-investigator")
@@ -67,10 +68,30 @@ def issue_credential(
         https_proxy=https_proxy or remove_credentials(settings.https_proxy or "") or None,
         vetoed_measurements=trust.read_controls().vetoed_measurements,
     )
+    record_credential(settings, credential)
     print(f"Wrote {output} with public key {credential.public_key.hex()}")
     if not https_proxy and "@" in (settings.https_proxy or ""):
         message = "The profile omits the proxy's password. Its holder sets one in HTTPS_PROXY."
         typer.echo(message, err=True)
+
+
+def _require_known_subject(config: SiloConfig, revocation: Revocation) -> None:
+    from fedanswer.member.silo import issued_credentials
+
+    if name := revocation.investigator:
+        if issued_credentials.is_known_investigator(config, name):
+            return
+        cause = f"No profile or logged question has investigator={name!r}, and letter case counts"
+        if similar_names := issued_credentials.list_similar_investigators(config, name):
+            cause += f". These similar IDs are NOT revoked by it: {similar_names}"
+    elif issued_credentials.is_issued_key(config, revocation.public_key or b""):
+        return
+    else:
+        cause = "This machine has no record of a profile with that public key"
+    message = (
+        f"{cause}. The revocation is stored as typed; if that is right, nothing more is needed"
+    )
+    raise FedanswerError("not_found", message)
 
 
 def revoke_credential(
@@ -81,8 +102,11 @@ def revoke_credential(
     public_key: Annotated[
         str | None, typer.Option(help="Revoke only the profile that `issue` printed this for.")
     ] = None,
+    allow_unknown: Annotated[
+        bool, typer.Option("--allow-unknown", help="Succeed even for someone who never asked.")
+    ] = False,
 ) -> None:
-    """Revoke a person, or one profile."""
+    """Revoke a person, or one profile. An unknown one is revoked too, but the exit code is 1."""
     from fedanswer.common.crypto.keys import PrivateKeys
 
     if (investigator is None) == (public_key is None):
@@ -95,7 +119,10 @@ def revoke_credential(
     admin = SiloAdmin.from_config(config)
     revocation = Revocation(admin.member, time.time(), investigator, key)
     signed = PrivateKeys.read(admin.config.key_file).sign_message("revocation", revocation)
-    if not (aggregator_count := admin.add_revocation(signed)):
+    aggregator_count = admin.add_revocation(signed)
+    if not allow_unknown:
+        _require_known_subject(admin.config, revocation)
+    if not aggregator_count:
         message = "The revocation is stored, and takes effect once the silo reaches an aggregator"
         raise FedanswerError("unavailable", message)
     print(f"Revoked, and sent to aggregator_count={aggregator_count}.")
