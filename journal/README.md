@@ -46,6 +46,7 @@ In each area, entries about replaced designs come last.
 | | [store-disk-format](store-disk-format.md) | A log whose index opens in constant time |
 | | [verified-disks](verified-disks.md) | Verifying a store before it votes, and a silo's files while it runs |
 | | [archive](archive.md) | Moving answers to two archives, and listing them for auditors |
+| | [archive-identity](archive-identity.md) | Telling an archive from an empty mount point, and restarting its proxy |
 | Trust | [measured-launch](measured-launch.md) | Measuring and confining a Python enclave |
 | | [link-handshake](link-handshake.md) | One attested handshake for every link, with one quote per boot |
 | | [client-session](client-session.md) | Public-key operations once per session, with no handshake |
@@ -57,6 +58,7 @@ In each area, entries about replaced designs come last.
 | | [gateway](gateway.md) | The web server, sign-in, history, watches, highlights and the console's state |
 | | [local-cluster](local-cluster.md) | Starting and reopening 130 processes with one command |
 | | [deployment](deployment.md) | Running the operator guide as a test |
+| | [safe-defaults](safe-defaults.md) | Mistyped revocations, silos without documents, and errors that lowered quality |
 | Load | [failover-and-overload](failover-and-overload.md) | Client failover, rotation and load shedding |
 | | [separate-machines](separate-machines.md) | Bottlenecks at 2,000 queries a second and 1,000 members, and faults on real machines |
 | | [baseline](baseline.md) | The commit that later speed is compared with |

@@ -9,6 +9,7 @@ from tests.deployment.machines import REPOSITORY, Network, create_environment
 
 GUIDE = (REPOSITORY / "docs/operator-guide.md").read_text()
 VARIABLES = dict(re.findall(r"^\| `([A-Z_]+)` \|.*\| `([^`]+)` \|$", GUIDE, re.MULTILINE))
+VARIABLES["WORD_VECTOR_DIGEST"] = "none"  # The machines cannot reach the model hub.
 # A step is a block that starts with "# On MACHINES", or a sentence "Then [...](#SECTION)".
 STEP = re.compile(r"```sh\n# On ([^\n]+)\n(.*?)```|Then \[[^\]]+\]\(#([\w-]+)\)", re.DOTALL)
 STEPS_BY_SECTION = {

@@ -3,6 +3,7 @@ from pathlib import Path
 import pytest
 
 from fedanswer.common.protocol.policy import PolicyChain
+from fedanswer.member.vectors.model import HUB_DIGEST
 from tests.consortium import MEASUREMENT
 from tests.governance.commands import invoke_command
 from tests.support import expect_error
@@ -38,6 +39,10 @@ def consortium(tmp_path, monkeypatch):
         invoke_command(
             "silo", "join", config=config, coordinator="http://unused.invalid", **options
         )
+
+
+def test_first_policy_has_word_vectors_by_default():
+    assert PolicyChain.read(CHAIN_FILE).current.word_vector_digest == HUB_DIGEST
 
 
 @pytest.mark.parametrize(

@@ -27,6 +27,7 @@ from fedanswer.member.governance.files import write_public_file
 from fedanswer.member.governance.proposals import review_proposal
 from fedanswer.member.governance.rollout import check_enclave
 from fedanswer.member.spreadsheets import escape_for_terminal
+from fedanswer.member.vectors.model import HUB_DIGEST
 
 app = create_app("Propose, review, sign and apply the consortium's policy.")
 
@@ -117,7 +118,7 @@ def propose_genesis(
     enclave_addresses: AddressesOption = None,
     quorum: QuorumOption = None,
     population: PopulationOption = None,
-    word_vector_digest: WordVectorOption = None,
+    word_vector_digest: WordVectorOption = HUB_DIGEST,
     investigator_lookup_limit: LookupLimitOption = None,
     member_lookup_limit: LookupLimitOption = None,
     silence_margin_ms: SilenceMarginOption = None,

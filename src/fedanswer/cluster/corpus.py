@@ -79,6 +79,8 @@ def import_corpus(layout: Layout, corpus: Path, report: Reporter) -> None:
             if fingerprint not in record.fingerprints or admin.get_status().missing_imports:
                 document_count += _import_source(admin, path, report)
                 record.fingerprints.add(fingerprint)
+        if not document_count:  # The corpus says that this member has no more documents.
+            admin.accept_empty_collection()
         return document_count
 
     sources = list_sources(corpus)

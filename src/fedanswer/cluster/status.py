@@ -97,7 +97,9 @@ def _probe_node(layout: Layout, node: Node) -> _Report:
         silo = SiloAdmin.from_config(layout.get_config_file(node), PROBE_TIMEOUT_S).get_status()
         addresses = {link.address for link in silo.links if not link.error}
         state: State = "starting" if silo.state == "stopping" else silo.state
-        is_blocked = bool(silo.missing_imports or silo.ledger_error or silo.is_disk_full)
+        is_blocked = silo.awaits_import or bool(
+            silo.missing_imports or silo.ledger_error or silo.is_disk_full
+        )
         return _Report(
             state, silo.waiting_for, is_blocked, addresses, lacks_ledger=bool(silo.ledger_error)
         )

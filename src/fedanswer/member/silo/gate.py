@@ -41,6 +41,7 @@ class Gate:
     def __init__(self, chain: PolicyChain, lowest_limit: int, monotonic_s: float) -> None:
         self.is_paused = False
         self.is_recovering = True
+        self.awaits_import = False
         self.blocked_members: set[str] = set()
         self.word_vector_digest: str | None = None  # Of the model that searches use.
         self.clock_difference_s = 0.0  # Between this machine and the latest batch.
@@ -81,7 +82,7 @@ class Gate:
         """Return the outcome of all queries of a batch that must not be searched."""
         if self.is_paused:
             return Outcome.PAUSED
-        if self.is_recovering or self.lacks_word_vectors:
+        if self.is_recovering or self.awaits_import or self.lacks_word_vectors:
             return Outcome.RECOVERING
         self.clock_difference_s = now_s - batch.timestamp_s
         if not abs(self.clock_difference_s) <= MAX_CLOCK_DIFFERENCE_S:

@@ -11,7 +11,7 @@ from fedanswer.common.crypto.keys import PrivateKeys
 from fedanswer.common.errors import UsageError, VerificationError
 from fedanswer.common.protocol.policy import Member, Policy, PolicyChain
 from fedanswer.member.silo.config import Disclosures, SiloConfig
-from fedanswer.member.silo.trust import TrustDirectory
+from fedanswer.member.silo.trust import AWAIT_IMPORT, TrustDirectory
 
 CONFIG_NAME = "silo.toml"
 JOIN_REQUEST_NAME = "join-request.json"
@@ -56,6 +56,7 @@ def create_member_files(
         if path.exists():
             raise UsageError("already_exists", f"{path} exists; choose another directory")
     keys.write(directory / config.key_file)
+    TrustDirectory(directory / config.trust_directory).set_control(AWAIT_IMPORT, True)
     write_json(directory / JOIN_REQUEST_NAME, member)
     write_config(directory / CONFIG_NAME, config, PRIVATE_MODE)  # https_proxy may hold a password.
     return member, keys

@@ -171,6 +171,7 @@ class Silo:
         vetoes = controls.vetoed_measurements
         deferred = vetoes - self.identity.vetoed_measurements if defers_vetoes else set()
         self.gate.is_paused = controls.is_paused or bool(deferred)
+        self.gate.awaits_import = controls.awaits_import
         self.gate.blocked_members = controls.blocked_members
         self.identity.vetoed_measurements = vetoes - deferred
         self._network.review_links()

@@ -13,6 +13,7 @@ from fedanswer.member.silo.admin.messages import (
 from fedanswer.member.silo.record_log import EXTENSION_BYTES
 from fedanswer.member.silo.service import Silo
 
+FIRST_IMPORT_CAUSE = "its first import"
 MAX_NAMED_IMPORTS = 5
 MIN_FREE_BYTES = 2 * EXTENSION_BYTES
 
@@ -55,6 +56,8 @@ def get_state(silo: Silo) -> tuple[SiloState, str]:
         return "paused", f"a daily_limit of at least minimum_daily_limit={minimum}"
     if not silo.aggregators.measurements:
         return "recovering", "a verified aggregator"
+    if silo.gate.awaits_import:
+        return "recovering", FIRST_IMPORT_CAUSE
     return "ready", ""
 
 
@@ -76,6 +79,7 @@ async def get_status(silo: Silo) -> SiloStatus:
         missing_imports=silo.imports.get_missing_imports(),
         outdated_count=silo.collection.outdated_count,
         outdated_imports=[MissingImport(*item) for item in outdated_counts.items()],
+        awaits_import=waiting_for == FIRST_IMPORT_CAUSE,
         ledger_error=silo.ledger.incomplete_cause,
         has_store_loss=silo.trust.has_store_loss,
         is_disk_full=_is_disk_full(silo),

@@ -25,7 +25,10 @@ from fedanswer.member.silo.ledger import Control
 
 # Names of Controls. Every other is named after a measurement.
 PAUSE = "pause"
+AWAIT_IMPORT = "await-import"  # Set from a silo's creation until its first import is complete.
 BLOCK_PREFIX = "block/"  # Followed by a member's name.
+
+_FLAG_FIELDS = {PAUSE: "is_paused", AWAIT_IMPORT: "awaits_import"}
 
 
 class _CheckedFile(msgspec.Struct, kw_only=True, forbid_unknown_fields=True):
@@ -52,6 +55,7 @@ class Controls(_CheckedFile):
     revocations: set[Signed] = set()
     versions: dict[str, int] = {}
     blocked_members: set[str] = set()
+    awaits_import: bool = False
 
     def change_control(self, name: str, is_set: bool) -> None:
         """The clock orders this change after those of other machines that are not known here."""
@@ -62,8 +66,8 @@ class Controls(_CheckedFile):
         for entry in entries:
             if entry > self._get_entry(entry.name):
                 self.versions[entry.name] = entry.version
-                if entry.name == PAUSE:
-                    self.is_paused = entry.is_set
+                if entry.name in _FLAG_FIELDS:
+                    setattr(self, _FLAG_FIELDS[entry.name], entry.is_set)
                 else:
                     values, value = self._locate_control(entry.name)
                     (values.add if entry.is_set else values.discard)(value)
@@ -80,7 +84,7 @@ class Controls(_CheckedFile):
 
     def _get_entry(self, name: str) -> Control:
         values, value = self._locate_control(name)
-        is_set = self.is_paused if name == PAUSE else value in values
+        is_set = getattr(self, _FLAG_FIELDS[name]) if name in _FLAG_FIELDS else value in values
         return Control(name, self.versions.get(name, 0), is_set)
 
 
@@ -152,6 +156,10 @@ class TrustDirectory:
             yield controls
             if controls.checksum is None or controls != stored_controls:
                 _write_checked_file(self._controls_path, controls)
+
+    def set_control(self, name: str, is_set: bool) -> None:
+        with self.edit_controls() as controls:
+            controls.change_control(name, is_set)
 
     def add_revocations(self, revocations: set[Signed]) -> None:
         with self.edit_controls() as controls:

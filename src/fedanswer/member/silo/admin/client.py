@@ -34,7 +34,7 @@ from fedanswer.member.silo.admin.feed import Feed
 from fedanswer.member.silo.admin.messages import MissingImport, RetractionResult, SiloStatus
 from fedanswer.member.silo.config import SiloConfig
 from fedanswer.member.silo.ledger import LogAnchor
-from fedanswer.member.silo.trust import BLOCK_PREFIX, PAUSE, TrustDirectory
+from fedanswer.member.silo.trust import AWAIT_IMPORT, BLOCK_PREFIX, PAUSE, TrustDirectory
 
 if TYPE_CHECKING:
     from fedanswer.importers import ImportOptions, RejectedRow
@@ -203,15 +203,18 @@ class SiloAdmin:
 
     def set_paused(self, is_paused: bool) -> None:
         """Stop or resume all releases. Answers list a paused silo as missed."""
-        with self._trust.edit_controls() as controls:
-            controls.change_control(PAUSE, is_paused)
+        self._trust.set_control(PAUSE, is_paused)
+        self._reload_controls()
+
+    def accept_empty_collection(self) -> None:
+        """Let a new silo contribute without any document. A first import does the same."""
+        self._trust.set_control(AWAIT_IMPORT, False)
         self._reload_controls()
 
     def set_veto(self, measurement: str, is_vetoed: bool = True) -> None:
         """Refuse, or accept again, enclaves with `measurement`, whatever the policy approves."""
         [name] = _convert_strings("measurement", [measurement.lower()], Measurement)
-        with self._trust.edit_controls() as controls:
-            controls.change_control(name, is_vetoed)
+        self._trust.set_control(name, is_vetoed)
         self._reload_controls()
 
     def set_block(self, member: str, is_blocked: bool = True) -> None:
@@ -219,8 +222,7 @@ class SiloAdmin:
         roster = self._trust.read_chain(self.config.get_service_id()).current.members_by_name
         if is_blocked and (member not in roster or member == self.member):
             raise UsageError("unknown_silo", f"{member=} is not another member of the roster")
-        with self._trust.edit_controls() as controls:
-            controls.change_control(BLOCK_PREFIX + member, is_blocked)
+        self._trust.set_control(BLOCK_PREFIX + member, is_blocked)
         self._reload_controls()
 
     def add_revocation(self, revocation: Signed) -> int:

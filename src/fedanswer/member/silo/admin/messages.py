@@ -175,6 +175,7 @@ class SiloStatus(msgspec.Struct, frozen=True, kw_only=True):
     missing_imports: list[MissingImport]
     outdated_count: int  # Documents of an earlier release that are not searched.
     outdated_imports: list[MissingImport]  # Their files, up to MAX_OUTDATED_IMPORTS.
+    awaits_import: bool  # Only its first import keeps the silo from being ready.
     ledger_error: str  # Why confirmed ledger entries cannot be found, if so.
     has_store_loss: bool  # The stores lost confirmed records, even if the silo has restored them.
     is_disk_full: bool

@@ -30,6 +30,7 @@ from fedanswer.member.silo.ledger import Entry, Import
 from fedanswer.member.silo.service import Silo
 from fedanswer.member.silo.status import get_state, get_status
 from fedanswer.member.silo.threaded_server import THREAD_COUNT, serve_connections
+from fedanswer.member.silo.trust import AWAIT_IMPORT
 
 T = TypeVar("T")
 
@@ -194,6 +195,9 @@ class _RequestHandler:
             self._run_on_loop(self._finish_import())
         if self._input_error:
             raise self._input_error
+        if self._silo.gate.awaits_import and self._silo.collection.get_statistics().document_count:
+            self._silo.trust.set_control(AWAIT_IMPORT, False)
+            self._run_on_loop(self._reload_controls())
 
     async def _finish_import(self) -> None:
         self._silo.imports.finish_import()
