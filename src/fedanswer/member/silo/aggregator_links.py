@@ -16,7 +16,6 @@ from fedanswer.common.protocol.boot import Boot
 from fedanswer.common.protocol.credentials import Revocation, RevocationSet
 from fedanswer.common.protocol.encoding import decode_message, encode_message, remove_padding
 from fedanswer.common.protocol.fanout import (
-    REPLY_HEADER,
     Confirmation,
     FanoutKind,
     KnownAskers,
@@ -87,7 +86,6 @@ class AggregatorLinks:
         if kind == FanoutKind.BATCH:
             batch, search = decode_batch(payload)
             self._record_arrival(link, batch)
-            link.send(FanoutKind.ACKNOWLEDGMENT, REPLY_HEADER.pack(batch.batch_id))
             self._releaser.handle_batch(link, self.measurements[link], batch, search)
         elif kind == FanoutKind.ASKERS:
             known = decode_message(remove_padding(payload), KnownAskers)

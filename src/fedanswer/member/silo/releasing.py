@@ -57,7 +57,7 @@ class _Job:
     charge: Charge
     received_at_s: float
     stage_start_s: float
-    is_acknowledged: bool = True
+    is_acknowledged: bool = False
     is_releasing: bool = False  # Set before the last check of retractions and of the pause flag.
     record: bytes = b""  # The ReleaseRecord, once the reply is charged.
 
