@@ -17,9 +17,10 @@ from fedanswer.common.protocol.credentials import RevocationSet
 from fedanswer.common.protocol.encoding import encode_message
 from fedanswer.common.protocol.fanout import REPLY_HEADER, FanoutKind, SiloHello
 from fedanswer.common.protocol.query import Query
-from fedanswer.common.protocol.requests import Ask
-from fedanswer.enclave.aggregator.completion import Completer
+from fedanswer.common.protocol.requests import Ask, AuditRecord, SavedAnswer
+from fedanswer.enclave.aggregator.completion import Completer, Completion
 from fedanswer.enclave.aggregator.fanout import FanOut
+from fedanswer.enclave.aggregator.metrics import Metrics
 from fedanswer.enclave.aggregator.query import AdmittedQuery
 from tests.consortium import MemoryConsortium
 
@@ -102,6 +103,29 @@ async def test_window_is_freed_at_the_quorum_and_a_silent_quorum_is_a_stall(harn
     harness.send_replies(batch, 1)
     assert (fan_out.outstanding_cost, batch.is_answerable.is_set()) == (0, False)
     assert not fan_out.is_stalled(time.monotonic())
+
+
+async def test_second_answer_omits_a_silo_that_was_superseded_after_the_first(harness):
+    harness.send_replies(batch := harness.send_batch(), 0, 1, 2)
+    batch.fence_read, fences = asyncio.create_task(asyncio.sleep(0)), {}
+
+    async def read_fences():
+        fences[batch.policy.members[2].name] = Boot(2, bytes(32))
+
+    store = SimpleNamespace(writer=SimpleNamespace(fences=fences), start_fence_read=read_fences)
+    record = AuditRecord(
+        **dict.fromkeys(["member", "investigator", "purpose", "case_reference", "measurement"], ""),
+        format_version=3,
+        asked_at_s=0,
+        policy_version=batch.policy.version,
+        deadline_rule="grace_period",
+        outcomes=bytes([Outcome.CONTRIBUTED, Outcome.CONTRIBUTED, Outcome.TIMEOUT]),
+    )
+    first = SavedAnswer("first", encode_message(record), b"", 1)
+    completion = Completion(batch.queries[0], "maximum", first)
+    assert (
+        await Completer(harness, store, None, Metrics()).complete_query(batch, completion) is first
+    )
 
 
 @pytest.mark.parametrize("change", ["removed", "suspended", "new_key", "superseded", "top_k"])

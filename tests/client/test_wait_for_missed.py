@@ -100,6 +100,21 @@ def test_late_over_limit_reply_refuses_only_the_second_answer(cluster, client):
     assert client.fetch(first.id, investigator="hana") == first
 
 
+def test_late_limit_at_one_silo_does_not_discard_the_late_reply_of_another(start_cluster):
+    documents = ({"id": "1", "text": "Cash left account 4471902238 within an hour."},)
+    corpus = dict.fromkeys([*SILOS, "bank-d"], documents)
+    corpus["bank-a"] = corpus["bank-b"] = [{"id": "1", "text": "The branch closed early."}]
+    cluster = start_cluster(corpus, daily_limit=DAILY_LIMIT, quorum=2, replica_count=1)
+    with Client.from_profile(cluster.get_profile_path("bank-a")) as client:
+        with expect_error("release_limit_exceeded"):
+            for _ in range(DAILY_LIMIT + 1):
+                client.ask(QUESTION, investigator="al", exclude_silos=["bank-c"], wait_for_all=True)
+        with pause_nodes(cluster, "bank-c", "bank-d"):
+            first = client.ask(QUESTION, investigator="al")
+        outcomes = client.wait_for_missed(first, investigator="al").audit.outcomes
+    assert (outcomes["bank-c"], outcomes["bank-d"]) == ("contributed", "limit_exceeded")
+
+
 def test_terminal_prints_both_answers_and_json_only_the_first(cluster):
     profile = str(cluster.get_profile_path("bank-a"))
     arguments = ["ask", "--profile", profile, "--investigator", "ivan", QUESTION]
