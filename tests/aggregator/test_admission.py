@@ -40,6 +40,17 @@ def test_full_queue_sheds_the_heaviest_investigator_of_the_heaviest_member():
         assert queue.add_entry(create_query("bank-1"))[0].member == "bank-0"
 
 
+def test_light_query_passes_a_backlog_of_all_members_and_a_false_claim_gains_little():
+    queue = AdmissionQueue(1)
+    for index in range(600):
+        queue.add_entry(create_query(f"bank-{index % 120}"))
+    for member in ["liar"] * 100 + ["bank-119"]:
+        (query := create_query(member, "bob")).is_light = True
+        queue.add_entry(query)
+    batch = queue.pop_batch(0, 0, 120)
+    assert Counter(q.member for q in batch if q.is_light) == {"liar": 4, "bank-119": 1}
+
+
 def test_queries_with_distinct_exclusions_cannot_starve_the_others():
     queue = AdmissionQueue(1)
     for index in range(200):

@@ -54,6 +54,7 @@ class Health(msgspec.Struct, frozen=True, array_like=True):
     has_heard_quorum: bool = False  # Just now.
     unreachable_share: float = 0  # Of the roster's silos.
     queue_wait_s: float = 0
+    has_overflowed: bool = False  # Its queue, lately.
     # Of its oldest ordinary request, and of its oldest that waits for every silo.
     oldest_ages_s: tuple[float, float] = (0, 0)
 

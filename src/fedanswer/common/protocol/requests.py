@@ -84,6 +84,7 @@ class Request(msgspec.Struct, frozen=True):
     issued_at_s: float
     timeout_s: Annotated[float, msgspec.Meta(ge=0, le=60)]
     turn_remaining_s: Annotated[float, msgspec.Meta(ge=0, le=MAX_TURN_WAIT_S)] = 0
+    is_light: bool = False  # The client's claim that the investigator has made few calls lately.
 
 
 class SessionGrant(msgspec.Struct, frozen=True, array_like=True):

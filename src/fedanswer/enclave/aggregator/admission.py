@@ -1,7 +1,7 @@
 """Which queries leave for the silos, and when. Sans-IO (journal/routing-model.md)."""
 
 import math
-from dataclasses import dataclass
+from dataclasses import dataclass, field
 from typing import Generic, TypeVar
 
 from fedanswer.common.fair_queue import FairQueue
@@ -17,6 +17,8 @@ BURST_QUEUE_S, OVERLOAD_QUEUE_S = 2.0, 1.0
 INITIAL_SERVICE_COST, MAX_SERVICE_COST = 128, 1024
 MIN_WINDOW = 16  # Of each aggregator, because a turn's load does not shrink with their number.
 TARGET_BATCH_DURATION_S = 0.35  # Until the quorum.
+# What each member may send as light, a second to all aggregators and at once to one.
+LIGHT_COST_PER_S, LIGHT_BURST_COST = 5, 4
 STALL_TIMEOUT_S = 0.6
 BACKLOG_S = 2.5  # For so long after an overflow or a stall, the queue holds its backlog.
 MAX_BATCH_REPLY_COST = 60_000  # A batch's cost times the number of silos: about 100 MB.
@@ -32,6 +34,7 @@ class QueueEntry:
     received_at_s: float
     turn_ends_at_s: float
     deadline_s: float
+    is_light: bool = field(default=False, kw_only=True)
 
 
 E = TypeVar("E", bound=QueueEntry)
@@ -43,6 +46,8 @@ class AdmissionQueue(Generic[E]):
     def __init__(self, aggregator_count: int) -> None:
         self.entries: FairQueue[E] = FairQueue()
         self.due_at_s = math.inf
+        self._light_interval_s = aggregator_count / LIGHT_COST_PER_S
+        self._light_until_s: dict[str, float] = {}  # Each member's leaky bucket.
         self._is_stalled = False
         self._stalled_at_s = self._overflowed_at_s = self._scanned_at_s = -math.inf
         self._max_window = MAX_SERVICE_COST / aggregator_count
@@ -59,14 +64,27 @@ class AdmissionQueue(Generic[E]):
         self._busy_until_s = now_s + min(debt_s + self._rotation_s, 2 * IDLE_BURST_S)
         due_at_s = now_s if debt_s < IDLE_BURST_S else entry.turn_ends_at_s + TURN_MARGIN_S
         self.due_at_s = min(self.due_at_s, due_at_s) if self.entries else due_at_s
-        self.entries.add_item(entry, (entry.member, entry.investigator), entry.cost)
-        queue_s = OVERLOAD_QUEUE_S if now_s < self._overflowed_at_s + BACKLOG_S else BURST_QUEUE_S
+        path = self._choose_class(entry), entry.member, entry.investigator
+        self.entries.add_item(entry, path, entry.cost)
+        queue_s = OVERLOAD_QUEUE_S if self.has_overflowed(now_s) else BURST_QUEUE_S
         capacity = queue_s * self._window / max(self._last_duration_s, TURN_S)
         excess = []
         while self.entries.cost > min(max(capacity, self._max_window), MAX_QUEUED_COST):
             excess.append(self.entries.pop_excess())
             self._overflowed_at_s = now_s
         return excess
+
+    def _choose_class(self, entry: E) -> str:
+        """With every member backlogged, one round over them takes longer than a query may wait."""
+        now_s, interval_s = entry.received_at_s, self._light_interval_s
+        until_s = max(self._light_until_s.get(entry.member, 0), now_s) + entry.cost * interval_s
+        if not entry.is_light or until_s > now_s + LIGHT_BURST_COST * interval_s:
+            return "other"
+        self._light_until_s[entry.member] = until_s
+        return "light"
+
+    def has_overflowed(self, now_s: float) -> bool:
+        return now_s < self._overflowed_at_s + BACKLOG_S
 
     def get_wait_s(self, now_s: float) -> float:
         return next((now_s - entry.received_at_s for entry in self.entries), 0.0)

@@ -67,6 +67,7 @@ class Call:
     is_follow_up: bool = False
     aggregator: str | None = None
     deadline_s: float = 0.0
+    is_light: bool = False  # Its investigator has made few calls lately.
     attempt: "Attempt | None" = None  # The one that is expected to be answered.
     overdue_attempts: set["Attempt"] = field(default_factory=set)  # They still may be.
     tried_at_s: dict[Route, float] = field(default_factory=dict)
@@ -122,7 +123,8 @@ class CallScheduler:
 
     def add_call(self, call: Call, now_s: float) -> None:
         call.deadline_s = now_s + DEADLINE_S
-        self._throttle.decay_counts(now_s)
+        self._throttle.record_call(call.investigator, now_s)
+        call.is_light = self._throttle.is_light(call.investigator)
         is_full = self._in_flight_count >= MAX_CALLS_IN_FLIGHT
         if call.is_follow_up:
             self._start_call(call, now_s)
@@ -137,7 +139,7 @@ class CallScheduler:
     def remove_call(self, call: Call, now_s: float) -> None:
         """Forget a call that was answered or cancelled."""
         if call in self._started:
-            self._throttle.record_outcome(call.investigator, is_overloaded=False)
+            self._throttle.record_answer(call.investigator)
         self._forget_call(call)
         self._start_held_calls(now_s)
 
@@ -170,7 +172,10 @@ class CallScheduler:
 
     def _start_held_calls(self, now_s: float) -> None:
         while self._held:
-            if (oldest := next(iter(self._held))).deadline_s - now_s < 2 * MIN_ATTEMPT_S:
+            oldest = next(iter(self._held))
+            # In overload, a call that is sent with little time left only wastes a search.
+            reserved_share = 0.5 if self._throttle.was_refused(oldest.investigator) else 0.25
+            if oldest.deadline_s - now_s < reserved_share * DEADLINE_S:
                 self._fail_call(oldest, OVERLOADED, now_s)
             elif self._in_flight_count < MAX_CALLS_IN_FLIGHT:
                 self._start_call(self._held.pop_next(), now_s)
@@ -195,7 +200,7 @@ class CallScheduler:
         if not self._table.routes and call.cause <= Cause.LOST:
             refusal = DISCONNECTED
         elif refusal.code == "overloaded":
-            self._throttle.record_outcome(call.investigator, is_overloaded=True)
+            self._throttle.record_refusal(call.investigator)
             is_serving = any(route.is_serving(now_s) for route in self._table.routes)
             # An outage fills every queue at any load.
             if not is_serving or self._table.get_newest_report().has_recent_outage:

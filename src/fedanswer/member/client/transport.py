@@ -252,6 +252,7 @@ class Transport:
             issued_at_s=time_s,
             timeout_s=max(attempt.call.deadline_s - now_s - return_s, 0),
             turn_remaining_s=min(max(attempt.turn_ends_at_s - now_s, 0), MAX_TURN_WAIT_S),
+            is_light=attempt.call.is_light,
         )
         try:
             payload = session.encrypt_request(request)

@@ -67,7 +67,7 @@ class HealthTracker:
         live = {
             each: each.health
             for each in self.histories.values()
-            if each.health and now_s - each.pinged_at_s < DOWN_TIMEOUT_S
+            if each.health and now_s - each.pinged_at_s < DOWN_TIMEOUT_S + each.health.queue_wait_s
         }
         states = _grade_aggregators(live, now_s) if live else {}
         if 2 * sum(state <= AggregatorState.SLOW for state in states.values()) > len(
@@ -84,7 +84,9 @@ class HealthTracker:
             state, ordinary_s, waiting_s = states.get(each, AggregatorState.DOWN), now_s, now_s
             if (health := live.get(each)) and health.can_finish:
                 # An age omits the time that its request waited in the connection.
-                sampled_at_s = each.sampled_at_s - min(max(each.round_trips_s), DOWN_TIMEOUT_S)
+                sampled_at_s = each.sampled_at_s - min(
+                    max(each.round_trips_s), DOWN_TIMEOUT_S + health.queue_wait_s
+                )
                 if state is not AggregatorState.SUSPECT:
                     ordinary_s = sampled_at_s - health.oldest_ages_s[0]
                 if state is AggregatorState.SLOW and is_service_prompt:
@@ -107,6 +109,9 @@ def _grade_aggregators(
     # Load makes any aggregator slower than an idle one, so only a minority can be passed over.
     slowest = sorted(live, key=lambda each: -each.breaker.open_until_s)[: (len(live) - 1) // 2]
     least_unreachable = min(health.unreachable_share for health in live.values())
+    congested = {
+        each for each, h in live.items() if h.has_overflowed or h.queue_wait_s > SHORT_WAIT_S
+    }
     are_silos_responsive = any(
         health.has_heard_quorum and not health.is_stalled and health.oldest_ages_s[0] < SHORT_WAIT_S
         for health in live.values()
@@ -123,7 +128,8 @@ def _grade_aggregators(
             return AggregatorState.STALLED
         if each in slowest and now_s < each.breaker.open_until_s:
             return AggregatorState.SLOW
-        if health.queue_wait_s > SHORT_WAIT_S:
+        # In overload, all clients would otherwise turn to the one whose queue has just drained.
+        if each in congested or 2 * len(congested) > len(live):
             return AggregatorState.CONGESTED
         is_partial = health.unreachable_share > least_unreachable + UNREACHABLE_SHARE_MARGIN
         return AggregatorState.PARTIAL if is_partial else AggregatorState.READY
