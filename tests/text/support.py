@@ -17,6 +17,7 @@ from fedanswer.member.index.building import SegmentBuilder
 from fedanswer.member.index.search import Search
 from fedanswer.member.index.searching import Searcher
 from fedanswer.member.index.snapshot import SegmentView, Snapshot
+from fedanswer.member.text.lookups import NO_LOOKUP
 from fedanswer.member.text.parts import create_lookup, list_phrases
 
 
@@ -34,20 +35,20 @@ def get_sentence_terms(batch):
     return [tuple(batch.terms[start:end].tolist()) for start, end in offsets]
 
 
-def is_match(kind, value, text):
+def is_match(kind, value, text, lookup=None):
     """Return whether a document with `text` holds `Part(kind, value)`."""
     part = Part(kind, value)
     if create_lookup(part).check:
-        return _search_text(part, text)
+        return _search_text(part, text, searches_masked_values=lookup != NO_LOOKUP)
     return any(
         terms[start : start + len(phrase)] == phrase
         for terms in get_sentence_terms(analyze_text(text))
-        for phrase in list_phrases(part)
+        for phrase in list_phrases(part, lookup)
         for start in range(len(terms))
     )
 
 
-def _search_text(part, text):
+def _search_text(part, text, searches_masked_values):
     with tempfile.TemporaryDirectory() as directory:
         builder, encoded = (
             SegmentBuilder(Path(directory)),
@@ -55,6 +56,11 @@ def _search_text(part, text):
         )
         name = builder.build_segment([encoded], np.ones((1, 3), np.uint32), False)
         snapshot = Snapshot([SegmentView(builder.open_segment(name))])
-    search = Search(encode_plans([Plan((SubjectPlan((part,)),))]), top_k=1)
+    search = Search(
+        encode_plans(
+            [Plan((SubjectPlan((part,)),), searches_masked_values=searches_masked_values)]
+        ),
+        top_k=1,
+    )
     Searcher(is_quoting=True, thread_count=1).search_batch(snapshot, search, math.inf)
     return bool(search.get_field("subject_grades")[0])

@@ -7,7 +7,12 @@ import numpy as np
 
 from fedanswer.common.protocol.query import NAME_KINDS, Part
 from fedanswer.member.index.kernels.intrinsics import get_pointer
-from fedanswer.member.index.kernels.parts import MAX_PART_TERMS, NEEDS_PYTHON, write_part_terms
+from fedanswer.member.index.kernels.parts import (
+    MAX_PART_TERMS,
+    NEEDS_PYTHON,
+    classify_part,
+    write_part_terms,
+)
 from fedanswer.member.text.lookups import NO_LOOKUP, classify_lookup
 from fedanswer.member.text.parts import create_lookup, list_phrases
 from fedanswer.member.text.scanner.parts import PART_KINDS
@@ -16,12 +21,15 @@ from tests.text.test_identifiers import EQUIVALENT_FORMS
 
 @numba.njit
 def call_kernel(kind, text, lookup, terms):
-    return write_part_terms(kind, get_pointer(text, 0), len(text), lookup, get_pointer(terms, 0))
+    pointer = get_pointer(text, 0)
+    count = write_part_terms(kind, pointer, len(text), lookup, get_pointer(terms, 0))
+    return count, classify_part(kind, pointer, len(text))
 
 
 def list_kernel_phrases(part, lookup):
     text, terms = np.frombuffer(part.value.encode(), np.uint8), np.empty(MAX_PART_TERMS, np.int64)
-    count = call_kernel(PART_KINDS[part.kind], text, lookup, terms)
+    count, classified = call_kernel(PART_KINDS[part.kind], text, lookup, terms)
+    assert classified == classify_lookup(part) or not part.value.isascii()
     return None if count == NEEDS_PYTHON else list(zip(terms[:count].tolist()))
 
 

@@ -18,8 +18,15 @@ def find_health_masks(text: str, folded: bytes) -> list[Mask]:
     if not phrases or not (_NAME.search(text) or _PERSONS.find_phrases(folded)):
         return []
     ordinary_ends = {end for category, _, end in phrases if category == "ordinary"}
-    return [
-        Mask(folded.rfind(b" ", 0, start) + 1, match.end(), "health_condition")
-        for _, start, end in phrases
-        if end not in ordinary_ends and (match := _TERM_END.match(text, end))
-    ]
+    masks = []
+    for _, start, end in phrases:
+        word_start, match = folded.rfind(b" ", 0, start) + 1, _TERM_END.match(text, end)
+        is_name = word_start < start and _is_in_name(text, word_start, end)  # "Ada Okanoma"
+        if match and end not in ordinary_ends and not is_name:
+            masks.append(Mask(word_start, match.end(), "health_condition"))
+    return masks
+
+
+def _is_in_name(text: str, start: int, end: int) -> bool:
+    previous_start = text.rfind(" ", 0, max(0, start - 1)) + 1
+    return bool(_NAME.match(text, start) or _NAME.fullmatch(text, previous_start, end))

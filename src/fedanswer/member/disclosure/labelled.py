@@ -8,13 +8,14 @@ from collections.abc import Iterator
 from functools import cache
 from typing import NamedTuple
 
-from fedanswer.member.disclosure.shapes import Mask, MaskRule
-from fedanswer.member.text.lexicon import NUMBER_WORDS
-from fedanswer.member.text.lookups import canonicalize_value
+from fedanswer.member.disclosure.shapes import Mask, MaskRule, canonicalize_value
+from fedanswer.member.text.lexicon import FUNCTION_WORDS, NUMBER_WORDS
 from fedanswer.member.text.scanning import Scan, encode_label_kinds
+from fedanswer.member.text.values import find_values
 
 MAX_LABEL_DISTANCE = 80
 MIN_DOCUMENT_NUMBER_DIGITS = 5
+MAX_DICTATION_LENGTH = 300
 
 # What connects a label to its value.
 _FILLER = r"(?:yes|yeah|sure|ok|okay|uh|um|it's|it is|it was)\W"
@@ -25,19 +26,25 @@ _HEADING_END = r"(?: ?(?:\([^)]{1,40}\)|#|no\.))?"
 _COPULA = rf"(?: [\w']+){{0,5}}?{_HEADING_END}(?: {_VERB}| ?[:=] ?| - )(?:{_ADVERB}|(?!{_ADVERB}))"
 # A phrase that describes the label, whatever other labels it has: "used to open the account was".
 _DESCRIPTION = (
-    r",? (?:for|on|to|of|in|from|at|that|which|s?he|they|I|we|the|sent|given|shown|\w+ed)\b"
-    r"(?:(?:that|which) was|(?! (?:and|but|then|is|was|are|were)\b|, [a-z]+\d\w*,)"
-    r"[^.;|!?\n]|\.(?=\S)){0,120}?"
-    rf"(?: {_VERB}|: )(?:{_VERB})?(?:{_ADVERB}|(?!{_ADVERB}))"
+    r"(?: (?:numbers?|no\.|card))?,? (?:(?:that|which)(?: was)?|for|on|to|of|in|from|at"
+    r"|s?he|they|I|we|the|sent|given|shown|\w+ed)\b"
+    r"(?:(?:that|which) was|\.(?=\S)"
+    r"|(?! (?:and|but|then|when|is|was|are|were)\b|, [a-z]+\d\w*,)[^.;|!?\n]){0,120}?"
+    r"(?<! I)(?<! he| we| it| me)(?<! she)(?<! they)"  # The verb would have another subject.
+    rf"(?: {_VERB}|: )(?:{_ADVERB}|(?!{_ADVERB}))"
 )
+# After a description, a plain word is a secret only at the end of its clause.
+_NO_PROSE = r"(?!(?-i:[a-z]+ (?!and |but |which ))|\d{1,3} )"
 # What a note says about a secret, as opposed to the secret itself.
 _NO_PREDICATE = (
-    r"(?!(?-i:[a-z]+ed|[a-z]+ly(?= \w)|reset|stolen|given|taken|sent|set|known|written|forgotten"
-    r"|weak|wrong|(?:in)?correct|(?:in)?valid|not|never|no|also|then|still|being|the|an?|in|on|to"
-    r"|too|that|and|or|of|by|for|at|with|been|unsuccessful|what|I|s?he|they|it|we|you)"
-    r"\b(?![\d@#$%*_]))"
+    r"(?!(?-i:[a-z]+ed|[a-z]+ly(?= (?!and |but )\w)|reset|stolen|given|taken|sent|set|known"
+    r"|written|forgotten|weak|wrong|(?:in)?correct|(?:in)?valid|not|never|no|also|then|still"
+    r"|being|the|an?|in|on|to|too|that|and|or|of|by|for|at|with|been|unsuccessful"
+    r"|what|I|s?he|they|it|we|you)\b(?![\d@#$%*_]))"
 )
-_STATEMENT = rf"(?:{_REPLY}|{_COPULA}|{_DESCRIPTION}){_NO_PREDICATE}"
+_STATEMENT = rf"(?:{_REPLY}|{_COPULA}){_NO_PREDICATE}"
+_DISTANT_STATEMENT = rf"{_DESCRIPTION}{_NO_PROSE}{_NO_PREDICATE}"
+_ANY_CONNECTION = rf"(?:{_REPLY}|{_COPULA}|{_DESCRIPTION})"
 
 # The values.
 _QUOTED = r"""(?:["'](?=:)|[\w ]{0,16})[ :=(,]{1,3}["'](?P<quoted>[^"\n]{1,120}?)["'](?!\w)"""
@@ -46,7 +53,7 @@ _CLAUSE = rf"(?P<clause>{_WORD}(?: (?!(?:and|but|so|which|who|in|on|since|last)\
 _FIELD = (
     rf"(?: \d)?{_HEADING_END}: "
     rf"(?P<field>\S{{1,256}}?(?: (?!and |but |was |is )[^\s:]{{1,40}}?){{0,5}}?)"
-    r"(?=; [^:;\n]{1,40}:| \| |\.?(?:\n|\Z)|\. )"
+    r"(?=; [^:;\n]{1,40}:|(?-i: [A-Z][\w' .]{0,24}: )| \| |\.?(?:\n|\Z)|\. )"
 )
 _SYMBOL_NAME = (
     r"capital|(?:upper|lower) ?case|exclamation(?: point| mark)?|(?:dollar|pound|at) sign"
@@ -58,6 +65,7 @@ _SPELLING = (
     rf"(?:{_SYMBOL_NAME}|{'|'.join(NUMBER_WORDS)}"
     r"|\d{1,4}(?![-/:]\d)|[b-hj-z]|[ai](?=,))(?![\w'])){0,24}"
 )
+_TOKEN = rf"(?P<token>\S{{0,256}}[^\s.,;)]{_SPELLING})"
 _PARAPHRASE = (
     rf"(?P<paraphrase>(?:her|his|my|their|our|(?:the )?same as|based on|spelled|{_SYMBOL_NAME}"
     r"|an? (?:combination|mix)|the (?:\w+'s|first|last|name|word|year|date|day|street|city|town))\b"
@@ -65,7 +73,8 @@ _PARAPHRASE = (
     r"[^.;|!?\n]){1,100})"
 )
 _DOCUMENT_NUMBER = (
-    r"(?!\(?\d{3}\W{1,2}\d{3}-\d{4}\b)(?P<code>(?-i:[A-Z]{0,6}[ -]?|[a-z]{1,2})\d[\dA-Z]{0,19}"
+    r"(?!(?:1-)?8(?:00|33|44|55|66|77|88)\W{1,2}\d{3}-\d{4}\b)"  # "Medicare: 800-555-0134"
+    r"(?P<code>(?-i:[A-Z]{1,6}[ -]?|[a-z]{0,2})\d[\dA-Z]{0,19}"
     r"(?:(?:[-. ]|[- ](?-i:[A-Z]{2})(?=\d\d?\b))\d[\dA-Z]{0,9}(?![/:\dA-Z])){0,5})"
 )
 _PASSPORT_NUMBER = r"\b(?P<code>(?-i:[A-Z]\d{7,14}|[A-Z]{2}\d{7}))\b"
@@ -93,6 +102,11 @@ _RULES = [
     ),
     _Rule(("identity_document",), rf"(?:{_DESCRIPTION}|{_HEADING_END}: ){_DOCUMENT_NUMBER}", False),
     _Rule(("identity_document",), rf"[^.;|\n]{{0,80}}?{_PASSPORT_NUMBER}", False),
+    _Rule(
+        ("identity_document",),
+        rf"(?:{_ANY_CONNECTION}|(?: number)?,? )"
+        rf"(?P<dictation>(?:[a-z](?: as in \w+)?,? )?(?:double|triple|{'|'.join(NUMBER_WORDS)})\b)",
+    ),
     _Rule(("tax_id",), rf"{_DESCRIPTION}(?=(?-i:[A-Z])){_DOCUMENT_NUMBER}", False),
     # Not "device ID" or "case ID". Among a party's fields, it is always a document.
     _Rule(
@@ -103,12 +117,17 @@ _RULES = [
         ("password",),
         rf"{_QUOTED}|(?:{_STATEMENT}|,? (?:to |of |as |\()?"
         r"(?=\S{0,64}[\d@#$%*_]|\S{1,64}!\S|(?-i:[A-Za-z]*[a-z][A-Z]|[A-Z][a-z]+[!.,;)])))"
-        rf"(?P<token>\S{{0,256}}[^\s.,;)]{_SPELLING})",
+        rf"{_TOKEN}",
     ),
-    _Rule(("pin",), rf"(?:{_STATEMENT}|,? )(?P<token>(?-i:(?=\d*[A-Z]+\d)[A-Z\d]{{5,8}}))(?!-?\w)"),
+    _Rule(("password",), rf"{_DISTANT_STATEMENT}{_TOKEN}"),
+    _Rule(("security_answer",), rf"{_DISTANT_STATEMENT}{_CLAUSE}{{0,23}})"),
+    _Rule(
+        ("pin",),
+        rf"(?:{_ANY_CONNECTION}|,? )(?P<token>(?-i:(?=\d*[A-Z]+\d)[A-Z\d]{{5,8}}))(?!-?\w)",
+    ),
     _Rule(
         ("password", "pin", "security_answer"),
-        rf"(?:{_REPLY}|{_COPULA}|{_DESCRIPTION}){_PARAPHRASE}",
+        rf"{_ANY_CONNECTION}{_PARAPHRASE}",
     ),
     _Rule(("password", "security_answer"), _FIELD),
     _Rule(
@@ -146,6 +165,8 @@ _BEFORE_LABEL = (
     r"(?P<paraphrase>(?:her|his|my|their)(?: [\w']+){1,6}?)"
     r" (?:as|for)) (?:an?|the|my|his|her|their)(?: [A-Za-z]+){0,2} \Z"
 )
+_GIVING = r"\b(?:gave|us(?:ed|ing)|entered|typed|provided|shared|with)(?: the)? \Z"
+_PLAIN_WORD = rf" {_NO_PREDICATE}(?!\w+ing\b|manager|resets)(?P<word>[a-z]{{6,24}})\b(?![-'@]|\.\w)"
 _IN_URL = re.compile(r"://[^\s/:@]{1,64}:(?P<password>[^\s/]{1,64})@")
 _compile_pattern = cache(re.compile)  # On demand, because most questions have no label.
 
@@ -168,16 +189,36 @@ def find_labelled_masks(scan: Scan) -> Iterator[Mask]:
         for pattern, is_certain in _compile_rules(kind):
             if not (match := pattern.match(text, end)):
                 continue
-            if match.lastgroup != "code":
+            if match.lastgroup not in ("code", "dictation"):
                 yield _create_mask(match, rule)
-            elif sum(map(str.isdigit, match["code"])) >= MIN_DOCUMENT_NUMBER_DIGITS:
-                value = canonicalize_value(match["code"])
-                yield Mask(*match.span("code"), rule, value=value, is_certain=is_certain)
+                continue
+            first, last = match.span(match.lastgroup)
+            value = canonicalize_value(text[first:last])
+            if match.lastgroup == "dictation":
+                last, value = _read_dictation(text, first)
+            if sum(map(str.isdigit, value)) >= MIN_DOCUMENT_NUMBER_DIGITS:
+                yield Mask(first, last, rule, value=value, is_certain=is_certain)
         if kind in ("password", "pin"):
             window = max(0, start - MAX_LABEL_DISTANCE), start
             yield from map(_create_mask, _compile_pattern(_BEFORE_LABEL).finditer(text, *window))
         if kind == "password":
             yield from _find_nearby_passwords(text, end)
+            yield from _find_given_password(text, start, end)
+
+
+def _read_dictation(text: str, start: int) -> tuple[int, str]:
+    """Return the end and the reading of the value at `start`, or else an empty one."""
+    values = find_values(text[start : start + MAX_DICTATION_LENGTH])
+    is_found = values and values[0].start == 0
+    return (start + values[0].end, values[0].readings[0]) if is_found else (start, "")
+
+
+def _find_given_password(text: str, start: int, end: int) -> Iterator[Mask]:
+    """Yield the word of "gave password sunshine to", where the label is `text[start:end]`."""
+    match = _compile_pattern(_PLAIN_WORD).match(text, end)
+    is_candidate = match and match["word"] not in FUNCTION_WORDS
+    if match and is_candidate and _compile_pattern(_GIVING).search(text, max(0, start - 32), start):
+        yield _create_mask(match)
 
 
 def _find_nearby_passwords(text: str, start: int) -> Iterator[Mask]:

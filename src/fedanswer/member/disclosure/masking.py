@@ -1,5 +1,6 @@
 """Masking: the policy that decides which of the scanner's findings other members may not see."""
 
+import re
 from bisect import bisect_left
 from collections.abc import Iterator
 
@@ -11,12 +12,17 @@ from fedanswer.member.disclosure.labelled import (
 )
 from fedanswer.member.disclosure.numbers import find_number_masks
 from fedanswer.member.disclosure.rules import DisclosureRules
-from fedanswer.member.disclosure.shapes import Mask, MaskRule
+from fedanswer.member.disclosure.shapes import (
+    PRINTED_DOCUMENT_NUMBER,
+    Mask,
+    MaskRule,
+    canonicalize_value,
+)
 from fedanswer.member.text import layout
-from fedanswer.member.text.lookups import PRINTED_DOCUMENT_NUMBER, canonicalize_value
 from fedanswer.member.text.scanning import Scan, unpack_rows
 
 _MAX_DOCUMENT_NUMBER_LENGTH = 20
+_SUFFIX = re.compile(r"[ /](\d{1,6})\b")  # That of a member's account: "483920174 01".
 
 
 def find_masks(scan: Scan, folded: bytes, rules: DisclosureRules) -> list[Mask]:
@@ -54,7 +60,15 @@ def list_possible_codes(scan: Scan, masks: list[Mask]) -> list[tuple[str, ...]]:
             for _, end, first, last in identifiers[max(0, index - 2) : index]
             if end >= mask.end
         ]
-        result.append(() if mask.is_certain else tuple(sorted({mask.value, *enclosing} - {""})))
+        if suffix := _SUFFIX.match(scan.text, mask.end):
+            enclosing.append(mask.value and mask.value + suffix[1])
+        codes = set() if mask.is_certain else {mask.value, *enclosing}
+        # A question takes the letters of "DE 211 341 948" for a label.
+        if (
+            letters := scan.text[mask.start : mask.end].partition(" ")[0]
+        ).isupper() and letters.isalpha():
+            codes.add(mask.value.removeprefix(letters.lower()))
+        result.append(tuple(sorted(codes - {""})))
     return result
 
 

@@ -3,16 +3,24 @@
 import re
 from bisect import bisect_right
 from collections.abc import Iterator, Sequence
+from enum import IntEnum
 from itertools import accumulate, pairwise, takewhile
 
 from fedanswer.member.disclosure.chains import DigitGroup, Number, join_digits, list_chains
-from fedanswer.member.disclosure.shapes import Mask, MaskRule, has_card_checksum, is_issued_card
-from fedanswer.member.text.lookups import CARD_LENGTHS, TAX_ID_LENGTH
+from fedanswer.member.disclosure.shapes import (
+    CARD_LENGTHS,
+    Mask,
+    MaskRule,
+    has_card_checksum,
+    is_issued_card,
+)
+from fedanswer.member.text.layout import MAX_CARD_LENGTH, TAX_ID_LENGTH
 from fedanswer.member.text.scanning import Scan
 
 VISIBLE_CARD_DIGITS = 4
 MAX_CARD_GROUP_DIGITS = 6
 MIN_REPEATED_DIGITS = 3
+MAX_NEARBY_NUMBERS = 20
 MAX_INTERRUPTIONS = 3
 MIN_ITEM_DIGITS = 7
 MAX_ITEM_GROUPS = 3
@@ -24,29 +32,35 @@ _VALUE_LENGTHS = (16, 15, 14, TAX_ID_LENGTH)
 _SSN_LAYOUTS = ([3, 2, 4], [3, 6], [5, 4])
 # After an unbroken number, a comma alone can be a pause between the halves of a card.
 _LIST_SEPARATOR = re.compile(
-    r"(?:,? (?:or|and) |(?:(?<=-\d\d-\d{4})|(?<=-\d{7}))[,;]?\s)(?:[A-Z]{3} )?"
+    r"(?:\D*? (?:or|and|to|into|from|on|at|for|via|with) "
+    r"|(?:(?<=-\d\d-\d{4})|(?<=-\d{7}))[,;]?\s)(?:[A-Z]{3} )?"
 )
 _EIN = re.compile(r"(?<!\+)\d\d-\d{7}")
 _ZIP_CODE = re.compile(r"\d{5}-\d{4}")
 # Without a label or a checksum, only these may interrupt a value.
 _FILLER = re.compile(
-    r"\[[^]]*]|\w+(?: \w+)?:|[\W\d_]|(?:u+[hm]+|m+h?m*|h+m+|huh|er|ah|oh|ok(?:ay)?|ye[sp]"
+    r"\[[^]]*]|\w+(?: \w+)?:|(?!/\d+/\d|\$\d)[\W\d_]"
+    r"|(?:u+[hm]+|m+h?m*|h+m+|huh|er|ah|oh|ok(?:ay)?|ye[sp]"
     r"|yeah|(?:al)?right|sorry|and|then|dash|hyphen|space|go ahead|got it|(?:hold|hang) on|wait"
     r"|one (?:sec|second|moment))\b|(?P<prose>.)",
     re.IGNORECASE,
 )
-_SSN = re.compile(r"(?<![\w-])\d{3}([-. ])\d\d\1\d{4}(?!\w|-\w)")
+_SENTENCE_END = re.compile(r"[.!?]\s|\n")
+_STREET_NAME = re.compile(r"(?: [A-Z][a-z]*){2}(?![\w:])")
+_WORD_OR_DATE = re.compile(r"[^\W\d_]|\d/\d")
+_TURN = re.compile(r"\w: ")
+_SSN = re.compile(r"(?<![\w-])\d{3}(?:([-.])\d\d\1\d{4}| \d\d \d{4}(?! \d{3}))(?!-?\w)")
 _CODE_BEFORE = re.compile(r"(?:[A-Za-z]-?|\d[-.:])\Z")
 _CODE_AFTER = re.compile(r"-?[A-Za-z]|[-:]\d|\.\d\d|@")
 # Digits of a code with letters, or of a country code.
 _OTHER_IDENTIFIER = re.compile(r"(?<=[A-Z])\d|(?<=[A-Z]-)\d|(?<=\+)(?<!\w\+)\d")
 _LAST_FOUR_LABEL = re.compile(r"\b(?:last|end)|(?:[x*]-? ?|ssn\W*)\Z", re.IGNORECASE)
 _ROUTING_PREFIX = re.compile("0[1-9]|1[0-2]|2[1-9]|3[0-2]")
-_PAYMENT_WORD = re.compile(r"\b(?:ach|bank|transfer|(?:fed)?wire)", re.IGNORECASE)
+_PAYMENT_WORD = re.compile(r"\b(?:ach|bank|transfer|(?:fed)?wire)[^.\n]*\Z", re.IGNORECASE)
 # Track data, or an expiry date and a security code, directly after a card.
 _CARD_SUFFIX = re.compile(
     r"(?:[=D]|\^[^^]{0,30}\^)(\d{7,})"
-    r"|\W{1,3}(?:exp\w*\W{1,3})?\d\d[/|]\d{2,4}[ |,;:/]{1,3}(\d{3,4})\b"
+    r"|\W{1,3}(?:exp\w*\W{1,3})?(?!\d\d/\d\d/20[0-3]\d)\d\d[/|]\d{2,4}[ |,;:/]{1,3}(\d{3,4})\b"
     r"|[^.\n]{0,24}?\b(?i:cid|sec)\W{1,3}(\d{3,4})\b"
 )
 
@@ -64,10 +78,23 @@ def find_number_masks(scan: Scan) -> list[Mask]:
     ]
 
 
-def _has_prose(text: str, groups: list[DigitGroup]) -> bool:
-    """Return whether words other than fillers are between any two of `groups`."""
-    gaps = [(left.end, right.start) for left, right in pairwise(groups)]
-    return any(match.lastgroup for gap in gaps for match in _FILLER.finditer(text, *gap))
+class Gap(IntEnum):
+    """What separates two groups, by descending evidence that they are one value."""
+
+    PAUSE = 0  # Only punctuation and fillers.
+    INTERRUPTION = 1  # Other words of their sentence, or another speaker's turn.
+    SENTENCE = 2
+
+
+def _classify_gap(text: str, start: int, end: int) -> Gap:
+    if end - start <= 1 or not any(match.lastgroup for match in _FILLER.finditer(text, start, end)):
+        return Gap.PAUSE
+    is_separate = _SENTENCE_END.search(text, start, end) and not _TURN.search(text, start, end)
+    return Gap.SENTENCE if is_separate else Gap.INTERRUPTION
+
+
+def _list_gaps(text: str, groups: list[DigitGroup]) -> list[Gap]:
+    return [_classify_gap(text, left.end, right.start) for left, right in pairwise(groups)]
 
 
 def _find_chain_masks(text: str, chain: list[Number]) -> list[Mask]:
@@ -85,7 +112,7 @@ def _find_chain_masks(text: str, chain: list[Number]) -> list[Mask]:
             for mask in _match_number(text, number)
             if len(number.groups) == 1 or cards.isdisjoint((mask.value[:15], mask.value[:16]))
         ]
-    related = [each for mask in masks for each in _match_related_digits(text, mask, stream)]
+    related = [each for mask in masks for each in _match_related_digits(text, mask, chain)]
     return masks + related or list(_match_misheard_value(text, chain))
 
 
@@ -141,7 +168,8 @@ def _match_run(text: str, groups: list[DigitGroup], label: str | None) -> Iterat
     lengths = [len(group.digits) for group in groups]
     is_unbroken = len(groups) == 1 or max(lengths) <= 2 or text[start].isalpha()
     if len(digits) == TAX_ID_LENGTH:
-        is_exempt = _is_part_of_code(text, start, end) or _is_routing_number(text, start, digits)
+        is_exempt = _is_part_of_code(text, start, end)
+        is_exempt = is_exempt or (is_unbroken and _is_routing_number(text, start, digits))
         if label == "tax_id" or ((is_unbroken or lengths == [2, 7]) and not is_exempt):
             yield _create_mask(text, groups, "tax_id", digits)
     elif len(digits) in CARD_LENGTHS:
@@ -160,57 +188,109 @@ def _match_run(text: str, groups: list[DigitGroup], label: str | None) -> Iterat
 
 def _match_chain(text: str, chain: list[Number], stream: list[DigitGroup]) -> Iterator[Mask]:
     """Yield the values among any consecutive groups. `stream` also has the repeated groups."""
-    label, groups = chain[0].label, [group for number in chain for group in number.groups]
+    groups = [group for number in chain for group in number.groups]
+    all_digits = join_digits(groups)
+    offsets = accumulate([len(group.digits) for group in groups], initial=0)
+    indexes = {offset: index for index, offset in enumerate(offsets)}
     # Among the groups of a list of numbers, two pass a card's checks by chance.
-    is_list = label == "public" or sum([len(group.digits) >= 7 for group in groups]) > 2
-    is_list |= label != "card" and all(map(_is_table, chain))
-    all_digits, all_lengths = join_digits(groups), [len(group.digits) for group in groups]
-    indexes = {offset: index for index, offset in enumerate(accumulate(all_lengths, initial=0))}
+    is_list = chain[0].label == "public" or sum([len(group.digits) >= 7 for group in groups]) > 2
+    is_list |= chain[0].label != "card" and all(map(_is_table, chain))
     card_end = 0
-    for offset, index in indexes.items():
+    for offset, first in indexes.items():
         for length in _VALUE_LENGTHS:
-            if not (end_index := indexes.get(offset + length)):
+            if not (stop := indexes.get(offset + length)):
                 continue
-            digits, lengths = all_digits[offset : offset + length], all_lengths[index:end_index]
-            first, last = groups[index], groups[end_index - 1]
+            digits = all_digits[offset : offset + length]
             rule: MaskRule = "tax_id" if length == TAX_ID_LENGTH else "card"
             if rule == "card":
-                is_plausible = not is_list or len(lengths) == 1 or lengths in _CARD_LAYOUTS
-                is_value = is_plausible and is_issued_card(digits)
-                if is_value and label != "card":
-                    is_value = not (
-                        _joins_list_items(text, groups, index, end_index)
-                        or _joins_unrelated_numbers(text, groups[index:end_index])
-                    )
-            elif index == 0 and label in ("tax_id", "public"):
-                is_value = label == "tax_id" or (len(lengths) == 3 and _is_ssn(text, groups))
-            elif lengths in _SSN_LAYOUTS and first.start >= card_end:
-                is_value = not _has_prose(text, groups[index:end_index]) and (
-                    len(lengths) == 3
-                    or (len(groups) == 2 and not _ZIP_CODE.match(text, first.start))
+                is_value = is_issued_card(digits) and _is_card(
+                    text, chain[0], groups, first, stop, is_list
                 )
             else:
-                is_value = len(lengths) == len(groups) == TAX_ID_LENGTH
+                is_value = groups[first].start >= card_end and _is_tax_id(
+                    text, chain[0], groups, first, stop
+                )
             if is_value:
-                span = slice(bisect_right(stream, first) - 1, bisect_right(stream, last))
+                last = groups[stop - 1]
+                span = slice(bisect_right(stream, groups[first]) - 1, bisect_right(stream, last))
                 yield _create_mask(text, stream[span], rule, digits)
                 card_end = last.end if rule == "card" else card_end
 
 
-def _is_ssn(text: str, groups: list[DigitGroup]) -> bool:
-    """Return whether `groups` start with an SSN's own layout, which no harmless label exempts."""
-    return _SSN.match(text, groups[0].start) is not None
-
-
-def _joins_unrelated_numbers(text: str, groups: list[DigitGroup]) -> bool:
-    """Return whether prose separates `groups`, and they pass a card's checks only by chance."""
-    lengths = [len(group.digits) for group in groups]
-    if len(set(lengths)) == 1 or lengths in _CARD_LAYOUTS:
+def _is_card(
+    text: str, head: Number, groups: list[DigitGroup], first: int, stop: int, is_list: bool
+) -> bool:
+    """Return whether `groups[first:stop]`, in the chain of `head`, are a card beyond chance."""
+    own_groups = groups[first:stop]
+    lengths, gaps = [len(group.digits) for group in own_groups], _list_gaps(text, own_groups)
+    is_labelled = head.label == "card" and head.is_certain and first == 0
+    if len(lengths) == 1 or is_labelled:
+        return True
+    if (is_list and lengths not in _CARD_LAYOUTS) or _joins_list_items(text, groups, first, stop):
         return False
-    gap_count = sum(_has_prose(text, list(pair)) for pair in pairwise(groups))
-    if any(_OTHER_IDENTIFIER.match(text, group.start) for group in groups):
-        return gap_count > 0
-    return len(groups) > 4 and gap_count > MAX_INTERRUPTIONS
+    if _extends_complete_value(text, groups, first, stop):
+        return False
+    if not any(gaps):
+        return True
+    if _divides_number(text, groups, first) or _divides_number(text, groups, stop):
+        return False
+    if lengths in _CARD_LAYOUTS or Gap.SENTENCE in gaps:
+        return lengths in _CARD_LAYOUTS
+    has_other_identifier = any(_OTHER_IDENTIFIER.match(text, group.start) for group in own_groups)
+    is_scattered = has_other_identifier or sum(map(bool, gaps)) > MAX_INTERRUPTIONS
+    return len(set(lengths)) == 1 or not is_scattered
+
+
+def _extends_complete_value(text: str, groups: list[DigitGroup], first: int, stop: int) -> bool:
+    """Return whether words divide `groups[first:stop]`, and one side is in a value by itself."""
+    while first > max(0, stop - MAX_CARD_LENGTH) and _divides_number(text, groups, first):
+        first -= 1
+    numbers = [[groups[first]]]
+    for previous, group in pairwise(groups[first:stop]):
+        if _WORD_OR_DATE.search(text, previous.end, group.start):
+            numbers.append([])
+        numbers[-1].append(group)
+    return len(numbers) > 1 and any(
+        [len(group.digits) for group in number] in ([3, 2, 4], [2, 7])
+        or len(number[0].digits) in (TAX_ID_LENGTH, *CARD_LENGTHS)
+        or is_issued_card(join_digits(number))
+        for number in numbers
+    )
+
+
+def _is_tax_id(text: str, head: Number, groups: list[DigitGroup], first: int, stop: int) -> bool:
+    """Return whether the nine digits of `groups[first:stop]`, in the chain of `head`, are one."""
+    own_groups, start = groups[first:stop], groups[first].start
+    lengths = [len(group.digits) for group in own_groups]
+    if first == 0 and head.label == "public":  # An SSN's own layout beats a harmless label.
+        return len(lengths) == 3 and _SSN.match(text, start) is not None
+    if first == 0 and head.label == "tax_id":
+        gap = max(_list_gaps(text, own_groups), default=Gap.PAUSE)
+        is_whole = gap != Gap.SENTENCE and not _divides_number(text, groups, stop)
+        is_whole &= not gap or lengths[-1] > 1 or max(lengths) == 1  # Not "on 2 days".
+        is_evident = head.is_certain or is_whole or lengths in _SSN_LAYOUTS
+        return is_evident and (not gap or max(lengths) <= MAX_CARD_GROUP_DIGITS)
+    if lengths not in _SSN_LAYOUTS:
+        return len(lengths) == TAX_ID_LENGTH and _is_whole_dictation(text, groups, first, stop)
+    is_alone = len(groups) == 2 and not _ZIP_CODE.match(text, start)
+    return (len(lengths) == 3 or is_alone) and not any(_list_gaps(text, own_groups))
+
+
+def _is_whole_dictation(text: str, groups: list[DigitGroup], first: int, stop: int) -> bool:
+    """Return whether `groups[first:stop]` are a whole chain, and more than scattered counts."""
+    if stop - first < len(groups):
+        return False
+    is_uniform = len({text[group.start].isalpha() for group in groups}) == 1
+    return sum(map(bool, _list_gaps(text, groups))) <= MAX_INTERRUPTIONS * is_uniform
+
+
+def _divides_number(text: str, groups: list[DigitGroup], index: int) -> bool:
+    """Return whether group `index` and the one before it are written as one number."""
+    if not 0 < index < len(groups):
+        return False
+    left, right = groups[index - 1 : index + 1]
+    is_count = len(right.digits) <= 2 < len(left.digits)  # "6467 3 times"
+    return text[left.end : right.start] in (" ", "-") and not is_count
 
 
 def _is_table(number: Number) -> bool:
@@ -245,26 +325,35 @@ def _match_misheard_value(text: str, chain: list[Number]) -> Iterator[Mask]:
         return
     rule: MaskRule = "card" if chain[0].label == "card" else "tax_id"
     groups = [group for number in chain for group in number.groups][: 2 * CARD_LENGTHS.stop]
-    lengths = [len(join_digits(number.groups)) for number in chain]
+    gaps = list(takewhile(lambda gap: gap != Gap.SENTENCE, _list_gaps(text, groups)))
+    groups = groups[: len(gaps) + 1]
     min_length = CARD_LENGTHS.start if rule == "card" else TAX_ID_LENGTH
     is_dictated = max([len(group.digits) for group in groups]) <= MAX_CARD_GROUP_DIGITS
-    is_connected = chain[0].is_certain or not _has_prose(text, groups)
-    if is_dictated and is_connected and lengths[0] >= 3 and sum(lengths) >= min_length:
+    is_connected = chain[0].is_certain
+    is_connected |= _TURN.search(text, max(0, groups[0].start - 16), groups[-1].end) is not None
+    is_long = len(join_digits(chain[0].groups)) >= 3 and len(join_digits(groups)) >= min_length
+    if is_dictated and is_connected and is_long:
         yield _create_mask(text, groups, rule, "")
 
 
-def _match_related_digits(text: str, mask: Mask, stream: list[DigitGroup]) -> Iterator[Mask]:
+def _match_related_digits(text: str, mask: Mask, chain: list[Number]) -> Iterator[Mask]:
     """Yield a card's authentication data, and nearby repetitions of the hidden digits."""
     hidden = mask.value
     if mask.rule == "card":
         hidden = hidden[:-VISIBLE_CARD_DIGITS]
         if match := _CARD_SUFFIX.match(text, mask.end):
             yield Mask(*match.span(match.lastindex or 0), "secret")
-    index = bisect_right(stream, (mask.start,))
-    for group in stream[max(0, index - CARD_LENGTHS.stop) : index + 2 * CARD_LENGTHS.stop]:
-        is_outside = not mask.start <= group.start < mask.end
-        if is_outside and len(group.digits) >= MIN_REPEATED_DIGITS and group.digits in hidden:
-            yield _create_mask(text, [group], mask.rule, "")
+    index = bisect_right(chain, mask.start, key=lambda number: number.groups[0].start)
+    for _, _, groups in chain[max(0, index - MAX_NEARBY_NUMBERS) : index + MAX_NEARBY_NUMBERS]:
+        if len(groups) > 2 * CARD_LENGTHS.stop:
+            continue
+        outside = [group for group in groups if not mask.start <= group.start < mask.end]
+        for repeated in [[group] for group in outside] if outside != groups else [groups]:
+            digits = join_digits(repeated)
+            is_address = _STREET_NAME.match(text, repeated[-1].end)
+            is_hidden = 0 <= mask.value.find(digits) < len(hidden)
+            if len(digits) >= MIN_REPEATED_DIGITS and is_hidden and not is_address:
+                yield _create_mask(text, repeated, mask.rule, "")
 
 
 def _is_part_of_code(text: str, start: int, end: int) -> bool:

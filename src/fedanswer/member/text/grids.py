@@ -26,6 +26,7 @@ customer date description detail details document email field first full holder 
 location mail e member memo middle name no note notes number of online originator party payee payer
 question reason recipient ref reference role s security sender source state status subject summary
 surname suspect text time title type user username value victim zip
+applicant driver drivers expires expiry mother mothers opened product total
 confidential do not privileged restricted sar"""
 _PHRASES = read_phrases("labels.toml")
 _KNOWN_WORDS = frozenset(_HEADING_WORDS.split()).union(

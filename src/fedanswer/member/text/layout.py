@@ -12,9 +12,18 @@ PADDING = 32  # The zero bytes on each side of the text. No rule looks further p
 IDENTIFIER, ACCOUNT, ROUTING_NUMBER, PHONE, BIRTH_DATE, LAST_FOUR = range(6)
 DATE, AMOUNT, EMAIL, URL, IP, HANDLE, ADDRESS = range(6, 13)
 MIN_AMOUNT_DIGITS, MAX_AMOUNT_DIGITS = 3, 7  # Of a bare number that may be an amount.
+TAX_ID_LENGTH = 9
+MIN_CARD_LENGTH, MAX_CARD_LENGTH = 13, 19
+
+# What a part of a query is charged for.
+NO_LOOKUP = 0
+# It can reach a value that is masked only for its shape. Without budget, it searches the rest.
+OPTIONAL_LOOKUP = 1
+REQUIRED_LOOKUP = 2  # It asks for a masked value. Without budget, its query is refused.
 
 # The kinds of hints: rare spans that a reader in Python decides.
 ADDRESS_HINT, SPELLING_HINT, PATH_HINT, IPV6_HINT, DOCUMENT_HINT = range(5)
+PERIOD_HINT = 5  # It ends a sentence without a space, so no value includes it.
 
 # A dictionary entry's flags. The low bits are the kinds of labels.toml, in this order.
 LABEL_KINDS = (

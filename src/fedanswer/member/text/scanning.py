@@ -18,7 +18,7 @@ from fedanswer.member.native.structs import Struct
 from fedanswer.member.text import layout
 from fedanswer.member.text.dictionary import build_dictionary
 from fedanswer.member.text.layout import PADDING, ROWS_PER_CHARACTER, Workspace
-from fedanswer.member.text.scanner.entry_points import scan_document, scan_part
+from fedanswer.member.text.scanner.entry_points import classify_part, scan_document, scan_part
 from fedanswer.member.text.scanner.parts import PART_KINDS
 
 _DIRECTORY = Path(__file__).parent
@@ -27,11 +27,8 @@ _DICTIONARY_SOURCES = [
     for name in ("dictionary.py", "labels.toml", "layout.py", "lexicon.py", "scanner/words.py")
 ]
 SCANNER = NativeLibrary(
-    [scan_document, scan_part],
-    [
-        *_DIRECTORY.glob("scanner/*.py"),
-        *(_DIRECTORY / "layout.py", _DIRECTORY / "lookups.py", Path(query.__file__)),
-    ],
+    [scan_document, scan_part, classify_part],
+    [*_DIRECTORY.glob("scanner/*.py"), _DIRECTORY / "layout.py", Path(query.__file__)],
 )
 
 _RETAINED_CAPACITY = 1 << 15  # A longer text has memory of its own, which is then released.
@@ -187,3 +184,10 @@ def find_part_terms(kind: query.PartKind, text: str, lookup: int) -> tuple[int, 
     status = memory.run_scanner(scan_part, text)
     value = workspace.values[workspace.value_count - 1]
     return status, [workspace.terms[row].value for row in range(value.term_start, value.term_end)]
+
+
+def classify_part_text(kind: query.PartKind, text: str) -> int:
+    """Return the result of `classify_part`."""
+    memory = _reserve_memory(len(text))
+    memory.workspace.part_kind = PART_KINDS[kind]
+    return memory.run_scanner(classify_part, text)

@@ -7,6 +7,7 @@ values, and a document is indexed under both.
 
 import ipaddress
 from collections.abc import Iterator, Sequence
+from itertools import pairwise
 from typing import Literal, get_args
 
 import msgspec
@@ -104,11 +105,13 @@ def read_hints(scan: Scan, is_strict: bool, url_depth: int = 0) -> Iterator[Valu
 
     `url_depth` counts the URLs around the text.
     """
-    spelled_offsets = []
+    spelled_offsets, period_offsets = [], [-1]
     address_end = 0
     for kind, start, end in unpack_rows(layout.Hint, scan.hints):
         if kind == layout.SPELLING_HINT:
             spelled_offsets.append(start)
+        elif kind == layout.PERIOD_HINT:
+            period_offsets.append(start)
         elif kind == layout.PATH_HINT:
             yield _read_url(scan.text, start, end, url_depth)
         elif kind == layout.IPV6_HINT:
@@ -123,7 +126,9 @@ def read_hints(scan: Scan, is_strict: bool, url_depth: int = 0) -> Iterator[Valu
                 terms = list(map(hash_key, address.list_keys()))
                 yield Value(address.start, address.end, "address", [address.street], terms)
     if spelled_offsets and url_depth == 0:
-        yield from _read_spelled_addresses(scan.text, spelled_offsets, is_strict)
+        sentences = pairwise([*period_offsets, len(scan.text)])
+        text = ",".join([scan.text[period + 1 : end] for period, end in sentences])
+        yield from _read_spelled_addresses(text, spelled_offsets, is_strict)
 
 
 def _read_nested_values(text: str, url_depth: int) -> list[Value]:

@@ -13,7 +13,8 @@ from fedanswer.member.index.kernels.intrinsics import cast_address, intrinsic, t
 from fedanswer.member.index.kernels.layout import Array
 from fedanswer.member.native.structs import get_row_type
 from fedanswer.member.text.layout import PADDING, ROWS_PER_CHARACTER, ValueRow, Workspace
-from fedanswer.member.text.scanner.entry_points import scan_part
+from fedanswer.member.text.scanner import entry_points
+from fedanswer.member.text.scanner.lookups import SHAPED_PART_KINDS
 from fedanswer.member.text.scanner.parts import COMPLETE
 from fedanswer.member.text.scanning import SCANNER, load_dictionary
 
@@ -62,9 +63,32 @@ def _allocate_workspace(_: Any) -> Any:
     return types.CPointer(types.int64)(), generate
 
 
-_scan_part = types.ExternalFunction(
-    f"{scan_part.__module__}.{scan_part.__name__}", types.int64(types.CPointer(types.int64))
+_scan_part, _classify_part = (
+    types.ExternalFunction(
+        f"{entry_points.__name__}.{name}", types.int64(types.CPointer(types.int64))
+    )
+    for name in ("scan_part", "classify_part")
 )
+
+
+@subroutine
+def _copy_part(fields: Array, kind: int, text: Array, size: int) -> bool:
+    """Write a part to the workspace `fields`. Return False if it is too long, or is not ASCII."""
+    copy, all_bits = cast_address(fields[_TEXT], np.uint8), 0
+    fields[_LENGTH], fields[_PART_KIND] = size, kind
+    for index in range(min(size, MAX_PART_BYTES)):
+        copy[index] = text[index]
+        all_bits |= text[index]
+    return size <= MAX_PART_BYTES and all_bits < 0x80
+
+
+@subroutine
+def classify_part(kind: int, text: Array, size: int) -> int:
+    """Return the `classify_lookup` of a part, or NEEDS_PYTHON. `kind` is an index in PartKind."""
+    fields = _allocate_workspace()
+    if not _copy_part(fields, kind, text, size) and SHAPED_PART_KINDS >> kind & 1:
+        return NEEDS_PYTHON
+    return int(_classify_part(fields))
 
 
 @subroutine
@@ -87,13 +111,10 @@ def write_part_terms(kind: int, text: Array, size: int, lookup: int, terms: Arra
     `kind` is an index in PartKind, and `lookup` is the `classify_lookup` that was charged, or else
     NO_LOOKUP. Return NEEDS_PYTHON if only `text.parts` can read the `size` bytes at `text`.
     """
-    if size > MAX_PART_BYTES or not _is_normalized(text, size):
-        return NEEDS_PYTHON
     fields = _allocate_workspace()
-    fields[_LENGTH], fields[_PART_KIND], fields[_LOOKUP] = size, kind, lookup
-    copy = cast_address(fields[_TEXT], np.uint8)
-    for index in range(size):
-        copy[index] = text[index]
+    fields[_LOOKUP] = lookup
+    if not (_copy_part(fields, kind, text, size) and _is_normalized(text, size)):
+        return NEEDS_PYTHON
     if _scan_part(fields) != COMPLETE:
         return NEEDS_PYTHON
     values, found = cast_address(fields[_VALUES], np.int64), cast_address(fields[_TERMS], np.int64)

@@ -4,17 +4,30 @@ Groups that only punctuation separates form a *number*. Numbers that only a shor
 separates form a *chain*, and a card or tax ID may span a chain. Masking decides from the chains.
 """
 
+from fedanswer.member.native.structs import Buffer
 from fedanswer.member.text import layout
-from fedanswer.member.text.layout import REFERENCE_LABEL, Group, Link, Workspace
+from fedanswer.member.text.layout import (
+    MIN_CARD_LENGTH,
+    REFERENCE_LABEL,
+    TAX_ID_LENGTH,
+    Group,
+    Link,
+    Workspace,
+)
 from fedanswer.member.text.scanner import clauses
-from fedanswer.member.text.scanner.characters import has_letter, has_literal, is_digit, skip_any
+from fedanswer.member.text.scanner.characters import (
+    count_digits,
+    has_letter,
+    has_literal,
+    is_digit,
+    skip_any,
+)
 from fedanswer.member.text.scanner.dictation import is_number_word, read_digit_group
 from fedanswer.member.text.scanner.words import match_word
 
 MAX_INTERRUPTION_LENGTH = 120
 _MAX_DICTATION_GAP = len(", uh, double ")
 _MAX_SPOKEN_GAP = len(", ")
-_TAX_ID_LENGTH, _MIN_CARD_LENGTH = 9, 13
 _GROUP_STARTERS = layout.NUMBER_WORD | layout.REPETITION
 
 
@@ -128,12 +141,17 @@ def _continues_chain(scan: Workspace, head: Link, previous: Link, link: Link, en
         if is_listed and link.label == 0:
             link.label = REFERENCE_LABEL
         return False
-    if link.label != 0 and (link.label != head.label or _count_digits(link) >= _TAX_ID_LENGTH):
+    if link.label != 0 and (link.label != head.label or _count_digits(link) >= TAX_ID_LENGTH):
         return False
     is_alike = _count_digits(link) == _count_digits(previous)
     if previous.label == layout.PIN_LABEL and is_listed and is_alike:
         link.label = layout.PIN_LABEL  # "PIN changed from 7316 to 5530"
     return not clauses.starts_field(scan.text, end, link.start, b";|")
+
+
+def _is_punctuation(text: Buffer, start: int, end: int) -> bool:
+    """Return whether the gap between two groups has no word, date or amount, only "%20"."""
+    return not has_letter(text, start, end) and count_digits(text, start, end) <= len(b"20")
 
 
 def _build_chains(scan: Workspace, boundary: int) -> None:
@@ -144,7 +162,7 @@ def _build_chains(scan: Workspace, boundary: int) -> None:
         if boundary == layout.NEW_AMBIGUOUS_CHAIN or not group.is_ambiguous:
             end = links[scan.link_count - 1].end if scan.link_count > start else -1
             is_near = end >= 0 and group.start - end <= MAX_INTERRUPTION_LENGTH
-            is_joined = is_near and not has_letter(scan.text, end, group.start)
+            is_joined = is_near and _is_punctuation(scan.text, end, group.start)
             _add_link(scan, group, layout.SAME_NUMBER if is_joined else layout.NEW_NUMBER)
     first = head = previous = start
     while first < scan.link_count:
@@ -172,14 +190,14 @@ def _may_hold_value(scan: Workspace, first: int, stop: int) -> bool:
     for index in range(first, stop):
         link = scan.links[index]
         total, window_size = total + _count_digits(link), window_size + _count_digits(link)
-        while window_size > _TAX_ID_LENGTH:
+        while window_size > TAX_ID_LENGTH:
             window_size -= _count_digits(scan.links[window_start])
             window_start += 1
-        if window_size == _TAX_ID_LENGTH or link.label & (
+        if window_size == TAX_ID_LENGTH or link.label & (
             clauses.SECRET_LABELS | layout.TAX_ID_LABEL
         ):
             return True
-    return total >= _MIN_CARD_LENGTH or (total > _TAX_ID_LENGTH and stop - first > 3)
+    return total >= MIN_CARD_LENGTH or (total > TAX_ID_LENGTH and stop - first > 3)
 
 
 def find_chains(scan: Workspace) -> None:

@@ -54,8 +54,10 @@ def fits_label(kinds: int, digit_count: int) -> bool:
     if kinds & SECRET_LABELS:
         return 3 <= digit_count <= (8 if kinds & PIN_LABEL else 6)
     if kinds & TAX_ID_LABEL:
-        return digit_count == 9
-    return kinds & CARD_LABEL != 0 and 13 <= digit_count <= 19
+        return digit_count == layout.TAX_ID_LENGTH
+    return (
+        kinds & CARD_LABEL != 0 and layout.MIN_CARD_LENGTH <= digit_count <= layout.MAX_CARD_LENGTH
+    )
 
 
 def _match_heading(text: Buffer, start: int) -> int:
@@ -86,7 +88,9 @@ def _is_sentence_end(text: Buffer, index: int) -> bool:
     if is_lower(text[index - 1]) and is_lower(text[index - 2]) and is_lower(text[index - 3]):
         return not has_literal(text, index - 4, b"acct")
     is_word = is_alphanumeric(text[index - 2]) and is_alphanumeric(text[index - 3])
-    return is_word and not is_lower(text[index - 1]) and is_upper(text[index + 2])
+    return is_word and (
+        is_digit(text[index - 1]) or is_upper(text[index + 2]) or text[index + 1] in b"\n"
+    )
 
 
 def _is_reply(scan: Workspace, line_end: int, start: int) -> bool:
@@ -213,7 +217,9 @@ def _reaches_number(scan: Workspace, label: Label, start: int, previous_end: int
     if not is_first and label.is_used and _has_word(scan, label.end, start, layout.CONJUNCTION):
         return False
     if _is_introduced(scan, start, layout.COPULA):
-        return not label.is_used or not starts_field(scan.text, previous_end, start, b" ")
+        is_field = has_any(scan.text, max(previous_end, start - 3), start, b":")
+        is_first_field = not label.is_used and not has_any(scan.text, label.end, start - 3, b":")
+        return is_first_field or not is_field
     if label.kinds & CODE_LABEL or label.is_used or _is_year(scan.text, start):
         return False
     if _has_word(scan, label.end, start, layout.CONJUNCTION):

@@ -184,7 +184,6 @@ def read_compact_birth_date(scan: Workspace, start: int, is_approximate: bool) -
     add_key(scan, b"date:", value.reading_start, value.reading_end)
     if not is_approximate:  # "Born circa 1968" conflicts with no date.
         value.number = 10_000 * number
-        add_key(scan, b"marker:birth_date", 0, 0)
     return end
 
 
@@ -200,8 +199,6 @@ def _add_date(scan: Workspace, kind: int, start: int, end: int, date: int, other
     if other_date:
         _add_reading(scan, kind, other_date)
     value.reading_end = scan.reading_size
-    if kind == layout.BIRTH_DATE:
-        add_key(scan, b"marker:birth_date", 0, 0)
     return end
 
 

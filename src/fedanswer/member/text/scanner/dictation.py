@@ -6,7 +6,6 @@ from fedanswer.member.text.scanner.characters import (
     ZERO,
     count_digits,
     equals_literal,
-    has_any,
     has_literal,
     is_letter,
     is_upper,
@@ -168,13 +167,14 @@ def _read_dictation(scan: Workspace, first: int) -> int:
             break
         stop, last_offset, item_count = following, item_offset, item_count + 1
     start, end, code_end = words[first].start, words[stop - 1].end, scan.reading_size
-    if code_end - offset > MAX_GROUP_LENGTH and count_digits(scan.readings, offset, code_end):
+    is_long = item_count > 1 and code_end - offset > MAX_GROUP_LENGTH
+    if is_long and count_digits(scan.readings, offset, code_end):
         is_certain = _is_spoken(scan, first, stop)
-        if is_certain or (item_count >= 3 and has_any(scan.text, start, end, b",.")):
+        if is_certain or (item_count >= 3 and _has_pause(scan, start, end)):
             value = add_value(scan, layout.IDENTIFIER, start, end, offset)
             value.is_tentative = not is_certain
             add_code_keys(scan, offset, code_end, False)
-            if code_end - offset > 8 and item_count > 1:
+            if code_end - offset > 8:
                 # The first or last word may be prose: "oh, four one five ... one of them".
                 add_code_keys(scan, second_offset, code_end, False)
                 add_code_keys(scan, offset, last_offset, False)
@@ -188,21 +188,24 @@ def _read_dictation(scan: Workspace, first: int) -> int:
     return stop
 
 
+def _has_pause(scan: Workspace, start: int, end: int) -> bool:
+    while start < end and not (scan.text[start] in b"," or has_literal(scan.text, start, b"...")):
+        start += 1
+    return start < end
+
+
 def _is_spoken(scan: Workspace, first: int, stop: int) -> bool:
     """Return whether the words are surely one number, unlike "1042, 1043" and "19, 1987"."""
     words, long_word_count, has_digit, has_inner_letter = scan.words, 0, False, False
+    start, end = words[first].start, words[stop - 1].end
     for index in range(first, stop):
         if words[index].flags & layout.DIGITS:
-            if has_inner_letter and (
-                long_word_count
-                or has_any(scan.text, words[first].start, words[stop - 1].end, b",.")
-            ):
+            if has_inner_letter and (long_word_count or _has_pause(scan, start, end)):
                 return True
             has_digit = True
         else:
             has_inner_letter = has_digit
             long_word_count += words[index].end - words[index].start > 1
-    start, end = words[first].start, words[stop - 1].end
     is_phone = stop - first == 3 and end - start == 14 and has_literal(scan.text, start + 3, b", ")
     return long_word_count > 1 or (is_phone and has_literal(scan.text, start + 8, b", "))
 

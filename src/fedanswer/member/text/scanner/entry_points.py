@@ -8,6 +8,12 @@ from fedanswer.member.text.scanner.dictation import read_dictations
 from fedanswer.member.text.scanner.formats import mark_formats
 from fedanswer.member.text.scanner.hints import find_hints
 from fedanswer.member.text.scanner.internet import starts_unspaced_sentence
+from fedanswer.member.text.scanner.lookups import (
+    MASKED_PART_KINDS,
+    SHAPED_PART_KINDS,
+    classify_shape,
+)
+from fedanswer.member.text.scanner.output import add_hint
 from fedanswer.member.text.scanner.parts import add_part_terms
 from fedanswer.member.text.scanner.words import find_labels, split_words
 from fedanswer.member.text.scanner.written import read_written_values
@@ -27,7 +33,8 @@ def _read_written_text(scan: Workspace) -> None:
     for index in range(scan.word_count):
         start = scan.words[index].start
         if text[start - 1] in b"." and starts_unspaced_sentence(scan, start):
-            text[start - 1] = _COMMA  # So that no value includes it.
+            text[start - 1] = _COMMA
+            add_hint(scan, layout.PERIOD_HINT, start - 1, start)
     find_labels(scan)
     read_written_values(scan)
     find_hints(scan)
@@ -50,6 +57,17 @@ def scan_part(scan: Workspace) -> int:
     read_dictations(scan)
     status = add_part_terms(scan)
     for index in range(scan.hint_count):
-        if scan.hints[index].kind != layout.DOCUMENT_HINT:
+        if scan.hints[index].kind < layout.DOCUMENT_HINT:
             status |= HAS_HINTS
     return status
+
+
+def classify_part(scan: Workspace) -> int:
+    """Return the lookup that a part of `scan.part_kind` must be charged to reach masked values."""
+    if not SHAPED_PART_KINDS >> scan.part_kind & 1:
+        return (
+            layout.REQUIRED_LOOKUP if MASKED_PART_KINDS >> scan.part_kind & 1 else layout.NO_LOOKUP
+        )
+    _read_written_text(scan)
+    read_dictations(scan)
+    return classify_shape(scan)

@@ -13,9 +13,11 @@ from fedanswer.member.text.scanner.characters import (
     has_any,
     has_letter,
     has_literal,
+    is_digit,
     is_hexadecimal,
     is_letter,
     is_lower,
+    is_upper,
     is_word_character,
     match_digits,
     match_field,
@@ -28,7 +30,7 @@ from fedanswer.member.text.scanner.words import match_word
 
 _MAX_CODE_LENGTH = 130
 _MIN_HEXADECIMAL_LENGTH = 12
-_IBAN_LENGTHS = 15, 34
+_MIN_IBAN_LENGTH, _MAX_IBAN_LENGTH = 15, 34
 
 
 def find_word(scan: Workspace, offset: int) -> int:
@@ -87,16 +89,31 @@ def _classify_value(scan: Workspace, value: ValueRow) -> int:
         return _classify_amount(text, start, end)
     if value.kind == layout.DATE or value.kind == layout.BIRTH_DATE:
         return _classify_date(text, start, end)
-    if value.kind == layout.IP or (text[start] in b"+" and 8 <= length <= 14):
-        return AMBIGUOUS_FORMAT
-    is_iban = (
-        value.kind <= layout.PHONE
-        and _IBAN_LENGTHS[0] <= length <= _IBAN_LENGTHS[1]
-        and skip_letters(text, start) == start + 2
-        and count_digits(text, start + 2, start + 4) == 2
-        and not match_word(scan, start, layout.ANY_LABEL | layout.LABEL_LINK)  # "cc4539..."
-    )
-    return OTHER_FORMAT if is_iban else 0
+    is_phone = text[start] in b"+" and 8 <= length <= 14
+    return AMBIGUOUS_FORMAT if is_phone or value.kind == layout.IP else 0
+
+
+def _match_iban(scan: Workspace, start: int) -> int:
+    """Match the rest of an IBAN whose check digits are at `start`."""
+    text, end, length = scan.text, start + 2, 4
+    if skip_letters(text, start - 2) != start or is_word_character(text[start - 3]):
+        return 0
+    if not is_digit(text[start + 1]) or match_word(
+        scan, start - 2, layout.ANY_LABEL | layout.LABEL_LINK
+    ):
+        return 0  # "cc4539..."
+    while length < _MAX_IBAN_LENGTH:
+        first = last = skip_any(text, end, b"- ", 1)
+        while last < first + 4 and (
+            is_digit(text[last]) or is_upper(text[last]) or (length == 4 and is_lower(text[last]))
+        ):
+            last += 1
+        if last == first or (last < first + 4 and is_word_character(text[last])):
+            break
+        end, length = last, length + last - first
+        if last < first + 4:
+            break
+    return end if length >= _MIN_IBAN_LENGTH and not is_word_character(text[end]) else 0
 
 
 def _match_phone(text: Buffer, start: int) -> int:
@@ -144,14 +161,14 @@ def _mark_digits(scan: Workspace, index: int) -> None:
     """Flag the formats that start at word `index` and are not values of their own kind."""
     text, word = scan.text, scan.words[index]
     start, end = word.start, word.end
-    phone_end = _match_phone(text, start)
+    format_end = _match_phone(text, start) or _match_iban(scan, start)
     day_end = match_field(text, end, b"/", 1, 2) if end - start <= 2 else 0
     is_speaker = end == start + 1 and has_literal(text, end, b": ")
     is_speaker = is_speaker and text[start - 1] in b" _" and is_lower(text[start - 2])
     following = scan.words[index + 1]
     is_day = end - start <= 2 and following.flags & layout.MONTH != 0 and following.start == end + 1
-    if phone_end:
-        _mark_words(scan, start, phone_end, OTHER_FORMAT)
+    if format_end:
+        _mark_words(scan, start, format_end, OTHER_FORMAT)
     elif day_end and not (follows_digit(text, start, b"/") or precedes_digit(text, day_end, b"/")):
         _mark_words(scan, start, day_end, AMBIGUOUS_FORMAT)
     elif has_literal(text, end, b"[.]") or has_literal(text, start - 3, b"[.]"):

@@ -4,8 +4,13 @@ from typing import get_args
 
 from fedanswer.common.protocol.query import PartKind
 from fedanswer.member.text import layout
-from fedanswer.member.text.layout import ValueRow, Workspace
-from fedanswer.member.text.lookups import NO_LOOKUP, REQUIRED_LOOKUP, TAX_ID_LENGTH
+from fedanswer.member.text.layout import (
+    NO_LOOKUP,
+    REQUIRED_LOOKUP,
+    TAX_ID_LENGTH,
+    ValueRow,
+    Workspace,
+)
 from fedanswer.member.text.scanner import codes
 from fedanswer.member.text.scanner.characters import (
     count_digits,
@@ -104,8 +109,7 @@ def _add_identifier_terms(scan: Workspace, value: ValueRow, whole: ValueRow) -> 
     elif value.kind == layout.AMOUNT and scan.part_kind == _IDENTIFIER:
         _copy_terms(scan, value.term_start, value.term_start + 1)
     else:
-        has_marker = value.kind == layout.BIRTH_DATE and value.number > 0
-        _copy_terms(scan, value.term_start, value.term_end - has_marker)
+        _copy_terms(scan, value.term_start, value.term_end)
     return NEEDS_SPELLING_CHECK if is_compound else COMPLETE
 
 

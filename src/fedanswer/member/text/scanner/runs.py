@@ -202,7 +202,6 @@ def _add_code_value(scan: Workspace, first: Token, last: Token) -> None:
     add_code_keys(scan, start, end, has_plus)
     if kind == layout.ROUTING_NUMBER and value.number >= 0 and 8 <= end - start <= 9:
         value.kind = kind
-        add_key(scan, b"marker:routing_number", 0, 0)
         return
     if has_plus:
         value.kind = layout.PHONE

@@ -1,0 +1,124 @@
+"""Decides from its kind and shape whether a part can reach a masked value."""
+
+from fedanswer.common.protocol.query import MASKED_KINDS
+from fedanswer.member.native.structs import Buffer
+from fedanswer.member.text import layout
+from fedanswer.member.text.layout import (
+    MAX_CARD_LENGTH,
+    MIN_CARD_LENGTH,
+    NO_LOOKUP,
+    OPTIONAL_LOOKUP,
+    REQUIRED_LOOKUP,
+    TAX_ID_LENGTH,
+    Workspace,
+)
+from fedanswer.member.text.scanner.characters import (
+    has_any,
+    has_literal,
+    is_alphanumeric,
+    is_digit,
+    is_letter,
+    is_number,
+)
+from fedanswer.member.text.scanner.codes import append_international, skip_zeros
+from fedanswer.member.text.scanner.output import append_code
+from fedanswer.member.text.scanner.parts import PART_KINDS
+
+_IDENTIFIER, _PHONE = PART_KINDS["identifier"], PART_KINDS["phone"]
+MASKED_PART_KINDS = sum(1 << PART_KINDS[kind] for kind in MASKED_KINDS)
+SHAPED_PART_KINDS = 1 << _IDENTIFIER | 1 << _PHONE | 1 << PART_KINDS["account"]
+
+# In a shape, "9" is a digit, "a" a letter and "x" either. A space ends each shape.
+_CODE_SHAPES = (
+    b"".join(b"a" + b"9" * count + b" " for count in range(7, 15))  # Passports and licenses.
+    + b"aa9999999 aa999999a aaaaa9999a "  # Passports, British NINO and Indian PAN.
+    + b"aaaa999999axx aaaa9999999ax aaaa99999999a "  # Mexican RFC.
+    + b"aaaaaa99a99a999a 9ax9ax9aa99 "  # Italian fiscal code and US Medicare number.
+)
+_PRINTED_SHAPES = b"999.999.999-99 99.999.999-99 99.999.999/9999-99 "  # Brazilian CPF and CNPJ.
+
+
+def _has_shape(text: Buffer, start: int, end: int, shapes: bytes) -> bool:
+    position = start
+    for index in range(len(shapes)):
+        symbol = shapes[index]
+        if symbol in b" ":
+            if position == end:
+                return True
+            position = start
+            continue
+        character = text[position] if position < end else 0
+        if symbol in b"9a":
+            is_equal = is_digit(character) if symbol in b"9" else is_letter(character)
+        else:
+            is_equal = is_alphanumeric(character) if symbol in b"x" else character == symbol
+        position = position + 1 if is_equal else end + 1
+    return False
+
+
+def _has_masked_shape(scan: Workspace, start: int, end: int) -> bool:
+    """Return whether the text, whose code is `readings[start:end]`, is like a card or an ID."""
+    code, length = scan.readings, end - start
+    if _has_shape(scan.text, 0, scan.length, _PRINTED_SHAPES):
+        return True
+    if is_number(code, start, end):
+        is_card = MIN_CARD_LENGTH <= length <= MAX_CARD_LENGTH and code[start] not in b"0"
+        return is_card or length == TAX_ID_LENGTH
+    if _has_shape(code, start, end, b"aa999999999 "):  # VAT numbers.
+        return has_literal(code, start, b"de") or has_literal(code, start, b"gb")
+    return _has_shape(code, start, end, _CODE_SHAPES)
+
+
+def _may_be_masked_number(scan: Workspace, start: int, end: int, has_plus: bool) -> bool:
+    """Return whether a record may mask the number, perhaps without its zeros or country code."""
+    if not is_number(scan.readings, start, end):
+        return False
+    if end - start == TAX_ID_LENGTH or end - start >= MIN_CARD_LENGTH:
+        return True
+    if has_plus or scan.part_kind == _PHONE:
+        national_start = append_international(scan, start, end, has_plus)
+        if national_start and scan.reading_size - national_start == TAX_ID_LENGTH:
+            return True
+    return end - skip_zeros(scan.readings, start, end) == TAX_ID_LENGTH
+
+
+def _has_masked_field(scan: Workspace) -> bool:
+    """Return whether some groups are masked even beside others: "483920174 01"."""
+    text = scan.text
+    for index in range(scan.word_count):
+        start = scan.words[index].start
+        for last in range(index, min(index + 3, scan.word_count)):
+            end = scan.words[last].end
+            if last == index + 2:
+                middle = scan.words[index + 1]
+                is_field = scan.words[index].end == start + 3 and middle.end == middle.start + 2
+                is_field &= _has_shape(text, scan.words[last].start, end, b"9999 ")
+                is_field &= scan.words[index].flags & middle.flags & layout.DIGITS != 0
+            else:
+                is_field = _has_shape(text, start, end, b"999999999 99-9999999 ")
+                is_field &= not (is_letter(text[start - 1]) or text[start - 1] in b"-")
+            if is_field:
+                return True
+    return False
+
+
+def classify_shape(scan: Workspace) -> int:
+    """Return the lookup of a scanned part that has one of SHAPED_PART_KINDS."""
+    text = scan.text
+    for index in range(scan.value_count):
+        if layout.EMAIL <= scan.values[index].kind <= layout.HANDLE:
+            return NO_LOOKUP
+    if text[0] in b"$" or has_any(text, 0, scan.length, b"[@"):
+        return NO_LOOKUP
+    start, has_plus = append_code(scan, 0, scan.length), has_any(text, 0, scan.length, b"+")
+    end = scan.reading_size
+    if not has_plus and _has_masked_shape(scan, start, end):
+        return REQUIRED_LOOKUP if scan.part_kind == _IDENTIFIER else OPTIONAL_LOOKUP
+    is_masked = _may_be_masked_number(scan, start, end, has_plus) or _has_masked_field(scan)
+    for index in range(scan.value_count):
+        value = scan.values[index]
+        if value.kind <= layout.PHONE:
+            is_masked |= _may_be_masked_number(
+                scan, value.reading_start, value.reading_end, has_plus
+            )
+    return OPTIONAL_LOOKUP if is_masked else NO_LOOKUP
