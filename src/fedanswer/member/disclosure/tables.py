@@ -278,14 +278,18 @@ def _read_spaced_table(lines: list[str], start: int) -> Rewrite:
     for heading in headings:
         has_owner = bool(merged) and merged[-1].lower() in _OWNERS
         merged.append(f"{merged.pop()} {heading}" if has_owner else heading)
-    return _read_spaced_rows(lines, start, merged) or _read_spaced_rows(lines, start, headings)
+    # So may "Account Name".
+    divided = [word for each in merged for word in re.split(r"(?<=Account) (?=Name)", each)]
+    rewrites = (_read_spaced_rows(lines, start, each) for each in (merged, headings, divided))
+    return next(filter(None, rewrites), None)
 
 
 def _read_spaced_rows(lines: list[str], start: int, headings: list[str]) -> Rewrite:
     if len(headings) < 2:
         return None
     pattern = re.compile(" ".join(map(_get_cell_pattern, headings)))
-    records, end = [], start
+    records: list[str] = []
+    end = start
     for index, line in _iterate_lines(lines, start + 1):
         words = line.split()
         is_row = len(words) <= len(headings) + MAX_EXTRA_WORDS
