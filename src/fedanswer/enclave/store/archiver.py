@@ -128,7 +128,8 @@ class Archiver:
                         self.damaged_digests[digest] = str(error)
                         await asyncio.sleep(POLL_INTERVAL_S)
             # An archive that has failed may return empty, so a failure ends the pause.
-            resume_at_s = time.monotonic() + min(self._settings.after_s, MAX_SCRUB_INTERVAL_S)
+            pause_s = MAX_CHECK_INTERVAL_S if self.damaged_digests else MAX_SCRUB_INTERVAL_S
+            resume_at_s = time.monotonic() + min(self._settings.after_s, pause_s)
             while time.monotonic() < resume_at_s and not self._has_failed_check:
                 await asyncio.sleep(POLL_INTERVAL_S)
 
