@@ -85,6 +85,8 @@ print(sorted({"llvmlite", "numba"} & sys.modules.keys()))"""
         ("she lives at 100 Oak Park Ave now", "address", "100 oak pk ave"),
         ("es cuatro ocho tres nueve, veinte, diecisiete", "identifier", "48392017"),
         ("cuarenta y ocho, trescientos noventa y dos, cero once", "identifier", "48392011"),
+        ("account 3390017745 at Green Dot Bank", "account", "3390017745"),
+        ("ACCT 3390017745 AT GREEN DOT BANK", "account", "3390017745"),
         ("DOB 22 Mar 71", "birth_date", "1971-03-22"),
         ("born in Leeds on 22 March 1971", "birth_date", "1971-03-22"),
         ("born circa 1968", "birth_date", "1968"),

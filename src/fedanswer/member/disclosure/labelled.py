@@ -75,7 +75,8 @@ _PARAPHRASE = (
 _DOCUMENT_NUMBER = (
     r"(?!(?:1-)?8(?:00|33|44|55|66|77|88)\W{1,2}\d{3}-\d{4}\b)"  # "Medicare: 800-555-0134"
     r"(?P<code>(?-i:[A-Z]{1,6}[ -]?|[a-z]{0,2})\d[\dA-Z]{0,19}"
-    r"(?:(?:[-. ]|[- ](?-i:[A-Z]{2})(?=\d\d?\b))\d[\dA-Z]{0,9}(?![/:\dA-Z])){0,5})"
+    r"(?:(?:[-.]|(?<!\d{7})(?<!\d{3}\W\d\d\W\d{4}) "
+    r"|[- ](?-i:[A-Z]{2})(?=\d\d?\b))\d[\dA-Z]{0,9}(?![/:\dA-Z])){0,5})"
 )
 _PASSPORT_NUMBER = r"\b(?P<code>(?-i:[A-Z]\d{7,14}|[A-Z]{2}\d{7}))\b"
 # A word with a digit or symbol that is no address, handle, ordinal, hexadecimal code or wallet.

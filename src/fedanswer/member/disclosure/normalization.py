@@ -127,7 +127,7 @@ def _normalize_unicode(text: str) -> str:
 
 def _remove_repeated_speakers(text: str) -> str:
     """Join one speaker's consecutive captions. A repeated field, such as "Phone:", is kept."""
-    label_ends = [piece[-2:].lstrip() for piece in text.split(": ")[:-1]]
+    label_ends = [piece[-2:].lstrip() for piece in text.split(": ")[:-1] if piece[-1:].isalnum()]
     if len(set(label_ends)) == len(label_ends):
         return text
     pieces = _SPEAKER_LABEL.split(text)

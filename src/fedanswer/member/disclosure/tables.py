@@ -13,6 +13,7 @@ from fedanswer.member.text.grids import (
     classify_cell,
     format_record,
     format_table,
+    has_heading_words,
     is_bare_label,
     is_header,
 )
@@ -25,6 +26,7 @@ MAX_EXTRA_CELLS = 2
 MAX_FORM_FIELDS = 64
 MAX_FORM_VALUE_WORDS = 6
 MAX_SPACED_COLUMNS = 12
+MAX_SPACED_HEADER_LENGTH = 120
 MAX_EXTRA_WORDS = 8
 
 Rewrite = tuple[list[str], int] | None  # Paragraphs, and the end of the lines that they replace.
@@ -35,11 +37,12 @@ _SENSITIVE_KINDS = frozenset(
 _OWNERS = ("applicant", "beneficiary", "client", "customer", "member", "payee", "suspect", "victim")
 _PADDING = "  "
 _DELIMITERS = ("|", "\u2502", "\t", ";", ",", _PADDING)
-# Only a line that starts with a short cell, or that is short itself, can start a table or a form.
-_FIRST_LINE = re.compile(
-    r"[\s|\u2502\",;]*(?:#|[^\W\d_])[^\s|\u2502;,]*"
-    rf"(?: [^\s|\u2502;,]+){{0,{MAX_HEADING_WORDS - 1}}}"
-    r"(?: ?[|\u2502\t;,]|  | ?$)|[A-Z][\w '/#.]{0,100}[\w#]$"
+_WORD = r"[^\s|\u2502;,]{1,64}"
+_SHORT_CELL = rf"{_WORD}(?: {_WORD}){{0,{MAX_HEADING_WORDS - 1}}}"
+# A table's first line starts with a short cell. Where a space follows each comma, all are short.
+_TABLE_START = re.compile(
+    rf"[\s|\u2502;,]*(?=({_SHORT_CELL}))\1"
+    rf"(?: ?[|\u2502\t]|  |[;,]\S|(?:[;,] (?=({_SHORT_CELL}))\2){{1,64}} ?$)"
 )
 _QUOTATION_PREFIX = re.compile(r"(?m)^(?:> ?)+")
 _CELL_GAP = re.compile(r"\s{2,}")
@@ -55,11 +58,11 @@ def rewrite_tables(text: str) -> str:
     lines = _QUOTATION_PREFIX.sub("", text).split("\n") if ">" in text else originals
     output, index = [], 0
     while index < len(lines):
-        if _FIRST_LINE.match(lines[index]) and (
-            rewrite := _read_table(lines, index)
-            or _read_spaced_table(lines, index)
-            or _read_form(lines, index)
-        ):
+        line = lines[index]
+        rewrite = _read_table(lines, index) if _TABLE_START.match(line) else None
+        if not rewrite and 0 < len(line) <= MAX_SPACED_HEADER_LENGTH and has_heading_words(line):
+            rewrite = _read_spaced_table(lines, index) or _read_form(lines, index)
+        if rewrite:
             output += [f"\n{paragraph}\n" for paragraph in rewrite[0]]
             index = rewrite[1]
         else:
@@ -263,7 +266,7 @@ def _get_cell_pattern(heading: str) -> str:
     if kind in ("name", "organization"):
         return r"([^\s\d]+ [^\s\d]+(?: [^\s\d]+){0,3}?|[^\s\d]+)"
     if kind in (None, "address", "security_answer", "diagnosis"):
-        return r"(\S+(?: \S+){0,3}?)"
+        return r"(\S+(?: [^\s\d]+){0,3}?)"
     if kind in ("account", "card", "phone", "tax_id"):
         return r"(\d{3} \d{2,3} \d{4}|\d{4}(?: \d{4,6}){2,3}|(?=\S*\d)\S+(?: \d[\d-]*){0,4}?)"
     return r"(\S+)"
@@ -271,7 +274,7 @@ def _get_cell_pattern(heading: str) -> str:
 
 def _read_spaced_table(lines: list[str], start: int) -> Rewrite:
     """Read a table whose cells only single spaces separate, by the shape of each column's kind."""
-    headings = _split_spaced_header(lines[start][: MAX_SPACED_COLUMNS * MAX_HEADING_LENGTH])
+    headings = _split_spaced_header(lines[start])
     if not any(map(_is_sensitive, headings)):
         return None
     merged: list[str] = []  # "Customer SSN" may be one heading or two.
@@ -280,7 +283,7 @@ def _read_spaced_table(lines: list[str], start: int) -> Rewrite:
         merged.append(f"{merged.pop()} {heading}" if has_owner else heading)
     # So may "Account Name".
     divided = [word for each in merged for word in re.split(r"(?<=Account) (?=Name)", each)]
-    rewrites = (_read_spaced_rows(lines, start, each) for each in (merged, headings, divided))
+    rewrites = (_read_spaced_rows(lines, start, each) for each in (divided, merged, headings))
     return next(filter(None, rewrites), None)
 
 

@@ -68,6 +68,12 @@ def _classify_words(text: str) -> CellKind:
     return CellKind.HEADING if is_known else CellKind.UNKNOWN
 
 
+def has_heading_words(text: str) -> bool:
+    """Return whether all the words of `text`, or all but one of several, occur in headings."""
+    words = _WORD.findall(text.lower())
+    return len(set(words) - _KNOWN_WORDS) <= (len(words) > 1)
+
+
 def is_bare_label(text: str) -> bool:
     """Return whether `text` is a label with no other words, such as `Passport number`."""
     return classify_cell(text) == CellKind.LABEL and (

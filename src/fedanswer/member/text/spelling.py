@@ -13,7 +13,10 @@ MAX_JOINED_WORDS = 3
 _MAX_DISTANCE = 120  # From a separator to either end of its address.
 _SEPARATORS = {"dot": ".", "at": "@", "underscore": "_", "dash": "-", "hyphen": "-"}
 # In "Green Dot cards", the word after "dot" is a top-level domain too.
-_PROSE = re.compile(r"[\w-]+ dot (?!(?:com|net|org|gov|info|biz|io|co|xyz)$)[a-z]+", re.I)
+_PROSE = re.compile(
+    r"(?:[\w-]+ dot|.*\bgreen dot|.* (?-i:Dot)) (?!(?:com|net|org|gov|info|biz|io|co|xyz)$)[a-z]+",
+    re.IGNORECASE,
+)
 _PREVIOUS_WORD = re.compile(r"\b[A-Za-z]{1,24}(?= \Z)")
 
 
