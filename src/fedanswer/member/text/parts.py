@@ -75,10 +75,10 @@ def _create_identifier_lookup(kind: PartKind, text: str, lookup: int) -> Lookup:
         if value.kind in ("email", "url", "ip"):
             return Lookup(list(zip([value.terms[0], *_list_linked_terms(value, text)])))
     phrases: list[Phrase] = list(zip(terms))
-    if status & NEEDS_TEXT_RULES:  # A code word, or a handle.
+    if status & NEEDS_TEXT_RULES and lookup == NO_LOOKUP:  # A code word, or a handle.
         code = compact_text(text)
         phrases += _hash_keys([stem_word(code), code] if code else [])
-        if lookup == NO_LOOKUP and "_" not in text and not text.startswith(("@", "$")):
+        if "_" not in text and not text.startswith(("@", "$")):
             phrases += _create_phrase_lookup(text)[0]
     return Lookup(phrases) if status & ~HAS_HINTS == COMPLETE else _require_spelling(phrases, text)
 

@@ -40,7 +40,8 @@ def _has_dictation(scan: Workspace) -> bool:
     """Return whether two number words are close, unlike those of ordinary prose."""
     previous_end = -MAX_INTERRUPTION_LENGTH
     for index in range(scan.word_count):
-        if is_number_word(scan, index) and not _is_interjection(scan, index):
+        is_listed = scan.words[index].flags & layout.NUMBER_WORD != 0
+        if is_listed and is_number_word(scan, index) and not _is_interjection(scan, index):
             if scan.words[index].start - previous_end <= _MAX_DICTATION_GAP:
                 return True
             previous_end = scan.words[index].end

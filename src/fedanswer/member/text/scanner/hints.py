@@ -7,6 +7,7 @@ from fedanswer.member.text.scanner.characters import (
     follows_digit,
     has_literal,
     is_alphanumeric,
+    is_letter,
     is_lower,
     is_upper,
     is_word_character,
@@ -15,6 +16,7 @@ from fedanswer.member.text.scanner.characters import (
 from fedanswer.member.text.scanner.output import add_hint
 
 _MAX_STREET_WORDS = 9  # "2207-B N.W. Martin Luther King Jr. Blvd" has eight before its type.
+_HINT_WORDS = layout.DIGITS | layout.STREET_TYPE | layout.MAIL_PROVIDER | layout.SPELLED_PERIOD
 
 
 def _add_address_hint(scan: Workspace, index: int) -> None:
@@ -62,6 +64,12 @@ def find_hints(scan: Workspace) -> None:
     text = scan.text
     for index in range(scan.word_count):
         word = scan.words[index]
+        if (
+            not word.flags & _HINT_WORDS
+            and is_letter(text[word.start - 2])
+            and text[word.start - 1] in b" "
+        ):
+            continue
         if _is_spelled_separator(scan, index):
             add_hint(scan, layout.SPELLING_HINT, word.start, word.end)
         if word.flags & layout.STREET_TYPE and not is_alphanumeric(text[word.start - 1]):

@@ -9,6 +9,7 @@ from fedanswer.member.text.scanner.characters import (
     has_any,
     has_literal,
     is_alphanumeric,
+    is_blank,
     is_digit,
     is_foreign_letter,
     is_letter,
@@ -25,6 +26,7 @@ from fedanswer.member.text.scanner.runs import finish_run
 MAX_RUN_TOKENS = 40
 MAX_LEADING_GROUPS = 5  # Of only letters.
 
+_MAX_LEADING_WORDS = 8  # Before a value's first digit: "born in New York City on March 22".
 _APPROXIMATE_BIRTH_DATE = -1
 _VALUE_LABELS = 2 * layout.LAST_FOUR_LABEL - 1  # Bit i labels the kind of value i + 1.
 _VALUE_STARTERS = layout.DIGITS | layout.MONTH | layout.CURRENCY_CODE
@@ -33,38 +35,49 @@ _LEADING_SYMBOLS = b"$@(+*.:" + bytes([layout.CURRENCY_SIGN, layout.BULLET])
 
 def read_written_values(scan: Workspace) -> None:
     """Add every value but the dictated ones."""
-    text, position, label_index = scan.text, 0, 0
+    text, position, label_index, digit_index = scan.text, 0, 0, 0
     scan.token_count, scan.has_code, scan.next_label_end = 0, False, -1
     for index in range(scan.word_count + 1):
         word = scan.words[index]
         while position < word.start:
-            position = _read_symbol(scan, position)
+            position = position + 1 if text[position] in b" " else _read_symbol(scan, position)
         if position >= word.end:
+            continue
+        while digit_index < scan.word_count and (
+            digit_index < index or not scan.words[digit_index].flags & layout.DIGITS
+        ):
+            digit_index += 1
+        is_near_digits = scan.has_code != 0 or digit_index - index <= _MAX_LEADING_WORDS
+        if _is_separate(scan, word) and not is_near_digits:  # As most words are.
+            scan.token_count, position = 0, word.end
             continue
         while label_index < scan.label_count and scan.labels[label_index].start < position:
             label_index += 1
-        if is_alphanumeric(text[position - 1]) and position != scan.next_label_end:
-            position = word.end
-        elif label_index < scan.label_count and scan.labels[label_index].start == position:
-            label = scan.labels[label_index]
-            position = _read_token(scan, position, label.kinds, label.end) or word.end
-        elif _is_plain_word(scan, word):
-            if tokens.is_letter_group(text, word.start, word.end, word.flags):
-                _extend_run(scan, word.start, word.end, False)
-            position = word.end
-        else:
-            position = _read_token(scan, position, 0, 0) or word.end
+        label = scan.labels[label_index]
+        kinds = label.kinds if label_index < scan.label_count and label.start == position else 0
+        position = _read_word(scan, word, position, kinds & _VALUE_LABELS, label.end) or word.end
     _end_run(scan)
 
 
-def _is_plain_word(scan: Workspace, word: Word) -> bool:
-    """Return whether `word`, like most, can start nothing but a group of letters."""
+def _is_separate(scan: Workspace, word: Word) -> bool:
+    """Return whether no address or code continues after `word`."""
+    following = scan.text[word.end]
+    return following in b" ,\n" or (following in b"." and is_blank(scan.text[word.end + 1]))
+
+
+def _read_word(scan: Workspace, word: Word, start: int, label_kinds: int, label_end: int) -> int:
+    """Like `_read_token`, where `start` is in `word`."""
     text = scan.text
-    return (
-        text[word.end] in b" ,"
-        and not word.flags & _VALUE_STARTERS
-        and text[word.start] not in b"xX"
-    )
+    if is_alphanumeric(text[start - 1]) and start != scan.next_label_end:
+        return 0
+    may_start_value = word.flags & _VALUE_STARTERS != 0 or text[start] in b"xX"
+    if label_kinds or may_start_value or not _is_separate(scan, word):
+        return _read_token(scan, start, label_kinds, label_end)
+    if tokens.is_letter_group(text, word.start, word.end, word.flags):
+        _extend_run(scan, word.start, word.end, False)
+    else:
+        _end_run(scan)
+    return 0
 
 
 def _read_symbol(scan: Workspace, start: int) -> int:
@@ -83,7 +96,7 @@ def _read_token(scan: Workspace, start: int, label_kinds: int, label_end: int) -
     label = scan.next_label if start == scan.next_label_end else layout.IDENTIFIER
     end = _read_delimited_value(scan, start, label)
     if not end and is_letter(text[start]):
-        end = _read_label(scan, start, label_kinds & _VALUE_LABELS, label_end)
+        end = _read_label(scan, start, label_kinds, label_end)
         if end and is_letter(text[end - 1]) and is_letter(text[end]):  # "IBANGB82WEST..."
             start, end = end, 0
     end = end or _read_handle(scan, start)
