@@ -66,7 +66,7 @@ def build_name_dictionary(
     ranges[order, 0], ranges[order, 1] = bounds[:-1], bounds[1:]
     dictionary.group_entries(groups, entry_counts, entries, ranges[:, 0].copy(), grouped_entries)
 
-    # Anagrams can have one sound code and different affixes.
+    # Two words can have one sound code and different affixes.
     codes, owners = (
         words[:, : dictionary.KEY_COUNT].reshape(-1),
         groups.repeat(dictionary.KEY_COUNT),

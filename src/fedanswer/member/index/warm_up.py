@@ -21,6 +21,7 @@ from fedanswer.member.index.kernels.accounts import (
 )
 from fedanswer.member.index.kernels.compiler import fill_cache
 from fedanswer.member.index.kernels.subjects.search import search_all_subjects
+from fedanswer.member.index.lookups import encode_lookups
 from fedanswer.member.index.search import Search
 from fedanswer.member.index.searching import Searcher
 from fedanswer.member.index.snapshot import SegmentView, Snapshot
@@ -36,6 +37,7 @@ def prepare_kernels() -> None:
     _load_pattern_kernels()
     _load_subject_kernels()
     _load_account_kernels()
+    _load_lookup_kernels()
 
 
 def load_indexing_kernels() -> None:
@@ -59,6 +61,10 @@ def _load_subject_kernels() -> None:
     search_all_subjects(search.batch, search.snapshot.table, get_workspace())
 
 
+def _load_lookup_kernels() -> None:
+    encode_lookups(Search(encode_plan(Plan(terms=("wire",))), top_k=1))
+
+
 def _load_account_kernels() -> None:
     accounts, counts = np.zeros(0, ACCOUNT_DTYPE), np.zeros(0, np.int64)
     find_exhausted_queries(accounts, counts, counts)
@@ -69,6 +75,7 @@ _GROUPS = {
     "accounts": _load_account_kernels,
     "patterns": _load_pattern_kernels,
     "subjects": _load_subject_kernels,
+    "lookups": _load_lookup_kernels,
     "indexing": load_indexing_kernels,
 }
 

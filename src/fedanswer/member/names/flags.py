@@ -7,7 +7,7 @@ NON_NAME = 1 << 2  # It has a digit, or is English and not a frequent name.
 CENSUS_NAME = 1 << 3
 FREQUENT_NAME = 1 << 4
 GIVEN_NAME = 1 << 5  # It is mostly a given name.
-FUNCTION_WORD = 1 << 6  # Even capitalized, it starts no mention.
+FUNCTION_WORD = 1 << 6  # It is so frequent that only title case within a sentence marks a name.
 NEEDS_CAPITAL = 1 << 7  # In lower case, it starts no mention.
 PARTICLE = 1 << 8
 HONORIFIC = 1 << 9
@@ -65,6 +65,7 @@ SENTENCE_MARK = 0x1E
 # words as float32, and its flags as uint32. Rows are in a linear-probing hash table.
 ROW_BYTES, ROW_COUNT, ROW_SHIFT = 32, 1 << 19, 44
 GIVEN_NAME_SHARE, SURNAME_SHARE, WORD_SHARE, ROW_FLAGS = range(4, 8)
+SEVERAL_TERMS = -1  # The term of a word that is indexed with others. That of a stop word is 0.
 HASH_MULTIPLIER = 0x2545F4914F6CDD1D
 LAST_CHARACTER = 0x20000  # It stands for all later code points.
 # Byte offsets in the table, which starts with the rows.

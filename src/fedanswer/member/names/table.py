@@ -11,12 +11,11 @@ from anyascii import anyascii
 from numpy.typing import NDArray
 
 from fedanswer.member.cache import map_cached_file
-from fedanswer.member.names import flags
+from fedanswer.member.names import flags, transliterations
 from fedanswer.member.names.frequencies import Frequencies, list_frequencies
 from fedanswer.member.names.keys import EXACT_SCRIPT, PARTICLES
-from fedanswer.member.text.lexicon import WORD_GROUPS
-from fedanswer.member.text.terms import hash_key
-from fedanswer.member.text.words import stem_word
+from fedanswer.member.text import lexicon
+from fedanswer.member.text.chunks import list_word_terms
 
 # The least share of people with which an English word counts as a name.
 _MIN_CAPITALIZED_SHARE, _MIN_NAME_SHARE, _MIN_LOWER_CASE_SHARE = 5e-6, 2e-5, 5e-5
@@ -77,7 +76,7 @@ def _classify_word(key: str, frequencies: Frequencies) -> int:
 
 
 def _list_synonyms() -> dict[str, str]:
-    """Return "NICKNAMES ; NICKNAMES OF THE SAME FORMAL NAME / ABBREVIATIONS" for each word."""
+    """Return "SPELLINGS:NICKNAMES;OTHER NICKNAMES OF ITS FORMAL NAME/ABBREVIATIONS" by word."""
     from nicknames import NickNamer
     from rapidfuzz.distance import OSA
 
@@ -85,7 +84,8 @@ def _list_synonyms() -> dict[str, str]:
 
     table, lists = NickNamer(), {}
     abbreviated = [key for pair in ABBREVIATIONS for key in pair]
-    for key in sorted({*table.nickname_lookup, *table.canonical_lookup, *abbreviated}):
+    spellings = {key: group for group in transliterations.GROUPS for key in group}
+    for key in sorted({*table.nickname_lookup, *table.canonical_lookup, *abbreviated, *spellings}):
         formal_names = table.canonicals_of(key)
         nicknames = formal_names | table.nicknames_of(key)
         siblings = {
@@ -97,9 +97,9 @@ def _list_synonyms() -> dict[str, str]:
         abbreviations = {other for pair in ABBREVIATIONS if key in pair for other in pair}
         groups = [
             " ".join(sorted(filter(str.isalpha, group - {key})))
-            for group in (nicknames, siblings, abbreviations)
+            for group in (spellings.get(key, set()), nicknames, siblings, abbreviations)
         ]
-        lists[key] = "{};{}/{}".format(*groups)
+        lists[key] = "{}:{};{}/{}".format(*groups)
     return lists
 
 
@@ -109,6 +109,7 @@ def _build_rows(synonym_keys: list[str]) -> bytes:
     frequencies = list_frequencies()
     word_flags = {key: _classify_word(key, value) for key, value in frequencies.items()}
     lists = {flag: text.split() for flag, text in _LISTED_WORDS.items()}
+    lists[0] = sorted(lexicon.ABBREVIATIONS)
     lists[flags.LEGAL_FORM] = sorted(LEGAL_FORMS)
     lists[flags.ABBREVIATION] = [short for short, _ in ABBREVIATIONS]
     lists |= {index << flags.SYNONYM_SHIFT: [key] for index, key in enumerate(synonym_keys, 1)}
@@ -120,8 +121,8 @@ def _build_rows(synonym_keys: list[str]) -> bytes:
         slot = (digest := _hash_letters(key)) >> flags.ROW_SHIFT
         while slot in rows:
             slot = (slot + 1) % flags.ROW_COUNT
-        shares = frequencies.get(key, Frequencies())[:3]
-        rows[slot] = digest, hash_key(stem_word(key)), shares, value
+        shares, terms = frequencies.get(key, Frequencies())[:3], list_word_terms(key)
+        rows[slot] = digest, flags.SEVERAL_TERMS if len(terms) > 1 else sum(terms), shares, value
     table = np.zeros(flags.ROW_COUNT, _ROW_DTYPE)
     table[list(rows)] = np.array(list(rows.values()), _ROW_DTYPE)
     return table.tobytes()
@@ -159,7 +160,7 @@ def _build_table() -> bytes:
 @cache
 def load_name_table() -> NDArray[np.uint8]:
     """Return the table, which stays mapped until the process ends."""
-    sources = [path.read_bytes() for path in sorted(Path(__file__).parent.glob("*.py"))]
-    identity = repr((sources, WORD_GROUPS, hash_key(stem_word("names")))).encode()
+    paths = [*sorted(Path(__file__).parent.glob("*.py")), Path(lexicon.__file__)]
+    identity = repr([*map(Path.read_bytes, paths), list_word_terms("names")]).encode()
     name = f"name-table-{hashlib.sha256(identity).hexdigest()[:16]}.bin"
     return np.frombuffer(map_cached_file(name, _build_table), np.uint8)

@@ -33,6 +33,7 @@ PARAMETER_NAMES = (
 )
 # An excerpt joins byte ranges of a record: an optional earlier one, the main one, and a later one.
 EXCERPT_RANGE_COUNT = 3
+COMPILED_LOOKUP_SIZE = 37  # A header, and two values for each of 16 words or terms.
 
 # Name, element type and axes of each field. An `_offsets` field has one more element than its axis.
 COLUMNS: tuple[tuple[str, str, tuple[str | int, ...]], ...] = (
@@ -59,8 +60,9 @@ COLUMNS: tuple[tuple[str, str, tuple[str | int, ...]], ...] = (
     ("part_starts", "i4", ("part",)),  # Into `plan_bytes`.
     ("part_stops", "i4", ("part",)),
     ("part_kinds", "u1", ("part",)),  # Indexes of PART_KINDS.
-    ("lookup_offsets", "i4", ("part",)),  # In the int64 array of `encode_lookups`.
-    ("lookups_address", "i8", ()),
+    ("lookup_addresses", "i8", ("part",)),  # See `subjects.terms`.
+    ("compiled_lookups", "i8", ("part", COMPILED_LOOKUP_SIZE)),
+    ("unread_parts", "i4", ("part", 2)),  # The others, each with the lookup that was charged.
     # What a query can cost, which depends only on its plan.
     ("part_lookups", "u1", ("part",)),  # Values of `classify_lookup`.
     ("max_finding_counts", "i8", ("query",)),

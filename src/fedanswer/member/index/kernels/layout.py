@@ -175,6 +175,7 @@ WORKSPACE_DTYPE = define_struct(
     aligner=ALIGNER_DTYPE,
     results=RESULTS_DTYPE,
     heap=(HEAP_DTYPE, MAX_CANDIDATES),
+    candidates=("i8", _SEGMENT_WORDS),  # The passages in `heap`.
     hints=("i8", _SEGMENT_WORDS),  # The passages whose records may have a subject's qualifier.
     whole_mentions=("i8", _SEGMENT_WORDS),  # Those in which the dictionary has its whole name.
     is_owner=(

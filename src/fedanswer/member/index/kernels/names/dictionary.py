@@ -18,23 +18,31 @@ from fedanswer.member.names import flags as flag
 
 SOUND_KEY, PREFIX_KEY, SUFFIX_KEY = range(3)
 KEY_COUNT = 3
-KEY_SHIFT, KEY_BITS = SIGNATURE_BITS + 7, 21
-AFFIX_LETTERS = 4
+KEY_SHIFT, KEY_BITS = SIGNATURE_BITS + 6, 21
+MIN_AFFIX_LETTERS, MAX_AFFIX_LETTERS = 3, 4
 
 _MAX_PARTNER_DISTANCE = 3
 
 
 @subroutine
-def compute_code(word: Struct, key_kind: int) -> int:
-    """Return a code of `word`. Only one of more than AFFIX_LETTERS letters has all kinds."""
+def get_affix_length(length: int) -> int:
+    """Return the letters in each affix of a word of `length`, or 0 if it has only a sound key."""
+    if length <= MIN_AFFIX_LETTERS:
+        return 0
+    return MIN_AFFIX_LETTERS if length <= 2 * MIN_AFFIX_LETTERS else MAX_AFFIX_LETTERS
+
+
+@subroutine
+def compute_code(word: Struct, key_kind: int, affix_length: int) -> int:
+    """Return a code of `word`."""
     if key_kind == SOUND_KEY:
         describe_sound(word)
         key = word.sound_prefix
     else:
-        offset = word.length - AFFIX_LETTERS if key_kind == SUFFIX_KEY else 0
-        key = hash_letters(word.address + offset, AFFIX_LETTERS) - key_kind
+        offset = word.length - affix_length if key_kind == SUFFIX_KEY else 0
+        key = hash_letters(word.address + offset, affix_length) - key_kind
     code = get_first_slot(key, 1 << KEY_BITS) << KEY_SHIFT
-    return int(code | word.hash >> 56 << SIGNATURE_BITS | word.signature)
+    return int(code | word.hash >> 57 << SIGNATURE_BITS | word.signature)
 
 
 @kernel
@@ -65,8 +73,8 @@ def _write_partners(text: Struct, index: int, entries: Array) -> int:
         while 0 <= position < text.count and distance < _MAX_PARTNER_DISTANCE:
             other = text.words[position]
             is_prose = distance > 0 and word.flags & other.flags & flag.NON_NAME != 0
-            is_reversed = word.length == 1 and other.length > 1  # The longer word is the rarer.
-            if not (is_prose or is_reversed or other.flags & flag.FUNCTION_WORD):
+            is_rarer = word.length == 1 < other.length and not other.flags & flag.FUNCTION_WORD
+            if not (is_prose or is_rarer or other.flags & flag.CONNECTOR):
                 entries[count], count = other.signature, count + 1
             position, distance = position + step, distance + (not other.flags & INNER_WORD)
     if not count and word.length > 1:
@@ -95,9 +103,12 @@ def list_entries(
             count = _write_partners(text, index, get_pointer(entries, entry_count))
             for row in range(entry_count, entry_count + count):
                 entries[row] |= term << SIGNATURE_BITS
+            affix_length = get_affix_length(word.length)
             for key_kind in range(KEY_COUNT):
-                has_key = key_kind == SOUND_KEY or word.length > AFFIX_LETTERS
-                words[word_count, key_kind] = compute_code(word, key_kind) if has_key else 0
+                has_key = key_kind == SOUND_KEY or affix_length > 0
+                words[word_count, key_kind] = (
+                    compute_code(word, key_kind, affix_length) if has_key else 0
+                )
             words[word_count, KEY_COUNT] = count
             word_count, entry_count = word_count + (count > 0), entry_count + count
     return len(offsets) - 1, word_count, entry_count

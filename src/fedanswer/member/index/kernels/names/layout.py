@@ -7,11 +7,12 @@ MAX_WORD_LETTERS = 62  # Of a word that can match in another spelling.
 MAX_TEXT_WORDS = 1024
 MAX_TEXT_LETTERS = 1 << 14
 MAX_SYNONYMS = 256
-MAX_PROBES = 128
+MAX_PROBES = 512
 TARGET_BITS = 12
 
 # A mention's cost is the sum of its differences from the name. From LOOSE on, it is only a lead.
 EXACT, MINOR, CLOSE, LOOSE = 0, 1, 2, 5
+DISTANT = 8  # A spelling that counts only if two other words agree.
 NO_MATCH = 100
 
 WORD_DTYPE = define_struct(
@@ -20,6 +21,7 @@ WORD_DTYPE = define_struct(
     length="i8",
     hash="i8",
     signature="i8",  # See `words.compute_signature`.
+    letter_set="i8",
     row="i8",  # The address of its row in the name table. That of an unlisted word is all zeros.
     start="i4",  # Bytes of the source.
     end="i4",
@@ -55,14 +57,15 @@ NAME_DTYPE = define_struct(
     sources=("i8", MAX_NAME_WORDS),  # Each word's index in the name as it was typed.
     words=(WORD_DTYPE, MAX_NAME_WORDS),
     letters=("u1", MAX_NAME_WORDS * (MAX_WORD_LETTERS + 2)),
+    misspellings=("i8", 8),  # Hashes of words that were looked up. Bit 0: it is established.
     synonym_count="i8",
     probe_count="i8",
     targets=("i8", 1 << TARGET_BITS - 6),  # A Bloom filter of the signatures of exact partners.
     probes=(
-        define_struct(code="i8", tolerance="i8", partners="i8", partner_tolerance="i8"),
+        define_struct(code="i8", tolerance="i8", partners="i8"),
         MAX_PROBES,
     ),
-    synonyms=(define_struct(hash="i8", signature="i8", index="i4", cost="i4"), MAX_SYNONYMS),
+    synonyms=(define_struct(hash="i8", address="i8", length="i8", index="i4", cost="i4"), MAX_SYNONYMS),
 )
 
 # A name in a text, from word `start` to `stop`.

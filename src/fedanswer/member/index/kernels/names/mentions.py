@@ -31,6 +31,7 @@ _MAX_CODE_LETTERS = 4  # As in "A1 Towing".
 _MAX_CAPITALS_WORDS = 40
 # Unlisted words mark no names in a text with more of them than this, if they are a fifth of it.
 _MAX_UNLISTED_WORDS = 12
+_INNER_TITLE = flag.ADJACENT | flag.TITLE_CASE
 
 
 class Mentions(NamedTuple):
@@ -55,9 +56,12 @@ def _mark_words(text: Struct) -> None:
     is_english = unlisted_count <= max(_MAX_UNLISTED_WORDS, text.count // 5)
     for index in range(text.count):
         flags, length = get_flags(text, index), get_length(text, index)
-        if flags & (flag.FUNCTION_WORD | flag.VALUE_LABEL | flag.UNSPACED):
+        if flags & (flag.VALUE_LABEL | flag.UNSPACED):
             continue
-        if flags & flag.HAS_DIGIT:
+        if flags & flag.FUNCTION_WORD:  # "Capital One", "AT&T"
+            is_marked = flags & (flag.ADJACENT | flag.TITLE_CASE | flag.CONNECTOR) == _INNER_TITLE
+            is_marked |= get_flags(text, index + 1) & flag.SEPARATOR == flag.AMPERSAND
+        elif flags & flag.HAS_DIGIT:
             is_marked = length <= _MAX_CODE_LETTERS and flags & flag.HAS_UPPER != 0
         elif not flags & uncased:
             is_marked = True

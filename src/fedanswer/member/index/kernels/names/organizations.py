@@ -30,7 +30,7 @@ _VARIANT, _INCOMPLETE = Reason.VARIANT_SPELLING.value, Reason.INCOMPLETE_NAME.va
 def compare_organization_word(name: Struct, index: int, found: Struct) -> int:
     """Return the cost of the different word `found` in the role of word `index`."""
     asked = name.words[index]
-    if asked.length < (4 if name.count > 1 else 6):
+    if asked.length < (6 if name.count == 1 else 4 if name.count <= MIN_SUFFICIENT_WORDS else 2):
         return NO_MATCH
     shorter = min(asked.length, found.length)
     longer = cast_address(asked.address if asked.length > shorter else found.address, np.uint8)

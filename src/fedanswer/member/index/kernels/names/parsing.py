@@ -3,7 +3,7 @@
 import numpy as np
 
 from fedanswer.member.index.kernels.compiler import subroutine
-from fedanswer.member.index.kernels.intrinsics import cast_address, copy_bytes, count_bits
+from fedanswer.member.index.kernels.intrinsics import cast_address, copy_bytes, count_bits, get_address
 from fedanswer.member.index.kernels.names.layout import (
     CLOSE,
     LOOSE,
@@ -170,20 +170,22 @@ def _parse_organization(name: Struct, text: Struct) -> None:
 
 
 @subroutine
-def _add_synonyms(name: Struct, text: Struct, index: int) -> None:
-    """Add the nicknames or abbreviations of word `index`. This overwrites `text`."""
+def _add_synonyms(name: Struct, text: Struct, index: int, has_nicknames: bool) -> None:
+    """Add the spellings, nicknames or abbreviations of word `index`. This overwrites `text`."""
     number = cast_address(name.words[index].row, np.uint32)[flag.ROW_FLAGS] >> flag.SYNONYM_SHIFT
     bounds = cast_address(text.table + flag.SYNONYM_BOUNDS_OFFSET, np.int64)
     strings, cost = cast_address(text.table + flag.STRINGS_OFFSET, np.uint8), CLOSE
     split_words(text, strings, bounds[number], bounds[number + 1])
     for position in range(text.count):
         word = text.words[position]
+        if word.flags & flag.COLON and name.is_person and not has_nicknames:
+            return
         if word.flags & (flag.DIVIDER | flag.TERMINATOR):
             cost = MINOR if word.flags & flag.DIVIDER else LOOSE
         if name.is_person == (cost != MINOR) and name.synonym_count < MAX_SYNONYMS:
             synonym = name.synonyms[name.synonym_count]
             synonym.hash = hash_letters(word.address, word.length)
-            synonym.signature = compute_signature(word.address, word.length)
+            synonym.address, synonym.length = get_address(strings, word.start), word.length
             synonym.index, synonym.cost = index, cost
             name.synonym_count += 1
 
@@ -193,6 +195,8 @@ def parse_name(name: Struct, text: Struct) -> None:
     """Fill `name`, whose `is_person` is set, from 1 to MAX_NAME_WORDS words. Overwrite `text`."""
     name.count = name.core = name.initials = name.anchors = 0
     name.generation = name.synonym_count = 0
+    for slot in range(len(name.misspellings)):
+        name.misspellings[slot] = 0
     if name.is_person:
         _parse_person(name, text)
     else:
@@ -201,5 +205,5 @@ def parse_name(name: Struct, text: Struct) -> None:
     is_inverted = name.words[name.last].flags & ~name.words[0].flags & flag.GIVEN_NAME != 0
     is_inverted &= count_bits(name.core & ~name.initials) > 1
     for index in range(name.count):
-        if not name.is_person or (name.core >> index & 1 and (index != name.last or is_inverted)):
-            _add_synonyms(name, text, index)
+        if not name.is_person or name.core >> index & 1:
+            _add_synonyms(name, text, index, index != name.last or is_inverted)

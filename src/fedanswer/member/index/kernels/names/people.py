@@ -114,7 +114,10 @@ def _get_order_cost(name: Struct, text: Struct, left: Struct, right: Struct) -> 
     is_initial = get_length(text, right.start) == 1 or name.initials & left.asked != 0
     if flags & flag.DIVIDER or (is_rotation and is_initial and not has_inner_name):  # "SMITH J"
         return 0
-    return CLOSE if is_rotation else LOOSE
+    if is_rotation:
+        return CLOSE
+    # "Hasan bin Ahmad" is the father or son of "Ahmad bin Hasan".
+    return NO_MATCH if flags & flag.PARTICLE and right.index <= name.first else LOOSE
 
 
 @subroutine
@@ -138,10 +141,13 @@ def _is_prose(aligner: Struct, first: Struct, last: Struct) -> bool:
 
 
 @subroutine
-def _count_adjacent_names(text: Struct, edge: int, step: int, is_uncertain: bool) -> int:
+def _count_adjacent_names(
+    text: Struct, edge: int, step: int, is_uncertain: bool, is_partial: bool
+) -> int:
     """Return the number of names that continue word `edge` in the direction of `step`.
 
     An unlisted word can be jargon such as "Bene", so it counts only if `is_uncertain`.
+    Beside a mention that lacks the first or last name, a name in other capitals counts too.
     """
     count = 0
     for distance in range(1, _MAX_ADJACENT_NAMES + 1):
@@ -155,6 +161,7 @@ def _count_adjacent_names(text: Struct, edge: int, step: int, is_uncertain: bool
         )
         if length == 1:
             is_name = flags & (flag.UPPER_CASE | flag.ORDINARY) == flag.UPPER_CASE
+            is_name &= get_flags(text, index + (step > 0)) & flag.SEPARATOR != flag.DIVIDER  # "W/D"
         elif flags & flag.TITLE_CASE or (is_uncertain and flags & flag.UPPER_CASE and length > 4):
             is_name = not flags & flag.NON_NAME and (is_uncertain or flags & flag.CENSUS_NAME != 0)
         else:
@@ -163,6 +170,8 @@ def _count_adjacent_names(text: Struct, edge: int, step: int, is_uncertain: bool
             flag.UPPER_CASE if min(length, get_length(text, edge)) > 1 else 0
         )
         is_name &= not (flags ^ get_flags(text, edge)) & cases
+        if is_partial and length > 1 and not flags & (flag.LOWER_CASE | flag.HAS_DIGIT):
+            is_name |= not flags & flag.NON_NAME or (step > 0 and flags & flag.CENSUS_NAME != 0)
         is_name &= not flags & (IGNORED | flag.VALUE_LABEL)
         is_name |= separator == flag.HYPHEN and is_uncertain and not flags & flag.HAS_DIGIT
         is_adjacent = get_flags(text, right) & flag.ADJACENT != 0 or follows_initial
@@ -192,9 +201,11 @@ def _get_context_cost(
     first, last = aligner.links[0], aligner.links[aligner.link_count - 1]
     is_divided = combine_flags(text, first.start + 1, last.stop) & flag.DIVIDER != 0
     is_inverted = is_divided or first.index > last.index
-    is_uncertain = missing | initials != 0 or is_inverted
-    before = _count_adjacent_names(text, first.start, -1, is_uncertain)
-    after = _count_adjacent_names(text, last.stop - 1, 1, is_uncertain)
+    is_cased = get_flags(text, last.stop - 1) & flag.TITLE_CASE != 0  # Unlike "ZELLE N KOVAL".
+    is_uncertain = missing != 0 or is_inverted or (initials != 0 and is_cased)
+    is_partial = missing & (1 << name.first | 1 << name.last) != 0
+    before = _count_adjacent_names(text, first.start, -1, is_uncertain, is_partial)
+    after = _count_adjacent_names(text, last.stop - 1, 1, is_uncertain, is_partial)
     precedes_given = after > 0 and _is_given_or_initial(text, last.stop)
     # "Wells Fargo Lena Marchetti", "ACCT HOLDER NGUYEN, BAO THANH"
     is_complete = not (missing or initials or (is_inverted and after and not precedes_given))
@@ -251,7 +262,11 @@ def evaluate_person(aligner: Struct, name: Struct) -> bool:
     if max(inner, cost) >= NO_MATCH or _is_prose(aligner, first, last):
         return False
     context_cost = _get_context_cost(aligner, name, name.core & ~linked, initials, inner)
-    cost += context_cost + (CLOSE if context_cost and variants & name.anchors else 0)
+    penalized = -1 if context_cost >= LOOSE else name.anchors
+    cost += context_cost + (CLOSE if context_cost and variants & penalized else 0)
+    lacks_end = ~linked & (1 << name.first | 1 << name.last) != 0
+    if lacks_end and 2 * count_bits(linked) < count_bits(name.core) + (~linked >> name.first & 1):
+        return False
     for index in range(first.start, last.stop + 1 if name.generation else 0):
         if get_flags(text, index) & flag.GENERATION and text.words[index].hash != name.generation:
             cost += LOOSE

@@ -5,22 +5,19 @@ from fedanswer.member.index.kernels.dictionary import get_first_slot
 from fedanswer.member.index.kernels.intrinsics import count_bits, find_lowest_bit, get_columns
 from fedanswer.member.index.kernels.names.alignment import MAX_JOINED_WORDS
 from fedanswer.member.index.kernels.names.dictionary import (
-    AFFIX_LETTERS,
     KEY_BITS,
     KEY_COUNT,
     KEY_SHIFT,
     compute_code,
+    get_affix_length,
 )
 from fedanswer.member.index.kernels.names.layout import MAX_PROBES, TARGET_BITS
 from fedanswer.member.index.kernels.names.organizations import is_distinctive
 from fedanswer.member.index.kernels.names.words import (
-    IDENTICAL,
-    INITIAL_SHIFT,
-    ONE_EDIT,
-    SEVERAL_EDITS,
-    SIGNATURE_BITS,
-    are_similar,
+    INITIAL_MASK,
+    SIGNATURE_MASK,
     compute_signature,
+    estimate_distance,
     join_letters,
 )
 from fedanswer.member.index.kernels.structs import Array, Struct
@@ -31,24 +28,36 @@ _MAX_SPLIT_LETTERS = 20
 
 
 @subroutine
-def _get_target_bit(signature: int) -> int:
-    return get_first_slot(signature & (1 << SIGNATURE_BITS) - 1, 1 << TARGET_BITS)
+def _locate_target(signature: int) -> tuple[int, int]:
+    """Return an index in `name.targets`, and two bits of that element."""
+    digest = get_first_slot(signature & SIGNATURE_MASK, 1 << TARGET_BITS + 6)
+    return digest >> 12, 1 << (digest & 63) | 1 << (digest >> 6 & 63)
 
 
 @subroutine
 def _add_target(name: Struct, signature: int) -> None:
-    bit = _get_target_bit(signature)
-    name.targets[bit >> 6] |= 1 << (bit & 63)
+    index, bits = _locate_target(signature)
+    name.targets[index] |= bits
+
+
+@subroutine
+def _get_tolerance(word: Struct) -> int:
+    """Return the greatest `estimate_distance` at which a variant of `word` is looked for."""
+    return 0 if word.length < 3 else 1 if word.length < 6 else 2 if word.length < 9 else 3
 
 
 @subroutine
 def _add_probes(name: Struct, word: Struct, tolerance: int, partners: int) -> None:
     """Look `word` up within `tolerance`, beside one of `partners`, or alone if that is empty."""
-    has_affixes = tolerance != IDENTICAL and word.length > AFFIX_LETTERS
-    for key_kind in range(min(KEY_COUNT if has_affixes else 1, MAX_PROBES - name.probe_count)):
-        probe = name.probes[name.probe_count]
-        probe.code, probe.tolerance = compute_code(word, key_kind), tolerance
-        probe.partners, probe.partner_tolerance = partners, SEVERAL_EDITS if tolerance else ONE_EDIT
+    for index in range(min(2 * KEY_COUNT - 1 if tolerance else 1, MAX_PROBES - name.probe_count)):
+        # After the sound come the affixes of a word with one letter fewer, and with one more.
+        shorter, longer = get_affix_length(word.length - 1), get_affix_length(word.length + 1)
+        affix_length = shorter if index < KEY_COUNT else longer * (longer != shorter)
+        if index and not affix_length:
+            continue
+        probe, key_kind = name.probes[name.probe_count], index % KEY_COUNT + index // KEY_COUNT
+        probe.code, probe.tolerance = compute_code(word, key_kind, affix_length), tolerance
+        probe.partners = partners
         name.probe_count += 1
 
 
@@ -60,7 +69,7 @@ def _add_respacings(aligner: Struct, name: Struct, index: int, is_alone: bool) -
     for last in range(index + 1, min(index + MAX_JOINED_WORDS, name.count)):
         length += name.words[last].length
         joined = join_letters(aligner, word.address, length)
-        tolerance = ONE_EDIT if last == index + 1 else IDENTICAL
+        tolerance = 1 if last == index + 1 else 0
         _add_target(name, joined.signature)
         _add_probes(name, joined, tolerance, name.core & ~((2 << last) - (1 << index)))
     min_size = 1 if word.length <= _MAX_ACRONYM_LETTERS and not name.is_person else 2
@@ -70,27 +79,32 @@ def _add_respacings(aligner: Struct, name: Struct, index: int, is_alone: bool) -
         _add_target(name, compute_signature(suffix_address, size))
         if is_alone:
             _add_target(name, compute_signature(word.address, 1))
-            _add_probes(name, join_letters(aligner, suffix_address, size), IDENTICAL, 1 << index)
+            _add_probes(name, join_letters(aligner, suffix_address, size), 0, 1 << index)
 
 
 @subroutine
 def create_probes(aligner: Struct, name: Struct) -> None:
     """Fill the probes of `name`.
 
-    An anchor is looked up with its variants. Another word is looked up only as it is spelled, and
-    finds the variants of an anchor that share no key with it.
+    An anchor is looked up with its variants. A person's first name, or an organization's next
+    rarest word, is looked up as it is spelled. It finds the variants that share no key.
     """
     name.probe_count = indexed = 0
     for index in range(len(name.targets)):
         name.targets[index] = 0
     for number in range(name.synonym_count):
-        _add_target(name, name.synonyms[number].signature)
+        synonym = name.synonyms[number]
+        _add_target(name, compute_signature(synonym.address, synonym.length))
+        if name.anchors >> synonym.index & 1:
+            partners = name.core & ~(1 << synonym.index)
+            _add_probes(name, join_letters(aligner, synonym.address, synonym.length), 0, partners)
     for index in range(name.count):
         is_indexed = not name.words[index].flags & (flag.FUNCTION_WORD | flag.FREQUENT_LEGAL_FORM)
         indexed |= is_indexed << index & name.core
     if indexed & ~name.initials:
         indexed &= ~name.initials
     anchors = name.anchors if name.anchors & indexed else indexed
+    other = -1
     for index in range(name.count):
         word, partners = name.words[index], name.core & ~(1 << index)
         if name.is_person and index != name.last:
@@ -98,11 +112,15 @@ def create_probes(aligner: Struct, name: Struct) -> None:
         if partners & ~name.initials:  # A middle initial identifies nobody.
             partners &= ~name.initials | 1 << name.first
         if (anchors & indexed) >> index & 1:
-            _add_probes(name, word, SEVERAL_EDITS if partners else ONE_EDIT, partners)
+            _add_probes(name, word, _get_tolerance(word) if partners else 1, partners)
             if partners and not name.is_person and is_distinctive(name, 1 << index):
-                _add_probes(name, word, IDENTICAL, 0)
-        elif indexed >> index & 1:
-            _add_probes(name, word, IDENTICAL, partners)
+                _add_probes(name, word, 0, 0)
+        elif indexed >> index & 1 and (
+            other < 0 or (not name.is_person and name.shares[index] < name.shares[other])
+        ):
+            other = index
+    if other >= 0:
+        _add_probes(name, name.words[other], 0, anchors)
     for index in range(name.count):
         _add_respacings(aligner, name, index, count_bits(indexed) == indexed >> index == 1)
 
@@ -116,11 +134,16 @@ def find_bucket(segment: Struct, code: int) -> tuple[int, int]:
 
 
 @subroutine
-def matches_code(probe: Struct, code: int) -> bool:
-    """Return whether the word with `code` may be the probe's, or a variant of it."""
-    if probe.tolerance == IDENTICAL or (code ^ probe.code) >> KEY_SHIFT:
-        return bool(code == probe.code)
-    return are_similar(code, probe.code, probe.tolerance)
+def find_code(probe: Struct, codes: Array, start: int, stop: int) -> int:
+    """Return the first code from `start` that may be of the probe's word or a variant, or `stop`."""
+    asked, tolerance = probe.code, probe.tolerance
+    for row in range(start, stop):
+        if not tolerance or (codes[row] ^ asked) >> KEY_SHIFT:
+            if codes[row] == asked:
+                return row
+        elif estimate_distance(codes[row], asked) <= tolerance:
+            return row
+    return stop
 
 
 @subroutine
@@ -130,14 +153,16 @@ def find_entry(name: Struct, probe: Struct, entries: Array, start: int, stop: in
         return start
     for position in range(start, stop):
         entry, partners = entries[position], probe.partners
-        bit = _get_target_bit(entry)
-        if name.targets[bit >> 6] >> (bit & 63) & 1:
+        index, bits = _locate_target(entry)
+        if name.targets[index] & bits == bits:
             return position
         while partners:
             word, partners = name.words[find_lowest_bit(partners)], partners & partners - 1
             if word.length == 1:
-                if not (entry ^ word.signature) >> INITIAL_SHIFT & 31:
+                if not (entry ^ word.signature) & INITIAL_MASK:
                     return position
-            elif are_similar(entry, word.signature, min(probe.partner_tolerance, word.length - 2)):
+            elif estimate_distance(entry, word.signature) <= min(
+                _get_tolerance(word), probe.tolerance + 1
+            ):
                 return position
     return stop

@@ -4,9 +4,14 @@ import numpy as np
 
 from fedanswer.member.index.kernels.compiler import subroutine
 from fedanswer.member.index.kernels.intrinsics import cast_address, count_bits
-from fedanswer.member.index.kernels.names.layout import CLOSE, LOOSE, MAX_WORD_LETTERS, NO_MATCH
+from fedanswer.member.index.kernels.names.layout import (
+    CLOSE,
+    DISTANT,
+    LOOSE,
+    MAX_WORD_LETTERS,
+    NO_MATCH,
+)
 from fedanswer.member.index.kernels.names.words import (
-    LETTER_SET_MASK,
     find_row,
     hash_letters,
     have_same_letters,
@@ -15,6 +20,7 @@ from fedanswer.member.index.kernels.structs import Struct
 from fedanswer.member.names import flags as flag
 
 _MIN_EDITED_LENGTH, _MAX_EDITED_LENGTH = 3, 20
+_MIN_TRUNCATED_LENGTH = 5
 _SOUND_PREFIX_LENGTH = 4
 _A, _C, _D, _E, _F, _H, _J, _K, _L, _P, _R, _S, _T, _X, _Z = b"acdefhjklprstxz"
 _SOUNDS = np.frombuffer(bytes.maketrans(b"cqgzwveiouyx", b"kkksffaaaaas"), np.uint8)
@@ -106,26 +112,28 @@ def compare_spellings(asked: Struct, found: Struct) -> int:
     if (
         not _MIN_EDITED_LENGTH <= longer <= MAX_WORD_LETTERS
         or (asked.flags | found.flags) & flag.HAS_DIGIT
-        or count_bits((asked.signature ^ found.signature) & LETTER_SET_MASK) > min(longer, 6)
+        or count_bits(asked.letter_set ^ found.letter_set) > min(longer, 6)
     ):
         return NO_MATCH
     distance = measure_distance(asked.address, asked.length, found.address, found.length)
     if 2 * distance > longer:
         return NO_MATCH
-    if not measure_plain_distance(asked, found):
+    plain_distance = measure_plain_distance(asked, found)
+    if not plain_distance:
         return CLOSE
     is_homophone = asked.sound == found.sound
-    if distance > max(1, 2 * longer // 5 if is_homophone else (shorter + 1) // 4):
-        return NO_MATCH
+    is_extension = have_same_letters(asked.address, found.address, shorter)
     # "Maria" is more probably another person than an error for "Mario".
     is_other_name = asked.flags & found.flags & flag.FREQUENT_NAME != 0
-    is_respelling = (
-        is_homophone
-        and have_same_letters(asked.address, found.address, 1)
-        and not have_same_letters(asked.address, found.address, shorter)
-    )
+    is_respelling = is_homophone and have_same_letters(asked.address, found.address, 1)
+    is_respelling &= not is_extension
     if is_other_name and distance > 1 + is_respelling:
         return NO_MATCH
+    max_distance = max(1, 2 * longer // 5 if is_homophone else (shorter + 1) // 4)
+    if distance > max_distance:
+        is_truncated = is_extension and shorter >= _MIN_TRUNCATED_LENGTH
+        is_near = plain_distance < max_distance or (plain_distance == 1 and shorter > 4)
+        return LOOSE if is_truncated or is_near else DISTANT
     is_close = 3 * distance < longer and (distance == 1 or is_homophone)
     return CLOSE if is_close and not is_other_name else LOOSE
 

@@ -8,12 +8,36 @@ from fedanswer.member.index.kernels.names.layout import MAX_TEXT_LETTERS, MAX_TE
 from fedanswer.member.index.kernels.structs import Array, Struct
 from fedanswer.member.names import flags as flag
 
-# A signature is a word's set of letters, its first letter and its length.
-INITIAL_SHIFT, LENGTH_SHIFT, SIGNATURE_BITS = 26, 31, 35
-LETTER_SET_MASK = (1 << INITIAL_SHIFT) - 1
-# How far two signatures may differ: not at all, by a typing error, or by a transliteration.
-IDENTICAL, ONE_EDIT, SEVERAL_EDITS = range(3)
+# A signature has four bits for the class of each of a word's first letters, and then zeros.
+SIGNATURE_LETTERS = 9
+SIGNATURE_BITS = 4 * SIGNATURE_LETTERS
+SIGNATURE_MASK, INITIAL_MASK = (1 << SIGNATURE_BITS) - 1, 15
 
+_LOWEST_BITS = SIGNATURE_MASK // 15
+_LETTER_CLASSES = (
+    "a0",
+    "e1",
+    "iyj",
+    "o2",
+    "uw",
+    "bp3",
+    "ckqx",
+    "d4",
+    "fv5",
+    "gh6",
+    "l7",
+    "mn",
+    "r8",
+    "sz",
+    "t9",
+)
+_CLASS_NUMBERS = np.array(
+    [
+        sum(n for n, letters in enumerate(_LETTER_CLASSES, 1) if chr(code) in letters)
+        for code in range(256)
+    ],
+    np.int8,
+)
 _MAX_LEGAL_FORM_WORDS = 6
 _SHOWN_CARD_DIGITS = 4
 
@@ -48,23 +72,32 @@ def get_row_flags(row: int) -> int:
 @subroutine
 def compute_signature(address: int, length: int) -> int:
     """Return the signature of the `length` letters at `address`."""
-    letters = cast_address(address, np.uint8)
-    signature = min(length, 15) << LENGTH_SHIFT | (letters[0] & 31) << INITIAL_SHIFT
-    for index in range(length):
-        signature |= 1 << (letters[index] - 1 & 31)
-    return int(signature)
+    letters, signature = cast_address(address, np.uint8), 0
+    for index in range(min(length, SIGNATURE_LETTERS)):
+        signature |= _CLASS_NUMBERS[letters[index]] << 4 * index
+    return signature
 
 
 @subroutine
-def are_similar(left: int, right: int, tolerance: int) -> bool:
-    """Return whether the words with two signatures may be within `tolerance` of each other."""
-    distance = max(
-        count_bits(left & ~right & LETTER_SET_MASK),
-        count_bits(right & ~left & LETTER_SET_MASK),
-        abs((left >> LENGTH_SHIFT & 15) - (right >> LENGTH_SHIFT & 15)),
-    )
-    has_same_initial = (left ^ right) >> INITIAL_SHIFT & 31 == 0
-    return bool(distance <= (tolerance if has_same_initial else min(tolerance, ONE_EDIT)))
+def _mark_nonzero(classes: int) -> int:
+    classes |= classes >> 2
+    return (classes | classes >> 1) & _LOWEST_BITS
+
+
+@subroutine
+def estimate_distance(left: int, right: int) -> int:
+    """Return the letters of one signature that the other lacks at or next to their position.
+
+    One edit gives at most 1. Higher bits of the arguments are ignored.
+    """
+    left, right = left & SIGNATURE_MASK, right & SIGNATURE_MASK
+    different = _mark_nonzero(left ^ right)
+    ahead, behind = _mark_nonzero(left ^ right >> 4), _mark_nonzero(left >> 4 ^ right)
+    # An insertion moves the other word's last letter out of the signature.
+    different &= SIGNATURE_MASK >> 4
+    left_count = count_bits(different & ahead & (behind << 4 | 1) & _mark_nonzero(left))
+    right_count = count_bits(different & behind & (ahead << 4 | 1) & _mark_nonzero(right))
+    return int(max(left_count, right_count))
 
 
 @subroutine
@@ -164,7 +197,10 @@ def split_words(text: Struct, source: Array, position: int, stop: int) -> int:
 def look_up_word(table: int, word: Struct) -> None:
     """Fill the hash, signature and row of `word`, and add the row's flags."""
     word.hash = hash_letters(word.address, word.length)
-    word.signature = compute_signature(word.address, word.length)
+    letters, letter_set = cast_address(word.address, np.int8), 0
+    for index in range(word.length):
+        letter_set |= 1 << (letters[index] & 31)
+    word.signature, word.letter_set = compute_signature(word.address, word.length), letter_set
     word.row = find_row(table, word.hash)
     flags = word.flags | get_row_flags(word.row)
     word.flags = flags | (flag.PROSE if flags & flag.ORDINARY and flags & flag.LOWER_CASE else 0)

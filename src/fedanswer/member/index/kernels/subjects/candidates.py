@@ -12,7 +12,7 @@ from fedanswer.member.index.kernels.intrinsics import (
     prefetch_line,
 )
 from fedanswer.member.index.kernels.layout import ABSENT, FREQUENCY_BITS
-from fedanswer.member.index.kernels.names.probes import find_bucket, find_entry, matches_code
+from fedanswer.member.index.kernels.names.probes import find_bucket, find_code, find_entry
 from fedanswer.member.index.kernels.names.words import SIGNATURE_BITS
 from fedanswer.member.index.kernels.pairs import (
     MIN_PAIRED_PASSAGES,
@@ -132,10 +132,18 @@ def _add_passage(workspace: Struct, segment: Struct, passage: int, bounds: Bound
         return
     if subject.candidate_count == MAX_CANDIDATES:
         subject.remaining_work = -1
-    elif find_eligible_passages(workspace.query, segment, word) & bit:
+        return
+    key = strength | compute_recency(segment, passage)
+    if (
+        is_competitive(subject, key)
+        and find_eligible_passages(workspace.query, segment, word) & bit
+    ):
+        for other_word in range(0 if subject.candidate_count else segment.word_count):
+            workspace.candidates[other_word] = 0
+        workspace.candidates[word] |= bit
         candidate = workspace.heap[subject.candidate_count]
-        candidate.key, candidate.value = strength | compute_recency(segment, passage), passage
-        subject.candidate_count += is_competitive(subject, candidate.key)
+        candidate.key, candidate.value = key, passage
+        subject.candidate_count += 1
 
 
 @subroutine
@@ -220,9 +228,11 @@ def _add_mentions(workspace: Struct, segments: Array, segment: Struct, name: Str
     for number in range(name.probe_count):
         probe = name.probes[number]
         start, stop = find_bucket(segment, probe.code)
-        for row in range(start, stop):
-            if matches_code(probe, codes[row]):
-                _add_entries(workspace, segments, segment, probe, row)
+        subject.remaining_work -= _ENTRY_WORK * (stop - start)
+        row = find_code(probe, codes, start, stop)
+        while row < stop:
+            _add_entries(workspace, segments, segment, probe, row)
+            row = find_code(probe, codes, row + 1, stop)
 
 
 @subroutine

@@ -1,11 +1,9 @@
 """Turns the parts and exclusions of a subject into conditions."""
 
-from typing import get_args
-
 import numpy as np
 
 from fedanswer.common.protocol.grades import Omission, Reason
-from fedanswer.common.protocol.query import PartKind
+from fedanswer.common.protocol.plans import PART_KINDS
 from fedanswer.member.index.kernels.compiler import subroutine
 from fedanswer.member.index.kernels.intrinsics import (
     cast_address,
@@ -40,18 +38,22 @@ from fedanswer.member.index.kernels.subjects.qualifiers import (
     ROUTING_NUMBER_SHARE,
     read_digits,
 )
+from fedanswer.member.index.kernels.subjects.terms import (
+    ARGUMENT_OFFSET,
+    ARGUMENT_SIZE,
+    CHECK,
+    HEADER_SIZE,
+    TERM_COUNT,
+)
 from fedanswer.member.names import flags as flag
 from fedanswer.member.text.checks import TextCheck
 from fedanswer.member.text.lookups import OPTIONAL_LOOKUP
 
-# A lookup is these three values, its terms, and the text that its check looks for.
-LOOKUP_CHECK, LOOKUP_TERM_COUNT, LOOKUP_TEXT_SIZE, LOOKUP_HEADER_SIZE = range(4)
 NO_CHECK, NAME_CHECK = TextCheck.NONE.value, TextCheck.NAME.value
 ADDRESS_CHECK, PREFIX_CHECK = TextCheck.ADDRESS.value, TextCheck.PREFIX.value
 
-_KINDS = get_args(PartKind)
 _NAME, _PERSON, _BIRTH_DATE, _ROUTING_NUMBER = map(
-    _KINDS.index, ("name", "person", "birth_date", "routing_number")
+    PART_KINDS.index, ("name", "person", "birth_date", "routing_number")
 )
 # The share of people that a part fits by chance. Any other kind is unique.
 _SHARES = {
@@ -59,9 +61,9 @@ _SHARES = {
     **dict.fromkeys(("amount", "ip_range"), 1e-3),
     "phrase": 1e-2,
 }
-_CHANCE_SHARES = np.array([_SHARES.get(kind, 0.0) for kind in _KINDS])
+_CHANCE_SHARES = np.array([_SHARES.get(kind, 0.0) for kind in PART_KINDS])
 _LAST_FOUR_KINDS, _PARTIAL_KINDS, _ACCOUNT_KINDS, _QUOTING_KINDS = (
-    sum(1 << _KINDS.index(kind) for kind in kinds)
+    sum(1 << PART_KINDS.index(kind) for kind in kinds)
     for kinds in (
         ("last_four", "card_last_four"),
         ("last_four", "card_last_four", "prefix", "ip_range"),
@@ -126,9 +128,9 @@ def _add_name_phrases(condition: Struct, table: int, word_terms: Array) -> None:
         max_size = 0 if name.is_person or name.count == 1 else word.length - _MIN_SPLIT_LETTERS
         for size in range(_MIN_SPLIT_LETTERS, max_size + 1):
             head = find_row(table, hash_letters(word.address, size))
-            if get_row_flags(head) & flag.ENGLISH:
+            if get_row_flags(head) & (flag.ENGLISH | flag.CENSUS_NAME):
                 tail = find_row(table, hash_letters(word.address + size, word.length - size))
-                if get_row_flags(tail) & flag.ENGLISH:
+                if get_row_flags(tail) & (flag.ENGLISH | flag.CENSUS_NAME):
                     terms = cast_address(head, np.int64)[1], cast_address(tail, np.int64)[1]
                     _add_phrase(condition, word_terms, index, index + 1, terms[0], terms[1])
 
@@ -177,14 +179,12 @@ def _load_condition(workspace: Struct, condition: Struct, batch: Array, part: in
     """Fill `condition`, whose role is set. Return the `Omission` that prevents its search, or 0."""
     fields, subject, text = get_fields(batch), workspace.subject, workspace.aligner.text
     kind, value = fields.part_kinds[part], get_pointer(fields.plan_bytes, fields.part_starts[part])
-    lookups = cast_address(fields.lookups_address[0], np.int64)
-    lookup = get_pointer(lookups, fields.lookup_offsets[part])
-    terms, term_count = get_pointer(lookup, LOOKUP_HEADER_SIZE), lookup[LOOKUP_TERM_COUNT]
-    checked_address = fields.lookups_address[0] + 8 * (fields.lookup_offsets[part] + term_count)
-    checked_text = cast_address(checked_address + 8 * LOOKUP_HEADER_SIZE, np.uint8)
-    condition.check, condition.number, condition.term_count = lookup[LOOKUP_CHECK], ABSENT, 0
+    lookup = cast_address(fields.lookup_addresses[part], np.int64)
+    terms, term_count = get_pointer(lookup, HEADER_SIZE), lookup[TERM_COUNT]
+    argument = cast_address(fields.lookup_addresses[part] + lookup[ARGUMENT_OFFSET], np.uint8)
+    condition.check, condition.number, condition.term_count = lookup[CHECK], ABSENT, 0
     if condition.check == NAME_CHECK:
-        read_words(text, checked_text, 0, lookup[LOOKUP_TEXT_SIZE])
+        read_words(text, argument, 0, lookup[ARGUMENT_SIZE])
         if not 0 < text.count <= min(MAX_NAME_WORDS, term_count // 2):
             return _WORK_LIMIT
         _load_name(workspace, condition, kind, terms)
@@ -197,10 +197,10 @@ def _load_condition(workspace: Struct, condition: Struct, batch: Array, part: in
         return _WORK_LIMIT
     for index in range(term_count):
         _append_term(condition, terms[index])
-    if condition.check == ADDRESS_CHECK:  # Its text is the terms of its fields.
-        copy_bytes(get_pointer(condition.letters, 0), checked_text, lookup[LOOKUP_TEXT_SIZE])
+    if condition.check == ADDRESS_CHECK:
+        copy_bytes(get_pointer(condition.letters, 0), argument, lookup[ARGUMENT_SIZE])
     elif condition.check != NO_CHECK:
-        split_words(text, checked_text, 0, lookup[LOOKUP_TEXT_SIZE])
+        split_words(text, argument, 0, lookup[ARGUMENT_SIZE])
         copy_letters(condition, text)
     _load_value(subject, condition, kind, value, fields.part_stops[part] - fields.part_starts[part])
     return 0

@@ -62,7 +62,7 @@ def _has_full_name(text: Struct, word_hash: int) -> bool:
 @subroutine
 def _is_established(workspace: Struct, name: Struct, segments: Array, word: Struct) -> bool:
     """Return whether a live record of the silo has `word` in a full name other than `name`."""
-    code, word_hash = compute_code(word, SOUND_KEY), word.hash
+    code, word_hash = compute_code(word, SOUND_KEY, 0), word.hash
     for segment in segments:
         columns, (start, stop) = get_columns(segment), find_bucket(segment, code)
         while start < stop and columns.name_codes[start] != code:
@@ -100,7 +100,11 @@ def grade_mention(
     namesake_count = subject.population * aligner.best.share * (subject.condition_count == 1)
     if aligner.best.misspelling >= 0 and namesake_count <= MAX_MATCH_NAMESAKES:
         word = aligner.text.words[aligner.best.misspelling]
-        is_established = _is_established(workspace, name, segments, word)
-        _match_term(workspace, name, segment, term)
-        aligner.best.cost = LOOSE if is_established else aligner.best.cost
+        word_hash, slot = word.hash, word.hash >> 60
+        if name.misspellings[slot] | 1 != word_hash:
+            name.misspellings[slot] = (
+                word_hash - 1 + _is_established(workspace, name, segments, word)
+            )
+            _match_term(workspace, name, segment, term)
+        aligner.best.cost = LOOSE if name.misspellings[slot] & 1 else aligner.best.cost
     return subject.is_quoting != 0 or _is_marked_as_name(aligner.text, aligner.best)

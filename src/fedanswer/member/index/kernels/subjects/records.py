@@ -6,7 +6,12 @@ from fedanswer.common.protocol.grades import Reason
 from fedanswer.common.protocol.replies import SPELLING_BYTES
 from fedanswer.member.index.kernels.compiler import subroutine
 from fedanswer.member.index.kernels.forward import count_term, count_tokens, decode_passage
-from fedanswer.member.index.kernels.intrinsics import cast_address, get_address, get_columns
+from fedanswer.member.index.kernels.intrinsics import (
+    cast_address,
+    find_lowest_bit,
+    get_address,
+    get_columns,
+)
 from fedanswer.member.index.kernels.layout import ABSENT, INDEX_MASK
 from fedanswer.member.index.kernels.names.layout import LOOSE, NO_MATCH
 from fedanswer.member.index.kernels.names.people import has_person
@@ -270,21 +275,26 @@ def _match_passage(workspace: Struct, segments: Array, segment: Struct, index: i
     )
     for position in range(token_count if subject.qualifier_parts else 0):
         workspace.is_owner[position] = False
-    has_hit = False
     for number in range(subject.condition_count):
         condition = subject.conditions[number]
         if condition.check == NAME_CHECK:
             _match_mentions(workspace, segments, segment, number)
         if condition.role != BIRTH_DATE and not condition.is_whole:
             _match_phrases(workspace, segment, condition)
-        has_hit |= condition.cost < NO_MATCH and condition.hit.passage == record.passage
-    if has_hit:
-        record.score = max(record.score, _count_pattern_terms(workspace, 0, token_count))
+    first = subject.conditions[find_lowest_bit(subject.required_parts)]
+    if first.cost < NO_MATCH and first.hit.passage == record.passage:
+        record.score = _count_pattern_terms(workspace, 0, token_count)
 
 
 @subroutine
 def _find_first_passage(workspace: Struct, segment: Struct, index: int) -> int:
+    """Only a birth date needs the order of the text. Otherwise any fixed start will do."""
     following, offset = get_columns(segment).next_passages, -1
+    if not workspace.subject.qualifier_parts:
+        first, other = index, following[index]
+        while other != index:
+            first, other = min(first, other), following[other]
+        return first
     while following[index] != index:
         decode_passage(workspace.passage, segment, index)
         if workspace.passage.text_offset < offset:
@@ -350,7 +360,9 @@ def grade_record(workspace: Struct, segments: Array, segment: Struct, index: int
     first = passage = _find_first_passage(workspace, segment, index)
     is_owner = is_finished = False
     while not is_finished:
-        _match_passage(workspace, segments, segment, passage)
+        # A single condition can hold only in the passages that are candidates.
+        if subject.condition_count > 1 or workspace.candidates[passage >> 6] >> (passage & 63) & 1:
+            _match_passage(workspace, segments, segment, passage)
         if subject.qualifier_parts:
             is_owner = _match_qualifiers(workspace, segment, is_owner)
         passage = columns.next_passages[passage]
