@@ -65,7 +65,10 @@ NAME_DTYPE = define_struct(
         define_struct(code="i8", tolerance="i8", partners="i8"),
         MAX_PROBES,
     ),
-    synonyms=(define_struct(hash="i8", address="i8", length="i8", index="i4", cost="i4"), MAX_SYNONYMS),
+    synonyms=(
+        define_struct(hash="i8", address="i8", length="i8", index="i4", cost="i4"),
+        MAX_SYNONYMS,
+    ),
 )
 
 # A name in a text, from word `start` to `stop`.

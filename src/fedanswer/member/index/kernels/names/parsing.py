@@ -3,7 +3,12 @@
 import numpy as np
 
 from fedanswer.member.index.kernels.compiler import subroutine
-from fedanswer.member.index.kernels.intrinsics import cast_address, copy_bytes, count_bits, get_address
+from fedanswer.member.index.kernels.intrinsics import (
+    cast_address,
+    copy_bytes,
+    count_bits,
+    get_address,
+)
 from fedanswer.member.index.kernels.names.layout import (
     CLOSE,
     LOOSE,
@@ -14,7 +19,6 @@ from fedanswer.member.index.kernels.names.layout import (
 )
 from fedanswer.member.index.kernels.names.words import (
     combine_flags,
-    compute_signature,
     count_legal_words,
     get_flags,
     get_length,
