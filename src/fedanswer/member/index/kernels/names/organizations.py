@@ -43,7 +43,7 @@ def compare_organization_word(name: Struct, index: int, found: Struct) -> int:
         size = 4 if asked.sound == found.sound else 6
         if size > shorter or not have_same_letters(asked.address, found.address, size):
             return NO_MATCH
-    return cost
+    return cost if cost <= LOOSE else NO_MATCH
 
 
 @subroutine

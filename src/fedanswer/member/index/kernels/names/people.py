@@ -51,7 +51,8 @@ def compare_personal_word(name: Struct, index: int, found: Struct) -> int:
         return CLOSE if is_transliteration(asked, found) else NO_MATCH
     if name.count > 1 and count_bits(name.core & ~name.initials) < 2:
         return NO_MATCH
-    return compare_spellings(asked, found)
+    cost = compare_spellings(asked, found)
+    return cost if name.count > 1 or cost == CLOSE else NO_MATCH
 
 
 @subroutine
@@ -114,10 +115,10 @@ def _get_order_cost(name: Struct, text: Struct, left: Struct, right: Struct) -> 
     is_initial = get_length(text, right.start) == 1 or name.initials & left.asked != 0
     if flags & flag.DIVIDER or (is_rotation and is_initial and not has_inner_name):  # "SMITH J"
         return 0
-    if is_rotation:
-        return CLOSE
-    # "Hasan bin Ahmad" is the father or son of "Ahmad bin Hasan".
-    return NO_MATCH if flags & flag.PARTICLE and right.index <= name.first else LOOSE
+    # "Hasan bin Ahmad Rawi" is the father or son of "Ahmad bin Hasan Rawi".
+    if flags & flag.PARTICLE and right.index <= name.first and not left.asked >> name.last:
+        return NO_MATCH
+    return CLOSE if is_rotation else LOOSE
 
 
 @subroutine
@@ -271,7 +272,7 @@ def evaluate_person(aligner: Struct, name: Struct) -> bool:
         if get_flags(text, index) & flag.GENERATION and text.words[index].hash != name.generation:
             cost += LOOSE
     # Each further word that agrees allows more differences.
-    if cost > max(LOOSE + MINOR, 4 * count_bits(linked & ~initials) - 1):
+    if cost > max(LOOSE + MINOR, LOOSE * count_bits(linked & ~initials) - 2 - 2 * lacks_end):
         return False
     mention.cost, mention.share, mention.is_whole = cost, 1.0, linked == name.core
     for index in range(name.count):

@@ -135,7 +135,7 @@ def find_bucket(segment: Struct, code: int) -> tuple[int, int]:
 
 @subroutine
 def find_code(probe: Struct, codes: Array, start: int, stop: int) -> int:
-    """Return the first code from `start` that may be of the probe's word or a variant, or `stop`."""
+    """Return the first code from `start` that may be the probe's or a variant's, or `stop`."""
     asked, tolerance = probe.code, probe.tolerance
     for row in range(start, stop):
         if not tolerance or (codes[row] ^ asked) >> KEY_SHIFT:

@@ -12,6 +12,7 @@ from fedanswer.member.index.kernels.names.layout import (
     NO_MATCH,
 )
 from fedanswer.member.index.kernels.names.words import (
+    INITIAL_MASK,
     find_row,
     hash_letters,
     have_same_letters,
@@ -133,7 +134,9 @@ def compare_spellings(asked: Struct, found: Struct) -> int:
     if distance > max_distance:
         is_truncated = is_extension and shorter >= _MIN_TRUNCATED_LENGTH
         is_near = plain_distance < max_distance or (plain_distance == 1 and shorter > 4)
-        return LOOSE if is_truncated or is_near else DISTANT
+        if is_truncated or is_near:
+            return LOOSE
+        return NO_MATCH if (asked.signature ^ found.signature) & INITIAL_MASK else DISTANT
     is_close = 3 * distance < longer and (distance == 1 or is_homophone)
     return CLOSE if is_close and not is_other_name else LOOSE
 
