@@ -36,6 +36,7 @@ In each area, entries about replaced designs come last.
 | | [import-parsing](import-parsing.md) | Parsing speed, and ambiguous input |
 | | [complete-imports](complete-imports.md) | Headers, keys and retraction lists without silent guesses |
 | Silo | [release-quota](release-quota.md) | Daily limits that survive a lost disk |
+| | [findings](findings.md) | Charging and logging every finding, free repeats, and arrival times |
 | | [silo-ledger](silo-ledger.md) | Commutative ledger entries, and recognizing a repeated import |
 | | [ledger-history](ledger-history.md) | Restarts and checkpoints that do not grow with retractions |
 | | [ledger-rollback](ledger-rollback.md) | The high-water mark, and controls in the ledger |

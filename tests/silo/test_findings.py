@@ -51,6 +51,7 @@ DOCUMENTS = [
     for index in range(RECORD_COUNT)
 ]
 MODES = {"bank-a": "excerpt", "bank-b": "match_only"}
+NUMERIC_KINDS = {*CONFLICTS, "amount", "card_last_four", "last_four", "ip_range"}
 FREE_TEXT_KINDS = {"phrase", "prefix", "ip_range", "address"}
 
 
@@ -131,3 +132,20 @@ def test_commands_take_the_reference_of_a_finding_without_a_citation(cluster):
         in run_command("silo", "export-log", *options, "--document", uncited.reference).stdout
     )
     assert run_command("silo", "resolve", *options, uncited.reference[:-2] + "3f").returncode == 1
+
+
+@pytest.mark.parametrize("kind", sorted(set(get_args(PartKind)) - NUMERIC_KINDS))
+def test_no_kind_of_part_confirms_free_text_or_card_digits_uncharged(cluster, same_utc_day, kind):
+    """The card's last four digits are followed by "Her" in every record."""
+    account = Part("account", ACCOUNTS[0])
+    texts = ("garden furniture", "furniture", "the memo was", "gardenfurniture")
+    guesses = Query(subjects=[Subject(identifiers=[account, Part(kind, text)]) for text in texts])
+    exclusions = [[Part(kind, text)] for text in ("1111 Her", "1111", "card 1111")]
+    probes = Query(subjects=[Subject(identifiers=[account], exclusions=e) for e in exclusions])
+    with Client.from_profile(cluster.get_profile_path("bank-a")) as client:
+        answer = client.ask(guesses, investigator="dave", wait_for_all=True)
+        assert "bank-b" not in [match.silo for match in answer.matches]
+        answer = client.ask(probes, investigator=f"erin-{kind}", wait_for_all=True)
+    held_count = sum(len(match.subjects) for match in answer.matches if match.silo == "bank-a")
+    usage = SiloAdmin.from_config(cluster.get_silo_config_path("bank-a")).get_lookup_usage()
+    assert len(exclusions) - held_count <= usage.get(f"bank-a/erin-{kind}", 0)
