@@ -8,8 +8,6 @@ from random import Random
 
 from fedanswer import AsyncClient
 from fedanswer.common.protocol.query import Part, Subject
-from fedanswer.member.screening.screening import Screening
-from fedanswer.member.screening.subject_list import ListedSubject
 from fedanswer.workload.corpus import Consortium
 from fedanswer.workload.subjects import create_identifier
 
@@ -56,16 +54,16 @@ def create_name_rows(consortium: Consortium, document_count: int) -> list[Row]:
 async def screen_rows(profile_path: Path, rows: list[Row]) -> dict[str, float]:
     """Return the duration, and how many known holders have no reference in the result."""
     rows = Random(0).sample(rows, len(rows))
-    items = [ListedSubject(index, subject) for index, (subject, _) in enumerate(rows)]
+    subjects, answer_ids = [subject for subject, _ in rows], dict[str, str]()
     async with AsyncClient.from_profile(profile_path) as client:
-        screening, started_at = Screening(client, "screener"), time.monotonic()
-        results = await screening.screen_subjects(items)
+        started_at = time.monotonic()
+        results = await client.screen(subjects, investigator="screener", answer_ids=answer_ids)
         elapsed_s = time.monotonic() - started_at
-    expected = {(index, silo) for index, (_, silos) in enumerate(rows) for silo in silos}
+    expected = {(index, silo) for index, (_, silos) in enumerate(rows, 1) for silo in silos}
     found = {(each.row, each.silo) for each in results if each.reference}
     return {
         "screening_s": round(elapsed_s, 1),
-        "screening_query_count": len(screening.answer_ids),
+        "screening_query_count": len(answer_ids),
         "hit_count": len(found),
         "missing_hit_count": len(expected - found),
         "unsearched_row_count": sum(each.status == "not_searched" for each in results),

@@ -42,10 +42,15 @@ def test_repeated_request_returns_its_saved_answer(cluster, expected):
     assert answers == expected["case"]["answers"]
 
 
+def read_hits(table):
+    """Return the rows of a screening's result, without the column that 0.2.0 lacks."""
+    return [row | {"sheet": ""} for row in csv.DictReader(table.splitlines())]
+
+
 def test_command_resumes_a_screening_from_its_saved_answers(cluster):
     cluster.run_screening("interrupted.csv")
-    result = (cluster.directory / "interrupted.csv").read_bytes()
-    assert result == (cluster.directory / "finished.csv").read_bytes()
+    result = read_hits((cluster.directory / "interrupted.csv").read_text())
+    assert result == read_hits((cluster.directory / "finished.csv").read_text())
 
 
 def test_gateway_resumes_finished_and_stopped_screenings(cluster, expected):
@@ -54,12 +59,12 @@ def test_gateway_resumes_finished_and_stopped_screenings(cluster, expected):
         return cluster.call_gateway(f"screenings/{screening_id}/result")
 
     def list_hits(result):
-        return [(row["subject"], row["silo"]) for row in csv.DictReader(result.splitlines())]
+        return [(row["subject"], row["silo"]) for row in read_hits(result)]
 
     saved = expected["screenings"]
     listed_ids = [screening["id"] for screening in cluster.call_gateway("screenings")]
     assert listed_ids == [saved["stopped_id"], saved["finished_id"]]
-    assert resume_screening(saved["finished_id"]) == saved["result"]
+    assert read_hits(resume_screening(saved["finished_id"])) == read_hits(saved["result"])
     assert list_hits(resume_screening(saved["stopped_id"])) == list_hits(saved["result"])
 
 

@@ -50,6 +50,7 @@ def test_every_operation_needs_a_token_and_matches_its_openapi_schema(client, is
     ).json()["id"]
     parameters = {"answer_id": answer_id, "share_id": 1}
     tomorrow = (datetime.now(UTC) + timedelta(days=1)).date().isoformat()
+    upload = {"file_name": "list.csv", "content": b64encode(ACCOUNT.encode()).decode()}
     bodies = {
         "preview_question": QUESTION,
         "ask_question": QUESTION,
@@ -57,10 +58,8 @@ def test_every_operation_needs_a_token_and_matches_its_openapi_schema(client, is
         "add_share": {"reader": "schema-reader"},
         "set_watch": {"answer_id": answer_id, "until": tomorrow},
         "mark_updates_read": {"sequence": 1},
-        "start_screening": {
-            "file_name": "list.csv",
-            "content": b64encode(ACCOUNT.encode()).decode(),
-        },
+        "start_screening": upload,
+        "preview_list": upload,
     }
     operations = [
         (method, template, operation)

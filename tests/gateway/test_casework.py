@@ -1,19 +1,39 @@
 """Shares, watches and screenings through the REST API, across restarts of the gateway."""
 
+import codecs
 import csv
 import sqlite3
 from base64 import b64encode
+from collections import Counter
 from contextlib import closing, contextmanager
 from datetime import UTC, datetime, timedelta
 
 import httpx2
 import pytest
+from msgspec.structs import replace
 
+from fedanswer import Client
+from fedanswer.common.protocol.plans import create_plan
 from tests.gateway.provider import create_bearer_header
-from tests.gateway.support import ACCOUNT, get_error, get_usage, import_text, run_gateway
+from tests.gateway.support import (
+    ACCOUNT,
+    CORPUS,
+    get_error,
+    get_usage,
+    import_text,
+    open_silo,
+    pause_nodes,
+    run_gateway,
+    wait_for_all_silos,
+)
 from tests.support import run_command, wait_until
 
 TOMORROW = (datetime.now(UTC) + timedelta(days=1)).date().isoformat()
+
+
+@pytest.fixture(scope="module")
+def cluster(start_module_cluster):
+    return start_module_cluster(CORPUS, replica_count=1, coordinator_count=1)
 
 
 @pytest.fixture
@@ -50,6 +70,49 @@ def search_history(client, **fields):
 def share_answer(owner, reader, answer_id, scope):
     body = {"reader": reader.get("person").json()["investigator"], "scope": scope}
     return owner.post(f"answers/{answer_id}/shares", json=body)
+
+
+def create_upload(*lines):
+    return {"file_name": "wombat.csv", "content": b64encode("\n".join(lines).encode()).decode()}
+
+
+def download_result(client, screening_id):
+    path = f"screenings/{screening_id}"
+    wait_until(lambda: client.get(path).json()["state"] != "running")
+    content = client.get(f"{path}/result").raise_for_status().content
+    assert content.startswith(codecs.BOM_UTF8)
+    return list(csv.DictReader(content.decode("utf-8-sig").splitlines()))
+
+
+def start_watch(client, question):
+    answer_id = ask_question(client, question)
+    client.post("watches", json={"answer_id": answer_id, "until": TOMORROW}).raise_for_status()
+    return answer_id
+
+
+def check_watch(client, watch_id):
+    """Return the excerpts of the new records, and "more" for those that are not shown."""
+    results = []
+    for update in client.post(f"watches/{watch_id}/check").raise_for_status().json()["updates"]:
+        for change in update["changes"]:
+            citations = [update["answer"]["citations"][n - 1] for n in change["citations"]]
+            results += [each["excerpt"] for each in citations] + ["more"] * ("has_more" in change)
+        client.post(f"watches/{watch_id}/read", json={"sequence": update["sequence"]})
+    return sorted(results)
+
+
+def import_notes(cluster, silo, account, years):
+    documents = [
+        {
+            "id": f"{account}-{year}",
+            "text": f"In {year} we reviewed account {account}.",
+            "created_at": f"{year}-01-10T00:00:00Z",
+        }
+        for year in years
+    ]
+    with open_silo(cluster, silo) as admin:
+        admin.import_documents(documents)
+    return [document["text"] for document in documents]
 
 
 def read_files(directory):
@@ -152,33 +215,105 @@ def test_watch_runs_after_a_restart_and_reports_only_changes(start_gateway, clus
     assert not [text for text in (account, "wombat", "frozen") if text.encode() in files]
 
 
-def test_screening_resumes_after_a_restart_without_a_second_charge(
+def test_watch_reports_exactly_the_arrivals(start_gateway, cluster):
+    account = "6613077240"
+    import_notes(cluster, "bank-b", account, range(2020, 2025))
+    import_text(cluster, "bank-b", f"Account {account} was used in a scam.")
+    with start_gateway("exact") as [client]:
+        watch_id = start_watch(client, f"account {account} in a scam")
+        assert check_watch(client, watch_id) == []
+        with open_silo(cluster) as admin:
+            admin.retract_documents([f"{account}-2024"])
+        assert check_watch(client, watch_id) == []
+        back_dated = import_notes(cluster, "bank-b", account, [2001])
+        assert check_watch(client, watch_id) == back_dated
+        texts = import_notes(cluster, "bank-b", account, range(2010, 2015))
+        assert check_watch(client, watch_id) == [*texts[2:], "more"]
+        missed = import_notes(cluster, "bank-c", account, [2002])
+        with pause_nodes(cluster, "bank-c"):
+            assert check_watch(client, watch_id) == []
+        assert client.get("watches").json()[0]["missed_silos"] == ["bank-c"]
+        wait_for_all_silos(cluster)
+        assert check_watch(client, watch_id) == missed
+        assert client.get("watches").json()[0]["missed_silos"] == []
+
+
+def test_silos_receive_the_same_whatever_another_member_holds(start_gateway, cluster, tmp_path):
+    accounts = [str(7_204_118_300 + 37 * index) for index in range(70)]
+    with start_gateway("no-hits", "hits") as clients:
+        for client, held_accounts in zip(clients, ([], accounts[::5]), strict=True):
+            watch_id = start_watch(client, f"account {accounts[0]} or account {accounts[1]}")
+            for account in held_accounts:
+                import_notes(cluster, "bank-c", account, range(2020, 2025))
+            assert bool(check_watch(client, watch_id)) == bool(held_accounts)
+            check_watch(client, watch_id)
+            status = client.post("screenings", json=create_upload("account", *accounts)).json()
+            rows = download_result(client, status["id"])
+            assert [row["subject"] for row in rows if row["reference"]] == held_accounts
+    config, profile = cluster.get_silo_config_path("bank-a"), tmp_path / "auditor.toml"
+    options = "--investigator", "auditor", "--auditor", "--output", profile
+    run_command("silo", "issue", "--config", config, *options)
+    with Client.from_profile(profile) as auditor:
+        answers = [auditor.fetch(each.id) for each in auditor.list_answers()]
+
+    def count_received_queries(investigator):
+        """The two runs differ in their times, so only the presence of a time is compared."""
+        own = [each for each in answers if each.audit.investigator == investigator]
+        plans = [(create_plan(each.query, each.page), *each.excluded) for each in own]
+        return Counter(
+            (replace(plan, imported_since=bool(plan.imported_since)), *excluded)
+            for plan, *excluded in plans
+        )
+
+    assert count_received_queries("hits").total() == 7
+    assert count_received_queries("hits") == count_received_queries("no-hits")
+
+
+def test_screening_hits_belong_to_the_case_and_a_missed_member_is_added(start_gateway, cluster):
+    with start_gateway("lister", "partner") as (owner, reader):
+        first = ask_question(owner, "account 9988776655", case_reference="FR-5")
+        share_answer(owner, reader, first, "case")
+        upload = create_upload("account", ACCOUNT) | {"case_reference": "FR-5"}
+        with pause_nodes(cluster, "bank-c"):
+            screening_id = owner.post("screenings", json=upload).json()["id"]
+            hit, absence = download_result(owner, screening_id)
+        assert (hit["silo"], absence["not_searched"]) == ("bank-b", "bank-c")
+        wait_for_all_silos(cluster)
+        owner.post(f"screenings/{screening_id}/repeat-missed").raise_for_status()
+        same_hit, added_hit = download_result(owner, screening_id)
+        assert (same_hit, added_hit["silo"]) == (hit, "bank-c")
+        expected_ids = [added_hit["answer_id"], hit["answer_id"], first]
+        assert search_history(owner) == search_history(reader) == expected_ids
+        assert {each["id"] for each in reader.get(f"answers/{first}/case").json()} == {
+            *expected_ids
+        }
+
+
+def test_screening_resumes_after_a_restart_with_its_options_and_no_second_charge(
     start_gateway, cluster, tmp_path
 ):
-    content = "\n".join(["account", ACCOUNT, *map(str, range(9100000000, 9100000200))])
-    upload = {"file_name": "wombat.csv", "content": b64encode(content.encode()).decode()}
-
-    def download_result(client):
-        wait_until(lambda: client.get(path).json()["state"] != "running")
-        return client.get(f"{path}/result").raise_for_status().content.decode("utf-8-sig")
-
+    import_text(cluster, "bank-b", "Casimir Oduya, born 3 April 1984, opened an account.")
+    accounts = ACCOUNT, *map(str, range(9100000000, 9100000200))
+    upload = create_upload("account,name,dob", *accounts, ",Casimir Oduya,03/04/1984")
+    options = {"date_order": "dmy", "purpose": "list review", "case_reference": "numbat"}
     with start_gateway("screener", "outsider") as (client, outsider):
-        upload["screening_id"] = client.post("screenings", json=upload).json()["id"]
-        path = f"screenings/{upload['screening_id']}"
-        table = download_result(client)
+        screening_id = client.post("screenings", json=upload | options).json()["id"]
+        upload["screening_id"], path = screening_id, f"screenings/{screening_id}"
+        rows = download_result(client, screening_id)
         assert get_error(outsider.get(f"{path}/result")) == (404, "not_found")
-    rows = [(row["subject"], row["silo"]) for row in csv.DictReader(table.splitlines())]
-    assert rows == [(ACCOUNT, "bank-b"), (ACCOUNT, "bank-c")]
+        assert get_error(outsider.post("screenings", json=upload)) == (404, "not_found")
+    expected_hits = [(ACCOUNT, "bank-b"), (ACCOUNT, "bank-c"), ("Casimir Oduya", "bank-b")]
+    assert [(row["subject"], row["silo"]) for row in rows] == expected_hits
     with start_gateway("screener") as [client]:
         assert client.get(path).json()["state"] == "needs_list"
-        other_list = upload | {"content": b64encode(ACCOUNT.encode()).decode()}
+        other_list = upload | create_upload(ACCOUNT)
         assert client.post("screenings", json=other_list).json()["error"]["field"] == "content"
-        client.post("screenings", json=upload)
-        assert download_result(client) == table
+        assert client.post("screenings", json=upload).json()["case_reference"] == "numbat"
+        assert download_result(client, screening_id) == rows
         config = cluster.get_silo_config_path("bank-a")
         run_command("silo", "revoke", "--config", config, "--investigator", "screener")
         wait_until(lambda: client.get(f"{path}/result").is_error)
         assert get_error(client.get("screenings")) == (403, "credential_revoked")
-    assert get_usage(cluster)["bank-a/screener"] == 1
+    assert get_usage(cluster)["bank-a/screener"] == 2
     files = read_files(tmp_path)
-    assert not [text for text in (ACCOUNT, "wombat") if text.encode() in files]
+    assert not [text for text in (ACCOUNT, "wombat", "numbat") if text.encode() in files]

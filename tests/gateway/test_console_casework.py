@@ -126,11 +126,11 @@ def test_screening_stops_resumes_and_is_downloaded(page, cluster, tmp_path, down
     workbook.save(tmp_path / "suspects.xlsx")
     with pause_nodes(cluster, "bank-b", "bank-c"):
         upload_list(page, tmp_path / "suspects.xlsx")
-        expect(page.get_by_role("main")).to_contain_text("0 of 2 subjects")
+        expect(page.get_by_role("main")).to_contain_text("0 of 3 subjects")
         expect(page.get_by_role("alert")).to_contain_text("Too few members")
     wait_for_all_silos(cluster)
     click_button(page, "Resume")
-    expect(page.get_by_role("row", name="Unreadable row")).to_contain_text("soon")
+    expect(page.get_by_role("row", name="Ignored cell")).to_contain_text("soon")
     check_accessibility(page)
     check_narrow_layout(page)
     table = download_file("Download results", "suspects-hits.csv")

@@ -1,17 +1,25 @@
 """`fedanswer screen`."""
 
+import argparse
 import asyncio
 import sys
-from collections import Counter
+from collections import Counter, defaultdict
 from pathlib import Path
 
 from fedanswer.cli.request import create_asker_parser, create_client
 from fedanswer.common.config import PRIVATE_MODE, write_file
 from fedanswer.common.errors import UsageError
-from fedanswer.member.screening.results import format_table
+from fedanswer.member.screening.results import EXCLUDED, MISSED, ScreeningRow, format_table
+from fedanswer.member.screening.screening import Screening, list_rows
+from fedanswer.member.screening.subject_list import ListPreview, SubjectList, create_subject_list
 from fedanswer.member.spreadsheets import escape_for_terminal
 
-MAX_PRINTED_REJECTIONS = 20
+MAX_PRINTED_NOTICES = 20
+
+_ABSENCE_TEXTS = {
+    MISSED: "To ask only for these subjects, repeat the command with --repeat-missed.",
+    EXCLUDED: "They were excluded.",
+}
 
 
 class _AnswerIds(dict[str, str]):
@@ -29,51 +37,126 @@ class _AnswerIds(dict[str, str]):
             file.write(f"\n{key} {answer_id} .")
 
 
+def _print_diagnostic(text: str) -> None:
+    print(escape_for_terminal(text), file=sys.stderr)
+
+
 def _print_progress(finished_count: int, total_count: int) -> None:
     if sys.stderr.isatty():
         print(f"{finished_count:,} of {total_count:,} subjects", end="\r", file=sys.stderr)
 
 
-def screen_list(arguments: list[str], prog_name: str) -> None:
-    """Ask all members about every row of a list. To resume after a failure, repeat the command."""
+def _format_location(sheet: int | None, row: int) -> str:
+    return f"row {row} of sheet {sheet}" if sheet else f"row {row}"
+
+
+def _print_preview(preview: ListPreview, searches_masked_values: bool) -> None:
+    location = None
+    for column in preview.columns:
+        if location != (location := (column.sheet, column.first_row)):
+            print(f"From {_format_location(*location)}:")
+        role = (column.role or "not searched").replace("subject", "name or identifier")
+        counts = f"cells: {column.cell_count:,}"
+        if column.role and column.unread_count:
+            counts += f", not read whole: {column.unread_count:,}"
+        print(escape_for_terminal(f"  {column.label}: {role.replace('_', ' ')} ({counts})"))
+    print(f"Subjects that every member receives: {preview.subject_count:,}.")
+    lookup_count = preview.lookup_count + searches_masked_values * preview.optional_lookup_count
+    if lookup_count:
+        print(f"Numbers that count toward the daily lookup limit: {lookup_count:,}.")
+    if preview.optional_lookup_count and not searches_masked_values:
+        print(
+            f"Numbers that are not compared with masked values: {preview.optional_lookup_count:,}. "
+            "--search-masked-values compares them, for one lookup each."
+        )
+    sys.stdout.flush()
+
+
+def _print_notices(rows: list[ScreeningRow]) -> None:
+    for row in sorted(rows, key=lambda row: row.status != "rejected")[:MAX_PRINTED_NOTICES]:
+        location = _format_location(row.sheet, row.row)
+        _print_diagnostic(f"{row.status.capitalize()} {location}: {row.reasons[0]}")
+    if len(rows) > MAX_PRINTED_NOTICES:
+        _print_diagnostic(f"The output file lists all {len(rows):,} such cells.")
+
+
+def _print_summary(rows: list[ScreeningRow]) -> None:
+    counts = Counter(row.status for row in rows)
+    print(f"Wrote {counts['match']:,} matches and {counts['possible']:,} possible matches.")
+    if counts["rejected"]:
+        print(f"Rejected cells or rows, which may hide a match: {counts['rejected']:,}.")
+    rows_by_reason = defaultdict(list)
+    for row in rows:
+        if row.status == "not_searched":
+            rows_by_reason[row.reasons[0]].append(row)
+    for reason, group in rows_by_reason.items():
+        silos = ", ".join(sorted({silo for row in group for silo in row.not_searched}))
+        text = _ABSENCE_TEXTS.get(reason, reason)
+        print(f"{len(group):,} subjects were not searched at some of: {silos}. {text}")
+
+
+def _parse_options(arguments: list[str], prog_name: str) -> argparse.Namespace:
     parser = create_asker_parser(prog_name, screen_list.__doc__)
-    parser.add_argument(
-        "list", type=Path, help="CSV or xlsx of accounts, or names and birth dates."
-    )
-    parser.add_argument("--output", type=Path, required=True, help="The CSV file of hits.")
-    parser.add_argument("--date-order", choices=("mdy", "dmy"), help="For dates like 03/04/1984.")
+    add = parser.add_argument
+    add("list", type=Path, help="CSV or xlsx of accounts, or names and birth dates.")
+    add("--output", type=Path, help="The CSV file of hits.")
+    add("--dry-run", action="store_true", help="Print how the list is read, and send nothing.")
+    add("--date-order", choices=("mdy", "dmy"), help="For dates like 03/04/1984.")
+    add("--search-masked-values", action="store_true", help="Spend lookups on masked numbers.")
+    add("--repeat-missed", action="store_true", help="Add to --output what members missed.")
     options = parser.parse_args(arguments)
-    if options.output.resolve() == options.list.resolve():
+    if not (options.output or options.dry_run):
+        parser.error("--output is required without --dry-run")
+    if options.output and options.output.resolve() == options.list.resolve():
         raise UsageError("invalid_argument", "--output would overwrite the list")
+    return options
+
+
+def _write_hits(options: argparse.Namespace, subject_list: SubjectList) -> None:
+    """A finished run's answers are used only on request, since a later run must search anew."""
+    progress_path, finished_path = (
+        options.output.with_name(f"{options.output.name}.{suffix}")
+        for suffix in ("progress", "answers")
+    )
+    if options.repeat_missed and not progress_path.exists():
+        if not finished_path.exists():
+            raise UsageError("invalid_argument", f"--repeat-missed needs the file {finished_path}")
+        finished_path.rename(progress_path)
     client = create_client(options)
-    answer_ids = _AnswerIds(options.output.with_name(f"{options.output.name}.progress"))
+    screening = Screening(
+        client,
+        investigator=options.investigator,
+        purpose=options.purpose,
+        case_reference=options.case_reference,
+        exclude_silos=options.exclude_silo,
+        searches_masked_values=options.search_masked_values,
+        repeats_missed=options.repeat_missed,
+        answer_ids=_AnswerIds(progress_path),
+        report_progress=_print_progress,
+    )
     with asyncio.Runner() as runner:
         try:
-            rows = runner.run(
-                client.screen(
-                    options.list,
-                    date_order=options.date_order,
-                    investigator=options.investigator,
-                    purpose=options.purpose,
-                    case_reference=options.case_reference,
-                    exclude_silos=options.exclude_silo,
-                    answer_ids=answer_ids,
-                    report_progress=_print_progress,
-                )
-            )
+            rows = runner.run(screening.screen_subjects(subject_list))
         finally:
             runner.run(client.close())
     write_file(options.output, format_table(rows), PRIVATE_MODE)
-    answer_ids.path.unlink()
-    counts = Counter(row.status for row in rows)
-    print(f"Wrote {counts['match']:,} matches and {counts['possible']:,} possible matches.")
-    if silos := sorted({silo for row in rows for silo in row.not_searched}):
-        print(
-            f"{counts['not_searched']:,} subjects were not searched at some of: {', '.join(silos)}."
-        )
-    for row in [row for row in rows if row.status == "rejected"][:MAX_PRINTED_REJECTIONS]:
-        print(f"Rejected row {row.row}: {escape_for_terminal(row.reasons[0])}", file=sys.stderr)
-    sys.exit(1 if counts["rejected"] else 0)
+    progress_path.replace(finished_path)
+    if not any(MISSED in row.reasons for row in rows):
+        finished_path.unlink()
+    _print_summary(rows)
+
+
+def screen_list(arguments: list[str], prog_name: str) -> None:
+    """Ask all members about every row of a list. To resume after a failure, repeat the command."""
+    options = _parse_options(arguments, prog_name)
+    subject_list = create_subject_list(options.list, options.date_order)
+    _print_preview(subject_list.create_preview(), options.search_masked_values)
+    _print_notices(notices := list_rows(subject_list, {}))
+    if options.dry_run:
+        print("Nothing was sent.")
+    else:
+        _write_hits(options, subject_list)
+    sys.exit(int(any(row.status == "rejected" for row in notices)))
 
 
 app = screen_list

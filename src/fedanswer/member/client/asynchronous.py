@@ -12,7 +12,7 @@ from typing import TYPE_CHECKING, Any, Literal, Self, cast
 import msgspec
 
 from fedanswer.common.config import read_config, read_json
-from fedanswer.common.errors import RefusalError
+from fedanswer.common.errors import FedanswerError, RefusalError
 from fedanswer.common.protocol.answer import EARLY_RULES, Answer
 from fedanswer.common.protocol.credentials import Credential, InvestigatorName
 from fedanswer.common.protocol.encoding import decode_message
@@ -33,6 +33,7 @@ from fedanswer.common.protocol.requests import (
 from fedanswer.member.answers.expansion import expand_answer
 from fedanswer.member.client.arguments import create_ask, load_parser, validate_argument
 from fedanswer.member.client.calls import Call
+from fedanswer.member.client.directory import CoordinatorApi
 from fedanswer.member.client.late_replies import IncompleteCalls
 from fedanswer.member.client.listing import ListedAnswer, collect_answers
 from fedanswer.member.client.policy_proof import CachedChain
@@ -42,6 +43,7 @@ from fedanswer.member.client.transport import Result, Transport
 
 if TYPE_CHECKING:
     from fedanswer.member.screening.results import ScreeningRow
+    from fedanswer.member.screening.subject_list import ListPreview
 
 MAX_ANSWER_ID_LENGTH = 256
 MAX_INLINE_PARSE_LENGTH = 4000  # A longer question could block the event loop for over 50 ms.
@@ -156,6 +158,16 @@ class AsyncClient:
         name = self._validate_investigator(investigator)
         return await self._incomplete_calls.complete_answer(answer, operation, name)
 
+    async def preview_screening(
+        self, path: str | os.PathLike[str], *, date_order: Literal["mdy", "dmy"] | None = None
+    ) -> "ListPreview":
+        """Return how `screen` reads each column of a list. Nothing is sent."""
+        # `ask` starts faster without this import.
+        from fedanswer.member.screening.subject_list import create_subject_list
+
+        subject_list = await asyncio.to_thread(create_subject_list, path, date_order)
+        return await asyncio.to_thread(subject_list.create_preview)
+
     async def screen(
         self,
         subjects: "str | os.PathLike[str] | Iterable[Subject]",
@@ -164,16 +176,21 @@ class AsyncClient:
         **options: Any,
     ) -> "list[ScreeningRow]":
         """Screen a list's file or subjects. `options` are the fields of `Screening`."""
-        from fedanswer.importers.lists import ListFile  # `ask` starts faster without these.
         from fedanswer.member.screening.screening import Screening
-        from fedanswer.member.screening.subject_list import ListedSubject, read_subject_list
+        from fedanswer.member.screening.subject_list import create_subject_list
 
-        if isinstance(subjects, str | os.PathLike):
-            file = await asyncio.to_thread(ListFile.read, Path(subjects))
-            items = await asyncio.to_thread(read_subject_list, file, date_order)
-        else:
-            items = [ListedSubject(*item) for item in enumerate(subjects, 1)]
-        return await Screening(self, **options).screen_subjects(items)
+        subject_list = await asyncio.to_thread(create_subject_list, subjects, date_order)
+        return await Screening(self, **options).screen_subjects(subject_list)
+
+    async def fetch_policy(self) -> Policy:
+        """Return `policy`, after downloading the chain if this client has verified none yet."""
+        if not self._chain.version:
+            api = CoordinatorApi(self._profile.coordinators, self._profile.https_proxy)
+            try:
+                self._chain.extend((await asyncio.to_thread(api.fetch_directory)).policies)
+            except FedanswerError as error:
+                raise RefusalError(error.code, error.message) from None
+        return self.policy
 
     async def fetch(
         self, answer_id: str, *, investigator: str | None = None, owner: str | None = None

@@ -21,8 +21,10 @@ class Client:
         self.member = client.member
         self.ask = self._make_blocking(client.ask)
         self.wait_for_missed = self._make_blocking(client.wait_for_missed)
+        self.preview_screening = self._make_blocking(client.preview_screening)
         self.screen = self._make_blocking(client.screen)
         self.fetch = self._make_blocking(client.fetch)
+        self.fetch_policy = self._make_blocking(client.fetch_policy)
         self.list_answers = self._make_blocking(client.list_answers)
         self.fetch_receipt = self._make_blocking(client.fetch_receipt)
         self.encode_receipt = client.encode_receipt

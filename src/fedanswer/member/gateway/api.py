@@ -28,6 +28,7 @@ from fedanswer.member.gateway.questions import Ask, Preview, Questions
 from fedanswer.member.gateway.responses import create_json_response
 from fedanswer.member.gateway.screenings import (
     MAX_UPLOAD_BYTES,
+    ScreeningPreview,
     ScreeningRequest,
     Screenings,
     ScreeningStatus,
@@ -54,7 +55,7 @@ class Api:
         self._request_counts: Counter[str] = Counter()
         self._history = history = History(database, client)
         self.watches = watches = Watches(database, history, client)
-        self.screenings = screenings = Screenings(database, client)
+        self.screenings = screenings = Screenings(database, history, client)
         questions = Questions(database, history, client)
         shares = Shares(database, history, people)
         answer, watch = "/api/v1/answers/{answer_id}", "/api/v1/watches/{answer_id}"
@@ -93,10 +94,21 @@ class Api:
                 max_body_bytes=MAX_UPLOAD_BYTES,
             ),
             Operation(
+                "POST",
+                "/api/v1/screening-preview",
+                screenings.preview_list,
+                ScreeningPreview,
+                ScreeningRequest,
+                max_body_bytes=MAX_UPLOAD_BYTES,
+            ),
+            Operation(
                 "GET", "/api/v1/screenings", screenings.list_screenings, list[ScreeningStatus]
             ),
             Operation("GET", screening, screenings.get_screening, ScreeningStatus),
             Operation("POST", f"{screening}/resume", screenings.resume_screening, ScreeningStatus),
+            Operation(
+                "POST", f"{screening}/repeat-missed", screenings.repeat_missed, ScreeningStatus
+            ),
             Operation(
                 "GET",
                 f"{screening}/result",

@@ -57,6 +57,12 @@ _MIGRATIONS = (
         PRIMARY KEY (screening_id, key)
     );
     """,
+    """
+    -- Each is NULL in the rows of format 2. cursors is also NULL until a watch's first check.
+    ALTER TABLE screenings ADD COLUMN encrypted_options BLOB;
+    ALTER TABLE watches ADD COLUMN cursors TEXT;
+    ALTER TABLE watch_updates ADD COLUMN scope TEXT;
+    """,
 )
 
 

@@ -1,7 +1,7 @@
 """Screenings that run in the background.
 
-A list and its result are only in memory. The disk holds the IDs of the saved answers, so that after
-a restart the same list resumes without a second charge.
+A list and its result are only in memory. The disk holds the IDs of the saved answers, and the
+options under a key that needs the list, so that after a restart the same list resumes unchanged.
 """
 
 import asyncio
@@ -9,62 +9,92 @@ import secrets
 from collections import Counter
 from dataclasses import dataclass
 from datetime import UTC, datetime
+from hashlib import sha256
 from pathlib import PurePath
 from typing import Annotated, Literal
 
 import msgspec
 from aiohttp import web
 
+from fedanswer.common.crypto.symmetric import decrypt_record, derive_key, encrypt_record
 from fedanswer.common.errors import FedanswerError
+from fedanswer.common.protocol.answer import Answer
 from fedanswer.common.protocol.query import Query
 from fedanswer.common.protocol.requests import DEFAULT_PURPOSE
 from fedanswer.importers import DateOrder
 from fedanswer.importers.lists import ListFile
 from fedanswer.member.client.asynchronous import AsyncClient
 from fedanswer.member.gateway.database import Database
+from fedanswer.member.gateway.history import History
 from fedanswer.member.gateway.responses import Error, FieldError, attribute_errors, describe_error
 from fedanswer.member.gateway.sessions import Person
 from fedanswer.member.query import check_purpose
-from fedanswer.member.screening.results import ScreeningRow, format_table
-from fedanswer.member.screening.screening import Screening
-from fedanswer.member.screening.subject_list import ListedSubject, read_subject_list
+from fedanswer.member.screening.results import MISSED, ScreeningRow, format_table
+from fedanswer.member.screening.screening import Screening, list_rows
+from fedanswer.member.screening.subject_list import (
+    MAX_ROWS,
+    Column,
+    ListPreview,
+    SubjectList,
+    read_subject_list,
+)
 
 MAX_UPLOAD_BYTES = 16 * 2**20
 MAX_SCREENINGS_PER_PERSON = 10
 MAX_LISTED_ROWS = 20
 MEMORY_LIFETIME_S = 48 * 3600
 
+_STATUS_ORDER = ("match", "possible", "rejected", "not_searched", "ignored")
 
-class ScreeningRequest(msgspec.Struct, frozen=True, forbid_unknown_fields=True):
-    """A list, in base64. The suffix of `file_name` selects its format.
 
-    With `screening_id`, that screening of the same list resumes.
-    """
-
+class ScreeningOptions(msgspec.Struct, frozen=True, kw_only=True):
     file_name: Annotated[str, msgspec.Meta(max_length=256)]
-    content: bytes
     date_order: DateOrder | None = None
     purpose: Annotated[str, msgspec.Meta(min_length=1, max_length=256)] = DEFAULT_PURPOSE
     case_reference: Annotated[str, msgspec.Meta(max_length=256)] = ""
     exclude_silos: list[str] = []
+    searches_masked_values: bool = False
+
+
+class ScreeningRequest(ScreeningOptions, frozen=True, kw_only=True, forbid_unknown_fields=True):
+    """A list, in base64. The suffix of `file_name` selects its format.
+
+    With `screening_id`, that screening of the same list resumes with its own options. Only further
+    `exclude_silos` are added to them.
+    """
+
+    content: bytes
     screening_id: str | None = None
+
+
+class ScreeningPreview(ListPreview, frozen=True):
+    """`first_rows` are the first of the cells and rows that are not searched as written."""
+
+    first_rows: list[ScreeningRow]
 
 
 class ScreeningStatus(msgspec.Struct):
     """`error` is why a screening is "stopped". One that "needs_list" is no longer in memory.
 
-    `row_counts` counts the result's rows by status, and `first_rows` is its beginning.
+    Unless it `has_saved_options`, it resumes with those of the request. `row_counts` counts the
+    result's rows by status, and `first_rows` has its first hits and then its other rows.
+    `missed_count` subjects lack a reply from one of `missed_silos`.
     """
 
     id: str
     started_at: str
+    has_saved_options: bool = True
     state: Literal["running", "finished", "stopped", "needs_list"] = "needs_list"
     file_name: str = ""
+    case_reference: str = ""
+    columns: list[Column] = []
     finished_count: int = 0
     total_count: int = 0
     error: Error | None = None
     row_counts: dict[str, int] = {}
     unsearched_silos: list[str] = []
+    missed_silos: list[str] = []
+    missed_count: int = 0
     first_rows: list[ScreeningRow] = []
 
 
@@ -87,63 +117,84 @@ class _AnswerIds(dict[str, str]):
 class _Job:
     status: ScreeningStatus
     screening: Screening
-    items: list[ListedSubject]
+    subject_list: SubjectList
     task: asyncio.Task[None] | None = None
     table: bytes = b""
 
 
-def _read_list(request: ScreeningRequest) -> list[ListedSubject]:
-    with attribute_errors("purpose"):
-        check_purpose(request.purpose, Query())
+def _read_list(content: bytes, options: ScreeningOptions) -> tuple[SubjectList, ScreeningPreview]:
     try:
-        file = ListFile(PurePath(request.file_name), request.content)
-        return read_subject_list(file, request.date_order)
+        file = ListFile(PurePath(options.file_name), content, MAX_ROWS)
+        subject_list = read_subject_list(file, options.date_order)
     except FedanswerError as error:
         raise FieldError("content", error.message) from None
+    with attribute_errors("purpose"):
+        check_purpose(options.purpose, Query(subjects=[*subject_list.index_subjects().values()]))
+    fields = msgspec.structs.asdict(subject_list.create_preview())
+    first_rows = _select_first_rows(list_rows(subject_list, {}))
+    return subject_list, ScreeningPreview(**fields, first_rows=first_rows)
+
+
+def _select_first_rows(rows: list[ScreeningRow]) -> list[ScreeningRow]:
+    return sorted(rows, key=lambda row: _STATUS_ORDER.index(row.status))[:MAX_LISTED_ROWS]
 
 
 class Screenings:
-    def __init__(self, database: Database, client: AsyncClient) -> None:
+    def __init__(self, database: Database, history: History, client: AsyncClient) -> None:
         self._database = database
+        self._history = history
         self._client = client
         self._jobs: dict[str, _Job] = {}
         self._upload_lock = asyncio.Lock()
+
+    async def preview_list(self, person: Person, request: ScreeningRequest) -> ScreeningPreview:
+        """Return how each column of a list is read. Nothing is sent."""
+        async with self._upload_lock:
+            options = await self._read_options(person, request)
+            return (await asyncio.to_thread(_read_list, request.content, options))[1]
 
     async def start_screening(self, person: Person, request: ScreeningRequest) -> ScreeningStatus:
         """Start to ask all members about every row of a list."""
         async with self._upload_lock:
             self._refuse_second_job(person)
-            items = await asyncio.to_thread(_read_list, request)
-            status = await self._register_list(person, request)
-            status.file_name = request.file_name
-            status.total_count = sum(item.subject is not None for item in items)
+            options = await self._read_options(person, request)
+            subject_list, preview = await asyncio.to_thread(_read_list, request.content, options)
+            status = await self._register_list(person, request, options)
+            status.file_name, status.case_reference = options.file_name, options.case_reference
+            status.columns, status.total_count = preview.columns, preview.subject_count
             rows = await self._database.execute_statement(
-                "SELECT key, answer_id FROM screening_answers WHERE screening_id = ?", status.id
+                "SELECT key, answer_id FROM screening_answers "
+                "WHERE screening_id = ? ORDER BY rowid",
+                status.id,
             )
 
             def report_progress(finished_count: int, total_count: int) -> None:
-                status.finished_count, status.total_count = finished_count, total_count
+                status.finished_count = finished_count
 
             screening = Screening(
                 self._client,
                 investigator=person.investigator,
-                purpose=request.purpose,
-                case_reference=request.case_reference,
-                exclude_silos=request.exclude_silos,
+                purpose=options.purpose,
+                case_reference=options.case_reference,
+                exclude_silos=options.exclude_silos,
+                searches_masked_values=options.searches_masked_values,
                 answer_ids=_AnswerIds(self._database, status.id, rows),
                 report_progress=report_progress,
+                report_answer=self._add_to_history,
             )
-            return self._start_job(_Job(status, screening, items))
+            return self._start_job(_Job(status, screening, subject_list))
 
     async def list_screenings(self, person: Person) -> list[ScreeningStatus]:
         """List the person's latest screenings, newest first."""
         rows = await self._database.execute_statement(
-            "SELECT id, started_at FROM screenings WHERE investigator = ? ORDER BY rowid DESC",
+            "SELECT id, started_at, encrypted_options NOT NULL FROM screenings "
+            "WHERE investigator = ? ORDER BY rowid DESC",
             person.investigator,
         )
         jobs = self._jobs
         statuses = [
-            jobs[row[0]].status if row[0] in jobs else ScreeningStatus(*row) for row in rows
+            jobs[key].status if key in jobs else ScreeningStatus(key, started_at, bool(has_options))
+            for key, started_at, has_options in rows
         ]
         finished = [jobs[status.id].screening for status in statuses if status.state == "finished"]
         answer_ids = (value for screening in finished for value in screening.answer_ids.values())
@@ -165,6 +216,15 @@ class Screenings:
         self._refuse_second_job(person)
         return self._start_job(job)
 
+    async def repeat_missed(self, person: Person, screening_id: str) -> ScreeningStatus:
+        """Ask again for the subjects of a finished screening that a member missed."""
+        job = await self._get_job(person, screening_id, expected_state="finished")
+        if not job.status.missed_count:
+            return job.status
+        self._refuse_second_job(person)
+        job.screening.repeats_missed = True
+        return self._start_job(job)
+
     async def download_result(self, person: Person, screening_id: str) -> web.Response:
         """Return the table of a finished screening."""
         job = await self._get_job(person, screening_id, expected_state="finished")
@@ -173,33 +233,55 @@ class Screenings:
     async def delete_screening(self, person: Person, screening_id: str) -> None:
         """Stop a screening, and discard its list, progress and result."""
         await self.get_screening(person, screening_id)
-        self._discard_job(screening_id)
+        await self._stop_job(screening_id)
         await self._database.execute_statement("DELETE FROM screenings WHERE id = ?", screening_id)
 
-    def close(self) -> None:
-        for screening_id in list(self._jobs):
-            self._discard_job(screening_id)
+    async def close(self) -> None:
+        await asyncio.gather(*map(self._stop_job, list(self._jobs)))
 
-    async def _register_list(self, person: Person, request: ScreeningRequest) -> ScreeningStatus:
-        list_digest = self._database.compute_digest(request.content)
-        if request.screening_id:
-            resumed = await self.get_screening(person, request.screening_id)
-            if list_digest not in await self._database.select_column(
-                "SELECT list_digest FROM screenings WHERE id = ?", resumed.id
-            ):
-                raise FieldError("content", "This is not the file that the screening started with.")
-            return ScreeningStatus(resumed.id, resumed.started_at)
-        for oldest in (await self.list_screenings(person))[MAX_SCREENINGS_PER_PERSON - 1 :]:
-            await self.delete_screening(person, oldest.id)
-        status = ScreeningStatus(secrets.token_hex(16), datetime.now(UTC).isoformat("T", "seconds"))
-        await self._database.execute_statement(
-            "INSERT INTO screenings VALUES (?, ?, ?, ?)",
-            status.id,
-            person.investigator,
-            status.started_at,
-            list_digest,
+    async def _add_to_history(self, answer: Answer) -> None:
+        if answer.matches:
+            await self._history.add_answer(answer)
+
+    def _derive_options_key(self, content: bytes) -> bytes:
+        return derive_key(self._database.encryption_key, "screening", sha256(content).digest())
+
+    async def _read_options(self, person: Person, request: ScreeningRequest) -> ScreeningOptions:
+        """Return the options of the screening that `request` resumes, or else its own."""
+        options = msgspec.convert(msgspec.structs.asdict(request), ScreeningOptions)
+        if not request.screening_id:
+            return options
+        await self.get_screening(person, request.screening_id)
+        ciphertexts = await self._database.select_column(
+            "SELECT encrypted_options FROM screenings WHERE id = ? AND list_digest = ?",
+            request.screening_id,
+            self._database.compute_digest(request.content),
         )
-        return status
+        if not ciphertexts:
+            raise FieldError("content", "This is not the file that the screening started with.")
+        if ciphertext := ciphertexts[0]:
+            text = decrypt_record(self._derive_options_key(request.content), "options", ciphertext)
+            options = msgspec.json.decode(text, type=ScreeningOptions)
+        excluded_silos = sorted({*options.exclude_silos, *request.exclude_silos})
+        return msgspec.structs.replace(options, exclude_silos=excluded_silos)
+
+    async def _register_list(
+        self, person: Person, request: ScreeningRequest, options: ScreeningOptions
+    ) -> ScreeningStatus:
+        if not request.screening_id:
+            for oldest in (await self.list_screenings(person))[MAX_SCREENINGS_PER_PERSON - 1 :]:
+                await self.delete_screening(person, oldest.id)
+        key = self._derive_options_key(request.content)
+        [row] = await self._database.execute_statement(
+            "INSERT INTO screenings VALUES (?1, ?2, ?3, ?4, ?5) "
+            "ON CONFLICT (id) DO UPDATE SET encrypted_options = ?5 RETURNING id, started_at",
+            request.screening_id or secrets.token_hex(16),
+            person.investigator,
+            datetime.now(UTC).isoformat("T", "seconds"),
+            self._database.compute_digest(request.content),
+            encrypt_record(key, "options", msgspec.json.encode(options)),
+        )
+        return ScreeningStatus(*row)
 
     async def _get_job(self, person: Person, screening_id: str, expected_state: str) -> _Job:
         status = await self.get_screening(person, screening_id)
@@ -214,27 +296,36 @@ class Screenings:
                 raise FedanswerError("conflict", "Wait for your running screening, or remove it.")
 
     def _start_job(self, job: _Job) -> ScreeningStatus:
-        self._discard_job(job.status.id)
+        if (previous := self._jobs.get(job.status.id)) and previous.task:
+            previous.task.cancel()  # It only waits for MEMORY_LIFETIME_S.
         job.status.state, job.status.error = "running", None
         job.task = asyncio.create_task(self._run_job(job))
         self._jobs[job.status.id] = job
         return job.status
 
-    def _discard_job(self, screening_id: str) -> None:
+    async def _stop_job(self, screening_id: str) -> None:
+        """Return once the job has recorded the answers of its queries in progress."""
         job = self._jobs.pop(screening_id, None)
         if job and job.task:
             job.task.cancel()
+            await asyncio.wait([job.task])
 
     async def _run_job(self, job: _Job) -> None:
         status = job.status
         try:
-            rows = await job.screening.screen_subjects(job.items)
-            job.table, job.items = await asyncio.to_thread(format_table, rows), []
+            rows = await job.screening.screen_subjects(job.subject_list)
+            # Excel reads a file without a byte-order mark in the system's code page.
+            job.table = await asyncio.to_thread(format_table, rows, "utf-8-sig")
         except Exception as error:
             status.state, status.error = "stopped", describe_error(error)
         else:
-            status.state, status.first_rows = "finished", rows[:MAX_LISTED_ROWS]
+            missed = [row.not_searched for row in rows if MISSED in row.reasons]
+            status.state, status.first_rows = "finished", _select_first_rows(rows)
             status.row_counts = dict(Counter(row.status for row in rows))
-            status.unsearched_silos = sorted({silo for row in rows for silo in row.not_searched})
+            status.unsearched_silos = sorted(set[str]().union(*(row.not_searched for row in rows)))
+            status.missed_count = len(missed)
+            status.missed_silos = sorted(set[str]().union(*missed))
+            if not missed:
+                job.subject_list = SubjectList()
         await asyncio.sleep(MEMORY_LIFETIME_S)
         del self._jobs[status.id]

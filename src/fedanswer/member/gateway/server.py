@@ -70,7 +70,7 @@ async def serve_gateway(config: GatewayConfig, stop: asyncio.Event) -> None:
             finally:
                 schedule.cancel()
                 await runner.cleanup()
-                api.screenings.close()
+                await api.screenings.close()
     log_event("gateway_stopped")
 
 

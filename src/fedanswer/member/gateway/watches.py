@@ -1,31 +1,44 @@
 """Watches: an answer's subjects are asked again daily, and only what is new is reported.
 
-A watch stores answer IDs. Its subjects, and what was already seen, are read from those answers.
+A watch stores answer IDs and times. Its subjects, and what was already seen, are read from those
+answers. Its queries depend on when each member last replied, and never on what any member holds.
 """
 
 import asyncio
 import sqlite3
 import time
 from collections import defaultdict
-from collections.abc import Sequence
 from datetime import UTC, date, datetime, timedelta
+from typing import NamedTuple
 
 import msgspec
 
 from fedanswer.common.errors import FedanswerError
 from fedanswer.common.logs import log_error
 from fedanswer.common.protocol.answer import Answer
+from fedanswer.common.protocol.query import NotSearched
 from fedanswer.member.client.asynchronous import AsyncClient
 from fedanswer.member.gateway.database import Database
 from fedanswer.member.gateway.history import History, SequenceNumber
 from fedanswer.member.gateway.responses import FieldError
 from fedanswer.member.gateway.sessions import Person, create_person
+from fedanswer.member.gateway.watch_changes import (
+    Change,
+    ChangeTracker,
+    Cursor,
+    Scope,
+    create_cursor,
+    create_first_cursors,
+    get_asked_at_s,
+)
 
 CHECK_INTERVAL_S = 24 * 3600
 RETRY_INTERVAL_S = 3600
 POLL_INTERVAL_S = 60
 MAX_WATCH_DAYS = 366
 MAX_WATCHES_PER_PERSON = 100
+
+_decode_cursors = msgspec.json.Decoder(dict[str, Cursor]).decode
 
 
 class WatchRequest(msgspec.Struct, frozen=True, forbid_unknown_fields=True):
@@ -41,29 +54,17 @@ class ReadMarker(msgspec.Struct, frozen=True, forbid_unknown_fields=True):
     sequence: SequenceNumber
 
 
-class Change(msgspec.Struct, frozen=True):
-    """What is new at one member.
-
-    `citations` numbers the records that no earlier answer cited. `subjects` indexes the subjects
-    that the member holds for the first time, at a better grade or in more records.
-    """
-
-    silo: str
-    is_new_member: bool
-    citations: list[int]
-    subjects: list[int]
-
-
 class WatchUpdate(msgspec.Struct, frozen=True):
     sequence: int
     answer: Answer
     changes: list[Change]
 
 
-class Watch(msgspec.Struct, frozen=True):
+class Watch(msgspec.Struct, frozen=True, omit_defaults=True):
     """`updates` are the unread ones. `error_code` is set if the last attempt to check failed.
 
-    `checked_at` and `missed_silos` describe the last check that succeeded.
+    `checked_at`, `missed_silos` and `not_searched` describe the last check that succeeded. A later
+    check reports what arrived at a missed member meanwhile.
     """
 
     answer: Answer
@@ -72,32 +73,24 @@ class Watch(msgspec.Struct, frozen=True):
     missed_silos: list[str]
     error_code: str | None
     updates: list[WatchUpdate]
+    not_searched: list[NotSearched] = []
 
 
-def list_changes(answer: Answer, earlier_answers: Sequence[Answer]) -> list[Change]:
-    matches = [match for earlier in earlier_answers for match in earlier.matches]
-    references = {each.reference for earlier in earlier_answers for each in earlier.citations}
-    changes = []
-    for match in answer.matches:
-        seen = [each for old in matches if old.silo == match.silo for each in old.subjects or ()]
-        subjects = [
-            held.subject
-            for held in match.subjects or ()
-            if not any(
-                old.subject == held.subject
-                and old.is_partial <= held.is_partial
-                and (old.record_count or 1) >= (held.record_count or 1)
-                for old in seen
-            )
-        ]
-        citations = [
-            number
-            for number in match.citations
-            if answer.citations[number - 1].reference not in references
-        ]
-        if subjects or citations:
-            changes.append(Change(match.silo, not seen, citations, subjects))
-    return changes
+class _Row(NamedTuple):
+    until: str
+    last_answer_id: str
+    error_code: str | None
+    cursors: str | None
+
+
+def _list_omissions(answer: Answer) -> set[tuple[str, str, str]]:
+    items = answer.not_searched or ()
+    return {(item.text, item.reason, silo) for item in items for silo in item.silos}
+
+
+async def _wait_for_next_second() -> None:
+    """Arrival times are whole seconds, so this separates earlier imports from later ones."""
+    await asyncio.sleep(1 - time.time() % 1)
 
 
 class Watches:
@@ -120,13 +113,15 @@ class Watches:
             message = f"The limit is {MAX_WATCHES_PER_PERSON} watches. Remove one first."
             raise FieldError("answer_id", message)
         await self._database.execute_statement(
-            "INSERT INTO watches VALUES (?1, ?2, ?3, ?4, ?1, NULL) "
+            "INSERT INTO watches VALUES (?1, ?2, ?3, ?4, ?1, NULL, NULL) "
             "ON CONFLICT (answer_id) DO UPDATE SET until = ?3",
             answer.id,
             person.investigator,
             request.until.isoformat(),
-            datetime.fromisoformat(answer.audit.asked_at).timestamp() + CHECK_INTERVAL_S,
+            get_asked_at_s(answer) + CHECK_INTERVAL_S,
         )
+        if int(time.time()) == get_asked_at_s(answer):
+            await _wait_for_next_second()
         return await self._fetch_watch(person, answer.id)
 
     async def list_watches(self, person: Person) -> list[Watch]:
@@ -137,6 +132,7 @@ class Watches:
     async def check_watch(self, person: Person, answer_id: str) -> Watch:
         """Ask a watch's subjects now. Limits are charged as for any question."""
         await self._read_row(person, answer_id)
+        await _wait_for_next_second()
         await self._run_check(person, answer_id)
         return await self._fetch_watch(person, answer_id)
 
@@ -181,77 +177,130 @@ class Watches:
     async def _run_check(self, person: Person, watch_id: str) -> None:
         try:
             async with self._check_locks[person.investigator]:
-                answer = await self._ask_again(person, watch_id)
+                await self._check_members(person, watch_id)
         except FedanswerError as error:
             await self._database.execute_statement(
                 "UPDATE watches SET error_code = ? WHERE answer_id = ?", error.code, watch_id
             )
             raise
+
+    async def _check_members(self, person: Person, watch_id: str) -> None:
+        """Ask from the newest cursor, and then from each older one whose members are back."""
+        row = await self._read_row(person, watch_id)
+        first, previous = await self._fetch_first_and_last(person, watch_id, row)
+        tracker = ChangeTracker(first)
+        await self._replay_updates(person, watch_id, tracker)
+        cursors = _decode_cursors(row.cursors) if row.cursors else None
+        cursors = cursors or create_first_cursors(first, previous)
+        newest = max(cursors.values())
+        latest = await self._ask_subjects(person, first, newest.since_s)
+        silos_by_cursor: dict[Cursor, list[str]] = {newest: []}
+        for silo in latest.contributed:
+            silos_by_cursor.setdefault(cursors.get(silo, Cursor(0, 0)), []).append(silo)
+        known_omissions = _list_omissions(previous)
+
+        async def add_update(answer: Answer, scope: Scope) -> None:
+            omissions = _list_omissions(answer) - known_omissions
+            known_omissions.update(omissions)
+            if tracker.add_answer(answer, scope) or omissions:
+                await self._history.add_answer(answer)
+                await self._database.execute_statement(
+                    "INSERT INTO watch_updates SELECT NULL, answer_id, ?, 0, ? FROM watches "
+                    "WHERE answer_id = ?",
+                    answer.id,
+                    msgspec.json.encode(scope).decode(),
+                    watch_id,
+                )
+
+        for cursor, silos in silos_by_cursor.items():
+            answer = latest
+            if cursor != newest:
+                answer = await self._ask_subjects(person, first, cursor.since_s)
+            silos = [silo for silo in silos if silo in answer.contributed]
+            await add_update(answer, Scope(silos, has_overlap=False))
+            if silos and cursor.overlap_since_s < cursor.since_s:
+                answer = await self._ask_subjects(person, first, cursor.overlap_since_s)
+                silos = [silo for silo in silos if silo in answer.contributed]
+                await add_update(answer, Scope(silos, has_overlap=True))
+            cursors |= dict.fromkeys(silos, create_cursor(latest))
+        # Saved after the updates: a crash in between repeats the check, and loses nothing.
         await self._database.execute_statement(
-            "UPDATE watches SET next_check_at_s = ?, last_answer_id = ?, error_code = NULL "
-            "WHERE answer_id = ?",
+            "UPDATE watches SET next_check_at_s = ?, last_answer_id = ?, cursors = ?, "
+            "error_code = NULL WHERE answer_id = ?",
             time.time() + CHECK_INTERVAL_S,
-            answer.id,
+            latest.id,
+            msgspec.json.encode(cursors).decode(),
             watch_id,
         )
 
-    async def _ask_again(self, person: Person, watch_id: str) -> Answer:
-        """Ask for the subjects without a last date, and record the answer if it has changes."""
-        first = await self._history.fetch_answer(person, watch_id)
-        update_ids = await self._database.select_column(
-            "SELECT answer_id FROM watch_updates WHERE watch_id = ?", watch_id
-        )
-        earlier_answers = [first, *await self._history.fetch_answers(person, update_ids)]
+    async def _ask_subjects(self, person: Person, first: Answer, imported_since: int) -> Answer:
+        """Ask without a last date, and without a pattern, so that members release their newest."""
         assert first.query
-        answer = await self._client.ask(
-            # Without a pattern to rank by, each member releases its newest records.
-            msgspec.structs.replace(first.query, pattern="", negated_terms=[], until=None),
+        query = msgspec.structs.replace(
+            first.query,
+            pattern="",
+            negated_terms=[],
+            cues=msgspec.UNSET,
+            until=None,
+            imported_since=imported_since,
+        )
+        return await self._client.ask(
+            query,
             investigator=person.investigator,
             purpose=first.audit.purpose,
             case_reference=first.audit.case_reference,
-            exclude_silos=first.excluded,
+            exclude_silos=[
+                silo for silo in first.excluded if silo in self._client.policy.member_names
+            ],
             wait_for_all=True,
         )
-        if list_changes(answer, earlier_answers):
-            await self._history.add_answer(answer)
-            await self._database.execute_statement(
-                "INSERT INTO watch_updates SELECT NULL, answer_id, ?, 0 FROM watches "
-                "WHERE answer_id = ?",
-                answer.id,
-                watch_id,
-            )
-        return answer
+
+    async def _fetch_first_and_last(
+        self, person: Person, watch_id: str, row: _Row
+    ) -> tuple[Answer, Answer]:
+        return await asyncio.gather(
+            self._history.fetch_answer(person, watch_id),
+            self._history.fetch_answer(person, row.last_answer_id),
+        )
 
     async def _fetch_watch(self, person: Person, watch_id: str) -> Watch:
-        until, last_answer_id, error_code = await self._read_row(person, watch_id)
-        first, last = await asyncio.gather(
-            self._history.fetch_answer(person, watch_id),
-            self._history.fetch_answer(person, last_answer_id),
+        row = await self._read_row(person, watch_id)
+        first, last = await self._fetch_first_and_last(person, watch_id, row)
+        missed_silos = last.missed_deadline + last.excluded
+        if row.cursors:
+            cursors, current = _decode_cursors(row.cursors), create_cursor(last)
+            missed_silos = [silo for silo in last.audit.outcomes if cursors.get(silo) != current]
+        unread = await self._database.select_column(
+            "SELECT sequence FROM watch_updates WHERE watch_id = ? AND NOT is_read", watch_id
+        )
+        updates = (
+            await self._replay_updates(person, watch_id, ChangeTracker(first)) if unread else []
         )
         return Watch(
             answer=first,
-            until=date.fromisoformat(until),
+            until=date.fromisoformat(row.until),
             checked_at=last.audit.asked_at,
-            missed_silos=last.missed_deadline + last.excluded,
-            error_code=error_code,
-            updates=await self._fetch_unread_updates(person, first),
+            missed_silos=missed_silos,
+            error_code=row.error_code,
+            updates=[update for update in updates if update.sequence in unread],
+            not_searched=[item for item in last.not_searched or () if item.silos],
         )
 
-    async def _fetch_unread_updates(self, person: Person, first: Answer) -> list[WatchUpdate]:
+    async def _replay_updates(
+        self, person: Person, watch_id: str, tracker: ChangeTracker
+    ) -> list[WatchUpdate]:
+        """Add every update of a watch to `tracker`, and return them."""
         rows = await self._database.execute_statement(
-            "SELECT answer_id, sequence, is_read FROM watch_updates WHERE watch_id = ? "
+            "SELECT answer_id, sequence, scope FROM watch_updates WHERE watch_id = ? "
             "ORDER BY sequence",
-            first.id,
+            watch_id,
         )
-        unread = {answer_id: sequence for answer_id, sequence, is_read in rows if not is_read}
-        if not unread:
-            return []
-        answers = [first, *await self._history.fetch_answers(person, [row[0] for row in rows])]
-        return [
-            WatchUpdate(unread[answer.id], answer, list_changes(answer, answers[:index]))
-            for index, answer in enumerate(answers)
-            if answer.id in unread
-        ]
+        rows_by_id, updates = {row[0]: row for row in rows}, []
+        for answer in await self._history.fetch_answers(person, list(rows_by_id)):
+            _, sequence, scope = rows_by_id[answer.id]
+            changes = tracker.add_answer(answer, scope and msgspec.json.decode(scope, type=Scope))
+            updates.append(WatchUpdate(sequence, answer, changes))
+        return updates
 
     async def _list_watch_ids(self, person: Person) -> list[str]:
         return await self._database.select_column(
@@ -259,14 +308,14 @@ class Watches:
             person.investigator,
         )
 
-    async def _read_row(self, person: Person, watch_id: str) -> tuple[str, str, str | None]:
+    async def _read_row(self, person: Person, watch_id: str) -> _Row:
         """Raise FedanswerError unless `person` owns the watch."""
-        rows: list[tuple[str, str, str | None]] = await self._database.execute_statement(
-            "SELECT until, last_answer_id, error_code FROM watches "
+        rows = await self._database.execute_statement(
+            "SELECT until, last_answer_id, error_code, cursors FROM watches "
             "WHERE answer_id = ? AND investigator = ?",
             watch_id,
             person.investigator,
         )
         if not rows:
             raise FedanswerError("not_found", "You have no watch of this answer.")
-        return rows[0]
+        return _Row(*rows[0])

@@ -153,7 +153,8 @@ export const SCREENING_STATUSES = {
   match: "Match",
   possible: "Possible match",
   not_searched: "Not searched everywhere",
-  rejected: "Unreadable row",
+  rejected: "Unreadable cell",
+  ignored: "Ignored cell",
 };
 
 /** Returns the words for a match's reason, or a rejection's cause without command-line options. */

@@ -1,0 +1,140 @@
+"""Decides what is new in the answers of a watch. Sans-IO (journal/screening-and-watches.md).
+
+A silo stamps arrivals with its own clock, which may be MAX_CLOCK_SKEW_S from the enclave's. So a
+check asks twice: from the time of the last check, and with an overlap that covers a slow clock.
+"""
+
+import math
+from collections import defaultdict
+from dataclasses import dataclass, field
+from datetime import datetime
+from typing import NamedTuple
+
+import msgspec
+
+from fedanswer.common.protocol.answer import Answer, Match
+from fedanswer.common.protocol.grades import MAX_RECORD_COUNT
+from fedanswer.common.protocol.requests import MAX_CLOCK_SKEW_S
+
+
+class Change(msgspec.Struct, frozen=True, omit_defaults=True):
+    """What arrived at one member.
+
+    `citations` numbers its new records, and `subjects` indexes theirs. If it `has_more`, the
+    answer cannot show all of them.
+    """
+
+    silo: str
+    is_new_member: bool
+    citations: list[int]
+    subjects: list[int]
+    has_more: bool = False
+
+
+class Cursor(NamedTuple):
+    """The `imported_since` of a member's next two queries."""
+
+    since_s: int
+    overlap_since_s: int
+
+
+class Scope(msgspec.Struct, frozen=True):
+    """The members for which an answer was asked, and whether it may have their older records."""
+
+    silos: list[str]
+    has_overlap: bool
+
+
+def get_asked_at_s(answer: Answer) -> int:
+    return int(datetime.fromisoformat(answer.audit.asked_at).timestamp())
+
+
+def create_cursor(check: Answer) -> Cursor:
+    """Return the cursor of the members that replied to the check which began with `check`."""
+    asked_at_s = get_asked_at_s(check)
+    return Cursor(asked_at_s, asked_at_s - math.ceil(MAX_CLOCK_SKEW_S))
+
+
+def create_first_cursors(*answers: Answer) -> dict[str, Cursor]:
+    """Return the cursors after `answers`, which did not filter by arrival.
+
+    Their overlap has all records: only then do the counts compare, and a record that was imported
+    before its silo kept arrival times is found.
+    """
+    return {
+        silo: Cursor(get_asked_at_s(answer) + 1, 0)
+        for answer in answers
+        for silo in answer.contributed
+    }
+
+
+class _Report(NamedTuple):
+    """One answer's `record_count` at a member, and whether some of those were not shown."""
+
+    asked_at_s: int
+    record_count: int
+    is_increment: bool
+    has_more: bool
+
+
+@dataclass
+class _Member:
+    references: set[str] = field(default_factory=set)
+    reports: list[_Report] = field(default_factory=list)
+
+
+def _count_records(match: Match) -> int:
+    return match.record_count or MAX_RECORD_COUNT  # A full answer may omit the count.
+
+
+def _is_truncated(answer: Answer, match: Match) -> bool:
+    shown_count = sum(bool(answer.citations[number - 1].subjects) for number in match.citations)
+    return _count_records(match) > min(shown_count, MAX_RECORD_COUNT - 1)
+
+
+class ChangeTracker:
+    """What the asker has been shown of each member, from the watch's `first` answer on."""
+
+    def __init__(self, first: Answer) -> None:
+        self._members: defaultdict[str, _Member] = defaultdict(_Member)
+        # The checks omit these filters, so they reach old records that `first` did not count.
+        is_narrower = first.query and (first.query.until or first.query.imported_since)
+        self._uncounted_until_s = get_asked_at_s(first) if is_narrower else -math.inf
+        for citation in first.citations:
+            self._members[citation.silo].references.add(citation.reference)
+        for match in first.matches:
+            if match.subjects:
+                count, has_more = _count_records(match), _is_truncated(first, match)
+                report = _Report(get_asked_at_s(first), count, False, has_more)
+                self._members[match.silo].reports.append(report)
+
+    def add_answer(self, answer: Answer, scope: Scope | None) -> list[Change]:
+        """Return what is new in `answer`. An update of database format 2 has no `scope`."""
+        matches = [each for each in answer.matches if not scope or each.silo in scope.silos]
+        changes = [self._add_match(answer, match, scope) for match in matches]
+        return [change for change in changes if change.citations or change.has_more]
+
+    def _add_match(self, answer: Answer, match: Match, scope: Scope | None) -> Change:
+        member, count = self._members[match.silo], _count_records(match)
+        citations = [answer.citations[number - 1] for number in match.citations]
+        citations = [each for each in citations if each.reference not in member.references]
+        has_more = _is_truncated(answer, match)
+        is_increment = scope is not None and not scope.has_overlap
+        if not is_increment:
+            start_s = ((answer.query and answer.query.imported_since) or 0) - MAX_CLOCK_SKEW_S
+            reports = [report for report in member.reports if report.asked_at_s >= start_s]
+            known_count = MAX_RECORD_COUNT if self._uncounted_until_s >= start_s else 0
+            if scope and (known_count or any(report.has_more for report in reports)):
+                citations, has_more = [], True  # They may be old ones, so only the count can tell.
+            for report in reports:
+                total_count = report.record_count + known_count * report.is_increment
+                known_count = max(known_count, total_count)
+            has_more &= bool(citations) or count > known_count
+        subjects = {index for citation in citations for index in citation.subjects or ()}
+        subjects.update(held.subject for held in match.subjects or () if has_more)
+        numbers = [citation.number for citation in citations]
+        change = Change(match.silo, not member.reports, numbers, sorted(subjects), has_more)
+        if citations or has_more:
+            member.references.update(citation.reference for citation in citations)
+            member.reports.append(_Report(get_asked_at_s(answer), count, is_increment, has_more))
+        return change

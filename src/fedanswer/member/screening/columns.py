@@ -1,0 +1,100 @@
+"""Finds the header rows of a list, and the role that each heading gives its column."""
+
+import re
+from collections.abc import Sequence
+from functools import lru_cache
+from typing import Literal, cast, get_args
+
+from fedanswer.importers.tables import MAX_HEADER_ROW
+from fedanswer.member.text.grids import CellKind, classify_cell, is_bare_label
+from fedanswer.member.text.labels import get_heading_kind
+
+# Each is a kind of `labels.toml`, except "subject", whose cells are names or identifiers.
+Role = Literal[
+    "subject",
+    "name",
+    "organization",
+    "given_name",
+    "middle_name",
+    "surname",
+    "birth_date",
+    "routing_number",
+    "account",
+    "phone",
+    "identifier",
+    "address",
+    "card",
+    "tax_id",
+    "identity_document",
+]
+Row = Sequence[str]
+
+NAME_PART_ROLES: tuple[Role, ...] = ("given_name", "middle_name", "surname")
+NAME_ROLES: tuple[Role, ...] = ("name", "organization", *NAME_PART_ROLES)
+
+_COMPARED_ROW_COUNT = 8
+_SUBJECT_HEADING = re.compile(r"\W*subjects?[\W\d]*", re.IGNORECASE)
+# "Suspect ID" numbers a party, whereas "Account ID" is the account.
+_KEY_SUFFIX = re.compile(r"(?:numbers?|num|nbr|nos?|nr|ids?)[\W\d_]*$", re.IGNORECASE)
+
+
+@lru_cache(maxsize=4096)
+def find_role(heading: str) -> Role | None:
+    """Return how the cells under `heading` are searched, or None if they are not."""
+    if _SUBJECT_HEADING.fullmatch(heading):
+        return "subject"
+    heading = re.sub(r"#(?! ?\d)", " No ", heading)
+    kind = get_heading_kind(heading)
+    if kind not in get_args(Role) or (kind in NAME_ROLES and _KEY_SUFFIX.search(heading)):
+        return None
+    return cast(Role, kind)
+
+
+def find_header(rows: Sequence[Row], is_single_column: bool) -> int | None:
+    """Return the index of the first header among the first MAX_HEADER_ROW of `rows`."""
+    rows = rows[:MAX_HEADER_ROW]
+    if is_single_column:
+        if len(rows) > 1 and _is_described_heading(rows[0][0], rows[1][0]):
+            return 0
+        return next((i for i, row in enumerate(rows) if is_next_header(row, ["subject"])), None)
+    scores = list(map(_score_header, rows))
+    widths = [sum(map(bool, row)) for row in rows]
+    for index, row in enumerate(rows):
+        # A later table may have a better score, and a report's fields precede a wider table.
+        is_widest = widths[index] >= max(2, *widths[index : index + _COMPARED_ROW_COUNT])
+        if is_widest and scores[index][1] and not row[0].endswith(":"):
+            return index
+    return scores.index(max(scores)) if max(scores) > (0, 0) else None
+
+
+def is_next_header(row: Row, roles: Sequence[Role | None]) -> bool:
+    """Return whether `row`, below a header with `roles`, starts another table.
+
+    `Pan, Wei` and `Boost Mobile` have labels too, so every searched cell must be a bare heading.
+    """
+    searched = [cell for cell, role in zip(row, roles, strict=False) if cell and role]
+    return bool(searched) and all(map(_is_bare_heading, searched)) and _score_header(row) > (0, 0)
+
+
+def _is_bare_heading(cell: str) -> bool:
+    cell = re.sub(r"(?<=[a-z])(?=[A-Z])", " ", cell)
+    return is_bare_label(cell) or classify_cell(cell) == CellKind.HEADING
+
+
+def _is_described_heading(cell: str, next_cell: str) -> bool:
+    """Return whether a heading with other words, such as `Mule Accounts`, fits the next cell."""
+    role = None if _has_value(cell) else find_role(cell)
+    if role in NAME_ROLES:
+        return cell.lower().endswith(("name", "names"))
+    return role == "subject" or (role is not None and _has_value(next_cell))
+
+
+def _has_value(cell: str) -> bool:
+    return bool(re.search(r"\d{3}|\w@\w", cell))
+
+
+def _score_header(row: Row) -> tuple[int, int]:
+    """Return the number of searchable headings, up to 2, and the number of bare headings."""
+    cells = list(filter(None, row))
+    role_count = 0 if any(map(_has_value, cells)) else sum(bool(find_role(each)) for each in cells)
+    return min(role_count, 2), role_count and sum(map(_is_bare_heading, cells))

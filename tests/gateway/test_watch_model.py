@@ -1,0 +1,106 @@
+"""Watches against simulated members with skewed clocks, outages and retractions."""
+
+from contextlib import closing
+from datetime import UTC, datetime
+from itertools import count
+from random import Random
+
+import pytest
+from msgspec.structs import replace
+
+from fedanswer import Query, Subject
+from fedanswer.common.protocol.answer import Answer, Audit, Citation, Match, SubjectMatch
+from fedanswer.member.gateway import watches as watches_module
+from fedanswer.member.gateway.database import Database
+from fedanswer.member.gateway.history import History
+from fedanswer.member.gateway.sessions import create_person
+from fedanswer.member.gateway.watches import ReadMarker, Watches, WatchRequest
+
+PERSON = create_person("alice")
+CLOCK_OFFSETS_S = {"exact": 0, "slow": -55, "fast": 55}
+AUDIT = Audit("exact", "alice", "purpose", "", "", None, None, "", 1, "", 1, "all_replied", {})
+
+
+class SimulatedClient:
+    """`records` maps each member's references to their arrival times and their own dates."""
+
+    def __init__(self):
+        self.time_s, self.answers, self.missed_silos = 1_800_000_000.0, {}, []
+        self.records = {silo: {} for silo in CLOCK_OFFSETS_S}
+
+    async def fetch(self, answer_id, **options):
+        return self.answers[answer_id]
+
+    async def ask(self, query, **options):
+        asked_at = datetime.fromtimestamp(int(self.time_s), UTC).isoformat()
+        audit = replace(AUDIT, asked_at=asked_at, outcomes=dict.fromkeys(self.records, ""))
+        silos = [silo for silo in self.records if silo not in self.missed_silos]
+        matches, citations = [], []
+        for silo in silos:
+            records, since_s = self.records[silo].items(), query.imported_since or 0
+            found = sorted((day, key) for key, (arrival_s, day) in records if arrival_s >= since_s)
+            for _, reference in found[-3:]:
+                citations.append(Citation(len(citations) + 1, silo, reference, subjects=[0]))
+            if numbers := [each.number for each in citations if each.silo == silo]:
+                held = SubjectMatch(0, "", False, [], [], [], None, min(len(found), 10), numbers)
+                matches.append(Match(silo, numbers, "", [], False, held.record_count, [held]))
+        answer_id, coverage = str(len(self.answers)), (silos, self.missed_silos, [])
+        answer = Answer(answer_id, "", "", matches, citations, *coverage, audit, query, page=1)
+        return self.answers.setdefault(answer_id, answer)
+
+
+@pytest.mark.parametrize("seed", range(20))
+async def test_each_arrival_is_reported_once_or_announced(tmp_path, monkeypatch, seed):
+    async def wait_for_next_second():
+        client.time_s = int(client.time_s) + 1
+
+    def import_records(silo, record_count):
+        references = {f"record-{next(serials)}" for _ in range(record_count)}
+        arrival_s = int(client.time_s + CLOCK_OFFSETS_S[silo])
+        client.records[silo] |= {each: (arrival_s, random.random()) for each in sorted(references)}
+        return references
+
+    monkeypatch.setattr(watches_module, "_wait_for_next_second", wait_for_next_second)
+    random, serials, client = Random(seed), count(), SimulatedClient()
+    unreported = {silo: set() for silo in CLOCK_OFFSETS_S}
+    announced = {silo: set() for silo in CLOCK_OFFSETS_S}
+    for silo in CLOCK_OFFSETS_S:
+        import_records(silo, random.choice([0, 2, 5, 12]))
+    client.time_s += 3600
+    first = await client.ask(Query(subjects=[Subject(identifiers=["5501288170"])]))
+    # For a minute after an answer that could not show all, a slow clock's arrivals count as those.
+    is_truncated = len(client.records["slow"]) > 3
+    with closing(Database(tmp_path, bytes(32))) as database:
+        watches = Watches(database, History(database, client), client)
+        await watches.set_watch(PERSON, WatchRequest(first.id, datetime.now(UTC).date()))
+        for _ in range(10):
+            for delay_s in (5, random.choice([130, 86_400])):
+                client.time_s += delay_s
+                for silo in CLOCK_OFFSETS_S:
+                    references = import_records(silo, random.choice([0, 0, 0, 1, 1, 5]))
+                    is_covered = silo == "slow" and delay_s == 5 and is_truncated
+                    (announced if is_covered else unreported)[silo] |= references
+            for silo, records in client.records.items():
+                if records and random.random() < 0.3:
+                    del records[reference := random.choice(list(records))]
+                    unreported[silo].discard(reference)
+            client.missed_silos = random.sample(list(CLOCK_OFFSETS_S), random.choice([0, 0, 1]))
+            watch = await watches.check_watch(PERSON, first.id)
+            is_truncated &= "slow" in client.missed_silos
+            for update in watch.updates:
+                for change in update.changes:
+                    silo, citations = change.silo, update.answer.citations
+                    shown = {citations[number - 1].reference for number in change.citations}
+                    assert shown <= unreported[silo] | (
+                        set() if silo == "exact" else announced[silo]
+                    )
+                    unreported[silo] -= shown
+                    announced[silo] -= shown
+                    if change.has_more:
+                        assert unreported[silo] or silo != "exact"
+                        announced[silo] |= unreported[silo]
+                        unreported[silo].clear()
+                        is_truncated |= silo == "slow"
+                await watches.mark_updates_read(PERSON, ReadMarker(update.sequence), first.id)
+            assert watch.missed_silos == client.missed_silos
+            assert {silo for silo in unreported if unreported[silo]} <= {*client.missed_silos}
