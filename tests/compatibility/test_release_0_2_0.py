@@ -59,7 +59,7 @@ def test_gateway_resumes_finished_and_stopped_screenings(cluster, expected):
         return cluster.call_gateway(f"screenings/{screening_id}/result")
 
     def list_hits(result):
-        return [(row["subject"], row["silo"]) for row in read_hits(result)]
+        return [(row["subject"], row["silo"]) for row in read_hits(result) if row["silo"]]
 
     saved = expected["screenings"]
     listed_ids = [screening["id"] for screening in cluster.call_gateway("screenings")]

@@ -17,6 +17,7 @@ from fedanswer.common.errors import FedanswerError
 from fedanswer.common.logs import log_error
 from fedanswer.common.protocol.answer import Answer
 from fedanswer.common.protocol.query import NotSearched
+from fedanswer.member.answers.findings import OUTDATED_RECORDS
 from fedanswer.member.client.asynchronous import AsyncClient
 from fedanswer.member.gateway.database import Database
 from fedanswer.member.gateway.history import History, SequenceNumber
@@ -84,7 +85,8 @@ class _Row(NamedTuple):
 
 
 def _list_omissions(answer: Answer) -> set[tuple[str, str, str]]:
-    items = answer.not_searched or ()
+    """Return the omissions that may hide an arrival. Outdated records will arrive again."""
+    items = [item for item in answer.not_searched or () if item.text != OUTDATED_RECORDS]
     return {(item.text, item.reason, silo) for item in items for silo in item.silos}
 
 

@@ -22,9 +22,16 @@ class Pacer:
         self._retrying_count = 0
 
     async def run_tasks(
-        self, handle_item: Callable[[T], Awaitable[None]], items: Iterable[T], interval_s: float
+        self,
+        handle_item: Callable[[T], Awaitable[None]],
+        items: Iterable[T],
+        interval_s: float,
+        is_serial: Callable[[T], bool] = lambda item: False,
     ) -> None:
-        """Start one item each `interval_s`. Raise the first failure once all started ones end."""
+        """Start one item each `interval_s`. Raise the first failure once all started ones end.
+
+        No item starts before an earlier one that `is_serial` has ended.
+        """
         tasks: set[asyncio.Task[None]] = set()
         failures: list[Exception] = []
 
@@ -46,8 +53,10 @@ class Pacer:
                     _, tasks = await asyncio.wait(tasks, return_when=asyncio.FIRST_COMPLETED)
                 if failures:
                     break
-                tasks.add(asyncio.create_task(run_task(item)))
+                tasks.add(task := asyncio.create_task(run_task(item)))
                 await asyncio.sleep(interval_s)
+                if is_serial(item):
+                    await asyncio.wait([task])
             if tasks:
                 await asyncio.wait(tasks)
         except asyncio.CancelledError:

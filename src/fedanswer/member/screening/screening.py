@@ -19,6 +19,7 @@ from fedanswer.member.query import check_purpose
 from fedanswer.member.screening.pacing import Pacer
 from fedanswer.member.screening.results import Notice, ScreeningRow, SubjectResult, record_answer
 from fedanswer.member.screening.subject_list import SubjectList
+from fedanswer.member.text.lookups import REQUIRED_LOOKUP, classify_lookup
 
 # A name costs a silo about as much as this many identifiers, and a costly query delays its batch.
 NAME_COST = 4
@@ -102,7 +103,8 @@ class Screening:
         self.report_progress(finished_count, len(results))
         if pending:
             policy = await pacer.retry_request(self.client.fetch_policy)
-            await pacer.run_tasks(ask_group, group_subjects(pending, policy), QUERY_INTERVAL_S)
+            groups = group_subjects(pending, policy)
+            await pacer.run_tasks(ask_group, groups, QUERY_INTERVAL_S, is_serial=_has_lookup)
         return await asyncio.to_thread(list_rows, subject_list, results)
 
     def _create_results(self, subject_list: SubjectList) -> dict[bytes, SubjectResult]:
@@ -122,6 +124,12 @@ class Screening:
             wait_for_all=True,
             call_id=os.urandom(CALL_ID_BYTES),  # Silos waive the charge of a retry.
         )
+
+
+def _has_lookup(subjects: list[Subject]) -> bool:
+    """A few such queries reach the lookup limit, and other members charge a refused one in full."""
+    parts = (part for subject in subjects for part in subject.list_parts())
+    return REQUIRED_LOOKUP in map(classify_lookup, parts)
 
 
 def group_subjects(subjects: Iterable[Subject], policy: Policy) -> Iterator[list[Subject]]:
