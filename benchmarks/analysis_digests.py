@@ -2,7 +2,7 @@
 
 python -m benchmarks.analysis_digests [FILE ...]
 
-Run it at two commits and compare the output. A document is the longest field of a CSV row, the
+Run it at two commits, or on two interpreters. A document is the longest field of a CSV row, the
 "document" of a JSON line, a generated note, or one or three of the topic model's examples.
 """
 
@@ -13,6 +13,8 @@ import hashlib
 import json
 import random
 from pathlib import Path
+
+import msgspec
 
 from fedanswer.common.protocol.document import Document
 from fedanswer.member.disclosure import disclose_document
@@ -39,8 +41,8 @@ def compute_digests(texts: list[str]) -> tuple[str, str]:
             json.dumps([result.text, result.masked_values, result.redactions]).encode()
         )
     for start in range(0, len(documents), BATCH_SIZE):
-        for column in vars(analyze_documents(documents[start : start + BATCH_SIZE])).values():
-            analysis_hash.update(column)
+        batch = analyze_documents(documents[start : start + BATCH_SIZE])
+        analysis_hash.update(msgspec.msgpack.encode(batch, enc_hook=lambda array: array.tobytes()))
     return disclosure_hash.hexdigest()[:16], analysis_hash.hexdigest()[:16]
 
 
