@@ -58,7 +58,8 @@ def _load_coefficients() -> dict[str, dict[str, float]]:
 
 
 def _sum_coefficients(model: str, features: list[str]) -> float:
-    return sum(map(_load_coefficients()[model].get, features, repeat(0.0)))
+    # `sum` rounds differently from Python 3.12 on, and a score can equal a threshold.
+    return math.fsum(map(_load_coefficients()[model].get, features, repeat(0.0)))
 
 
 class _ScreeningScores(dict[bytes, float]):
@@ -105,7 +106,7 @@ def score_sentence(folded_words: list[bytes], sentence: str, prior: float = 0) -
             for start in starts
         )
     intercept = _load_coefficients()["screening"][INTERCEPT] + prior
-    if sum(map(_get_screening_score, folded_words), intercept) < SCREENING_LOG_ODDS:
+    if intercept + math.fsum(map(_get_screening_score, folded_words)) < SCREENING_LOG_ODDS:
         return -math.inf
     words = list_words(b" ".join(folded_words))
     return prior + score_words(words, find_concepts(words), sentence)
