@@ -1,4 +1,5 @@
 from functools import partial
+from importlib.resources import files
 
 import numpy as np
 import pytest
@@ -7,8 +8,10 @@ from msgspec.structs import replace
 from benchmarks.quality.in_process import evaluate_in_process
 from benchmarks.quality.metrics import compute_metrics
 from benchmarks.quality.planted import CorpusBuilder, build_scheme_dataset
-from fedanswer.common.protocol.query import MAX_PATTERN_TERMS
-from fedanswer.member.index.glossary import find_typologies, load_typologies
+from fedanswer.common.protocol.query import Query, validate_query
+from fedanswer.member.glossary.cues import add_cues
+from fedanswer.member.glossary.typologies import find_typologies, load_typologies
+from fedanswer.member.query import prepare_query
 from fedanswer.workload.grading import find_defect
 from fedanswer.workload.questions import Question
 from tests.answering.support import (
@@ -220,53 +223,79 @@ def test_record_with_every_distinctive_word_is_listed_however_far_apart_they_are
     assert list(get_grades(answer)) == [0]
 
 
+BAIL_RECORD = (
+    "A crying caller posing as her grandson wanted bail after an accident. A courier came."
+)
+FLOAT_RECORD = "He lives on the float, with circular deposits drawn on uncollected funds."
+
+
 @pytest.mark.parametrize(
     ("question", "description"),
     [
-        ("pig butchering", "A friend from a dating app showed him profits on a crypto platform."),
-        ("Any grandparent scams?", "Her nephew supposedly needed bail."),
-        ("check kiting", "He lives on the float between two banks' deposits."),
-        ("smishing", "Another phishing report."),
-        ("kiting or card testing", "A bot guessed CVVs."),
-        ("kiting or card testing", "He lives on the float between two banks' deposits."),
-        ("staff selling data", "A teller photographed profiles."),
+        ("pig butchering", "A mentor on WhatsApp showed him profits on a crypto trading platform."),
+        ("Any grandparent scams?", BAIL_RECORD),
+        ("check kiting", FLOAT_RECORD),
+        ("smishing", "She clicked a link, and typed her username on a lookalike page."),
+        ("kiting or card testing", "A bot sent a burst of auths with sequential CVVs."),
+        ("kiting or card testing", FLOAT_RECORD),
+        ("staff selling data", "Logs show lookups by a teller who photographed profiles."),
+        (
+            "ATM jackpotting",
+            "Two men opened the hood, attached a laptop and emptied the cassettes.",
+        ),
     ],
 )
-def test_typology_name_lists_a_record_that_only_describes_it(ask, question, description):
-    distractors = ["A check for a scam awareness course.", "Her nephew has a crypto float."] * 3
+def test_typology_matches_a_record_that_only_describes_it(ask, question, description):
+    distractors = ["A check for a scam awareness course.", "Her nephew used the ATM."] * 3
     record = f"{ROUTINE_NOTES} {ROUTINE_NOTES} {ROUTINE_NOTES} {description}"
-    answer = ask([[*distractors, record], distractors], question)
-    (citation,) = [item for item in answer.citations if description in (item.excerpt or "")]
-    assert (citation.silo, citation.is_partial) == ("bank-0", True)
-    assert len({item.reference for item in answer.citations}) == len(answer.citations)
+    answer = ask([distractors, [*distractors, record], distractors], question)
+    assert get_grades(answer) == {1: "match"}
+    assert description in answer.citations[0].excerpt
 
 
-def test_typology_leads_follow_the_dates_and_displace_no_record_with_the_name(ask):
-    silos = [["Her nephew needed bail."] * 5 + ["A grandparent scam."]]
+def test_record_with_the_patterns_own_words_precedes_those_with_more_cues(ask):
+    silos = [[BAIL_RECORD] * 5 + ["A grandparent scam."]]
     citations = ask(silos, "grandparent scams").citations
-    assert [citation.is_partial for citation in citations] == [False, True, True]
+    assert citations[0].excerpt == "A grandparent scam."
+    assert len({citation.reference for citation in citations}) == 3
     assert not ask(silos, "grandparent scams since 2026-01-01").citations
 
 
-def test_every_typology_fits_a_plan_and_needs_a_distinct_word_for_each_group():
-    for typology in load_typologies():
-        assert len(typology.record_names.words) <= MAX_PATTERN_TERMS
-        assert typology.signatures and all(typology.question_names)
-        for words, groups in typology.signatures:
-            assert sum(map(len, groups)) == len(words) <= MAX_PATTERN_TERMS, words
-            assert len(groups) > 1 and all(groups), words
+def test_ordinary_business_on_a_typologys_topic_is_no_full_match(ask):
+    silos = [
+        ["A lottery winner asked how much tax is withheld from her annuity."],
+        ["A caller from Jamaica promised a sweepstakes prize of a million for upfront taxes."],
+    ]
+    answer = ask(silos, "lottery winners asked to pay taxes and fees")
+    assert get_matching_silos(answer) == {1}
+
+
+@pytest.mark.parametrize("negated_term", ["students", "student"])
+def test_record_that_affirms_any_negated_term_is_at_most_possible(ask, negated_term):
+    pattern = "students recruited social media forward funds crypto exchange"
+    query = prepare_query(Query(pattern=pattern, negated_terms=[negated_term]))
+    assert get_grades(ask([[ROUTINE_NOTE, CLOSE_RECORD]], query)) == {0: "possible"}
+
+
+def test_every_name_of_a_typology_gives_a_valid_query_with_cues():
+    entries = files("fedanswer.member.glossary").joinpath("typologies.txt").read_text().splitlines()
+    names = [name for line in entries if line[:1].isalnum() for name in line.split(", ")]
+    assert len(names) > len(load_typologies())
+    for name in names:
+        query = add_cues(Query(pattern=name))
+        validate_query(query)
+        assert query.cues, name
 
 
 @pytest.mark.parametrize(
     "pattern", ["card fraud", "gift cards", "mule deer migration routes", "nephew tuition"]
 )
 def test_pattern_that_is_mostly_about_something_else_has_no_typology(pattern):
-    assert find_typologies(tuple(pattern.split())) == []
+    assert find_typologies(pattern.split()) == []
 
 
-def test_typology_omits_distant_cues_and_records_with_only_generic_words(ask):
-    errands = ", ".join(["ordered new blue checks"] * 4)
-    silos = [["Her nephew needed bail."], [f"Her nephew {errands} and a bond."], ["A scam."]]
+def test_typology_omits_records_with_one_cue_or_only_generic_words(ask):
+    silos = [["Her grandson needed bail."], ["Her nephew ordered checks."], ["A scam."]]
     assert get_grades(ask(silos, "grandparent scam")) == {0: "possible"}
 
 
@@ -278,10 +307,10 @@ def test_load_generator_accepts_other_words_only_in_a_possible_match(ask):
     assert find_defect(question, replace(answer, citations=filler)) == "irrelevant_excerpt"
 
 
-def test_detailed_pattern_omits_another_variant_of_its_typology(ask):
-    silos = [["Her nephew needed bail."], ["Her niece was stranded."]]
+def test_detailed_pattern_asserts_no_other_variant_of_its_typology(ask):
+    silos = [["Her nephew needed bail after a crash abroad."], ["Her niece was stranded."]]
     question = "grandparent scam where a nephew needs bail after a crash abroad"
-    assert list(get_grades(ask(silos, question))) == [0]
+    assert get_matching_silos(ask(silos, question)) == {0}
 
 
 def test_typology_name_matches_without_the_word_fraud(ask):

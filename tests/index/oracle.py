@@ -2,7 +2,12 @@
 
 import numba
 
-from fedanswer.member.index.kernels.collector import offer_passage, start_next_query, write_page
+from fedanswer.member.index.kernels.collector import (
+    offer_passage,
+    start_cue_search,
+    start_next_query,
+    write_page,
+)
 from fedanswer.member.index.kernels.query import bind_query
 from fedanswer.member.index.kernels.scoring import (
     find_eligible_passages,
@@ -16,12 +21,15 @@ def rank_passages(batch, segments, saturations, workspaces):
     workspace = workspaces[0]
     query, collector = workspace.query, workspace.collector
     while start_next_query(workspace, batch):
-        for segment in segments:
-            bind_query(query, segment)
-            for index in range(segment.passage_count if collector.capacity else 0):
-                if find_eligible_passages(query, segment, index >> 6) >> (index & 63) & 1:
-                    weights = query.ranking_weights
-                    score = score_passage(workspace, segment, index, weights, saturations)
-                    offer_passage(collector, segment, index, score)
-        rescore_results(workspace, segments, saturations)
+        is_searching = True
+        while is_searching:
+            for segment in segments:
+                bind_query(query, segment)
+                for index in range(segment.passage_count if collector.capacity else 0):
+                    if find_eligible_passages(query, segment, index >> 6) >> (index & 63) & 1:
+                        weights = query.ranking_weights
+                        score = score_passage(workspace, segment, index, weights, saturations)
+                        offer_passage(collector, segment, index, score)
+            rescore_results(workspace, segments, saturations)
+            is_searching = start_cue_search(workspace, batch)
         write_page(collector, batch)

@@ -22,6 +22,7 @@ MAX_EXCERPT_BYTES = 704
 SUBJECT_EXCERPT_BYTES = 512  # The share of each passage in the text slot of a plan with subjects.
 SPELLING_BYTES = 48
 RARITY_SCALE = 16
+OWN_TERM_WEIGHT = 0.35  # Beside cues, because a record that rules a pattern out has its words too.
 MAX_PHRASE_DISTANCE = 2  # Between the `term_positions` of two words of one phrase.
 
 Records = NDArray[Any]
@@ -57,7 +58,6 @@ REPLY_COLUMNS: tuple[tuple[str, str, tuple[str | int, ...]], ...] = (
     ("term_rarities", "u1", ("term",)),  # RARITY_SCALE times the term's IDF in general English.
     ("similarities", "u1", ("query", "slot")),  # 255 * cosine of the best sentence.
     ("sentence_coverages", "u1", ("query", "slot")),  # 255 * its share that the pattern covers.
-    ("has_typology_cues", "u1", ("query", "slot")),  # It describes a typology that the terms name.
     ("term_frequencies", "u1", ("slot", "term")),  # In the whole passage.
     ("term_similarities", "u1", ("slot", "term")),  # Of the window's closest word; 255 if equal.
     ("term_positions", "u1", ("slot", "term")),  # Of that word in the passage, modulo 256.

@@ -11,14 +11,14 @@ import numpy as np
 from numpy.typing import NDArray
 
 from fedanswer.common.protocol.replies import MAX_PHRASE_DISTANCE, Records
-from fedanswer.enclave.answering.statistics import Floats, combine_statistics
+from fedanswer.enclave.answering.statistics import (
+    MAX_FITTED_PASSAGE_COUNT,
+    Floats,
+    combine_statistics,
+)
 
 Value = TypeVar("Value")
 
-# This many passages of general English give words their weights in a tiny consortium.
-PRIOR_PASSAGE_COUNT = 300
-# The model is fitted to consortia of up to this size. A larger one is graded by its terms' rates.
-MAX_FITTED_PASSAGE_COUNT = 60_000
 TYPICAL_IDF = 6
 UNRELATED_SIMILARITY = 0.35
 RELATED_SIMILARITY = 0.55
@@ -72,16 +72,13 @@ class PassageGroup:
         is_contributed: NDArray[np.bool_],
     ) -> None:
         self._replies, self.query_indexes, self._columns = replies, query_indexes, columns
-        self._top_k = replies["kinds"].shape[2]
+        self.silo_count, _, self._top_k = replies["kinds"].shape
         is_contributed = is_contributed.T[query_indexes]
         self.is_released = is_contributed.repeat(self._top_k, 1) & (self.read_slots("kinds") > 0)
         self.statistics = statistics = combine_statistics(replies, columns, is_contributed)
         self._is_term = columns >= 0
-        prior_frequencies = PRIOR_PASSAGE_COUNT / np.expm1(statistics.rarities)
-        rates = statistics.frequencies + prior_frequencies
-        rates /= statistics.passage_counts + PRIOR_PASSAGE_COUNT
-        self._idfs = np.log1p(1 / (rates + 1 / MAX_FITTED_PASSAGE_COUNT)) * self._is_term
-        self.weights = self._idfs * statistics.rarities / TYPICAL_IDF**2
+        self.idfs = statistics.compute_idfs() * self._is_term
+        self.weights = self.idfs * statistics.rarities / TYPICAL_IDF**2
         self._pair_weights = np.minimum(self.weights[:, 1:], self.weights[:, :-1])
         self.max_phrase_weights = np.log1p(self._pair_weights.sum(axis=1, keepdims=True))
         # [query, term, passage]
@@ -131,7 +128,7 @@ class PassageGroup:
             corroboration=np.log1p(self._weigh_corroboration(is_literal, literal_weights)),
             concentration=sum_terms(shares, concentrations).repeat(self._top_k, axis=1),
             bm25=self._compute_bm25(lengths),
-            surprisal=np.minimum(sum_terms(self._idfs, is_held) / log_counts, MAX_SURPRISAL),
+            surprisal=np.minimum(sum_terms(self.idfs, is_held) / log_counts, MAX_SURPRISAL),
             exclusivity=np.tanh(sum_terms((2 - 2 * known_shares) * self._is_term, is_held)),
             missing_term=np.sqrt(missing_squares.max(axis=1)),
             missing_share=missing_squares.sum(axis=1) / (known_squares.sum(axis=1) + 0.1),
@@ -142,7 +139,7 @@ class PassageGroup:
             pattern_weight=np.log(total_weights),
             term_count=np.log(term_counts),
             unknown_share=(shares / (1 + statistics.frequencies)).sum(axis=1, keepdims=True),
-            familiarity=(shares * (statistics.rarities - self._idfs)).sum(axis=1, keepdims=True),
+            familiarity=(shares * (statistics.rarities - self.idfs)).sum(axis=1, keepdims=True),
             passage_count=log_counts,
         )
 
@@ -190,7 +187,7 @@ class PassageGroup:
         """Return each passage's BM25 score as a share of the maximum."""
         saturations = BM25_K1 * (1 - BM25_B + BM25_B * lengths / self.statistics.mean_lengths)
         impacts = self.term_frequencies / (self.term_frequencies + saturations[:, None])
-        return sum_terms(self._idfs / self._idfs.sum(axis=1, keepdims=True), impacts)
+        return sum_terms(self.idfs / self.idfs.sum(axis=1, keepdims=True), impacts)
 
 
 def sum_terms(weights: Floats, values: Floats) -> Floats:

@@ -1,5 +1,6 @@
 """The pattern decision: the grade of each released passage (docs/quality.md)."""
 
+import math
 from collections import defaultdict
 from collections.abc import Iterator, Sequence
 from typing import NamedTuple
@@ -10,17 +11,21 @@ from numpy.typing import NDArray
 from fedanswer.common.protocol.grades import Grade
 from fedanswer.common.protocol.query import Query
 from fedanswer.common.protocol.replies import PlanBatch, Records
+from fedanswer.enclave.answering.cues import POSSIBLE_MARGIN, compute_cue_margins
 from fedanswer.enclave.answering.features import RELATED_SIMILARITY, PassageGroup
 from fedanswer.enclave.answering.model import Model, load_model, stack_inputs
 from fedanswer.enclave.answering.statistics import Floats
 
 # A passage contradicts the pattern if the terms that only it negates have this share of the weight
-# that it holds, or if it negates none of the question's negated terms, and they have that share.
-MIN_NEGATED_SHARE, MIN_AFFIRMED_SHARE = 0.45, 0.2
+# that it holds, or if it holds any of the question's negated terms, and negates none of them.
+MIN_NEGATED_SHARE = 0.45
 # It also does if any one sentence negates this share, whatever the other sentences affirm.
 MIN_DENIED_SHARE = 0.8
 # Passages of one grade are ordered by BM25, with these weights on two of their other features.
 SIMILARITY_BONUS, COVERAGE_BONUS = 0.1, 0.15
+# Beyond so many members, a possible match needs odds that grow with the root of their number.
+SMALL_CONSORTIUM_SIZE = 6
+TYPOLOGY_LOG_ODDS = 2  # It needs this much more if the pattern has cues that the passage lacks.
 GROUP_WIDTH_STEP = 8
 MIN_DISTINCTIVE_LOG_WEIGHT = 0  # That of a typical word, which one passage in 400 holds.
 # In a label such as "direct debit fraud", the other words alone may describe routine business.
@@ -59,7 +64,13 @@ def grade_patterns(
             head_terms[index] = 1 << plan.terms.index(head)
     for group, term_bits in group_passages(queries, batch, replies, is_contributed):
         indexes = group.query_indexes
-        arrays = _grade_group(group, term_bits, negated_terms[indexes], head_terms[indexes], model)
+        cue_margins = np.full(group.is_released.shape, -np.inf, np.float32)
+        if rows := [row for row, index in enumerate(indexes) if batch.plans[index].cues]:
+            cued_indexes = [indexes[row] for row in rows]
+            cue_margins[rows] = compute_cue_margins(batch, replies, cued_indexes, is_contributed)
+        arrays = _grade_group(
+            group, term_bits, negated_terms[indexes], head_terms[indexes], cue_margins, model
+        )
         for name, values in arrays._asdict().items():
             cells = values.reshape(-1, silo_count, top_k).swapaxes(0, 1)
             getattr(results, name)[:, indexes] = cells
@@ -90,9 +101,10 @@ def _grade_group(
     term_bits: Bitmaps,
     negated_terms: Bitmaps,
     head_terms: Bitmaps,
+    cue_margins: Floats,
     model: Model,
 ) -> PatternGrades:
-    """Return arrays of [query, passage]."""
+    """Return arrays of [query, passage]. A pattern without cues has infinite `cue_margins`."""
     features = group.compute_features()
     match_odds, possible_odds = model.compute_log_odds(stack_inputs(features)).swapaxes(0, 1)
     is_term, is_equal = term_bits[..., None] > 0, group.term_frequencies > 0
@@ -104,12 +116,14 @@ def _grade_group(
     is_phrase = is_complete & (features.phrase_weight >= group.max_phrase_weights - 1e-4)
     has_enough_terms = (is_held.sum(axis=1, dtype=np.uint8) > 1) | is_complete
     is_match = ((match_odds >= 0) & has_enough_terms) | (is_phrase & is_distinctive)
-    is_listed = is_match | (possible_odds >= 0) | is_phrase | (is_complete & is_distinctive)
+    has_cues = cue_margins >= POSSIBLE_MARGIN
+    min_odds = TYPOLOGY_LOG_ODDS * np.isfinite(cue_margins)
+    min_odds += math.log(max(group.silo_count / SMALL_CONSORTIUM_SIZE, 1)) / 2
+    is_listed = is_match | (possible_odds >= min_odds) | is_phrase | (is_complete & is_distinctive)
     is_listed &= features.coverage > 0
-    has_cues = group.is_released & (group.read_slots("has_typology_cues") > 0)
     grades = (is_listed | has_cues) * _POSSIBLE
     is_match &= has_cues | (missing_terms & head_terms[:, None] == 0)
-    queries, passages = cells = (is_match & is_listed).nonzero()
+    queries, passages = cells = (is_match & is_listed | (cue_margins >= 0)).nonzero()
     is_contradicted = _find_contradictions(
         group.weights[queries] * is_held[queries, :, passages],
         term_bits[queries],
@@ -131,9 +145,7 @@ def _find_contradictions(
     `weights[passage, term]` is zero for the terms that the passage lacks.
     """
     totals = ((np.stack([asked, negated, denied])[..., None] & term_bits > 0) * weights).sum(axis=2)
-    limits = np.outer(
-        [MIN_AFFIRMED_SHARE, MIN_NEGATED_SHARE, MIN_DENIED_SHARE], weights.sum(axis=1)
-    )
+    limits = np.outer([0, MIN_NEGATED_SHARE, MIN_DENIED_SHARE], weights.sum(axis=1))
     is_contradicted: NDArray[np.bool_] = asked & (negated | denied) == 0
-    is_contradicted &= (totals >= limits).any(axis=0)
+    is_contradicted &= (totals > limits).any(axis=0)
     return is_contradicted

@@ -10,6 +10,10 @@ from fedanswer.common.protocol.replies import RARITY_SCALE, Records
 Floats = NDArray[np.floating[Any]]  # Of float32.
 
 MAX_PASSAGE_COUNT = 2**32
+# This many passages of general English give words their weights in a tiny consortium.
+PRIOR_PASSAGE_COUNT = 300
+# The model is fitted to consortia of up to this size. A larger one is graded by its terms' rates.
+MAX_FITTED_PASSAGE_COUNT = 60_000
 
 
 class TermStatistics(NamedTuple):
@@ -20,6 +24,13 @@ class TermStatistics(NamedTuple):
     passage_counts: Floats  # [query, 1]
     mean_lengths: Floats  # [query, 1]
     concentrations: Floats  # [query, term, silo]: the silo's frequency over the expected one.
+
+    def compute_idfs(self) -> Floats:
+        """Return the natural-log IDF of each [query, term]."""
+        rates = self.frequencies + PRIOR_PASSAGE_COUNT / np.expm1(self.rarities)
+        rates /= self.passage_counts + PRIOR_PASSAGE_COUNT
+        idfs: Floats = np.log1p(1 / (rates + 1 / MAX_FITTED_PASSAGE_COUNT))
+        return idfs
 
 
 def sum_robustly(values: Floats) -> Floats:

@@ -15,7 +15,6 @@ from fedanswer.member.index.kernels.subjects.search import search_all_subjects
 from fedanswer.member.index.lookups import encode_lookups
 from fedanswer.member.index.search import Search
 from fedanswer.member.index.snapshot import Snapshot
-from fedanswer.member.index.typologies import add_typology_leads
 from fedanswer.member.vectors.table import load_word_table
 
 # Queries times passages: about 5 ms. A batch waits for every thread that it uses, and a hypervisor
@@ -42,7 +41,6 @@ class Searcher:
             lookups = encode_lookups(search)
             self._run_on_threads(_search_subjects, search, len(plans.plans))
             del lookups
-        add_typology_leads(search)
         fill_pattern_features(search.batch, snapshot.table, self.word_table, get_workspace())
         if not fill_passages(search.batch, snapshot.table, self._is_quoting, get_workspace()):
             raise ProtocolError("corrupt_segment", "A block of records fails its checksum.")

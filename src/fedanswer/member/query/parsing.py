@@ -8,6 +8,7 @@ from msgspec.structs import replace
 from fedanswer.common.errors import RefusalError
 from fedanswer.common.protocol.query import MAX_QUESTION_LENGTH, Part, Query, validate_query
 from fedanswer.member.disclosure import normalize_text
+from fedanswer.member.glossary.cues import add_cues
 from fedanswer.member.query.patterns import list_terms
 from fedanswer.member.query.resolver import Resolver
 from fedanswer.member.query.tokens import Question
@@ -41,7 +42,7 @@ def parse_question(question: str, *, today: date | None = None) -> Query:
     """
     query = replace(_create_resolver(question, today).resolve_query(), question=question)
     _validate_query(query)
-    return query
+    return add_cues(query)
 
 
 def _validate_query(query: Query) -> None:
@@ -134,7 +135,7 @@ def _reduce_pattern(query: Query) -> Query:
     if result.pattern != query.pattern:
         return _reduce_pattern(result)
     _validate_query(result)
-    return result
+    return add_cues(result)
 
 
 @lru_cache(maxsize=256)

@@ -120,7 +120,7 @@ close closure, die died dead death deceased, marry marriage, expire expiry
 """
 _SYNONYMS = """
 ad advert advertisement, abroad overseas foreign international, attorney lawyer solicitor,
-auto automobile car vehicle, blackmail extort sextortion, boss ceo executive,
+auto automobile car vehicle, blackmail extort, boss ceo executive,
 boyfriend girlfriend fiance sweetheart lover suitor, business company firm, check cheque,
 charity charitable nonprofit, college university, crypto cryptocurrency bitcoin btc,
 dealer dealership, disconnect shutoff, doctor physician, dog puppy, dormant inactive,

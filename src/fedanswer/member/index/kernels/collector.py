@@ -1,14 +1,15 @@
 """Keeps the best passages of distinct documents for a pattern, up to the end of the asked page.
 
-`results` is ordered by descending score. Of equal scores, the first offered wins.
+`results` is ordered by descending score. Of equal scores, the first offered wins. A pattern with
+cues is searched twice: the best passage for its own words precedes the ranking with the cues.
 """
 
 from fedanswer.common.protocol.answer import Outcome
 from fedanswer.common.protocol.query import MAX_PAGE
 from fedanswer.member.index.kernels.compiler import subroutine
 from fedanswer.member.index.kernels.intrinsics import get_columns, get_fields, get_pointer
-from fedanswer.member.index.kernels.layout import ABSENT, RESCORING_BLOCK, Array, Struct
-from fedanswer.member.index.kernels.query import claim_query, load_query
+from fedanswer.member.index.kernels.layout import ABSENT, MAX_SCORE, RESCORING_BLOCK, Array, Struct
+from fedanswer.member.index.kernels.query import claim_query, count_terms, load_query, load_terms
 
 _CONTRIBUTED = Outcome.CONTRIBUTED.value
 
@@ -16,18 +17,40 @@ _CONTRIBUTED = Outcome.CONTRIBUTED.value
 @subroutine
 def start_next_query(workspace: Struct, batch: Array) -> bool:
     """Claim and load a query, remove all results, and return whether a query was left."""
-    collector, fields, query_index = workspace.collector, get_fields(batch), claim_query(batch)
+    fields, query_index = get_fields(batch), claim_query(batch)
     if query_index == ABSENT:
         return False
     load_query(workspace.query, batch, query_index)
-    collector.query_index = query_index
-    collector.capacity = fields.pages[query_index] * fields.top_k
+    workspace.collector.query_index = query_index
+    count = fields.pages[query_index] * fields.top_k
+    has_cues = count_terms(batch, query_index) > workspace.query.term_count
+    _reset_results(workspace, 0, min(count, 1) if has_cues else count)
+    return True
+
+
+@subroutine
+def start_cue_search(workspace: Struct, batch: Array) -> bool:
+    """Load the query's cues and keep only its best result. Return False if none is left to load."""
+    collector, fields = workspace.collector, get_fields(batch)
+    term_count = count_terms(batch, collector.query_index)
+    if term_count == workspace.query.term_count or not collector.capacity:
+        return False
+    load_terms(workspace.query, batch, collector.query_index, term_count)
+    collector.results[0].score = MAX_SCORE
+    kept_count = int(collector.results[0].passage != ABSENT)
+    _reset_results(workspace, kept_count, fields.pages[collector.query_index] * fields.top_k)
+    return True
+
+
+@subroutine
+def _reset_results(workspace: Struct, kept_count: int, count: int) -> None:
+    collector = workspace.collector
+    collector.capacity = count
     if workspace.query.is_rescored:
-        collector.capacity += -collector.capacity % RESCORING_BLOCK
-    for rank in range(collector.capacity):
+        collector.capacity += -count % RESCORING_BLOCK
+    for rank in range(kept_count, collector.capacity):
         result = collector.results[rank]
         result.score, result.passage, result.document = 0, ABSENT, ABSENT
-    return True
 
 
 @subroutine

@@ -16,6 +16,7 @@ from zstandard import backend_cffi
 
 from fedanswer.member.index.kernels.batch import FIELD_DTYPES, PARAMETER_NAMES, Fields
 from fedanswer.member.index.kernels.layout import COLUMN_DTYPES, TILE_PASSAGES, Columns
+from fedanswer.member.vectors.table import DIMENSION_COUNT
 
 types: Any = numba.types
 intrinsic: Callable[[Any], Any] = extending.intrinsic
@@ -210,6 +211,22 @@ def find_in_range(_: Any, pointer: Any, minimum: Any, maximum: Any) -> Any:
         return builder.bitcast(builder.icmp_unsigned("<=", distances, width), _I64)
 
     return types.int64(pointer, types.int64, types.int64), generate
+
+
+@intrinsic
+def multiply_vectors(_: Any, unsigned: Any, signed: Any) -> Any:
+    """Return the dot product of DIMENSION_COUNT uint8 and int8 values at two pointers."""
+
+    def generate(_: Any, builder: Any, __: Any, arguments: Any) -> Any:
+        narrow, wide = (ir.VectorType(element, DIMENSION_COUNT) for element in (_I8, _I32))
+        left, right = (
+            builder.load(_index_pointer(builder, each, narrow, 0), align=1) for each in arguments
+        )
+        products = builder.mul(builder.zext(left, wide), builder.sext(right, wide))
+        name = f"llvm.vector.reduce.add.v{DIMENSION_COUNT}i32"
+        return builder.sext(call_function(builder, name, _I32, products), _I64)
+
+    return types.int64(unsigned, signed), generate
 
 
 @intrinsic

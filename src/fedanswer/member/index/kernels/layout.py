@@ -147,9 +147,12 @@ WORKSPACE_DTYPE = define_struct(
     ),
     pattern=define_struct(
         term_count="i8",
+        word_count="i8",  # The terms that are not cues.
         position="i8",  # Of the next word of the passage.
-        terms=("u8", MAX_PATTERN_TERMS),
+        term_indexes=("i4", 64),  # In the passage's segment, padded for `find_in_range`.
         words=("i4", MAX_PATTERN_TERMS),  # Rows of the word table.
+        word_vectors=("u1", (MAX_PATTERN_TERMS + 1, DIMENSION_COUNT)),
+        token_words=("i4", MAX_PASSAGE_TOKENS),
         vector=("i4", DIMENSION_COUNT),
         sentence_vector=("i4", DIMENSION_COUNT),
         matches=("i4", MAX_PATTERN_TERMS),

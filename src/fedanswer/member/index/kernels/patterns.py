@@ -5,11 +5,9 @@ Sums of vectors are integers, so the features are the same on every CPU.
 
 import math
 
-import numpy as np
-
 from fedanswer.common.protocol.replies import MAX_PHRASE_DISTANCE
 from fedanswer.member.index.kernels.compiler import kernel, subroutine
-from fedanswer.member.index.kernels.dictionary import find_term_slot
+from fedanswer.member.index.kernels.dictionary import find_term_slot, get_first_slot
 from fedanswer.member.index.kernels.forward import count_tokens, decode_passage
 from fedanswer.member.index.kernels.intrinsics import (
     find_in_range,
@@ -17,15 +15,19 @@ from fedanswer.member.index.kernels.intrinsics import (
     get_columns,
     get_fields,
     get_pointer,
+    multiply_vectors,
     prefetch_line,
 )
 from fedanswer.member.index.kernels.layout import ABSENT, INDEX_MASK, Array, Struct
+from fedanswer.member.index.kernels.query import count_terms, count_words, find_term
 from fedanswer.member.vectors.table import DIMENSION_COUNT, SLOT_COUNT, UNLISTED_WORD, VECTOR_SCALE
 
 WINDOW_RADIUS = 2  # Sentences on each side of the best one.
 EQUAL_SIMILARITY = 255
 MIN_COSINE = 0.25  # Of two words. Nearly all unrelated pairs are below it.
 _CACHE_LINE_BYTES = 64
+_VECTOR_BIAS = 128  # Makes a pattern's vectors unsigned, as the CPU's byte product requires.
+_COMPLETE_SENTENCE = 1 << 16  # Above any sum of rarities.
 # A word match packs, in descending priority: the similarity, whether it is in the best sentence,
 # the number of its sides on which another term is near, whether it is affirmed, and its position.
 _SIMILARITY_SHIFT, _IN_BEST_SENTENCE, _NEIGHBOR, _AFFIRMED = 12, 1 << 11, 1 << 9, 1 << 8
@@ -56,13 +58,13 @@ def _compute_cosine(left: Array, right: Array) -> float:
 
 
 @subroutine
-def _compare_words(table: Struct, word: int, pattern_word: int) -> int:
+def _multiply_word(pattern: Struct, row: int, vector: Array) -> int:
+    return int(multiply_vectors(get_pointer(pattern.word_vectors, row * DIMENSION_COUNT), vector))
+
+
+@subroutine
+def _compare_words(table: Struct, word: int, pattern_word: int, product: int) -> int:
     """Return the cosine of two words as a byte, reduced if `word` is the more common."""
-    left = get_pointer(table.vectors, word * DIMENSION_COUNT)
-    right = get_pointer(table.vectors, pattern_word * DIMENSION_COUNT)
-    product = np.int32(0)
-    for index in range(DIMENSION_COUNT):
-        product = np.int32(product + left[index] * right[index])
     if product < MIN_COSINE * VECTOR_SCALE**2:
         return 0
     factor = math.sqrt(min(table.rarities[word] / table.rarities[pattern_word], 1.0))
@@ -70,15 +72,25 @@ def _compare_words(table: Struct, word: int, pattern_word: int) -> int:
 
 
 @subroutine
-def _load_pattern(pattern: Struct, table: Struct, terms: Array, capacity: int) -> None:
-    pattern.term_count = 0
+def _load_pattern(pattern: Struct, table: Struct, terms: Array) -> None:
+    """Row `word_count` of `word_vectors` is the bias alone. Cues match only exactly."""
     pattern.vector[:] = 0
-    for column in range(capacity):
-        if terms[column]:
-            pattern.terms[column] = terms[column]
-            pattern.words[column] = word = _find_word(table, terms[column])
-            pattern.term_count += 1
-            _add_vector(get_pointer(pattern.vector, 0), table, word)
+    for column in range(pattern.term_count):
+        pattern.words[column] = _find_word(table, terms[column])
+    for column in range(pattern.word_count + 1):
+        word = pattern.words[column] if column < pattern.word_count else UNLISTED_WORD
+        _add_vector(get_pointer(pattern.vector, 0), table, word)
+        source = get_pointer(table.vectors, word * DIMENSION_COUNT)
+        target = get_pointer(pattern.word_vectors, column * DIMENSION_COUNT)
+        for index in range(DIMENSION_COUNT):
+            target[index] = source[index] + _VECTOR_BIAS
+
+
+@subroutine
+def _find_columns(pattern: Struct, token: int) -> int:
+    """Return the bitmap of the terms that equal `token`."""
+    columns = find_in_range(get_pointer(pattern.term_indexes, 0), token, token)
+    return int(columns & (1 << pattern.term_count) - 1)
 
 
 @subroutine
@@ -99,74 +111,85 @@ def _count_terms(frequencies: Array, terms: int) -> None:
 
 
 @subroutine
-def _find_terms(
-    batch: Array, workspace: Struct, table: Struct, term_hashes: Array, row: int, first_cell: int
-) -> None:
+def _find_terms(batch: Array, workspace: Struct, table: Struct, row: int, first_cell: int) -> None:
     """Write the decoded passage's term frequencies, best sentence and strongest denial."""
     fields, pattern, passage = get_fields(batch), workspace.pattern, workspace.passage
-    best_rarity, best_denied_rarity = -1, 0
+    best_rarity, best_denied_rarity, words = -1, 0, (1 << pattern.word_count) - 1
     for sentence in range(passage.sentence_count):
         held_terms, negated_terms, first_token = 0, 0, passage.token_offsets[sentence]
         for offset in range(passage.token_offsets[sentence + 1] - first_token):
-            term = term_hashes[passage.tokens[first_token + offset]]
-            terms = find_in_range(get_pointer(pattern.terms, 0), term, term)
-            terms &= (1 << pattern.term_count) - 1
+            terms = _find_columns(pattern, passage.tokens[first_token + offset])
             held_terms |= terms
             negated_terms |= terms * (passage.negations[sentence] >> min(offset, 63) & 1)
             _count_terms(get_pointer(fields.term_frequencies, first_cell), terms)
         rarity = _sum_rarities(pattern, table, held_terms)
-        if rarity > best_rarity and not fields.has_typology_cues[row]:
+        rarity += _COMPLETE_SENTENCE * (held_terms & words == words)
+        if rarity > best_rarity:
             best_rarity, fields.best_sentences[row] = rarity, sentence
-        rarity = _sum_rarities(pattern, table, negated_terms)
+        rarity = _sum_rarities(pattern, table, negated_terms & words)
         if rarity > best_denied_rarity:
             best_denied_rarity, fields.denied_terms[row] = rarity, negated_terms
 
 
 @subroutine
-def _match_sentence(
-    workspace: Struct, table: Struct, term_hashes: Array, sentence: int, is_best: bool
-) -> int:
+def _match_sentence(workspace: Struct, table: Struct, sentence: int, is_best: bool) -> int:
     """Update the closest word to each term, and return the sentence's mean word similarity."""
     pattern, passage, matches = workspace.pattern, workspace.passage, workspace.pattern.matches
     covered_rarity, total_rarity, previous_column, previous_match = 0, 0, 0, 0
     first_token = passage.token_offsets[sentence]
     for offset in range(passage.token_offsets[sentence + 1] - first_token):
-        term = term_hashes[passage.tokens[first_token + offset]]
-        word, best_similarity = _find_word(table, term), 0
-        has_vector = table.has_vectors != 0 and table.norms[word] != 0
+        columns = _find_columns(pattern, passage.tokens[first_token + offset])
+        word = pattern.token_words[first_token + offset]
+        # Function words, and the terms of names and identifiers, count only if they are asked for.
+        if not (table.norms[word] or columns):
+            continue
         is_affirmed = ~passage.negations[sentence] >> min(offset, 63) & 1
         details = is_best * _IN_BEST_SENTENCE | is_affirmed * _AFFIRMED | pattern.position & 255
-        for column in range(pattern.term_count):
-            if term == pattern.terms[column]:
-                match = EQUAL_SIMILARITY << _SIMILARITY_SHIFT | details
+        best_similarity = _match_vectors(pattern, table, word, details)
+        while columns:
+            column, columns = find_lowest_bit(columns), columns & columns - 1
+            match = EQUAL_SIMILARITY << _SIMILARITY_SHIFT | details
+            if column < pattern.word_count:
                 if previous_match and 0 < (match - previous_match) & 255 <= MAX_PHRASE_DISTANCE:
                     match, previous_match = match + _NEIGHBOR, previous_match + _NEIGHBOR
                     matches[previous_column] = max(matches[previous_column], previous_match)
-                previous_column, previous_match = column, match
-            elif has_vector:
-                similarity = _compare_words(table, word, pattern.words[column])
-                match = similarity << _SIMILARITY_SHIFT | details
-            else:
-                continue
+                previous_column, previous_match, best_similarity = column, match, EQUAL_SIMILARITY
             matches[column] = max(matches[column], match)
-            best_similarity = max(best_similarity, match >> _SIMILARITY_SHIFT)
-        if has_vector and is_best:
-            _add_vector(get_pointer(pattern.sentence_vector, 0), table, word)
-        # Function words, and the terms of names and identifiers, count only if they are asked for.
-        if table.norms[word] or best_similarity:
-            covered_rarity += best_similarity * table.rarities[word]
-            total_rarity += table.rarities[word]
-            pattern.position += 1
+        covered_rarity += best_similarity * table.rarities[word]
+        total_rarity += table.rarities[word]
+        pattern.position += 1
     return covered_rarity // max(total_rarity, 1)
 
 
 @subroutine
-def _prefetch_vectors(
-    passage: Struct, table: Struct, term_hashes: Array, start: int, stop: int
+def _match_vectors(pattern: Struct, table: Struct, word: int, details: int) -> int:
+    """Offer `word` as the closest to each of the pattern's, and return its highest similarity."""
+    if not (table.has_vectors and table.norms[word]):
+        return 0
+    if details & _IN_BEST_SENTENCE:
+        _add_vector(get_pointer(pattern.sentence_vector, 0), table, word)
+    vector, best_similarity = get_pointer(table.vectors, word * DIMENSION_COUNT), 0
+    bias = _multiply_word(pattern, pattern.word_count, vector)
+    for column in range(pattern.word_count):
+        product = _multiply_word(pattern, column, vector) - bias
+        similarity = _compare_words(table, word, pattern.words[column], product)
+        match = similarity << _SIMILARITY_SHIFT | details
+        pattern.matches[column] = max(pattern.matches[column], match)
+        best_similarity = max(best_similarity, similarity)
+    return best_similarity
+
+
+@subroutine
+def _find_token_words(
+    workspace: Struct, table: Struct, term_hashes: Array, start: int, stop: int
 ) -> None:
-    """Overlap the cache misses of the words in sentences `start` to `stop`."""
-    for position in range(passage.token_offsets[start], passage.token_offsets[stop]):
-        word = _find_word(table, term_hashes[passage.tokens[position]])
+    """Find the words of tokens `start` to `stop`. Each pass overlaps one level's cache misses."""
+    tokens, words = workspace.passage.tokens, workspace.pattern.token_words
+    for position in range(start, stop):
+        slot = get_first_slot(term_hashes[tokens[position]], SLOT_COUNT)
+        prefetch_line(get_pointer(table.terms, table.slots[slot]))
+    for position in range(start, stop):
+        words[position] = word = _find_word(table, term_hashes[tokens[position]])
         for offset in range(0, DIMENSION_COUNT * table.has_vectors, _CACHE_LINE_BYTES):
             prefetch_line(get_pointer(table.vectors, word * DIMENSION_COUNT + offset))
 
@@ -178,11 +201,12 @@ def _describe_window(
     """Write the features of the best sentence, and each term's closest word near it."""
     fields, pattern = get_fields(batch), workspace.pattern
     pattern.matches[:], pattern.sentence_vector[:], pattern.position = 0, 0, 0
-    best = fields.best_sentences[row]
+    best, offsets = fields.best_sentences[row], workspace.passage.token_offsets
+    start = max(best - WINDOW_RADIUS, 0)
     stop = min(best + WINDOW_RADIUS + 1, workspace.passage.sentence_count)
-    _prefetch_vectors(workspace.passage, table, term_hashes, max(best - WINDOW_RADIUS, 0), stop)
-    for sentence in range(max(best - WINDOW_RADIUS, 0), stop):
-        coverage = _match_sentence(workspace, table, term_hashes, sentence, sentence == best)
+    _find_token_words(workspace, table, term_hashes, offsets[start], offsets[stop])
+    for sentence in range(start, stop):
+        coverage = _match_sentence(workspace, table, sentence, sentence == best)
         fields.sentence_coverages[row] += coverage * (sentence == best)
     vectors = get_pointer(pattern.vector, 0), get_pointer(pattern.sentence_vector, 0)
     fields.similarities[row] = int(255 * _compute_cosine(*vectors))
@@ -200,10 +224,12 @@ def fill_pattern_features(batch: Array, segments: Array, tables: Array, workspac
     fields, table, workspace = get_fields(batch), tables[0], workspaces[0]
     pattern = workspace.pattern
     for query_index in range(fields.query_count):
-        start, stop = fields.term_offsets[query_index], fields.term_offsets[query_index + 1]
+        start = fields.term_offsets[query_index]
         if not fields.is_active[query_index] or not fields.terms[start]:
             continue
-        _load_pattern(pattern, table, get_pointer(fields.terms, start), stop - start)
+        pattern.term_count = count_terms(batch, query_index)
+        pattern.word_count = count_words(batch, query_index)
+        _load_pattern(pattern, table, get_pointer(fields.terms, start))
         for column in range(pattern.term_count):
             fields.term_rarities[start + column] = table.rarities[pattern.words[column]]
         for slot in range(fields.top_k):
@@ -213,6 +239,9 @@ def fill_pattern_features(batch: Array, segments: Array, tables: Array, workspac
             segment = segments[fields.passages[row] >> 32]
             decode_passage(workspace.passage, segment, fields.passages[row] & INDEX_MASK)
             fields.lengths[row] = count_tokens(workspace.passage)
-            term_hashes = get_columns(segment).term_hashes
-            _find_terms(batch, workspace, table, term_hashes, row, first_cell)
-            _describe_window(batch, workspace, table, term_hashes, row, first_cell)
+            for column in range(pattern.term_count):
+                pattern.term_indexes[column] = find_term(segment, fields.terms[start + column])
+            _find_terms(batch, workspace, table, row, first_cell)
+            if not fields.kinds[row]:  # A subject's record is only ranked by the pattern.
+                term_hashes = get_columns(segment).term_hashes
+                _describe_window(batch, workspace, table, term_hashes, row, first_cell)

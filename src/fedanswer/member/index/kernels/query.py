@@ -3,6 +3,7 @@
 import math
 
 from fedanswer.common.protocol.answer import Outcome
+from fedanswer.common.protocol.replies import OWN_TERM_WEIGHT
 from fedanswer.member.index.kernels.compiler import kernel, subroutine
 from fedanswer.member.index.kernels.dictionary import find_term_slot, get_first_slot
 from fedanswer.member.index.kernels.intrinsics import (
@@ -107,36 +108,62 @@ def find_term(segment: Struct, term: int) -> int:
 
 
 @subroutine
-def _compute_weight(passage_frequency: int, passage_count: int, ranking_term_count: int) -> float:
+def _compute_weight(batch: Array, query_index: int, column: int, term_count: int) -> float:
     """Return a power of the IDF, with which a narrative's routine words cannot fill the top k."""
-    weight = idf = math.log((passage_count + 1) / (passage_frequency + 0.5))
+    plans, word_count = get_fields(batch), count_words(batch, query_index)
+    frequency = plans.passage_frequencies[plans.term_offsets[query_index] + column]
+    weight = idf = math.log((plans.passage_count[0] + 1) / (frequency + 0.5))
+    if term_count > word_count:
+        return idf * idf * (OWN_TERM_WEIGHT if column < word_count else 1.0)
     for step in IDF_EXPONENT_STEPS:
-        weight *= idf if ranking_term_count > step else 1.0
+        weight *= idf if term_count > step else 1.0
     return weight
 
 
 @subroutine
 def load_query(query: Struct, batch: Array, query_index: int) -> None:
-    """Copy a plan into `query`. The weights sum to at most MAX_SCORE, so no score overflows."""
+    """Copy a plan into `query`, without its cues."""
+    load_terms(query, batch, query_index, count_words(batch, query_index))
+
+
+@subroutine
+def count_words(batch: Array, query_index: int) -> int:
+    """Return the number of a plan's terms, without its cues."""
+    plans = get_fields(batch)
+    return int(plans.cue_starts[query_index] - plans.term_offsets[query_index])
+
+
+@subroutine
+def count_terms(batch: Array, query_index: int) -> int:
+    """Return the number of a plan's terms, with its cues."""
     plans = get_fields(batch)
     start, stop = plans.term_offsets[query_index], plans.term_offsets[query_index + 1]
     while stop > start and plans.terms[stop - 1] == 0:
         stop -= 1
-    query.term_count, query.is_rescored = stop - start, False
+    return int(stop - start)
+
+
+@subroutine
+def load_terms(query: Struct, batch: Array, query_index: int, term_count: int) -> None:
+    """Load a plan's first `term_count` terms. Their weights sum to at most MAX_SCORE."""
+    plans = get_fields(batch)
+    start = plans.term_offsets[query_index]
+    query.term_count, query.is_rescored = term_count, False
     query.first_day = plans.day_ranges[2 * query_index]
     query.last_day = plans.day_ranges[2 * query_index + 1]
     query.imported_since = plans.imported_since[query_index]
     query.is_dated = query.first_day != MIN_DAY
+    has_cues = term_count > count_words(batch, query_index)  # Then every term ranks.
     frequencies, weight_sum = get_pointer(plans.passage_frequencies, start), 0.0
     for column in range(query.term_count):
-        weight_sum += _compute_weight(frequencies[column], plans.passage_count[0], stop - start)
+        weight_sum += _compute_weight(batch, query_index, column, term_count)
     for column in range(query.term_count):
-        weight = _compute_weight(frequencies[column], plans.passage_count[0], stop - start)
+        weight = _compute_weight(batch, query_index, column, term_count)
         scale = (MAX_SCORE - MIN_WEIGHT * query.term_count) / weight_sum
         query.terms[column] = plans.terms[start + column]
         query.weights[column] = max(MIN_WEIGHT, int(weight * scale))
         rarer_count = 0
-        for other in range(query.term_count):
+        for other in range(0 if has_cues else term_count):
             rarer_count += 0 < frequencies[other] < frequencies[column] + (other < column)
         query.ranking_weights[column] = query.weights[column] * (rarer_count < MAX_RANKING_TERMS)
         query.is_rescored |= rarer_count >= MAX_RANKING_TERMS

@@ -14,6 +14,7 @@ from fedanswer.member.index.kernels.collector import (
     get_threshold,
     offer_passage,
     raise_result,
+    start_cue_search,
     start_next_query,
     write_page,
 )
@@ -280,11 +281,13 @@ def rank_passages(batch: Array, segments: Array, saturations: Array, workspaces:
     """Claim queries until none is left, and select the page of each that meets the deadline."""
     workspace = workspaces[0]
     while start_next_query(workspace, batch):
-        for segment in segments:
-            if is_expired(batch):
-                return
-            has_arrivals = segment.last_arrival_time >= workspace.query.imported_since
-            if workspace.collector.capacity and has_arrivals:
-                _search_segment(workspace, segment, saturations)
-        rescore_results(workspace, segments, saturations)
+        is_searching = workspace.collector.capacity > 0
+        while is_searching:
+            for segment in segments:
+                if is_expired(batch):
+                    return
+                if segment.last_arrival_time >= workspace.query.imported_since:
+                    _search_segment(workspace, segment, saturations)
+            rescore_results(workspace, segments, saturations)
+            is_searching = start_cue_search(workspace, batch)
         write_page(workspace.collector, batch)

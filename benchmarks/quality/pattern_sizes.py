@@ -1,0 +1,133 @@
+"""Measure labelled patterns among real complaints, at three sizes of the consortium.
+
+A holder counts only if one of its labelled records is cited at that grade.
+"""
+
+import argparse
+import math
+import re
+import tempfile
+from collections.abc import Iterator, Sequence
+from pathlib import Path
+from random import Random
+
+import msgspec
+import numpy as np
+
+from benchmarks.quality.in_process import TOP_K, SearchedBatch, read_question
+from benchmarks.quality.public import load_many_complaints
+from fedanswer.common.protocol.document import Document
+from fedanswer.common.protocol.findings import decompress_details
+from fedanswer.common.protocol.grades import Grade
+from fedanswer.common.protocol.plans import create_plan
+from fedanswer.common.protocol.replies import PlanBatch, get_reply_dtype
+from fedanswer.member.index.collection import Collection
+from fedanswer.member.vectors.model import HUB_DIGEST
+from fedanswer.member.vectors.table import load_word_table
+
+SIZES = ((12, 1_000), (120, 1_000), (12, 120_000))  # Members, and the passages of each.
+MIN_PASSAGE_WORDS = 37  # The mean is then 56.
+
+
+class Pattern(msgspec.Struct):
+    """`records` describe it, `other_records` only resemble it, and `ignored` texts are neither."""
+
+    question: str
+    records: list[str]
+    other_records: list[str] = []
+    ignored: list[str] = []
+
+
+def split_passages(texts: Sequence[str]) -> Iterator[str]:
+    """Yield runs of whole sentences that have at least MIN_PASSAGE_WORDS words."""
+    for text in texts:
+        words: list[str] = []
+        for sentence in re.split(r"(?<=[.!?])\s+", text):
+            words += sentence.split()
+            if len(words) >= MIN_PASSAGE_WORDS:
+                yield " ".join(words)
+                words = []
+
+
+def search_members(
+    patterns: list[Pattern], filler: list[str], member_count: int, passage_count: int
+) -> tuple[SearchedBatch, dict[bytes, str]]:
+    """Return all replies, and the text of each reference. Large members share their filler."""
+    queries = [read_question(pattern.question) for pattern in patterns]
+    plans = PlanBatch(list(map(create_plan, queries)), TOP_K)
+    batch = SearchedBatch(
+        queries, plans, np.zeros(member_count, get_reply_dtype(plans.shape)), True
+    )
+    records: list[list[str]] = [[] for _ in range(member_count)]
+    for pattern in patterns:
+        texts = pattern.records + pattern.other_records
+        members = Random(pattern.question).sample(range(member_count), len(texts))
+        for member, text in zip(members, texts, strict=True):
+            records[member].append(text)
+    group_size = 1 if member_count * passage_count <= len(filler) else member_count
+    texts_by_reference = {}
+    for first in range(0, member_count, group_size):
+        with tempfile.TemporaryDirectory() as path, Collection(Path(path), bytes(32)) as collection:
+
+            def add_texts(prefix: str, texts: list[str]) -> list[str]:
+                documents = [Document(f"{prefix}-{i}", text) for i, text in enumerate(texts)]
+                collection.add_documents(documents)
+                texts_by_reference.update(
+                    {collection.get_reference(d.id): d.text for d in documents}
+                )
+                return [document.id for document in documents]
+
+            collection.set_word_table(load_word_table(HUB_DIGEST))
+            add_texts(f"filler-{first}", filler[first * passage_count :][:passage_count])
+            for member in range(first, first + group_size):
+                document_ids = add_texts(f"record-{member}", records[member])
+                batch.replies[member] = collection.search(
+                    plans, np.ones(len(queries), bool), math.inf
+                )
+                collection.retract_documents(document_ids)
+    return batch, texts_by_reference
+
+
+def measure_patterns(
+    patterns: list[Pattern], batch: SearchedBatch, texts: dict[bytes, str], show_errors: bool
+) -> str:
+    """Return recall and precision in percent for each grade, and the wrong members listed."""
+    counts = {Grade.MATCH: np.zeros(2), Grade.POSSIBLE: np.zeros(2)}
+    for pattern, findings in zip(patterns, batch.compose_findings(), strict=True):
+        citations = decompress_details(findings).citations
+        for grade, total in counts.items():
+            cited = [
+                (each.silo, texts[each.reference]) for each in citations if each.grade >= grade
+            ]
+            holders = {silo for silo, text in cited if text in pattern.records}
+            allowed = holders | {silo for silo, text in cited if text in pattern.ignored}
+            wrong = {silo: text for silo, text in cited if silo not in allowed}
+            total += len(holders), len(wrong)
+            for text in set(wrong.values()) if show_errors and grade == Grade.MATCH else ():
+                print(msgspec.json.encode({"question": pattern.question, "text": text}).decode())
+    holder_count = sum(len(pattern.records) for pattern in patterns)
+    full, listed = (
+        f"{100 * right / holder_count:.0f}/{100 * right / max(right + wrong, 1):.0f}"
+        for right, wrong in counts.values()
+    )
+    wrong_count = counts[Grade.POSSIBLE][1] / len(patterns)
+    return f"matches={full} listed={listed} wrong_members={wrong_count:.1f}"
+
+
+def main() -> None:
+    parser = argparse.ArgumentParser(description=__doc__)
+    parser.add_argument("data_directory", type=Path, help="public corpora; see docs/quality.md")
+    parser.add_argument("pattern_file", type=Path, help="a JSON list of `Pattern` objects")
+    parser.add_argument("--show-errors", action="store_true", help="print each wrong full match")
+    arguments = parser.parse_args()
+    patterns = msgspec.json.decode(arguments.pattern_file.read_bytes(), type=list[Pattern])
+    filler = list(split_passages(load_many_complaints(arguments.data_directory)))
+    Random(0).shuffle(filler)
+    for member_count, passage_count in SIZES:
+        results = search_members(patterns, filler, member_count, passage_count)
+        figures = measure_patterns(patterns, *results, arguments.show_errors)
+        print(f"members={member_count} passages={passage_count} {figures}", flush=True)
+
+
+if __name__ == "__main__":
+    main()

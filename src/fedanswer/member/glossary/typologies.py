@@ -1,0 +1,95 @@
+"""Reads `typologies.txt`, and finds the typologies that a pattern names or describes."""
+
+import math
+from collections import defaultdict
+from collections.abc import Iterable, Sequence
+from functools import cache
+from pathlib import Path
+from typing import NamedTuple
+
+from fedanswer.member.names.frequencies import get_frequencies
+from fedanswer.member.text.words import stem_word
+
+MAX_DESCRIPTION_WORDS = 16  # A longer pattern is a narrative, and leaves too little room for cues.
+MAX_TYPOLOGIES = 3
+MIN_DESCRIPTION_WEIGHT = 12  # Of the cues among a pattern's words: about three ordinary words.
+MIN_EXPLAINED_SHARE = 0.5  # Of a pattern's weight. Otherwise it is mostly about something else.
+MIN_WORD_FREQUENCY = 1e-7
+
+# These do not distinguish one typology from another.
+GENERIC_STEMS = frozenset(
+    map(
+        stem_word,
+        """fraud fraudulent fraudster scam scammer scheme attack ring victim suspected confirmed
+        attempted possible found customer member client people bank account money funds payment
+        paid get got use make via new told tell ask say send""".split(),  # noqa: SIM905
+    )
+)
+
+
+class Typology(NamedTuple):
+    """An entry of the glossary. `stems` are those of all its names and cues."""
+
+    names: tuple[frozenset[str], ...]
+    cues: tuple[str, ...]
+    stems: frozenset[str]
+
+
+@cache
+def load_typologies() -> list[Typology]:
+    """Return the entries of the glossary."""
+    typologies = []
+    for entry in Path(__file__).with_suffix(".txt").read_text().split("\n\n"):
+        if not entry.startswith("#"):
+            first_line, _, rest = entry.partition("\n")
+            names = tuple(frozenset(map(stem_word, name.split())) for name in first_line.split(","))
+            cues = tuple(rest.split())
+            typologies.append(Typology(names, cues, frozenset(map(stem_word, cues)).union(*names)))
+    return typologies
+
+
+@cache
+def _index_typologies() -> dict[str, list[int]]:
+    """Return the indexes of the typologies that have each stem."""
+    indexes = defaultdict(list)
+    for index, typology in enumerate(load_typologies()):
+        for stem in typology.stems:
+            indexes[stem].append(index)
+    return dict(indexes)
+
+
+def _compute_weight(word: str) -> float:
+    """Return about the IDF of `word` among short passages of general English."""
+    return -math.log(30 * max(get_frequencies(word).word, MIN_WORD_FREQUENCY))
+
+
+def find_typologies(words: Sequence[str]) -> list[Typology]:
+    """Return the typology that `words` name or describe best, and any others that they name."""
+    if len(words) > MAX_DESCRIPTION_WORDS:
+        return []
+    weights = {stem_word(word): _compute_weight(word) for word in words}
+    stems = frozenset(weights)
+    typologies, indexes_by_stem = load_typologies(), _index_typologies()
+    indexes = {index for stem in stems for index in indexes_by_stem.get(stem, ())}
+    candidates = [typologies[index] for index in sorted(indexes)]
+    unexplained = specific_stems = stems - GENERIC_STEMS or stems
+
+    def sum_weights(selected_stems: Iterable[str]) -> float:
+        return math.fsum(map(weights.__getitem__, selected_stems))
+
+    def compute_score(typology: Typology) -> float:
+        shared = typology.stems & unexplained
+        names = [name for name in typology.names if name <= stems and name & shared]
+        if names:
+            return sum_weights(shared) + MIN_DESCRIPTION_WEIGHT + max(map(len, names))
+        return sum_weights(shared) if len(shared) > 1 and not selected else 0
+
+    selected: list[Typology] = []
+    while candidates and unexplained and len(selected) < MAX_TYPOLOGIES:
+        best = max(candidates, key=compute_score)
+        if compute_score(best) < MIN_DESCRIPTION_WEIGHT:
+            break
+        selected.append(best)
+        unexplained -= best.stems
+    explained_weight = sum_weights(specific_stems - unexplained)
+    return selected if explained_weight >= MIN_EXPLAINED_SHARE * sum_weights(specific_stems) else []
