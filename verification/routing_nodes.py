@@ -14,7 +14,7 @@ from random import Random
 from typing import Any
 
 from fedanswer.common.protocol.host import Health
-from fedanswer.common.protocol.relay import RelayResponse
+from fedanswer.common.protocol.relay import HealthReport, RelayResponse
 from fedanswer.common.protocol.requests import OVERLOADED, Refusal
 from fedanswer.enclave.aggregator.admission import STALL_TIMEOUT_S, AdmissionQueue, QueueEntry
 from fedanswer.member.client.calls import (
@@ -240,22 +240,28 @@ class Coordinator(Node):
     def __init__(self, world: World, name: str) -> None:
         super().__init__(world, name)
         self._tracker = health.HealthTracker(world.aggregators)
+        self._sent_reports: dict[Client, HealthReport] = {}
         world.schedule_event(world.random.uniform(0, health.PING_INTERVAL_S), self._handle_tick)
 
     def relay_request(self, request: Request) -> None:
         request.relayed_at_s = now_s = self._world.now_s
-        aggregator, client = (
-            self._world.aggregators[request.attempt.route.aggregator],
+        name, client, report = (
+            request.attempt.route.aggregator,
             request.client,
+            self._tracker.report,
         )
-        if aggregator.fault == "killed":
+        aggregator = self._world.aggregators[name]
+        is_misdirected = health.is_misdirected(name, self._sent_reports[client], report)
+        if is_misdirected or aggregator.fault == "killed":
             self.send_response(client, now_s, client.handle_response, request, TIMED_OUT)
-        aggregator.run_task(AUTHENTICATION_S, aggregator.handle_request, request)
+        else:
+            aggregator.run_task(AUTHENTICATION_S, aggregator.handle_request, request)
 
     def send_response(
         self, client: "Client", received_at_s: float, handler: Callable[..., None], *args: object
     ) -> None:
         response = RelayResponse(received_at_s, self._world.now_s, self._tracker.report, b"")
+        self._sent_reports[client] = response.report
         self.run_task(RELAY_S, self._world.schedule_event, client.delay_s, handler, response, *args)
 
     def _handle_tick(self) -> None:

@@ -58,7 +58,7 @@ def test_pause_barely_raises_the_round_trip_and_distance_does():
 def test_silo_that_was_given_up_is_awaited_only_for_quorum_until_it_acknowledges():
     monitor = create_monitor(0.04)
     create_collector(monitor).record_first_answer(0.1)
-    expected_limit = 0.02 + LAGGING_GRACE_S, "responsive_replied"
+    expected_limit = -math.inf, "responsive_replied"
     assert create_collector(monitor).get_wait_limit() == expected_limit
     assert create_collector(monitor, reply_times_s=(0,)).get_wait_limit()[0] == math.inf
     collector = create_collector(monitor)
@@ -94,7 +94,8 @@ def test_silo_with_occasional_slow_batches_is_always_awaited():
 def test_slow_or_jittery_silo_soon_stops_setting_the_latency(min_delay_s, max_delay_s):
     random = Random(0)
     waits_s = list_waits([random.uniform(min_delay_s, max_delay_s) for _ in range(1000)])
-    assert max(waits_s[10:]) == pytest.approx(LAGGING_GRACE_S)
+    assert max(waits_s[10:]) < 1.01 * LAGGING_GRACE_S
+    assert sum(waits_s[10:]) < 200 * LAGGING_GRACE_S
 
 
 @pytest.mark.parametrize(

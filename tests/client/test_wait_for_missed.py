@@ -9,6 +9,7 @@ import pytest
 from benchmarks.faults.injection import pause_nodes
 from fedanswer import AsyncClient, Client, SiloAdmin
 from fedanswer.member.client.arguments import create_ask
+from fedanswer.member.client.calls import Call
 from tests.support import COMMAND, expect_error, open_process, run_command
 
 QUESTION = "Who has seen account 4471902238?"
@@ -156,7 +157,7 @@ async def test_repeat_cannot_claim_to_complete_another_call(cluster):
         for question, name in ((QUESTION, "lee"), ("account 5501288170", "kim")):
             with expect_error("forbidden"):
                 await client._request_answer(
-                    create_ask(question, previous_answer_id=first.id), name
+                    create_ask(question, previous_answer_id=first.id), Call(name)
                 )
 
 

@@ -66,14 +66,6 @@ class ListAnswers(msgspec.Struct, frozen=True, tag=True):
 Operation = Ask | Fetch | WaitForMissed | ListAnswers
 
 
-def waits_for_all_silos(operation: Operation) -> bool:
-    return (
-        operation.wait_for_all
-        if isinstance(operation, Ask)
-        else isinstance(operation, WaitForMissed)
-    )
-
-
 class Request(msgspec.Struct, frozen=True):
     """Encrypted under a session's key. The random `response_key` also makes it single-use."""
 

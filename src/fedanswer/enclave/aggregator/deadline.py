@@ -32,6 +32,10 @@ class SiloMonitor:
         self._lag_score = self._judged_at_s = 0.0
         self._sent_id = self._acknowledged_id = self._timed_id = self._late_id = 0
 
+    @property
+    def is_recovering(self) -> bool:
+        return self._lag_score <= MAX_LAG_SCORE - 1 and self._late_id <= self._acknowledged_id
+
     def record_send(self, batch_id: int, now_s: float) -> None:
         self._sent_id, self.silent_since_s = batch_id, min(self.silent_since_s, now_s)
         if not self._timed_id:
@@ -141,10 +145,12 @@ class Collector:
         grace_ends_at_s = self.quorum_at_s + self._policy.grace_period_ms / 1000
         if not (self.has_quorum and self.acknowledged_silos.isdisjoint(self._awaited_silos)):
             return grace_ends_at_s, "grace_period"
-        limit_s = self.quorum_at_s + LAGGING_GRACE_S
         if self._awaited_silos:
             round_trip_s = max([self._monitors[silo].round_trip_s for silo in self._awaited_silos])
             limit_s = max(self._sent_at_s + round_trip_s, self._progress_at_s) + self._margin_s
+        else:
+            is_recovering = any(self._monitors[silo].is_recovering for silo in self.pending_silos)
+            limit_s = self.quorum_at_s + LAGGING_GRACE_S if is_recovering else -math.inf
         if limit_s < grace_ends_at_s:
             return limit_s, "responsive_replied"
         return grace_ends_at_s, "grace_period"

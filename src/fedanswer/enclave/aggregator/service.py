@@ -28,7 +28,6 @@ from fedanswer.common.protocol.requests import (
     Request,
     SavedAnswer,
     WaitForMissed,
-    waits_for_all_silos,
 )
 from fedanswer.common.replication.client import StoreClient
 from fedanswer.enclave.aggregator.admission import STALL_TIMEOUT_S, AdmissionQueue
@@ -223,7 +222,8 @@ class Aggregator:
             now_s = time.time()
             self._chain.get_unexpired(now_s)
             credential = self._authenticator.authenticate(session, request, now_s)
-            tasks = self._requests[waits_for_all_silos(request.operation)]
+            waits_for_all = isinstance(request.operation, Ask) and request.operation.wait_for_all
+            tasks = self._requests[waits_for_all or not is_new]
             if len(tasks) >= MAX_REQUESTS:
                 raise RefusalError(OVERLOADED.code, OVERLOADED.message)
         except Exception as error:

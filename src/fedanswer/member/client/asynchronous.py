@@ -28,7 +28,6 @@ from fedanswer.common.protocol.requests import (
     Operation,
     SavedAnswer,
     WaitForMissed,
-    waits_for_all_silos,
 )
 from fedanswer.member.answers.expansion import expand_answer
 from fedanswer.member.client.arguments import create_ask, load_parser, validate_argument
@@ -137,7 +136,8 @@ class AsyncClient:
                 operation = await asyncio.to_thread(create_operation)
         else:
             operation = create_operation()
-        return await self._request_answer(operation, investigator)
+        call = Call(self._validate_investigator(investigator), operation.wait_for_all)
+        return await self._request_answer(operation, call)
 
     async def wait_for_missed(
         self, answer: Answer, *, investigator: str | None = None, owner: str | None = None
@@ -201,7 +201,8 @@ class AsyncClient:
         """
         answer_id = validate_argument("answer_id", answer_id, str).strip()[:MAX_ANSWER_ID_LENGTH]
         operation: Fetch = validate_argument("owner", Fetch(answer_id, owner), Fetch)
-        return await self._request_answer(operation, investigator)
+        call = Call(self._validate_investigator(investigator))
+        return await self._request_answer(operation, call)
 
     async def list_answers(
         self,
@@ -213,7 +214,8 @@ class AsyncClient:
         """Return to an auditor its member's answers, oldest first. The UTC dates are inclusive."""
 
         async def send_request(request: ListAnswers) -> AnswerList:
-            return cast(AnswerList, (await self._run_operation(request, investigator))[0])
+            call = Call(self._validate_investigator(investigator))
+            return cast(AnswerList, (await self._run_call(request, call)).content)
 
         return await collect_answers(send_request, since, until)
 
@@ -227,10 +229,8 @@ class AsyncClient:
         receipt = create_receipt(answer, saved, evidence, self._chain)
         return msgspec.json.format(msgspec.json.encode(receipt))
 
-    async def _request_answer(
-        self, operation: Operation, investigator: str | None, aggregator: str | None = None
-    ) -> Answer:
-        result = await self._run_operation(operation, investigator, aggregator)
+    async def _request_answer(self, operation: Operation, call: Call) -> Answer:
+        result = await self._run_call(operation, call)
         answer = expand_answer(cast(SavedAnswer, result.content), self._chain)
         vars(answer)["_result"] = result
         if isinstance(operation, Ask) and answer.audit.deadline_rule in EARLY_RULES:
@@ -241,11 +241,6 @@ class AsyncClient:
         name = self.credential.investigator if investigator is None else investigator
         return validate_argument("investigator", name, InvestigatorName)
 
-    async def _run_operation(
-        self, operation: Operation, investigator: str | None, aggregator: str | None = None
-    ) -> Result:
-        name = self._validate_investigator(investigator)
+    async def _run_call(self, operation: Operation, call: Call) -> Result:
         self._transport = self._transport or Transport(self._profile, self._chain)
-        is_follow_up = isinstance(operation, WaitForMissed)
-        call = Call(name, waits_for_all_silos(operation), is_follow_up, aggregator)
         return await self._transport.run_call(call, operation)

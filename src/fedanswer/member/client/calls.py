@@ -66,6 +66,7 @@ class Call:
     waits_for_all: bool = False
     is_follow_up: bool = False
     aggregator: str | None = None
+    spent_s: float = 0.0  # By the caller's earlier request for the same result.
     deadline_s: float = 0.0
     is_light: bool = False  # Its investigator has made few calls lately.
     attempt: "Attempt | None" = None  # The one that is expected to be answered.
@@ -122,7 +123,7 @@ class CallScheduler:
         return next((call.deadline_s - DEADLINE_S for call in self._started), math.inf)
 
     def add_call(self, call: Call, now_s: float) -> None:
-        call.deadline_s = now_s + DEADLINE_S
+        call.deadline_s = now_s + DEADLINE_S - call.spent_s
         self._throttle.record_call(call.investigator, now_s)
         call.is_light = self._throttle.is_light(call.investigator)
         is_full = self._in_flight_count >= MAX_CALLS_IN_FLIGHT

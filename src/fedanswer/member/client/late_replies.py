@@ -11,9 +11,9 @@ from msgspec.structs import replace
 from fedanswer.common.errors import RefusalError
 from fedanswer.common.protocol.answer import Answer
 from fedanswer.common.protocol.requests import LATE_REPLY_RETENTION_S, Ask, Operation, WaitForMissed
+from fedanswer.member.client.calls import Call
 
-# Takes the operation, the investigator, and the only aggregator that can serve it, if one is known.
-RequestAnswer = Callable[[Operation, str, str | None], Awaitable[Answer]]
+RequestAnswer = Callable[[Operation, Call], Awaitable[Answer]]
 
 
 @dataclass(slots=True, repr=False)
@@ -42,17 +42,20 @@ class IncompleteCalls:
     ) -> Answer:
         """A repeat has the call's ID, so silos do not charge it. It never depends on a match."""
         self._remove_expired()
-        call = self._calls.get(first.id)
+        call, started_at_s = self._calls.get(first.id), time.monotonic()
+        aggregator = call.aggregator if call else None
         try:
-            return await self._request_answer(
-                operation, investigator, call.aggregator if call else None
+            follow_up = Call(
+                investigator, waits_for_all=True, is_follow_up=True, aggregator=aggregator
             )
+            return await self._request_answer(operation, follow_up)
         except RefusalError as error:
             if not call or error.code != "unavailable" or investigator != first.audit.investigator:
                 raise
         async with call.lock:
             ask = replace(call.ask, wait_for_all=True, previous_answer_id=first.id)
-            call.repeat = call.repeat or await self._request_answer(ask, investigator, None)
+            repeat = Call(investigator, waits_for_all=True, spent_s=time.monotonic() - started_at_s)
+            call.repeat = call.repeat or await self._request_answer(ask, repeat)
         return call.repeat
 
     def _remove_expired(self) -> None:

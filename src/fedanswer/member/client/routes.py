@@ -56,11 +56,13 @@ class RouteTable:
     """Clients that hold the same report choose the same aggregator at the same time."""
 
     def __init__(self, coordinator_urls: Iterable[str], verified: Container[str]) -> None:
-        self.coordinators = list(map(Coordinator, coordinator_urls))  # The first is preferred.
+        self.coordinators = list(map(Coordinator, coordinator_urls))
         self.routes: list[Route] = []
         self._verified = verified  # The aggregators that a request can be encrypted to.
         self._pinged_at_s = -math.inf
         self._turn = self._turn_call_count = 0
+        # A slow coordinator is fast again once clients have left it, so they do not return.
+        self._preferred = self.coordinators[0]
 
     def record_response(
         self, coordinator: Coordinator, response: RelayResponse, sent_at_s: float, now_s: float
@@ -140,15 +142,14 @@ class RouteTable:
                 route.aggregator in tried_aggregators,
                 now_s < route.breaker.open_until_s,
                 state,
+                route.coordinator is not self._preferred,
             )
             for route in candidates
         ]
         coordinator = candidates[ranks.index(best_rank := min(ranks))].coordinator
-        best = [
-            route
-            for route, rank in zip(candidates, ranks, strict=True)
-            if rank == best_rank and route.coordinator is coordinator
-        ]
+        best = [route for route, rank in zip(candidates, ranks, strict=True) if rank == best_rank]
+        if self._preferred.routes and penalties[self._preferred][-1]:
+            self._preferred = coordinator
         offset_s = min(coordinator.clock_offsets_s) + coordinator.report.turn_offset_s
         turn = int((now_s + offset_s) // TURN_S)
         self._turn_call_count = self._turn_call_count + 1 if turn == self._turn else 0

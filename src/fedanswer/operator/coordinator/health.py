@@ -26,6 +26,14 @@ def sample_ping_interval_s(random: Random) -> float:
     return PING_INTERVAL_S * random.uniform(0.5, 1.5)
 
 
+def is_misdirected(aggregator: str, last_sent: HealthReport, current: HealthReport) -> bool:
+    """Whether a client would choose another aggregator if it had `current`."""
+    old_state, new_state = (each.aggregators[aggregator].state for each in (last_sent, current))
+    return old_state < AggregatorState.SLOW <= new_state and any(
+        each.state < AggregatorState.CONGESTED for each in current.aggregators.values()
+    )
+
+
 class PingHistory:
     """What a coordinator knows of one aggregator. At most one ping is outstanding."""
 
@@ -103,8 +111,13 @@ def _grade_aggregators(
     live: Mapping[PingHistory, Health], now_s: float
 ) -> dict[PingHistory, AggregatorState]:
     usual_s = 3 * median_low(max(each.round_trip_s, now_s - each.pinged_at_s) for each in live)
+    silent = {
+        each
+        for each, health in live.items()
+        if now_s - each.pinged_at_s > usual_s + SUSPECT_EXCESS_S + health.oldest_ages_s[0]
+    }
     for each in live:
-        if each.round_trip_s > usual_s + SLOW_EXCESS_S:
+        if each in silent or each.round_trip_s > usual_s + SLOW_EXCESS_S:
             each.breaker.record_failure(now_s)
     # Load makes any aggregator slower than an idle one, so only a minority can be passed over.
     slowest = sorted(live, key=lambda each: -each.breaker.open_until_s)[: (len(live) - 1) // 2]
@@ -118,9 +131,7 @@ def _grade_aggregators(
     )
 
     def grade_aggregator(each: PingHistory, health: Health) -> AggregatorState:
-        if now_s - each.pinged_at_s > usual_s + SUSPECT_EXCESS_S + health.oldest_ages_s[0]:
-            return AggregatorState.SUSPECT
-        if health.is_stalled and are_silos_responsive:
+        if each in silent or (health.is_stalled and are_silos_responsive):
             return AggregatorState.SUSPECT
         if not (health.is_accepting and health.can_finish):
             return AggregatorState.UNAVAILABLE

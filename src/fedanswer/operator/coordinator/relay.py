@@ -14,6 +14,7 @@ from fedanswer.common.protocol.encoding import decode_message, encode_message
 from fedanswer.common.protocol.framing import MAX_FRAME_BYTES
 from fedanswer.common.protocol.host import HostError, HostKind
 from fedanswer.common.protocol.relay import RELAY_HEADER_BYTES, RelayRequest, RelayResponse
+from fedanswer.operator.coordinator.health import is_misdirected
 from fedanswer.operator.coordinator.upstreams import UNREACHABLE, Upstreams
 
 _CONTROL_KINDS = (HostKind.STATUS, HostKind.EXCHANGE_POLICIES)
@@ -29,13 +30,14 @@ class Relay:
         upstreams: Upstreams,
         max_pending_requests: int,
         vetoes: VetoRegistry,
-        mark_active: Callable[[], None],
+        record_request: Callable[[int], None],
     ) -> None:
         self._websocket = websocket
         self._upstreams = upstreams
         self._max_pending_requests = max_pending_requests
         self._vetoes = vetoes
-        self._mark_active = mark_active
+        self._record_request = record_request
+        self._sent_report = upstreams.health.report
         self._is_draining = False
         self._pending_count = self._request_bytes = self._response_bytes = 0
         self._responses: asyncio.Queue[bytes | None] = asyncio.Queue()
@@ -67,7 +69,7 @@ class Relay:
                 if message.type != WSMsgType.BINARY:
                     return
                 self._handle_request(message.data)
-                self._mark_active()
+                self._record_request(message.data[0])
 
     def _handle_request(self, message: bytes) -> None:
         request = decode_message(memoryview(message)[RELAY_HEADER_BYTES:], RelayRequest)
@@ -89,7 +91,10 @@ class Relay:
         ):
             respond(HostKind.ERROR, _FULL)
         elif kind == HostKind.ENCRYPTED_REQUEST:
-            upstream.send_request(kind, payload, respond)
+            if is_misdirected(request.aggregator, self._sent_report, self._upstreams.health.report):
+                respond(HostKind.ERROR, UNREACHABLE)
+            else:
+                upstream.send_request(kind, payload, respond)
         elif kind in _CONTROL_KINDS:
             task = asyncio.create_task(upstream.send_control_request(kind, payload, respond))
             self._tasks.add(task)
@@ -100,7 +105,7 @@ class Relay:
     def _queue_response(
         self, request_id: bytes, request_size: int, received_at_s: float, kind: int, payload: bytes
     ) -> None:
-        report = self._upstreams.health.report
+        report = self._sent_report = self._upstreams.health.report
         body = encode_message(RelayResponse(received_at_s, time.monotonic(), report, payload))
         self._responses.put_nowait(response := b"".join((bytes((kind,)), request_id, body)))
         self._request_bytes -= request_size

@@ -10,7 +10,7 @@ from typing import cast
 import msgspec
 from aiohttp import web
 from aiohttp.typedefs import Handler
-from prometheus_client import CollectorRegistry, Gauge, ProcessCollector
+from prometheus_client import CollectorRegistry, Counter, Gauge, ProcessCollector
 from prometheus_client.aiohttp import make_aiohttp_handler
 
 from fedanswer.common.config import parse_address
@@ -75,6 +75,9 @@ class Coordinator:
         self._vetoes = VetoRegistry()
         self._proposals = ProposalRegistry()
         self._tunnel_count = 0
+        self._request_counter = Counter(
+            "fedanswer_coordinator_requests", "Clients' messages", ["kind"], registry=None
+        )
         self._post_slots = asyncio.Semaphore(MAX_CONCURRENT_POSTS)
         # A tunnel has a second descriptor, for its connection to the enclave.
         capacity = (get_descriptor_limit() - RESERVED_DESCRIPTORS) // 2
@@ -105,6 +108,7 @@ class Coordinator:
     def _create_application(self) -> web.Application:
         registry = CollectorRegistry()
         registry.register(self._monitor)
+        registry.register(self._request_counter)
         ProcessCollector(registry=registry)
         connections = Gauge("fedanswer_coordinator_connections", "Open relays", registry=registry)
         connections.set_function(lambda: len(self._relays))
@@ -167,9 +171,17 @@ class Coordinator:
             compress=False, max_msg_size=MAX_POLICY_MESSAGE_BYTES, timeout=1
         )
         await websocket.prepare(request)
-        mark_active = partial(self._pool.mark_active, request.transport)
+
+        def record_request(kind: int) -> None:
+            self._pool.mark_active(request.transport)
+            self._request_counter.labels(HostKind(kind).name.lower()).inc()
+
         relay = Relay(
-            websocket, self._upstreams, self._config.max_pending_requests, self._vetoes, mark_active
+            websocket,
+            self._upstreams,
+            self._config.max_pending_requests,
+            self._vetoes,
+            record_request,
         )
         self._relays.add(relay)
         try:
