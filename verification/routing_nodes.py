@@ -268,10 +268,10 @@ class Coordinator(Node):
         self._world.schedule_event(
             health.sample_ping_interval_s(self._world.random), self._handle_tick
         )
-        self.run_task(0, self._send_pings)
+        self.run_task(0, self._send_pings, self._world.now_s)
 
-    def _send_pings(self) -> None:
-        self._tracker.update_report(self._world.now_s)
+    def _send_pings(self, due_at_s: float) -> None:
+        self._tracker.update_report(due_at_s, self._world.now_s)
         is_probe = self._tracker.needs_probe
         for name, history in self._tracker.histories.items():
             if history.pinged_at_s == math.inf:

@@ -18,7 +18,7 @@ def grade_aggregators(round_trips_s=(0, 0, 0), fields=({}, {}, {}), tick_count=2
             history.pinged_at_s = min(history.pinged_at_s, now_s := tick * PING_INTERVAL_S)
             if delay_s < math.inf or not tick:
                 history.record_health(Health(now_s, **values), now_s + (delay_s if tick else 0))
-        tracker.update_report(now_s + PING_INTERVAL_S)
+        tracker.update_report(now_s + PING_INTERVAL_S, now_s + PING_INTERVAL_S)
     return " ".join(each.state.name for each in tracker.report.aggregators.values())
 
 
@@ -45,6 +45,14 @@ def test_stalled_aggregator_is_suspect_only_if_another_hears_the_silos(has_heard
 def test_few_broken_links_of_a_large_roster_change_no_grade(share, expected):
     fields = {"unreachable_share": share}, {}, {}
     assert grade_aggregators(fields=fields) == f"{expected} READY READY"
+
+
+@pytest.mark.parametrize(("delays_s", "expected"), [([0, 2, 0, 0], False), ([0.08] * 4, True)])
+def test_coordinator_reports_lasting_starvation_but_not_one_pause(delays_s, expected):
+    tracker = HealthTracker("abc")
+    for now_s, delay_s in enumerate(delays_s):
+        tracker.update_report(now_s - delay_s, now_s)
+    assert tracker.report.is_coordinator_starved == expected
 
 
 def test_breaker_stays_open_for_as_long_as_failures_have_lasted():

@@ -49,6 +49,7 @@ class HealthReport(msgspec.Struct, frozen=True, array_like=True, gc=False):
     turn_offset_s: Seconds
     aggregators: Annotated[dict[str, AggregatorReport], msgspec.Meta(max_length=MAX_AGGREGATORS)]
     has_recent_outage: bool = False
+    is_coordinator_starved: bool = False
 
 
 class RelayRequest(msgspec.Struct, frozen=True, array_like=True, gc=False):

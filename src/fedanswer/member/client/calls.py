@@ -255,7 +255,8 @@ class CallScheduler:
     def _can_succeed(self, call: Call, has_time: bool) -> bool:
         if call.cause is Cause.FINAL:
             return False
-        if call.attempt or not call.cause or (call.overdue_attempts and not call.is_follow_up):
+        is_connecting = not (call.cause or self._table.routes)
+        if call.attempt or is_connecting or (call.overdue_attempts and not call.is_follow_up):
             return True
         if call.cause is Cause.OVERLOADED or not has_time:
             return False
@@ -268,29 +269,31 @@ class CallScheduler:
     def _list_candidates(self, call: Call, now_s: float) -> list[Route]:
         if not (call.tried_at_s or call.aggregator):
             return self._table.routes
-        tokens = MAX_RETRY_TOKENS if call.is_follow_up else self._retry_tokens
         overloaded_count = [*call.refusing_aggregators.values()].count(Cause.OVERLOADED)
-        is_exhausted = call.lost_count >= MAX_LOST_ATTEMPTS or overloaded_count > 1 or tokens < 1
+        is_exhausted = call.lost_count >= MAX_LOST_ATTEMPTS or overloaded_count > 1
         if is_exhausted or call.cause is Cause.FINAL:
             return []
-        tried_aggregators = {route.aggregator for route in call.tried_at_s}
-
-        def is_candidate(route: Route) -> bool:
-            if route.is_serving(now_s):
-                is_rested = now_s - call.tried_at_s.get(route, -math.inf) > RETRY_DELAY_S
-                return is_rested and not (
-                    call.refusing_aggregators
-                    and not call.is_follow_up
-                    and route.state > AggregatorState.PARTIAL
-                )
-            # It refuses a question at once and names the cause, and may still serve a fetch.
-            is_new = route.aggregator not in tried_aggregators and tokens > MAX_RETRY_TOKENS / 2
-            return is_new and (route.state is AggregatorState.UNAVAILABLE or bool(call.aggregator))
-
-        return [
+        routes = [
             route
             for route in self._table.routes
             if call.aggregator in (None, route.aggregator)
             and route.aggregator not in call.refusing_aggregators
-            and is_candidate(route)
+            and now_s - call.tried_at_s.get(route, -math.inf) > RETRY_DELAY_S
+        ]
+        if call.is_follow_up:
+            live_aggregators = self._table.list_live_aggregators()
+            return [route for route in routes if route.aggregator in live_aggregators]
+        worst_state = AggregatorState.PARTIAL if call.refusing_aggregators else AggregatorState.SLOW
+        if serving := [each for each in routes if each.is_serving(now_s)]:
+            return [
+                each for each in serving if each.state <= worst_state and self._retry_tokens >= 1
+            ]
+        # Each of these refuses a question at once and names the cause, and may still serve a fetch.
+        tried_aggregators = {route.aggregator for route in call.tried_at_s}
+        return [
+            route
+            for route in routes
+            if route.state is AggregatorState.UNAVAILABLE
+            and route.aggregator not in tried_aggregators
+            and self._retry_tokens > MAX_RETRY_TOKENS / 2
         ]

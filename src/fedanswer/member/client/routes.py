@@ -131,6 +131,7 @@ class RouteTable:
                 each.is_silent(now_s),
                 now_s - each.silent_since_s > SILENCE_S,
                 sum(route.coordinator is each for route in tried),
+                each.report.is_coordinator_starved,
                 each.transit_s > 2 * fastest_s + SLOW_TRANSIT_EXCESS_S,
             )
             for each in self.coordinators
@@ -148,7 +149,7 @@ class RouteTable:
         ]
         coordinator = candidates[ranks.index(best_rank := min(ranks))].coordinator
         best = [route for route, rank in zip(candidates, ranks, strict=True) if rank == best_rank]
-        if self._preferred.routes and penalties[self._preferred][-1]:
+        if self._preferred.routes and any(penalties[self._preferred][-2:]):
             self._preferred = coordinator
         offset_s = min(coordinator.clock_offsets_s) + coordinator.report.turn_offset_s
         turn = int((now_s + offset_s) // TURN_S)

@@ -34,6 +34,11 @@ def is_misdirected(aggregator: str, last_sent: HealthReport, current: HealthRepo
     )
 
 
+def _update_mean(mean_s: float, sample_s: float) -> float:
+    """A single pause must not raise the mean to that of a slow machine."""
+    return mean_s + min(sample_s - mean_s, PING_INTERVAL_S) / 8
+
+
 class PingHistory:
     """What a coordinator knows of one aggregator. At most one ping is outstanding."""
 
@@ -50,8 +55,7 @@ class PingHistory:
         self.health, self.sampled_at_s, self.pinged_at_s = health, self.pinged_at_s, math.inf
         self.clock_offsets_s.append(health.time_s - self.sampled_at_s)
         self.round_trips_s.append(sample_s := now_s - self.sampled_at_s)
-        # A single pause must not raise the mean to that of a slow machine.
-        self.round_trip_s += min(sample_s - self.round_trip_s, PING_INTERVAL_S) / 8
+        self.round_trip_s = _update_mean(self.round_trip_s, sample_s)
 
     def record_disconnection(self) -> None:
         self.health, self.pinged_at_s = None, math.inf
@@ -63,15 +67,21 @@ class HealthTracker:
     def __init__(self, addresses: Iterable[str]) -> None:
         self.histories = {address: PingHistory() for address in sorted(addresses)}
         self._has_served = False
+        self._timer_delay_s = 0.0  # The mean.
+        self._own_breaker = CircuitBreaker()
         self._outage_at_s = -math.inf
-        self.update_report(0.0)
+        self.update_report(0.0, 0.0)
 
     @property
     def needs_probe(self) -> bool:
         """Whether idle aggregators should test their links, to tell slow silos from a partition."""
         return any(each.health and each.health.is_stalled for each in self.histories.values())
 
-    def update_report(self, now_s: float) -> None:
+    def update_report(self, due_at_s: float, now_s: float) -> None:
+        """Calls that keep coming long after `due_at_s` show that this process lacks CPU time."""
+        self._timer_delay_s = _update_mean(self._timer_delay_s, now_s - due_at_s)
+        if self._timer_delay_s > SLOW_EXCESS_S:
+            self._own_breaker.record_failure(now_s)
         live = {
             each: each.health
             for each in self.histories.values()
@@ -104,7 +114,12 @@ class HealthTracker:
                     waiting_s = sampled_at_s - health.oldest_ages_s[1]
             reports[address] = AggregatorReport(state, (ordinary_s, waiting_s))
         offset_s = median_low([min(each.clock_offsets_s) for each in live] or [0.0])
-        self.report = HealthReport(offset_s, reports, now_s < self._outage_at_s + OUTAGE_BACKLOG_S)
+        self.report = HealthReport(
+            offset_s,
+            reports,
+            now_s < self._outage_at_s + OUTAGE_BACKLOG_S,
+            now_s < self._own_breaker.open_until_s,
+        )
 
 
 def _grade_aggregators(

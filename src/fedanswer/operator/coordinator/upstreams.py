@@ -105,8 +105,9 @@ class Upstreams:
             for upstream in self.by_address.values():
                 tasks.create_task(upstream.reconnect_forever())
             while True:
-                await asyncio.sleep(sample_ping_interval_s(random))
-                self.health.update_report(now_s := time.monotonic())
+                due_at_s = time.monotonic() + (delay_s := sample_ping_interval_s(random))
+                await asyncio.sleep(delay_s)
+                self.health.update_report(due_at_s, now_s := time.monotonic())
                 is_probe = self.health.needs_probe
                 for upstream in self.by_address.values():
                     upstream.send_ping(is_probe, now_s)
