@@ -7,6 +7,7 @@ from fedanswer.common.errors import FedanswerError
 from fedanswer.member.client.arguments import load_parser
 from fedanswer.member.disclosure.topics import map_topic_model
 from fedanswer.member.index.warm_up import prepare_kernels
+from fedanswer.member.text.scanning import SCANNER
 from fedanswer.member.vectors.model import HUB_DIGEST
 from fedanswer.member.vectors.table import load_word_table
 
@@ -15,6 +16,7 @@ def fill_caches() -> None:
     """Build the tables while child processes compile the kernels."""
     with ThreadPoolExecutor(1) as executor:
         compilation = executor.submit(prepare_kernels)
+        SCANNER.load_code()
         map_topic_model()
         load_parser()
         try:

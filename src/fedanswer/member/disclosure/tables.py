@@ -29,7 +29,9 @@ MAX_SPACED_COLUMNS = 12
 MAX_SPACED_HEADER_LENGTH = 120
 MAX_EXTRA_WORDS = 8
 
-Rewrite = tuple[list[str], int] | None  # Paragraphs, and the end of the lines that they replace.
+# Paragraphs, and the end of the lines that they replace. Without paragraphs, it is the next line
+# at which the same reader could succeed, so that no line is read many times.
+Rewrite = tuple[list[str], int]
 
 _SENSITIVE_KINDS = frozenset(
     ["card", "tax_id", "pin", "password", "security_answer", "identity_document", "diagnosis"]
@@ -56,19 +58,23 @@ def rewrite_tables(text: str) -> str:
     """Return `text` with each record of each table or form as a paragraph of fields."""
     originals = text.split("\n")
     lines = _QUOTATION_PREFIX.sub("", text).split("\n") if ">" in text else originals
-    output, index = [], 0
-    while index < len(lines):
-        line = lines[index]
-        rewrite = _read_table(lines, index) if _TABLE_START.match(line) else None
-        if not rewrite and 0 < len(line) <= MAX_SPACED_HEADER_LENGTH and has_heading_words(line):
-            rewrite = _read_spaced_table(lines, index) or _read_form(lines, index)
-        if rewrite:
-            output += [f"\n{paragraph}\n" for paragraph in rewrite[0]]
-            index = rewrite[1]
-        else:
-            output.append(originals[index])
-            index += 1
-    return "\n".join(output)
+    output: list[str] = []
+    end = next_table = next_form = 0
+    for index, line in enumerate(lines):
+        if index < end or not line:
+            continue
+        paragraphs: list[str] = []
+        if index >= next_table and _TABLE_START.match(line):
+            paragraphs, next_table = _read_table(lines, index)
+        rewrite_end = next_table
+        is_short = index >= next_form and len(line) <= MAX_SPACED_HEADER_LENGTH
+        if not paragraphs and is_short and has_heading_words(line):
+            paragraphs, next_form = _read_spaced_table(lines, index) or _read_form(lines, index)
+            rewrite_end = next_form
+        if paragraphs:
+            output += [*originals[end:index], *[f"\n{paragraph}\n" for paragraph in paragraphs]]
+            end = rewrite_end
+    return "\n".join(output + originals[end:]) if output else text
 
 
 def _iterate_lines(lines: list[str], start: int) -> Iterator[tuple[int, str]]:
@@ -114,6 +120,7 @@ def _split_cells(line: str, delimiter: str, width: int = 0) -> list[str]:
 
 def _read_table(lines: list[str], start: int) -> Rewrite:
     """Read the table whose first line is `start`. Its headings are a row or a column."""
+    next_start = start + 1
     for delimiter in _DELIMITERS:
         cells = _split_cells(lines[start], delimiter) if delimiter in lines[start] else []
         # Prose has commas too, so a table with a space after each needs more evidence.
@@ -132,11 +139,14 @@ def _read_table(lines: list[str], start: int) -> Rewrite:
         if has_header and len(rows) > 1:
             rows[1:] = [_fit_row(cells, row) for row in rows[1:]]
         elif not _has_label_column(rows, is_spaced):
+            later = zip(ends[1:], rows[1:], strict=True)
+            headers = (end - 1 for end, row in later if _may_be_header(row, is_spaced))
+            next_start = next(headers, ends[-1])
             continue
         else:
             rows = list(map(_join_fragments, rows))
         return list(format_table(rows)), ends[-1]
-    return None
+    return [], next_start
 
 
 def _is_dictated(cells: list[str]) -> bool:
@@ -231,7 +241,7 @@ def _read_form(lines: list[str], start: int) -> Rewrite:
         headings.append(line.strip())
         start = index + 1
     if not any(map(_is_sensitive, headings)):
-        return None
+        return [], start
     following = ((index, line.strip()) for index, line in _iterate_lines(lines, start))
     records, end, values = [], start, []
     for index, line in takewhile(lambda item: _is_form_value(item[1]), following):
@@ -242,7 +252,7 @@ def _read_form(lines: list[str], start: int) -> Rewrite:
                 break
             records.append(format_record(zip(headings, values, strict=True)))
             end, values = index + 1, []
-    return (records, end) if records else None
+    return records, end if records or len(headings) == MAX_FORM_FIELDS else 0
 
 
 def _split_spaced_header(line: str) -> list[str]:
@@ -272,7 +282,7 @@ def _get_cell_pattern(heading: str) -> str:
     return r"(\S+)"
 
 
-def _read_spaced_table(lines: list[str], start: int) -> Rewrite:
+def _read_spaced_table(lines: list[str], start: int) -> Rewrite | None:
     """Read a table whose cells only single spaces separate, by the shape of each column's kind."""
     headings = _split_spaced_header(lines[start])
     if not any(map(_is_sensitive, headings)):
@@ -287,7 +297,7 @@ def _read_spaced_table(lines: list[str], start: int) -> Rewrite:
     return next(filter(None, rewrites), None)
 
 
-def _read_spaced_rows(lines: list[str], start: int, headings: list[str]) -> Rewrite:
+def _read_spaced_rows(lines: list[str], start: int, headings: list[str]) -> Rewrite | None:
     if len(headings) < 2:
         return None
     pattern = re.compile(" ".join(map(_get_cell_pattern, headings)))

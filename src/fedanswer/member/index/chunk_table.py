@@ -38,7 +38,7 @@ class ChunkTable:
         new = np.empty(count, np.int64)
         with self._lock:
             self._reserve_entries(count)
-            arguments = self._slots, self._hashes, len(self._flags), new
+            arguments = self._slots, self._hashes, self._count, new
             try:
                 new = new[: intern_chunks(chunks.entries, *arguments)]
                 spans = zip(chunks.starts[new].tolist(), chunks.ends[new].tolist(), strict=True)
@@ -52,13 +52,13 @@ class ChunkTable:
     def _clear_entries(self) -> None:
         self._slots, self._hashes = create_slots(0), np.empty(0, np.uint64)
         self._flags, self._terms = np.empty(0, np.int32), np.empty(0, np.uint64)
-        self._offsets = np.zeros(1, np.int32)
+        self._offsets, self._count = np.zeros(1, np.int32), 0
 
     def _reserve_entries(self, count: int) -> None:
-        if len(self._flags) > MAX_ENTRIES:
+        if self._count > MAX_ENTRIES:
             self._clear_entries()
-        if len(self._flags) + count > len(self._hashes):
-            hashes, capacity = self._hashes[: len(self._flags)], 2 * len(self._flags) + count
+        if self._count + count > len(self._hashes):
+            hashes, capacity = self._hashes[: self._count], 2 * self._count + count
             self._slots, self._hashes = create_slots(capacity), np.empty(capacity, np.uint64)
             self._hashes[: len(hashes)] = hashes
             fill_slots(hashes, self._slots)
@@ -72,6 +72,18 @@ class ChunkTable:
             offsets.append(len(terms))
             terms.fromlist(auxiliary_terms)
             offsets.append(len(terms))
-        self._flags = np.concatenate([self._flags, flags])
-        self._offsets = np.concatenate([self._offsets, np.asarray(offsets) + len(self._terms)])
-        self._terms = np.concatenate([self._terms, terms], dtype=np.uint64)
+        term_count = int(self._offsets[2 * self._count])
+        self._flags = _append_values(self._flags, self._count, np.asarray(flags))
+        self._offsets = _append_values(
+            self._offsets, 2 * self._count + 1, np.asarray(offsets) + term_count
+        )
+        self._terms = _append_values(self._terms, term_count, np.asarray(terms))
+        self._count += len(chunks)
+
+
+def _append_values(column: Array, count: int, values: Array) -> Array:
+    """Write `values` after the first `count` elements of `column`, or of a longer copy of it."""
+    if count + len(values) > len(column):
+        column = np.concatenate([column[:count], np.empty(count // 2 + len(values), column.dtype)])
+    column[count : count + len(values)] = values
+    return column

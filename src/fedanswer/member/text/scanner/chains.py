@@ -17,6 +17,7 @@ from fedanswer.member.text.layout import (
 from fedanswer.member.text.scanner import clauses
 from fedanswer.member.text.scanner.characters import (
     count_digits,
+    has_any,
     has_letter,
     has_literal,
     is_digit,
@@ -26,6 +27,8 @@ from fedanswer.member.text.scanner.dictation import is_number_word, read_digit_g
 from fedanswer.member.text.scanner.words import match_word
 
 MAX_INTERRUPTION_LENGTH = 120
+_MAX_PAUSE_LENGTH = 40
+_MIN_CARD_GROUP_DIGITS = 4
 _MAX_DICTATION_GAP = len(", uh, double ")
 _MAX_SPOKEN_GAP = len(", ")
 _GROUP_STARTERS = layout.NUMBER_WORD | layout.REPETITION
@@ -150,6 +153,16 @@ def _continues_chain(scan: Workspace, head: Link, previous: Link, link: Link, en
     return not clauses.starts_field(scan.text, end, link.start, b";|")
 
 
+def _is_unrelated(scan: Workspace, left: Link, right: Link) -> bool:
+    """Return whether sentences of prose separate two groups, of which one is short for a card's."""
+    if min(_count_digits(left), _count_digits(right)) >= _MIN_CARD_GROUP_DIGITS:
+        return False
+    is_distant = right.start - left.end > _MAX_PAUSE_LENGTH
+    if not is_distant or has_any(scan.text, left.end, right.start, b":["):  # Another speaker.
+        return False
+    return clauses.has_boundary(scan, left.end, right.start, b"\n")
+
+
 def _is_punctuation(text: Buffer, start: int, end: int) -> bool:
     """Return whether the gap between two groups has no word, date or amount, only "%20"."""
     return not has_letter(text, start, end) and count_digits(text, start, end) <= len(b"20")
@@ -170,8 +183,10 @@ def _build_chains(scan: Workspace, boundary: int) -> None:
         stop = _find_boundary(scan, first, layout.NEW_NUMBER)
         end = links[first - 1].end if first > start else 0
         _label_number(scan, first, stop, end)
-        if first == start or not _continues_chain(
-            scan, links[head], links[previous], links[first], end
+        if (
+            first == start
+            or not _continues_chain(scan, links[head], links[previous], links[first], end)
+            or (not links[head].is_certain and _is_unrelated(scan, links[first - 1], links[first]))
         ):
             head, links[first].boundary = first, boundary
         previous, first = first, stop
@@ -194,9 +209,12 @@ def _may_hold_value(scan: Workspace, first: int, stop: int) -> bool:
         while window_size > TAX_ID_LENGTH:
             window_size -= _count_digits(scan.links[window_start])
             window_start += 1
-        if window_size == TAX_ID_LENGTH or link.label & (
-            clauses.SECRET_LABELS | layout.TAX_ID_LABEL
-        ):
+        # Of three groups that words separate, only an SSN's have two digits in the middle.
+        is_divided = index - window_start == 2 and _count_digits(scan.links[index - 1]) != 2
+        is_divided = is_divided and link.boundary != layout.SAME_NUMBER
+        if window_size == TAX_ID_LENGTH and not is_divided:
+            return True
+        if link.label & (clauses.SECRET_LABELS | layout.TAX_ID_LABEL):
             return True
     return total >= MIN_CARD_LENGTH or (total > TAX_ID_LENGTH and stop - first > 3)
 

@@ -100,7 +100,7 @@ def _is_reply(scan: Workspace, line_end: int, start: int) -> bool:
     return is_speaker and _match_heading(scan.text, line_end + 1) == scan.words[index].end + 1
 
 
-def _has_boundary(scan: Workspace, start: int, end: int, separators: bytes) -> bool:
+def has_boundary(scan: Workspace, start: int, end: int, separators: bytes) -> bool:
     """Return whether a sentence's end or one of `separators` is before the number at `end`."""
     text = scan.text
     for index in range(start, end):
@@ -114,7 +114,7 @@ def _has_boundary(scan: Workspace, start: int, end: int, separators: bytes) -> b
 
 def _is_in_clause(scan: Workspace, label: Label, start: int) -> bool:
     is_near = start - label.end <= MAX_CLAUSE_LENGTH
-    return is_near and not _has_boundary(scan, label.end, start, b";|\n")
+    return is_near and not has_boundary(scan, label.end, start, b";|\n")
 
 
 def count_labels(scan: Workspace, offset: int) -> int:
@@ -187,7 +187,7 @@ def _find_nearest_label(scan: Workspace, start: int, previous_end: int, digit_co
             continue
         if label.kinds & TAX_ID_LABEL:
             return index
-        if label.kinds & CARD_LABEL or not _has_boundary(scan, label.end, start, b""):
+        if label.kinds & CARD_LABEL or not has_boundary(scan, label.end, start, b""):
             return max(index, partial_index)
     return partial_index
 
