@@ -1,4 +1,4 @@
-"""Measure the CPU time of the pattern decision, in a silo and in the enclave at 120 silos."""
+"""Measure the CPU time of a silo's pattern search, and of the enclave's grading at 120 silos."""
 
 import argparse
 import time
@@ -11,7 +11,7 @@ from benchmarks.quality.in_process import SearchedBatch, search_silos
 from benchmarks.quality.patterns import list_datasets
 from fedanswer.enclave.answering.patterns import grade_patterns
 from fedanswer.member.index import searching
-from fedanswer.member.index.kernels.patterns import fill_pattern_features
+from fedanswer.member.index.kernels.search import search_batch
 
 QUESTION_COUNT = 60
 
@@ -37,13 +37,13 @@ def main() -> None:
 
     def time_kernel(*arguments: object) -> None:
         start_s = time.thread_time()
-        fill_pattern_features(*arguments)
+        search_batch(*arguments)
         durations_s.append(time.thread_time() - start_s)
 
     for kind in ("pattern", "scattered_narrative"):
         questions = 2 * [case.question for case in dataset.cases if case.kind == kind]
         durations_s.clear()
-        with mock.patch.object(searching, "fill_pattern_features", time_kernel):
+        with mock.patch.object(searching, "search_batch", time_kernel):
             results = search_silos(dataset.silos, questions[:QUESTION_COUNT], True, batch_size=10)
         silo_us = sum(durations_s) * 1e6 / QUESTION_COUNT / len(dataset.silos)
         print(f"{kind:20} {silo_us=:.0f} enclave_us={measure_enclave_us(results.batches)}")

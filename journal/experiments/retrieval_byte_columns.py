@@ -15,11 +15,10 @@ import numba
 import numpy as np
 
 from benchmarks.retrieval.common import generate_queries, pack_batches, print_result
-from fedanswer.member.index.arrays import get_workspace
+from fedanswer.common.protocol.plans import encode_plans
 from fedanswer.member.index.indexing import decode_passages
-from fedanswer.member.index.kernels.query import prepare_batch
-from fedanswer.member.index.kernels.scoring import rank_passages
 from fedanswer.member.index.search import Search
+from fedanswer.member.index.searching import Searcher
 from fedanswer.member.index.segment import Segment
 from fedanswer.member.index.snapshot import SegmentView, Snapshot
 from fedanswer.member.text.terms import hash_word
@@ -108,10 +107,8 @@ def main():
         weights = np.log(segment.passage_count / frequencies[terms]) ** 2
         weights = (257 * weights / weights.sum()).astype(np.int64)
         time_call("byte_columns_ms", score_columns, impacts, terms, weights)
-        search = Search(snapshot, *batch[1:], math.inf)
-        prepare_batch(search.batch, snapshot.table)
-        arguments = search.batch, snapshot.table, snapshot.saturations, get_workspace()
-        time_call("bitmaps_ms", rank_passages, *arguments)
+        search = Search(encode_plans(batch.plans.plans), batch.plans.shape.top_k)
+        time_call("bitmaps_ms", Searcher(False, 1).search_batch, snapshot, search, math.inf)
     print_result(
         query_count=len(queries),
         column_bytes_per_passage=count,

@@ -5,10 +5,10 @@ import numba
 from fedanswer.member.index.kernels.collector import (
     offer_passage,
     start_cue_search,
-    start_next_query,
+    start_query,
     write_page,
 )
-from fedanswer.member.index.kernels.query import bind_query
+from fedanswer.member.index.kernels.query import bind_query, prepare_batch
 from fedanswer.member.index.kernels.scoring import (
     find_eligible_passages,
     rescore_results,
@@ -17,10 +17,12 @@ from fedanswer.member.index.kernels.scoring import (
 
 
 @numba.njit(_nrt=False)
-def rank_passages(batch, segments, saturations, workspaces):
+def rank_passages(batch, query_count, segments, saturations, workspaces):
     workspace = workspaces[0]
     query, collector = workspace.query, workspace.collector
-    while start_next_query(workspace, batch):
+    prepare_batch(batch, segments, workspace)
+    for query_index in range(query_count):
+        start_query(workspace, batch, query_index)
         is_searching = True
         while is_searching:
             for segment in segments:

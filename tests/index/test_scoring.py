@@ -11,10 +11,13 @@ import pytest
 
 from fedanswer.common.protocol.answer import Outcome
 from fedanswer.common.protocol.document import Document
+from fedanswer.common.protocol.plans import encode_plans
 from fedanswer.member.index import merging, searching
 from fedanswer.member.index.analysis import analyze_documents
+from fedanswer.member.index.arrays import get_workspace
+from fedanswer.member.index.search import Search
 from tests.index import oracle
-from tests.index.support import create_plan, find_ids, open_collection, search_plans
+from tests.index.support import create_plan, find_ids, open_collection
 
 WORDS = np.array(["z" + "".join(letters) for letters in itertools.product("bcfhkmpqvx", repeat=3)])
 PROBABILITIES = 1 / np.arange(1, len(WORDS) + 1) / sum(1 / np.arange(1, len(WORDS) + 1))
@@ -66,7 +69,7 @@ def generate_plan(generator, document_count, name_length):
 
 
 @pytest.mark.parametrize(("document_count", "name_length"), [(30_000, 2), (900, 3)])
-def test_pruned_replies_equal_exhaustive_replies(
+def test_pruned_rankings_equal_exhaustive_rankings(
     tmp_path, monkeypatch, document_count, name_length
 ):
     monkeypatch.setattr(merging, "choose_merge", lambda sizes, is_idle: [])
@@ -78,14 +81,17 @@ def test_pruned_replies_equal_exhaustive_replies(
             collection.add_documents(generate_documents(generator, count, prefix))
         collection.retract_documents([f"a{index}" for index in range(0, document_count, 7)])
         with ThreadPoolExecutor(2) as executor:
-            replies = list(executor.map(lambda k: search_plans(collection, plans, k), (1, 10)))
-        monkeypatch.setattr(searching, "rank_passages", oracle.rank_passages)
-        for top_k, reply in zip((1, 10), replies, strict=True):
-            expected = search_plans(collection, plans, top_k)
-            assert (expected["outcomes"] == Outcome.CONTRIBUTED).all()
-            assert (expected["kinds"] != 0).mean() > 0.8
-            for name in expected.dtype.names:
-                np.testing.assert_array_equal(reply[name], expected[name], name)
+            searches = [Search(encode_plans(plans), top_k) for top_k in (1, 10)]
+            list(executor.map(lambda search: collection.run_search(search, math.inf), searches))
+        for search in searches:
+            actual = {name: search.get_field(name).copy() for name in ("rankings", "outcomes")}
+            assert (search.get_field("kinds") != 0).mean() > 0.8
+            search.start(snapshot := search.snapshot, math.inf, population=1, is_quoting=True)
+            tables = snapshot.table, snapshot.saturations, get_workspace()
+            oracle.rank_passages(search.batch, len(plans), *tables)
+            assert (actual["outcomes"] == Outcome.CONTRIBUTED).all()
+            for name, values in actual.items():
+                np.testing.assert_array_equal(values, search.get_field(name), name)
 
 
 def test_ranking_is_within_quantization_error_of_bm25(tmp_path):

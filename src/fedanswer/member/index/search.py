@@ -1,6 +1,7 @@
 """One batch of plans, as the buffer in which kernels search it and write its reply."""
 
 import math
+import struct
 from collections.abc import Iterable
 from functools import cached_property
 
@@ -19,10 +20,15 @@ from fedanswer.member.index.kernels.batch import (
     FIRST_STATE_FIELD,
     HEADER_INDEXES,
 )
-from fedanswer.member.index.kernels.findings import list_findings
 from fedanswer.member.index.kernels.layout import MAX_TOP_K, Array
-from fedanswer.member.index.kernels.plans import MALFORMED, count_lookups, unpack_plans
+from fedanswer.member.index.kernels.plans import (
+    MALFORMED,
+    UNCLASSIFIED,
+    count_lookups,
+    unpack_plans,
+)
 from fedanswer.member.index.snapshot import Snapshot
+from fedanswer.member.index.types import FINDING_BYTES
 from fedanswer.member.text.lookups import classify_lookup
 from fedanswer.member.text.terms import hash_word
 
@@ -30,6 +36,7 @@ from fedanswer.member.text.terms import hash_word
 BASE_WORK_LIMIT, WORK_LIMIT_PER_PASSAGE = 6_000_000, 2
 
 _BYTE, _COUNT = np.dtype(np.uint8), np.dtype(np.int64)
+_OFFSET = struct.Struct("i")
 _NO_BUFFER = np.empty(0, _BYTE)
 _FIELD_AXES = {name: axes for name, _, axes in COLUMNS}
 _MAX_DEADLINE = 1e12
@@ -55,10 +62,10 @@ class Search:
         if other_count := self._get_scalar("other_word_count"):
             for column in self.get_field("other_words")[:other_count].tolist():
                 self.get_field("terms")[column] = hash_word(self._decode_string("word", column))
-        if part_count := self.get_parameter("part_count"):
-            self.get_field("part_lookups")[:] = [
-                classify_lookup(self.decode_part(index)) for index in range(part_count)
-            ]
+        if self._get_scalar("unclassified_count"):
+            lookups = self.get_field("part_lookups")
+            for index in np.flatnonzero(lookups == UNCLASSIFIED).tolist():
+                lookups[index] = classify_lookup(self.decode_part(index))
             count_lookups(self.batch)
 
     @cached_property
@@ -110,10 +117,10 @@ class Search:
         start = self._header[HEADER_INDEXES["findings"]]
         return self._content[start : start + self._get_scalar("findings_size")]
 
-    def copy_texts(self) -> bytearray:
-        """Return the reply's `texts` column."""
-        start = self._header[HEADER_INDEXES["texts"]]
-        return self._content[start : start + self.get_parameter("text_size")]
+    def copy_bytes(self, name: str, size_name: str) -> bytearray:
+        """Return a copy of a field whose size is the parameter `size_name`."""
+        start = self._header[HEADER_INDEXES[name]]
+        return self._content[start : start + self._header[HEADER_INDEXES[size_name]]]
 
     def restrict_queries(self, refused_indexes: Iterable[int], shape_counts: Array) -> None:
         """Deactivate refused queries. Only those with `shape_counts` search shape-masked values."""
@@ -132,7 +139,9 @@ class Search:
                     self.get_field(name)[index] = 0
             self.get_field("is_active")[query_index] = False
             self.get_field("outcomes")[query_index] = outcome
-        list_findings(self.batch, self.snapshot.table)
+        rows = self.get_field("findings")[: self._get_scalar("findings_size") // FINDING_BYTES]
+        kept = rows[self.get_field("is_active").view(np.bool_)[rows[:, 0]]]
+        rows[: len(kept)], self.get_field("findings_size")[()] = kept, kept.size
 
     def get_reply(self) -> Records:
         """Return a view of the reply record."""
@@ -158,7 +167,7 @@ class Search:
 
     def _decode_string(self, axis: str, index: int) -> str:
         start, stop = (
-            self.get_field(f"{axis}_starts")[index],
-            self.get_field(f"{axis}_stops")[index],
+            _OFFSET.unpack_from(self._content, self._header[HEADER_INDEXES[name]] + 4 * index)[0]
+            for name in (f"{axis}_starts", f"{axis}_stops")
         )
         return self._encoded_plans[start:stop].decode(errors="replace")

@@ -1,6 +1,5 @@
 """Loads each group of kernels by running it on minimal input. As a program, fills their cache."""
 
-import math
 import sys
 import tempfile
 from pathlib import Path
@@ -20,12 +19,13 @@ from fedanswer.member.index.kernels.accounts import (
     find_exhausted_queries,
 )
 from fedanswer.member.index.kernels.compiler import fill_cache
-from fedanswer.member.index.kernels.subjects.search import search_all_subjects
+from fedanswer.member.index.kernels.plans import count_lookups
+from fedanswer.member.index.kernels.search import search_batch
 from fedanswer.member.index.lookups import encode_lookups
 from fedanswer.member.index.search import Search
-from fedanswer.member.index.searching import Searcher
 from fedanswer.member.index.snapshot import SegmentView, Snapshot
 from fedanswer.member.index.store import pack_references
+from fedanswer.member.vectors.table import load_word_table
 
 _REFERENCES = pack_references([bytes(REFERENCE_BYTES)])
 
@@ -34,10 +34,9 @@ def prepare_kernels() -> None:
     """Compile what this machine has not compiled, and load what the query path uses."""
     fill_cache(__name__, tuple(_GROUPS))
     map_topic_model()  # Otherwise the first import would wait for the fit.
-    _load_pattern_kernels()
-    _load_subject_kernels()
-    _load_account_kernels()
+    _load_admission_kernels()
     _load_lookup_kernels()
+    _load_search_kernel()
 
 
 def load_indexing_kernels() -> None:
@@ -49,32 +48,27 @@ def load_indexing_kernels() -> None:
         builder.merge_segments(Snapshot([SegmentView(segment)]), False)
 
 
-def _load_pattern_kernels() -> None:
-    Snapshot([]).find_documents(_REFERENCES)
-    search = Search(encode_plan(Plan(terms=("wire",))), top_k=1)
-    Searcher(is_quoting=True, thread_count=1).search_batch(Snapshot([]), search, math.inf)
-
-
-def _load_subject_kernels() -> None:
-    search = Search(encode_plan(Plan(terms=("wire",))), top_k=1)
-    search.start(Snapshot([]), math.inf, population=1, is_quoting=True)
-    search_all_subjects(search.batch, search.snapshot.table, get_workspace())
+def _load_search_kernel() -> None:
+    snapshot, batch = Snapshot([]), np.empty(0, np.uint8)
+    search_batch(batch, snapshot.table, snapshot.saturations, load_word_table(), get_workspace(), 0)
 
 
 def _load_lookup_kernels() -> None:
-    encode_lookups(Search(encode_plan(Plan(terms=("wire",))), top_k=1))
+    search = Search(encode_plan(Plan(terms=("wire",))), top_k=1)
+    count_lookups(search.batch)
+    encode_lookups(search)
 
 
-def _load_account_kernels() -> None:
+def _load_admission_kernels() -> None:
+    Snapshot([]).find_documents(_REFERENCES)
     accounts, counts = np.zeros(0, ACCOUNT_DTYPE), np.zeros(0, np.int64)
     find_exhausted_queries(accounts, counts, counts)
     charge_accounts(accounts, counts, counts, counts, counts)
 
 
 _GROUPS = {
-    "accounts": _load_account_kernels,
-    "patterns": _load_pattern_kernels,
-    "subjects": _load_subject_kernels,
+    "admission": _load_admission_kernels,
+    "search": _load_search_kernel,
     "lookups": _load_lookup_kernels,
     "indexing": load_indexing_kernels,
 }

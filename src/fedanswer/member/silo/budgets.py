@@ -112,7 +112,8 @@ class Budgets:
         """Charge a passage for each finding, and return the queries that must release nothing."""
         counts, (quota, admission) = search.copy_counts("finding_counts"), charge.admissions[0]
         with self._lock:
-            charge.findings, charge.texts = search.copy_findings(), search.copy_texts()
+            charge.findings = search.copy_findings()
+            charge.texts = search.copy_bytes("texts", "text_size")
             calls = [item for item in charge.calls.items() if item[0] not in admission.refusals]
             for index, _ in calls:  # The first attempt too, since another may have finished sooner.
                 charge.refund_queries([index])

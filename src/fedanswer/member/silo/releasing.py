@@ -261,7 +261,7 @@ class Releaser:
             measurement=job.measurement,
             askers=batch.askers,
             purposes=batch.purposes,
-            outcomes=search.get_field("outcomes").tobytes(),
+            outcomes=bytes(search.copy_bytes("outcomes", "query_count")),
             batch_key=batch.batch_key,
             findings=bytes(search.copy_findings()),
             waived_indexes=job.charge.waived_indexes,

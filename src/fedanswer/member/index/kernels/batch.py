@@ -53,7 +53,7 @@ COLUMNS: tuple[tuple[str, str, tuple[str | int, ...]], ...] = (
     ("word_starts", "i4", ("term",)),  # Into `plan_bytes`.
     ("word_stops", "i4", ("term",)),  # Zero for padding.
     ("terms", "u8", ("term",)),  # Zero for padding.
-    ("other_words", "i4", ("term",)),  # The columns of the words that are not ASCII letters.
+    ("other_words", "i4", ("term",)),  # The columns of the words that only Python can read.
     ("other_word_count", "i8", ()),
     ("part_offsets", "i4", ("subject",)),  # A subject's parts, and then its exclusions.
     ("exclusion_offsets", "i4", ("subject",)),
@@ -65,6 +65,7 @@ COLUMNS: tuple[tuple[str, str, tuple[str | int, ...]], ...] = (
     ("unread_parts", "i4", ("part", 2)),  # The others, each with the lookup that was charged.
     # What a query can cost, which depends only on its plan.
     ("part_lookups", "u1", ("part",)),  # Values of `classify_lookup`.
+    ("unclassified_count", "i8", ()),  # Of the parts that only Python can classify.
     ("max_finding_counts", "i8", ("query",)),
     ("lookup_counts", "i8", ("query",)),
     ("shape_lookup_counts", "i8", ("query",)),  # Of values that are masked only for their shape.
@@ -75,7 +76,7 @@ COLUMNS: tuple[tuple[str, str, tuple[str | int, ...]], ...] = (
     ("order", "i8", ("query",)),  # The first `order_length` are the queries to search.
     ("order_length", "i8", ()),
     ("claimed_count", "i8", ()),
-    ("claimed_subject_count", "i8", ()),
+    ("claimed_end_counts", "i8", (2,)),  # From the start of `order`, and from its end.
     ("passages", "i8", ("query", "slot")),  # Locations, best first, and then ABSENT.
     # The same for the pattern alone, from the first page to the asked one.
     ("rankings", "i8", ("query", MAX_PAGE, "slot")),

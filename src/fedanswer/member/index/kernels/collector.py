@@ -9,23 +9,20 @@ from fedanswer.common.protocol.query import MAX_PAGE
 from fedanswer.member.index.kernels.compiler import subroutine
 from fedanswer.member.index.kernels.intrinsics import get_columns, get_fields, get_pointer
 from fedanswer.member.index.kernels.layout import ABSENT, MAX_SCORE, RESCORING_BLOCK, Array, Struct
-from fedanswer.member.index.kernels.query import claim_query, count_terms, load_query, load_terms
+from fedanswer.member.index.kernels.query import count_terms, load_query, load_terms
 
 _CONTRIBUTED = Outcome.CONTRIBUTED.value
 
 
 @subroutine
-def start_next_query(workspace: Struct, batch: Array) -> bool:
-    """Claim and load a query, remove all results, and return whether a query was left."""
-    fields, query_index = get_fields(batch), claim_query(batch)
-    if query_index == ABSENT:
-        return False
+def start_query(workspace: Struct, batch: Array, query_index: int) -> None:
+    """Load a query, and remove all results."""
+    fields = get_fields(batch)
     load_query(workspace.query, batch, query_index)
     workspace.collector.query_index = query_index
     count = fields.pages[query_index] * fields.top_k
     has_cues = count_terms(batch, query_index) > workspace.query.term_count
     _reset_results(workspace, 0, min(count, 1) if has_cues else count)
-    return True
 
 
 @subroutine

@@ -1,7 +1,7 @@
 """Lists what a reply reveals about each record, so that it is rechecked, charged and logged."""
 
 from fedanswer.common.protocol.grades import REFERENCE_BYTES
-from fedanswer.member.index.kernels.compiler import kernel, subroutine
+from fedanswer.member.index.kernels.compiler import subroutine
 from fedanswer.member.index.kernels.intrinsics import (
     copy_bytes,
     get_columns,
@@ -56,7 +56,7 @@ def _list_query_findings(batch: Array, segments: Array, query_index: int) -> Non
             _add_finding(batch, segments, removed, query_index, index, _REMOVED)
 
 
-@kernel
+@subroutine
 def list_findings(batch: Array, segments: Array) -> bool:
     """Fill `findings`. Return False if the reply reveals more than they, or the plans, allow."""
     fields, is_accounted = get_fields(batch), True

@@ -6,7 +6,7 @@ Sums of vectors are integers, so the features are the same on every CPU.
 import math
 
 from fedanswer.common.protocol.replies import MAX_PHRASE_DISTANCE
-from fedanswer.member.index.kernels.compiler import kernel, subroutine
+from fedanswer.member.index.kernels.compiler import subroutine
 from fedanswer.member.index.kernels.dictionary import find_term_slot, get_first_slot
 from fedanswer.member.index.kernels.forward import count_tokens, decode_passage
 from fedanswer.member.index.kernels.intrinsics import (
@@ -218,30 +218,30 @@ def _describe_window(
             fields.negated_terms[row] |= 1 << column
 
 
-@kernel
-def fill_pattern_features(batch: Array, segments: Array, tables: Array, workspaces: Array) -> None:
-    """Fill the pattern features and `best_sentences` of the selected passages."""
-    fields, table, workspace = get_fields(batch), tables[0], workspaces[0]
-    pattern = workspace.pattern
-    for query_index in range(fields.query_count):
-        start = fields.term_offsets[query_index]
-        if not fields.is_active[query_index] or not fields.terms[start]:
-            continue
-        pattern.term_count = count_terms(batch, query_index)
-        pattern.word_count = count_words(batch, query_index)
-        _load_pattern(pattern, table, get_pointer(fields.terms, start))
+@subroutine
+def fill_pattern_features(
+    batch: Array, query_index: int, segments: Array, table: Struct, workspace: Struct
+) -> None:
+    """Fill the pattern features and `best_sentences` of a query's selected passages."""
+    fields, pattern = get_fields(batch), workspace.pattern
+    start = fields.term_offsets[query_index]
+    if not fields.terms[start]:
+        return
+    pattern.term_count = count_terms(batch, query_index)
+    pattern.word_count = count_words(batch, query_index)
+    _load_pattern(pattern, table, get_pointer(fields.terms, start))
+    for column in range(pattern.term_count):
+        fields.term_rarities[start + column] = table.rarities[pattern.words[column]]
+    for slot in range(fields.top_k):
+        row, first_cell = query_index * fields.top_k + slot, slot * fields.term_count + start
+        if fields.passages[row] == ABSENT:
+            break
+        segment = segments[fields.passages[row] >> 32]
+        decode_passage(workspace.passage, segment, fields.passages[row] & INDEX_MASK)
+        fields.lengths[row] = count_tokens(workspace.passage)
         for column in range(pattern.term_count):
-            fields.term_rarities[start + column] = table.rarities[pattern.words[column]]
-        for slot in range(fields.top_k):
-            row, first_cell = query_index * fields.top_k + slot, slot * fields.term_count + start
-            if fields.passages[row] == ABSENT:
-                break
-            segment = segments[fields.passages[row] >> 32]
-            decode_passage(workspace.passage, segment, fields.passages[row] & INDEX_MASK)
-            fields.lengths[row] = count_tokens(workspace.passage)
-            for column in range(pattern.term_count):
-                pattern.term_indexes[column] = find_term(segment, fields.terms[start + column])
-            _find_terms(batch, workspace, table, row, first_cell)
-            if not fields.kinds[row]:  # A subject's record is only ranked by the pattern.
-                term_hashes = get_columns(segment).term_hashes
-                _describe_window(batch, workspace, table, term_hashes, row, first_cell)
+            pattern.term_indexes[column] = find_term(segment, fields.terms[start + column])
+        _find_terms(batch, workspace, table, row, first_cell)
+        if not fields.kinds[row]:  # A subject's record is only ranked by the pattern.
+            term_hashes = get_columns(segment).term_hashes
+            _describe_window(batch, workspace, table, term_hashes, row, first_cell)

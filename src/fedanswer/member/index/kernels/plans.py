@@ -24,10 +24,12 @@ from fedanswer.member.index.kernels.batch import FIELD_LAYOUTS, HEADER_INDEXES, 
 from fedanswer.member.index.kernels.compiler import short_kernel, subroutine
 from fedanswer.member.index.kernels.intrinsics import cast_address, get_fields, get_pointer
 from fedanswer.member.index.kernels.layout import MAX_DAY, MIN_DAY, Array
+from fedanswer.member.index.kernels.parts import NEEDS_PYTHON, classify_part
 from fedanswer.member.index.kernels.words import is_ascii_word
 from fedanswer.member.text.lookups import OPTIONAL_LOOKUP, REQUIRED_LOOKUP
 
 MALFORMED = -1
+UNCLASSIFIED = 255
 
 _HEADER_BYTES = PLAN_HEADER.size
 # Byte offsets in PLAN_HEADER.
@@ -208,6 +210,19 @@ def _count_max_findings(batch: Array, query_index: int) -> int:
     return count
 
 
+@subroutine
+def _sum_lookups(batch: Array) -> None:
+    fields = get_fields(batch)
+    for index in range(fields.query_count):
+        required_count = optional_count = 0
+        first_part = fields.part_offsets[fields.subject_offsets[index]]
+        for part in range(first_part, fields.part_offsets[fields.subject_offsets[index + 1]]):
+            required_count += fields.part_lookups[part] == REQUIRED_LOOKUP
+            optional_count += fields.part_lookups[part] == OPTIONAL_LOOKUP
+        fields.lookup_counts[index] = required_count
+        fields.shape_lookup_counts[index] = optional_count * fields.searches_masked_values[index]
+
+
 @short_kernel
 def unpack_plans(batch: Array, content: bytes, top_k: int) -> int:
     """Return the buffer size for `content`, or MALFORMED. Fill a zeroed `batch` of that size."""
@@ -236,16 +251,17 @@ def unpack_plans(batch: Array, content: bytes, top_k: int) -> int:
         _unpack_options(batch, content, index)
         _unpack_strings(batch, content, index)
         fields.max_finding_counts[index] = _count_max_findings(batch, index)
+    for part in range(part_count):
+        start, stop = fields.part_starts[part], fields.part_stops[part]
+        value = get_pointer(fields.plan_bytes, start)
+        lookup = classify_part(fields.part_kinds[part], value, stop - start)
+        fields.part_lookups[part] = UNCLASSIFIED if lookup == NEEDS_PYTHON else lookup
+        fields.unclassified_count[0] += lookup == NEEDS_PYTHON
+    _sum_lookups(batch)
     return size
 
 
 @short_kernel
 def count_lookups(batch: Array) -> None:
-    """Sum the `part_lookups` of each query."""
-    fields = get_fields(batch)
-    for index in range(fields.query_count):
-        first_part = fields.part_offsets[fields.subject_offsets[index]]
-        for part in range(first_part, fields.part_offsets[fields.subject_offsets[index + 1]]):
-            fields.lookup_counts[index] += fields.part_lookups[part] == REQUIRED_LOOKUP
-            if fields.searches_masked_values[index]:
-                fields.shape_lookup_counts[index] += fields.part_lookups[part] == OPTIONAL_LOOKUP
+    """Sum the lookups again, after each UNCLASSIFIED of `part_lookups` has been replaced."""
+    _sum_lookups(batch)

@@ -4,7 +4,7 @@ import math
 
 from fedanswer.common.protocol.answer import Outcome
 from fedanswer.common.protocol.replies import OWN_TERM_WEIGHT
-from fedanswer.member.index.kernels.compiler import kernel, subroutine
+from fedanswer.member.index.kernels.compiler import subroutine
 from fedanswer.member.index.kernels.dictionary import find_term_slot, get_first_slot
 from fedanswer.member.index.kernels.intrinsics import (
     get_columns,
@@ -29,10 +29,10 @@ _PREFETCHED_POSTINGS = 128
 _TRUNCATED = Outcome.TRUNCATED.value
 
 
-@kernel
-def prepare_batch(batch: Array, segments: Array, workspaces: Array) -> None:
+@subroutine
+def prepare_batch(batch: Array, segments: Array, workspace: Struct) -> None:
     """Order the active plans, mark them as TRUNCATED, and fill the terms and their statistics."""
-    hash_words(batch, workspaces[0])
+    hash_words(batch, workspace)
     fields = get_fields(batch)
     for row in range(fields.query_count * fields.top_k):
         fields.passages[row] = fields.best_sentences[row] = ABSENT
@@ -50,12 +50,18 @@ def prepare_batch(batch: Array, segments: Array, workspaces: Array) -> None:
 
 
 @subroutine
-def _insert_query(batch: Array, query_index: int) -> None:
-    """Keep the queries with the fewest terms first, so that a deadline truncates the costliest."""
+def _count_columns(batch: Array, index: int) -> int:
     fields = get_fields(batch)
-    offsets, order, position = fields.term_offsets, fields.order, fields.order_length[0]
-    size = offsets[query_index + 1] - offsets[query_index]
-    while position and offsets[order[position - 1] + 1] - offsets[order[position - 1]] > size:
+    term_count = fields.term_offsets[index + 1] - fields.term_offsets[index]
+    return int(term_count * (fields.pages[index] > 0) + fields.subject_counts[index])
+
+
+@subroutine
+def _insert_query(batch: Array, query_index: int) -> None:
+    """Keep the smallest plans first, so that a deadline truncates the costliest."""
+    fields, size = get_fields(batch), _count_columns(batch, query_index)
+    order, position = fields.order, fields.order_length[0]
+    while position and _count_columns(batch, order[position - 1]) > size:
         order[position] = order[position - 1]
         position -= 1
     order[position] = query_index
@@ -92,11 +98,13 @@ def _look_up_terms(batch: Array, segment: Struct, depth: int) -> None:
 
 
 @subroutine
-def claim_query(batch: Array) -> int:
-    """Return a query that no thread has claimed, or ABSENT."""
+def claim_query(batch: Array, is_costliest: bool) -> int:
+    """Return the cheapest or the costliest query that no thread has claimed, or ABSENT."""
     fields = get_fields(batch)
-    position = increment_atomically(fields.claimed_count)
-    return int(fields.order[position]) if position < fields.order_length[0] else ABSENT
+    if increment_atomically(fields.claimed_count) >= fields.order_length[0]:
+        return ABSENT
+    position = increment_atomically(get_pointer(fields.claimed_end_counts, is_costliest))
+    return int(fields.order[fields.order_length[0] - 1 - position if is_costliest else position])
 
 
 @subroutine

@@ -3,7 +3,7 @@
 from fedanswer.common.protocol.grades import REFERENCE_BYTES, PassageKind
 from fedanswer.common.protocol.replies import MAX_EXCERPT_BYTES
 from fedanswer.member.index.kernels.batch import EXCERPT_RANGE_COUNT
-from fedanswer.member.index.kernels.compiler import kernel, subroutine
+from fedanswer.member.index.kernels.compiler import subroutine
 from fedanswer.member.index.kernels.excerpts import choose_ranges, copy_ranges
 from fedanswer.member.index.kernels.intrinsics import (
     copy_bytes,
@@ -11,7 +11,7 @@ from fedanswer.member.index.kernels.intrinsics import (
     get_fields,
     get_pointer,
 )
-from fedanswer.member.index.kernels.layout import ABSENT, INDEX_MASK, MIN_DAY, Array
+from fedanswer.member.index.kernels.layout import ABSENT, INDEX_MASK, MIN_DAY, Array, Struct
 from fedanswer.member.index.kernels.texts import load_record
 
 _EXCERPT, _MATCH_ONLY = PassageKind.EXCERPT.value, PassageKind.MATCH_ONLY.value
@@ -30,37 +30,36 @@ def _get_month(day: int) -> int:
     return month if month < 1 << 16 else 0
 
 
-@kernel
-def fill_passages(batch: Array, segments: Array, is_quoting: bool, workspaces: Array) -> bool:
-    """Fill the slots of the selected passages. Return False if a record's text is corrupt."""
-    fields, workspace = get_fields(batch), workspaces[0]
-    for query_index in range(fields.query_count):
-        rows = range(query_index * fields.top_k, (query_index + 1) * fields.top_k)
-        text_start, text_size, subject_count = fields.text_offsets[query_index], 0, 0
-        capacity = fields.text_offsets[query_index + 1] - text_start
-        for row in rows:
-            subject_count += fields.kinds[row] == _EXCERPT
-        for row in rows:
-            if fields.passages[row] == ABSENT:
-                break
-            segment, index = segments[fields.passages[row] >> 32], fields.passages[row] & INDEX_MASK
-            columns = get_columns(segment)
-            document = columns.passage_documents[index]
-            reference = get_pointer(fields.references, row * REFERENCE_BYTES)
-            copy_bytes(reference, get_pointer(columns.references, 3 * document), REFERENCE_BYTES)
-            fields.months[row] = _get_month(columns.passage_days[index])
-            fields.kinds[row] = max(fields.kinds[row], _EXCERPT) if is_quoting else _MATCH_ONLY
-            if fields.kinds[row] == _EXCERPT:
-                # Subjects' records share the slot equally. A pattern's record takes what is left.
-                budget = min((capacity - text_size) // max(subject_count, 1), MAX_EXCERPT_BYTES)
-                subject_count -= 1
-                ranges = get_pointer(fields.excerpt_ranges, row * 2 * EXCERPT_RANGE_COUNT)
-                sentence = max(fields.best_sentences[row], 0)
-                if choose_ranges(workspace, segment, (index, sentence), ranges, budget):
-                    record, is_readable = load_record(workspace, segment, document)
-                    if not is_readable:
-                        return False
-                    target = get_pointer(fields.texts, text_start + text_size)
-                    text_size += copy_ranges(target, record, ranges)
-            fields.text_ends[row] = text_size
+@subroutine
+def fill_passages(batch: Array, query_index: int, segments: Array, workspace: Struct) -> bool:
+    """Fill the slots of a query's selected passages. Return False if a record's text is corrupt."""
+    fields = get_fields(batch)
+    rows = range(query_index * fields.top_k, (query_index + 1) * fields.top_k)
+    text_start, text_size, subject_count = fields.text_offsets[query_index], 0, 0
+    capacity = fields.text_offsets[query_index + 1] - text_start
+    for row in rows:
+        subject_count += fields.kinds[row] == _EXCERPT
+    for row in rows:
+        if fields.passages[row] == ABSENT:
+            break
+        segment, index = segments[fields.passages[row] >> 32], fields.passages[row] & INDEX_MASK
+        columns = get_columns(segment)
+        document = columns.passage_documents[index]
+        reference = get_pointer(fields.references, row * REFERENCE_BYTES)
+        copy_bytes(reference, get_pointer(columns.references, 3 * document), REFERENCE_BYTES)
+        fields.months[row] = _get_month(columns.passage_days[index])
+        fields.kinds[row] = max(fields.kinds[row], _EXCERPT) if fields.is_quoting else _MATCH_ONLY
+        if fields.kinds[row] == _EXCERPT:
+            # Subjects' records share the slot equally. A pattern's record takes what is left.
+            budget = min((capacity - text_size) // max(subject_count, 1), MAX_EXCERPT_BYTES)
+            subject_count -= 1
+            ranges = get_pointer(fields.excerpt_ranges, row * 2 * EXCERPT_RANGE_COUNT)
+            sentence = max(fields.best_sentences[row], 0)
+            if choose_ranges(workspace, segment, (index, sentence), ranges, budget):
+                record, is_readable = load_record(workspace, segment, document)
+                if not is_readable:
+                    return False
+                target = get_pointer(fields.texts, text_start + text_size)
+                text_size += copy_ranges(target, record, ranges)
+        fields.text_ends[row] = text_size
     return True

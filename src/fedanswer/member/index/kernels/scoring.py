@@ -15,10 +15,9 @@ from fedanswer.member.index.kernels.collector import (
     offer_passage,
     raise_result,
     start_cue_search,
-    start_next_query,
     write_page,
 )
-from fedanswer.member.index.kernels.compiler import kernel, subroutine
+from fedanswer.member.index.kernels.compiler import subroutine
 from fedanswer.member.index.kernels.forward import count_term, count_tokens, decode_passage
 from fedanswer.member.index.kernels.intrinsics import (
     add_masked,
@@ -276,18 +275,17 @@ def rescore_results(workspace: Struct, segments: Array, saturations: Array) -> N
         )
 
 
-@kernel
-def rank_passages(batch: Array, segments: Array, saturations: Array, workspaces: Array) -> None:
-    """Claim queries until none is left, and select the page of each that meets the deadline."""
-    workspace = workspaces[0]
-    while start_next_query(workspace, batch):
-        is_searching = workspace.collector.capacity > 0
-        while is_searching:
-            for segment in segments:
-                if is_expired(batch):
-                    return
-                if segment.last_arrival_time >= workspace.query.imported_since:
-                    _search_segment(workspace, segment, saturations)
-            rescore_results(workspace, segments, saturations)
-            is_searching = start_cue_search(workspace, batch)
-        write_page(workspace.collector, batch)
+@subroutine
+def rank_passages(batch: Array, segments: Array, saturations: Array, workspace: Struct) -> bool:
+    """Select the page of the started query, or return False at the deadline."""
+    is_searching = workspace.collector.capacity > 0
+    while is_searching:
+        for segment in segments:
+            if is_expired(batch):
+                return False
+            if segment.last_arrival_time >= workspace.query.imported_since:
+                _search_segment(workspace, segment, saturations)
+        rescore_results(workspace, segments, saturations)
+        is_searching = start_cue_search(workspace, batch)
+    write_page(workspace.collector, batch)
+    return True

@@ -2,8 +2,8 @@
 
 from fedanswer.common.protocol.answer import Outcome
 from fedanswer.common.protocol.grades import MAX_RECORD_COUNT, Omission
-from fedanswer.member.index.kernels.compiler import kernel, subroutine
-from fedanswer.member.index.kernels.intrinsics import get_columns, get_fields, increment_atomically
+from fedanswer.member.index.kernels.compiler import subroutine
+from fedanswer.member.index.kernels.intrinsics import get_columns, get_fields
 from fedanswer.member.index.kernels.layout import ABSENT
 from fedanswer.member.index.kernels.names.mentions import MENTION_MARKER, PERSON_MARKER
 from fedanswer.member.index.kernels.query import bind_query, find_term, load_query
@@ -202,17 +202,3 @@ def search_subjects(batch: Array, query_index: int, segments: Array, workspace: 
     if workspace.results.record_count:
         write_page(workspace, batch, query_index, segments)
     return not subject.is_corrupt
-
-
-@kernel
-def search_all_subjects(batch: Array, segments: Array, workspaces: Array) -> bool:
-    """Call `search_subjects` for the queries that no other thread claims first."""
-    fields, is_intact = get_fields(batch), True
-    while True:
-        query_index = increment_atomically(fields.claimed_subject_count)
-        if query_index >= fields.query_count:
-            break
-        is_ranked = fields.is_active[query_index] and fields.outcomes[query_index] == _CONTRIBUTED
-        if is_ranked and fields.subject_counts[query_index]:
-            is_intact &= search_subjects(batch, query_index, segments, workspaces[0])
-    return is_intact

@@ -1,0 +1,44 @@
+"""The whole search of a batch, as one call that does not hold the GIL (journal/silo-cores.md)."""
+
+from fedanswer.member.index.kernels.collector import start_query
+from fedanswer.member.index.kernels.compiler import kernel
+from fedanswer.member.index.kernels.findings import list_findings
+from fedanswer.member.index.kernels.intrinsics import get_fields
+from fedanswer.member.index.kernels.layout import ABSENT, Array
+from fedanswer.member.index.kernels.patterns import fill_pattern_features
+from fedanswer.member.index.kernels.query import claim_query, prepare_batch
+from fedanswer.member.index.kernels.reply import fill_passages
+from fedanswer.member.index.kernels.scoring import rank_passages
+from fedanswer.member.index.kernels.subjects.search import search_subjects
+
+# Stages. Several threads can share SEARCH. Those that also pass FROM_COSTLIEST shorten the batch,
+# and the one that does not keeps a costly query from taking the others past their deadline.
+PREPARE, SEARCH, FROM_COSTLIEST, LIST_FINDINGS = 1, 2, 4, 8
+# Results.
+SUCCESS, CORRUPT_SEGMENT, UNACCOUNTED_FINDING = range(3)
+
+
+@kernel
+def search_batch(
+    batch: Array, segments: Array, saturations: Array, tables: Array, workspaces: Array, stages: int
+) -> int:
+    """Run the `stages` of a batch. `tables` holds the word table."""
+    workspace = workspaces[0]
+    if stages & PREPARE:
+        prepare_batch(batch, segments, workspace)
+    while stages & SEARCH:
+        query_index = claim_query(batch, stages & FROM_COSTLIEST != 0)
+        if query_index == ABSENT:
+            break
+        start_query(workspace, batch, query_index)
+        if not rank_passages(batch, segments, saturations, workspace):
+            break
+        has_subjects = get_fields(batch).subject_counts[query_index] > 0
+        if has_subjects and not search_subjects(batch, query_index, segments, workspace):
+            return CORRUPT_SEGMENT
+        fill_pattern_features(batch, query_index, segments, tables[0], workspace)
+        if not fill_passages(batch, query_index, segments, workspace):
+            return CORRUPT_SEGMENT
+    if stages & LIST_FINDINGS and not list_findings(batch, segments):
+        return UNACCOUNTED_FINDING
+    return SUCCESS
