@@ -25,7 +25,7 @@ MIN_DENIED_SHARE = 0.8
 SIMILARITY_BONUS, COVERAGE_BONUS = 0.1, 0.15
 # Beyond so many members, a possible match needs odds that grow with the root of their number.
 SMALL_CONSORTIUM_SIZE = 6
-TYPOLOGY_LOG_ODDS = 2  # It needs this much more if the pattern has cues that the passage lacks.
+TYPOLOGY_LOG_ODDS = 2.0  # It needs this much more if the pattern has cues that the passage lacks.
 GROUP_WIDTH_STEP = 8
 MIN_DISTINCTIVE_LOG_WEIGHT = 0  # That of a typical word, which one passage in 400 holds.
 # In a label such as "direct debit fraud", the other words alone may describe routine business.
