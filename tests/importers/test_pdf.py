@@ -9,7 +9,7 @@ from pypdf.generic import NameObject
 from reportlab.lib.utils import ImageReader
 
 from fedanswer.member.disclosure import disclose_document
-from tests.importers.writers import draw_pdf, serialize
+from tests.importers.writers import draw_pdf, serialize, write_pdf
 
 VISIBLE = (72, 700, "The tip came from")
 SECRET = (165, 700, "Perpetua Lindqvist")
@@ -134,6 +134,66 @@ def test_columns_of_prose_are_read_one_after_the_other(read_file):
     ]
     [document], _ = read_file("a.pdf", draw_pdf(items))
     assert document.text.splitlines() == left + right
+
+
+def draw_columns():
+    """The columns' baselines differ, and the left one has a heading."""
+    left = [(72, 700 - 14 * index, f"the left column has its line {index}") for index in range(4)]
+    right = [
+        (320, 721 - 14 * index, f"the right column has its line {index}") for index in range(4)
+    ]
+    return [(72, 730, "Findings"), *left, *right, (72, 600, "The end.")]
+
+
+def test_columns_follow_the_order_of_drawing(read_file):
+    [document], _ = read_file("a.pdf", draw_pdf(draw_columns()))
+    assert list(filter(None, document.text.splitlines())) == [text for *_, text in draw_columns()]
+
+
+def test_columns_that_are_drawn_in_no_order_are_refused(read_file):
+    documents, [rejection] = read_file(
+        "a.pdf", draw_pdf(sorted(draw_columns(), key=lambda item: -item[1]))
+    )
+    assert (documents, rejection.code) == ([], "ambiguous_layout")
+
+
+@pytest.mark.parametrize("alignment", ["TOP", "MIDDLE", "BOTTOM"])
+def test_table_with_wrapped_and_empty_cells(read_file, alignment):
+    note = "She said that the caller knew the name of her branch."
+    rows = [
+        ["Name", "Mother's maiden name", "PIN", "Notes"],
+        ["Perpetua Lindqvist", "Okonedo", "", note],
+        ["Bo Ruiz", "", "7294", "No answer."],
+    ]
+    content = write_pdf([rows, "Closed."], column_width=80, alignment=alignment)
+    [document], rejections = read_file("a.pdf", content)
+    assert rejections == []
+    assert document.text.split("\n\n")[:3] == [
+        f"Name: Perpetua Lindqvist; Mother's maiden name: Okonedo; Notes: {note}",
+        "Name: Bo Ruiz; PIN: 7294; Notes: No answer.",
+        "Closed.",
+    ]
+
+
+@pytest.mark.parametrize("order", ["rows", "columns", "random"])
+@pytest.mark.parametrize("is_transposed", [False, True])
+def test_table_does_not_depend_on_the_order_of_drawing(read_file, order, is_transposed):
+    rows = [["Name", "Password", "Branch"], ["Orla Venkmann", "tulip", "Eastgate"]]
+    rows = list(zip(*rows, strict=True)) if is_transposed else rows
+    items = [
+        (72 + 150 * x, 700 - 14 * y, text)
+        for y, row in enumerate(rows)
+        for x, text in enumerate(row)
+    ]
+    orders = {
+        "rows": items,
+        "columns": sorted(items, key=lambda item: item[0]),
+        "random": random.Random(0).sample(items, 6),
+    }
+    [document], _ = read_file("a.pdf", draw_pdf([(72, 714, "Fraud referral"), *orders[order]]))
+    assert (
+        document.text == "Fraud referral\n\nName: Orla Venkmann; Password: tulip; Branch: Eastgate."
+    )
 
 
 def create_form(account):

@@ -77,7 +77,7 @@ def write_docx(blocks, edit_document=lambda document: None):
     return serialize(document.save)
 
 
-def write_pdf(blocks, page_size=(900, 792), column_width=None):
+def write_pdf(blocks, page_size=(900, 792), column_width=None, alignment="TOP"):
     """Each page has a header and a footer. Cells wrap at `column_width`."""
 
     def draw_margins(canvas, template):
@@ -94,7 +94,7 @@ def write_pdf(blocks, page_size=(900, 792), column_width=None):
         else:
             rows = [list(map(create_paragraph if column_width else str, row)) for row in block]
             story.append(
-                platypus.Table(rows, column_width, style=[("VALIGN", (0, 0), (-1, -1), "TOP")])
+                platypus.Table(rows, column_width, style=[("VALIGN", (0, 0), (-1, -1), alignment)])
             )
         story.append(platypus.Spacer(0, 12))
     template = platypus.SimpleDocTemplate(buffer := io.BytesIO(), pagesize=page_size)

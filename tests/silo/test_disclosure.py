@@ -138,3 +138,27 @@ def test_guesses_stop_at_the_limit_across_a_crash(cluster, client):
     assert refusal.value.code == "lookup_limit_exceeded"
     assert client.ask("account 48392017", investigator="mallory").matches
     assert client.ask("SSN 536-22-8174", investigator="alice").citations[0].excerpt == DISCLOSED
+
+
+@pytest.mark.parametrize("encoding", ["ascii", "utf-8"])
+def test_preview_escapes_what_a_terminal_cannot_or_must_not_show(
+    cluster, tmp_path, monkeypatch, encoding
+):
+    monkeypatch.setenv("PYTHONIOENCODING", encoding)
+    (path := tmp_path / "\x1b[2J.txt").write_text("Jos\u00e9 paid\x1b]0;title\x07 twice.", "utf-16")
+    result = run_command(
+        "silo", "preview", "--config", cluster.get_silo_config_path("bank-a"), path
+    )
+    assert result.returncode == 0
+    assert ("Jos\\xe9" if encoding == "ascii" else "Jos\u00e9") in result.stdout
+    assert result.stdout.replace("\n", "").isprintable()
+
+
+def test_import_names_a_record_whose_parties_are_all_withheld(cluster, tmp_path):
+    row = "A-7,Osric Bellwether,Six checks were deposited. We filed a SAR on Osric Bellwether."
+    (path := tmp_path / "notes.csv").write_text(f"id,who,text\n{row}")
+    command = ("silo", "import", "--config", cluster.get_silo_config_path("bank-a"), path)
+    result = run_command(*command, "--report", tmp_path / "report.csv")
+    assert (result.returncode, result.stderr.count("id='A-7' names its parties only")) == (0, 1)
+    assert "withheld_parties" in (tmp_path / "report.csv").read_text()
+    assert run_command(*command, "--column", "name=who").stderr == ""

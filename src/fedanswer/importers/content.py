@@ -41,7 +41,9 @@ class Content:
         self.unread_parts.append((page_number, InputError(code, cause)))
 
     def format_text(self) -> str:
-        return join_paragraphs([*self.paragraphs, *dict.fromkeys(self.margins)])
+        known = set(self.paragraphs)
+        margins = [text for text in dict.fromkeys(self.margins) if text not in known]
+        return join_paragraphs(self.paragraphs + margins)
 
 
 def convert_table(

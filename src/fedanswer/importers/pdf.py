@@ -12,7 +12,8 @@ import pypdfium2  # type: ignore[import-untyped]
 from fedanswer.importers.content import Content, convert_content, format_link
 from fedanswer.importers.flat_text import flatten_pdf
 from fedanswer.importers.markings import split_name
-from fedanswer.importers.pdf_layout import Line, find_lines, read_paragraphs, remove_margins
+from fedanswer.importers.pdf_layout import read_paragraphs, remove_margins
+from fedanswer.importers.pdf_lines import Line, find_lines
 from fedanswer.importers.pdf_words import (
     PDFIUM_LOCK,
     Box,
@@ -85,8 +86,8 @@ def _read_pages(reader: Any, document: Any, content: Content) -> None:
         if text.has_unread_image:
             cause = "the page has a scan or a large image without a text layer; run OCR on it"
             content.add_unread_part("no_text_layer", cause, number)
-    margins, footnotes = remove_margins(pages)
-    items = [*read_paragraphs([line for each in pages for line in each])]
+    first_header, margins, footnotes = remove_margins(pages)
+    items = [*first_header, *read_paragraphs([line for each in pages for line in each])]
     for number in sorted({item for item in items if isinstance(item, int)}):
         cause = "a row is not read, because its cells do not line up with its table's columns"
         content.add_unread_part("ambiguous_layout", cause, number)

@@ -1,4 +1,4 @@
-"""Put the positioned words of a PDF's pages in reading order, as paragraphs and tables.
+"""Put the lines of a PDF's pages in reading order, as paragraphs and tables.
 
 Distances are in ems, which are heights of the text.
 """
@@ -6,108 +6,25 @@ Distances are in ems, which are heights of the text.
 import re
 from collections import Counter
 from collections.abc import Iterator
-from dataclasses import dataclass
 from itertools import groupby, pairwise
 from statistics import median
 
-from fedanswer.importers.pdf_words import Box, Word, join_words
-from fedanswer.importers.source import InputError
+from fedanswer.importers.pdf_lines import MAX_LINE_PITCH, Line, is_code, is_prose, join_wrapped_text
+from fedanswer.importers.pdf_words import Word, join_words
 from fedanswer.member.text.grids import CellKind, classify_cell, format_table, is_header
 
-MIN_COLUMN_GAP = 0.75  # A space of a monospaced font is 0.6.
-MAX_LINE_PITCH = 1.6
 MAX_ROW_PITCH = 4.5
-MIN_PROSE_WORDS = 4
 MARGIN_SHARE = 0.075  # Of a page's height. Repeated headers and footers may reach twice as far.
 
 _PAGE_NUMBER = re.compile(r"[-\u2013 ]*(?:page )?\d{1,3}(?: ?(?:of|/) ?\d{1,4})?[-\u2013 ]*", re.I)
 _PAGE_REFERENCE = re.compile(r"\bpage \d+", re.I)
 _SHORT_NUMBER = re.compile(r"(?<![\d-])\d{1,3}(?![\d-])|(?<=[A-Z])[-_ ]?0\d+")  # Or a Bates number.
-_LIST_MARKER = re.compile(r"[^\w\s#]|\(?\w{1,2}[.)]")
 
 Columns = list[tuple[float, float]]  # The left and right edges.
 
 
-@dataclass
-class Line:
-    """`position` is 0 at the bottom of the page, and 1 at its top."""
-
-    words: list[Word]
-    cells: list[Word]
-    page_number: int
-    position: float
-    middle: float
-    height: float
-
-    @property
-    def text(self) -> str:
-        return " ".join(cell.text for cell in self.cells)
-
-    def measure_pitch(self, previous: "Line") -> float:
-        """Return the distance below `previous`. A page break counts as an ordinary line break."""
-        if previous.page_number != self.page_number:
-            return MAX_LINE_PITCH
-        return abs(previous.middle - self.middle) / max(self.height, previous.height)
-
-
-def find_lines(words: list[Word], page_box: Box, page_number: int) -> list[Line]:
-    """Return a page's lines from the top, or raise if their order is in doubt."""
-    groups: list[list[Word]] = []
-    for word in sorted(words, key=lambda word: -word.middle):
-        first = groups[-1][0] if groups else None
-        if first and first.middle - word.middle < max(first.height, word.height) / 2:
-            groups[-1].append(word)
-        else:
-            groups.append([word])
-    lines = []
-    for group in groups:
-        ordered = _order_words(group)
-        middle, height = median(w.middle for w in group), median(w.height for w in group)
-        position = (middle - page_box[1]) / (page_box[3] - page_box[1])
-        cells = _split_cells(ordered)
-        lines.append(Line(ordered, cells, page_number, position, middle, max(height, 1)))
-    return lines
-
-
-def _order_words(words: list[Word]) -> list[Word]:
-    ordered: list[Word] = []
-    for word in sorted(words, key=lambda word: word.left):
-        if not ordered:
-            ordered.append(word)
-        elif (last := ordered[-1]).text == word.text and word.left - last.left < word.height / 5:
-            continue  # Printed twice, for a bold face or a shadow.
-        elif min(last.right, word.right) - word.left > word.height:
-            raise InputError("ambiguous_layout", "texts overlap, so their order is unclear")
-        elif max(abs(word.left - last.right), abs(word.top - last.top)) < word.height / 20:
-            ordered[-1] = join_words([last, word], "")
-        else:
-            ordered.append(word)
-    return ordered
-
-
-def _split_cells(words: list[Word]) -> list[Word]:
-    gaps = [(b.left - a.right) / max(a.height, b.height, 1) for a, b in pairwise(words)]
-    is_justified = len(gaps) > 2 and max(gaps) < 1.2 * min(gaps)
-    if is_justified and _is_prose(" ".join(word.text for word in words)):
-        return [join_words(words)]
-    cells = [words[:1]]
-    for gap, (previous, word) in zip(gaps, pairwise(words), strict=True):
-        is_item = previous is words[0] and gap < 3 and _LIST_MARKER.fullmatch(previous.text)
-        is_sentence_gap = gap < 1.3 and previous.text.endswith(".") and len(cells[-1]) > 2
-        if gap < MIN_COLUMN_GAP or is_sentence_gap or (is_item and previous.text != "No."):
-            cells[-1].append(word)
-        else:
-            cells.append([word])
-    return list(map(join_words, cells))
-
-
-def _is_prose(text: str) -> bool:
-    words = text.split()
-    return len(words) >= MIN_PROSE_WORDS and 2 * sum(map(str.islower, words)) >= len(words)
-
-
-def remove_margins(pages: list[list[Line]]) -> tuple[list[str], list[Line]]:
-    """Remove what interrupts the text of `pages`. Return the headers and footers, and footnotes."""
+def remove_margins(pages: list[list[Line]]) -> tuple[list[str], list[str], list[Line]]:
+    """Remove and return the first header, all headers and footers, and the footnotes."""
 
     def get_key(line: Line) -> tuple[str, int]:
         return _SHORT_NUMBER.sub("", line.text), round(100 * line.position)
@@ -130,6 +47,7 @@ def remove_margins(pages: list[list[Line]]) -> tuple[list[str], list[Line]]:
         return count
 
     counts = Counter(key for lines in pages for key in set(map(get_key, lines)))
+    first_header: list[Line] = []
     margins: list[Line] = []
     footnotes: list[Line] = []
     for lines in pages:
@@ -139,6 +57,7 @@ def remove_margins(pages: list[list[Line]]) -> tuple[list[str], list[Line]]:
             continue
         start = count_margin_lines(lines)
         end = len(lines) - count_margin_lines(lines[start:][::-1])
+        first_header += lines[:start] if lines is pages[0] else []
         margins += lines[:start] + lines[end:]
         body_end, height = end, median(line.height for line in lines[start:end])
         while lines[body_end - 1].height < 0.9 * height and len(lines[body_end - 1].cells) == 1:
@@ -147,7 +66,11 @@ def remove_margins(pages: list[list[Line]]) -> tuple[list[str], list[Line]]:
             body_end = end
         footnotes += lines[body_end:end]
         lines[:] = lines[start:body_end]
-    return [line.text for line in margins if not _PAGE_NUMBER.fullmatch(line.text)], footnotes
+    return _list_texts(first_header), _list_texts(margins), footnotes
+
+
+def _list_texts(lines: list[Line]) -> list[str]:
+    return [line.text for line in lines if not _PAGE_NUMBER.fullmatch(line.text)]
 
 
 def read_paragraphs(lines: list[Line]) -> Iterator[str | int]:
@@ -171,9 +94,9 @@ def _join_lines(items: list[tuple[Line, Word]]) -> list[str]:
     pieces = [items[0][1].text]
     for pitch, ((_, previous), (_, cell)) in zip(pitches, pairwise(items), strict=True):
         is_full = previous.right + cell.height * (1 + len(cell.text.split()[0])) > right
-        is_wrapped = is_full and _is_prose(previous.text) and previous.text[-1] not in ".!?"
+        is_wrapped = is_full and is_prose(previous.text) and previous.text[-1] not in ".!?"
         is_label = CellKind.LABEL in map(classify_cell, (previous.text, cell.text))
-        is_field = is_label and not _is_prose(previous.text)
+        is_field = is_label and not is_prose(previous.text)
         is_apart = pitch > MAX_LINE_PITCH and not is_wrapped and cell.top < previous.top
         pieces += ["\n\n" if is_field or is_apart else "\n", cell.text]
     return "".join(pieces).split("\n\n")
@@ -181,6 +104,11 @@ def _join_lines(items: list[tuple[Line, Word]]) -> list[str]:
 
 def _list_overlaps(word: Word, columns: Columns) -> list[int]:
     return [i for i, (left, right) in enumerate(columns) if word.left < right and left < word.right]
+
+
+def _is_aligned(cell: Word, columns: Columns) -> bool:
+    offsets = [(cell.left - left, cell.right - right) for left, right in columns]
+    return any(min(abs(left), abs(right), abs(left + right)) < 1 for left, right in offsets)
 
 
 def _find_block(lines: list[Line], start: int) -> tuple[int, Columns]:
@@ -195,21 +123,29 @@ def _find_block(lines: list[Line], start: int) -> tuple[int, Columns]:
         if pitch > MAX_ROW_PITCH and len(cells) != len(columns):
             return index, columns
         if len(cells) == 1:
-            is_last = index + 1 == len(lines) or len(lines[index + 1].cells) == 1
-            is_sentence = _is_prose(line.text) and line.text[0].isupper()
-            is_sentence &= not _is_prose(lines[index - 1].cells[0].text)
-            is_after = (
-                overlaps in ([[0]], [[]]) and is_last and (pitch > MAX_LINE_PITCH or is_sentence)
-            )
-            if (is_spanning and not _assign_cells(line, columns)) or (
-                is_after and not (has_header and index == start + 1)
+            next_count = len(lines[index + 1].cells) if index + 1 < len(lines) else 0
+            is_sentence = is_prose(line.text) and line.text[0].isupper()
+            is_sentence &= not is_prose(lines[index - 1].cells[0].text)
+            is_apart = (pitch > MAX_LINE_PITCH or is_sentence) and overlaps in ([[0]], [[]])
+            is_first_value = has_header and index == start + 1
+            if (
+                is_apart
+                and next_count != len(columns)
+                and not (is_first_value or is_code(line.text))
             ):
                 return index, columns
-        elif len(cells) != len(columns) or is_spanning:
-            is_divided = any(a and a == b for a, b in pairwise(overlaps))
-            if is_header([c.text for c in cells]) and pitch >= MAX_LINE_PITCH:
+            if is_spanning and not _assign_cells(line, columns):
                 return index, columns
-            if (is_divided or is_spanning) and not has_header:
+        elif len(cells) != len(columns) or is_spanning:
+            texts = [cell.text for cell in cells]
+            is_divided = any(a and a == b for a, b in pairwise(overlaps))
+            is_aligned = not (is_divided or is_spanning) and _is_aligned(cells[-1], columns)
+            needs_header = classify_cell(texts[0]) < CellKind.HEADING and not all(
+                map(is_prose, texts)
+            )
+            if is_header(texts) and pitch >= MAX_LINE_PITCH:
+                return index, columns
+            if not (is_aligned or needs_header) or ((is_divided or is_spanning) and not has_header):
                 return index, columns
         for cell, indexes in zip(cells, overlaps, strict=True):
             if len(indexes) == 1:
@@ -229,7 +165,7 @@ def _assign_cells(line: Line, columns: Columns) -> dict[int, Word]:
     for cell in line.cells:
         distances = [max(left - cell.right, cell.left - right) for left, right in columns]
         first, *others = _list_overlaps(cell, columns) or [distances.index(min(distances))]
-        words = [word for word in line.words if cell.left <= word.left <= cell.right]
+        words = [word for word in line.words if cell.left <= word.left <= cell.right] or [cell]
         for index in reversed(others):  # A full cell leaves no gap before the next one.
             offsets = [abs(word.left - columns[index][0]) for word in words]
             if not offsets or min(offsets) > 0.1 or offsets.index(min(offsets)) == 0:
@@ -246,7 +182,8 @@ def _read_block(lines: list[Line], columns: Columns) -> Iterator[str | int]:
     rows = [row for row in rows if row[1]]
     texts = [[cells[i].text for _, cells in rows if i in cells] for i in range(len(columns))]
     has_header = is_header([cell.text for cell in lines[0].cells])
-    if has_header or len(rows) == 1 or not all(map(_is_prose_column, texts)):
+    is_one_line = len(lines) == 1 and lines[0].first == lines[0].last
+    if has_header or is_one_line or not rows or not all(map(_is_prose_column, texts)):
         yield from format_table(_join_wrapped_rows(rows, len(columns), has_header))
         return
     items = []
@@ -258,7 +195,7 @@ def _read_block(lines: list[Line], columns: Columns) -> Iterator[str | int]:
 
 
 def _is_prose_column(texts: list[str]) -> bool:
-    return 2 * sum(_is_prose(text) and not text.endswith(":") for text in texts) >= len(texts)
+    return 2 * sum(is_prose(text) and not text.endswith(":") for text in texts) >= len(texts)
 
 
 def _join_wrapped_rows(
@@ -271,17 +208,18 @@ def _join_wrapped_rows(
         for pitch, ((previous, _), (line, cells)) in zip(pitches, pairwise(rows), strict=True)
         if len(cells) > 1 and 0 in cells and previous.page_number == line.page_number
     ]
-    row_pitch = max(full_pitches, default=0)
+    is_joined = any(line.first != line.last for line, _ in rows)  # By their order of drawing.
+    row_pitch = 0 if is_joined else max(full_pitches, default=0)
     table: list[list[str]] = []
     for pitch, (line, cells) in zip([MAX_ROW_PITCH, *pitches], rows, strict=True):
         texts = [cells[index].text if index in cells else "" for index in range(column_count)]
         pairs = [pair for pair in zip(table[-1], texts, strict=True) if pair[1]] if table else []
         continues_sentence = any(
-            _is_prose(above) and above[-1] not in ".!?" and text[0].islower()
+            is_prose(above) and above[-1] not in ".!?" and text[0].islower()
             for above, text in pairs
         )
         has_new_value = any(
-            above[-1:].isalnum() and _is_code(above) and _is_code(text) for above, text in pairs
+            above[-1:].isalnum() and is_code(above) and is_code(text) for above, text in pairs
         )
         has_new_label = not has_header and classify_cell(texts[0]) >= CellKind.HEADING
         is_partial = len(cells) == 1 or 0 not in cells
@@ -293,15 +231,7 @@ def _join_wrapped_rows(
             and (is_partial or is_tight or (continues_sentence and not has_header))
             and not (has_new_value and (len(line.cells) > 1 or not is_tight))
         ):
-            table[-1] = list(map(_join_wrapped_text, table[-1], texts))
+            table[-1] = list(map(join_wrapped_text, table[-1], texts))
         else:
             table.append(texts)
     return table
-
-
-def _is_code(text: str) -> bool:
-    return text.count(" ") < 2 and classify_cell(text) == CellKind.VALUE
-
-
-def _join_wrapped_text(above: str, text: str) -> str:
-    return above + text if above.endswith("-") else f"{above} {text}".strip()

@@ -9,6 +9,7 @@ import math
 import threading
 from collections import Counter
 from collections.abc import Iterator
+from itertools import pairwise, starmap
 from typing import Any, NamedTuple
 
 import numpy as np
@@ -162,6 +163,7 @@ def read_page_text(page: Any, redactions: list[Box]) -> PageText:
     has_large_image = image_area > MAX_LOGO_SHARE * rendering.area
     visible: list[Word] = []
     recognized: list[Word] = []  # What OCR has placed invisibly on the words of a scan.
+    concealed: list[Word] = []  # Since the last visible word.
     overprinted_count = 0
     for glyphs, text_address in words:
         covers = redactions + rendering.list_covers(text_address)
@@ -172,10 +174,22 @@ def read_page_text(page: Any, redactions: list[Box]) -> PageText:
             contains_center(image, glyphs[0][1]) for image in rendering.images
         )
         if shown := [glyph for glyph, box in glyphs if rendering.shows_glyph(box)]:
-            visible.append(join_words(shown, ""))
+            word = join_words(shown, "")
+            if (
+                concealed
+                and visible
+                and all(starmap(_is_next_word, pairwise([visible[-1], *concealed, word])))
+            ):
+                visible[-1] = visible[-1]._replace(
+                    right=concealed[-1].right
+                )  # It is no column gap.
+            visible.append(word)
+            concealed = []
             overprinted_count += is_on_image
         elif is_on_image and 2 * sum(rendering.shows_ink(box) for _, box in glyphs) > len(glyphs):
             recognized.append(join_words([glyph for glyph, _ in glyphs], ""))
+        else:
+            concealed.append(join_words([glyph for glyph, _ in glyphs], ""))
     # A picture that is pasted over a part of a typed page is a cover, and no scan of that text.
     if len(recognized) <= len(visible) and image_area < rendering.area / 2:
         recognized = []
@@ -201,6 +215,11 @@ def read_page_text(page: Any, redactions: list[Box]) -> PageText:
 def join_words(words: list[Word], separator: str = " ") -> Word:
     texts, lefts, bottoms, rights, tops, angles = zip(*words, strict=True)
     return Word(separator.join(texts), min(lefts), min(bottoms), max(rights), max(tops), angles[0])
+
+
+def _is_next_word(previous: Word, word: Word) -> bool:
+    is_level = abs(previous.middle - word.middle) < word.height / 3
+    return is_level and 0 < word.left - previous.right < word.height * 2 / 3
 
 
 def _check_characters(text: str) -> None:

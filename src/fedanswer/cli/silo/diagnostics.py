@@ -43,7 +43,7 @@ def print_status(config: ConfigPath, as_json: JsonFlag = False) -> None:
     )
     if status.outdated_count:
         print(f"{status.outdated_count:,} documents are not searched until you import these again:")
-        print("\n".join(f"  {item}" for item in status.outdated_imports))
+        print("\n".join(f"  {item}" for item in sorted(map(str, status.outdated_imports))))
 
 
 def print_metrics(config: ConfigPath) -> None:

@@ -1,6 +1,7 @@
 """Import files into a running silo."""
 
 import sys
+from collections import Counter
 from collections.abc import Callable, Iterator
 from contextlib import ExitStack, contextmanager
 from functools import partial
@@ -43,7 +44,8 @@ class _RejectionReport:
     """Prints the first rejected rows, and writes all of them to an optional CSV file."""
 
     def __init__(self, resources: ExitStack, path: Path | None) -> None:
-        self.row_count = self._blocked_count = 0
+        self.row_count = 0
+        self._notice_counts: Counter[str] = Counter()
         file = resources.enter_context(open_output(path)) if path else None
         self._write_row = create_csv_writer(file, RejectedRow.__struct_fields__) if file else None
 
@@ -55,11 +57,21 @@ class _RejectionReport:
 
     def add_blocked_id(self, document_id: str) -> None:
         """Name a skipped document, since a mistyped retraction also blocks its ID."""
-        self._blocked_count += 1
         message = f"id={document_id!r} was retracted, so it is not imported"
+        self._add_notice("retracted", message, "More IDs were retracted")
+
+    def add_withheld_party_id(self, document_id: str) -> None:
+        message = (
+            f"id={document_id!r} names its parties only in withheld text, so they cannot be found; "
+            "supply them with --column name=COLUMN or in its title"
+        )
+        self._add_notice("withheld_parties", message, "More records have only withheld parties")
+
+    def _add_notice(self, code: str, message: str, overflow_message: str) -> None:
+        self._notice_counts[code] += 1
         if self._write_row:
-            self._write_row(("", None, "retracted", message))
-        _print_rejection(message, self._blocked_count, "More IDs were retracted")
+            self._write_row(("", None, code, message))
+        _print_rejection(message, self._notice_counts[code], overflow_message)
 
 
 @contextmanager
@@ -114,6 +126,7 @@ def import_files(
                 report_progress=report_progress,
                 process_count=process_count,
                 report_blocked=rejections.add_blocked_id,
+                report_withheld_parties=rejections.add_withheld_party_id,
             )._asdict()
     counts["rejected_count"] = rejections.row_count
     if as_json:

@@ -19,6 +19,7 @@ from fedanswer.member.index.kernels.layout import Array
 from fedanswer.member.index.kernels.names.mentions import Mentions
 from fedanswer.member.index.mentions import analyze_mentions
 from fedanswer.member.index.value_table import ValueTable
+from fedanswer.member.index.withheld_parties import has_only_withheld_parties
 from fedanswer.member.text.chunks import COMPOUND_HEAD, COMPOUND_TAIL
 from fedanswer.member.text.lexicon import COMPOUNDS
 from fedanswer.member.text.scanning import SCANNER, scan_text
@@ -62,6 +63,7 @@ class AnalyzedBatch:
     values: Array
     mentions: Mentions
     has_withheld_text: Array  # For each document.
+    has_withheld_parties: Array  # For each document: no party occurs outside its withheld text.
 
 
 class _BatchText:
@@ -70,12 +72,16 @@ class _BatchText:
     def __init__(self, documents: Iterable[Disclosed]) -> None:
         self.values = ValueTable()
         self.has_withheld_text: list[bool] = []
+        self.has_withheld_parties: list[bool] = []
         disclosed, searchable, sentence_starts, sentence_counts, offset = [], [], [], [], 0
         for document in documents:
             spans = document.sentence_spans
             sentence_counts.append(len(spans))
             redactions = document.redactions  # Those of withheld text are first.
             self.has_withheld_text.append(bool(redactions) and redactions[0].is_withheld)
+            self.has_withheld_parties.append(
+                self.has_withheld_text[-1] and has_only_withheld_parties(document)
+            )
             if spans:
                 sentence_starts += [offset, *[offset + start for start, _ in spans[1:]]]
                 disclosed.append(document.text)
@@ -164,6 +170,7 @@ def analyze_documents(
         values=values,
         mentions=mentions,
         has_withheld_text=np.array(text.has_withheld_text, np.bool_),
+        has_withheld_parties=np.array(text.has_withheld_parties, np.bool_),
     )
 
 

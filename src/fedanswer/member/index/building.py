@@ -35,7 +35,7 @@ from fedanswer.member.index.mentions import build_name_dictionary
 from fedanswer.member.index.records import SIZE_BYTES, RecordWriter, encode_record
 from fedanswer.member.index.segment import SEGMENT_SUFFIX, Segment, write_segment
 from fedanswer.member.index.snapshot import Snapshot
-from fedanswer.member.index.types import OUTDATED_FLAG
+from fedanswer.member.index.types import OUTDATED_FLAG, WITHHELD_PARTIES_FLAG
 
 SEGMENT_DIRECTORY_NAME = "segments"
 DOCUMENT_TYPES: tuple[DocumentType, ...] = get_args(DocumentType)
@@ -113,11 +113,13 @@ class SegmentBuilder:
             vocabulary, passages = _convert_batch(batch, included, documents)
             record_sizes += _write_records(writer, group, memoryview(batch.text), passages)
             passages.documents[:] += len(types)
-            for item in documents:
+            flags = np.zeros(len(documents), np.int64)
+            flags[included[batch.has_withheld_parties]] = WITHHELD_PARTIES_FLAG
+            for item, flag in zip(documents, flags.tolist(), strict=True):
                 if item.outdated_source:  # Its digest groups it by source, and equals no import's.
                     digests[len(types)] = xxh3_64_intdigest(item.outdated_source.encode())
-                flags = OUTDATED_FLAG if item.outdated_source and not item.is_restricted else 0
-                types.append(DOCUMENT_TYPES.index(item.type) | flags)
+                flag |= OUTDATED_FLAG if item.outdated_source and not item.is_restricted else 0
+                types.append(DOCUMENT_TYPES.index(item.type) | flag)
             parts.append((vocabulary, passages))
             mentions.append(batch.mentions)
         vocabulary, passages = _concatenate_passages(parts)

@@ -40,7 +40,7 @@ from fedanswer.member.index.retractions import (
 )
 from fedanswer.member.index.segment import Segment
 from fedanswer.member.index.snapshot import SegmentView, Snapshot
-from fedanswer.member.index.types import CollectionStatistics, ImportCounts
+from fedanswer.member.index.types import WITHHELD_PARTIES_FLAG, CollectionStatistics, ImportCounts
 
 
 class ImportPlan(NamedTuple):
@@ -196,6 +196,18 @@ class DocumentStore:
         """Return those of `document_ids` that are retracted."""
         references = pack_references(map(self.get_reference, document_ids))
         return list(compress(document_ids, self.retractions.find_states(references).tolist()))
+
+    def find_withheld_parties(self, document_ids: Sequence[str]) -> list[str]:
+        """Return those of `document_ids` whose parties all occur in withheld text."""
+        snapshot = self.snapshot
+        references = pack_references(map(self.get_reference, document_ids))
+        locations, _ = find_documents(snapshot, references)
+        flags = np.zeros(len(locations), np.uint8)
+        for index in set((locations[locations != ABSENT] >> 32).tolist()):
+            is_here = locations >> 32 == index
+            types = snapshot.views[index].segment.columns.document_types
+            flags[is_here] = types[locations[is_here] & INDEX_MASK] & WITHHELD_PARTIES_FLAG
+        return list(compress(document_ids, flags.tolist()))
 
     def replace_segments(self, sources: Sequence[SegmentView], outputs: Sequence[Segment]) -> None:
         """Replace `sources` by `outputs`, which hold their live documents in the same order.

@@ -103,6 +103,11 @@ def _check_process(config: SiloConfig) -> Problems:
         yield f"The latest batch failed: {status.batch_error}", "See `batch_failed` in the log"
     for missing in status.missing_imports:
         yield f"{missing} is missing", "Import it again, or run `fedanswer silo accept-loss`"
+    if status.outdated_count:
+        yield (
+            f"outdated_count={status.outdated_count} documents are not searched since an upgrade",
+            "Import the files that `fedanswer silo status` lists again",
+        )
     if status.ledger_error:
         yield (
             f"The ledger is incomplete: {status.ledger_error}",

@@ -50,6 +50,10 @@ class _SiloCollector:
         gauges = {
             "documents": ("Searchable documents", status.document_count),
             "retracted_documents": ("Retracted document IDs", status.retracted_count),
+            "outdated_documents": (
+                "Unsearched until they are imported again",
+                status.outdated_count,
+            ),
             "missing_imports": ("Sources that must be imported again", len(status.missing_imports)),
             "store_loss": ("1 if the stores lost confirmed records", has_store_loss),
             "registration_end_timestamp_seconds": ("When it lapses", status.registered_until_s),

@@ -246,10 +246,13 @@ def _label_cells(row: Row, header: Row) -> list[tuple[str, str]]:
         )
         if not value:
             continue
-        is_generic = _GENERIC_HEADING.fullmatch(label) or classify_cell(label) < CellKind.HEADING
-        if follows_label and is_generic and not is_bare_label(value):
-            fields[-1] = (previous, value)
-        elif len(header) == 2 and _is_sensitive_label(previous):  # Either could be its label.
+        follows_label &= not is_bare_label(value)
+        if follows_label and _GENERIC_HEADING.fullmatch(label):
+            is_unknown = previous_label and classify_cell(previous_label) < CellKind.HEADING
+            fields[-1] = (f"{previous_label}: {previous}" if is_unknown else previous, value)
+        elif (follows_label and classify_cell(label) < CellKind.HEADING) or (
+            len(header) == 2 and _is_sensitive_label(previous)
+        ):  # Either could be its label.
             fields.append((f"{label} {previous}", value))
         else:
             fields.append((label, value))

@@ -102,13 +102,15 @@ class SiloAdmin:
         source: str = DEFAULT_SOURCE,
         process_count: int | None = None,
         report_blocked: Callable[[str], object] = lambda document_id: None,
+        report_withheld_parties: Callable[[str], object] = lambda document_id: None,
     ) -> ImportCounts:
         """Insert or replace `documents` by ID, and return when they are durable and searchable.
 
         `source` names the import if a disk fault loses it. An invalid document raises
         FedanswerError, and earlier batches may be imported. To resume after any failure, repeat the
         call: unchanged documents are not analyzed again. `report_blocked` receives the ID of each
-        document that is skipped because it is retracted.
+        document that is skipped because it is retracted, and `report_withheld_parties` the ID of
+        each one whose parties all occur in withheld text.
         """
         from fedanswer.importers import parse_document  # Other calls start faster without it.
 
@@ -119,7 +121,9 @@ class SiloAdmin:
                 except FedanswerError as error:
                     raise FedanswerError(error.code, f"documents[{index}]: {error}") from None
 
-        return self._send_documents(parse_documents(), source, process_count, report_blocked)
+        return self._send_documents(
+            parse_documents(), source, process_count, report_blocked, report_withheld_parties
+        )
 
     def import_files(
         self,
@@ -130,6 +134,7 @@ class SiloAdmin:
         report_progress: Callable[[int], object] = lambda byte_count: None,
         process_count: int | None = None,
         report_blocked: Callable[[str], object] = lambda document_id: None,
+        report_withheld_parties: Callable[[str], object] = lambda document_id: None,
     ) -> ImportCounts:
         """Import the valid rows of files and directories, as `import_documents` does."""
         from fedanswer.importers import ImportOptions, read_documents
@@ -142,7 +147,9 @@ class SiloAdmin:
                     report_rejection(row)
 
         source = ", ".join(str(Path(path).absolute()) for path in paths)
-        return self._send_documents(select_documents(), source, process_count, report_blocked)
+        return self._send_documents(
+            select_documents(), source, process_count, report_blocked, report_withheld_parties
+        )
 
     def retract_documents(self, document_ids: Iterable[str]) -> RetractionResult:
         """Retract permanently. No query that starts after this returns cites these documents."""
@@ -243,6 +250,7 @@ class SiloAdmin:
         source: str,
         process_count: int | None,
         report_blocked: Callable[[str], object],
+        report_withheld_parties: Callable[[str], object],
     ) -> ImportCounts:
         source = source.encode(errors="replace").decode()[: messages.MAX_SOURCE_LENGTH]
         totals = [ImportCounts()]
@@ -258,6 +266,8 @@ class SiloAdmin:
                 totals.append((result := results.get()).counts)
                 for document_id in result.blocked_ids:
                     report_blocked(document_id)
+                for document_id in result.withheld_party_ids:
+                    report_withheld_parties(document_id)
 
         with (
             open_call(self.config, messages.StartImport(source, process_count), None) as call,

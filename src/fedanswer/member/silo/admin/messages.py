@@ -138,6 +138,7 @@ class BatchResult(msgspec.Struct, frozen=True):
 
     counts: ImportCounts
     blocked_ids: list[str]
+    withheld_party_ids: list[str]  # Their parties all occur in withheld text.
 
 
 class RetractionResult(msgspec.Struct, frozen=True):

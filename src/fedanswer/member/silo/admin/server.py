@@ -14,6 +14,8 @@ from itertools import chain, islice
 from pathlib import Path
 from typing import Any, TypeVar, cast
 
+import msgspec
+
 from fedanswer.common.config import PRIVATE_MODE
 from fedanswer.common.directories import shorten_socket_path
 from fedanswer.common.errors import FedanswerError, RefusalError
@@ -66,6 +68,13 @@ def _decode_reference(reference: str) -> bytes:
         return bytes.fromhex(reference)
     except ValueError:
         return b""
+
+
+class _Ids(msgspec.Struct, gc=False):
+    """The fields of a Document that identify it. Decoding skips its text."""
+
+    id: str
+    alias_ids: tuple[str, ...] = ()
 
 
 class _RequestHandler:
@@ -219,9 +228,8 @@ class _RequestHandler:
             if append:  # A dismissal must not precede the batches that justify it.
                 append.result()
             append = asyncio.run_coroutine_threadsafe(ledger.append_entries(entries), self._loop)
-            blocked_ids = self._find_blocked_ids(batch) if counts.retracted_count else []
             with suppress(ConnectionError):
-                self._send_result(messages.BatchResult(counts, blocked_ids))
+                self._send_result(self._create_batch_result(batch, counts))
         if append:
             append.result()
         imports.confirm_tokens(self._tokens)
@@ -232,10 +240,13 @@ class _RequestHandler:
         flat = [item.flat_fingerprint for item in decode_message(batch.documents, list[Document])]
         return self._silo.imports.substitute_fingerprints(batch.fingerprints, flat)
 
-    def _find_blocked_ids(self, batch: messages.DocumentBatch) -> list[str]:
-        documents = decode_message(batch.documents, list[Document])
-        ids = dict.fromkeys(name for item in documents for name in (item.id, *item.alias_ids))
-        return self._silo.collection.find_retracted(list(ids))
+    def _create_batch_result(
+        self, batch: messages.DocumentBatch, counts: ImportCounts
+    ) -> messages.BatchResult:
+        collection, documents = self._silo.collection, decode_message(batch.documents, list[_Ids])
+        ids = list(dict.fromkeys(name for item in documents for name in (item.id, *item.alias_ids)))
+        blocked_ids = collection.find_retracted(ids) if counts.retracted_count else []
+        return messages.BatchResult(counts, blocked_ids, collection.find_withheld_parties(ids))
 
     def _commit_batches(self, command: messages.StartImport) -> Iterator[ImportCounts]:
         batches = self._receive_batches()

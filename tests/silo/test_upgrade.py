@@ -1,0 +1,188 @@
+"""Upgrades of a store whose segments and ledger entries are written as 0.2.0 wrote them."""
+
+import shutil
+import struct
+from contextlib import contextmanager
+from functools import partial
+
+import msgspec
+import pytest
+from xxhash import xxh3_64_intdigest
+
+from fedanswer.common.crypto.keys import PrivateKeys
+from fedanswer.common.protocol.document import Document
+from fedanswer.importers.identity import compute_fingerprint, derive_id
+from fedanswer.member.index.building import SegmentBuilder
+from fedanswer.member.index.collection import Collection
+from fedanswer.member.silo import imports, upgrade
+from fedanswer.member.silo.config import Disclosures, SiloConfig
+from tests.index.support import create_plan, find_ids, search_plans
+
+
+def create_note(number, **fields):
+    return Document(f"N{number}", f"Cash went to account {71100000 + 11 * number}.", **fields)
+
+
+def create_flat_document(stem, number):
+    text = create_note(number).text
+    return Document(derive_id(stem, text, None, None), text)
+
+
+def find_notes(collection, count=10):
+    """Return the numbers of the notes whose accounts are found."""
+    subjects = [f"account:{71100000 + 11 * number}" for number in range(count)]
+    return [number for number in range(count) if find_ids(collection, subjects=[subjects[number]])]
+
+
+def mark_as_legacy(path):
+    """Remove the field that the footer of a segment of 0.2.0 lacks."""
+    content, trailer = path.read_bytes(), struct.Struct("<QQ8s")
+    size, _, magic = trailer.unpack(content[-trailer.size :])
+    footer = msgspec.msgpack.decode(content[-trailer.size - size : -trailer.size])
+    footer.pop("is_legacy", None)
+    encoded = msgspec.msgpack.encode(footer)
+    tail = encoded + trailer.pack(len(encoded), xxh3_64_intdigest(encoded), magic)
+    path.write_bytes(content[: -trailer.size - size] + tail)
+
+
+class Member:
+    def __init__(self, directory, monkeypatch):
+        self.directory, self.entries = directory, []
+        paths = ("key_file", "trust_directory", "data_directory", "admin_socket")
+        self.config = SiloConfig(
+            member="bank-a",
+            disclosure=Disclosures(sar="exclude"),
+            **{name: directory / name for name in paths},
+        )
+        (keys := PrivateKeys.generate()).write(self.config.key_file)
+        self._open = partial(
+            Collection, self.config.collection_directory, keys.derive_data_key("reference")
+        )
+        monkeypatch.setattr(upgrade, "_read_imports", lambda config: self.entries)
+        monkeypatch.setattr(imports, "MAX_LISTED_FINGERPRINTS", 3)
+
+    @contextmanager
+    def open_legacy(self):
+        with self._open() as collection:
+            yield collection
+        for path in self.config.collection_directory.glob("segments/*"):
+            mark_as_legacy(path)
+
+    def open_upgraded(self):
+        upgrade_store = partial(upgrade.upgrade_store, self.config)
+        return self._open(excluded_types=frozenset(["sar"]), upgrade_store=upgrade_store)
+
+    def import_documents(self, name, documents):
+        with self.open_legacy() as collection:
+            collection.add_documents(documents)
+        token, source = bytes([len(self.entries)]), str(self.directory / name)
+        fingerprints = b"".join(map(compute_fingerprint, documents))
+        self.entries += imports.ImportTracker([], ()).record_batch(token, source, fingerprints, b"")
+
+    def write_table(self, name, documents):
+        (path := self.directory / name).parent.mkdir(parents=True, exist_ok=True)
+        path.write_text("id,text\n" + "".join(f"{each.id},{each.text}\n" for each in documents))
+
+
+@pytest.fixture
+def member(tmp_path, monkeypatch):
+    return Member(tmp_path, monkeypatch)
+
+
+def test_start_analyzes_only_what_changed_after_the_preparation(member, monkeypatch):
+    member.import_documents("a.csv", list(map(create_note, range(5))))
+    assert upgrade.prepare_upgrade(member.config, 1).analyzed_count == 5
+    assert upgrade.prepare_upgrade(member.config, 1).analyzed_count == 0
+    member.import_documents("b.csv", [create_note(5), Document("N0", create_note(6).text)])
+    with member.open_legacy() as collection:
+        collection.retract_documents(["N1"])
+        collection.compact()
+    counts, build_segment = [], SegmentBuilder.build_segment
+
+    def count_documents(builder, encoded, *arguments):
+        if builder.directory.is_relative_to(member.directory):
+            counts.append(len(encoded))
+        return build_segment(builder, encoded, *arguments)
+
+    monkeypatch.setattr(SegmentBuilder, "build_segment", count_documents)
+    for _ in range(2):
+        with member.open_upgraded() as collection:
+            assert find_notes(collection) == [2, 3, 4, 5, 6]
+            assert collection.find_retracted(["N1"]) == ["N1"]
+    assert counts == [2]
+    assert not (member.config.collection_directory / "upgrade").exists()
+
+
+def test_damaged_and_duplicate_prepared_files_lose_nothing(member):
+    for number in range(2):
+        member.import_documents("a.csv", [create_note(number)])
+        upgrade.prepare_upgrade(member.config, 1)
+        directory = member.config.collection_directory / "upgrade"
+        [path] = directory.glob("segments/*")
+        shutil.copy(path, member.directory / f"{number}.segment")
+    for damaged in (path, directory / "review"):
+        damaged.write_bytes(damaged.read_bytes()[:-9])
+    for name in ("a", "b"):
+        shutil.copy(member.directory / "0.segment", directory / f"segments/{name}.segment")
+    with member.open_upgraded() as collection:
+        assert find_notes(collection) == [0, 1]
+        assert collection.get_statistics().document_count == 2
+
+
+@pytest.mark.parametrize("is_removed", [False, True])
+@pytest.mark.parametrize("has_retraction", [False, True])
+def test_rows_that_lost_a_marking_are_outdated(member, is_removed, has_retraction):
+    notes = list(map(create_note, range(6)))
+    member.write_table("export/SARs/a.csv", notes[:2])
+    member.write_table("export/notes.csv", notes[2:5])
+    member.import_documents("export", notes[:5])
+    member.import_documents("removed.csv", notes[5:])
+    with member.open_legacy() as collection:
+        collection.retract_documents(["N0"] * has_retraction)
+        collection.compact()
+    if is_removed:
+        shutil.rmtree(member.directory / "export")
+    name, count, expected = (
+        ("export", 5, [5]) if is_removed else ("export/SARs/a.csv", 2, [2, 3, 4, 5])
+    )
+    with member.open_upgraded() as collection:
+        assert find_notes(collection) == expected
+        assert collection.count_outdated_sources(9) == {
+            str(member.directory / name): count - has_retraction
+        }
+        assert search_plans(collection, [create_plan("lottery")])["has_outdated_records"]
+        collection.add_documents(
+            [create_note(0, type="sar"), create_note(1, type="sar"), *notes[2:]]
+        )
+        assert find_notes(collection) == [2, 3, 4, 5]
+        assert not search_plans(collection, [create_plan("lottery")])["has_outdated_records"]
+
+
+def test_documents_without_a_ledger_are_outdated_until_their_loss_is_accepted(member):
+    member.import_documents("a.csv", [create_note(0)])
+    member.entries.clear()
+    with member.open_upgraded() as collection:
+        collection.rebuild_index()
+        assert (find_notes(collection), collection.outdated_count) == ([], 1)
+        assert collection.restrict_outdated_documents() == 1
+        assert (find_notes(collection), collection.outdated_count) == ([], 0)
+
+
+def test_new_reading_takes_the_id_and_the_retraction_of_its_alias(member):
+    form, memo, plain = map(create_flat_document, ("form", "memo", "plain"), range(3))
+    for name, document in (("form.pdf", form), ("memo.docx", memo), ("plain.txt", plain)):
+        member.import_documents(name, [document])
+    with member.open_legacy() as collection:
+        collection.retract_documents([memo.id])
+    readings = [
+        create_note(n, alias_ids=(flat.id,)) for n, flat in enumerate([form, form, memo], 3)
+    ]
+    with member.open_upgraded() as collection:
+        assert find_notes(collection) == [2]
+        assert collection.add_documents(readings) == (1, 1, 0, 1)
+    with member.open_upgraded() as collection:
+        assert collection.add_documents(readings[::-1]) == (0, 0, 2, 1)
+        assert (find_notes(collection), collection.outdated_count) == ([2, 3, 4], 0)
+        collection.retract_documents([form.id])
+        collection.add_documents(readings)
+        assert find_notes(collection) == [2, 4]
