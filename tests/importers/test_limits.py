@@ -29,10 +29,12 @@ def write_nested_zip():
 OVERSIZED_FILES = {
     "a.docx": lambda: create_zip({"word/document.xml": b"<w:p/>" * 6_000_000}),
     "a.eml": lambda: b"Content-Type: text/html\n\n" + b"<p>a" * 1_000_001,
+    "header.eml": lambda: b"To: " + b"a@b.example,\n " * 200_000,
+    "parts.eml": lambda: b"Content-Type: multipart/mixed; boundary=b\n\n" + b"--b\n\na\n" * 600_000,
     "deep.html": lambda: "<div>" * 100_000,
     "span.html": lambda: "<table>" + "<tr><td colspan=1000 rowspan=1000>a" * 2000,
     "a.zip": write_nested_zip,
-    "a.csv.gz": lambda: gzip.compress(b"id,text\n1," + b" " * 2**23),
+    "a.csv.gz": lambda: gzip.compress(b"text\n" + b"a\n" * 2**22),
     "mail.eml": lambda: bytes(
         create_mail(attachments={"a.zip": create_zip({"a.txt": bytes(2**24)})})
     ),

@@ -168,7 +168,7 @@ def test_table_with_wrapped_and_empty_cells(read_file, alignment):
     content = write_pdf([rows, "Closed."], column_width=80, alignment=alignment)
     [document], rejections = read_file("a.pdf", content)
     assert rejections == []
-    assert document.text.split("\n\n")[:3] == [
+    assert document.text.split("\n\n")[1:] == [
         f"Name: Perpetua Lindqvist; Mother's maiden name: Okonedo; Notes: {note}",
         "Name: Bo Ruiz; PIN: 7294; Notes: No answer.",
         "Closed.",

@@ -1,3 +1,6 @@
+import random
+import re
+
 import pytest
 
 from fedanswer.member.text.grids import format_table
@@ -49,3 +52,21 @@ def test_each_value_follows_its_label(table, expected):
     """`/` separates rows, and `<` continues the cell to its left."""
     rows = [[None if cell == "<" else cell for cell in row.split("|")] for row in table.split("/")]
     assert "/".join(filter(None, format_table(rows))) == expected
+
+
+def test_no_table_loses_a_value():
+    rng = random.Random(0)
+    templates = ["", None, "Name", "PIN", "Number", "Type", "{}", "{}:", "{} account", "{} 7110"]
+    for _ in range(3000):
+        rows = [
+            [
+                cell and cell.format(f"zq{row}{column}")
+                for column, cell in zip(
+                    "abcde", rng.choices(templates, k=rng.randint(1, 5)), strict=False
+                )
+            ]
+            for row in "abcde"[: rng.randint(1, 5)]
+        ]
+        rows = [[row[0] or "", *row[1:]] for row in rows]
+        text = " ".join(format_table(rows))
+        assert set(re.findall(r"zq\w+", text)) == set(re.findall(r"zq\w+", str(rows))), rows

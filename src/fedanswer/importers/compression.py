@@ -5,7 +5,9 @@ import gzip
 import io
 import zipfile
 import zlib
+from collections import deque
 from collections.abc import Iterator
+from contextlib import suppress
 from functools import partial
 from typing import BinaryIO, cast
 
@@ -13,6 +15,7 @@ from fedanswer.importers.source import ExpansionBudget, InputError
 
 _DEFLATE64 = 9
 _ENCRYPTED_FLAG = 1
+_MAX_PRECHECKED_BYTES = 2**21
 _CHUNK_BYTES = 2**16
 
 
@@ -31,13 +34,20 @@ class _ChunkStream(io.RawIOBase):
 
 
 def open_gzip(stream: BinaryIO, budget: ExpansionBudget) -> BinaryIO:
-    def read_chunks() -> Iterator[bytes]:
+    def read_chunks(budget: ExpansionBudget) -> Iterator[bytes]:
         with gzip.open(stream) as file:
             while chunk := file.read(_CHUNK_BYTES):
                 budget.charge_bytes(len(chunk))
                 yield chunk
 
-    return io.BufferedReader(_ChunkStream(read_chunks()))
+    if stream.seekable():  # A small file is refused before its first document, or not at all.
+        start = stream.tell()
+        is_small = len(stream.read(_MAX_PRECHECKED_BYTES)) < _MAX_PRECHECKED_BYTES
+        stream.seek(start)
+        with suppress(OSError, EOFError, zlib.error):  # The rows before the damage are valid.
+            deque(read_chunks(copy.copy(budget)) if is_small else (), 0)
+        stream.seek(start)
+    return io.BufferedReader(_ChunkStream(read_chunks(budget)))
 
 
 def open_zip_member(archive: zipfile.ZipFile, member: zipfile.ZipInfo) -> BinaryIO:

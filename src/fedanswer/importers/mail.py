@@ -12,7 +12,8 @@ import re
 from collections import defaultdict
 from collections.abc import Iterator
 from datetime import UTC
-from itertools import chain, pairwise
+from email.message import EmailMessage
+from itertools import chain, count, pairwise
 from typing import Any
 
 import webencodings  # type: ignore[import-untyped]
@@ -45,6 +46,7 @@ from fedanswer.importers.source import (
 MAX_MESSAGE_BYTES = 64 * 2**20
 MAX_MESSAGE_LINES = 2_000_000
 MAX_MESSAGE_PARTS = 1000
+MAX_HEADER_LENGTH = 50_000
 
 _ADDRESS_HEADERS = ("From", "Sender", "Reply-To", "To", "Cc", "Bcc", "Resent-From", "Resent-To")
 _MARKING_HEADERS = ("Subject", "Sensitivity", "Keywords", "X-Classification")
@@ -83,13 +85,31 @@ def _read_messages(source: Source) -> Iterator[bytes]:
         yield bytes(message)
 
 
+def _parse_message(content: bytes) -> Any:
+    """The library takes quadratic time for a header's value, and is slow for each part."""
+    part_numbers = count()
+
+    class LimitedMessage(EmailMessage):
+        def __init__(self, policy: Any = None) -> None:
+            if next(part_numbers) > MAX_MESSAGE_PARTS:
+                raise InputError("too_large", f"the message exceeds {MAX_MESSAGE_PARTS} parts")
+            super().__init__(policy)
+
+        def set_raw(self, name: str, value: Any) -> None:
+            if len(value) > MAX_HEADER_LENGTH:
+                raise InputError("too_large", f"a header exceeds {MAX_HEADER_LENGTH} characters")
+            super().set_raw(name, value)
+
+    return email.message_from_bytes(content, LimitedMessage, policy=email.policy.default)
+
+
 def _convert_message(source: Source, number: int, content: bytes) -> Rows:
     if len(content) > MAX_MESSAGE_BYTES or content.count(b"\n") > MAX_MESSAGE_LINES:
         cause = f"the message exceeds {MAX_MESSAGE_BYTES} bytes or {MAX_MESSAGE_LINES} lines"
         raise InputError("too_large", cause)
     reader = _MessageReader(source, number)
     with report_damage("e-mail"):
-        message = email.message_from_bytes(content, policy=email.policy.default)
+        message = _parse_message(content)
         reader.read_message(message, source.marking, is_forwarded=False)
         title, date = str(message["Subject"] or ""), message["Date"]
     yield from reader.rejections
@@ -154,8 +174,6 @@ class _MessageReader:
                 return _select_alternatives(part.get_payload(), texts)
             return "\n\n".join(texts)
         self._part_count += 1
-        if self._part_count > MAX_MESSAGE_PARTS:
-            raise InputError("too_large", f"the message exceeds {MAX_MESSAGE_PARTS} parts")
         is_file = part.is_attachment() or part.get_filename()
         if is_file or part.get_content_type() not in ("text/plain", "text/html"):
             attachments.append((self._part_count, part))

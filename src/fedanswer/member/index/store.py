@@ -128,7 +128,7 @@ class DocumentStore:
         with self._lock:
             snapshot, version = self.snapshot, self.retraction_version
             is_retracted = self.retractions.find_blocked(references)
-        locations, stored_digests = self.find_documents(snapshot, references)
+        locations, stored_digests = self.snapshot.find_documents(references)
         was_stored = locations != ABSENT
         is_changed = ~is_retracted & ~(was_stored & (stored_digests == digests))
         return ImportPlan(

@@ -74,6 +74,11 @@ def has_heading_words(text: str) -> bool:
     return len(set(words) - _KNOWN_WORDS) <= (len(words) > 1)
 
 
+def _has_known_words(text: str) -> bool:
+    """Such a label is omitted if it has no value, because it would label the text that follows."""
+    return _KNOWN_WORDS.issuperset(re.findall(r"[^\W_]+", text.lower()))
+
+
 def is_bare_label(text: str) -> bool:
     """Return whether `text` is a label with no other words, such as `Passport number`."""
     return classify_cell(text) == CellKind.LABEL and (
@@ -206,14 +211,16 @@ def _label_section(rows: list[Row]) -> Iterator[Iterable[tuple[str, str]]]:
     has_header &= max(map(len, rows[0])) <= MAX_REPEATED_LENGTH
     if has_header and (is_header(rows[0]) or not is_paired):
         unused = [label for label, *values in columns if not any(values)]
-        yield [("", label) for label in unused if classify_cell(label) < CellKind.HEADING]
+        yield [("", label) for label in unused if not _has_known_words(label)]
         yield from (_label_cells(row, rows[0]) for row in rows[1:] if row != rows[0])
     elif len(columns) == 2 and left >= 0 and _measure_labels(columns[0]) > 0:
         yield from _split_records([field for row in rows for field in _label_pair(*row)])
     elif (
         left > 0 and not is_paired and all(len(cell) <= MAX_REPEATED_LENGTH for cell in columns[0])
     ):
-        yield [("", label) for label, *values in rows if not any(values)]
+        yield [
+            ("", label) for label, *values in rows if not (any(values) or _has_known_words(label))
+        ]
         yield from (_label_cells(column, columns[0]) for column in columns[1:])
     else:
         yield from (_label_cells(row, ()) for row in rows)
@@ -222,7 +229,7 @@ def _label_section(rows: list[Row]) -> Iterator[Iterable[tuple[str, str]]]:
 def _label_pair(label: str, value: str) -> list[tuple[str, str]]:
     if value:
         return [(label, value)]
-    return [] if is_bare_label(label) else [("", label)]
+    return [] if _has_known_words(label) else [("", label)]
 
 
 def _split_records(fields: list[tuple[str, str]]) -> Iterator[list[tuple[str, str]]]:
@@ -248,7 +255,7 @@ def _label_cells(row: Row, header: Row) -> list[tuple[str, str]]:
             continue
         follows_label &= not is_bare_label(value)
         if follows_label and _GENERIC_HEADING.fullmatch(label):
-            is_unknown = previous_label and classify_cell(previous_label) < CellKind.HEADING
+            is_unknown = not _has_known_words(previous_label)
             fields[-1] = (f"{previous_label}: {previous}" if is_unknown else previous, value)
         elif (follows_label and classify_cell(label) < CellKind.HEADING) or (
             len(header) == 2 and _is_sensitive_label(previous)
