@@ -33,6 +33,8 @@ In each area, entries about replaced designs come last.
 | | [monotone-matching](monotone-matching.md) | A match decision that no reply can reverse (replaced) |
 | | [narrative-recall](narrative-recall.md) | Narratives in real text and at scale, and claims (replaced) |
 | Import | [import-identity](import-identity.md) | IDs for records that have none |
+| | [import-structure](import-structure.md) | Tables, page layout and concealed text in imported files |
+| | [index-upgrade](index-upgrade.md) | Upgrading stored documents while the old release serves |
 | | [import-parsing](import-parsing.md) | Parsing speed, and ambiguous input |
 | | [complete-imports](complete-imports.md) | Headers, keys and retraction lists without silent guesses |
 | Silo | [release-quota](release-quota.md) | Daily limits that survive a lost disk |

@@ -29,6 +29,27 @@ The first hash covered the exact text. Re-saving a sample with no-break spaces, 
 decomposed accents gave a new ID for text files, tables and SARs, which would have undone a
 retraction. The hash now covers NFC text with collapsed white space; the stored text is unchanged.
 
+## When a reader improves
+
+Release 0.3.0 reads PDF, Word, HTML and e-mail into [other text](import-structure.md). Hashing that text would have given
+every such file a new ID, and undone its retraction.
+
+| Option | Result |
+|---|---|
+| Match the new text with the stored text in the silo | Not built: a retracted document has no stored text, only its ID |
+| Hash the file's bytes | Not built: the old IDs still need the old text, and saving a file again changes its bytes |
+| Always hash the old, flat text | Two filled copies of one `referral.pdf` have the same flat text, so the second replaces the first |
+| Always hash the new text, and send the old ID as an alias | Not built: every ID would depend on the silo's state, and change after a lost disk |
+| Hash the flat text, unless the new text has words that it lacks. Then hash the new text, with the old ID as an alias. | Chosen |
+
+So `flat_text.py` keeps the three old libraries, for IDs alone, and a test pins IDs that 0.2.0 computed. A silo stores a
+document under its alias if that is retracted or outdated, and records the document's own ID there, so that only one of several
+filled forms takes it. A message that 0.2.0 cut at an unescaped `From` line has one alias for each piece. It takes the first,
+and the others stay resolvable as restricted documents.
+
+The ledger knows an import by the fingerprints of its documents. Each file therefore also carries the fingerprint of its flat
+document. Otherwise a silo that lost its disk would wait forever for text that no reader produces any more.
+
 ## Remaining costs
 
 An edited record is a new document, and the old one stays until it is retracted. A derived ID does

@@ -128,7 +128,7 @@ class DocumentStore:
         with self._lock:
             snapshot, version = self.snapshot, self.retraction_version
             is_retracted = self.retractions.find_blocked(references)
-        locations, stored_digests = self.snapshot.find_documents(references)
+        locations, stored_digests = self.find_documents(snapshot, references)
         was_stored = locations != ABSENT
         is_changed = ~is_retracted & ~(was_stored & (stored_digests == digests))
         return ImportPlan(
@@ -201,7 +201,7 @@ class DocumentStore:
         """Return those of `document_ids` whose parties all occur in withheld text."""
         snapshot = self.snapshot
         references = pack_references(map(self.get_reference, document_ids))
-        locations, _ = find_documents(snapshot, references)
+        locations, _ = self.find_documents(snapshot, references)
         flags = np.zeros(len(locations), np.uint8)
         for index in set((locations[locations != ABSENT] >> 32).tolist()):
             is_here = locations >> 32 == index
