@@ -57,3 +57,8 @@ gzip files are measured before their first document. CPU time and peak memory un
 | Zip of 9 KB, nested to 4 GB | 0.2 | 24 |
 | Parquet of 135 KB, 50 million rows | 0.4 | 82 |
 | Parquet of 430 bytes, whose dictionary expands to 50 GB | 0.5 | 93 |
+
+## Re-saved files
+
+Thirteen samples of the text formats and xlsx were rewritten in 373 ways. Three silent faults showed, all in e-mail: decomposed accents changed an
+ID, carriage returns as line ends cut a quoted-printable body short, and trailing spaces left a part undecoded.

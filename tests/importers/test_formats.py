@@ -128,3 +128,15 @@ def test_json_lines_fast_path_agrees_with_full_validation(read_file):
     documents, rejections = read_file("a.jsonl", content)
     assert documents
     assert (documents, rejections) == read_file("a.jsonl", content, default_type="case_note")
+
+
+def test_text_file_loses_no_sentence_above_a_table_silently(read_file):
+    note = "He sent these wires in May.\n\nDate\tType\t{}\n4 May\twire\t71100050"
+    [document], rejections = read_file("a.txt", note.format("Account"))
+    assert (document.text, rejections) == (note.format("Account"), [])
+    assert read_file("a.txt", note.format("Notes"))[1][0].code == "ambiguous_layout"
+
+
+def test_text_file_keeps_the_markings_of_its_rows(read_file):
+    documents, _ = read_file("a.txt", "Name,Account,Restricted\nAna,71100050,N\nBo,71100061,Y")
+    assert [document.is_restricted for document in documents] == [True]

@@ -153,6 +153,14 @@ def test_every_part_of_a_message_is_read(read_file, name):
     assert (document.text.count("71100050"), rejections) == (1, [])
 
 
+@pytest.mark.parametrize("line_end", [b"\r\n", b"\r", b" \n"])
+@pytest.mark.parametrize("encoding", ["base64", "quoted-printable"])
+def test_message_is_decoded_whatever_its_line_ends(read_file, line_end, encoding):
+    (message := create_mail()).set_content(text := " ".join([TEXT] * 6), cte=encoding)
+    content = bytes(message).replace(b"\n", line_end).replace(b"\n \n", b"\n\n")
+    assert read_file("a.eml", content)[0][0].text == text
+
+
 def test_plain_alternative_does_not_reveal_concealed_html(read_file):
     message = create_mail(f"{TEXT}\n\nCANARY", f"<p>{TEXT}</p><p hidden>CANARY</p>")
     assert read_file("a.eml", bytes(message))[0][0].text == TEXT

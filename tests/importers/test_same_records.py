@@ -106,16 +106,47 @@ def test_records_are_masked_and_found(read_file, tmp_path, name, layout):
             blocks = [INTRODUCTION, *LAYOUTS[layout](records), CONCLUSION]
             [document], rejections = read_file(name, WRITERS[name](blocks))
             assert rejections == []
-            collection.add_documents([document])
-            text = disclose_document(document).text
+            text = check_documents(collection, [document], records)
             assert INTRODUCTION in text
             assert CONCLUSION in text
-            for record in records:
-                for label, value in record.items():
-                    assert (value in text) == (label not in SENSITIVE_VALUES), (label, text)
-                    if kind := SEARCHABLE_KINDS.get(label):
-                        subject = f"name:{record['Name']} & {kind}:{value}"
-                        assert document.id in find_ids(collection, subjects=[subject]), (
-                            label,
-                            text,
-                        )
+
+
+def write_objects(rows):
+    header, *records = rows
+    return [{"id": record[0]} | dict(zip(header, record, strict=True)) for record in records]
+
+
+TABLE_WRITERS = {
+    "a.csv": write_csv,
+    "a.tsv": lambda rows: write_csv(rows, "\t"),
+    "a.xlsx": writers.write_xlsx,
+    "columns.csv": lambda rows: write_csv(zip(*rows, strict=True)),
+    "columns.xlsx": lambda rows: writers.write_xlsx(zip(*rows, strict=True)),
+    "a.parquet": lambda rows: writers.write_parquet(
+        {key: values for key, *values in zip(*rows, strict=True)}
+    ),
+    "a.json": lambda rows: json.dumps(write_objects(rows)),
+    "a.jsonl": lambda rows: "\n".join(map(json.dumps, write_objects(rows))),
+}
+
+
+@pytest.mark.parametrize("name", TABLE_WRITERS)
+def test_records_in_a_files_own_cells_are_masked_and_found(read_file, tmp_path, name):
+    with open_collection(tmp_path / "collection") as collection:
+        for records in map(generate_records, range(4)):
+            documents, rejections = read_file(name, TABLE_WRITERS[name](*LAYOUTS["rows"](records)))
+            assert (len(documents), rejections) == (len(records), [])
+            check_documents(collection, documents, records)
+
+
+def check_documents(collection, documents, records):
+    """Assert that exactly the sensitive values are masked, and return the disclosed text."""
+    collection.add_documents(documents)
+    text = "\n".join(disclose_document(document).text for document in documents)
+    for record in records:
+        for label, value in record.items():
+            assert (value in text) == (label not in SENSITIVE_VALUES), (label, text)
+            if kind := SEARCHABLE_KINDS.get(label):
+                ids = find_ids(collection, subjects=[f"name:{record['Name']} & {kind}:{value}"])
+                assert any(document.id in ids for document in documents), (label, text)
+    return text

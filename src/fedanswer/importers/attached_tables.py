@@ -4,6 +4,7 @@ from collections import defaultdict
 from collections.abc import Iterable, Sequence
 from itertools import zip_longest
 
+from fedanswer.importers.columns import format_cell
 from fedanswer.importers.content import convert_table
 from fedanswer.importers.fields import build_document
 from fedanswer.importers.markings import (
@@ -25,12 +26,12 @@ def read_attached_table(
 ) -> Rows:
     """Yield one document for the rows of each marking."""
     columns = find_marking_columns(list(map(normalize_name, header)), ())
-    tables: dict[Marking, list[list[str]]] = defaultdict(lambda: [_format_cells(header)])
+    tables: dict[Marking, list[list[str]]] = defaultdict(lambda: [list(map(format_cell, header))])
     length = 0
     for number, row in rows:
         if isinstance(row, InputError):
             yield source.reject_row(number, row)
-        elif any(texts := _format_cells(row)):
+        elif any(texts := list(map(format_cell, row))):
             check_text_length(length := length + sum(map(len, texts)) + len(texts))
             fields = columns.read_markings([cell for cell, _ in zip_longest(row, header)], None)
             marking = Marking("type" in fields, bool(fields.get("is_restricted")))
@@ -38,7 +39,3 @@ def read_attached_table(
     for marking in list(tables) or [UNMARKED]:
         text = join_paragraphs([*titles, *convert_table(tables[marking])])
         yield marking.mark_document(build_document({"text": text}, source.options, "table"))
-
-
-def _format_cells(cells: Sequence[object]) -> list[str]:
-    return ["" if cell is None else str(cell).removesuffix(" 00:00:00") for cell in cells]

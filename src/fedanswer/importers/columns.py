@@ -1,6 +1,7 @@
 """Decide which columns or JSON keys hold a document's fields."""
 
 from collections.abc import Sequence
+from itertools import chain
 from typing import NamedTuple
 
 from fedanswer.importers.markings import (
@@ -12,6 +13,7 @@ from fedanswer.importers.markings import (
 from fedanswer.importers.options import ColumnMap
 from fedanswer.importers.parties import PARTY_FIELDS, format_party
 from fedanswer.importers.source import InputError
+from fedanswer.member.text.grids import CellKind, classify_cell, format_record, has_heading_words
 
 CASE_ID_NAMES = ("caseid", "casenumber", "caseno")
 # Field -> groups of normalized column names, by descending priority.
@@ -53,7 +55,8 @@ _FIELD_AND_PRIORITY = {
 class Layout(NamedTuple):
     """The normalized column `names`, and the column indexes of each field that is present.
 
-    `other_text_indexes` are the text columns of a lower priority than those of `indexes`.
+    `other_text_indexes` are the text columns of a lower priority than those of `indexes`. A table
+    of labelled values has no text column, and `labels` names the columns that form its text.
     """
 
     names: list[str]
@@ -61,6 +64,7 @@ class Layout(NamedTuple):
     other_text_indexes: list[int]
     markings: MarkingColumns
     inferred_id_name: str | None
+    labels: dict[int, str]
 
     def select_fields(self, cells: Sequence[object]) -> dict[str, object]:
         """Return one row's values by field. Several text columns become paragraphs."""
@@ -68,6 +72,9 @@ class Layout(NamedTuple):
         text_indexes = self.indexes.get("text", ())
         if len(text_indexes) > 1:
             fields["text"] = _join_paragraphs([cells[index] for index in text_indexes])
+        if self.labels:
+            values = ((label, format_cell(cells[index])) for index, label in self.labels.items())
+            fields["text"] = format_record(values)
         if self.other_text_indexes:
             others = [cells[index] for index in self.other_text_indexes]
             fields["other_text"] = _join_paragraphs(
@@ -108,9 +115,27 @@ def find_layout(header: Sequence[object], column_map: ColumnMap) -> Layout:
     indexes = {field: matches for field, matches in indexes.items() if matches}
     id_name = names[indexes["id"][0]] if "id" in indexes and "id" not in dict(column_map) else None
     markings = find_marking_columns(names, column_map)
-    return Layout(
-        names, indexes, other_text_indexes, markings, None if id_name == "id" else id_name
+    labels = (
+        {} if "text" in indexes else _find_labels(header, {*chain(*indexes.values(), *markings)})
     )
+    id_name = None if id_name == "id" else id_name
+    return Layout(names, indexes, other_text_indexes, markings, id_name, labels)
+
+
+def _find_labels(header: Sequence[object], used_indexes: set[int]) -> dict[int, str]:
+    """Return the unused columns if all are known, because an unknown one may be private."""
+    labels = {
+        i: format_cell(cell).replace("_", " ")
+        for i, cell in enumerate(header)
+        if cell and i not in used_indexes
+    }
+    kinds = set(map(classify_cell, labels.values()))
+    is_known = all(map(has_heading_words, labels.values())) and CellKind.LABEL in kinds
+    return labels if len(labels) > 1 and is_known and min(kinds) >= CellKind.HEADING else {}
+
+
+def format_cell(cell: object) -> str:
+    return "" if cell is None else " ".join(str(cell).removesuffix(" 00:00:00").split())
 
 
 def check_layout(layout: Layout, column_map: ColumnMap) -> Layout:

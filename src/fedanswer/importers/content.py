@@ -4,6 +4,7 @@ import re
 from collections.abc import Callable, Sequence
 from dataclasses import dataclass, field
 from pathlib import PurePath
+from unicodedata import normalize
 
 import msgspec
 
@@ -92,14 +93,18 @@ def convert_content(source: Source, content: Content, read_flat_text: Callable[[
         yield marking.mark_document(document)
 
 
+def list_words(text: str) -> list[str]:
+    return _WORD.findall(normalize("NFKC", text))
+
+
 def assign_flat_id(document: Document, flat: Document) -> Document:
     """Give `document` the ID of `flat`, unless that lacks words that could tell files apart.
 
     Two filled copies of one form have the same flat text. Its ID is then only their alias.
     """
     document = msgspec.structs.replace(document, flat_fingerprint=compute_fingerprint(flat))
-    flat_words = _WORD.findall(flat.text)
-    new_words = set(_WORD.findall(document.text)).difference(flat_words)
+    flat_words = list_words(flat.text)
+    new_words = set(list_words(document.text)).difference(flat_words)
     joined = "".join(flat_words)  # The two texts may divide words differently.
     if len(new_words) <= _MAX_DIVIDED_WORDS and all(word in joined for word in new_words):
         return msgspec.structs.replace(document, id=flat.id)

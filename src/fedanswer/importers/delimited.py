@@ -1,11 +1,14 @@
 """CSV and TSV. The delimiter is the one that splits a line into the best header."""
 
 import csv
+import re
 from collections.abc import Iterable, Iterator
 from itertools import chain, islice
 
 from fedanswer.importers.source import MAX_LINE_LENGTH, InputError, Rows, Source, check_line_length
 from fedanswer.importers.tables import MAX_HEADER_ROW, NumberedRow, find_header, read_table
+
+_SENTENCE = re.compile(r" [a-z]+ \S+\.\s")
 
 
 def read_rows(source: Source) -> Rows:
@@ -20,6 +23,11 @@ def read_rows(source: Source) -> Rows:
     delimiters = "\t,;|" if source.options.file_format == "tsv" else ",\t;|"
     readings = [[split_line(line, delimiter) for line in first_lines] for delimiter in delimiters]
     delimiter_index, line_index = find_header(readings, source)
+    if source.path.lower().endswith(".txt") and any(
+        map(_SENTENCE.search, first_lines[:line_index])
+    ):
+        cause = "the sentences above the table's header are not read; set --format txt"
+        yield source.reject_row(1, InputError("ambiguous_layout", cause))
     body = chain(first_lines[line_index + 1 :], lines)
     rows = _split_rows(body, delimiters[delimiter_index], header_line_number=line_index + 1)
     *preamble, header = readings[delimiter_index][: line_index + 1]

@@ -3,11 +3,13 @@
 Attachments are part of that document, but for those with a marking that the message lacks.
 """
 
+import copy
 import dataclasses
 import email
 import email.policy
 import io
 import mimetypes
+import quopri
 import re
 from collections import defaultdict
 from collections.abc import Iterator
@@ -20,7 +22,7 @@ import webencodings  # type: ignore[import-untyped]
 from msgspec.structs import replace
 
 from fedanswer.common.protocol.document import Document
-from fedanswer.importers.content import assign_flat_id
+from fedanswer.importers.content import assign_flat_id, list_words
 from fedanswer.importers.fields import build_document
 from fedanswer.importers.files import FORMAT_BY_SUFFIX, read_member
 from fedanswer.importers.flat_text import flatten_message, list_fragment_ids
@@ -52,7 +54,8 @@ _ADDRESS_HEADERS = ("From", "Sender", "Reply-To", "To", "Cc", "Bcc", "Resent-Fro
 _MARKING_HEADERS = ("Subject", "Sensitivity", "Keywords", "X-Classification")
 _ENVELOPE = re.compile(rb"From \S+ .*\d:\d\d.*\d{4}")
 _HEADER = re.compile(rb"(?:From|To|Date|Subject|Received|[A-Z]\w*-[\w-]+):", re.IGNORECASE)
-_WORD = re.compile(r"\w+")
+_PADDED_BREAK = re.compile(rb"=[ \t]+\r?\n")
+_TRANSFER_ENCODINGS = ("", "7bit", "8bit", "binary", "base64", "quoted-printable", "x-uuencode")
 
 
 def read_rows(source: Source) -> Rows:
@@ -100,6 +103,7 @@ def _parse_message(content: bytes) -> Any:
                 raise InputError("too_large", f"a header exceeds {MAX_HEADER_LENGTH} characters")
             super().set_raw(name, value)
 
+    content = content if b"\n" in content else content.replace(b"\r", b"\n")
     return email.message_from_bytes(content, LimitedMessage, policy=email.policy.default)
 
 
@@ -185,7 +189,7 @@ class _MessageReader:
             raise InputError("invalid_encoding", cause) from None
 
     def _read_text(self, part: Any) -> str:
-        payload, encoding = part.get_payload(decode=True), self._get_encoding(part)
+        payload, encoding = _decode_payload(part), self._get_encoding(part)
         if part.get_content_subtype() == "plain":
             return str(payload.decode(encoding or "utf-8")).replace("\r\n", "\n")
         content = read_html(parse_html(payload.decode(encoding) if encoding else payload))
@@ -205,7 +209,7 @@ class _MessageReader:
             for message in part.get_payload():
                 self.read_message(message, marking, is_forwarded=True)
             return
-        payload = part.get_payload(decode=True)
+        payload = _decode_payload(part)
         is_logo = content_type.startswith("image/") and len(payload) <= MAX_LOGO_BYTES
         if (is_logo and not part.is_attachment()) or "signature" in content_type:
             return
@@ -232,6 +236,19 @@ class _MessageReader:
                 self._reject_part(part_number, row.code, location + row.cause)
 
 
+def _decode_payload(part: Any) -> bytes:
+    """The library returns a payload undecoded unless its encoding is spelled exactly."""
+    name = "Content-Transfer-Encoding"
+    if (encoding := str(part[name] or "").strip(" \t;").lower()) not in _TRANSFER_ENCODINGS:
+        raise InputError("unsupported_format", f"a {name} is unknown")
+    part = copy.copy(part)
+    del part[name]
+    if encoding == "quoted-printable":  # RFC 2045: spaces at the end of a line are padding.
+        return quopri.decodestring(_PADDED_BREAK.sub(b"=\n", part.get_payload(decode=True)))
+    part[name] = encoding or "8bit"
+    return bytes(part.get_payload(decode=True))
+
+
 def _select_alternatives(parts: list[Any], texts: list[str]) -> str:
     """Return the last alternative, as a client shows it, and the paragraphs that it lacks.
 
@@ -242,8 +259,8 @@ def _select_alternatives(parts: list[Any], texts: list[str]) -> str:
         return ""
     part, text = alternatives.pop()
     leaves = (leaf for leaf in part.walk() if leaf.get_content_maintype() == "text")
-    markup = b" ".join(leaf.get_payload(decode=True) for leaf in leaves).decode(errors="replace")
-    words = set(_WORD.findall(f"{text} {markup}".lower()))
+    markup = b" ".join(_decode_payload(leaf) for leaf in leaves).decode(errors="replace")
+    words = set(list_words(f"{text} {markup}".lower()))
     paragraphs = (paragraph for _, other in alternatives for paragraph in other.split("\n\n"))
-    additions = [each for each in paragraphs if not words.issuperset(_WORD.findall(each.lower()))]
+    additions = [each for each in paragraphs if not words.issuperset(list_words(each.lower()))]
     return "\n\n".join([text, *additions])

@@ -1,18 +1,22 @@
 """Plain text: one document per file."""
 
+from collections.abc import Iterator
 from itertools import product
 
 from fedanswer.common.protocol.document import MAX_DOCUMENT_LENGTH
 from fedanswer.importers.columns import find_layout
 from fedanswer.importers.content import get_id_prefix
 from fedanswer.importers.fields import build_document
+from fedanswer.importers.markings import UNMARKED, Marking, find_marking_columns, normalize_name
 from fedanswer.importers.source import Rows, Source
 from fedanswer.importers.tables import MAX_HEADER_ROW
+from fedanswer.member.text.grids import is_header
 
 
 def read_rows(source: Source) -> Rows:
     text = source.read_text(MAX_DOCUMENT_LENGTH).strip()
-    yield build_document({"text": text}, source.options, get_id_prefix(source.path))
+    document = build_document({"text": text}, source.options, get_id_prefix(source.path))
+    yield UNMARKED.combine(*set(_list_row_markings(text))).mark_document(document)
 
 
 def is_table(source: Source) -> bool:
@@ -25,6 +29,26 @@ def is_table(source: Source) -> bool:
         cells = line.strip().split(delimiter)
         # One field name may be prose, or a label before a tab and its value.
         minimum_count = 1 if delimiter == "\t" and len(cells) > 2 else 2
-        if len(find_layout(cells, source.options.column_map).indexes) >= minimum_count:
+        layout = find_layout(cells, source.options.column_map)
+        has_records = not layout.indexes.keys().isdisjoint(("id", "text"))
+        if has_records and len(layout.indexes) >= minimum_count:
             return True
     return False
+
+
+def _list_row_markings(text: str) -> Iterator[Marking]:
+    """Yield the markings of the rows of any table in `text`, which cannot be kept apart."""
+    lines = text.splitlines()
+    for delimiter in "\t,;|":
+        columns, width = None, 0
+        for line in lines:
+            cells = line.split(delimiter)
+            if len(cells) != width:
+                width = len(cells)
+                is_start = width > 1 and is_header([cell.strip() for cell in cells])
+                columns = (
+                    find_marking_columns(list(map(normalize_name, cells)), ()) if is_start else None
+                )
+            elif columns and any(map(normalize_name, cells)):
+                fields = columns.read_markings(cells, None)
+                yield Marking(fields.get("type") == "sar", bool(fields.get("is_restricted")))

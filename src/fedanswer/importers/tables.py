@@ -1,6 +1,7 @@
 """Header detection and row conversion for delimited files and worksheets."""
 
 from collections.abc import Iterable, Sequence
+from itertools import zip_longest
 
 from fedanswer.common.protocol.document import Document
 from fedanswer.importers.attached_tables import read_attached_table
@@ -38,6 +39,14 @@ def find_header(readings: Sequence[Sequence[Cells]], source: Source) -> tuple[in
                 if is_certain and width > 1:
                     break  # Later rows are records.
     if not ranks:
+        for reading_index, rows in enumerate(readings):
+            for index, cells in enumerate(rows):
+                first_column = [row[0] for row in rows[index:] if any(row[1:])]
+                headers = (cells, first_column) if any(cells[1:]) else ()
+                if any(find_layout(header, options.column_map).labels for header in headers):
+                    return reading_index, index
+                if headers:
+                    break
         raise InputError(
             "missing_column",
             f"no header with a text column in the first {MAX_HEADER_ROW} rows; "
@@ -61,9 +70,30 @@ def read_table(
     titles = [" ".join(str(cell) for cell in cells if cell) for cells in preamble]
     if source.is_attachment:
         documents = read_attached_table(source, titles, header, rows)
-    else:
+    elif (
+        "text" in (layout := find_layout(header, source.options.column_map)).indexes
+        or layout.labels
+    ):
         documents = _read_records(source, header, rows)
+    else:
+        documents = _read_transposed_records(source, header, rows)
     return mark_rows(documents, read_legends(titles))
+
+
+def _read_transposed_records(source: Source, first_row: Cells, rows: Iterable[NumberedRow]) -> Rows:
+    """Read a table that has its labels in the first column, and a record in each other one."""
+    table = [first_row]
+    for _, row in rows:
+        if isinstance(row, InputError):
+            raise row
+        table += [row] if any(row) else []
+        if len(table) > MAX_HEADER_ROW:
+            break
+    header, *records = zip_longest(*table)
+    is_complete = len(table) <= MAX_HEADER_ROW and all(header) and len(set(header)) == len(header)
+    if not (is_complete and find_layout(header, source.options.column_map).labels):
+        raise InputError("missing_column", "no header with a text column; set --column text=COLUMN")
+    yield from _read_records(source, header, enumerate(records, 2))
 
 
 def _read_records(source: Source, header: Cells, rows: Iterable[NumberedRow]) -> Rows:

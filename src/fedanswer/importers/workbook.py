@@ -34,6 +34,10 @@ def read_rows(source: Source) -> Rows:
                 yield from mark_rows(rows, read_name_marking(worksheet.title))
             except InputError as error:
                 yield sheet_source.reject_row(None, error)
+    with zipfile.ZipFile(source.stream) as archive:
+        if any(name.startswith("xl/comments") for name in archive.namelist()):
+            cause = "the comments of cells are not read; move them to a column, or delete them"
+            yield source.reject_row(None, InputError("unsupported_format", cause))
 
 
 @contextmanager
