@@ -1,4 +1,4 @@
-"""Fit the score that tells a name from a description, and write member/query/log_odds.py.
+"""Fit the scores of names and of parties, and write member/query/log_odds.toml.
 
 python -m benchmarks.quality.fit_name_score DATA_DIRECTORY
 """
@@ -6,12 +6,15 @@ python -m benchmarks.quality.fit_name_score DATA_DIRECTORY
 import csv
 import gzip
 import json
+import math
 import os
 import re
 import sys
 import tomllib
 from collections import Counter, defaultdict
 from collections.abc import Callable, Iterator
+from contextlib import suppress
+from functools import partial
 from itertools import combinations
 from multiprocessing import Pool
 from pathlib import Path
@@ -23,15 +26,17 @@ import numpy as np
 
 from benchmarks.quality import parties
 from fedanswer import RefusalError, parse_question
-from fedanswer.member.query import log_odds, scoring
+from fedanswer.member.query import scoring
 from fedanswer.member.query.lexicon import get_word
+from fedanswer.member.query.spans import Role
 from fedanswer.workload.corpus import Consortium
 from fedanswer.workload.questions import create_question
 
-TERM_COUNT = 100
-PENALTY = 2.0
+# By score: its count of terms, and the least weight of the examples that have a pair of features.
+# A rarer pair would describe a few examples, and not a kind.
+SCORES = {"name": (80, 200), "party": (20, math.inf)}
+PENALTY = 1.5
 PAIR_DISCOUNT = 0.5  # A pair of features must gain more than a single one to be selected.
-MIN_PAIR_SUPPORT = 200  # A rarer pair would describe a few examples, and not a kind.
 SAMPLES_PER_TEMPLATE = 120
 DESCRIPTION_COUNT = 100
 PHRASINGS_PATH = Path(__file__).parents[1] / "identifier_formats/sets.toml"
@@ -46,10 +51,15 @@ class Example(NamedTuple):
     is_labelled: Callable[[list[str]], bool] = bool
 
 
+def list_narratives() -> Iterator[parties.Narrative]:
+    for name in ("case_narratives.txt", "case_narratives_implicit.txt"):
+        yield from parties.read_case_narratives(name)
+
+
 def list_written_examples() -> Iterator[Example]:
     for question, subjects in parties.read_questions("questions.txt"):
         yield Example(question, re.split(r" [|+] ", subjects), 40)
-    for narrative in parties.read_case_narratives("case_narratives.txt"):
+    for narrative in list_narratives():
         yield Example(narrative.text, narrative.subjects + narrative.private_values, 4)
 
 
@@ -98,7 +108,7 @@ def generate_examples(data_directory: Path, random: Random) -> Iterator[Example]
     for kind in ("brand", "location", "scheme"):
         for template in lists[f"{kind}_templates"]:
             for name in lists[f"{kind}_names"]:
-                yield Example(template.format(name), [], 1)
+                yield Example(template.format(name), [], 0.5 if kind == "scheme" else 1)
                 yield Example(template.format(name).lower(), [], 0.5)
                 yield Example(template.format(name.upper()), [], 0.3)
     for template in lists["alert_templates"]:
@@ -118,7 +128,7 @@ def is_plain_prose(features: list[str]) -> bool:
         "one_word",
         "upper_case",
         "lower_case",
-        "all_collocations",
+        "collocation",
         "first_verb",
         "activity_head",
         "after_determiner",
@@ -143,35 +153,29 @@ def list_public_examples(data_directory: Path) -> Iterator[Example]:
                 yield Example(text, [], 0.7, is_plain_prose)
 
 
-def label_candidates(example: Example) -> list[tuple[list[str], bool, float]]:
-    """Return the features, label and weight of each candidate that the parser scores."""
-    rows = []
+def label_candidates(score: str, example: Example) -> list[tuple[list[str], bool, float]]:
+    """Return the features, label and weight of each candidate that the parser gives `score`."""
+    rows, compute_log_odds = [], scoring.compute_log_odds
 
-    def record_features(question, span, content):
-        features = list_features(question, span, content)
-        rows.append((span.values[0], sorted(features)))
-        return features
+    def record_features(name, span, features):
+        if name == score:
+            rows.append((span.values[0], span.cue.role >= Role.BYSTANDER, sorted(features)))
+        return compute_log_odds(name, span, features)
 
-    list_features = scoring.list_features
-    try:
-        with patch.object(scoring, "list_features", record_features):
-            notices = parse_question(example.text).not_searched
-    except RefusalError:
-        return []
-    # The asker's own people are names too, but the labels list only those that are searched.
-    unlabelled = {notice.text for notice in notices if "appears to" in notice.reason}
+    with suppress(RefusalError), patch.object(scoring, "compute_log_odds", record_features):
+        parse_question(example.text)
     labelled = []
-    for text, features in rows:
-        is_party = any(
-            text.removesuffix("'s") in name or (len(name) > 3 and name in text)
-            for name in example.parties
-        )
-        if example.is_labelled(features) and (is_party or text not in unlabelled):
+    for text, is_own, features in rows:
+        is_party = any(text in name or (len(name) > 3 and name in text) for name in example.parties)
+        # The asker's own people are names too, but a question's labels list only its subjects.
+        if example.is_labelled(features) and (is_party or not is_own or score == "party"):
             labelled.append((features, is_party, example.weight))
     return labelled
 
 
-def fit_terms(rows: list[tuple[list[str], bool, float]]) -> dict[str, float]:
+def fit_terms(
+    rows: list[tuple[list[str], bool, float]], term_count: int, min_pair_support: float
+) -> dict[str, float]:
     """Select features and pairs of them stepwise by the score test, and return their log odds."""
     totals, supports = Counter(), Counter()
     for features, label, weight in rows:
@@ -180,7 +184,7 @@ def fit_terms(rows: list[tuple[list[str], bool, float]]) -> dict[str, float]:
     for row_terms, weight in zip(term_lists, totals.values(), strict=True):
         supports.update(dict.fromkeys(row_terms, weight))
     terms = sorted(
-        term for term, support in supports.items() if len(term) < 2 or support >= MIN_PAIR_SUPPORT
+        term for term, support in supports.items() if len(term) < 2 or support >= min_pair_support
     )
     columns = {term: index for index, term in enumerate(terms)}
     matrix = np.zeros((len(totals), len(terms)), np.float32)
@@ -189,7 +193,7 @@ def fit_terms(rows: list[tuple[list[str], bool, float]]) -> dict[str, float]:
     labels, weights = np.array([label for _, label in totals]), np.array([*totals.values()], "f4")
     discounts = np.array([PAIR_DISCOUNT if len(term) == 2 else 1 for term in terms])
     selected, gains = [], np.ones(1)
-    for count in range(1, TERM_COUNT + 1):
+    for count in range(1, term_count + 1):
         selected.append(gains.argmax())
         design, values = matrix[:, selected], np.zeros(count, np.float32)
         for _ in range(8):  # Newton's method.
@@ -211,16 +215,31 @@ def fit_terms(rows: list[tuple[list[str], bool, float]]) -> dict[str, float]:
 
 def main() -> None:
     data_directory = Path(sys.argv[1])
-    examples = [
-        *list_written_examples(),
-        *generate_examples(data_directory, Random(0)),
-        *list_public_examples(data_directory),
+    examples = {
+        "name": [
+            *list_written_examples(),
+            *generate_examples(data_directory, Random(0)),
+            *list_public_examples(data_directory),
+        ],
+        "party": [Example(each.text, each.subjects, 1) for each in list_narratives()],
+    }
+    examples["party"] += [
+        example._replace(
+            text=set_case(example.text), parties=[*map(set_case, example.parties)], weight=0.15
+        )
+        for example in examples["party"]
+        for set_case in (str.lower, str.upper)
     ]
-    with Pool(len(os.sched_getaffinity(0))) as pool:
-        terms = fit_terms([row for rows in pool.map(label_candidates, examples) for row in rows])
-    path = Path(log_odds.__file__)
-    lines = [f'    "{term}": {terms[term]:.1f},\n' for term in sorted(terms, key=terms.get)[::-1]]
-    path.write_text(path.read_text().partition("{")[0] + "{\n" + "".join(lines) + "}\n")
+    examples["party"] += [each._replace(weight=0.03) for each in examples["name"][-1000:]]
+    lines = ["# `python -m benchmarks.quality.fit_name_score` writes this file."]
+    for score, limits in SCORES.items():  # The first score is a feature of the second.
+        with Pool(len(os.sched_getaffinity(0))) as pool:
+            results = pool.map(partial(label_candidates, score), examples[score])
+        terms = fit_terms([row for rows in results for row in rows], *limits)
+        scoring.TERMS[score] = [(frozenset(term.split()), value) for term, value in terms.items()]
+        lines += [f"\n[{score}]"]
+        lines += [f'"{term}" = {terms[term]:.1f}' for term in sorted(terms, key=terms.get)[::-1]]
+    Path(scoring.__file__).with_name("log_odds.toml").write_text("\n".join(lines) + "\n")
 
 
 if __name__ == "__main__":

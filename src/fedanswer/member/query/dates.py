@@ -1,12 +1,11 @@
 """Proposes birth dates, periods that bound the records' dates, and the dates of events."""
 
-from __future__ import annotations
-
 import re
-from collections.abc import Iterator
+from collections.abc import Iterator, Sequence
 from datetime import date, timedelta
 from functools import cache
-from typing import TYPE_CHECKING
+from itertools import groupby
+from typing import NamedTuple
 
 from dateutil.relativedelta import relativedelta
 
@@ -14,25 +13,16 @@ from fedanswer.common.errors import RefusalError
 from fedanswer.member.query.spans import Span
 from fedanswer.member.query.tokens import Question
 from fedanswer.member.query.vocabulary import WEEKDAYS, WORDS
-from fedanswer.member.text.dates import DATE_PATTERN, parse_date
 from fedanswer.member.text.lexicon import MONTHS, parse_words
+from fedanswer.member.text.values import Value, find_values
 from fedanswer.member.text.words import join_alternatives
-
-if TYPE_CHECKING:
-    from fedanswer.member.text.values import Value
 
 _ORDINALS = ("first", "second", "third", "fourth")
 _NUMERALS = "one two three four five six seven eight nine ten eleven twelve"
 _COUNTS = {word: count for count, word in enumerate(_NUMERALS.split(), 1)}
 _COUNTS |= {"a": 1, "eighteen": 18, "thirty": 30, "sixty": 60, "ninety": 90}
-_UNITS = {
-    "h": relativedelta(hours=1),
-    "d": relativedelta(days=1),
-    "w": relativedelta(weeks=1),
-    "m": relativedelta(months=1),
-    "q": relativedelta(months=3),
-    "y": relativedelta(years=1),
-}
+_UNITS = {"h": relativedelta(hours=1), "d": relativedelta(days=1), "w": relativedelta(weeks=1)}
+_UNITS |= {"m": relativedelta(months=1), "q": relativedelta(months=3), "y": relativedelta(years=1)}
 _UNIT_WORDS = parse_words(
     "hours hrs day days week weeks wks month months mo mos quarter quarters year years yr yrs"
 )
@@ -41,7 +31,8 @@ _SEASONS = parse_words("spring summer fall autumn winter christmas thanksgiving 
 _MONTH, _UNIT = rf"{join_alternatives(MONTHS)}\b", rf"{join_alternatives(_UNIT_WORDS)}\b"
 _YEAR, _DAY = r"(?:19|20)\d\d", r"\d\d?(?:st|nd|rd|th)?\b"
 _COUNT = rf"(?:\d{{1,3}}|{'|'.join(_COUNTS)})"
-_PERIOD = rf"""(?:{DATE_PATTERN}
+# NUL characters stand for a date that the scanner has read. Another with its layout is invalid.
+_PERIOD = rf"""(?:\0+|{_YEAR}-\d\d-\d\d|\d\d?/\d\d?/\d{{2,4}}
     | (?:(?:early|mid|late|last|this|the\ (?:start|beginning|end)\ of)[ -])?
       (?: (?:{_DAY}\ (?:of\ )?{_MONTH}|{_MONTH}(?:\.?\ {_DAY})?|q[1-4]|h[12]
            |the\ (?:{"|".join(_ORDINALS)})\ (?:quarter|half))
@@ -73,51 +64,50 @@ _EVENT_WORDS = parse_words(
 _SEARCH_WORDS = parse_words("any anyone anything seen hits records cases members activity appeared")
 _FACTUAL_WORDS = parse_words("who what which when where why how i my")
 _NARRATION_WORDS = WORDS["pronoun"] | {"was", "were", "sent"}
-_RELATIVE = re.compile("last|this|ago|yesterday|today")
-_BIRTH_LABEL = re.compile(r"\b(?:born|[dy]ob|birth|b\.)\W{0,2}(?:\w+\.? |~)?\Z", re.IGNORECASE)
-_MAX_RELATION_LENGTH = 40
 _TRIGGERS = _UNIT_WORDS.union(MONTHS, WEEKDAYS, _SEASONS, ["today", "yesterday", "ytd"])
+_FIRST_RECORD_YEAR = "2009"
+_LOWER_BOUNDS = ("since", "on or after", "starting")
 _UPPER_BOUNDS = ("on or before", "until", "till", "through", "thru", "up to")
 
 
-def find_dates(question: Question, values: list[Value], today: date) -> Iterator[Span]:
-    """Yield birth dates, then other dates. A "period" has no bounds until `resolve_period`."""
+def find_dates(question: Question, values: list[Value], today: date | None) -> Iterator[Span]:
+    """Yield the dates. The values of a "period" are its bounds; without `today` there is none."""
+    text, days = question.text, {}
     for value in values:
-        if value.kind == "birth_date":
-            yield Span(value.start, value.end, "birth_date", tuple(value.readings))
-    for match in _find_expressions(question, values):
-        span = Span(*match.span(), "date", (match[0],), tokens=question.get_tokens(*match.span()))
-        if not _is_date(question, span, match):
-            continue
-        if readings := _read_birth_date(question, span, match, today):
-            span.kind, span.values = "birth_date", readings
-        elif match.lastgroup and _is_filter(question, span, match):
-            span.kind = "period"
-        yield span
+        if readings := _read_birth_date(value):
+            yield question.create_span(value.start, value.end, "birth_date", *readings)
+        if readings or value.kind == "date":
+            mark = ";" if readings else "\0"
+            text = text[: value.start] + mark * (value.end - value.start) + text[value.end :]
+            days[value.start] = value.readings
+    for match in _find_expressions(question, text):
+        span = question.create_span(*match.span(), "date")
+        if _is_date(span, match):
+            if today and match.lastgroup and _is_filter(question, span, match):
+                bounds = _Period(question.text, match, days, today).compute_bounds()
+                span.kind, span.values = "period", tuple(str(day or "") for day in bounds)
+            yield span
 
 
-def _is_date(question: Question, span: Span, match: re.Match[str]) -> bool:
-    """Return whether `match` is a date, unlike "May", "in June Carter's" or "ending 1983"."""
-    if match["period"] and match[0].isalpha() and match[0].lower() not in ("today", "yesterday"):
-        return False
-    is_name = match[0][-1].isalpha() and any(
-        token.gap == " " and token.text.istitle() and token.word.word_class in ("name", "rare")
-        for token in question.list_tokens_after(span.end, 1)
-    )
-    return not is_name and question.list_keys_before(span, 1) not in (["ending"], ["ends"])
+def _read_birth_date(value: Value) -> Sequence[str]:
+    """Read a labelled birth date or year, or a whole date that is too old for a record."""
+    is_year = "birth_date" in value.labels and re.fullmatch(r"(?:19\d|200)\d", value.readings[0])
+    if value.kind == "birth_date" or (is_year and value.kind == "identifier"):
+        return value.readings
+    return [day for day in value.readings if value.kind == "date" and day < _FIRST_RECORD_YEAR]
 
 
-def _find_expressions(question: Question, values: list[Value]) -> Iterator[re.Match[str]]:
-    """Search only the sentences that have a short number or a calendar word."""
-    has_number = any(value.kind == "date" or len(value.readings[0]) <= 8 for value in values)
-    for tokens in question.sentences if has_number or question.keys & _TRIGGERS else ():
-        offsets = [
-            t.start for t in tokens if t.word.word_class == "number" or t.word.key in _TRIGGERS
-        ]
-        if offsets:
-            start = max(tokens[0].start, offsets[0] - _MAX_RELATION_LENGTH)
-            end = min(tokens[-1].end, offsets[-1] + _MAX_RELATION_LENGTH)
-            yield from _compile_expression().finditer(question.text, start, end)
+def _find_expressions(question: Question, text: str) -> Iterator[re.Match[str]]:
+    """Search only around the short numbers and calendar words of each sentence."""
+    triggers = [
+        token
+        for token in question.tokens
+        if token.key in _TRIGGERS or (token.word.word_class == "number" and len(token.key) < 10)
+    ]
+    for index, group in groupby(triggers, lambda token: token.sentence_index):
+        tokens, sentence = list(group), question.sentences[index]
+        first, last = sentence[max(0, tokens[0].index - 6)], sentence[: tokens[-1].index + 4][-1]
+        yield from _compile_expression().finditer(text, first.start, last.end)
 
 
 @cache
@@ -126,22 +116,19 @@ def _compile_expression() -> re.Pattern[str]:
     return re.compile(_EXPRESSION, re.IGNORECASE | re.VERBOSE | re.ASCII)
 
 
-def _read_birth_date(
-    question: Question, span: Span, match: re.Match[str], today: date
-) -> tuple[str, ...]:
-    """Read a labelled year of birth, or a whole date that is too old for a record."""
-    if match["relation"] not in (None, "in") or match["open"]:
-        return ()
-    if readings := parse_date(match[0], today.year + 10):
-        return tuple(day.isoformat() for day in readings if day.year <= today.year - 18)
-    year = match["period"] and re.search(_YEAR, match[0])
-    return (year[0],) if year and question.search_before(_BIRTH_LABEL, span) else ()
+def _is_date(span: Span, match: re.Match[str]) -> bool:
+    """Return whether `match` is a date, unlike "May", "in June Carter's" or "ending 1983"."""
+    if match["period"] and match[0].isalpha() and match[0].lower() not in ("today", "yesterday"):
+        return False
+    words = [token.word for token in span.after[:1] if token.gap == " " and token.text.istitle()]
+    is_name = match[0][-1].isalpha() and any(word.word_class in ("name", "rare") for word in words)
+    return not is_name and span.get_key_before() not in ("ending", "ends")
 
 
 def _is_filter(question: Question, span: Span, match: re.Match[str]) -> bool:
     """Return whether the date bounds the requested records, and does not date a described event."""
     first, relation = span.tokens[0], (match["relation"] or "").lower()
-    before = question.list_keys_before(span, 64)
+    before = span.list_keys_before(14)
     others = [token.word for token in question.get_sentence(first) if token not in span.tokens]
     keys = {word.key for word in others}
     if _EVENT_WORDS.intersection(before[:1]) or relation in ("on", "dated"):
@@ -159,7 +146,7 @@ def _is_filter(question: Question, span: Span, match: re.Match[str]) -> bool:
 
 def _dates_event(match: re.Match[str], before: list[str], keys: set[str]) -> bool:
     """Return whether a date without "since" or the like says when something happened."""
-    if match["period"] and not match["relation"] and re.search(rf"\b{_DAY}", match[0]):
+    if match["period"] and not match["relation"] and re.search(rf"\0|\b{_DAY}", match[0]):
         return True
     if _SEARCH_WORDS.intersection(before):
         return False
@@ -169,73 +156,75 @@ def _dates_event(match: re.Match[str], before: list[str], keys: set[str]) -> boo
     return bool(is_factual or is_opening or {"i", "we"}.intersection(before[:6]))
 
 
-def resolve_period(text: str, today: date) -> tuple[date | None, date | None]:
-    """Return the inclusive bounds of a "period" span, or refuse an ambiguous or invalid one."""
-    match = _compile_expression().match(text.lower())
-    try:
-        if not match:
-            raise ValueError(text)
-        if match["ytd"]:
-            return date(today.year, 1, 1), None
-        if match["unit"]:
-            return _subtract_units(today, match["count"] or "1", match["unit"]), None
-        start, end = _parse_period(match["last"] or match["period"], today, text)
-        if match["first"]:
-            return _parse_period(
-                match["first"], today if _RELATIVE.search(match["first"]) else end, text
-            )[0], end
-    except (ValueError, OverflowError):
-        raise RefusalError("invalid_question", f'"{text}" is not a valid date') from None
-    relation = match["relation"]
-    if match["open"] or relation in ("since", "on or after", "starting"):
-        return start, None
-    if relation in ("after", "newer than", "later than"):
-        return end + timedelta(1), None
-    if relation in ("before", "prior to", "older than", "earlier than"):
-        return None, start - timedelta(1)
-    if relation == "from" and start == end:
-        return start, None
-    return None if relation in _UPPER_BOUNDS else start, end
+class _Period(NamedTuple):
+    """A `match` of `_EXPRESSION` in `text`. `days` has the scanner's readings by offset."""
+
+    text: str
+    match: re.Match[str]
+    days: dict[int, Sequence[str]]
+    today: date
+
+    def compute_bounds(self) -> tuple[date | None, date | None]:
+        """Return the inclusive bounds, or refuse an ambiguous or invalid date."""
+        match, relation = self.match, (self.match["relation"] or "").lower()
+        try:
+            if match["ytd"]:
+                return date(self.today.year, 1, 1), None
+            if match["unit"]:
+                return _subtract_units(self.today, match["count"] or "1", match["unit"]), None
+            start, end = self._parse_group("last" if match["last"] else "period", self.today)
+            if match["first"]:
+                is_relative = re.search("(?i)last|this|ago|day", match["first"])
+                return self._parse_group("first", self.today if is_relative else end)[0], end
+        except (ValueError, OverflowError):
+            message = f'"{self.text[match.start() : match.end()]}" is not a valid date'
+            raise RefusalError("invalid_question", message) from None
+        if relation in ("after", "newer than", "later than"):
+            return end + timedelta(1), None
+        if relation in ("before", "prior to", "older than", "earlier than"):
+            return None, start - timedelta(1)
+        is_open = match["open"] or relation in _LOWER_BOUNDS or (relation, start) == ("from", end)
+        return None if relation in _UPPER_BOUNDS else start, None if is_open else end
+
+    def _parse_group(self, group: str, today: date) -> tuple[date, date]:
+        """Return the first and last day of `group`. Without a year, it is the latest to `today`."""
+        text = self.text[slice(*self.match.span(group))].lower()
+        words, readings = re.findall(r"[a-z]+|\d+", text), self.days.get(self.match.start(group))
+        if readings:
+            day = self._choose_reading(text, list(map(date.fromisoformat, readings)))
+        elif re.fullmatch(r"\d\d?/\d\d?", text):
+            days = map(date.fromisoformat, find_values(f"{text}/{today.year}")[0].readings)
+            day = self._choose_reading(
+                text, [day - relativedelta(years=day > today) for day in days]
+            )
+        elif words[-1] == "ago":
+            day = _subtract_units(today, words[0], words[1])
+        elif words[-1] in WEEKDAYS:
+            day = today - timedelta((today.weekday() - WEEKDAYS.index(words[-1]) - 1) % 7 + 1)
+        elif text in ("today", "yesterday"):
+            day = today - timedelta(text == "yesterday")
+        elif words[-1] == "week":
+            monday = today - timedelta(today.weekday() + 7 * (words[-2] == "last"))
+            return monday, monday + timedelta(6)
+        else:
+            return _parse_months(text, today)
+        return day, day
+
+    def _choose_reading(self, text: str, readings: list[date]) -> date:
+        """Another date of the expression can settle the order of day and month."""
+        expression = self.text[self.match.start() : self.match.end()]
+        for first, second in re.findall(r"(?<![\d/.-])(\d\d?)[/.-](\d\d?)\b", expression):
+            if max(int(first), int(second)) > 12:
+                return readings[-1 if int(first) > 12 else 0]
+        if len(readings) > 1:
+            options = " or ".join(f"{day.day} {day:%B %Y} ({day})" for day in readings)
+            raise RefusalError("invalid_question", f'"{text}" can mean {options}. Write one.')
+        return readings[0]
 
 
 def _subtract_units(today: date, count: str, unit: str) -> date:
-    day = today - _UNITS[unit[0]] * (_COUNTS.get(count) or int(count))
+    day = today - _UNITS[unit[0].lower()] * (_COUNTS.get(count.lower()) or int(count))
     return date(day.year, day.month, day.day)
-
-
-def _parse_period(text: str, today: date, expression: str) -> tuple[date, date]:
-    """Return the first and last day of `text`. Without a year, it is the latest up to `today`."""
-    words = re.findall(r"[a-z]+|\d+", text)
-    if re.fullmatch(rf"{DATE_PATTERN}|\d\d?/\d\d?", text, re.VERBOSE | re.IGNORECASE):
-        day = _parse_day(text, today, expression)
-    elif words[-1] == "ago":
-        day = _subtract_units(today, words[0], words[1])
-    elif words[-1] in WEEKDAYS:
-        day = today - timedelta((today.weekday() - WEEKDAYS.index(words[-1]) - 1) % 7 + 1)
-    elif text in ("today", "yesterday"):
-        day = today - timedelta(text == "yesterday")
-    elif words[-1] == "week":
-        monday = today - timedelta(today.weekday() + 7 * (words[-2] == "last"))
-        return monday, monday + timedelta(6)
-    else:
-        return _parse_months(text, today)
-    return day, day
-
-
-def _parse_day(text: str, today: date, expression: str) -> date:
-    """Parse one day. Another date of `expression` can settle the order of day and month."""
-    readings = parse_date(text) or [
-        day - relativedelta(years=day > today) for day in parse_date(f"{text}/{today.year}")
-    ]
-    if not readings:
-        raise ValueError(text)
-    for first, second in re.findall(r"(?<![\d/.-])(\d\d?)[/.-](\d\d?)\b", expression):
-        if max(int(first), int(second)) > 12:
-            return readings[-1 if int(first) > 12 else 0]
-    if len(readings) > 1:
-        options = " or ".join(f"{day.day} {day:%B %Y} ({day})" for day in readings)
-        raise RefusalError("invalid_question", f'"{text}" can mean {options}. Write one of those.')
-    return readings[0]
 
 
 def _parse_months(text: str, today: date) -> tuple[date, date]:
@@ -248,6 +237,8 @@ def _parse_months(text: str, today: date) -> tuple[date, date]:
     numbers += [_ORDINALS.index(word) + 1 for word in words if word in _ORDINALS]
     month = next((MONTHS[word] for word in words if word in MONTHS), None)
     length = 3 if {"q", "quarter"} & set(words) else 6 if {"h", "half"} & set(words) else 1
+    if len(numbers) > 1:
+        raise ValueError(f"{text} has no valid day and month")
     if month or numbers:
         first_month = month or length * (numbers[0] - 1) + 1
         start = date(year or today.year, first_month, numbers[0] if month and numbers else 1)

@@ -1,223 +1,159 @@
-"""Proposes whole and partial identifiers, addresses, amounts and quoted phrases."""
-
-from __future__ import annotations
+"""Proposes the scanner's values as spans, and the ranges and prefixes that only a question has."""
 
 import ipaddress
 import re
 from collections.abc import Iterator
 from contextlib import suppress
 from itertools import pairwise
-from typing import TYPE_CHECKING
+from typing import cast, get_args
 
-from fedanswer.common.protocol.query import Part
+from fedanswer.common.protocol.query import Part, PartKind
 from fedanswer.member.query.lexicon import get_word
 from fedanswer.member.query.spans import Confidence, Span
 from fedanswer.member.query.tokens import Question, Token
-from fedanswer.member.query.vocabulary import WORDS
 from fedanswer.member.text.labels import get_label_words
-from fedanswer.member.text.lexicon import MONTHS
 from fedanswer.member.text.lookups import has_masked_shape
+from fedanswer.member.text.values import Value
 
-if TYPE_CHECKING:
-    from fedanswer.member.text.values import Value
-
+_IPV4 = r"(?:\d{1,3}\.){3}\d{1,3}"
 _NETWORK = re.compile(
-    r"(?<![\w.:])(?:(?P<between>between )?(?P<first>(?:\d{1,3}\.){3}\d{1,3})"
-    r"(?(between) and |(?: ?- ?| to | through ))"
-    r"(?P<last>(?:(?:\d{1,3}\.){3})?\d{1,3})"
-    r"|(?P<cidr>(?:(?:\d{1,3}\.){3}\d{1,3}|[\da-f]{1,4}:[\da-f:]{1,34})/\d{1,3})"
-    r"|(?P<octets>(?:\d{1,3}\.){2,3})(?:x{1,3}|\*)(?:\.(?:x{1,3}|\*))?"
+    rf"(?i)(?<![\w.:])(?:(between )?(?P<first>{_IPV4})(?(1) and |(?: ?- ?| to | through ))"
+    rf"(?P<last>{_IPV4}|\d{{1,3}})|(?P<cidr>(?:{_IPV4}|[\da-f]{{1,4}}:[\da-f:]{{1,34}})/\d{{1,3}})"
+    r"|(?:\d{1,3}\.){2,3}(?:x{1,3}|\*)(?:\.(?:x{1,3}|\*))?"
     r"|(?:(?<=with )|(?<=subnet )|(?<=range )|(?=[\d.]{5,11} (?:range|subnet|block)))"
-    r"(?P<start>\d{1,3}(?:\.\d{1,3}){2}))(?!\.?\w)",
-    re.IGNORECASE,
+    r"\d{1,3}(?:\.\d{1,3}){2})(?!\.?\w)"
 )
 _PREFIX = re.compile(
-    r"""\b(?:(?:start|begin)(?:s|n?ing)(?: with| in| w/)?|prefix(?:ed)?:?) ["']?"""
-    r"(?P<labelled>(?=[\w-]{0,12}(?:\d|(?-i:[a-z][A-Z])))\w[\w-]{3,100})(?![\w-]|[/.]\d)"
-    r"|(?<![\w.-])(?P<truncated>(?=\w{0,12}\d)\w{5,100})(?:\.\.\.(?:\w{3,8}\b)?|\*(?![\w*]))"
-    r"|(?<![\w.-])(?P<wildcard>\d[\d-]{3,20}\d)-?(?:[x*]{2,6}|(?<=-\d\d)\?\?)(?!\w)",
-    re.IGNORECASE,
+    r"""(?i)\b(?:(?:start|begin)(?:s|n?ing)(?: with| in| w/)?|prefix(?:ed)?:?) ["']?"""
+    r"(?!20[0-4]\d\b)((?=[\w-]{0,12}(?:\d|(?-i:[a-z][A-Z])))\w[\w-]{3,100})(?![\w-]|[/.]\d)"
+    r"|(?<![\w.-])(?!\d{8,}\b)((?=\w{0,12}\d)\w{5,100})(?:\.\.\.(?:\w{3,8}\b)?|\*(?![\w*]))"
+    r"|(?<![\w.-])(?!\d{8})(\d[\d-]{3,20}\d)-?(?:[x*]{2,6}|(?<=-\d\d)\?\?)(?!\w)"
 )
-_POSTAL_CODE = re.compile(r"[A-Z]\w+,? [A-Z]{2} \d{5}\Z")
-_ROUND_NUMBER = re.compile(r"\d{1,3}0{4}")
-_SORT_CODE = re.compile(r"(?<=sort code)\W{1,3}(\d\d[- ]?\d\d[- ]?\d\d)\b", re.IGNORECASE)
-_REDACTED_VALUE = re.compile(r"XX/XX/.*|(?!.*\d{3}).*XXXX.*")
-_SPACED_SERIES = re.compile(r"(?:[A-Z]{1,2}|[b-df-hj-np-tv-z]{2}) \d+")
-_WORDS_BEFORE_NUMBERS = WORDS["preposition"] | {"a", "i", "is", "no", "or"}
-_CARD_LABELS = get_label_words("card")
-# An ordinal, a time of day, a measure such as "24-hour", a range of years, a redacted value
-# or a section of a statute.
+_PREFIX_MARKS = ("start", "begin", "prefix", "...", "*", "xx", "??")
+_SORT_CODE = re.compile(r"(?i)(?<=sort code)\W{1,3}(\d\d[- ]?\d\d[- ]?\d\d)\b")
+# An ordinal, a time of day, a measure such as "24-hour", a range of years, a redacted value,
+# a signed count or a section of a statute.
 _QUANTITY = re.compile(
-    r"\d{1,4}(?:-?[a-z]{1,2}|(?:st|nd|rd|th) \w+|days|months|years|(?:-[a-z]{3,})+)"
-    r"|\d\d?:\d\d(?::\d\d)?\D*|(?:1\d|20)\d\d ?[-/] ?(?:19|20)?\d\d"
-    r"|\d\d?/\d\d?(?:\d\d)?|.*(?:\bXX|XX\b).*|\d{1,4}[a-z]? ?\( ?\w\b.*"
-    r"|.*\b(?:U\.?S\.?C|C\.?F\.?R)\b.*"
+    r"\d{1,4}(?:-?[a-z]{1,2}|(?:st|nd|rd|th) \w+|days|months|years|(?:-[a-z]{3,})+)|\+\d{1,3}|..?"
+    r"|\d\d?:\d\d(?::\d\d)?\D*|(?:1\d|20)\d\d ?[-/] ?(?:19|20)?\d\d|\d\d?[/.]\d\d?(?:\d\d)?"
+    r"|.*(?:\bXX|XX\b).*|(?!.*\d{3}).*XXXX.*|\d{1,4}[a-z]? ?\( ?[a-z]\b.*"
 )
 
 
 def find_identifiers(question: Question, values: list[Value]) -> Iterator[Span]:
     """Yield the spans of `values` other than dates, and the partial forms that contain them."""
-    text = question.text
-    if values or not question.keys.isdisjoint(("starting", "starts", "beginning", "begins")):
-        yield from _find_networks(text)
-        for match in _SORT_CODE.finditer(text) if "sort" in question.keys else ():
-            yield Span(*match.span(), "routing_number", (match[1],))
-        for match in _PREFIX.finditer(text):
-            value = match[match.lastindex or 0]
-            if not re.fullmatch(
-                r"20[0-4]\d(?:-\d\d){0,2}" if match["labelled"] else r"\d{8,}", value
-            ):
-                yield Span(*match.span(), "prefix", (value,))
-    proposals = [_convert_value(question, value) for value in values if "date" not in value.kind]
-    spans = list(filter(None, proposals))
-    is_account_list = False
+    text, folded = question.text, question.text.lower()
+    for match in _NETWORK.finditer(text) if re.search(r"\.\d+\.|::", text) else ():
+        with suppress(ValueError):
+            yield question.create_span(*match.span(), "ip_range", *_list_networks(match))
+    for match in _SORT_CODE.finditer(text) if "sort" in question.keys else ():
+        yield question.create_span(*match.span(), "routing_number", match[1])
+    for match in _PREFIX.finditer(text) if any(mark in folded for mark in _PREFIX_MARKS) else ():
+        yield question.create_span(*match.span(), "prefix", match[match.lastindex or 0])
+    spans = [span for value in values if (span := _convert_value(question, value))]
+    is_plural = False
     for first, second in pairwise(spans):
-        gap, is_number = text[first.end : second.start].strip(" "), second.values[0].isdigit()
-        _mark_routing_number(question, first, second)
-        is_account_list |= question.list_keys_before(first, 1) in (
-            ["accounts"],
-            ["accts"],
-            ["numbers"],
-        )
-        is_account_list &= first.kind == "account" and gap.strip(",; \n") in ("", "and", "or")
-        if is_account_list and is_number:
-            second.kind = "account"
+        gap = folded[first.end : second.start].strip(" ")
+        _mark_routing_number(first, gap, second)
+        is_plural |= first.get_key_before().endswith("s")  # "accounts X, Y and Z"
+        is_plural &= first.kind == "account" and gap.strip(",; \n") in ("", "and", "or")
+        second.kind = "account" if is_plural and second.value.isdigit() else second.kind
     yield from spans
 
 
-def _mark_routing_number(question: Question, first: Span, second: Span) -> None:
+def _mark_routing_number(first: Span, gap: str, second: Span) -> None:
     """Read an unlabelled, valid routing number beside an account as that account's bank."""
-    gap = question.text[first.end : second.start].strip(" ").lower()
     routing, account = (second, first) if gap in ("at", "@") else (first, second)
-    is_paired = gap in ("/", ":", "at", "@") or (gap == "" and len(account.values[0]) != 9)
-    is_paired |= (
-        first.kind == "identifier"
-        and second.kind == "account"
-        and len(gap.split()) < 3
-        and "or" not in gap
-    )
-    if is_paired and account.values[0].isdigit() and re.fullmatch(r"[0-3]\d{8}", routing.values[0]):
+    is_paired = gap in ("/", ":", "at", "@") or (gap == "" and len(account.value) != 9)
+    if (first.kind, second.kind) == ("identifier", "account"):
+        is_paired |= len(gap.split()) < 3 and "or" not in gap
+    if is_paired and account.value.isdigit() and re.fullmatch(r"[0-3]\d{8}", routing.value):
         from stdnum.us import rtn  # Few questions need it, and its import is slow.
 
-        if rtn.is_valid(routing.values[0]):
+        if rtn.is_valid(routing.value):
             routing.kind, account.kind = "routing_number", "account"
 
 
-def _find_networks(text: str) -> Iterator[Span]:
-    for match in _NETWORK.finditer(text):
-        with suppress(ValueError):
-            if match["first"]:
-                last = match["last"]
-                last = last if "." in last else f"{match['first'].rpartition('.')[0]}.{last}"
-                bounds = ipaddress.IPv4Address(match["first"]), ipaddress.IPv4Address(last)
-                if bounds[0].packed[:2] != bounds[1].packed[:2]:  # Two unrelated addresses.
-                    continue
-                networks = tuple(map(str, ipaddress.summarize_address_range(*bounds)))
-            elif not match["cidr"]:
-                octets = match["octets"] or f"{match['start']}."
-                count = octets.count(".")
-                networks = (
-                    str(ipaddress.ip_network(f"{octets}{'0.' * (3 - count)}0/{8 * count}")),
-                )
-            else:
-                networks = (str(ipaddress.ip_network(match["cidr"], strict=False)),)
-            yield Span(*match.span(), "ip_range", networks)
+def _list_networks(match: re.Match[str]) -> list[str]:
+    """Return the CIDR blocks of a match of `_NETWORK`, or raise ValueError."""
+    if match["cidr"]:
+        return [str(ipaddress.ip_network(match["cidr"], strict=False))]
+    if not (first := match["first"]):
+        octets = re.findall(r"\d+", match[0])
+        return [str(ipaddress.ip_network((".".join([*octets, "0", "0"][:4]), 8 * len(octets))))]
+    last = match["last"] if "." in match["last"] else re.sub(r"\d+$", match["last"], first)
+    if first.split(".")[:2] != last.split(".")[:2]:
+        raise ValueError(f"{first} and {last} are unrelated addresses")
+    bounds = ipaddress.IPv4Address(first), ipaddress.IPv4Address(last)
+    return list(map(str, ipaddress.summarize_address_range(*bounds)))
 
 
 def _convert_value(question: Question, value: Value) -> Span | None:
-    text = question.text[value.start : value.end]
-    if value.kind not in ("email", "url", "last_four") and _REDACTED_VALUE.fullmatch(text):
+    kind = value.kind if value.kind in get_args(PartKind) else "identifier"
+    span = question.create_span(*_find_bounds(question, value), cast(PartKind, kind))
+    is_number = value.kind in ("identifier", "phone", "address") or "XX" in span.value
+    if "date" in value.kind or not span.tokens:
         return None
-    span = Span(value.start, value.end, "identifier", (text,))
-    day_or_year = re.match(r"(?:20)?\d\d? (?=\w{3})", text)
-    if day_or_year and MONTHS.keys() & question.list_keys_before(span, 1):
-        span.start, span.values = span.start + day_or_year.end(), (text[day_or_year.end() :],)
-    if (
-        value.kind in ("identifier", "account") and " " in text
-    ):  # Capitals join a label to it: "ALERT 7710".
-        tokens = [t for t in question.get_span_tokens(span) if t.word.word_class != "request"]
-        if len(tokens) == 1:
-            text = tokens[0].text
-            span = Span(tokens[0].start, tokens[0].end, "identifier", (text,))
-            span.confidence = _grade_code(question, span, text)
-            return span
-    previous = question.list_tokens_before(span.start, 1)
-    if previous and text.startswith("+ "):  # "Ann Lee + 614-555-0188"
-        return Span(span.start + 2, span.end, "identifier", (text[2:],))
-    if (
-        previous
-        and question.text[previous[0].end : span.start] == "#"
-        and len(text) == 4
-        and previous[0].word.word_class == "rare"
+    if value.kind == "last_four" or (
+        value.kind == "account" and re.fullmatch(r"\d{4}", span.value)
     ):
-        start = previous[0].start  # A handle with a discriminator: "taruken#4540".
-        return Span(start, span.end, "identifier", (question.text[start : span.end],))
-    match value.kind:
-        case "phone" if len(value.readings[0]) < 4:  # A signed count: "+5".
-            return None
-        case "account" | "phone" | "routing_number" | "address":
-            span.kind = value.kind
-            if value.kind == "account" and len(text) == 4 and text.isdigit():
-                span.kind = "last_four"
-        case "last_four":
-            is_card = not _CARD_LABELS.isdisjoint(question.list_keys_before(span, 4))
-            span.kind, span.values = "card_last_four" if is_card else "last_four", (text[-4:],)
-            if question.is_narrative and not question.get_span_tokens(span)[0].is_request:
-                span.confidence = Confidence.TENTATIVE  # It would only narrow its party's records.
-        case "amount":
-            span.kind, span.confidence = "amount", Confidence.TENTATIVE
-        case "url":
-            name, _, suffix = value.readings[0].partition(".")
-            if (
-                suffix in ("com", "gov")
-                and name.isalpha()
-                and get_word(name).frequencies.word > 1e-6
-            ):
-                span.confidence = Confidence.TENTATIVE  # A well-known site: "Amazon.com".
-        case "identifier":
-            if len(value.readings[0]) < 3 or _QUANTITY.fullmatch(text):
-                return None
-            if previous and _is_series_prefix(question, previous[0], span):
-                start = previous[0].start
-                return Span(start, span.end, "identifier", (question.text[start : span.end],))
-            span.confidence = _grade_code(question, span, value.readings[0])
-    is_suffix = not {"ending", "ends", "last"}.isdisjoint(question.list_keys_before(span, 2))
-    if is_suffix and re.fullmatch(r"\d{5,8}", text):  # Only the last four digits are indexed.
-        span.confidence, span.partial_reading = Confidence.CERTAIN, Part("last_four", text[-4:])
+        is_card = get_label_words("card").intersection(span.list_keys_before(4))
+        span.kind, span.values = "card_last_four" if is_card else "last_four", (span.value[-4:],)
+        is_certain = not question.is_narrative or span.tokens[0].is_request
+    elif is_number and _QUANTITY.fullmatch(span.value):
+        return None
+    elif {"ending", "ends", "last"} & {*span.list_keys_before(2)} and re.fullmatch(
+        r"\d{5,8}", span.value
+    ):
+        is_certain, span.partial_reading = True, Part("last_four", span.value[-4:])
+    else:
+        is_certain = _is_distinctive(span, value)
+    span.confidence = Confidence.CERTAIN if is_certain else Confidence.TENTATIVE
     return span
 
 
-def _is_series_prefix(question: Question, token: Token, span: Span) -> bool:
-    """Return whether `token` and the number `span` have a passport's shape: "KH 6902387"."""
-    text = question.text[token.start : span.end]
-    is_word = token.word.word_class == "request" or token.word.key in _WORDS_BEFORE_NUMBERS
-    return bool(_SPACED_SERIES.fullmatch(text)) and has_masked_shape(text) and not is_word
+def _find_bounds(question: Question, value: Value) -> tuple[int, int]:
+    """Return the bounds of `value` as it is asked. The scanner reads a run of groups greedily."""
+    text, start, end = question.text, value.start, value.end
+    if value.kind == "phone" and start and text.startswith("+ ", start):  # "Ann Lee + 555-0188"
+        return start + 2, end
+    if value.kind not in ("identifier", "account"):
+        return start, end
+    span = question.create_span(start, end, "identifier")
+    groups = [token for token in span.tokens if token.word.word_class != "request"]
+    if len(groups) == 1 and " " in span.value:  # "ALERT 7710"
+        return groups[0].start, groups[0].end
+    for previous in span.before[:1]:
+        if "calendar" in previous.tags and re.match(r"(?:20)?\d\d? \w{3}", span.value):
+            return span.tokens[1].start, end  # "April 2025 48392017"
+        if _is_code_start(previous, text[previous.start : end]):
+            return previous.start, end
+    return start, end
 
 
-def _grade_code(question: Question, span: Span, code: str) -> Confidence:
-    """Grade an unlabelled run with a digit, whose letters and digits are `code`."""
-    digit_count = sum(map(str.isdigit, code))
-    keys = question.list_keys_before(span, 2)
-    label = next((key for key in keys if key not in ("is", "was", "no")), "")
-    is_labelled = label in WORDS["label"] or question.text[: span.start].endswith("#")
-    # Check numbers, postal codes and round figures are shared by unrelated records.
-    if (label in ("check", "chk", "cheque", "zip") and code.isdigit() and len(code) < 7) or (
-        not is_labelled
-        and (
-            _ROUND_NUMBER.fullmatch(span.values[0])
-            or _POSTAL_CODE.search(question.text, max(0, span.start - 24), span.end)
-        )
-    ):
-        return Confidence.TENTATIVE
-    if digit_count >= 6 or (is_labelled and len(code) >= 4):
-        return Confidence.CERTAIN
-    if digit_count == 5 and len(code) > 6 and not question.is_narrative:
-        return Confidence.CERTAIN
-    if code.isdigit() or len(code) < (8 if question.is_narrative else 6):
-        return Confidence.TENTATIVE
-    # A word and a short number is a term, like "COVID-19". So is one letter and a number.
-    if re.fullmatch(r"\D+\d\d?|\D\d+", code):
-        stem = code.rstrip("0123456789")
-        is_term = len(stem) < 3 or get_word(stem).frequencies.word > 0
-        return Confidence.TENTATIVE if is_term else Confidence.CERTAIN
-    return Confidence.CERTAIN
+def _is_code_start(token: Token, code: str) -> bool:
+    """Return whether `token` opens `code`, as in the passport "KH 6902387" or "taruken#4540"."""
+    if re.fullmatch(r"\w+#\d{4}", code):
+        return token.word.word_class == "rare"
+    is_series = re.fullmatch(r"(?:[A-Z]{1,2}|[b-df-hj-np-tv-z]{2}) \d+", code)
+    return bool(is_series) and not (token.tags or token.gap == "/") and has_masked_shape(code)
+
+
+def _is_distinctive(span: Span, value: Value) -> bool:
+    """Return whether few unrelated records share `span`, as many do a ZIP code or "Amazon.com"."""
+    if value.kind == "url":
+        name, _, suffix = value.readings[0].partition(".")
+        return not (suffix in ("com", "gov") and name and get_word(name).frequencies.word > 1e-6)
+    if value.kind != "identifier":
+        return value.kind != "amount"
+    code = re.sub(r"[\W_]", "", span.value)
+    label = next((token for token in span.before[:2] if token.key not in ("is", "was", "no")), None)
+    if label and label.key in ("check", "cheque", "zip") and len(code) < 7:
+        return False
+    if label and ("label" in label.tags or "#" in span.tokens[0].gap):
+        return len(code) >= 4
+    if re.fullmatch(r"\d{1,3}0{4}|[A-Z]{2} \d{5}", span.value):
+        return False
+    if term := re.fullmatch(r"(\D+)\d\d?|\D\d{1,5}", code):  # "COVID-19", "W2"
+        return len(term[1] or "") > 3 and not get_word(term[1]).frequencies.word
+    return len(code) >= 6

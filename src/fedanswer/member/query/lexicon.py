@@ -21,7 +21,7 @@ from fedanswer.common.protocol.query import MAX_TERM_LENGTH
 from fedanswer.member.cache import map_cached_file
 from fedanswer.member.names.frequencies import Frequencies, get_frequencies
 from fedanswer.member.names.keys import get_spelling_key
-from fedanswer.member.query.vocabulary import TAGS, WORDS, Tag
+from fedanswer.member.query.vocabulary import WORDS, Tag, get_noun, get_tags
 from fedanswer.member.text.lexicon import ABBREVIATIONS, COMPOUNDS
 from fedanswer.member.text.words import split_words, stem_word
 
@@ -67,14 +67,16 @@ class Word(msgspec.Struct, frozen=True, eq=False, gc=False):
     terms: tuple[str, ...]
     word_class: WordClass
     frequencies: Frequencies
-    tags: frozenset[Tag] = frozenset()
-    is_content: bool = True  # Neither grammar nor a request's word.
-    is_financial: bool = False  # It names an identifier, a payment or a scheme.
-    may_be_name: bool = False
-    is_given_name: bool = False
-    is_english: bool = False
-    is_verb: bool = False
-    is_capitalized: bool = False
+    tags: frozenset[Tag]
+    noun: str  # Its singular, if it is a noun for a role.
+    is_content: bool  # Neither grammar nor a request's word.
+    is_financial: bool  # It names an identifier, a payment or a scheme.
+    is_nominal: bool  # It can be inside a noun phrase.
+    may_be_name: bool
+    is_given_name: bool
+    is_english: bool
+    is_verb: bool
+    is_capitalized: bool
 
     @property
     def is_unpronounceable(self) -> bool:
@@ -139,12 +141,7 @@ def is_legal_form(text: str) -> bool:
 
 def is_collocation(first: Word, second: Word) -> bool:
     """Return whether the two words are a frequent pair, like "Western Union"."""
-    if _get_flags(f"{first.key} {second.key}") or first.key + second.key in COMPOUNDS:
-        return True
-    # Words that occur only together are equally frequent: "Hong Kong".
-    low, high = sorted((first.frequencies.word, second.frequencies.word))
-    is_well_known = first.word_class == second.word_class == "well_known" and low > 2e-5
-    return is_well_known and high < 1.3 * low
+    return bool(_get_flags(f"{first.key} {second.key}")) or first.key + second.key in COMPOUNDS
 
 
 def _list_deletions(key: str) -> list[str]:
@@ -165,7 +162,7 @@ def _is_english(text: str, key: str, flags: int, frequencies: Frequencies) -> bo
         return True
     if frequencies.name:
         return False
-    if flags & _SPELLED and frequencies.word < _WELL_KNOWN_FREQUENCY:
+    if flags & _SPELLED and frequencies.word < _WELL_KNOWN_FREQUENCY and text.islower():
         return True
     derivation = _DERIVED_WORD.fullmatch(key)
     return bool(derivation and (text.islower() or _get_flags(derivation[1]) & (_LISTED | _SPELLED)))
@@ -224,12 +221,14 @@ def get_word(text: str) -> Word:
     if "'" in text and words and words[0] in WORDS["grammar"]:
         key = words[0]
     flags, frequencies = _get_flags(key), get_frequencies(key[:31])
-    tags, is_english = TAGS.get(key, frozenset()), _is_english(text, key, flags, frequencies)
+    tags, is_english = get_tags(key), _is_english(text, key, flags, frequencies)
     word_class = _classify_form(text, key, tags)
     word_class = word_class or _classify_frequencies(frequencies, flags, is_english)
     may_be_name = word_class == "name" or key in ("will", "may")
     if frequencies.name > 2e-6:
         may_be_name |= _compute_name_probability(frequencies) >= _MIN_POSSIBLE_NAME_PROBABILITY
+    is_inflected_verb = flags & _VERB and key.endswith(("ed", "ing", "s")) and not get_noun(key)
+    is_determiner = key != "that" and not tags.isdisjoint(("determiner", "pronoun", "naming"))
     return Word(
         key,
         stem_word(key),
@@ -237,6 +236,8 @@ def get_word(text: str) -> Word:
         word_class,
         frequencies,
         tags,
+        get_noun(key),
+        is_nominal=is_determiner or not (word_class == "grammar" or is_inflected_verb),
         is_content=word_class not in ("grammar", "request"),
         is_financial=not tags.isdisjoint(("jargon", "banking", "label", "abbreviation")),
         may_be_name=may_be_name,

@@ -6,7 +6,7 @@ upper-case prose. The grammar proposes freely, and `scoring` rejects description
     g  given name        h  given name that is English    b  business word    t  title or role
     n  other name        s  surname that is English       l  legal form       q  word of a request
     r  unknown word      k  well-known or foreign word    j  Jr, Sr, II       f  financial word
-    u  code word         z  seldom a surname              i  initial          v  verb or adverb
+    u  code word         z  seldom a surname              i  initial          v  past verb
     p  particle          y  surname that is grammar       d  short number     w  other word
     a  "and"    c  "or"    o  "of"    e  "the"    m  "in"    x  no part of a name
 
@@ -20,22 +20,22 @@ from functools import lru_cache
 from fedanswer.member.names.keys import PARTICLES
 from fedanswer.member.query.lexicon import Word, get_word, is_legal_form
 from fedanswer.member.query.tokens import Token
-from fedanswer.member.query.vocabulary import WORDS, get_noun
+from fedanswer.member.query.vocabulary import WORDS
 
-_KEY_SYMBOLS = {"and": "a", "&": "&", "or": "c", "of": "o", "the": "e", "in": "m"}
+_KEY_SYMBOLS = {"and": "a", "&": "&", "or": "c", "of": "o", "the": "e", "in": "m", "all": "q"}
 _KEY_SYMBOLS |= dict.fromkeys(["jr", "sr", "ii", "iii"], "j") | dict.fromkeys(["will", "may"], "h")
 _GAP_SYMBOLS = {" ": "", ".": ".", ". ": ".", ",": ",", ", ": ",", "., ": ",", " (": "(", ") ": ")"}
 _GAP_SYMBOLS |= dict.fromkeys([' "', '" ', " '", "' ", " \u00ab", "\u00bb "], "") | {"), ": ")"}
 
 _WORD = "[GNRHSKZWFVBP]"
-_INNER = r"(?:[GNRHSKZWFVBPQYU]|(?<!B)T|I\.?|(?<=[PBWK])\.(?=[A-Z])|[pi]{1,2}(?=[A-Z]))"
+_INNER = r"(?:[GNRHSKZWFVBPQYU]|(?<!B)T|X(?=B)|I\.?|(?<=[PBWK])\.(?=[A-Z])|[pi]{1,2}(?=[A-Z]))"
 _RUN = rf"(?:p{{1,2}}[NRSK]|{_WORD}|(?<!^/)Y(?=[GN])|I\.?){_INNER}{{0,11}}"
 _COMPANY_END = r"[A-Z&d]{0,8}[,.]?[BL]"
 _LINK = rf"(?:oe?|&(?![GH][GNR])|d(?={_COMPANY_END})|(?<=[WZSFV])a(?=[WZSFQ]{{1,2}}[BL])|a(?=B))"
 _LEGAL_FORMS = r"(?:d?[,.()]?[Ppi&a]?[Ll]){1,4}"
 _PERSON = r"[GHNR](?:(?:I\.?|[Pp]{1,2})?[GNRSK]){1,3}"
 _INVERTED = (
-    r"(?<![NRm])(?<!/[NR],)[Pp]{0,2}(?:[NRSK],[GH][NK]|(?:[NRSK]{1,2}|[GHZ]),"
+    r"(?<![NRm])(?<!/[NR],)[Pp]{0,2}(?:[NRS],[GH][NK]$|(?:[NRSK]{1,2}|[GHZ]),"
     r"(?:[GH]{1,2}I?|I|[NRSK](?![,ac][GNR](?![GNR]))))(?![GNRSKBL])"
 )
 # At each position, the first rule that matches holds. Only a capturing group is a candidate.
@@ -44,19 +44,21 @@ _RULES = (
     # "Marchetti, Lena" and "Robert (Bob) Lee"
     rf"({_INVERTED}|{_INVERTED.lower()}|[WFQ],[GHR](?![A-Z])|[GH]\([GH]\)[GNRSK])",
     # The words before a name: "Loan Officer", "Later".
-    rf"(?:[WFQZSB]{{0,3}}T(?=[GHNRKI])|[WFQZ]{{0,2}}[FVQ](?={_PERSON}|(?<=V)[NR])(?!{_COMPANY_END}))",
+    rf"(?:[WFQZSB]{{0,3}}T(?=[GHNRKI])|[WFQZ]{{0,2}}[FVQ](?={_PERSON}|(?<=^/V)[NR])(?!{_COMPANY_END}))",
     # A person's name ends before a link, a title or a word of an alert.
     rf"({_PERSON})(?=o|[a&](?![BL])|(?:[WZSH]?[VT]|F)(?!{_COMPANY_END}))",
+    # The whole object of a question: "Who has seen Gebaa 2480 Sal?"
+    r"(?<=[xq]x|qo)([A-SU-Z](?:[A-Zdpie.]|(?<![GNRK])o|[krnw](?=[A-Z])){1,12}(?:[A-Z]|[.l]i?))$",
     # "88 Trading LLC", "Smith and Cole Ltd", "House of Gold", "ICBC (Asia) Limited"
-    rf"((?:(?:[dQTXY]|[A-Z]a(?![GH]))(?={_COMPANY_END})|L|[TQ]o)?{_RUN}(?:{_LINK}{_RUN}){{0,3}}"
+    rf"((?:(?:[dQTY]|[A-Z]a(?![GH]))(?={_COMPANY_END})|L|[TQ]o)?{_RUN}(?:{_LINK}{_RUN}){{0,3}}"
     rf"(?:(?:\({_RUN}\)B?)?{_LEGAL_FORMS}|,?J|(?<=/[GH])[nr]{{1,2}})?|d{_LEGAL_FORMS})",
     # Without capitals, a company needs a legal form or a business word.
     r"(d?(?:i[a&]i)?(?:[gnrhskzwbp&]|(?<=[b-w])[fv]){1,5}(?:[,.]?l){1,2})",
     r"([hszw]?[gnrk][gnrhskzw&]{0,3}b{1,2}|[hskzw]{2,3}b{1,2})",
-    r"((?:[hk]|p{1,2}|i\.?)?[gnr](?:(?:i\.?|[hk])?[gnr]|p{1,2}[gnrkws]){0,4}"
+    r"((?:[hk]{1,2}|p{1,2}|(?:i\.?){1,2})?[gnr](?:(?:i\.?|[hk])?[gnr]|p{1,2}[gnrkws]){0,4}"
     r"(?:(?<![gnr]{2})[sk]|(?<=[x/]g)f$|(?<![gnr]g)(?<=g)[hzp])?j?|[hs]s$|h[hsk]|kk)",
 )
-_GRAMMAR = re.compile("|".join(_RULES))
+_GRAMMAR = re.compile(f"(?![acemoxyqtv/,.()])(?:{'|'.join(_RULES)})")
 
 
 def _get_closed_symbol(text: str, word: Word) -> str | None:
@@ -69,13 +71,11 @@ def _get_closed_symbol(text: str, word: Word) -> str | None:
         return "p" if word.word_class != "grammar" else "y"
     if word.key.isalpha() and (len(text) == 1 or "." in text) and "alias" not in tags:
         return "i" if word.word_class != "grammar" or "." in text else "x"
-    if tags & {"label", "naming"}:
+    if tags & {"label", "naming", "field"}:
         return "x"
     if "business" in tags:
         return "b"
-    if "introducing" in tags or (
-        word.word_class != "name" and get_noun(word.key) in WORDS["title"]
-    ):
+    if "introducing" in tags or (word.word_class != "name" and word.noun in WORDS["title"]):
         return "t"
     return _KEY_SYMBOLS.get(word.key)
 
@@ -85,6 +85,10 @@ def _get_open_symbol(word: Word) -> str:
         return "y" if word.frequencies.surname > 5e-6 else "x"
     if not word.key.isalpha():
         return "d" if len(word.key) < 8 else "x"
+    if len(word.key) < 5 and not (word.may_be_name or re.search("[aeiouy]", word.key)):
+        return (
+            "f" if word.is_content and not word.is_english else _get_english_symbol(word)
+        )  # "txn"
     if word.word_class == "rare":
         return "u" if word.is_unpronounceable else "r"
     if word.word_class == "name":
@@ -102,10 +106,8 @@ def _get_english_symbol(word: Word) -> str:
         return "f"
     if word.word_class == "request" and word.key not in ("quick", "good"):
         return "x" if "request" in word.tags else "q"
-    if word.is_english and word.key.endswith(("ed", "ly")) and word.stem != word.key:
+    if word.is_verb and word.key.endswith("ed") and word.stem != word.key:
         return "v"
-    if word.frequencies.word < 3e-7 and word.is_capitalized:  # Dictionaries list a few surnames.
-        return "k"
     return "z" if word.frequencies.surname > 2e-5 else "w"
 
 
@@ -119,7 +121,11 @@ def _get_symbols(text: str) -> str:
     symbol = _get_closed_symbol(text, word) or _get_open_symbol(word)
     if "&" in text[1:]:  # "J&R"
         symbol = "w"
-    if not word.is_capitalized or symbol in "dacoem" or (symbol == "x" and word.key != "all"):
+    if (
+        not word.is_capitalized
+        or symbol in "dacoem"
+        or (symbol == "x" and "label" not in word.tags)
+    ):
         return symbol * 3
     is_opener = symbol in "wz" and word.frequencies.word > 5e-6 and not word.frequencies.surname
     return symbol + symbol.upper() + ("V" if is_opener and text.istitle() else symbol.upper())
@@ -132,26 +138,21 @@ def _is_cased(sentence: list[Token]) -> bool:
         word = token.word
         if not word.is_capitalized and len(word.key) > 3 and word.word_class != "number":
             return True
-        if word.is_capitalized and len(word.key) > 1 and not word.may_be_name:
+        if word.is_capitalized and word.key not in ("the", "a", "i") and not word.may_be_name:
             has_prose |= word.word_class == "grammar" or "request" in word.tags
-    is_company = "legal_form" in sentence[-1].word.tags and len(sentence) < 7
+    is_company = "legal_form" in sentence[-1].tags and len(sentence) < 7
     return not has_prose or (is_company and not sentence[0].is_request)
 
 
-def _get_gap_symbol(previous: Token, token: Token) -> str:
-    symbol = _GAP_SYMBOLS.get(token.gap, "/")
-    return "/" if symbol == "." and len(previous.text) > 4 else symbol
-
-
-def list_candidates(sentence: list[Token]) -> Iterator[tuple[list[Token], str]]:
-    """Yield the tokens and symbols of each run that can be a name, and that no value covers."""
+def list_candidates(sentence: list[Token]) -> Iterator[tuple[Token, Token, str]]:
+    """Yield the first and last token, and the symbols, of each run that can be a name."""
     is_cased = _is_cased(sentence)
     symbols, indexes = ["/"], [0]
     for token, following in zip(sentence, [*sentence[1:], sentence[0]], strict=True):
         index = token.index
         symbol = _get_symbols(token.text)[is_cased + (is_cased and not index)]
-        if token.gap != " " and index and (gap := _get_gap_symbol(sentence[index - 1], token)):
-            symbols.append(gap)
+        if token.gap != " " and index and (gap := _GAP_SYMBOLS.get(token.gap, "/")):
+            symbols.append("/" if gap == "." and len(sentence[index - 1].text) > 4 else gap)
             indexes.append(index)
         if token.is_consumed or following.gap[:1] in (":", "=") or len(token.text) == 1:
             symbol = _revise_symbol(symbol, symbols[-1], token, following)
@@ -161,14 +162,16 @@ def list_candidates(sentence: list[Token]) -> Iterator[tuple[list[Token], str]]:
         if match.lastindex:
             shape = match[0].rstrip(".")
             first, last = indexes[match.start()], indexes[match.start() + len(shape) - 1]
-            yield sentence[first : last + 1], shape
+            yield sentence[first], sentence[last], shape
 
 
 def _revise_symbol(symbol: str, previous_symbol: str, token: Token, following: Token) -> str:
     """Return the symbol of a value, of a field's label, or of one letter."""
     if token.is_consumed:  # A short number can open a company's name.
         return (
-            "d" if symbol == "d" and token.text.isalnum() and previous_symbol not in "mFfV" else "x"
+            "d"
+            if symbol == "d" and token.text.isalnum() and previous_symbol not in "mFfVH"
+            else "x"
         )
     if len(token.text) > 1:
         return symbol if symbol in "GNRLgnrul" and following.gap[:1] == ":" else "x"

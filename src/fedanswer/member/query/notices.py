@@ -19,8 +19,8 @@ class Reason(StrEnum):
     VICTIM = f"It appears to identify a victim. {_SELECTION_HINT}"
     BYSTANDER = f"It appears to identify someone who has no part in it. {_SELECTION_HINT}"
     STAFF = f"It appears to identify your own staff or case. {_SELECTION_HINT}"
-    INCIDENTAL = f"It was read as a detail, and not as a party. {_SELECTION_HINT}"
-    NO_ROLE = f"The text gives it no suspect's or counterparty's role. {_SELECTION_HINT}"
+    SETTING = f"It was read as a detail, and not as a party. {_SELECTION_HINT}"
+    UNSTATED = f"The text gives it no suspect's or counterparty's role. {_SELECTION_HINT}"
     NOT_ASKED = f"The request asks about something else. {_SELECTION_HINT}"
     EVENT_DATE = 'The date of an event is no filter. For one, put "since" in the request.'
     UNREAD_DATE = "It was not read as a date, so it is no filter. Write a day, month or year."

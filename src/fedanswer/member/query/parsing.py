@@ -32,7 +32,7 @@ def _create_resolver(text: str, today: date | None = None) -> Resolver:
     if len(text) > MAX_QUESTION_LENGTH or len(text.split()) > MAX_QUESTION_WORDS:
         limits = f"{MAX_QUESTION_WORDS} words or {MAX_QUESTION_LENGTH} characters"
         raise RefusalError("question_too_long", f"The question has more than {limits}")
-    return Resolver(normalize_text(text), today or datetime.now(UTC).date())
+    return Resolver(normalize_text(text), today)
 
 
 def parse_question(question: str, *, today: date | None = None) -> Query:
@@ -40,16 +40,15 @@ def parse_question(question: str, *, today: date | None = None) -> Query:
 
     Raises RefusalError if it has nothing to search, has an ambiguous date or exceeds a limit.
     """
-    query = replace(_create_resolver(question, today).resolve_query(), question=question)
+    resolver = _create_resolver(question, today or datetime.now(UTC).date())
+    query = replace(resolver.resolve_query(), question=question)
     _validate_query(query)
     return add_cues(query)
 
 
 def _validate_query(query: Query) -> None:
     if not (query.subjects or query.pattern):
-        reasons = "".join(
-            f" {reason}" for reason in dict.fromkeys(n.reason for n in query.not_searched)
-        )
+        reasons = "".join(dict.fromkeys(f" {notice.reason}" for notice in query.not_searched))
         raise RefusalError("invalid_question", f"The question has nothing to search.{reasons}")
     validate_query(query)
     for subject in query.subjects:
@@ -78,11 +77,7 @@ def prepare_query(
     The free-text pattern of a Query is reduced and disclosed like a question's. A second call
     changes nothing.
     """
-    query = (
-        parse_question(question)
-        if isinstance(question, str)
-        else _reduce_pattern(_add_negated_terms(question))
-    )
+    query = parse_question(question) if isinstance(question, str) else _reduce_pattern(question)
     if since or until:
         since = max(filter(None, (since, query.since)), default=None)
         until = min(filter(None, (until, query.until)), default=None)
@@ -96,15 +91,13 @@ def redact_query(query: Query, *, is_parsed: bool = False) -> Query:
 
     Unless `is_parsed`, the asker may have edited `not_searched`, so the question is read again.
     """
-    if is_parsed or not query.question:
-        return remove_private_text(query, [])
-    parsed = _create_resolver(query.question).resolve_query(has_dates=False)
+    parsed = query if is_parsed else _create_resolver(query.question).resolve_query()
     return remove_private_text(query, parsed.not_searched)
 
 
 def _add_negated_terms(query: Query) -> Query:
     """Map each negated word to the pattern's word of the same stem, or add it to the pattern."""
-    if set(query.negated_terms).issubset(query.pattern.split()):
+    if set(query.negated_terms).issubset(query.pattern.lower().split()):
         return query
     words = {stem_word(word): word for word in split_words(query.pattern)}
     terms = list_terms(Question(normalize_text(" ".join(query.negated_terms))).tokens)
@@ -115,13 +108,14 @@ def _add_negated_terms(query: Query) -> Query:
 
 def _reduce_pattern(query: Query) -> Query:
     """Reduce `query.pattern` until it is a fixed point."""
+    query = _add_negated_terms(query)
     reduced = _create_resolver(query.pattern).resolve_pattern()
     if reduced.not_searched and query.question:
         # Terms from separate sentences can read as a restricted statement when they are adjacent.
         disclosed_terms = _create_resolver(query.question).resolve_query().pattern.split()
         if set(disclosed_terms).issuperset(query.pattern.split()):
             reduced = Query(pattern=" ".join(dict.fromkeys(query.pattern.split())))
-    negated_terms = {*reduced.negated_terms, *" ".join(query.negated_terms).lower().split()}
+    negated_terms = {*reduced.negated_terms, *query.negated_terms}
     result = replace(
         query,
         pattern=reduced.pattern,

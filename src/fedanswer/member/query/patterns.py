@@ -31,9 +31,11 @@ def list_content_tokens(sentences: list[list[Token]]) -> list[Token]:
 
 def _filter_sentence(sentence: list[Token]) -> Iterator[Token]:
     """A frame word counts if it modifies a content word, or follows one within a description."""
-    keys = [token.word.key for token in sentence]
+    keys = [token.key for token in sentence]
     is_description = "my" in keys  # A customer's own words have no frame: "a hold on my account".
-    category = _find_category(sentence) if "pattern" in keys else []
+    # "this mule pattern: ..." only announces a description.
+    end = next((t.index for t in sentence if t.gap == ": " and keys[t.index - 1] == "pattern"), 0)
+    category = list(dropwhile(lambda token: token.key != "this", sentence[max(0, end - 5) : end]))
     for previous, token in zip(sentence[:1] + sentence, sentence, strict=False):
         word = token.word
         is_description &= token.is_request == previous.is_request
@@ -47,7 +49,7 @@ def _filter_sentence(sentence: list[Token]) -> Iterator[Token]:
 
 
 def _is_frame(sentence: list[Token], index: int, is_description: bool) -> bool:
-    word, previous_key = sentence[index].word, sentence[index - 1].word.key if index else ""
+    word, previous_key = sentence[index].word, sentence[index - 1].key if index else ""
     if "request" in word.tags or (
         word.key in _GENERIC_MODIFIERS and _precedes_frame_noun(sentence, index)
     ):
@@ -61,31 +63,22 @@ def _is_frame(sentence: list[Token], index: int, is_description: bool) -> bool:
     return (is_frame or _is_label(sentence, index)) and not _is_modifier(sentence, index)
 
 
-def _find_category(sentence: list[Token]) -> list[Token]:
-    """Return the words that only announce a description: "this mule pattern: ..."."""
-    for index, token in enumerate(sentence):
-        if token.gap == ": " and sentence[index - 1].word.key == "pattern":
-            window = sentence[max(0, index - 5) : index]
-            return list(dropwhile(lambda each: each.word.key != "this", window))
-    return []
-
-
 def _precedes_frame_noun(sentence: list[Token], index: int) -> bool:
     """Return whether "fraud team" or "call transcripts" is at `index`, before a description."""
     rest = sentence[index + 1 :]
-    is_frame = any(t.word.key in ("team", "teams", "transcripts", "activity") for t in rest[:1])
+    is_frame = any(t.key in ("team", "teams", "transcripts", "activity") for t in rest[:1])
     return is_frame and any(token.word.is_content for token in rest)
 
 
 def _is_modifier(sentence: list[Token], index: int) -> bool:
     """Return whether the noun at `index` opens a compound: "check or wire fraud"."""
-    key = sentence[index].word.key
+    key = sentence[index].key
     if key.endswith(("ing", "ed")) or (key.endswith("s") and key in WORDS["frame"]):
         return False
     for token in sentence[index + 1 : index + 3]:
         if token.gap != " " or token.is_consumed:
             break
-        if token.word.key not in ("or", "and") and not token.word.tags & {"label", "introducing"}:
+        if token.key not in ("or", "and") and not token.tags & {"label", "introducing"}:
             return token.word.word_class in ("common", "well_known")
     return False
 
@@ -95,7 +88,7 @@ def _is_label(sentence: list[Token], index: int) -> bool:
     for token in sentence[index + 1 : index + 5]:
         if token.is_consumed:
             return True
-        if token.word.word_class != "request" and token.word.key not in _LABEL_LINKS:
+        if token.word.word_class != "request" and token.key not in _LABEL_LINKS:
             break
     return False
 
@@ -107,7 +100,7 @@ def list_negations(question: Question, content: list[Token]) -> list[tuple[Token
         return negations
     content_set, scope = set(content), None
     for token in question.tokens:
-        key = token.word.key
+        key = token.key
         if (
             token.gap.strip(" \"'$")
             or key in _CLAUSE_ENDS
@@ -124,7 +117,7 @@ def list_negations(question: Question, content: list[Token]) -> list[tuple[Token
 
 def _is_number_sign(question: Question, token: Token) -> bool:
     """Return whether `token` abbreviates "number", as in "no. 4471" or "acct no 55012881"."""
-    return token.word.key == "no" and bool(_NUMBER_AFTER_SIGN.match(question.text, token.end))
+    return token.key == "no" and bool(_NUMBER_AFTER_SIGN.match(question.text, token.end))
 
 
 def list_terms(tokens: list[Token]) -> list[str]:

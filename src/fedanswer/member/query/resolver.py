@@ -9,7 +9,6 @@ from datetime import date
 
 from fedanswer.common.protocol.query import QUALIFIER_KINDS, Query
 from fedanswer.member.query import patterns
-from fedanswer.member.query.dates import resolve_period
 from fedanswer.member.query.notices import Notices, Reason
 from fedanswer.member.query.proposals import propose_spans
 from fedanswer.member.query.selection import is_pattern_requested, select_spans
@@ -22,24 +21,23 @@ from fedanswer.member.query.withholding import mark_redactions
 MAX_CONTACT_SENTENCE_WORDS = 3
 MAX_DATE_WORDS = 3
 
-_BOTH_REQUIRED = re.compile(r"\b(?:need|want|requires?|must (?:have|match)) both\W*$", re.I)
+_BOTH_REQUIRED = re.compile(r"(?i)\b(?:need|want|requires?|must (?:have|match)) both\W*$")
 
 
 class Resolver:
     """Resolves one normalized text, by one call of a public method."""
 
-    def __init__(self, text: str, today: date) -> None:
+    def __init__(self, text: str, today: date | None) -> None:
         self._question = Question(text)
         self._today = today
         self._notices = Notices(text)
         self._private_terms: set[str] = set()
 
-    def resolve_query(self, *, has_dates: bool = True) -> Query:
+    def resolve_query(self) -> Query:
         """Return the query. It is not validated, and its `question` is empty."""
         question = self._question
         spans = propose_spans(question, self._notices, self._today)
-        dates = [span for span in spans if span.kind in DATE_KINDS and has_dates]
-        since, until = self._resolve_dates(dates)
+        since, until = self._resolve_dates([span for span in spans if span.kind in DATE_KINDS])
         spans = [span for span in spans if span.kind not in DATE_KINDS]
         selected, withheld = select_spans(question, spans) if spans else ([], {})
         for span, reason in withheld.items():
@@ -96,24 +94,21 @@ class Resolver:
 
     def _resolve_dates(self, spans: list[Span]) -> tuple[date | None, date | None]:
         """Return the bounds that cover all periods, and give notice of the other dates."""
-        question, periods = self._question, {}
+        periods = [s for s in spans if s.kind == "period" and not s.tokens[0].is_consumed]
+        periods = [span for span in periods if not find_excluding_token(span)]
+        since = min(filter(None, [span.values[0] for span in periods]), default="")
+        until = max(filter(None, [span.values[1] for span in periods]), default="")
+        if periods[1:] and since > until > "":
+            periods, since, until = [], "", ""
         for span in spans:
-            question.consume_range(span.start, span.end)
-            if span.tokens[0].is_restricted:
-                continue
-            if span.kind == "date":
-                self._add_notice(span, Reason.EVENT_DATE)
-            elif find_excluding_token(question, span.start):
-                self._add_notice(span, Reason.DISJOINT_DATES)
-            else:
-                periods[span] = resolve_period(span.values[0], self._today)
-        since = min((first for first, _ in periods.values() if first), default=None)
-        until = max((last for _, last in periods.values() if last), default=None)
-        if len(periods) > 1 and since and until and since > until:
-            for span in periods:
-                self._add_notice(span, Reason.DISJOINT_DATES)
-            return None, None
-        return since, until
+            self._question.consume_range(span.start, span.end)
+            if span not in periods and not span.tokens[0].is_restricted:
+                self._add_notice(
+                    span, Reason.EVENT_DATE if span.kind == "date" else Reason.DISJOINT_DATES
+                )
+        return date.fromisoformat(since) if since else None, date.fromisoformat(
+            until
+        ) if until else None
 
     def _report_omissions(self, spans: list[Span], selected: list[Span], terms: list[str]) -> None:
         """Give notice of the spans and conditions that neither `selected` nor `terms` express."""
@@ -124,13 +119,13 @@ class Resolver:
         for span in set(spans).difference(selected):
             tokens = [token for token in span.tokens if not token.is_consumed]
             # A party that is not searched as one is reported, even if the pattern has its words.
-            is_proposed = span.is_name and (span.confidence or span.cue.role is Role.PARTY)
+            is_proposed = span.is_name and (span.confidence or len(span.tokens) > 1)
             is_proposed = is_proposed and question.is_narrative
             if (is_proposed and tokens) or not set(patterns.list_terms(tokens)).issubset(terms):
-                self._add_notice(span, Reason.INCIDENTAL)
+                self._add_notice(span, Reason.SETTING)
         for token in question.request if question.is_narrative else question.tokens:
-            if token.word.key == "since" and not token.is_consumed:
-                for last in question.list_tokens_after(token.end, MAX_DATE_WORDS)[-1:]:
+            if token.key == "since" and not token.is_consumed:
+                for last in question.get_sentence(token)[token.index + 1 :][:MAX_DATE_WORDS][-1:]:
                     self._notices.add_notice(token.start, last.end, Reason.UNREAD_DATE)
 
     def _withhold_span(self, span: Span, reason: Reason) -> None:
@@ -150,9 +145,7 @@ class Resolver:
     def _list_frame_tokens(self) -> list[Token]:
         """Return the nouns of the request's frame, if they are all that is asked: "Any alerts?"."""
         tokens = [] if self._notices.list_notices() else self._question.tokens
-        return [
-            token for token in tokens if not (token.is_consumed or "request" in token.word.tags)
-        ]
+        return [token for token in tokens if not (token.is_consumed or "request" in token.tags)]
 
     def _create_pattern(
         self, content: list[Token], is_ranking_only: bool

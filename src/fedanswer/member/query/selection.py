@@ -7,34 +7,24 @@ from itertools import pairwise
 from fedanswer.common.protocol.query import MASKED_KINDS, QUALIFIER_KINDS
 from fedanswer.member.query.notices import Reason
 from fedanswer.member.query.patterns import list_content_tokens
-from fedanswer.member.query.roles import is_organization
 from fedanswer.member.query.spans import STATED_WEIGHT, Confidence, Role, Span
 from fedanswer.member.query.subjects import NARROWING_KINDS
 from fedanswer.member.query.tokens import Question, Token
-from fedanswer.member.query.vocabulary import GENDERS, REFERENTS, WORDS, get_noun
+from fedanswer.member.query.vocabulary import GENDERS, REFERENTS, WORDS
 
 # Among more content words than this, a round amount or a price is part of a description.
 MAX_AMOUNT_CONTEXT = 2
 
-_ROLE_REASONS = {
-    Role.UNSTATED: Reason.NO_ROLE,
-    Role.SETTING: Reason.INCIDENTAL,
-    Role.BYSTANDER: Reason.BYSTANDER,
-    Role.CUSTOMER: Reason.CUSTOMER,
-    Role.VICTIM: Reason.VICTIM,
-    Role.STAFF: Reason.STAFF,
-}
 # Which spans a request means by each class of `REFERENTS`.
 _REFERENT_TESTS: dict[str, Callable[[Span], object]] = {
-    "organization": lambda span: span.is_name and is_organization(span),
-    "person": lambda span: span.is_name and not is_organization(span),
+    "organization": lambda span: span.is_name and span.is_organization,
+    "person": lambda span: span.is_name and not span.is_organization,
     "customer": lambda span: span.is_name and span.cue.role is Role.CUSTOMER,
     "account": lambda span: span.kind in ("account", "last_four"),
     "value": lambda span: not span.is_name,
     "everything": lambda span: True,
 }
-_CITY = re.compile(r"(?:[a-z]{2}\. )?[a-z]+(?:,? [a-z]{2})?", re.IGNORECASE)
-_LIST_SEPARATOR = re.compile(r"\W*(?:\b(?:or|and|aka|vs)\b\W*)+|\s*[,;/|\n][\W\d]*", re.IGNORECASE)
+_LIST_SEPARATOR = re.compile(r"(?i)\W*(?:\b(?:or|and|aka|vs)\b\W*)+|\s*[,;/|\n][\W\d]*")
 
 
 def select_spans(question: Question, spans: list[Span]) -> tuple[list[Span], dict[Span, Reason]]:
@@ -61,22 +51,17 @@ def select_spans(question: Question, spans: list[Span]) -> tuple[list[Span], dic
 
 
 def _limit_confidence(question: Question, spans: list[Span]) -> None:
-    """Lower the confidence of an address's city, and of the words of general prose."""
-    for first, second in pairwise(spans):
-        is_adjacent = question.text[first.end : second.start] in (" ", ", ", " in ")
-        if is_adjacent and first.kind == "address" and _CITY.fullmatch(second.values[0]):
-            second.confidence = Confidence.DESCRIPTIVE
+    """Lower the confidence of the words of general prose, so that its pattern is searched too."""
     for span in spans if question.is_general else ():
-        is_word = span.kind == "identifier" and not re.search(r"[@$.]|(?:\d\D*){5}", span.values[0])
+        is_word = span.kind == "identifier" and not re.search(r"[@$.]|(?:\d\D*){5}", span.value)
         if span.kind == "name" or (is_word and not span.tokens[0].word.is_unpronounceable):
             span.confidence = min(span.confidence, Confidence.LIKELY)
 
 
 def _is_requested(question: Question, span: Span) -> bool:
     """Return whether `span` is the object of the request: "Has anyone seen customer Ann Lee?"."""
-    if not span.tokens[0].is_request or (span.cue.role is Role.SETTING and span.cue.weight > 4):
-        return False
-    return {"our", "my"}.isdisjoint(question.list_keys_before(span, 6))
+    is_detail = span.cue.position in ("form", "home") or {"our", "my"} & {*span.list_keys_before(6)}
+    return span.tokens[0].is_request and not is_detail
 
 
 def _find_reason(question: Question, span: Span, is_requested: bool) -> Reason | None:
@@ -92,35 +77,26 @@ def _find_reason(question: Question, span: Span, is_requested: bool) -> Reason |
 
 
 def _find_role_reason(question: Question, span: Span, is_requested: bool) -> Reason | None:
-    weight, role = span.cue
-    is_word = span.is_name or span.values[0].isalpha()
+    weight, role, _ = span.cue
+    is_word = span.is_name or span.value.isalpha()
     if role is Role.PARTY or (is_word and not span.confidence and not span.noun):
         return None
     if role >= Role.VICTIM and weight >= STATED_WEIGHT:
-        return _ROLE_REASONS[role]
+        return Reason[role.name]
     if is_requested or (role <= Role.SETTING and not span.is_name):
         return None
     if question.is_narrative:
-        return _ROLE_REASONS[role]
+        return Reason[role.name]
     # Whom a short question names, it asks about, unless it gives them another role.
     is_stated = weight > STATED_WEIGHT or (role > Role.SETTING and len(question.sentences) > 1)
-    return _ROLE_REASONS[role] if is_stated else None
+    return Reason[role.name] if is_stated else None
 
 
 def _select_confident_spans(question: Question, spans: list[Span]) -> list[Span]:
     """Return the likely `spans`, and the tentative ones that their role or company supports."""
     tentative = [span for span in spans if span.confidence == Confidence.TENTATIVE]
     likely = [span for span in spans if span.confidence > Confidence.TENTATIVE]
-    if question.is_narrative:
-        for span in tentative + likely:
-            is_company = "business" in span.tokens[-1].word.tags
-            if (
-                span.is_name
-                and span.tokens[1:]
-                and span.cue.weight + span.confidence + 2 * is_company > 3
-            ):
-                span.confidence = Confidence.CERTAIN
-    elif tentative and all(span.kind in NARROWING_KINDS for span in likely):
+    if tentative and not question.is_narrative and all(s.kind in NARROWING_KINDS for s in likely):
         likely += _select_topics(question, tentative)
     pairs = [pair for pair in pairwise(spans) if _is_list(question, *pair)]
     for first, second in pairs + [pair[::-1] for pair in reversed(pairs)]:
@@ -145,10 +121,10 @@ def _select_topics(question: Question, spans: list[Span]) -> list[Span]:
 
 
 def _grade_amount(question: Question, span: Span, context: list[Token]) -> Confidence:
-    digits = re.sub(r"\D", "", span.values[0]).rstrip("0")
+    digits = re.sub(r"\D", "", span.value).rstrip("0")
     is_round = len(digits) < 4 or digits.endswith(("99", "95"))
-    is_modifier = any(token in context for token in question.list_tokens_after(span.end, 1))
-    is_exact = WORDS["approximating"].isdisjoint(question.list_keys_before(span, 1))
+    is_modifier = any(token in context for token in span.after[:1])
+    is_exact = WORDS["approximating"].isdisjoint(span.list_keys_before(1))
     if is_exact and len(context) + is_modifier <= MAX_AMOUNT_CONTEXT * (1 if is_round else 4):
         return Confidence.CERTAIN
     return Confidence.TENTATIVE if is_round or len(digits) < 5 else Confidence.LIKELY
@@ -163,7 +139,7 @@ def _is_list(question: Question, first: Span, second: Span) -> bool:
         return False
     label_start = next((t.start for t in between if t.word.word_class == "request"), second.start)
     gap = question.text[first.end : label_start]
-    is_mixed = first.kind == second.kind and first.values[0].islower() != second.values[0].islower()
+    is_mixed = first.kind == second.kind and first.value.islower() != second.value.islower()
     if is_mixed or "amount" in (first.kind, second.kind) or question.is_narrative:
         return gap.strip(" ,") == "or"
     return bool(_LIST_SEPARATOR.fullmatch(gap))
@@ -173,22 +149,13 @@ def _list_references(question: Question) -> list[Token]:
     """Return the request's words that refer back: "him", and "company" in "this company"."""
     references, is_definite = [], False
     for token in question.request:
-        key = token.word.key
-        if key in REFERENTS and not token.is_consumed and (is_definite or key in WORDS["pronoun"]):
+        key = token.key
+        is_referent = (key in REFERENTS or token.word.noun) and not token.is_consumed
+        if is_referent and (is_definite or "pronoun" in token.tags):
             references.append(token)
         elif token.word.word_class == "grammar" and key not in ("or", "and", "of"):
             is_definite = False
-        is_definite |= key in (
-            "this",
-            "these",
-            "that",
-            "those",
-            "the",
-            "either",
-            "its",
-            "his",
-            "her",
-        )
+        is_definite |= "definite" in token.tags
     return references
 
 
@@ -199,10 +166,10 @@ def _list_asked_spans(question: Question, selected: list[Span], requested: set[S
     asked = requested.intersection(selected)
     references = _list_references(question)
     for token in references:
-        noun, test = get_noun(token.word.key), _REFERENT_TESTS[REFERENTS[token.word.key]]
+        noun, test = token.word.noun, _REFERENT_TESTS[REFERENTS.get(token.key, "everything")]
         # "The payees are X and Y" says who "these payees" are, and "the payee X" does not.
         is_defined = noun and any(
-            each.word.key == token.word.key and not each.is_request for each in question.tokens
+            each.key == token.key and not each.is_request for each in question.tokens
         )
         called = [span for span in selected if is_defined and span.noun == noun]
         asked.update(called or list(filter(test, selected)) or selected)
@@ -218,14 +185,19 @@ def _select_withheld_spans(question: Question, withheld: dict[Span, Reason]) -> 
     spans = [span for span in withheld if span.confidence >= Confidence.LIKELY]
     if not spans:
         return []
-    customers = [span for span in spans if withheld[span] in (Reason.CUSTOMER, Reason.NO_ROLE)]
+    customers = [span for span in spans if withheld[span] in (Reason.CUSTOMER, Reason.UNSTATED)]
     names = [span for span in customers if span.is_name or span.kind == "birth_date"]
     # With two genders, the requested person can be one whom the question does not name.
     genders = {GENDERS[key] for key in question.keys.intersection(GENDERS)}
     is_requested = _is_subject_requested(question) and len(genders) < 2
     if question.is_narrative:
         return _select_sole_party(question, names) if is_requested else []
-    if is_requested or not list_content_tokens(question.sentences):
+    content = list_content_tokens(question.sentences)
+    if question.request and not (
+        question.request_keys & {"this", *WORDS["scheme"]} or any(t.is_request for t in content)
+    ):  # "Anyone else?" asks about whomever the text names, unless it states another role.
+        is_requested |= all(span.cue.weight < STATED_WEIGHT for span in spans)
+    if is_requested or not content:
         return names or customers or [s for s in spans if withheld[s] is not Reason.STAFF] or spans
     is_lookup = len(question.sentences) == 1 and "our" not in question.keys  # "cust Ann Lee kiting"
     return [span for span in names or customers if is_lookup or span.tokens[0].is_request]
@@ -235,7 +207,9 @@ def _select_sole_party(question: Question, spans: list[Span]) -> list[Span]:
     """Return the first of `spans` that "him" or "this company" can mean, with its attributes."""
     if question.keys & {"suspect", "fraudster", "scammer", "caller", "impostor", "recruiter"}:
         return []  # The text has a suspect without a name.
-    kinds = {REFERENTS[token.word.key] for token in _list_references(question)} - {"everything"}
+    kinds = {REFERENTS.get(token.key, "everything") for token in _list_references(question)} - {
+        "everything"
+    }
     asked = [s for s in spans if s.is_name and any(_REFERENT_TESTS[kind](s) for kind in kinds)][:1]
     return [span for span in spans if span in asked or (span.owner in asked and not span.is_name)]
 

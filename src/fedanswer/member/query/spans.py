@@ -40,13 +40,17 @@ class Role(IntEnum):
 
 
 class Cue(NamedTuple):
-    """Evidence for a role."""
+    """Evidence for a role, and where it stands: a row of vocabulary.toml, or a rule of `roles`."""
 
-    weight: float
+    weight: int
     role: Role
+    position: str
+
+    def inherit(self, position: str, max_weight: int) -> Cue:
+        return Cue(min(self.weight, max_weight), self.role, position)
 
 
-NO_CUE = Cue(0, Role.UNSTATED)
+NO_CUE = Cue(0, Role.UNSTATED, "")
 
 
 @dataclass(slots=True, eq=False)
@@ -57,19 +61,53 @@ class Span:
     end: int
     kind: SpanKind
     values: tuple[str, ...]
+    tokens: list[Token]
+    before: list[Token]  # The context in its sentence, nearest first.
+    after: list[Token]
     confidence: Confidence = Confidence.CERTAIN
     is_masked: bool = False
     partial_reading: Part | None = None  # A part of the value, whose holders are possible matches.
-    tokens: list[Token] = field(default_factory=list)
-    cue: Cue = NO_CUE
+    cues: set[Cue] = field(default_factory=set)
+    cue: Cue = NO_CUE  # The heaviest.
     noun: str = ""  # What the text calls it, or its list: "payee".
     owner: Span | None = None  # The span of which this one is an attribute or an alias.
     is_alias: bool = False  # It is one of several names of a party.
+
+    def add_cues(self, *cues: Cue) -> None:
+        self.cues.update([cue for cue in cues if cue.weight])
+        self.cue = max(self.cues, default=NO_CUE)
+
+    def get_key_before(self) -> str:
+        return self.before[0].key if self.before else ""
+
+    def list_keys_before(self, count: int) -> list[str]:
+        return [token.key for token in self.before[:count]]
+
+    @property
+    def value(self) -> str:
+        return self.values[0]
 
     @property
     def is_name(self) -> bool:
         return self.kind in NAME_KINDS
 
     @property
+    def is_organization(self) -> bool:
+        """Whether a name has a company's form, and not a person's."""
+        first, last = self.tokens[0].word, self.tokens[-1].word
+        is_person = last.may_be_name or (first.is_given_name and len(self.tokens) < 3)
+        is_company = self.kind == "organization" or "business" in last.tags
+        return is_company or (last.is_english and not is_person)
+
+    @property
+    def is_person(self) -> bool:
+        first = self.tokens[0]
+        return (
+            len(self.value.partition(" ")[2]) > 2
+            and first.word.is_given_name
+            and not self.is_organization
+        )
+
+    @property
     def keys(self) -> frozenset[str]:
-        return frozenset([token.word.key for token in self.tokens])
+        return frozenset([token.key for token in self.tokens])

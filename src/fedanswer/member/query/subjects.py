@@ -31,17 +31,14 @@ _EXCLUDING_PAIRS = {("other", "than"), ("rather", "than")} | {
     (negation, verb) for negation in ("dont", "not") for verb in ("want", "need")
 }
 _RELATING_WORDS = {"with", "w", "to", "by", "where", "who", "whose", "that", "using"}
-_ALTERNATIVE = re.compile(r"\bor\b|[;\n]|[a-z\d]{3}[.?] [A-Z]", re.IGNORECASE)
-_LISTING = re.compile(r"[,;(|]|\b(?:and|or|as|vs|aka|dba)\b", re.IGNORECASE)
+_ALTERNATIVE = re.compile(r"(?i)\bor\b|[;\n]|[a-z\d]{3}[.?] [A-Z]")
+_LISTING = re.compile(r"(?i)[,;(|]|\b(?:and|or|as|vs|aka|dba)\b")
 _SAME_RECORD = re.compile(
-    r"\btogether\b|\b(?:same|one|single) (?:record|case|note|file|document|report|account)\b"
-    r"|\b(?:links?|connections?) between\b|\bboth\W*$",
-    re.IGNORECASE,
+    r"(?i)\btogether\b|\b(?:same|one|single) (?:record|case|note|file|document|report|account)\b"
+    r"|\b(?:links?|connections?) between\b|\bboth\W*$"
 )
-_FRAGMENT_CUE = re.compile(
-    r"\b(?:(?:start|begin|end)(?:s|n?ing)(?: with| in)?|bin) \Z", re.IGNORECASE
-)
-_SHORT_SUFFIX = re.compile(r",? (?:and )?(end(?:s|ing)(?: with| in)? \w{0,2}\d)\b", re.IGNORECASE)
+_FRAGMENT_CUE = re.compile(r"(?i)\b(?:(?:start|begin|end)(?:s|n?ing)(?: with| in)?|bin) \Z")
+_SHORT_SUFFIX = re.compile(r"(?i),? (?:and )?(end(?:s|ing)(?: with| in)? \w{0,2}\d)\b")
 
 
 class _Link(IntEnum):
@@ -54,11 +51,11 @@ def list_subjects(question: Question, notices: Notices, spans: list[Span]) -> li
     """Return the distinct subjects of `spans`, and give notice of what they leave out."""
     if len(question.sentences) > 1:  # "Nguyen" only mentions Thanh Nguyen again.
         words = {key for span in spans if span.is_name and span.tokens[1:] for key in span.keys}
-        spans = [s for s in spans if s.tokens[1:] or s.tokens[0].word.key not in words]
+        spans = [s for s in spans if s.tokens[1:] or s.tokens[0].key not in words]
     exclusions = _find_exclusions(question, spans)
     groups = _attach_qualifiers(question, notices, [s for s in spans if s not in exclusions])
     for span in [] if groups else exclusions:
-        start = (find_excluding_token(question, span.start) or span).start
+        start = (find_excluding_token(span) or span).start
         notices.add_notice(start, span.end, Reason.LONE_EXCLUSION)
     subjects: dict[str, Subject] = {}
     for group, is_partial in _list_readings(question, _join_conjunctions(question, groups)):
@@ -78,23 +75,23 @@ def _report_fragment(question: Question, notices: Notices, span: Span) -> bool:
         notices.add_notice(*suffix.span(1), Reason.SHORT_SUFFIX)
         return True
     is_whole = span.kind in ("identifier", "name") and not (span.partial_reading or span.tokens[1:])
-    if is_whole and (cue := question.search_before(_FRAGMENT_CUE, span)):
+    if is_whole and (
+        cue := _FRAGMENT_CUE.search(question.text, max(0, span.start - 20), span.start)
+    ):
         notices.add_notice(cue.start(), span.end, Reason.FRAGMENT)
     return False
 
 
-def find_excluding_token(question: Question, offset: int) -> Token | None:
-    """Return the word that excludes the text at `offset`: "not" in "but not the one born 1951"."""
-    if question.text.endswith((", ", "; "), 0, offset):
-        return None
+def find_excluding_token(span: Span) -> Token | None:
+    """Return the word that excludes `span`: "not" in "but not the one born 1951"."""
     following_key = ""
-    for token in question.list_tokens_before(offset, 7):
-        key = token.word.key
-        if "excluding" in token.word.tags or (key, following_key) in _EXCLUDING_PAIRS:
+    for index, token in enumerate([] if span.tokens[0].gap in (", ", "; ") else span.before[:7]):
+        key = token.key
+        if "excluding" in token.tags or (key, following_key) in _EXCLUDING_PAIRS:
             return token
         if key in ("not", "without"):  # "We have not seen X" and "X is not Y" are statements.
-            before = question.list_tokens_before(token.start, 1)
-            return None if any("auxiliary" in each.word.tags for each in before) else token
+            before = span.before[index + 1 :][:1]
+            return None if any("auxiliary" in each.tags for each in before) else token
         if token.word.is_content or token.gap.strip(" (") or key == "but":
             break
         following_key = key
@@ -110,7 +107,7 @@ def _find_exclusions(question: Question, spans: list[Span]) -> list[Span]:
     phrases = [span for span in _list_free_phrases(question) if spans[0].start < span.start]
     for span in sorted(spans + phrases, key=lambda span: span.start):
         end = exclusions[-1].end if exclusions else 0
-        token = find_excluding_token(question, span.start)
+        token = find_excluding_token(span)
         if token and (token.is_request or not question.is_narrative):
             is_excluded = span in spans or _is_contrast(question, token, span)
         else:  # A further item of a list, or the excluded person's birth date.
@@ -124,11 +121,11 @@ def _find_exclusions(question: Question, spans: list[Span]) -> list[Span]:
 
 def _is_contrast(question: Question, token: Token, span: Span) -> bool:
     """Return whether `token` excludes a referent, unlike the one in ", not sure"."""
-    if token.word.key not in ("not", "without"):
+    if token.key not in ("not", "without"):
         return True
-    is_referent = question.text[token.end : span.start].strip() or span.values[0].istitle()
-    before = question.list_tokens_before(token.start, 1)
-    is_new_clause = token.gap != " " or any(t.is_consumed or t.word.key == "but" for t in before)
+    is_referent = question.text[token.end : span.start].strip() or span.value.istitle()
+    before = span.before[span.before.index(token) + 1 :][:1]
+    is_new_clause = token.gap != " " or any(t.is_consumed or t.key == "but" for t in before)
     return bool(is_referent and is_new_clause)
 
 
@@ -142,7 +139,7 @@ def _list_free_phrases(question: Question) -> list[Span]:
         if is_free:
             runs[-1].append(token)
     return [
-        Span(run[0].start, run[-1].end, "phrase", (question.text[run[0].start : run[-1].end],))
+        question.create_span(run[0].start, run[-1].end, "phrase")
         for run in runs
         if 0 < len(run) <= MAX_EXCLUDED_PHRASE_WORDS
     ]
@@ -174,9 +171,9 @@ def _find_host(
     hosts = [
         host
         for host in (*reversed(spans[max(0, index - 8) : index]), *spans[index + 1 : index + 3])
-        if ("name" if host.values[0].isalpha() else host.kind) in NARROWING_KINDS[span.kind]
+        if ("name" if host.value.isalpha() else host.kind) in NARROWING_KINDS[span.kind]
         and all(part.kind != span.kind for part in groups[host])
-        and (host.is_name or not re.search(r"[@(]|[a-z]\.", host.values[0]))
+        and (host.is_name or not re.search(r"[@(]|[a-z]\.", host.value))
     ]
     hosts.sort(key=lambda host: span.kind == "routing_number" and host.kind == "identifier")
     for host in hosts:
@@ -205,8 +202,7 @@ def _list_sharing_hosts(
                 break
             hosts = []
         hosts.append(account)
-    is_plural = any(key.endswith("s") for key in question.list_keys_before(hosts[0], 1))
-    return hosts if is_plural else [host]
+    return hosts if hosts[0].get_key_before().endswith("s") else [host]
 
 
 def _join_conjunctions(question: Question, groups: list[list[Span]]) -> list[list[Span]]:
@@ -224,7 +220,7 @@ def _join_conjunctions(question: Question, groups: list[list[Span]]) -> list[lis
         first = min(joined[-1], key=lambda span: span.start)
         gap = question.text[max(span.end for span in joined[-1]) : group[0].start]
         is_pair = re.search(r"\band\b|&", gap, re.IGNORECASE) and not _ALTERNATIVE.search(gap)
-        is_joined = is_pair and "both" in question.list_keys_before(first, 4)
+        is_joined = is_pair and "both" in first.list_keys_before(4)
         joined.append(joined.pop() + group if is_joined else group)
     return joined
 
@@ -255,7 +251,7 @@ def _list_readings(question: Question, groups: list[list[Span]]) -> list[tuple[l
 
 
 def _is_partial(span: Span, spans: list[Span], link: _Link) -> bool:
-    is_word = span.values[0].isalpha()
+    is_word = span.value.isalpha()
     other_confidence = max(other.confidence for other in spans if other is not span)
     if link is _Link.RELATED and (is_word or span.is_name):
         return span.confidence <= other_confidence
@@ -271,9 +267,9 @@ def _find_link(question: Question, first: list[Span], second: list[Span]) -> _Li
     is_requested = len(question.sentences) == 1 or token.is_request
     if not is_requested or question.get_sentence(token)[-1].end < end or _LISTING.search(gap):
         return _Link.LISTED
-    keys = {token.word.key for token in question.get_tokens(start, end)}
+    keys = {token.key for token in question.get_tokens(start, end)}
     # After "at" or "on", one word is likelier to be a bank or a payment system.
-    if keys & _RELATING_WORDS or (keys & {"at", "on"} and not second[0].values[0].isalpha()):
+    if keys & _RELATING_WORDS or (keys & {"at", "on"} and not second[0].value.isalpha()):
         return _Link.JOINED if "only" in question.keys else _Link.RELATED
     return _Link.LISTED
 

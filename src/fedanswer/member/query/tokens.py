@@ -3,23 +3,34 @@
 import re
 from bisect import bisect_left
 from functools import cached_property
-from itertools import accumulate, count, repeat
+from itertools import accumulate, count, repeat, starmap
 
 import msgspec
 
 from fedanswer.member.disclosure import split_sentences
 from fedanswer.member.query.lexicon import Word, get_word
-from fedanswer.member.query.spans import Span
-from fedanswer.member.query.vocabulary import WORDS
+from fedanswer.member.query.spans import Span, SpanKind
+from fedanswer.member.query.vocabulary import WORDS, Tag
 
+CONTEXT_WORDS = 14
 MIN_NARRATIVE_WORDS = 45
+MAX_SIGNATURE_WORDS = 40
 MAX_FRAME_SENTENCES = 3  # At each end of a narrative: a request, and a greeting or signature.
 
+_CASE_WORDS = frozenset(["anyone", "anything", "seen", "case", "cash", "money", "bank"])
 _COMPLAINT_WORDS = frozenset(["i", "my", "why", "how", "what", "where", "when"])
 _LETTER = r"[\w\u0300-\u036f\u0591-\u05c7\u064b-\u065f\u0900-\u0963\u0970-\u109f\u1780-\u17d3]"
 _TOKEN = re.compile(
     rf"((?:[^\W\d]\.){{2,5}}(?:[^\W\d]\b)?|\d+(?:[.,]\d+){{1,8}}(?![.,]?\d|\w)|(?i:[adf]/[kb]/a\b)"
     rf"|{_LETTER}+(?:(?:-'|['&-]|(?<=[\u05d0-\u05ea])\x22){_LETTER}+)*|&)"
+)
+_MAIL_HEADER = re.compile(r"(?i)(?:(?:from|to|cc|sent|date):.*\n)+")
+# A closing phrase, or a line with a name before a job title.
+_SIGN_OFF = re.compile(
+    r"(?<=[\s,])(?i:thanks|thank you|thx|regards|cheers|sincerely|best(?=,))"
+    r"(?:[,.!\n]| -| (?=[A-Z]))"
+    r"|\?\s--? ?|\n--|\n(?=[A-Z][\w .'-]{2,30}(?:, [A-Z]{3,4})?(?:\n|, | \| | - )(?:\w+ ){0,2}"
+    r"(?:Fraud|BSA|AML|Compliance|Financial Crimes|Investigat\w+|Analyst|Loss Prevention)\b)"
 )
 # The start of a clause that asks for a search.
 _REQUEST = re.compile(
@@ -42,6 +53,8 @@ class Token(msgspec.Struct, eq=False, gc=False):
 
     text: str
     word: Word
+    key: str
+    tags: frozenset[Tag]
     start: int
     end: int
     gap: str
@@ -66,7 +79,7 @@ class Question:
             if tokens := self._split_tokens(start, end):
                 self.sentences.append(tokens)
         self.tokens = [token for sentence in self.sentences for token in sentence]
-        self.keys = {token.word.key for token in self.tokens}
+        self.keys = {token.key for token in self.tokens}
         self._starts = [token.start for token in self.tokens]
         # A long list of names or numbers has few grammar words, and is no narrative.
         self.is_narrative = (
@@ -75,13 +88,29 @@ class Question:
         if self.is_narrative:
             self._unmark_quoted_questions()
         self.request = [token for token in self.tokens if token.is_request]
-        self.request_keys = {token.word.key for token in self.request}
+        self.request_keys = {token.key for token in self.request}
+        # A message that addresses its reader, and not the members, can be the fraudster's.
+        self.is_pasted = self.keys >= {"you", "your"} and not self.addressed_indexes
+        if self.sentences[1:] and not self.is_pasted:
+            self._mark_signatures()
+
+    def _mark_signatures(self) -> None:
+        """Mark the header of the asker's own mail, and the closing lines that have no prose."""
+        start = self.tokens[-MAX_SIGNATURE_WORDS:][0].end
+        ranges = [(match.end(), len(self.text)) for match in _SIGN_OFF.finditer(self.text, start)]
+        if self.request and (header := _MAIL_HEADER.match(self.text)):
+            ranges.append(header.span())
+        for tokens in starmap(self.get_tokens, ranges):
+            words = [t.word for t in tokens if t.text.islower() and t.gap[-1:] in " \n"]
+            is_prose = any(w.is_verb or w.is_financial or "negating" in w.tags for w in words)
+            for token in () if is_prose or any(t.is_request for t in tokens) else tokens:
+                token.is_signature = True
 
     def _unmark_quoted_questions(self) -> None:
         """A question in a narrative is a request only at its ends, or if it addresses members."""
         for index, tokens in enumerate(self.sentences):
             if tokens[-1].is_request:
-                keys = [token.word.key for token in tokens if token.is_request]
+                keys = [token.key for token in tokens if token.is_request]
                 is_inside = MAX_FRAME_SENTENCES <= index < len(self.sentences) - MAX_FRAME_SENTENCES
                 is_quoted = is_inside or not _COMPLAINT_WORDS.isdisjoint(keys)
                 for token in tokens if is_quoted and index not in self.addressed_indexes else ():
@@ -90,14 +119,14 @@ class Question:
     @cached_property
     def is_general(self) -> bool:
         """Whether it is a sentence with content that mentions no records, payments or schemes."""
-        if self.addressed_indexes or self.is_narrative:
-            return False
-        words = [token.word for token in self.tokens]
-        if any(word.is_financial or "title" in word.tags for word in words):
-            return False
-        if self.keys & {"anyone", "anything", "seen", "case", "cash", "money", "bank"}:
-            return False
-        return sum(word.word_class == "common" and not word.is_capitalized for word in words) > 1
+        words = [] if self.addressed_indexes or self.is_narrative else [t.word for t in self.tokens]
+        is_financial = any(
+            word.is_financial or word.noun or word.key in _CASE_WORDS for word in words
+        )
+        return (
+            not is_financial
+            and sum(w.word_class == "common" and not w.is_capitalized for w in words) > 1
+        )
 
     def _split_tokens(self, start: int, end: int) -> list[Token]:
         text, index = self.text[start:end], len(self.sentences)
@@ -109,8 +138,9 @@ class Question:
         pieces = _TOKEN.split(text)  # Gaps and words alternate.
         offsets, spellings = list(accumulate(map(len, pieces), initial=start)), pieces[1::2]
         starts, ends, gaps = offsets[1::2], offsets[2::2], ["\n", *pieces[2::2]]
-        words, flags = map(get_word, spellings), map(request_start.__le__, starts)
-        return list(map(Token, spellings, words, starts, ends, gaps, repeat(index), count(), flags))
+        words, flags = list(map(get_word, spellings)), map(request_start.__le__, starts)
+        forms = spellings, words, [word.key for word in words], [word.tags for word in words]
+        return list(map(Token, *forms, starts, ends, gaps, repeat(index), count(), flags))
 
     def get_sentence(self, token: Token) -> list[Token]:
         return self.sentences[token.sentence_index]
@@ -121,29 +151,14 @@ class Question:
         first -= first > 0 and self.tokens[first - 1].end > start
         return self.tokens[first : bisect_left(self._starts, end)]
 
-    def get_span_tokens(self, span: Span) -> list[Token]:
-        return self.get_tokens(span.start, span.end)
-
-    def list_tokens_before(self, offset: int, count: int) -> list[Token]:
-        """Return up to `count` tokens before `offset` in its sentence, nearest first."""
-        index = bisect_left(self._starts, offset)
-        if index == len(self.tokens):
-            return []
-        return self.tokens[index - min(count, self.tokens[index].index) : index][::-1]
-
-    def list_tokens_after(self, offset: int, count: int) -> list[Token]:
-        """Return up to `count` tokens from `offset` in its sentence."""
-        index = bisect_left(self._starts, offset)
-        if index == len(self.tokens) or not (token := self.tokens[index]).index:
-            return []
-        return self.sentences[token.sentence_index][token.index : token.index + count]
-
-    def list_keys_before(self, span: Span, count: int) -> list[str]:
-        return [token.word.key for token in self.list_tokens_before(span.start, count)]
-
-    def search_before(self, expression: re.Pattern[str], span: Span) -> re.Match[str] | None:
-        """Search the few words before `span` for an `expression` that ends with \\Z."""
-        return expression.search(self.text, max(0, span.start - 64), span.start)
+    def create_span(self, start: int, end: int, kind: SpanKind, *values: str) -> Span:
+        """Return the span of `text[start:end]`, which is its value unless `values` are given."""
+        tokens, before, after = self.get_tokens(start, end), [], []
+        if tokens:
+            first, stop = tokens[0].index, tokens[-1].index + 1
+            before = self.get_sentence(tokens[0])[max(0, first - CONTEXT_WORDS) : first][::-1]
+            after = self.get_sentence(tokens[-1])[stop : stop + CONTEXT_WORDS]
+        return Span(start, end, kind, values or (self.text[start:end],), tokens, before, after)
 
     def consume_range(self, start: int, end: int) -> None:
         for token in self.get_tokens(start, end):

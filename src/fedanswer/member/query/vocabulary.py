@@ -1,11 +1,11 @@
 """Loads vocabulary.toml: the tags of closed-class words, and the cues for roles."""
 
 import tomllib
-from collections import defaultdict
 from pathlib import Path
 from typing import Literal
 
-from fedanswer.member.query.spans import Cue, Role
+from fedanswer.member.query.spans import NO_CUE, Cue, Role
+from fedanswer.member.text.labels import get_label_words
 from fedanswer.member.text.lexicon import (
     ABBREVIATIONS,
     COMPOUNDS,
@@ -19,8 +19,9 @@ from fedanswer.member.text.words import stem_word
 Tag = Literal[
     "determiner", "preposition", "pronoun", "auxiliary", "excluding", "approximating", "request",
     "frame", "record", "introducing", "honorific", "naming", "alias", "label", "scheme", "offense",
-    "jargon", "banking", "legal_form", "business", "institution", "location", "negating", "grammar",
-    "abbreviation", "synonym", "calendar", "title",
+    "jargon", "banking", "legal_form", "business", "setting", "negating", "grammar",
+    "abbreviation", "synonym", "calendar", "title", "field", "copula", "link",
+    "case", "verb_prefix", "definite", "reference",
 ]  # fmt: skip
 
 WEEKDAYS = ("monday", "tuesday", "wednesday", "thursday", "friday", "saturday", "sunday")
@@ -37,7 +38,7 @@ def _get_cue_key(position: str, entry: str) -> str:
 
 
 CUES = {
-    (position, _get_cue_key(position, entry)): Cue(int(weight), Role[role.upper()])
+    (position, _get_cue_key(position, entry)): Cue(int(weight), Role[role.upper()], position)
     for role, positions in _TABLES["roles"].items()
     for position, weights in positions.items()
     for weight, entries in weights.items()
@@ -46,10 +47,26 @@ CUES = {
 REFERENTS = {word: kind for kind, words in _TABLES["referents"].items() for word in words.split()}
 
 WORDS: dict[Tag, set[str]] = {tag: set(words.split()) for tag, words in _TABLES["tags"].items()}
+WORDS["label"] |= get_label_words(
+    "account", "routing_number", "phone", "birth_date", "identifier", "address"
+)
+WORDS["label"] -= {
+    "checking",
+    "savings",
+    "chk",
+    "mobile",
+    "transit",
+    "website",
+    "fax",
+}  # They describe too.
 WORDS["negating"] = WORDS["excluding"] | NEGATIONS
 WORDS["negating"] -= {"denied", "denies", "deny", "unable", "sin", "pas"}
 WORDS["grammar"] = WORDS["preposition"] | WORDS["negating"] | FUNCTION_WORDS | {"one", "ones", "&"}
 WORDS["naming"] |= WORDS["honorific"] | WORDS["alias"]
+WORDS["introducing"] |= WORDS["field"]
+WORDS["copula"] |= WORDS["naming"]
+WORDS["link"] |= WORDS["copula"] | WORDS["label"] | WORDS["case"]
+WORDS["verb_prefix"] |= WORDS["auxiliary"]
 WORDS["banking"] |= {f"{word}s" for word in WORDS["banking"]}
 WORDS["jargon"].update(COMPOUNDS, WORDS["scheme"], WORDS["offense"])
 WORDS["abbreviation"] = {word + ending for word in ABBREVIATIONS for ending in ("", "s")}
@@ -68,12 +85,9 @@ def get_noun(key: str) -> str:
     return ""
 
 
-def _index_tags() -> dict[str, frozenset[Tag]]:
-    tags = defaultdict[str, list[Tag]](list)
-    for tag, words in WORDS.items():
-        for word in words:
-            tags[word].append(tag)
-    return {word: frozenset(word_tags) for word, word_tags in tags.items()}
+def get_cue(position: str, key: str) -> Cue:
+    return CUES.get((position, key), NO_CUE)
 
 
-TAGS = _index_tags()
+def get_tags(key: str) -> frozenset[Tag]:
+    return frozenset([tag for tag, words in WORDS.items() if key in words])

@@ -1,7 +1,6 @@
 """Applies the disclosure rules to a question, and removes what they find from a request."""
 
 import re
-from bisect import bisect
 from collections.abc import Sequence
 from dataclasses import replace
 from typing import cast
@@ -15,6 +14,7 @@ from fedanswer.member.query.spans import Confidence, Span, SpanKind
 from fedanswer.member.query.tokens import Question, Token
 from fedanswer.member.query.vocabulary import WORDS
 from fedanswer.member.text.labels import get_label_words
+from fedanswer.member.text.scanning import Scan
 
 Redaction = tuple[int, int, str, bool]  # Its start, end and rule, and whether it withholds.
 
@@ -23,19 +23,19 @@ CERTAIN_LOG_ODDS = 3
 MIN_DESCRIPTION_WORDS = 3
 REMOVAL_MARK = "[...]"
 
-_TECHNICAL_FREQUENCY = 1e-5
 _TAX_LABELS = get_label_words("tax_id")
 _MASKED_LABELS = get_label_words("card", "tax_id", "identity_document")
+_WHOLE_KINDS = ("identifier", "phone", "account")
 _GROUPED_NUMBER = re.compile(r"\d{3,4}(?:[- ]\d{3,4}){2,}")
 
 
-def _list_redactions(question: Question) -> Sequence[Redaction]:
+def _list_redactions(question: Question, scan: Scan | None) -> Sequence[Redaction]:
     """Return the redactions to apply, and mark the sentences that are withheld only on suspicion.
 
     Such a sentence gives no pattern terms, but its subjects are sent. It is not withheld if it is
     the request, or a list of search terms, and does not speak for the asker's institution.
     """
-    redactions = find_redactions(question.text)
+    redactions = find_redactions(question.text, scan=scan)
     if not any(each.is_withheld for each in redactions):
         return redactions
     certain = {each[:2] for each in find_redactions(question.text, max_prior=-CERTAIN_LOG_ODDS)}
@@ -56,60 +56,44 @@ def _list_topic_words(question: Question, tokens: list[Token]) -> list[Token]:
 
     A request that names nobody discloses nobody's case, so its other words can be searched.
     """
-    content = [token for token in tokens if token.word.is_content]
-    is_request = bool(tokens) and tokens[0].is_request
-    if not is_request or len(content) > MAX_PATTERN_TERMS or any(map(_may_identify, content)):
+    content = [token for token in tokens if token.word.word_class != "grammar"]
+    has_party = any(t.text.istitle() or t.word.word_class in ("name", "number") for t in tokens[1:])
+    if has_party or not 0 < len(content) <= MAX_PATTERN_TERMS or not tokens[0].is_request:
         return []
-    text, start, end = question.text, tokens[0].start, tokens[-1].end
+    text, start, end = question.text, tokens[0].start, tokens[-1].end + 1
     words = [
-        token
-        for token in tokens
-        if token.word.word_class != "grammar"
-        and not find_redactions(text[start : token.start] + text[token.end + 1 : end + 1])
+        t for t in content if not find_redactions(text[start : t.start] + text[t.end + 1 : end])
     ]
-    return words if len(set(content).difference(words)) >= MIN_DESCRIPTION_WORDS else []
-
-
-def _may_identify(token: Token) -> bool:
-    word = token.word
-    is_marked = word.is_capitalized and token.index > 0 and not token.text[:3].isupper()
-    return is_marked or word.word_class in ("name", "number")
+    remaining = [token for token in content if token.word.is_content and token not in words]
+    return words if len(remaining) >= MIN_DESCRIPTION_WORDS else []
 
 
 def _is_statement(question: Question, tokens: list[Token]) -> bool:
     """Return whether a sentence reads as a case note, and not as a request or search terms."""
-    if any(token.word.key in ("we", "our", "us") for token in tokens):
-        return True
-    if tokens[-1].is_request or len(question.sentences) > 1:
-        return not tokens[-1].is_request
-    is_sentence = question.text.endswith(".") or bool(question.keys & WORDS["auxiliary"])
-    technical_count = sum(0 < each.word.frequencies.word < _TECHNICAL_FREQUENCY for each in tokens)
-    return is_sentence and not (question.is_general and technical_count > 1)
+    is_sentence = question.text.endswith(".") or question.keys & WORDS["auxiliary"]
+    is_note = bool(is_sentence or question.sentences[1:]) and not tokens[-1].is_request
+    return is_note or any(token.key in ("we", "our", "us") for token in tokens)
 
 
-def mark_redactions(question: Question, notices: Notices, values: list[Span]) -> list[Span]:
-    """Mark the restricted and secret tokens, and return the searchable masked values.
-
-    `values` are the ordered spans that the scanner proposed.
-    """
+def mark_redactions(
+    question: Question, notices: Notices, values: list[Span], scan: Scan | None = None
+) -> list[Span]:
+    """Mark the restricted and secret tokens, and return the searchable masked values."""
     spans = []
-    for start, end, rule, is_withheld in _list_redactions(question):
+    for start, end, rule, is_withheld in _list_redactions(question, scan):
         if not is_withheld and (masked := _list_masked_values(question, values, start, end, rule)):
             spans += masked
             continue
         for token in question.get_tokens(start, end):
             token.is_restricted |= is_withheld
             token.is_secret |= not is_withheld
+            token.is_consumed |= token.is_secret
         mask_reason = Reason.PARTIAL_VALUE if rule in MASKED_KINDS else Reason.SECRET
         notices.add_notice(start, end, Reason.RESTRICTED if is_withheld else mask_reason)
     for span in values:
-        if span.kind == "last_four" and _TAX_LABELS.intersection(
-            question.list_keys_before(span, 4)
-        ):
-            question.get_span_tokens(span)[-1].is_secret = True
+        if span.kind == "last_four" and _TAX_LABELS.intersection(span.list_keys_before(4)):
+            span.tokens[-1].is_secret = True
             notices.add_notice(span.start, span.end, Reason.PARTIAL_VALUE)
-    for span in spans:
-        span.tokens = question.get_span_tokens(span)
     return spans
 
 
@@ -121,23 +105,17 @@ def _list_masked_values(
     A mask that covers only part of a value, such as nine digits of a telephone number, makes all of
     it a masked value. A secret's mask does so only for one group of a long number.
     """
-    index = bisect(values, end - 1, key=lambda span: span.start)
-    wholes = [
-        span
-        for span in values[max(0, index - 8) : index]
-        if span.end > start
-        and span.kind in ("identifier", "phone", "account")
-        and span.confidence == Confidence.CERTAIN
-    ]
+    wholes = [span for span in values if span.start < end and start < span.end]
+    wholes = [s for s in wholes if s.kind in _WHOLE_KINDS and s.confidence == Confidence.CERTAIN]
     for outer in wholes:
-        is_longer = outer.start <= start and end <= outer.end and len(outer.values[0]) > end - start
-        if is_longer and (rule in MASKED_KINDS or _GROUPED_NUMBER.fullmatch(outer.values[0])):
+        is_longer = outer.start <= start and end <= outer.end and len(outer.value) > end - start
+        if is_longer and (rule in MASKED_KINDS or _GROUPED_NUMBER.fullmatch(outer.value)):
             return [replace(outer, is_masked=True)]
     if rule not in MASKED_KINDS or end - start < MIN_MASKED_LENGTH:
         return []
-    span = Span(start, end, "identifier", (question.text[start:end],), is_masked=True)
+    span = replace(question.create_span(start, end, "identifier"), is_masked=True)
     # Without a label it can equally be an account number.
-    if _MASKED_LABELS.intersection(question.list_keys_before(span, 4)):
+    if _MASKED_LABELS.intersection(span.list_keys_before(4)):
         span.kind = cast(SpanKind, rule)
     elif len(wholes) > 1:  # "4839-2017, 5501-2881" is likelier to be two accounts than one card.
         return [replace(each, is_masked=True) for each in wholes]
@@ -156,7 +134,7 @@ def remove_private_text(query: Query, notices: Sequence[NotSearched]) -> Query:
     if not (texts := {text for text in texts if any(map(str.isalnum, text))}):
         return query
     alternatives = "|".join(map(re.escape, sorted(texts, key=len, reverse=True)))
-    expression = re.compile(rf"(?<!\d(?=\d))(?:{alternatives})(?!(?<=\d)\d)", re.IGNORECASE)
+    expression = re.compile(rf"(?i)(?<!\d(?=\d))(?:{alternatives})(?!(?<=\d)\d)")
     remaining = []
     for notice in query.not_searched:
         text = expression.sub(REMOVAL_MARK, notice.text)
