@@ -92,3 +92,17 @@ def test_typed_and_explicit_bounds_intersect():
 def test_new_year_is_the_first_of_january(text):
     query = parse_text(f"614-555-0142 {text}")
     assert (str(query.since), query.pattern, query.not_searched) == ("2026-01-01", "", [])
+
+
+@pytest.mark.parametrize(
+    "sentence",
+    [
+        "March 2021.",
+        "Why was I charged in 2021?",
+        "They never had any record of it before 2020.",
+        "Can you refund my fees since January?",
+    ],
+)
+def test_date_in_a_customers_own_words_is_no_filter(sentence):
+    query = parse_text(NARRATIVE + sentence)
+    assert (query.since, query.until) == (None, None)

@@ -184,7 +184,6 @@ def test_one_part_of_an_explicit_conjunction_is_a_possible_match(question):
     ("question", "expected_text", "expected_is_partial"),
     [
         ("account starts 773041 and ends 65", "ends 65", True),
-        ("bail scam using 312-555-0177, need both", "need both", False),
         ("614-555-0142 since the merger", "since the merger", False),
     ],
 )
@@ -192,3 +191,11 @@ def test_unapplied_condition_is_reported(question, expected_text, expected_is_pa
     query = parse_text(question)
     assert [notice.text for notice in query.not_searched] == [expected_text]
     assert [subject.is_partial for subject in query.subjects] == [expected_is_partial]
+
+
+@pytest.mark.parametrize(
+    "question", ["bail scam using 312-555-0177, need both", "312-555-0177 + bail scam"]
+)
+def test_subject_without_a_required_description_is_a_possible_match(question):
+    subjects = [(subject.label, subject.is_partial) for subject in parse_text(question).subjects]
+    assert subjects == [("312-555-0177 and bail scam", False), ("312-555-0177", True)]

@@ -74,7 +74,7 @@ def find_dates(question: Question, values: list[Value], today: date | None) -> I
     """Yield the dates. The values of a "period" are its bounds; without `today` there is none."""
     text, days = question.text, {}
     for value in values:
-        if readings := _read_birth_date(value):
+        if readings := _read_birth_date(text, value):
             yield question.create_span(value.start, value.end, "birth_date", *readings)
         if readings or value.kind == "date":
             mark = ";" if readings else "\0"
@@ -89,9 +89,10 @@ def find_dates(question: Question, values: list[Value], today: date | None) -> I
             yield span
 
 
-def _read_birth_date(value: Value) -> Sequence[str]:
+def _read_birth_date(text: str, value: Value) -> Sequence[str]:
     """Read a labelled birth date or year, or a whole date that is too old for a record."""
-    is_year = "birth_date" in value.labels and re.fullmatch(r"(?:19\d|200)\d", value.readings[0])
+    is_labelled = "birth_date" in value.labels or text.endswith((" b. ", "(b. "), 0, value.start)
+    is_year = is_labelled and re.fullmatch(r"(?:19\d|200)\d", value.readings[0])
     if value.kind == "birth_date" or (is_year and value.kind == "identifier"):
         return value.readings
     return [day for day in value.readings if value.kind == "date" and day < _FIRST_RECORD_YEAR]
@@ -129,7 +130,7 @@ def _is_filter(question: Question, span: Span, match: re.Match[str]) -> bool:
     """Return whether the date bounds the requested records, and does not date a described event."""
     first, relation = span.tokens[0], (match["relation"] or "").lower()
     before = span.list_keys_before(14)
-    others = [token.word for token in question.get_sentence(first) if token not in span.tokens]
+    others = [token.word for token in span.before + span.after]
     keys = {word.key for word in others}
     if _EVENT_WORDS.intersection(before[:1]) or relation in ("on", "dated"):
         return False

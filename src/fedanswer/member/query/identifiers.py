@@ -15,6 +15,7 @@ from fedanswer.member.text.labels import get_label_words
 from fedanswer.member.text.lookups import has_masked_shape
 from fedanswer.member.text.values import Value
 
+_PART_KINDS = get_args(PartKind)
 _IPV4 = r"(?:\d{1,3}\.){3}\d{1,3}"
 _NETWORK = re.compile(
     rf"(?i)(?<![\w.:])(?:(between )?(?P<first>{_IPV4})(?(1) and |(?: ?- ?| to | through ))"
@@ -43,7 +44,7 @@ _QUANTITY = re.compile(
 def find_identifiers(question: Question, values: list[Value]) -> Iterator[Span]:
     """Yield the spans of `values` other than dates, and the partial forms that contain them."""
     text, folded = question.text, question.text.lower()
-    for match in _NETWORK.finditer(text) if re.search(r"\.\d+\.|::", text) else ():
+    for match in _NETWORK.finditer(text) if re.search(r"\.\d+\.", text) or "::" in text else ():
         with suppress(ValueError):
             yield question.create_span(*match.span(), "ip_range", *_list_networks(match))
     for match in _SORT_CODE.finditer(text) if "sort" in question.keys else ():
@@ -89,7 +90,7 @@ def _list_networks(match: re.Match[str]) -> list[str]:
 
 
 def _convert_value(question: Question, value: Value) -> Span | None:
-    kind = value.kind if value.kind in get_args(PartKind) else "identifier"
+    kind = value.kind if value.kind in _PART_KINDS else "identifier"
     span = question.create_span(*_find_bounds(question, value), cast(PartKind, kind))
     is_number = value.kind in ("identifier", "phone", "address") or "XX" in span.value
     if "date" in value.kind or not span.tokens:
@@ -117,7 +118,7 @@ def _find_bounds(question: Question, value: Value) -> tuple[int, int]:
     text, start, end = question.text, value.start, value.end
     if value.kind == "phone" and start and text.startswith("+ ", start):  # "Ann Lee + 555-0188"
         return start + 2, end
-    if value.kind not in ("identifier", "account"):
+    if value.kind != "identifier" and not (value.kind == "account" and " " in text[start:end]):
         return start, end
     span = question.create_span(start, end, "identifier")
     groups = [token for token in span.tokens if token.word.word_class != "request"]

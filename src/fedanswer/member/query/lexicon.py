@@ -15,13 +15,14 @@ from pathlib import Path
 from typing import Literal
 
 import msgspec
+from msgspec.structs import replace
 from xxhash import xxh3_64_hexdigest, xxh3_64_intdigest
 
 from fedanswer.common.protocol.query import MAX_TERM_LENGTH
 from fedanswer.member.cache import map_cached_file
 from fedanswer.member.names.frequencies import Frequencies, get_frequencies
 from fedanswer.member.names.keys import get_spelling_key
-from fedanswer.member.query.vocabulary import WORDS, Tag, get_noun, get_tags
+from fedanswer.member.query.vocabulary import TAGS, WORDS, Tag, get_noun
 from fedanswer.member.text.lexicon import ABBREVIATIONS, COMPOUNDS
 from fedanswer.member.text.words import split_words, stem_word
 
@@ -217,11 +218,13 @@ def _list_terms(words: list[str]) -> tuple[str, ...]:
 @lru_cache(maxsize=1 << 16)
 def get_word(text: str) -> Word:
     """Classify one token."""
+    if len(text) > 4 and text.isascii() and text.isdigit():  # These seldom repeat.
+        return replace(get_word("9999"), key=text, stem=text, terms=(text[:MAX_TERM_LENGTH],))
     key, words = get_spelling_key(text) or text, split_words(text)
     if "'" in text and words and words[0] in WORDS["grammar"]:
         key = words[0]
     flags, frequencies = _get_flags(key), get_frequencies(key[:31])
-    tags, is_english = get_tags(key), _is_english(text, key, flags, frequencies)
+    tags, is_english = TAGS.get(key, frozenset()), _is_english(text, key, flags, frequencies)
     word_class = _classify_form(text, key, tags)
     word_class = word_class or _classify_frequencies(frequencies, flags, is_english)
     may_be_name = word_class == "name" or key in ("will", "may")

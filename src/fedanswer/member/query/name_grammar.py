@@ -58,7 +58,10 @@ _RULES = (
     r"((?:[hk]{1,2}|p{1,2}|(?:i\.?){1,2})?[gnr](?:(?:i\.?|[hk])?[gnr]|p{1,2}[gnrkws]){0,4}"
     r"(?:(?<![gnr]{2})[sk]|(?<=[x/]g)f$|(?<![gnr]g)(?<=g)[hzp])?j?|[hs]s$|h[hsk]|kk)",
 )
-_GRAMMAR = re.compile(f"(?![acemoxyqtv/,.()])(?:{'|'.join(_RULES)})")
+# The lookahead only skips the words that no rule can start at.
+_GRAMMAR = re.compile(
+    f"(?=[A-Zgnrhkpiud]|[szwb&][b-w&z]{{0,7}}[,.]?[Lgnrkblhis])(?:{'|'.join(_RULES)})"
+)
 
 
 def _get_closed_symbol(text: str, word: Word) -> str | None:

@@ -25,7 +25,6 @@ class Reason(StrEnum):
     EVENT_DATE = 'The date of an event is no filter. For one, put "since" in the request.'
     UNREAD_DATE = "It was not read as a date, so it is no filter. Write a day, month or year."
     SHORT_SUFFIX = "So short an ending is not searched, so holders are only possible matches."
-    RANKING_ONLY = "Words beside a subject only rank its records, which need not hold them."
     DISJOINT_DATES = "The dates do not form one range, so they are no filter."
     LONE_QUALIFIER = "A birth date or routing number is searched only with its name or account."
     LONE_EXCLUSION = "An exclusion applies only to a name or identifier."

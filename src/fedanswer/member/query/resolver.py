@@ -4,7 +4,6 @@ Every span ends in one of three states: part of a subject or of the date bounds,
 pattern, or an entry of `not_searched`.
 """
 
-import re
 from datetime import date
 
 from fedanswer.common.protocol.query import QUALIFIER_KINDS, Query
@@ -20,8 +19,6 @@ from fedanswer.member.query.withholding import mark_redactions
 # A sentence this short that holds the asker's contact details describes nothing else.
 MAX_CONTACT_SENTENCE_WORDS = 3
 MAX_DATE_WORDS = 3
-
-_BOTH_REQUIRED = re.compile(r"(?i)\b(?:need|want|requires?|must (?:have|match)) both\W*$")
 
 
 class Resolver:
@@ -113,9 +110,6 @@ class Resolver:
     def _report_omissions(self, spans: list[Span], selected: list[Span], terms: list[str]) -> None:
         """Give notice of the spans and conditions that neither `selected` nor `terms` express."""
         question = self._question
-        if len(selected) == 1 and "both" in question.keys:
-            for requirement in _BOTH_REQUIRED.finditer(question.text):
-                self._notices.add_notice(*requirement.span(), Reason.RANKING_ONLY)
         for span in set(spans).difference(selected):
             tokens = [token for token in span.tokens if not token.is_consumed]
             # A party that is not searched as one is reported, even if the pattern has its words.

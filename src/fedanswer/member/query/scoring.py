@@ -58,8 +58,8 @@ def _grade_features(span: Span, features: set[str]) -> Confidence:
 def _decide_role(question: Question, earlier: list[Span], span: Span) -> None:
     """Make `span` a party or not. It needs a party's cue, and no score outweighs "our customer"."""
     span.add_cues(_find_implicit_cue(question, earlier, span))
-    is_own = span.cue.role >= Role.CUSTOMER and span.cue.weight >= 5
-    is_party = not is_own and any(cue.role is Role.PARTY for cue in span.cues)
+    has_other_role = span.cue.role is not Role.PARTY and span.cue.weight > STATED_WEIGHT
+    is_party = not has_other_role and any(cue.role is Role.PARTY for cue in span.cues)
     if (
         is_party
         and compute_log_odds("party", span, _list_role_features(earlier, span)) > _MIN_LOG_ODDS

@@ -37,6 +37,9 @@ _SAME_RECORD = re.compile(
     r"(?i)\btogether\b|\b(?:same|one|single) (?:record|case|note|file|document|report|account)\b"
     r"|\b(?:links?|connections?) between\b|\bboth\W*$"
 )
+_CONDITION = re.compile(
+    r" \+ |[a-z\d] AND [a-z]|(?i:\b(?:both|only (?:if|where|when)|in connection with)\b)"
+)
 _FRAGMENT_CUE = re.compile(r"(?i)\b(?:(?:start|begin|end)(?:s|n?ing)(?: with| in)?|bin) \Z")
 _SHORT_SUFFIX = re.compile(r"(?i),? (?:and )?(end(?:s|ing)(?: with| in)? \w{0,2}\d)\b")
 
@@ -133,7 +136,7 @@ def _list_free_phrases(question: Question) -> list[Span]:
     """Return the short runs of content words that no subject covers, like "dentist"."""
     runs: list[list[Token]] = [[]]
     for token in question.tokens:
-        is_free = token.word.is_content and not token.is_consumed
+        is_free = token.word.is_content and not (token.is_consumed or token.key in _RELATING_WORDS)
         if runs[-1] and not (is_free and token.gap == " "):
             runs.append([])
         if is_free:
@@ -235,6 +238,11 @@ def _list_readings(question: Question, groups: list[list[Span]]) -> list[tuple[l
     link = min(
         (_find_link(question, *p) for p in pairwise(groups) if is_short), default=_Link.LISTED
     )
+    if len(groups) == 1 and not question.is_narrative and _CONDITION.search(question.text):
+        # The record may say it in other words, so the subject alone is a possible match.
+        phrases = [each for each in _list_free_phrases(question) if not each.keys & spans[0].keys]
+        if 0 < len(phrases) < MAX_RELATED_SUBJECTS:
+            return [(spans + phrases, False), (spans, True)]
     readings = []
     for head, *rest in groups:
         is_partial = head.confidence < Confidence.LIKELY

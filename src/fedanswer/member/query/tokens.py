@@ -32,10 +32,12 @@ _SIGN_OFF = re.compile(
     r"|\?\s--? ?|\n--|\n(?=[A-Z][\w .'-]{2,30}(?:, [A-Z]{3,4})?(?:\n|, | \| | - )(?:\w+ ){0,2}"
     r"(?:Fraud|BSA|AML|Compliance|Financial Crimes|Investigat\w+|Analyst|Loss Prevention)\b)"
 )
+_INNER_WORD = re.compile(r"(?i)\b(?:i|we|they|he|she|to|\w+ly|even|still|longer) \Z")
 # The start of a clause that asks for a search.
 _REQUEST = re.compile(
     r"\b(?:(?=[hdiac])(?<!there |never )(?<!\bi )(?<!not |n't )"
-    r"(?:ha[sd]|have|d(?:o|oes|id)|is|are|can|could) (?:any\w*|others?|members|(?P<you>you))\b"
+    r"(?P<verb>ha[sd]|have|d(?:o|oes|id)|is|are|can|could) "
+    r"(?:any\w*|others?|members|(?P<you>you))\b"
     r"|any(?:one|body) (?:else|seen?|seeing|ha[dsv]e?|got|know)\b|(?:which|what) (?:other )?"
     r"(?:members?|banks?|institutions?)\b|who (?:else|has seen)\b|any (?:hits|matches|records|info)"
     r"|(?:please|pls) (?:check|search|screen|run|look)"
@@ -131,7 +133,10 @@ class Question:
     def _split_tokens(self, start: int, end: int) -> list[Token]:
         text, index = self.text[start:end], len(self.sentences)
         request_start = start if "?" in text[-3:] else end
-        if request := _REQUEST.search(text.lower()):
+        request = _REQUEST.search(text.lower())
+        # "They do not have any right" asks nothing, unlike "So, have any of you seen it".
+        is_statement = request and request["verb"] and request_start == end
+        if request and not (is_statement and _INNER_WORD.search(text, 0, request.start())):
             request_start = start + request.start()
             if not request["you"]:
                 self.addressed_indexes.add(index)

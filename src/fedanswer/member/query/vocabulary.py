@@ -89,5 +89,7 @@ def get_cue(position: str, key: str) -> Cue:
     return CUES.get((position, key), NO_CUE)
 
 
-def get_tags(key: str) -> frozenset[Tag]:
-    return frozenset([tag for tag, words in WORDS.items() if key in words])
+TAGS: dict[str, frozenset[Tag]] = {
+    word: frozenset([tag for tag, words in WORDS.items() if word in words])
+    for word in set().union(*WORDS.values())
+}

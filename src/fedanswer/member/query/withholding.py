@@ -1,6 +1,7 @@
 """Applies the disclosure rules to a question, and removes what they find from a request."""
 
 import re
+from bisect import bisect
 from collections.abc import Sequence
 from dataclasses import replace
 from typing import cast
@@ -79,7 +80,7 @@ def mark_redactions(
     question: Question, notices: Notices, values: list[Span], scan: Scan | None = None
 ) -> list[Span]:
     """Mark the restricted and secret tokens, and return the searchable masked values."""
-    spans = []
+    spans, values = [], sorted(values, key=lambda span: span.start)
     for start, end, rule, is_withheld in _list_redactions(question, scan):
         if not is_withheld and (masked := _list_masked_values(question, values, start, end, rule)):
             spans += masked
@@ -105,7 +106,8 @@ def _list_masked_values(
     A mask that covers only part of a value, such as nine digits of a telephone number, makes all of
     it a masked value. A secret's mask does so only for one group of a long number.
     """
-    wholes = [span for span in values if span.start < end and start < span.end]
+    index = bisect(values, end - 1, key=lambda span: span.start)
+    wholes = [span for span in values[max(0, index - 8) : index] if start < span.end]
     wholes = [s for s in wholes if s.kind in _WHOLE_KINDS and s.confidence == Confidence.CERTAIN]
     for outer in wholes:
         is_longer = outer.start <= start and end <= outer.end and len(outer.value) > end - start
@@ -133,13 +135,17 @@ def remove_private_text(query: Query, notices: Sequence[NotSearched]) -> Query:
     texts -= {part.value for subject in query.subjects for part in subject.list_parts()}
     if not (texts := {text for text in texts if any(map(str.isalnum, text))}):
         return query
-    alternatives = "|".join(map(re.escape, sorted(texts, key=len, reverse=True)))
-    expression = re.compile(rf"(?i)(?<!\d(?=\d))(?:{alternatives})(?!(?<=\d)\d)")
+
+    def redact_text(text: str) -> str:
+        for private_text in sorted(texts, key=len, reverse=True):
+            text = text.replace(private_text, REMOVAL_MARK)
+        return text
+
     remaining = []
     for notice in query.not_searched:
-        text = expression.sub(REMOVAL_MARK, notice.text)
+        text = redact_text(notice.text)
         redacted = notice if text == notice.text else NotSearched(text, notice.reason)
         if redacted not in remaining and notice.reason != Reason.IN_RESTRICTED:
             remaining.append(redacted)
-    question = expression.sub(REMOVAL_MARK, normalize_text(query.question))
+    question = redact_text(normalize_text(query.question))
     return msgspec.structs.replace(query, question=question, not_searched=remaining)
