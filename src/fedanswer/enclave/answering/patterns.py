@@ -11,7 +11,7 @@ from numpy.typing import NDArray
 from fedanswer.common.protocol.grades import Grade
 from fedanswer.common.protocol.query import Query
 from fedanswer.common.protocol.replies import PlanBatch, Records
-from fedanswer.enclave.answering.cues import POSSIBLE_MARGIN, compute_cue_margins
+from fedanswer.enclave.answering.cues import Evidence, weigh_cues
 from fedanswer.enclave.answering.features import RELATED_SIMILARITY, PassageGroup
 from fedanswer.enclave.answering.model import Model, load_model, stack_inputs
 from fedanswer.enclave.answering.statistics import Floats
@@ -26,6 +26,9 @@ SIMILARITY_BONUS, COVERAGE_BONUS = 0.1, 0.15
 # Beyond so many members, a possible match needs odds that grow with the root of their number.
 SMALL_CONSORTIUM_SIZE = 6
 TYPOLOGY_LOG_ODDS = 2.0  # It needs this much more if the pattern has cues that the passage lacks.
+CUE_LOG_ODDS = 0.7  # What any cue adds to the log-odds of a match.
+# Most words of so short a description, with no cue of its typology, may be ordinary business.
+MAX_SHORT_PATTERN_TERMS = 7
 GROUP_WIDTH_STEP = 8
 MIN_DISTINCTIVE_LOG_WEIGHT = 0  # That of a typical word, which one passage in 400 holds.
 # In a label such as "direct debit fraud", the other words alone may describe routine business.
@@ -64,12 +67,11 @@ def grade_patterns(
             head_terms[index] = 1 << plan.terms.index(head)
     for group, term_bits in group_passages(queries, batch, replies, is_contributed):
         indexes = group.query_indexes
-        cue_margins = np.full(group.is_released.shape, -np.inf, np.float32)
+        evidence = np.zeros(group.is_released.shape, np.uint8)
         if rows := [row for row, index in enumerate(indexes) if batch.plans[index].cues]:
-            cued_indexes = [indexes[row] for row in rows]
-            cue_margins[rows] = compute_cue_margins(batch, replies, cued_indexes, is_contributed)
+            evidence[rows] = weigh_cues(batch, replies, [indexes[r] for r in rows], is_contributed)
         arrays = _grade_group(
-            group, term_bits, negated_terms[indexes], head_terms[indexes], cue_margins, model
+            group, term_bits, negated_terms[indexes], head_terms[indexes], evidence, model
         )
         for name, values in arrays._asdict().items():
             cells = values.reshape(-1, silo_count, top_k).swapaxes(0, 1)
@@ -101,10 +103,10 @@ def _grade_group(
     term_bits: Bitmaps,
     negated_terms: Bitmaps,
     head_terms: Bitmaps,
-    cue_margins: Floats,
+    evidence: NDArray[np.uint8],
     model: Model,
 ) -> PatternGrades:
-    """Return arrays of [query, passage]. A pattern without cues has infinite `cue_margins`."""
+    """Return arrays of [query, passage]."""
     features = group.compute_features()
     match_odds, possible_odds = model.compute_log_odds(stack_inputs(features)).swapaxes(0, 1)
     is_term, is_equal = term_bits[..., None] > 0, group.term_frequencies > 0
@@ -115,15 +117,22 @@ def _grade_group(
     is_complete = (is_equal | ~is_term).all(axis=1)
     is_phrase = is_complete & (features.phrase_weight >= group.max_phrase_weights - 1e-4)
     has_enough_terms = (is_held.sum(axis=1, dtype=np.uint8) > 1) | is_complete
-    is_match = ((match_odds >= 0) & has_enough_terms) | (is_phrase & is_distinctive)
-    has_cues = cue_margins >= POSSIBLE_MARGIN
-    min_odds = TYPOLOGY_LOG_ODDS * np.isfinite(cue_margins)
-    min_odds += math.log(max(group.silo_count / SMALL_CONSORTIUM_SIZE, 1)) / 2
-    is_listed = is_match | (possible_odds >= min_odds) | is_phrase | (is_complete & is_distinctive)
+    has_typology, has_any_cue, is_cue_possible, is_cue_match = (
+        evidence >= level.value for level in list(Evidence)[1:]
+    )
+    is_match = (match_odds >= -CUE_LOG_ODDS * has_any_cue) & has_enough_terms
+    is_match |= is_phrase & is_distinctive
+    possible_odds -= math.log(max(group.silo_count / SMALL_CONSORTIUM_SIZE, 1)) / 2
+    is_listed = np.where(
+        has_typology, (possible_odds >= TYPOLOGY_LOG_ODDS) & has_enough_terms, possible_odds >= 0
+    )
+    is_listed |= is_match | is_phrase | (is_complete & is_distinctive)
     is_listed &= features.coverage > 0
-    grades = (is_listed | has_cues) * _POSSIBLE
-    is_match &= has_cues | (missing_terms & head_terms[:, None] == 0)
-    queries, passages = cells = (is_match & is_listed | (cue_margins >= 0)).nonzero()
+    grades = (is_listed | is_cue_possible) * _POSSIBLE
+    is_match &= is_cue_possible | (missing_terms & head_terms[:, None] == 0)
+    is_short = has_typology & (is_term.sum(axis=1) <= MAX_SHORT_PATTERN_TERMS)
+    is_match &= ~is_short | has_any_cue | (missing_terms == 0)
+    queries, passages = cells = (is_match & is_listed | is_cue_match).nonzero()
     is_contradicted = _find_contradictions(
         group.weights[queries] * is_held[queries, :, passages],
         term_bits[queries],

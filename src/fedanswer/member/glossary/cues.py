@@ -6,7 +6,7 @@ from msgspec import UNSET
 from msgspec.structs import replace
 
 from fedanswer.common.protocol.query import MAX_PATTERN_TERMS, Query
-from fedanswer.member.glossary.typologies import find_typologies
+from fedanswer.member.glossary.typologies import GENERIC_STEMS, find_typologies
 from fedanswer.member.text.words import stem_word
 
 
@@ -15,9 +15,17 @@ def add_cues(query: Query) -> Query:
     words = query.pattern.split()
     affirmed_words = [word for word in words if word not in query.negated_terms]
     typologies = [] if query.is_ranking_only else find_typologies(affirmed_words)
+    specific_words = [word for word in words if stem_word(word) not in GENERIC_STEMS]
+    if (
+        typologies
+        and not query.negated_terms
+        and typologies[0].names[0] == set(map(stem_word, specific_words))
+    ):
+        words = specific_words  # A record of "SIM swap fraud" need not say "fraud".
     stems = set(map(stem_word, words))
     cues: dict[str, str] = {}
     for cue in chain.from_iterable(zip_longest(*(typology.cues for typology in typologies))):
         if cue and (stem := stem_word(cue)) not in stems:
             cues.setdefault(stem, cue)
-    return replace(query, cues=list(islice(cues.values(), MAX_PATTERN_TERMS - len(words))) or UNSET)
+    selected_cues = list(islice(cues.values(), MAX_PATTERN_TERMS - len(words)))
+    return replace(query, pattern=" ".join(words), cues=selected_cues or UNSET)

@@ -10,6 +10,7 @@ from typing import NamedTuple
 from fedanswer.member.names.frequencies import get_frequencies
 from fedanswer.member.text.words import stem_word
 
+MIN_DESCRIPTION_WORDS = 3
 MAX_DESCRIPTION_WORDS = 16  # A longer pattern is a narrative, and leaves too little room for cues.
 MAX_TYPOLOGIES = 3
 MIN_DESCRIPTION_WEIGHT = 12  # Of the cues among a pattern's words: about three ordinary words.
@@ -82,7 +83,7 @@ def find_typologies(words: Sequence[str]) -> list[Typology]:
         names = [name for name in typology.names if name <= stems and name & shared]
         if names:
             return sum_weights(shared) + MIN_DESCRIPTION_WEIGHT + max(map(len, names))
-        return sum_weights(shared) if len(shared) > 1 and not selected else 0
+        return sum_weights(shared) if len(shared) >= MIN_DESCRIPTION_WORDS and not selected else 0
 
     selected: list[Typology] = []
     while candidates and unexplained and len(selected) < MAX_TYPOLOGIES:
