@@ -26,6 +26,7 @@ In each area, entries about replaced designs come last.
 | | [search-cost](search-cost.md) | The term limit, and why a search costs more than in 0.1.0 |
 | | [hybrid-retrieval](hybrid-retrieval.md) | What embeddings gain and cost (replaced) |
 | Answers | [pattern-decision](pattern-decision.md) | One fitted model for patterns, word vectors, and names of typologies |
+| | [cue-weight](cue-weight.md) | The asker adds a typology's cues, and the enclave sums their IDF |
 | | [complete-answers](complete-answers.md) | Silent silos, second answers and the release tick |
 | | [rescoring](rescoring.md) | One score scale for all silos, and the size of a record |
 | | [match-decision](match-decision.md) | Deciding which members match a pattern (replaced) |

@@ -28,7 +28,7 @@ SMALL_CONSORTIUM_SIZE = 6
 TYPOLOGY_LOG_ODDS = 2.0  # It needs this much more if the pattern has cues that the passage lacks.
 CUE_LOG_ODDS = 0.7  # What any cue adds to the log-odds of a match.
 # Most words of so short a description, with no cue of its typology, may be ordinary business.
-MAX_SHORT_PATTERN_TERMS = 7
+MAX_SHORT_PATTERN_TERMS = 6
 GROUP_WIDTH_STEP = 8
 MIN_DISTINCTIVE_LOG_WEIGHT = 0  # That of a typical word, which one passage in 400 holds.
 # In a label such as "direct debit fraud", the other words alone may describe routine business.
