@@ -68,7 +68,7 @@ Close descriptions of planted schemes are matched by their own words, exactly li
 | A possible cue weight | 43/64 | 40/99 |
 | One cue, or three quarters of the words | 43/57 | 73/98 |
 | A possible weight, with the own words in full | 43/57 | 76/99 |
-| **One cue or every word, for up to six words; any cue adds 0.7 to the log-odds** | 43/55 | 81/98 |
+| **One cue or every word, for up to six words; any cue adds 0.7 to the log-odds** | 43/54 | 82/98 |
 
 The last rule keeps a real winner's tax question from matching `lottery winners asked to pay taxes and fees`. The fourth did not, because
 a small consortium overrates words such as `tax`. Words of clearance, such as `verified`, marked only 11 to 42% of held-out hard negatives
