@@ -41,6 +41,7 @@ MAX_IN_PROCESS_IMPORT_BYTES = 2 * 2**20
 MAX_DEFAULT_PROCESS_COUNT = 12  # One client cannot parse documents faster than they analyze.
 TOKEN_BYTES = 16
 MAX_LONG_REQUESTS = THREAD_COUNT * 3 // 4  # The other threads stay free for retractions.
+LISTEN_BACKLOG = 4096  # socket.SOMAXCONN is 128 if Python was built against an old glibc.
 IMPORT_IDLE_TIMEOUT_S = 3600.0  # A client may wait for a slow source between batches.
 
 
@@ -53,7 +54,7 @@ def serve_admin(silo: Silo) -> AbstractAsyncContextManager[None]:
     with shorten_socket_path(temporary_path) as address:
         listener.bind(address)
     temporary_path.chmod(PRIVATE_MODE)
-    listener.listen(socket.SOMAXCONN)
+    listener.listen(LISTEN_BACKLOG)
     temporary_path.replace(path)
     long_requests = threading.Semaphore(MAX_LONG_REQUESTS)
     return serve_connections(
