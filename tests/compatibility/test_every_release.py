@@ -87,12 +87,20 @@ def test_references_resolve_after_retraction(cluster):
         assert sorted(document_ids) == ["CASE-0", "RETRACTED-EARLY", "RETRACTED-LATE"]
 
 
+def assert_rows_keep_their_fields(lines, expected_lines):
+    """An export may have more columns than the release's. Its only findings were its citations."""
+    for line, expected_line in zip(lines, expected_lines, strict=True):
+        row = json.loads(line)
+        assert row.items() >= json.loads(expected_line).items()
+        assert set(row["findings"]) == set(row["references"])
+
+
 def test_release_logs_keep_saved_records_before_new_ones(cluster, expected):
     cluster.run_request("ask", IDENTIFIER_QUESTION, "--wait-for-all", "--purpose", "After upgrade")
     for member in MEMBERS:
         expected_lines = expected["release_logs"][member].splitlines()
         lines = cluster.export_release_log(member).splitlines()
-        assert lines[: len(expected_lines)] == expected_lines
+        assert_rows_keep_their_fields(lines[: len(expected_lines)], expected_lines)
         assert json.loads(lines[-1])["purpose"] == "After upgrade"
 
 
@@ -170,7 +178,9 @@ def test_backup_restores_without_undoing_a_later_retraction(release, stopped_clu
     # Since 0.2.0 a log is verified against the ledger, which the backup has only in part.
     exit_code = int(release.version != "0.1.0")
     release_log = stopped_cluster.export_release_log(ALDER, expected_exit_code=exit_code)
-    assert release_log == expected["backup_release_log"]
+    assert_rows_keep_their_fields(
+        release_log.splitlines(), expected["backup_release_log"].splitlines()
+    )
     with run_upgraded_cluster(stopped_cluster) as cluster:
         assert cluster.find_cited_documents(IDENTIFIER_QUESTION) == expected["cited_documents"]
         document_count = cluster.get_silo_status(ALDER)["document_count"]
