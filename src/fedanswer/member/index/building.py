@@ -94,7 +94,7 @@ class SegmentBuilder:
 
     def remove_segment(self, name: str) -> None:
         """Remove a segment's files. Snapshots that have it open can still read it."""
-        for path in self.directory.glob(f"{name}.*"):
+        for path in [p for p in self.directory.iterdir() if p.name.startswith(f"{name}.")]:
             if path.is_dir():  # Release 0.1.0 could keep a tantivy index beside a segment.
                 shutil.rmtree(path)
             else:

@@ -1,6 +1,7 @@
 """Background merges, which keep segments few and remove deleted text from the disk."""
 
 import ctypes
+import math
 import threading
 import time
 from collections.abc import Iterable, Iterator, Sequence
@@ -138,12 +139,14 @@ class Merger:
     def _is_outdated(self, view: SegmentView) -> bool:
         return view.segment.fingerprint != self._store.builder.fingerprint
 
-    def _claim_sources(self, is_idle: bool) -> list[SegmentView]:
+    def _claim_sources(self, is_idle: bool, min_small_count: int = 0) -> list[SegmentView]:
         with self._claims_lock:
             # A merge copies terms, so a segment of an earlier analyzer is rebuilt by itself.
             outdated = list(filter(self._is_outdated, self._list_unclaimed_views()))
             views = list(filterfalse(self._is_outdated, self._list_unclaimed_views()))
-            indexes = choose_merge([measure_size(view) for view in views], is_idle)
+            indexes = choose_merge(sizes := list(map(measure_size, views)), is_idle)
+            if len(indexes) < min_small_count and sum(sizes[i] for i in indexes) <= _SMALL_SIZE:
+                indexes = []
             sources = [views[index] for index in sorted(indexes)] or outdated[:1]
             sources = sources or [view for view in views if _needs_compaction(view)][:1]
             self._claimed_names.update(view.segment.name for view in sources)
@@ -154,20 +157,22 @@ class Merger:
             self._claimed_names.difference_update(names)
 
     def _run_merges(self) -> None:
-        changed, is_idle = self._store.changed, False
+        changed, is_idle, released_at_s = self._store.changed, False, -math.inf
         while True:
             changed.clear()
             if self._stopped.is_set():
                 return
             with self._slots_lock:
                 self._slots.acquire()
-            if self._merge_in_slot(self._claim_sources(is_idle)):
+            # Merging after each single import costs more than searching a few small segments.
+            if self._merge_in_slot(self._claim_sources(is_idle, min_small_count=_MERGE_FACTOR)):
                 is_idle = False
             elif self._has_failed:
                 self._stopped.wait(_CHECK_INTERVAL_S)
             else:
-                if is_idle:
+                if is_idle and time.monotonic() - released_at_s >= _CHECK_INTERVAL_S:
                     _release_free_memory()
+                    released_at_s = time.monotonic()
                 is_idle = not changed.wait(_CHECK_INTERVAL_S if is_idle else IDLE_DELAY_S)
 
     def _merge_in_slot(self, sources: Sequence[SegmentView]) -> bool:

@@ -11,6 +11,7 @@ import threading
 import weakref
 from bisect import bisect_right
 from collections.abc import Callable, Iterator, Mapping
+from functools import cached_property
 from pathlib import Path
 from typing import BinaryIO, NoReturn
 
@@ -70,12 +71,13 @@ def write_segment(path: Path, columns: Mapping[str, Array], fingerprint: str) ->
     """Write a durable segment. It belongs to a collection only once the catalog names it."""
     footer = _Footer(fingerprint, {}, is_legacy=False)
     path.touch(PRIVATE_MODE, exist_ok=False)
+    offset = 0
     with path.open("wb") as file:
         for name, dtype in COLUMN_DTYPES.items():
             column = np.ascontiguousarray(columns[name], dtype).reshape(-1)
-            footer.columns[name] = file.tell(), len(column), compute_checksum(column.data)
+            footer.columns[name] = offset, len(column), compute_checksum(column.data)
             _write_paced(file, column.view(np.uint8).data)
-            file.write(bytes(-file.tell() % _ALIGNMENT))
+            offset += column.nbytes + file.write(bytes(-column.nbytes % _ALIGNMENT))
         encoded = msgspec.msgpack.encode(footer)
         file.write(encoded + _TRAILER.pack(len(encoded), compute_checksum(encoded), _MAGIC))
         file.flush()
@@ -121,6 +123,10 @@ class Segment:
         # When each document became searchable, in Unix seconds. The catalog stores them, because a
         # file is complete before its commit.
         self.arrival_times = np.zeros(self.document_count, np.uint32)
+
+    @cached_property
+    def column_addresses(self) -> list[int]:
+        return [column.ctypes.data for column in self.columns]
 
     def is_file_modified(self) -> bool:
         """Return whether a process has written to the file since it was verified."""

@@ -41,7 +41,7 @@ class SegmentView:
         documents = columns.passage_documents[: 0 if segment.fingerprint is None else None]
         self.passage_count = mark_live_passages(self.is_live, documents, self._live_passages)
         self.table_row = (
-            [column.ctypes.data for column in columns],
+            segment.column_addresses,
             0,
             segment.passage_count,
             len(self._live_passages),

@@ -100,17 +100,21 @@ async def _serve_silo(
 
 
 async def _serve_until_damaged(silo: Silo, stop: asyncio.Event) -> None:
-    async def wait_for_end() -> None:
-        while not (stop.is_set() or silo.collection.is_damaged):
-            with suppress(TimeoutError):
-                await asyncio.wait_for(stop.wait(), DAMAGE_POLL_INTERVAL_S)
+    async def wait_for_damage() -> None:
+        while not silo.collection.is_damaged:
+            await asyncio.sleep(DAMAGE_POLL_INTERVAL_S)
+        boot_ended.set()
+
+    async def wait_for_stop() -> None:
+        await stop.wait()
         boot_ended.set()
 
     boot_ended = asyncio.Event()
-    waiter = asyncio.create_task(wait_for_end())
+    waiters = [asyncio.create_task(wait_for_damage()), asyncio.create_task(wait_for_stop())]
     try:
         await silo.serve_until(boot_ended)
     finally:
-        waiter.cancel()
+        for waiter in waiters:
+            waiter.cancel()
     if boot_ended.is_set() and not stop.is_set():
         raise _DamagedCollectionError

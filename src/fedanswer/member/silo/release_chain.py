@@ -42,6 +42,11 @@ class ChainedLog(RecordLog):
         self._earlier_files = {p: create_empty_anchor(p.name) for p in list_log_files(directory)}
         self._anchors: dict[str, LogAnchor] = {}
 
+    @property
+    def has_earlier_files(self) -> bool:
+        """Whether `anchor_earlier_file` has work left."""
+        return bool(self._earlier_files)
+
     def get_anchors(self) -> set[LogAnchor]:
         """Return the current anchors of the files that this boot has written or read."""
         return set(self._anchors.copy().values())

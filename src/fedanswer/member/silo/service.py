@@ -286,7 +286,8 @@ class Silo:
 
     async def _maintain_release_log(self) -> None:
         """Anchor new records, and find out whether a log that failed can be written again."""
-        await asyncio.to_thread(self.release_log.anchor_earlier_file)
+        if self.release_log.has_earlier_files:
+            await asyncio.to_thread(self.release_log.anchor_earlier_file)
         anchors = self.release_log.get_anchors()
         if anchors != self._stored_anchors:
             await self.ledger.append_entries(anchors - self._stored_anchors)
