@@ -63,6 +63,7 @@ In each area, entries about replaced designs come last.
 | | [local-cluster](local-cluster.md) | Starting and reopening 130 processes with one command |
 | | [deployment](deployment.md) | Running the operator guide as a test |
 | | [safe-defaults](safe-defaults.md) | Mistyped revocations, silos without documents, and errors that lowered quality |
+| | [python-versions](python-versions.md) | Four differences between Python 3.11.2 and 3.15, two of which changed the index |
 | Load | [failover-and-overload](failover-and-overload.md) | Client failover, rotation and load shedding |
 | | [separate-machines](separate-machines.md) | Bottlenecks at 2,000 queries a second and 1,000 members, and faults on real machines |
 | | [baseline](baseline.md) | The commit that later speed is compared with |
