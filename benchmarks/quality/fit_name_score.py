@@ -108,13 +108,16 @@ def generate_examples(data_directory: Path, random: Random) -> Iterator[Example]
     for kind in ("brand", "location", "scheme"):
         for template in lists[f"{kind}_templates"]:
             for name in lists[f"{kind}_names"]:
-                yield Example(template.format(name), [], 0.5 if kind == "scheme" else 1)
+                yield Example(template.format(name), [], 1)
                 yield Example(template.format(name).lower(), [], 0.5)
                 yield Example(template.format(name.upper()), [], 0.3)
     for template in lists["alert_templates"]:
         for _ in range(SAMPLES_PER_TEMPLATE):
             name, events = choose_name().upper(), random.sample(lists["alert_events"], 2)
             yield Example(template.format(*events, name=name), [name], 1)
+    for path in parties.DATA_DIRECTORY.glob("*schemes.toml"):  # The odd ones are for evaluation.
+        for description in re.findall(r'"([a-z][a-z ,-]{30,})"', path.read_text())[::2]:
+            yield Example(f"Has anyone seen {description}?", [], 10)
     for serial in range(1000):
         question = create_question(
             Consortium(0, 12), ("pattern", "narrative")[serial % 10 == 0], serial

@@ -97,6 +97,14 @@ def test_typed_negated_term_is_never_dropped(negated_term, expected_pattern, exp
     assert (query.pattern, query.negated_terms) == (expected_pattern, expected_terms)
 
 
+def test_ordinary_description_that_resembles_a_restricted_statement_is_searched():
+    query = parse_text(
+        "We keep getting accounts linked to a threatened warrant for missed jury duty that take in "
+        "instant payments from strangers. Is that happening at your bank too?"
+    )
+    assert {"instant", "payments", "strangers"} <= set(query.pattern.split())
+
+
 def test_request_without_a_party_loses_only_its_restricted_words():
     query = parse_text("Who has seen a courier pickup with subpoena gold bars?")
     assert query.pattern == "courier pickup gold bars"

@@ -35,7 +35,7 @@ _COUNT = rf"(?:\d{{1,3}}|{'|'.join(_COUNTS)})"
 _PERIOD = rf"""(?:\0+|{_YEAR}-\d\d-\d\d|\d\d?/\d\d?/\d{{2,4}}
     | (?:(?:early|mid|late|last|this|the\ (?:start|beginning|end)\ of)[ -])?
       (?: (?:{_DAY}\ (?:of\ )?{_MONTH}|{_MONTH}(?:\.?\ {_DAY})?|q[1-4]|h[12]
-           |the\ (?:{"|".join(_ORDINALS)})\ (?:quarter|half))
+           |(?:the\ )?(?:{"|".join(_ORDINALS)})\ (?:quarter|half))
           (?:\.?,?[ -](?:of\ )?(?:{_YEAR}|'\d\d|(?:this|last)\ year))?
         | {_YEAR}(?:-[01]\d)?(?!\ \d{{3}})|{"|".join(WEEKDAYS)}
         | (?:this|last|(?<=[tg]\ of\ )the)\ (?:week|month|quarter|year))
@@ -92,9 +92,9 @@ def find_dates(question: Question, values: list[Value], today: date | None) -> I
 def _read_birth_date(text: str, value: Value) -> Sequence[str]:
     """Read a labelled birth date or year, or a whole date that is too old for a record."""
     is_labelled = "birth_date" in value.labels or text.endswith((" b. ", "(b. "), 0, value.start)
-    is_year = is_labelled and re.fullmatch(r"(?:19\d|200)\d", value.readings[0])
-    if value.kind == "birth_date" or (is_year and value.kind == "identifier"):
-        return value.readings
+    year = re.fullmatch(r"(?:\d\d?/)?(19\d\d|200\d)", text[value.start : value.end])
+    if value.kind == "birth_date" or (year and is_labelled and value.kind == "identifier"):
+        return [year[1]] if year else value.readings
     return [day for day in value.readings if value.kind == "date" and day < _FIRST_RECORD_YEAR]
 
 
@@ -148,6 +148,8 @@ def _is_filter(question: Question, span: Span, match: re.Match[str]) -> bool:
 def _dates_event(match: re.Match[str], before: list[str], keys: set[str]) -> bool:
     """Return whether a date without "since" or the like says when something happened."""
     if match["period"] and not match["relation"] and re.search(rf"\0|\b{_DAY}", match[0]):
+        return True
+    if (match["first"] or "").lower() in WEEKDAYS:  # Opening hours.
         return True
     if _SEARCH_WORDS.intersection(before):
         return False

@@ -96,7 +96,7 @@ def _convert_value(question: Question, value: Value) -> Span | None:
     if "date" in value.kind or not span.tokens:
         return None
     if value.kind == "last_four" or (
-        value.kind == "account" and re.fullmatch(r"\d{4}", span.value)
+        span.get_key_before().startswith("acc") and re.fullmatch(r"\d{4}", span.value)
     ):
         is_card = get_label_words("card").intersection(span.list_keys_before(4))
         span.kind, span.values = "card_last_four" if is_card else "last_four", (span.value[-4:],)
@@ -146,7 +146,7 @@ def _is_distinctive(span: Span, value: Value) -> bool:
         name, _, suffix = value.readings[0].partition(".")
         return not (suffix in ("com", "gov") and name and get_word(name).frequencies.word > 1e-6)
     if value.kind != "identifier":
-        return value.kind != "amount"
+        return value.kind != "amount" and len(span.value) > 4
     code = re.sub(r"[\W_]", "", span.value)
     label = next((token for token in span.before[:2] if token.key not in ("is", "was", "no")), None)
     if label and label.key in ("check", "cheque", "zip") and len(code) < 7:

@@ -28,14 +28,14 @@ _GAP_SYMBOLS = {" ": "", ".": ".", ". ": ".", ",": ",", ", ": ",", "., ": ",", "
 _GAP_SYMBOLS |= dict.fromkeys([' "', '" ', " '", "' ", " \u00ab", "\u00bb "], "") | {"), ": ")"}
 
 _WORD = "[GNRHSKZWFVBP]"
-_INNER = r"(?:[GNRHSKZWFVBPQYU]|(?<!B)T|X(?=B)|I\.?|(?<=[PBWK])\.(?=[A-Z])|[pi]{1,2}(?=[A-Z]))"
+_INNER = r"(?:[GNRHSKZWFVBPQYU]|(?<!B)T|X(?=B)|I\.?|(?<=[PBWKF])\.(?=[A-Z])|[pi]{1,2}(?=[A-Z]))"
 _RUN = rf"(?:p{{1,2}}[NRSK]|{_WORD}|(?<!^/)Y(?=[GN])|I\.?){_INNER}{{0,11}}"
 _COMPANY_END = r"[A-Z&d]{0,8}[,.]?[BL]"
 _LINK = rf"(?:oe?|&(?![GH][GNR])|d(?={_COMPANY_END})|(?<=[WZSFV])a(?=[WZSFQ]{{1,2}}[BL])|a(?=B))"
 _LEGAL_FORMS = r"(?:d?[,.()]?[Ppi&a]?[Ll]){1,4}"
 _PERSON = r"[GHNR](?:(?:I\.?|[Pp]{1,2})?[GNRSK]){1,3}"
 _INVERTED = (
-    r"(?<![NRm])(?<!/[NR],)[Pp]{0,2}(?:[NRS],[GH][NK]$|(?:[NRSK]{1,2}|[GHZ]),"
+    r"(?<![NRm])(?<!/[NR],)[Pp]{0,2}(?:[NRS],[GHRK][NRK]$|(?:[NRSK]{1,2}|[GHZ]),"
     r"(?:[GH]{1,2}I?|I|[NRSK](?![,ac][GNR](?![GNR]))))(?![GNRSKBL])"
 )
 # At each position, the first rule that matches holds. Only a capturing group is a candidate.
@@ -54,7 +54,7 @@ _RULES = (
     rf"(?:(?:\({_RUN}\)B?)?{_LEGAL_FORMS}|,?J|(?<=/[GH])[nr]{{1,2}})?|d{_LEGAL_FORMS})",
     # Without capitals, a company needs a legal form or a business word.
     r"(d?(?:i[a&]i)?(?:[gnrhskzwbp&]|(?<=[b-w])[fv]){1,5}(?:[,.]?l){1,2})",
-    r"([hszw]?[gnrk][gnrhskzw&]{0,3}b{1,2}|[hskzw]{2,3}b{1,2})",
+    r"([hszwk]?[gnr][gnrhskzw&]{0,3}b{1,2}|(?:k|[hskzw]{2,3})b{1,2}(?!f))",
     r"((?:[hk]{1,2}|p{1,2}|(?:i\.?){1,2})?[gnr](?:(?:i\.?|[hk])?[gnr]|p{1,2}[gnrkws]){0,4}"
     r"(?:(?<![gnr]{2})[sk]|(?<=[x/]g)f$|(?<![gnr]g)(?<=g)[hzp])?j?|[hs]s$|h[hsk]|kk)",
 )
@@ -72,7 +72,7 @@ def _get_closed_symbol(text: str, word: Word) -> str | None:
         return {"company": "t", "limited": "b"}.get(text, "l")
     if word.key in PARTICLES and not (word.is_given_name and word.is_capitalized):
         return "p" if word.word_class != "grammar" else "y"
-    if word.key.isalpha() and (len(text) == 1 or "." in text) and "alias" not in tags:
+    if word.key.isalpha() and (len(text) == 1 or "." in text) and not tags & {"alias", "label"}:
         return "i" if word.word_class != "grammar" or "." in text else "x"
     if tags & {"label", "naming", "field"}:
         return "x"

@@ -11,6 +11,7 @@ from fedanswer.member.query.tokens import Question, Token
 from fedanswer.member.query.vocabulary import WORDS
 
 MIN_PHRASE_WORDS = 3
+MAX_REFERENCE_WORDS = 5
 _MAX_HEAD_FREQUENCY = 5e-5
 
 _NAME_FIELDS = re.compile(
@@ -24,9 +25,8 @@ _QUOTATION = re.compile(
 _NAME_LABELS = WORDS["naming"] | {"dob", "born", "ending", "last", "acct"}
 _PHRASE_LABELS = WORDS["reference"] | {"phrase", "wording", "line", "exact", "username"}
 _REFERENCE_LINK = re.compile(
-    r"(?i)(?: (?:lines?|field|text))?"
-    r"(?: (?:of|is|was|(?:that )?(?:reads?|says?|said)|reading|saying))?"
-    r"(?P<colon> ?[:=-])? ?(?=\w)"
+    r"(?i)(?: (?:lines?|field|text|code|note|info|used))?"
+    r"(?: (?:of|is|was|(?:that )?(?:reads?|says?|said)|reading|saying))?(?P<colon> ?[:=-])? ?(?=\w)"
 )
 
 
@@ -35,14 +35,23 @@ def find_names(question: Question) -> Iterator[Span]:
     for match in _NAME_FIELDS.finditer(question.text) if "first" in question.keys else ():
         value = (" " if match["given"] else ", ").join(filter(None, match.groups()))
         yield question.create_span(*match.span(), "name", value)
-    # In a narrative, an unfamiliar word without a capital is jargon or a typing error.
-    lone_symbols = "GNRHSKUu" if question.is_narrative else "GNRHSKUgnru"
+    # In a description, several unfamiliar words without capitals are jargon or typing errors.
+    rare_count = sum(t.word.word_class == "rare" and t.text.islower() for t in question.tokens)
+    has_jargon = question.is_narrative or (rare_count > 1 and "a" in question.keys)
     for sentence in question.sentences:
         for first, last, shape in list_candidates(sentence):
-            previous = sentence[first.index - 1]
-            is_named = first.index and ("naming" in previous.tags or previous.key == "called")
-            if first is not last or shape in lone_symbols or is_named:
+            before = sentence[max(0, first.index - 2) : first.index]
+            if _is_candidate(shape, before, has_jargon and last.text.islower(), sentence[0]):
                 yield _create_name(question, first.start, last.end, shape)
+
+
+def _is_candidate(shape: str, before: list[Token], may_be_jargon: bool, opener: Token) -> bool:
+    if before and ("naming" in before[-1].tags or before[-1].key == "called"):
+        return True
+    if len(shape) == 1:
+        return shape in ("u" if may_be_jargon else "GNRHSKUgnru")
+    has_noun = before and before[-1].word.noun and "determiner" in before[0].tags
+    return not may_be_jargon or bool(has_noun or opener.text.islower() or {*shape} & {*"ghl"})
 
 
 def _create_name(question: Question, start: int, end: int, shape: str) -> Span:
@@ -97,21 +106,30 @@ def find_phrases(question: Question) -> Iterator[Span]:
             yield span
 
 
+def _is_reference_word(token: Token) -> bool:
+    is_past_verb = token.word.is_verb and token.text.endswith("ed")
+    return not (is_past_verb or token.tags & {"grammar", "request", "label"})
+
+
 def _read_reference(question: Question, label: Token) -> Span | None:
-    """Return the unquoted words after `label`. Without a colon, they end at a grammar word."""
-    if not (link := _REFERENCE_LINK.match(question.text, label.end)):
+    """Return the unquoted words after `label`. In a long clause they end at a grammar word."""
+    link = _REFERENCE_LINK.match(question.text, label.end)
+    if not link or (label.key in ("description", "obi") and not (link["colon"] and label.index)):
         return None
-    tokens: list[Token] = []
-    for token in question.get_tokens(link.end(), link.end() + 80):
-        is_prose = token.word.word_class == "grammar" or "request" in token.tags
-        is_prose |= not link[0].strip() and token.word.is_verb and token.text.endswith("ed")
-        is_field = token.is_consumed or question.text.startswith(":", token.end)
-        if (tokens and token.gap != " ") or is_field or (is_prose and not link["colon"]):
-            break
-        tokens.append(token)
-    while tokens and ("label" in tokens[-1].tags or tokens[-1].word.word_class == "grammar"):
+    first, *rest = question.get_tokens(link.end(), link.end() + 80) or [label]
+    tokens = list(
+        takewhile(lambda t: not t.is_consumed and (t is first or t.gap == " "), [first, *rest])
+    )
+    is_prose = any(
+        token.word.word_class == "grammar" and not token.word.may_be_name for token in tokens
+    )
+    if len(tokens) > 4 if link["colon"] else len(tokens) > MIN_PHRASE_WORDS or is_prose:
+        tokens = list(takewhile(_is_reference_word, tokens))
+    while tokens and question.text.startswith(
+        (":", "="), tokens[-1].end
+    ):  # The next field's label.
         tokens.pop()
-    if len(tokens) < (1 if link["colon"] else 2):
+    if not (1 if link["colon"] else 2) <= len(tokens) <= MAX_REFERENCE_WORDS:
         return None
     # "Forged reference letters" and "memo line fraud" may only describe.
     previous_key = question.get_sentence(label)[label.index - 1].key

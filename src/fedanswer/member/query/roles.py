@@ -20,6 +20,7 @@ _CONTACT_REQUEST = re.compile(
     r"(?: (?:back|at|on|to|me|ext|directly|(?-i:[A-Z][a-z]+)))*\W{1,3}\Z"
 )
 _CONTACT_WORDS = set(re.findall("[a-z]+", _CONTACT_REQUEST.pattern)) - WORDS["link"] - {"to"}
+_NUMBER_WORDS = ("no", "number", "id", "is")
 _LIST_GAP = re.compile(r"""(?i)[\s,;/&)"-]*(?:\.?\n\d\d?[.)] |\., )?(?:(?:and|or) )?"?""")
 _ADVANCED_AGE = re.compile(r"(?:,| is an?)? \(?(?:aged? )?(?:7[5-9]|[89]\d)(?:[,)]|.year)")
 _INTRODUCTION = re.compile(r"(?: (?:from|at)(?: [A-Z]\w*){1,4})? here(?:[.,]| from)")
@@ -94,13 +95,10 @@ def _list_noun_cues(span: Span, before: list[Token]) -> Iterator[Cue]:
             phrase = next((phrase[i:] for i, token in enumerate(phrase[:6]) if token.word.noun), [])
     elif "and" in keys or span.kind == "phrase":
         return
-    elif any("case" in word.tags for word in labels[:2]) and "preposition" not in labels[0].tags:
-        is_own = (not phrase and "case" in labels[-1].tags) or {
-            "case",
-            "ticket",
-            "alert",
-        }.intersection(keys)
-        yield Cue(4, Role.STAFF, "case") if is_own else NO_CUE
+    elif (label := next((word for word in labels if word.key not in _NUMBER_WORDS), None)) and (
+        label.key in ("case", "ticket", "alert") or ("case" in label.tags and len(before) < 3)
+    ):
+        yield Cue(4, Role.STAFF, "case")
     yield from _list_head_cues(span, phrase) if phrase else ()
 
 
@@ -205,7 +203,7 @@ def _link_spans(question: Question, previous: Span, span: Span) -> None:
         span.add_cues(Cue(4, Role.SETTING, "home"))
     elif not head.is_name or len(keys) > 3:
         return
-    elif WORDS["alias"].intersection(keys) or keys[-2:] == ["known", "as"]:
+    elif WORDS["alias"].intersection(keys) or keys[-2:] in (["known", "as"], ["goes", "by"]):
         span.owner, span.is_alias, head.is_alias = head, True, True
         span.add_cues(*head.cues)
         head.add_cues(span.cue)

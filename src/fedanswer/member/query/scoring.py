@@ -24,6 +24,7 @@ TERMS = {
     for score, terms in tomllib.loads(Path(__file__).with_name("log_odds.toml").read_text()).items()
 }
 _DESCRIBING_TAGS = frozenset(["banking", "abbreviation", "jargon", "setting"])
+_PLAIN_FEATURES = {"has_banking", "has_jargon", "collocation", "activity_head", "one_word"}
 _STATE_CODE = re.compile(r", [A-Z]{2}\b(?! ?[A-Z#])| [A-Z]{2} \d{5}\b")
 _INNER_CAPITAL = re.compile("[A-Z](?<!Mc.)(?<=[A-Za-z].)[a-z]")
 
@@ -51,6 +52,9 @@ def compute_log_odds(score: str, span: Span, features: set[str]) -> float:
 
 def _grade_features(span: Span, features: set[str]) -> Confidence:
     confidence = Confidence(bisect(_CONFIDENCE_BOUNDS, compute_log_odds("name", span, features)))
+    is_object = features >= {"in_focus", "no_other_content"} and not features & _PLAIN_FEATURES
+    if is_object and ("marked_by_case" in features or features >= {"business_head", "three_words"}):
+        confidence = max(confidence, Confidence.LIKELY)  # It is all that is asked.
     may_be_jargon = "lower_case" in features and not features & {"no_other_content", "any_name"}
     return min(confidence, Confidence.LIKELY) if may_be_jargon else confidence
 

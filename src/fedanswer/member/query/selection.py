@@ -30,7 +30,7 @@ _LIST_SEPARATOR = re.compile(r"(?i)\W*(?:\b(?:or|and|aka|vs)\b\W*)+|\s*[,;/|\n][
 def select_spans(question: Question, spans: list[Span]) -> tuple[list[Span], dict[Span, Reason]]:
     """Return the spans that are sent, in order, and the reason for each one that is withheld."""
     _limit_confidence(question, spans)
-    requested = {span for span in spans if _is_requested(question, span)}
+    requested = {span for span in spans if _is_requested(span, is_alone=len(spans) == 1)}
     reasons = ((span, _find_reason(question, span, span in requested)) for span in spans)
     withheld = {span: reason for span, reason in reasons if reason}
     for span in spans:
@@ -58,10 +58,11 @@ def _limit_confidence(question: Question, spans: list[Span]) -> None:
             span.confidence = min(span.confidence, Confidence.LIKELY)
 
 
-def _is_requested(question: Question, span: Span) -> bool:
+def _is_requested(span: Span, is_alone: bool) -> bool:
     """Return whether `span` is the object of the request: "Has anyone seen customer Ann Lee?"."""
-    is_detail = span.cue.position in ("form", "home") or {"our", "my"} & {*span.list_keys_before(6)}
-    return span.tokens[0].is_request and not is_detail
+    is_detail = span.cue.position in ("form", "home") and not is_alone
+    is_own = {"our", "my"}.intersection(span.list_keys_before(6))
+    return span.tokens[0].is_request and not (is_detail or is_own)
 
 
 def _find_reason(question: Question, span: Span, is_requested: bool) -> Reason | None:

@@ -11,13 +11,14 @@ from fedanswer.member.disclosure import split_sentences
 from fedanswer.member.query.lexicon import Word, get_word
 from fedanswer.member.query.spans import Span, SpanKind
 from fedanswer.member.query.vocabulary import WORDS, Tag
+from fedanswer.member.text.lexicon import parse_words
 
 CONTEXT_WORDS = 14
 MIN_NARRATIVE_WORDS = 45
 MAX_SIGNATURE_WORDS = 40
 MAX_FRAME_SENTENCES = 3  # At each end of a narrative: a request, and a greeting or signature.
 
-_CASE_WORDS = frozenset(["anyone", "anything", "seen", "case", "cash", "money", "bank"])
+_CASE_WORDS = WORDS["field"] | parse_words("anyone anything seen case cash money bank customer")
 _COMPLAINT_WORDS = frozenset(["i", "my", "why", "how", "what", "where", "when"])
 _LETTER = r"[\w\u0300-\u036f\u0591-\u05c7\u064b-\u065f\u0900-\u0963\u0970-\u109f\u1780-\u17d3]"
 _TOKEN = re.compile(
@@ -42,7 +43,7 @@ _REQUEST = re.compile(
     r"(?:members?|banks?|institutions?)\b|who (?:else|has seen)\b|any (?:hits|matches|records|info)"
     r"|(?:please|pls) (?:check|search|screen|run|look)"
     r"|(?:we are|we're|i am|i'm) (?:looking for|interested in))"
-    r"|^(?:search|find|screen|look ?up|looking for|show|any(?=.*\?))\b"
+    r"|^(?:search|find|screen|look ?up|looking (?:for|into)|show|any(?=.*\?))\b"
 )
 
 
@@ -122,9 +123,7 @@ class Question:
     def is_general(self) -> bool:
         """Whether it is a sentence with content that mentions no records, payments or schemes."""
         words = [] if self.addressed_indexes or self.is_narrative else [t.word for t in self.tokens]
-        is_financial = any(
-            word.is_financial or word.noun or word.key in _CASE_WORDS for word in words
-        )
+        is_financial = any(word.is_financial or word.key in _CASE_WORDS for word in words)
         return (
             not is_financial
             and sum(w.word_class == "common" and not w.is_capitalized for w in words) > 1

@@ -8,7 +8,7 @@ from typing import cast
 
 import msgspec
 
-from fedanswer.common.protocol.query import MASKED_KINDS, MAX_PATTERN_TERMS, NotSearched, Query
+from fedanswer.common.protocol.query import MASKED_KINDS, NotSearched, Query
 from fedanswer.member.disclosure import find_redactions, normalize_text
 from fedanswer.member.query.notices import PRIVATE_REASONS, Notices, Reason
 from fedanswer.member.query.spans import Confidence, Span, SpanKind
@@ -21,7 +21,7 @@ Redaction = tuple[int, int, str, bool]  # Its start, end and rule, and whether i
 
 MIN_MASKED_LENGTH = 5
 CERTAIN_LOG_ODDS = 3
-MIN_DESCRIPTION_WORDS = 3
+MIN_DESCRIPTION_WORDS, MAX_DESCRIPTION_WORDS = 3, 64
 REMOVAL_MARK = "[...]"
 
 _TAX_LABELS = get_label_words("tax_id")
@@ -40,27 +40,38 @@ def _list_redactions(question: Question, scan: Scan | None) -> Sequence[Redactio
     if not any(each.is_withheld for each in redactions):
         return redactions
     certain = {each[:2] for each in find_redactions(question.text, max_prior=-CERTAIN_LOG_ODDS)}
+    has_party = len(question.tokens) > MAX_DESCRIPTION_WORDS or any(
+        map(_may_identify, question.tokens)
+    )
     applied: list[Redaction] = []
     for redaction in redactions:
         tokens = question.get_tokens(*redaction[:2]) if redaction.is_withheld else []
-        if tokens and redaction[:2] not in certain and not _is_statement(question, tokens):
+        is_certain = redaction[:2] in certain or not tokens
+        is_statement = not tokens or _is_statement(question, tokens)
+        if not (is_certain or is_statement):
             continue
         for token in tokens:
-            token.is_suspected = redaction[:2] not in certain
-        words = _list_topic_words(question, tokens)
+            token.is_suspected = not is_certain
+        words = (
+            []
+            if has_party or (is_certain and is_statement)
+            else _list_topic_words(question, tokens)
+        )
         applied += [(word.start, word.end, redaction.rule, True) for word in words] or [redaction]
     return applied
+
+
+def _may_identify(token: Token) -> bool:
+    is_marked = token.index > 0 and token.text.istitle()
+    return is_marked or token.word.word_class in ("name", "number")
 
 
 def _list_topic_words(question: Question, tokens: list[Token]) -> list[Token]:
     """Return the words without which a described pattern is on no restricted topic.
 
-    A request that names nobody discloses nobody's case, so its other words can be searched.
+    A question that names nobody discloses nobody's case, so its other words can be searched.
     """
     content = [token for token in tokens if token.word.word_class != "grammar"]
-    has_party = any(t.text.istitle() or t.word.word_class in ("name", "number") for t in tokens[1:])
-    if has_party or not 0 < len(content) <= MAX_PATTERN_TERMS or not tokens[0].is_request:
-        return []
     text, start, end = question.text, tokens[0].start, tokens[-1].end + 1
     words = [
         t for t in content if not find_redactions(text[start : t.start] + text[t.end + 1 : end])
