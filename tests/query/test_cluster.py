@@ -79,6 +79,9 @@ async def test_silo_receives_only_the_preview(cluster, tmp_path):
             for text in (question, other_question):
                 answer = await client.ask(text, investigator="alice", wait_for_all=True)
                 assert HOSTILE in answer.contributed
+                saved = answer.to_json() + client.encode_receipt(answer)
+                for name in ("ssn", "diagnosis", "filed"):
+                    assert CANARIES[name].encode() not in saved
     batches = [decode_batch(data) for kind, data in silo.messages if kind != FanoutKind.ASKERS]
     plan, other_plan = [plan for _, search in batches for plan in search.plans.plans]
     # Equal plans hold no hash of a private value, and nothing of the word order.
@@ -98,7 +101,8 @@ def test_dry_run_shows_what_is_withheld_apart_from_what_is_sent(cluster):
     local, _, sent = run_ask(cluster, "--dry-run", question).partition("Every member would receive")
     assert "2026-88412" in local
     assert "2026-88412" not in sent
-    assert "Terms: romance, scams\n  Since: 2026-03-01" in sent
+    assert "Terms: romance, scams\n" in sent
+    assert "Since: 2026-03-01" in sent
 
 
 def test_next_page_cites_other_records(cluster):

@@ -2,6 +2,7 @@
 
 import pytest
 
+from benchmarks.quality.parties import count_outcomes
 from tests.query.support import NARRATIVE, format_subjects, parse_text
 
 PARTIES = (
@@ -28,6 +29,13 @@ def test_request_narrows_the_subjects_and_reports_the_others(request_text, expec
     assert format_subjects(question) == expected
     proposed = {each.subject.label for each in parse_text(question).not_searched if each.subject}
     assert proposed >= set(EVERY_PARTY.split(" | ")) - set(expected.split(" | "))
+
+
+def test_narratives_that_no_fit_uses_send_their_parties_and_little_else():
+    counts = count_outcomes("case_narratives_held_out.txt")
+    assert counts["searched"] >= 0.9 * (counts["searched"] + counts["listed"])
+    assert counts["unlisted"] == 0
+    assert counts["sent_wrongly"] <= 0.05 * counts["sent"]
 
 
 def test_request_for_a_listed_role_sends_only_that_list():

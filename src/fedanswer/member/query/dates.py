@@ -230,12 +230,16 @@ def _subtract_units(today: date, count: str, unit: str) -> date:
     return date(day.year, day.month, day.day)
 
 
+def _remove_year(text: str, today: date) -> tuple[int | None, str]:
+    if not (match := re.search(rf"({_YEAR})|'(\d\d)|(this|the|last) year", text)):
+        return None, text
+    year = today.year - (match[3] == "last") if match[3] else int(match[1] or f"20{match[2]}")
+    return year, text.replace(match[0], "")
+
+
 def _parse_months(text: str, today: date) -> tuple[date, date]:
     """Parse a year, half, quarter or month, or a day of a named month."""
-    year = None
-    if match := re.search(rf"({_YEAR})|'(\d\d)|(this|the|last) year", text):
-        year = today.year - (match[3] == "last") if match[3] else int(match[1] or f"20{match[2]}")
-        text = text.replace(match[0], "")
+    year, text = _remove_year(text, today)
     words, numbers = re.findall(r"[a-z]+", text), list(map(int, re.findall(r"\d+", text)))
     numbers += [_ORDINALS.index(word) + 1 for word in words if word in _ORDINALS]
     month = next((MONTHS[word] for word in words if word in MONTHS), None)

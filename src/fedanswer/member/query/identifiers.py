@@ -11,6 +11,7 @@ from fedanswer.common.protocol.query import Part, PartKind
 from fedanswer.member.query.lexicon import get_word
 from fedanswer.member.query.spans import Confidence, Span
 from fedanswer.member.query.tokens import Question, Token
+from fedanswer.member.query.vocabulary import WORDS
 from fedanswer.member.text.labels import get_label_words
 from fedanswer.member.text.lookups import has_masked_shape
 from fedanswer.member.text.values import Value
@@ -148,12 +149,13 @@ def _is_distinctive(span: Span, value: Value) -> bool:
     if value.kind != "identifier":
         return value.kind != "amount" and len(span.value) > 4
     code = re.sub(r"[\W_]", "", span.value)
-    label = next((token for token in span.before[:2] if token.key not in ("is", "was", "no")), None)
-    if label and label.key in ("check", "cheque", "zip") and len(code) < 7:
+    label = next((key for key in span.list_keys_before(2) if key not in ("is", "was", "no")), "")
+    if label in ("check", "cheque", "zip") and len(code) < 7:
         return False
-    if label and ("label" in label.tags or "#" in span.tokens[0].gap):
+    if label in WORDS["label"] or "#" in span.tokens[0].gap:
         return len(code) >= 4
-    if re.fullmatch(r"\d{1,3}0{4}|[A-Z]{2} \d{5}", span.value):
+    context = " ".join([*(token.text for token in span.before[:1]), span.value])
+    if re.search(r"(?:^|^\S+ )\d{1,3}0{4}$|^[A-Z][a-z]+ [A-Z]{2} \d{5}$", context):
         return False
     if term := re.fullmatch(r"(\D+)\d\d?|\D\d{1,5}", code):  # "COVID-19", "W2"
         return len(term[1] or "") > 3 and not get_word(term[1]).frequencies.word

@@ -24,6 +24,7 @@ from fedanswer.member.query.vocabulary import WORDS
 
 _KEY_SYMBOLS = {"and": "a", "&": "&", "or": "c", "of": "o", "the": "e", "in": "m", "all": "q"}
 _KEY_SYMBOLS |= dict.fromkeys(["jr", "sr", "ii", "iii"], "j") | dict.fromkeys(["will", "may"], "h")
+_TAG_SYMBOLS = {"label": "x", "naming": "x", "field": "x", "business": "b", "introducing": "t"}
 _GAP_SYMBOLS = {" ": "", ".": ".", ". ": ".", ",": ",", ", ": ",", "., ": ",", " (": "(", ") ": ")"}
 _GAP_SYMBOLS |= dict.fromkeys([' "', '" ', " '", "' ", " \u00ab", "\u00bb "], "") | {"), ": ")"}
 
@@ -67,18 +68,17 @@ _GRAMMAR = re.compile(
 def _get_closed_symbol(text: str, word: Word) -> str | None:
     """Return the symbol of a word that the vocabulary lists, or that has a fixed form."""
     tags = word.tags
-    is_abbreviated = "." in text or (text.isupper() and len(text) > 3 and not word.is_english)
+    is_abbreviated = "." in text or (text[3:].isupper() and not word.is_english)
     if "legal_form" in tags or (is_abbreviated and is_legal_form(text)):
         return {"company": "t", "limited": "b"}.get(text, "l")
     if word.key in PARTICLES and not (word.is_given_name and word.is_capitalized):
         return "p" if word.word_class != "grammar" else "y"
     if word.key.isalpha() and (len(text) == 1 or "." in text) and not tags & {"alias", "label"}:
         return "i" if word.word_class != "grammar" or "." in text else "x"
-    if tags & {"label", "naming", "field"}:
-        return "x"
-    if "business" in tags:
-        return "b"
-    if "introducing" in tags or (word.word_class != "name" and word.noun in WORDS["title"]):
+    for tag, symbol in _TAG_SYMBOLS.items():
+        if tag in tags:
+            return symbol
+    if word.word_class != "name" and word.noun in WORDS["title"]:
         return "t"
     return _KEY_SYMBOLS.get(word.key)
 

@@ -153,18 +153,14 @@ def _list_following_cues(span: Span, before: list[Token], after: list[Token]) ->
     is_subject = not before or "preposition" not in before[0].tags or before[0].text == "of"
     is_owner = span.tokens[-1].text.endswith("'s")  # "X's card was stolen"
     position, is_apposition = "subject", False
-    is_parenthesis = bool(after) and after[0].gap in (", ", " (")
     for index, token in enumerate(after):
         word = token.word
         if token.gap != " ":  # A parenthesis continues after an age, and over "of Memphis".
-            is_apposition = is_parenthesis and (not index or not word.is_verb)
+            is_apposition = after[0].gap in (", ", " (") and not (index and word.is_verb)
         if word.key in ("was", "were", "is", "are", "been", "as"):
             position, is_apposition = "passive", is_subject and index < 2
         elif is_apposition and word.noun:
-            if not any(
-                t.gap in (" ", ": ") and t.word.is_capitalized for t in after[index + 1 :][:1]
-            ):
-                yield from _list_head_cues(span, after[index::-1])
+            yield from () if _is_title(after[index:]) else _list_head_cues(span, after[index::-1])
         elif word.key in ("who", "which"):
             is_subject, is_apposition = True, False
         elif (position, word.stem) in CUES or not (
@@ -174,6 +170,11 @@ def _list_following_cues(span: Span, before: list[Token], after: list[Token]) ->
             if is_subject:
                 yield _find_verb_cue(position, after[index : index + 5])
             return
+
+
+def _is_title(tokens: list[Token]) -> bool:
+    """Return whether the noun `tokens[0]` introduces another name."""
+    return any(token.gap in (" ", ": ") and token.word.is_capitalized for token in tokens[1:2])
 
 
 def _find_verb_cue(position: str, tokens: list[Token]) -> Cue:
@@ -201,9 +202,12 @@ def _link_spans(question: Question, previous: Span, span: Span) -> None:
         span.owner = head if _is_attribute(previous, gap, keys) else None
     elif previous.kind == "address" and gap in (" ", ", ", " in ") and not span.is_person:
         span.add_cues(Cue(4, Role.SETTING, "home"))
-    elif not head.is_name or len(keys) > 3:
-        return
-    elif WORDS["alias"].intersection(keys) or keys[-2:] in (["known", "as"], ["goes", "by"]):
+    elif head.is_name and len(keys) < 4:
+        _link_names(head, gap.lower(), keys, span)
+
+
+def _link_names(head: Span, gap: str, keys: list[str], span: Span) -> None:
+    if WORDS["alias"].intersection(keys) or keys[-2:] in (["known", "as"], ["goes", "by"]):
         span.owner, span.is_alias, head.is_alias = head, True, True
         span.add_cues(*head.cues)
         head.add_cues(span.cue)
@@ -212,15 +216,12 @@ def _link_spans(question: Question, previous: Span, span: Span) -> None:
     elif _LIST_GAP.fullmatch(gap) and (span.tokens[1:] or keys or not head.tokens[1:]):
         span.noun = span.noun or head.noun
         span.add_cues(head.cue.inherit("list", 2 if span.noun != head.noun else 5))
-    elif (
-        gap.lower() in (" of ", ", of ", " from ", " at ", " with ", " in ", ", ")
-        and not span.is_person
-    ):
+    elif gap in (" of ", ", of ", " from ", " at ", " with ", ", ") and span.is_organization:
         span.owner = head
-        is_employer = span.is_organization and keys != ["in"]
-        span.add_cues(
-            head.cue.inherit("employer", 3) if is_employer else Cue(4, Role.SETTING, "home")
-        )
+        span.add_cues(head.cue.inherit("employer", 3))
+    elif gap in (" of ", ", of ", " from ", " at ", " in ", ", ") and not span.is_person:
+        span.owner = head
+        span.add_cues(Cue(4, Role.SETTING, "home"))
 
 
 def _is_attribute(previous: Span, gap: str, keys: list[str]) -> bool:

@@ -10,7 +10,7 @@ from bisect import bisect
 from itertools import pairwise, takewhile
 from pathlib import Path
 
-from fedanswer.member.query.lexicon import is_collocation, is_misspelling
+from fedanswer.member.query.lexicon import Word, is_collocation, is_misspelling
 from fedanswer.member.query.names import extend_lone_name
 from fedanswer.member.query.spans import NO_CUE, STATED_WEIGHT, Confidence, Cue, Role, Span
 from fedanswer.member.query.tokens import Question, Token
@@ -122,13 +122,17 @@ def _has_name_form(span: Span) -> bool:
     if span.kind == "organization":  # But not "New LLC accounts".
         is_modifier = any(token.gap == " " and token.word.is_financial for token in after[:1])
         return len(span.tokens) > 2 or not (first.is_english and is_modifier)
-    # The census lacks many of the world's names, which are then rare or infrequent words.
-    is_person = all(
+    return _is_full_name(first, last) and span.cue.role is not Role.SETTING
+
+
+def _is_full_name(first: Word, last: Word) -> bool:
+    """The census lacks many of the world's names, which are then rare or infrequent words."""
+    is_personal = all(
         word.word_class == "name" or (not word.is_english and word.frequencies.word < 5e-6)
         for word in (first, last)
     )
-    is_person &= first.is_given_name or not (is_collocation(first, last) or first.tags or last.tags)
-    return is_person and last.is_capitalized and span.cue.role is not Role.SETTING
+    is_phrase = is_collocation(first, last) or first.tags or last.tags
+    return is_personal and last.is_capitalized and (first.is_given_name or not is_phrase)
 
 
 def _list_name_features(question: Question, span: Span, content: set[Token]) -> set[str]:

@@ -160,6 +160,14 @@ def _list_references(question: Question) -> list[Token]:
     return references
 
 
+def _list_referents(question: Question, reference: Token, spans: list[Span]) -> list[Span]:
+    """Return what `reference` means. "The payees are X and Y" says who "these payees" are."""
+    noun, kind = reference.word.noun, REFERENTS.get(reference.key, "everything")
+    is_defined = noun and any(t.key == reference.key and not t.is_request for t in question.tokens)
+    called = [span for span in spans if is_defined and span.noun == noun]
+    return called or list(filter(_REFERENT_TESTS[kind], spans))
+
+
 def _list_asked_spans(question: Question, selected: list[Span], requested: set[Span]) -> list[Span]:
     """Return those of `selected` that the request names or refers to, with their attributes."""
     if len(question.sentences) == 1 or question.request_keys & WORDS["scheme"]:
@@ -167,13 +175,7 @@ def _list_asked_spans(question: Question, selected: list[Span], requested: set[S
     asked = requested.intersection(selected)
     references = _list_references(question)
     for token in references:
-        noun, test = token.word.noun, _REFERENT_TESTS[REFERENTS.get(token.key, "everything")]
-        # "The payees are X and Y" says who "these payees" are, and "the payee X" does not.
-        is_defined = noun and any(
-            each.key == token.key and not each.is_request for each in question.tokens
-        )
-        called = [span for span in selected if is_defined and span.noun == noun]
-        asked.update(called or list(filter(test, selected)) or selected)
+        asked.update(_list_referents(question, token, selected) or selected)
     if not (references or (asked and question.is_narrative)):
         return []
     names = [span.keys for span in asked if span.is_name]
@@ -184,35 +186,44 @@ def _list_asked_spans(question: Question, selected: list[Span], requested: set[S
 def _select_withheld_spans(question: Question, withheld: dict[Span, Reason]) -> list[Span]:
     """Return the `withheld` spans that a question without any other subject is about."""
     spans = [span for span in withheld if span.confidence >= Confidence.LIKELY]
-    if not spans:
-        return []
     customers = [span for span in spans if withheld[span] in (Reason.CUSTOMER, Reason.UNSTATED)]
-    names = [span for span in customers if span.is_name or span.kind == "birth_date"]
-    # With two genders, the requested person can be one whom the question does not name.
-    genders = {GENDERS[key] for key in question.keys.intersection(GENDERS)}
-    is_requested = _is_subject_requested(question) and len(genders) < 2
+    names = [span for span in customers if span.is_name or span.kind == "birth_date"] or customers
     if question.is_narrative:
-        return _select_sole_party(question, names) if is_requested else []
-    content = list_content_tokens(question.sentences)
-    if question.request and not (
-        question.request_keys & {"this", *WORDS["scheme"]} or any(t.is_request for t in content)
-    ):  # "Anyone else?" asks about whomever the text names, unless it states another role.
-        is_requested |= all(span.cue.weight < STATED_WEIGHT for span in spans)
-    if is_requested or not content:
-        return names or customers or [s for s in spans if withheld[s] is not Reason.STAFF] or spans
+        return _select_sole_party(question, names)
+    if spans and _is_about_spans(question, spans):
+        return names or [span for span in spans if withheld[span] is not Reason.STAFF] or spans
     is_lookup = len(question.sentences) == 1 and "our" not in question.keys  # "cust Ann Lee kiting"
-    return [span for span in names or customers if is_lookup or span.tokens[0].is_request]
+    return [span for span in names if is_lookup or span.tokens[0].is_request]
+
+
+def _is_about_spans(question: Question, spans: list[Span]) -> bool:
+    """A bare "Anyone else?" asks about whomever the text names without a stated role."""
+    content = list_content_tokens(question.sentences)
+    has_topic = question.request_keys & {"this", *WORDS["scheme"]} or {*content} & {
+        *question.request
+    }
+    is_open = (
+        question.request and not has_topic and all(s.cue.weight < STATED_WEIGHT for s in spans)
+    )
+    return bool(is_open) or not content or _is_named_subject_requested(question)
+
+
+def _is_named_subject_requested(question: Question) -> bool:
+    """With two genders, the requested person can be one whom the question does not name."""
+    genders = {GENDERS[key] for key in question.keys.intersection(GENDERS)}
+    return len(genders) < 2 and _is_subject_requested(question)
 
 
 def _select_sole_party(question: Question, spans: list[Span]) -> list[Span]:
     """Return the first of `spans` that "him" or "this company" can mean, with its attributes."""
-    if question.keys & {"suspect", "fraudster", "scammer", "caller", "impostor", "recruiter"}:
-        return []  # The text has a suspect without a name.
-    kinds = {REFERENTS.get(token.key, "everything") for token in _list_references(question)} - {
-        "everything"
-    }
-    asked = [s for s in spans if s.is_name and any(_REFERENT_TESTS[kind](s) for kind in kinds)][:1]
-    return [span for span in spans if span in asked or (span.owner in asked and not span.is_name)]
+    has_suspect = question.keys & {"suspect", "fraudster", "scammer", "caller", "impostor"}
+    if has_suspect or not (spans and _is_named_subject_requested(question)):
+        return []
+    for token in _list_references(question):
+        if REFERENTS.get(token.key) in ("organization", "person", "customer"):
+            asked = _list_referents(question, token, spans)[:1]
+            return asked + [span for span in spans if span.owner in asked and not span.is_name]
+    return []
 
 
 def _is_subject_requested(question: Question) -> bool:

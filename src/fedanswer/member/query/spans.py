@@ -101,12 +101,9 @@ class Span:
 
     @property
     def is_person(self) -> bool:
-        first = self.tokens[0]
-        return (
-            len(self.value.partition(" ")[2]) > 2
-            and first.word.is_given_name
-            and not self.is_organization
-        )
+        first, last = self.tokens[0].word, self.tokens[-1].word
+        is_personal = first.is_given_name or "rare" in (first.word_class, last.word_class)
+        return is_personal and first is not last and len(last.key) > 2 and not self.is_organization
 
     @property
     def keys(self) -> frozenset[str]:

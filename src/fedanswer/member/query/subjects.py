@@ -38,7 +38,8 @@ _SAME_RECORD = re.compile(
     r"|\b(?:links?|connections?) between\b|\bboth\W*$"
 )
 _CONDITION = re.compile(
-    r" \+ |[a-z\d] AND [a-z]|(?i:\b(?:both|only (?:if|where|when)|in connection with)\b)"
+    r" \+ |[a-z\d] AND [a-z]|"
+    r"(?i:\b(?:both(?=\W*$| .+ and )|only (?:if|where|when)|in connection with)\b)"
 )
 _FRAGMENT_CUE = re.compile(r"(?i)\b(?:(?:start|begin|end)(?:s|n?ing)(?: with| in)?|bin) \Z")
 _SHORT_SUFFIX = re.compile(r"(?i),? (?:and )?(end(?:s|ing)(?: with| in)? \w{0,2}\d)\b")
@@ -52,9 +53,7 @@ class _Link(IntEnum):
 
 def list_subjects(question: Question, notices: Notices, spans: list[Span]) -> list[Subject]:
     """Return the distinct subjects of `spans`, and give notice of what they leave out."""
-    if len(question.sentences) > 1:  # "Nguyen" only mentions Thanh Nguyen again.
-        words = {key for span in spans if span.is_name and span.tokens[1:] for key in span.keys}
-        spans = [s for s in spans if s.tokens[1:] or s.tokens[0].key not in words]
+    spans = _remove_mentions(spans) if question.sentences[1:] else spans
     exclusions = _find_exclusions(question, spans)
     groups = _attach_qualifiers(question, notices, [s for s in spans if s not in exclusions])
     for span in [] if groups else exclusions:
@@ -70,6 +69,12 @@ def list_subjects(question: Question, notices: Notices, spans: list[Span]) -> li
             if key not in subjects or not subject.is_partial:
                 subjects[key] = subject
     return list(subjects.values())
+
+
+def _remove_mentions(spans: list[Span]) -> list[Span]:
+    """Return `spans` without a "Nguyen" that only mentions Thanh Nguyen again."""
+    words = {key for span in spans if span.is_name and span.tokens[1:] for key in span.keys}
+    return [span for span in spans if span.tokens[1:] or span.tokens[0].key not in words]
 
 
 def _report_fragment(question: Question, notices: Notices, span: Span) -> bool:
