@@ -19,7 +19,6 @@ import numpy as np
 
 from benchmarks.quality.people import Census, Person, add_typing_error, choose_nickname
 from benchmarks.retrieval.common import Query, open_collection, pack_batches, print_result
-from fedanswer.common.protocol.answer import Outcome
 from fedanswer.common.protocol.document import Document
 from fedanswer.common.protocol.grades import Grade
 from fedanswer.common.protocol.plans import Plan, SubjectPlan
@@ -98,14 +97,21 @@ def run_cost(arguments: argparse.Namespace) -> None:
                 reply = collection.search(*batch[1:], math.inf)
                 cpu_ms = 1000 * (time.thread_time() - start)
                 rows.append(
-                    (cpu_ms, reply["outcomes"][0], reply["subject_grades"][0], reply["texts"].any())
+                    (
+                        cpu_ms,
+                        reply["subject_omissions"][0],
+                        reply["subject_grades"][0],
+                        reply["texts"].any(),
+                    )
                 )
-            costs_ms, outcomes, grades, is_quoted = np.array(rows).T
+            costs_ms, omissions, grades, is_quoted = np.array(rows).T
             print_result(
                 kind=kind,
                 mean_cpu_ms=costs_ms.mean(),
+                p50_cpu_ms=np.median(costs_ms),
                 p99_cpu_ms=np.percentile(costs_ms, 99),
-                truncated_count=int(sum(outcomes != Outcome.CONTRIBUTED)),
+                max_cpu_ms=costs_ms.max(),
+                work_limit_count=int(np.count_nonzero(omissions)),
                 unlisted_holder_count=int(sum(grades[::2] == Grade.NONE)),
                 asserted_holder_share=np.mean(grades[::2] == Grade.MATCH),
                 asserted_namesakes=SILO_COUNT * np.mean(grades[1::2] == Grade.MATCH),
