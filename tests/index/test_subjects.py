@@ -1,4 +1,7 @@
+import sys
+from collections import Counter
 from datetime import UTC, datetime, timedelta
+from random import Random
 
 import pytest
 
@@ -16,6 +19,7 @@ from tests.index.support import (
     open_collection,
     search_plans,
 )
+from verification import kernels
 
 FILLER = "The branch reviewed routine paperwork during the afternoon. "
 FULL_POPULATION = 600_000_000
@@ -85,6 +89,8 @@ def test_birth_date_qualifies_only_its_own_person(collection):
         namesake="Lena Marchetti, DOB 09/30/1951, opened it.",
         fields="Name: Lena Marchetti\nAddress: 12 Rose Hill Road\nDOB: 1951-09-30",
         crossed="Lena Marchetti, DOB 09/30/1951, has a son, Robert Marchetti, DOB 02/17/1984.",
+        alias="Lena Marchetti aka Elena Rossi, DOB 09/30/1951, opened it.",
+        spelled_alias="Lena Marchetti (a.k.a. Elena Maria Rossi), DOB 09/30/1951, opened it.",
         stranger="Tunde Oyelaran, DOB 02/17/1984, opened it.",
     )
     expected = dict.fromkeys(["equal", "year", "absent", "victim", "customer"], Grade.MATCH)
@@ -254,3 +260,110 @@ def test_unlabelled_code_finds_only_its_holder(collection, question, holder, oth
     assert find_ids(collection, "", plans.create_plan(parse_question(question)).subjects) == [
         "holder"
     ]
+
+
+def test_established_name_is_no_typing_error(collection, monkeypatch):
+    monkeypatch.setattr(merging, "choose_merge", lambda sizes, is_idle: [])
+    subject = "name:Tavira Okolanti"
+    add_texts(collection, holder="Tavira Okolanti paid.", variant="Tavira Okalanti, DOB 2/17/84.")
+    add_texts(collection, repeated="OKALANTI, TAVIRA M paid.", bare="Ms. Okalanti paid.")
+    add_texts(collection, withheld="We filed a SAR on Doreso Okalanti.")
+    expected = dict.fromkeys(["holder", "variant", "repeated"], Grade.MATCH)
+    assert find_grades(collection, subject) == expected
+    add_texts(collection, other="Doreso Okalanti paid.")
+    demoted = dict.fromkeys(["variant", "repeated"], Grade.POSSIBLE)
+    assert find_grades(collection, subject) == expected | demoted
+    assert find_grades(collection, f"{subject} & birth_date:1984-02-17")["variant"] == Grade.MATCH
+    collection.retract_documents(["other"])
+    assert find_grades(collection, subject) == expected
+
+
+@pytest.mark.parametrize("subject", ["name:Tunde Oyelaran", "account:5501288170"])
+def test_pages_of_one_day_cite_each_record_once_beside_other_imports(collection, subject):
+    created_at, verbs = datetime(2025, 1, 1, tzinfo=UTC), ["wired", "paid", "left"]
+    for index in range(14):
+        text = f"Tunde Oyelaran, account 5501288170, {verbs[index % 3]}."
+        collection.add_documents([Document(str(index), text, created_at=created_at)])
+    cited_ids = []
+    for page in range(1, 6):
+        cited_ids += find_ids(collection, "wired paid", [subject], top_k=3, page=page)
+        add_texts(collection, **{f"other{page}-{i}": verbs[page % 2] for i in range(10 * page)})
+        collection.compact()
+    assert sorted(map(int, cited_ids)) == list(range(14))
+
+
+def test_name_in_many_contexts_is_found_within_the_work_limit(collection, monkeypatch):
+    monkeypatch.setattr("fedanswer.member.index.search.BASE_WORK_LIMIT", 500_000)
+    names = ["".join(Random(day).choices("bcdfgklmnpr", k=8)).title() for day in range(3000)]
+    add_history(collection, [f"Paid {name}, Orvanta Freight LLC." for name in names])
+    reply = search_subjects(collection, "name:Orvanta Freight LLC")
+    assert get_document_ids(collection, reply) == ["2999", "2998", "2997"]
+    assert not reply["subject_omissions"].any()
+
+
+@pytest.mark.parametrize(
+    "template",
+    [
+        *[f"{kind}:{{}} checks" for kind in ("name", "person", "organization", "identifier")],
+        *[f"{kind}:{{}}" for kind in ("name", "identifier", "account", "phone", "address")],
+        "name:Marchetti {}",
+        "account:5501288170 & -name:{} checks",
+        "account:5501288170 & -identifier:{}",
+        *[f"{kind}:{{}}" for kind in ("card", "tax_id", "identity_document", "amount")],
+        "account:5501288170 & routing_number:{}",
+        "account:5501288170 & -birth_date:{}",
+    ],
+)
+def test_match_only_silo_confirms_no_free_text(tmp_path, template):
+    text = "Account 5501288170: Marchetti forged checks."
+    with open_collection(tmp_path, is_quoting=False) as collection:
+        add_texts(collection, note=text, memo=text.upper())
+        right, wrong = (
+            search_subjects(collection, template.format(w)) for w in ("forged", "mailed")
+        )
+    assert right == wrong
+
+
+@pytest.mark.parametrize("kind", ["name", "organization", "phrase", "identifier", "address"])
+def test_exclusion_does_not_confirm_the_digits_of_a_masked_card(collection, kind):
+    add_texts(collection, note="Tunde Oyelaran gave card 4539 1488 0343 6467 PIN Holdings LLC.")
+    for value in "6467 PIN", "6467 PIN Holdings LLC", "card 6467":
+        assert find_ids(collection, "", [f"name:Tunde Oyelaran & -{kind}:{value}"]) == ["note"]
+
+
+def count_calls(function):
+    """Count the calls of Python and C functions. Each system call of a search is one of these."""
+    counts = Counter()
+
+    def record_call(frame, event, callee):
+        counts[callee.__qualname__ if event == "c_call" else frame.f_code.co_name] += (
+            "call" in event
+        )
+
+    function()
+    sys.setprofile(record_call)
+    try:
+        function()
+    finally:
+        sys.setprofile(None)
+    return counts
+
+
+def test_calls_of_a_batch_do_not_grow_with_segments_or_candidates(collection, monkeypatch):
+    monkeypatch.setattr(merging, "choose_merge", lambda sizes, is_idle: [])
+    monkeypatch.setattr("fedanswer.member.index.importing.COMPRESSION_THRESHOLD_BYTES", 0)
+    random, results = Random(0), []
+    batch = [kernels.generate_plan(random) for _ in range(20)]
+    for segment_count, document_count in (1, 2), (12, 100):
+        for index in range(segment_count):
+            collection.add_documents(
+                kernels.generate_documents(random, document_count, f"{index}-")
+            )
+        finding_count = (search_plans(collection, batch)["subject_grades"] != 0).sum()
+        results.append((finding_count, count_calls(lambda: search_plans(collection, batch))))
+    (few_findings, few_calls), (many_findings, many_calls) = results
+    assert many_findings > few_findings and many_calls == few_calls
+
+
+def test_replies_do_not_depend_on_segments(tmp_path):
+    assert kernels.compare_segmentations(tmp_path, seed=0, batch_count=20) > 100

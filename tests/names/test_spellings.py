@@ -2,13 +2,18 @@
 
 from itertools import product
 
+import numba
+import numpy as np
 import pytest
 from hypothesis import given, settings, strategies
+from rapidfuzz.distance import OSA
 
 from fedanswer.common.protocol.answer import Outcome
 from fedanswer.common.protocol.grades import Grade
 from fedanswer.common.protocol.plans import SubjectPlan
 from fedanswer.common.protocol.query import NAME_KINDS, Part
+from fedanswer.member.index.kernels.names.layout import MAX_WORD_LETTERS
+from fedanswer.member.index.kernels.names.spellings import measure_distance
 from tests.index.support import add_texts, create_plan, open_collection, search_plans
 
 EQUIVALENT_FORMS = [
@@ -108,6 +113,16 @@ def test_each_form_matches_each_other_form(collection, forms):
         ("bao nguyen", "ACCT HOLDER NGUYEN, BAO THANH DOB 07141995."),
         ("Orvanta Loan Trust 2004-1", "Paid Orvanta Loan Trust 2004-1; no recall."),
         ("Marchetti", "Lena Marchetti came in."),
+        ("Clearview Talent Partners", "i work for clear view talent partners"),
+        ("Clear View Talent Partners", "i work for clearview talent partners"),
+        ("Brightpath Staffing LLC", "it was bright path staffing that called"),
+        ("AT&T Inc", "Paid AT&T Inc. twice."),
+        ("Capital One", "my capital one card"),
+        ("Studio 54", "paid studio 54 today"),
+        ("Tavira Okolanti", "Tavira Okalanti came in."),
+        ("Tavira Okolanti", "habló con tavira okolanti " + "sobre cuenta cerrada " * 9),
+        ("Marlow Tern Supply", "THE CUSTOMER SENT A WIRE. " * 12 + "IT PAID MARLOW TERN SUPPLY."),
+        ("Jose Munoz", ", ".join(["Ana Maria Lopez"] * 30) + ", Jose Munos, Maria Soto"),
         ("A1 Towing LLC", "Paid A-1 Towing LLC."),
         ("Kestrel Motors", "Paid Orvanta LLC d/b/a Kestrel Motors."),
         ("Northgate Staffing", "Beneficiary Northgate Staffing Services LLC was paid."),
@@ -124,6 +139,12 @@ def test_name_matches_in_its_context(collection, name, text):
         ("L. Marchetti", "MARCHETTI, LENA came in."),
         ("Lena Marchetti", "Paid to L. Marchetti."),
         ("Lena Marchetti", "Paid to MARCHETTI, L."),
+        ("John Smith", "ACH SMITH J 4411"),
+        ("Nina Kovalenkova", "N KOVALENKOVA W/D"),
+        ("Anna Kovalenkova", "W/D ZELLE A KOVALENKOVA"),
+        ("Maria Marchetti", "sent to m. marchetti"),
+        ("Tavira Okolanti", "Savira Okalanti came in."),
+        ("Nikolai Patrushev", "NIKOLAI PATRUS 0045512"),
         ("Ana Garcia Lopez", "Ana Garcia came in."),
         ("William Henry Oyelaran", "Henry Oyelaran came in."),
         ("Reclaim Axis Group", "Reclaim Axis promised a refund."),
@@ -154,6 +175,12 @@ def test_doubtful_name_is_only_possible(collection, name, text):
         ("L. Marchetti", "Paolo L. Marchetti came in."),
         ("C. Jensen", "The counterparty Bruce Jensen came in."),
         ("Anna Smith", "It went to a Smith account."),
+        ("Robert Menzel", "Essa Menzel, DOB 01/02/1980"),
+        ("Robert Menzel", "Payee Menzel, Dob unknown"),
+        ("banaki tilopu mirebi", "the reference banaki mirebi vorezu"),
+        ("banaki tilopu mirebi", "the reference vorezu mirebi banaki"),
+        ("golden harbor deposit", "the reference harbor golden refund"),
+        ("Ahmad bin Hasan Rawi", "Hasan bin Ahmad Rawi came in."),
         ("Will Banks", "The banks will reply."),
         ("王伟", "王薇"),
         ("J&M Logistics Ltd", "J & K Logistics Ltd was paid."),
@@ -186,3 +213,18 @@ def test_other_name_does_not_match(collection, name, text):
 def test_any_name_is_searched_without_an_error(collection, kind, words):
     name = " ".join(words)[:512]
     grade_names(collection, [name], f"Paid {name} twice.", kind)
+
+
+@pytest.fixture(scope="module")
+def measure_edits():
+    return numba.njit(lambda *arguments: measure_distance(*arguments))
+
+
+@settings(deadline=None)
+@given(*[strategies.text("abz", min_size=1, max_size=MAX_WORD_LETTERS)] * 2)
+def test_distance_is_the_optimal_string_alignment(measure_edits, left, right):
+    letters = np.frombuffer((left + right).encode(), np.uint8)
+    address = letters.ctypes.data
+    assert measure_edits(address, len(left), address + len(left), len(right)) == OSA.distance(
+        left, right
+    )

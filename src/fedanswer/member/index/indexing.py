@@ -19,7 +19,11 @@ from fedanswer.member.index.kernels.layout import (
     TILE_PASSAGES,
     Array,
 )
-from fedanswer.member.index.kernels.pairs import MIN_PAIRED_PASSAGES, PAIR_ROW_COUNT, write_pairs
+from fedanswer.member.index.kernels.pairs import (
+    MIN_PAIRED_PASSAGES,
+    PAIR_ROWS_PER_TOKEN,
+    write_pairs,
+)
 from fedanswer.member.index.snapshot import LENGTH_CLASS_LIMITS, Snapshot
 
 MIN_BITMAP_PASSAGES = 1024
@@ -78,10 +82,21 @@ def build_index(
         "passage_documents": passages.documents[order],
         "passage_days": days,
         "class_offsets": compute_offsets(np.bincount(classes, minlength=LENGTH_CLASS_COUNT)),
+        "pair_bitmaps": _build_pair_filter(passages, order, int(token_count), len(days) // 64),
         "forward_offsets": forward_offsets,
         "forward": forward[: forward_offsets[-1]],
         "next_passages": _link_passages(passages.documents[order], passages.text_offsets[order]),
     }
+
+
+def _build_pair_filter(
+    passages: Passages, order: Array, token_count: int, word_count: int
+) -> Array:
+    is_paired = len(order) >= MIN_PAIRED_PASSAGES
+    row_count = PAIR_ROWS_PER_TOKEN * token_count // len(order) if is_paired else 0
+    bitmaps = np.zeros((row_count, word_count), np.int64)
+    write_pairs(passages, order if row_count else order[:0], np.zeros(row_count, np.int64), bitmaps)
+    return bitmaps
 
 
 def _link_passages(documents: Array, text_offsets: Array) -> Array:
@@ -124,13 +139,7 @@ def _invert_passages(
     bitmaps = np.zeros((bitmap_offsets[-1], word_count), np.int64)
     postings, cursors = np.empty(posting_offsets[-1], np.int32), posting_offsets.copy()
     kernels.write_postings(passages, order, frequencies, bitmap_offsets, bitmaps, cursors, postings)
-    pair_bitmaps = np.empty(
-        (PAIR_ROW_COUNT, word_count * (len(order) >= MIN_PAIRED_PASSAGES)), np.int64
-    )
-    paired_order = order[: len(order) if pair_bitmaps.size else 0]
-    write_pairs(passages, paired_order, np.zeros(PAIR_ROW_COUNT, np.int64), pair_bitmaps)
     return {
-        "pair_bitmaps": pair_bitmaps,
         "term_slots": _build_slots(vocabulary[ranking]),
         "term_hashes": vocabulary[ranking],
         "passage_frequencies": passage_frequencies[ranking],

@@ -5,7 +5,7 @@ from collections.abc import Mapping, Sequence
 import numpy as np
 
 from fedanswer.member.index.arrays import build_vocabulary, compute_offsets, get_workspace
-from fedanswer.member.index.kernels.layout import ABSENT, Array
+from fedanswer.member.index.kernels.layout import ABSENT, MAX_DAY, Array
 from fedanswer.member.index.kernels.names import dictionary
 from fedanswer.member.index.kernels.names.mentions import Mentions, find_mentions
 from fedanswer.member.index.kernels.subjects.qualifiers import QUALIFIER_MARKER, list_qualifiers
@@ -56,7 +56,7 @@ def build_name_dictionary(
     slots, hashes = columns["term_slots"], columns["term_hashes"]
     offsets, texts = np.zeros(len(hashes) + 1, np.int32), np.empty_like(mentions.texts)
     dictionary.copy_texts(mentions, slots, hashes, np.full(len(hashes), ABSENT), offsets, texts)
-    words, entries = _list_entries(offsets, texts)
+    words, entries = _list_entries(offsets, texts, _order_mentions(offsets, columns))
 
     # The words of one sound are looked up together, so their entries are adjacent.
     sound_codes, groups = build_vocabulary(words[:, dictionary.SOUND_KEY].astype(np.uint64))
@@ -88,16 +88,28 @@ def build_name_dictionary(
     }
 
 
-def _list_entries(offsets: Array, texts: Array) -> tuple[Array, Array]:
-    """Return the `words` and `entries` of `list_entries` for all terms."""
+def _order_mentions(offsets: Array, columns: Mapping[str, Array]) -> Array:
+    """Return the terms that have a text: those with bitmaps, and then the newest first."""
+    terms = np.flatnonzero(np.diff(offsets))
+    days, passage_days = np.empty_like(terms), columns["passage_days"].astype(np.int32)
+    dictionary.fill_last_days(
+        terms, columns["posting_offsets"], columns["postings"], passage_days, days
+    )
+    days[terms < len(columns["bitmap_offsets"]) - 1] = MAX_DAY
+    return terms[np.argsort(-days, kind="stable")]
+
+
+def _list_entries(offsets: Array, texts: Array, terms: Array) -> tuple[Array, Array]:
+    """Return the `words` and `entries` of `list_entries` for all `terms`."""
     word_blocks = [np.empty((0, dictionary.KEY_COUNT + 1), np.int64)]
-    entry_blocks, term = [np.empty(0, np.int64)], 0
-    while term < len(offsets) - 1:
+    entry_blocks = [np.empty(0, np.int64)]
+    while len(terms):
         words = np.empty((_ENTRY_BLOCK_SIZE, dictionary.KEY_COUNT + 1), np.int64)
         entries = np.empty(_ENTRY_BLOCK_SIZE, np.int64)
-        term, word_count, entry_count = dictionary.list_entries(
-            offsets, texts, term, words, entries, get_workspace()["aligner"]
+        term_count, word_count, entry_count = dictionary.list_entries(
+            offsets, texts, terms, words, entries, get_workspace()["aligner"]
         )
+        terms = terms[term_count:]
         word_blocks.append(words[:word_count].copy())
         entry_blocks.append(entries[:entry_count])
     return np.concatenate(word_blocks), np.concatenate(entry_blocks)

@@ -20,43 +20,44 @@ AND = 1 << 15
 LEGAL_FORM = 1 << 16
 FREQUENT_LEGAL_FORM = 1 << 17
 ABBREVIATION = 1 << 18
-SYNONYM_SHIFT = 19  # In the table, the higher bits are the index of the word's synonym list.
+ALIAS_LABEL = 1 << 19  # As "aka" is.
+SYNONYM_SHIFT = 20  # In the table, the higher bits are the index of the word's synonym list.
 
 # Of its characters.
-HAS_LOWER = 1 << 19
-HAS_UPPER = 1 << 20
-HAS_DIGIT = 1 << 21
-HAS_UNCASED = 1 << 22
-UNSPACED = 1 << 23  # In a script without spaces, each character is a word.
+HAS_LOWER = 1 << 20
+HAS_UPPER = 1 << 21
+HAS_DIGIT = 1 << 22
+HAS_UNCASED = 1 << 23
+UNSPACED = 1 << 24  # In a script without spaces, each character is a word.
 WORD_CHARACTER = HAS_LOWER | HAS_UPPER | HAS_DIGIT | HAS_UNCASED
 
 # Of the characters between the previous word and this one.
-SPACE = 1 << 24
-HYPHEN = 1 << 25
-PERIOD = 1 << 26
-COMMA = 1 << 27
-DIVIDER = 1 << 28  # A comma, slash, vertical bar or line break.
-COLON = 1 << 29
-TERMINATOR = 1 << 30
-AMPERSAND = 1 << 31
-QUOTE = 1 << 32  # Or an opening parenthesis.
-APOSTROPHE = 1 << 33
-ASTERISK = 1 << 34
-SYMBOL = 1 << 35  # Any other character.
+SPACE = 1 << 25
+HYPHEN = 1 << 26
+PERIOD = 1 << 27
+COMMA = 1 << 28
+DIVIDER = 1 << 29  # A comma, slash, vertical bar or line break.
+COLON = 1 << 30
+TERMINATOR = 1 << 31
+AMPERSAND = 1 << 32
+QUOTE = 1 << 33  # Or an opening parenthesis.
+APOSTROPHE = 1 << 34
+ASTERISK = 1 << 35
+SYMBOL = 1 << 36  # Any other character.
 SEPARATOR = (SYMBOL << 1) - SPACE
 # In the table, a character's higher bits are the length and offset of its transliteration.
-LETTER_COUNT_SHIFT, LETTER_OFFSET_SHIFT = 36, 40
+LETTER_COUNT_SHIFT, LETTER_OFFSET_SHIFT = 37, 40
 MAX_CHARACTER_LETTERS = 7
 
 # Derived from those.
-LOWER_CASE = 1 << 36
-UPPER_CASE = 1 << 37
-TITLE_CASE = 1 << 38
-FULL_STOP = 1 << 39  # A period and a space precede the word.
-ADJACENT = 1 << 40  # Only spaces, or only a hyphen, precede it.
-PROSE = 1 << 41  # It is ordinary and in lower case.
-IN_MENTION = 1 << 42
-HAS_SOUND = 1 << 43  # Its `sound`, `sound_prefix` and `plain_letters` are filled.
+LOWER_CASE = 1 << 37
+UPPER_CASE = 1 << 38
+TITLE_CASE = 1 << 39
+FULL_STOP = 1 << 40  # A period and a space precede the word.
+ADJACENT = 1 << 41  # Only spaces, or only a hyphen, precede it.
+PROSE = 1 << 42  # It is ordinary and in lower case.
+IN_MENTION = 1 << 43
+HAS_SOUND = 1 << 44  # Its `sound`, `sound_prefix` and `plain_letters` are filled.
 
 # In a stored mention, this byte precedes a word that starts a sentence.
 SENTENCE_MARK = 0x1E

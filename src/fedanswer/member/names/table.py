@@ -29,6 +29,7 @@ _LISTED_WORDS = {
     flags.DEGREE: "esq phd md cpa dds",
     flags.NAME_LABEL: "name surname first last middle given family nee",
     flags.VALUE_LABEL: "dob yob ssn acct aka dba fka",
+    flags.ALIAS_LABEL: "aka fka alias knownas goesby",
     flags.CONNECTOR: "and the of for in et und",
     flags.AND: "and",
     flags.FREQUENT_LEGAL_FORM: "co company corp gmbh inc llc ltd plc",

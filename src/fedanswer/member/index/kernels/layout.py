@@ -111,6 +111,7 @@ SEGMENT_DTYPE = define_struct(
     term_slot_count="i8",
     frequent_term_count="i8",
     name_bucket_count="i8",
+    pair_row_count="i8",
     is_compressed="i8",
     block_count="i8",
     last_day="i8",

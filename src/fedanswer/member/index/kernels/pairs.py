@@ -9,17 +9,17 @@ from fedanswer.member.index.kernels.dictionary import get_first_slot
 from fedanswer.member.index.kernels.forward import Passages
 from fedanswer.member.index.kernels.structs import Array
 
-PAIR_ROW_COUNT = 2048
+PAIR_ROWS_PER_TOKEN = 6  # Of a passage of the mean length.
 PAIR_HASH_COUNT = 3
 PAIRED_TERM_COUNT = 2048  # A pair is in the filter if one of its terms is this frequent.
 MIN_PAIRED_PASSAGES = 512  # A smaller segment has no filter.
 
 
 @subroutine
-def get_pair_row(left: int, right: int, number: int) -> int:
+def get_pair_row(left: int, right: int, number: int, row_count: int) -> int:
     """Return row `number` of the pair of two term indexes."""
     digest = get_first_slot(get_first_slot(left + 1, 1 << 31) << 31 | right, 1 << 31)
-    return ((digest >> 20) + number * (digest >> 9 | 1)) % PAIR_ROW_COUNT
+    return ((digest >> 15) + number * digest & 0xFFFF) * row_count >> 16
 
 
 @kernel
@@ -32,7 +32,7 @@ def write_pairs(passages: Passages, order: Array, column: Array, bitmaps: Array)
         ):
             left, right = passages.tokens[position - 1], passages.tokens[position]
             for number in range(PAIR_HASH_COUNT if min(left, right) < PAIRED_TERM_COUNT else 0):
-                column[get_pair_row(left, right, number)] |= 1 << (index & 63)
+                column[get_pair_row(left, right, number, len(column))] |= 1 << (index & 63)
         if index & 63 == 63 or index == len(order) - 1:
-            for pair_row in range(PAIR_ROW_COUNT):
+            for pair_row in range(len(column)):
                 bitmaps[pair_row, index >> 6], column[pair_row] = column[pair_row], 0

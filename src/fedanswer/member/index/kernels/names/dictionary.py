@@ -1,14 +1,15 @@
 """Builds a segment's name dictionary, which leads from a word to the mentions that have it.
 
-A *code* is a word's key, some bits of its hash, and its signature. The keys of a word are its
+A *code* is a word's key, its length and its signature. The keys of a word are its
 sound, its first letters and its last letters, and most variants of it share one of them. Each code
 has a range of *entries*: the term of a mention, and the signature of a nearby word in it.
+The newest mentions are first.
 """
 
 from fedanswer.member.index.kernels.compiler import kernel, subroutine
 from fedanswer.member.index.kernels.dictionary import find_term_slot, get_first_slot
 from fedanswer.member.index.kernels.intrinsics import copy_bytes, get_pointer
-from fedanswer.member.index.kernels.layout import ABSENT
+from fedanswer.member.index.kernels.layout import ABSENT, FREQUENCY_BITS, MIN_DAY
 from fedanswer.member.index.kernels.names.alignment import INNER_WORD
 from fedanswer.member.index.kernels.names.mentions import Mentions
 from fedanswer.member.index.kernels.names.spellings import describe_sound
@@ -18,7 +19,8 @@ from fedanswer.member.names import flags as flag
 
 SOUND_KEY, PREFIX_KEY, SUFFIX_KEY = range(3)
 KEY_COUNT = 3
-KEY_SHIFT, KEY_BITS = SIGNATURE_BITS + 6, 21
+LENGTH_MASK = 15
+KEY_SHIFT, KEY_BITS = SIGNATURE_BITS + 4, 23
 MIN_AFFIX_LETTERS, MAX_AFFIX_LETTERS = 3, 4
 
 _MAX_PARTNER_DISTANCE = 3
@@ -42,7 +44,27 @@ def compute_code(word: Struct, key_kind: int, affix_length: int) -> int:
         offset = word.length - affix_length if key_kind == SUFFIX_KEY else 0
         key = hash_letters(word.address + offset, affix_length) - key_kind
     code = get_first_slot(key, 1 << KEY_BITS) << KEY_SHIFT
-    return int(code | word.hash >> 57 << SIGNATURE_BITS | word.signature)
+    return int(code | min(word.length, LENGTH_MASK) << SIGNATURE_BITS | word.signature)
+
+
+@subroutine
+def get_last_day(postings: Array, start: int, stop: int, days: Array) -> int:
+    """Return the greatest of `days` in a range of `postings`."""
+    day = MIN_DAY
+    for position in range(start, stop):
+        day = max(day, days[postings[position] >> FREQUENCY_BITS])
+    return day
+
+
+@kernel
+def fill_last_days(
+    terms: Array, offsets: Array, postings: Array, days: Array, output: Array
+) -> None:
+    """Write the `get_last_day` of each of `terms`."""
+    for index, term in enumerate(terms):
+        output[index] = get_last_day(
+            get_pointer(postings, 0), offsets[term], offsets[term + 1], get_pointer(days, 0)
+        )
 
 
 @kernel
@@ -84,18 +106,18 @@ def _write_partners(text: Struct, index: int, entries: Array) -> int:
 
 @kernel
 def list_entries(
-    offsets: Array, texts: Array, first_term: int, words: Array, entries: Array, aligners: Array
+    offsets: Array, texts: Array, terms: Array, words: Array, entries: Array, aligners: Array
 ) -> tuple[int, int, int]:
     """Fill `entries`, and a row of `words` with each word's codes or zeros and its entry count.
 
-    Start at `first_term`, and stop before `entries` or the equally long `words` can overflow.
-    Return the next term, and the numbers of words and entries.
+    Stop before `entries` or the equally long `words` can overflow, and return the numbers of
+    `terms`, words and entries.
     """
     text, word_count, entry_count = aligners[0].text, 0, 0
-    for term in range(first_term, len(offsets) - 1):
+    for term_count, term in enumerate(terms):
         read_words(text, get_pointer(texts, 0), offsets[term], offsets[term + 1])
         if entry_count + text.count * (text.count - 1) + 1 > len(entries):
-            return term, word_count, entry_count
+            return term_count, word_count, entry_count
         for index in range(text.count):
             word = text.words[index]
             if word.flags & (flag.FUNCTION_WORD | flag.FREQUENT_LEGAL_FORM):
@@ -111,7 +133,7 @@ def list_entries(
                 )
             words[word_count, KEY_COUNT] = count
             word_count, entry_count = word_count + (count > 0), entry_count + count
-    return len(offsets) - 1, word_count, entry_count
+    return len(terms), word_count, entry_count
 
 
 @kernel

@@ -17,6 +17,8 @@ from fedanswer.member.index.kernels.names.words import (
     find_row,
     get_flags,
     get_length,
+    get_row_flags,
+    hash_letters,
     have_same_letters,
 )
 from fedanswer.member.index.kernels.structs import Struct
@@ -27,6 +29,7 @@ IGNORED = flag.PARTICLE | flag.HONORIFIC | flag.GENERATION | flag.NAME_LABEL
 
 _MIN_LONE_MISSPELLED_LENGTH = 7
 _MAX_ADJACENT_NAMES = 3
+_MAX_ALIAS_LABEL_WORDS = 3  # "a.k.a."
 _VARIANT, _INCOMPLETE = Reason.VARIANT_SPELLING.value, Reason.INCOMPLETE_NAME.value
 
 
@@ -56,17 +59,32 @@ def compare_personal_word(name: Struct, index: int, found: Struct) -> int:
 
 
 @subroutine
+def _follows_alias_label(text: Struct, index: int) -> bool:
+    for start in range(max(index - _MAX_ALIAS_LABEL_WORDS, 0), index):
+        address = text.words[start].address
+        row = find_row(text.table, hash_letters(address, text.words[index].address - address))
+        if get_row_flags(row) & flag.ALIAS_LABEL:
+            return True
+    return False
+
+
+@subroutine
 def has_person(text: Struct, start: int, stop: int) -> bool:
-    """Return whether two adjacent words from `start` to `stop` are probably someone's name."""
+    """Return whether two adjacent words from `start` to `stop` probably name a further person."""
     for index in range(start + 1, stop):
         left, right = get_flags(text, index - 1), get_flags(text, index)
         separator = right & flag.SEPARATOR
-        if (left | right) & (flag.LOWER_CASE | flag.HAS_DIGIT):
+        is_uncased = left & right & flag.LOWER_CASE and left & right & flag.CENSUS_NAME
+        if (left | right) & (flag.HAS_DIGIT | (flag.ORDINARY if is_uncased else flag.LOWER_CASE)):
             continue
         is_foreign = not (left | right) & flag.ENGLISH and left & right & flag.HAS_LOWER != 0
-        if separator == flag.SPACE and (left & flag.GIVEN_NAME or is_foreign):
-            return True
-        if separator == flag.SPACE | flag.COMMA | flag.DIVIDER and right & flag.GIVEN_NAME:
+        is_name = separator == flag.SPACE and (left & flag.GIVEN_NAME != 0 or is_foreign)
+        is_name |= (
+            separator == flag.SPACE | flag.COMMA | flag.DIVIDER and right & flag.GIVEN_NAME != 0
+        )
+        if is_name and not (
+            _follows_alias_label(text, index - 1) or _follows_alias_label(text, index - 2)
+        ):
             return True
     return False
 
@@ -167,6 +185,7 @@ def _count_adjacent_names(
             is_name = not flags & flag.NON_NAME and (is_uncertain or flags & flag.CENSUS_NAME != 0)
         else:
             is_name = flags & (flag.CENSUS_NAME | flag.ORDINARY) == flag.CENSUS_NAME
+            is_name |= is_uncertain and length > 4 and not flags & (flag.ENGLISH | flag.HAS_DIGIT)
         cases = flag.LOWER_CASE | (
             flag.UPPER_CASE if min(length, get_length(text, edge)) > 1 else 0
         )
@@ -268,6 +287,11 @@ def evaluate_person(aligner: Struct, name: Struct) -> bool:
     lacks_end = ~linked & (1 << name.first | 1 << name.last) != 0
     if lacks_end and 2 * count_bits(linked) < count_bits(name.core) + (~linked >> name.first & 1):
         return False
+    # Nothing shows that such words are a name, so only the whole name in its order is a match.
+    flags = combine_flags(text, first.start, last.stop)
+    if not flags & (flag.HAS_UPPER | flag.HAS_UNCASED | flag.CENSUS_NAME):
+        is_inverted = first.index > last.index and not get_flags(text, last.start) & flag.COMMA
+        cost += LOOSE if linked != name.core or is_inverted else 0
     for index in range(first.start, last.stop + 1 if name.generation else 0):
         if get_flags(text, index) & flag.GENERATION and text.words[index].hash != name.generation:
             cost += LOOSE

@@ -15,6 +15,7 @@ from fedanswer.member.index.kernels.names.layout import MAX_PROBES, TARGET_BITS
 from fedanswer.member.index.kernels.names.organizations import is_distinctive
 from fedanswer.member.index.kernels.names.words import (
     INITIAL_MASK,
+    SIGNATURE_BITS,
     SIGNATURE_MASK,
     compute_signature,
     estimate_distance,
@@ -69,7 +70,7 @@ def _add_respacings(aligner: Struct, name: Struct, index: int, is_alone: bool) -
     for last in range(index + 1, min(index + MAX_JOINED_WORDS, name.count)):
         length += name.words[last].length
         joined = join_letters(aligner, word.address, length)
-        tolerance = 1 if last == index + 1 else 0
+        tolerance = 1 if last == index + 1 and not name.initials >> index & 3 else 0
         _add_target(name, joined.signature)
         _add_probes(name, joined, tolerance, name.core & ~((2 << last) - (1 << index)))
     min_size = 1 if word.length <= _MAX_ACRONYM_LETTERS and not name.is_person else 2
@@ -142,7 +143,9 @@ def find_code(probe: Struct, codes: Array, start: int, stop: int) -> int:
             if codes[row] == asked:
                 return row
         elif estimate_distance(codes[row], asked) <= tolerance:
-            return row
+            lengths = codes[row] >> SIGNATURE_BITS, asked >> SIGNATURE_BITS
+            if abs(lengths[0] - lengths[1]) <= tolerance:
+                return row
     return stop
 
 

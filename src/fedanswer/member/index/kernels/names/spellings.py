@@ -13,6 +13,7 @@ from fedanswer.member.index.kernels.names.layout import (
 )
 from fedanswer.member.index.kernels.names.words import (
     INITIAL_MASK,
+    estimate_distance,
     find_row,
     hash_letters,
     have_same_letters,
@@ -113,6 +114,8 @@ def compare_spellings(asked: Struct, found: Struct) -> int:
     if (
         not _MIN_EDITED_LENGTH <= longer <= MAX_WORD_LETTERS
         or (asked.flags | found.flags) & flag.HAS_DIGIT
+        or 2 * max(estimate_distance(asked.signature, found.signature) - 1, longer - shorter)
+        > longer
         or count_bits(asked.letter_set ^ found.letter_set) > min(longer, 6)
     ):
         return NO_MATCH

@@ -12,10 +12,10 @@ from fedanswer.member.index.kernels.intrinsics import (
     prefetch_line,
 )
 from fedanswer.member.index.kernels.layout import ABSENT, FREQUENCY_BITS
+from fedanswer.member.index.kernels.names.dictionary import get_last_day
 from fedanswer.member.index.kernels.names.probes import find_bucket, find_code, find_entry
 from fedanswer.member.index.kernels.names.words import SIGNATURE_BITS
 from fedanswer.member.index.kernels.pairs import (
-    MIN_PAIRED_PASSAGES,
     PAIR_HASH_COUNT,
     PAIRED_TERM_COUNT,
     get_pair_row,
@@ -39,6 +39,7 @@ from fedanswer.member.index.kernels.subjects.layout import (
     REQUIRED,
 )
 from fedanswer.member.index.kernels.subjects.mentions import grade_mention
+from fedanswer.member.index.kernels.subjects.pool import grade_candidates
 from fedanswer.member.index.kernels.subjects.qualifiers import (
     NEAR_DATE_COUNT,
     encode_qualifier,
@@ -197,6 +198,7 @@ def _add_entries(
     name, entries = subject.conditions[subject.driver].name, columns.name_entries
     position, stop = columns.name_ranges[2 * row], columns.name_ranges[2 * row + 1]
     subject.remaining_work -= _PROBE_WORK + _ENTRY_WORK * (stop - position)
+    match_count = 0
     while subject.remaining_work >= 0 and not _has_sample(subject):
         position = find_entry(name, probe, entries, position, stop) + 1
         if position > stop:
@@ -205,10 +207,19 @@ def _add_entries(
         if subject.graded_mentions[term % MENTION_SLOTS] == subject.serial << 32 | term:
             continue
         subject.graded_mentions[term % MENTION_SLOTS] = subject.serial << 32 | term
+        if subject.min_key >= 0 and term >= segment.frequent_term_count:
+            offsets = get_pointer(columns.posting_offsets, term)
+            day = get_last_day(columns.postings, offsets[0], offsets[1], columns.passage_days)
+            if not is_competitive(subject, subject.max_key | encode_day(day)):
+                return
         if grade_mention(workspace, name, segments, segment, term):
             subject.matched_mentions[term >> 6 & 63] |= 1 << (term & 63)
             share = subject.name_share / name.share * mention.share
             _add_mention(workspace, segment, term, compute_bounds(subject, mention.cost, share))
+            # The records of a name in many contexts make its older mentions unnecessary.
+            match_count += not subject.is_sampled and not mention.cost
+            if match_count == 2 * subject.capacity and subject.condition_count == 1:
+                grade_candidates(workspace, segments, segment)
 
 
 @subroutine
@@ -239,10 +250,10 @@ def _add_mentions(workspace: Struct, segments: Array, segment: Struct, name: Str
 def _list_filters(subject: Struct, segment: Struct, terms: Array, start: int, stop: int) -> int:
     """Fill `subject.filters` with bitmaps that include a phrase's passages, and count them."""
     count = 0
-    for position in range(start + 1, stop if segment.passage_count >= MIN_PAIRED_PASSAGES else 0):
+    for position in range(start + 1, stop if segment.pair_row_count else 0):
         left, right = terms[position - 1].index, terms[position].index
         for number in range(PAIR_HASH_COUNT if min(left, right) < PAIRED_TERM_COUNT else 0):
-            offset = get_pair_row(left, right, number) * segment.word_count
+            offset = get_pair_row(left, right, number, segment.pair_row_count) * segment.word_count
             subject.filters[count] = get_address(get_columns(segment).pair_bitmaps, offset)
             count += count < MAX_FILTERS - 3
     for position in range(start, stop):
@@ -290,22 +301,23 @@ def _add_phrase(workspace: Struct, segment: Struct, start: int, stop: int, bound
 
 
 @subroutine
-def list_candidates(workspace: Struct, segments: Array, segment: Struct) -> int:
-    """Fill `workspace.heap` with the candidates that can improve the subject, and count them."""
+def list_candidates(workspace: Struct, segments: Array, segment: Struct) -> None:
+    """Fill `workspace.heap` with the candidates that can improve the subject's records."""
     subject = workspace.subject
     subject.driver = _choose_driver(subject, segment)
     subject.candidate_count = subject.has_hints = subject.has_whole_mentions = start = 0
     if subject.driver == ABSENT:
-        return 0
+        return
     driver, bounds = (
         subject.conditions[subject.driver],
         compute_bounds(subject, 0, subject.name_share),
     )
     if driver.check == NAME_CHECK:
+        subject.has_all_mentions = False
         _add_mentions(workspace, segments, segment, driver.name)
+    subject.has_all_mentions = True
     for stop in range(driver.term_count):
         if not driver.terms[stop].hash:
             if start < stop and driver.terms[stop - 1].index != ABSENT and not _has_sample(subject):
                 _add_phrase(workspace, segment, start, stop, bounds)
             start = stop + 1
-    return int(subject.candidate_count)

@@ -128,6 +128,7 @@ def _match_mentions(workspace: Struct, segments: Array, segment: Struct, number:
             continue
         if (
             number == subject.driver
+            and subject.has_all_mentions
             and not subject.matched_mentions[term >> 6 & 63] >> (term & 63) & 1
         ):
             continue
@@ -361,7 +362,8 @@ def grade_record(workspace: Struct, segments: Array, segment: Struct, index: int
     is_owner = is_finished = False
     while not is_finished:
         # A single condition can hold only in the passages that are candidates.
-        if subject.condition_count > 1 or workspace.candidates[passage >> 6] >> (passage & 63) & 1:
+        is_candidate = workspace.candidates[passage >> 6] >> (passage & 63) & 1
+        if is_candidate or subject.condition_count > 1 or not subject.has_all_mentions:
             _match_passage(workspace, segments, segment, passage)
         if subject.qualifier_parts:
             is_owner = _match_qualifiers(workspace, segment, is_owner)

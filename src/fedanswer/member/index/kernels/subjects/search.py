@@ -3,10 +3,9 @@
 from fedanswer.common.protocol.answer import Outcome
 from fedanswer.common.protocol.grades import MAX_RECORD_COUNT, Omission
 from fedanswer.member.index.kernels.compiler import subroutine
-from fedanswer.member.index.kernels.intrinsics import get_columns, get_fields
+from fedanswer.member.index.kernels.intrinsics import get_fields
 from fedanswer.member.index.kernels.layout import ABSENT
-from fedanswer.member.index.kernels.names.mentions import MENTION_MARKER, PERSON_MARKER
-from fedanswer.member.index.kernels.query import bind_query, find_term, load_query
+from fedanswer.member.index.kernels.query import load_query
 from fedanswer.member.index.kernels.scoring import is_expired
 from fedanswer.member.index.kernels.structs import Array, Struct
 from fedanswer.member.index.kernels.subjects.candidates import compute_bounds, list_candidates
@@ -20,10 +19,9 @@ from fedanswer.member.index.kernels.subjects.grades import (
     encode_day,
     is_competitive,
 )
-from fedanswer.member.index.kernels.subjects.heap import build_heap, pop_heap, sort_heap
+from fedanswer.member.index.kernels.subjects.heap import sort_heap
 from fedanswer.member.index.kernels.subjects.ordering import write_page
-from fedanswer.member.index.kernels.subjects.qualifiers import QUALIFIER_MARKER
-from fedanswer.member.index.kernels.subjects.records import MATCHED, REMOVED, grade_record
+from fedanswer.member.index.kernels.subjects.pool import grade_candidates, is_listed
 
 MAX_UNSHARED_SUBJECTS = 16  # More subjects share the limits of this many.
 # The pattern orders only this many of a subject's newest records: of an identifier, and of a
@@ -35,72 +33,16 @@ _WORK_LIMIT = Omission.WORK_LIMIT.value
 
 
 @subroutine
-def _is_listed(workspace: Struct, document: int) -> bool:
-    for row in range(workspace.subject.start, workspace.subject.stop):
-        if workspace.results.records[row].document == document:
-            return True
-    return False
-
-
-@subroutine
-def _add_record(workspace: Struct) -> None:
-    """Keep `subject.record` if it is among the subject's best."""
-    subject, records = workspace.subject, workspace.results.records
-    if subject.record.key > subject.best.key:
-        subject.best = subject.record
-    if subject.record.key & LISTING_MASK <= subject.min_key:
-        return
-    is_full = subject.stop - subject.start == subject.capacity
-    records[subject.weakest if is_full else subject.stop] = subject.record
-    subject.stop += not is_full
-    if subject.stop - subject.start == subject.capacity:
-        subject.min_key = LISTING_MASK
-        for row in range(subject.start, subject.stop):
-            if records[row].key & LISTING_MASK <= subject.min_key:
-                subject.weakest, subject.min_key = row, records[row].key & LISTING_MASK
-
-
-@subroutine
-def _grade_candidates(workspace: Struct, segments: Array, segment: Struct, count: int) -> None:
-    """Grade the first `count` of `workspace.heap`, best bound first, while they can matter."""
-    subject, heap, previous = workspace.subject, workspace.heap, ABSENT
-    bind_query(workspace.query, segment)
-    subject.person_marker = find_term(segment, PERSON_MARKER)
-    subject.mention_marker = find_term(segment, MENTION_MARKER)
-    subject.qualifier_marker = find_term(segment, QUALIFIER_MARKER)
-    build_heap(heap, count)
-    while count and subject.remaining_work >= 0:
-        if not is_competitive(subject, heap[0].key):  # A weaker candidate may still be newer.
-            subject.remaining_work, stop, count = subject.remaining_work - count, count, 0
-            for index in range(stop):
-                heap[count] = heap[index]
-                count += is_competitive(subject, heap[index].key)
-            build_heap(heap, count)
-            continue
-        pop_heap(heap, count)
-        passage, count = heap[count - 1].value, count - 1
-        document = segment.location | get_columns(segment).passage_documents[passage]
-        if document == previous or _is_listed(workspace, document):
-            continue
-        previous, result = document, grade_record(workspace, segments, segment, passage)
-        if result == MATCHED:
-            _add_record(workspace)
-        elif result == REMOVED and subject.record.key > subject.removed_key:
-            subject.removed_key, subject.removed_document = subject.record.key, document
-
-
-@subroutine
 def _search_segments(workspace: Struct, segments: Array) -> None:
     subject = workspace.subject
-    max_key = compute_bounds(subject, 0, subject.name_share)[1] | (1 << REFERENCE_BITS) - 1
+    subject.max_key = compute_bounds(subject, 0, subject.name_share)[1] | (1 << REFERENCE_BITS) - 1
     for segment in segments:
         if subject.remaining_work < 0 or (subject.is_sampled and subject.min_key >= 0):
             break
         has_arrivals = segment.last_arrival_time >= workspace.query.imported_since
-        if has_arrivals and is_competitive(subject, max_key | encode_day(segment.last_day)):
-            count = list_candidates(workspace, segments, segment)
-            if count:
-                _grade_candidates(workspace, segments, segment, count)
+        if has_arrivals and is_competitive(subject, subject.max_key | encode_day(segment.last_day)):
+            list_candidates(workspace, segments, segment)
+            grade_candidates(workspace, segments, segment)
 
 
 @subroutine
@@ -110,7 +52,7 @@ def _keep_records(workspace: Struct, index: int, window: int) -> int:
     A subject has records of a common name only if it has no others, and then only one is cited.
     """
     subject, results, heap, best = workspace.subject, workspace.results, workspace.heap, ABSENT
-    if not _is_listed(workspace, subject.best.document):
+    if not is_listed(workspace, subject.best.document):
         results.records[subject.stop], subject.stop = subject.best, subject.stop + 1
     count = subject.stop - subject.start
     for position in range(count):
