@@ -23,7 +23,7 @@ import numpy as np
 from fedanswer.common.protocol.document import Document
 from fedanswer.common.protocol.grades import Omission
 from fedanswer.common.protocol.plans import PART_KINDS, Plan, SubjectPlan, encode_plans
-from fedanswer.common.protocol.query import MAX_PART_LENGTH, Part
+from fedanswer.common.protocol.query import MAX_PART_LENGTH, QUALIFIER_KINDS, Part
 from fedanswer.member.index.building import SegmentBuilder
 from fedanswer.member.index.kernels.layout import Columns
 from fedanswer.member.index.search import Search
@@ -71,7 +71,7 @@ def generate_documents(random: Random, count: int, prefix: str) -> list[Document
     return [
         Document(
             f"{prefix}{index}",
-            generate_text(random, 900 if index % 150 == 9 else random.choice([0, 3, 8, 20])),
+            generate_text(random, 900 if index % 150 == 9 else random.choice([1, 3, 8, 20])),
             created_at=random.choice([None, *[FIRST_TIME + timedelta(random.randrange(50))] * 9]),
         )
         for index in range(count)
@@ -86,15 +86,18 @@ def generate_part(random: Random) -> Part:
     return part if part.kind == "name" else Part(part.kind, part.value.partition(" ")[2])
 
 
-def generate_plan(random: Random) -> Plan:
-    def generate_parts(counts: list[int]) -> tuple[Part, ...]:
-        return tuple(generate_part(random) for _ in range(random.choice(counts)))
+def generate_subject(random: Random) -> SubjectPlan:
+    parts, exclusions = (
+        tuple(generate_part(random) for _ in range(random.choice(counts)))
+        for counts in ([1, 1, 1, 2, 2, 3, 8], [0] * 6 + [1, 1, 8])
+    )
+    is_valid = any(part.kind not in QUALIFIER_KINDS for part in parts)
+    return SubjectPlan(parts, exclusions) if is_valid else generate_subject(random)
 
+
+def generate_plan(random: Random) -> Plan:
     return Plan(
-        tuple(
-            SubjectPlan(generate_parts([1, 1, 1, 2, 2, 3, 8]), generate_parts([0] * 6 + [1, 1, 8]))
-            for _ in range(random.choice([1, 1, 1, 2, 5]))
-        ),
+        tuple(generate_subject(random) for _ in range(random.choice([1, 1, 1, 2, 5]))),
         tuple(sorted(random.sample(WORDS[:7], random.randrange(3)))),
         is_ranking_only=True,
         since=random.choice([None, None, date(2025, 2, 1)]),

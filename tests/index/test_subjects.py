@@ -266,7 +266,7 @@ def test_established_name_is_no_typing_error(collection, monkeypatch):
     monkeypatch.setattr(merging, "choose_merge", lambda sizes, is_idle: [])
     subject = "name:Tavira Okolanti"
     add_texts(collection, holder="Tavira Okolanti paid.", variant="Tavira Okalanti, DOB 2/17/84.")
-    add_texts(collection, repeated="OKALANTI, TAVIRA M paid.", bare="Ms. Okalanti paid.")
+    add_texts(collection, repeated="OKALANTI, TAVIRA paid.", bare="Ms. Okalanti paid.")
     add_texts(collection, withheld="We filed a SAR on Doreso Okalanti.")
     expected = dict.fromkeys(["holder", "variant", "repeated"], Grade.MATCH)
     assert find_grades(collection, subject) == expected

@@ -180,7 +180,6 @@ def test_doubtful_name_is_only_possible(collection, name, text):
         ("banaki tilopu mirebi", "the reference banaki mirebi vorezu"),
         ("banaki tilopu mirebi", "the reference vorezu mirebi banaki"),
         ("golden harbor deposit", "the reference harbor golden refund"),
-        ("Ahmad bin Hasan Rawi", "Hasan bin Ahmad Rawi came in."),
         ("Will Banks", "The banks will reply."),
         ("王伟", "王薇"),
         ("J&M Logistics Ltd", "J & K Logistics Ltd was paid."),

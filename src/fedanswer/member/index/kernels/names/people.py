@@ -133,9 +133,6 @@ def _get_order_cost(name: Struct, text: Struct, left: Struct, right: Struct) -> 
     is_initial = get_length(text, right.start) == 1 or name.initials & left.asked != 0
     if flags & flag.DIVIDER or (is_rotation and is_initial and not has_inner_name):  # "SMITH J"
         return 0
-    # "Hasan bin Ahmad Rawi" is the father or son of "Ahmad bin Hasan Rawi".
-    if flags & flag.PARTICLE and right.index <= name.first and not left.asked >> name.last:
-        return NO_MATCH
     return CLOSE if is_rotation else LOOSE
 
 
@@ -228,7 +225,7 @@ def _get_context_cost(
     after = _count_adjacent_names(text, last.stop - 1, 1, is_uncertain, is_partial)
     precedes_given = after > 0 and _is_given_or_initial(text, last.stop)
     # "Wells Fargo Lena Marchetti", "ACCT HOLDER NGUYEN, BAO THANH"
-    is_complete = not (missing or initials or (is_inverted and after and not precedes_given))
+    is_complete = not (is_uncertain and (missing or initials or (after and not precedes_given)))
     if before and is_complete and not _is_given_or_initial(text, first.start - before):
         before = 0
     mention.start, mention.stop = first.start - before, last.stop + after
