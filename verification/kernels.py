@@ -16,6 +16,7 @@ import tempfile
 from datetime import UTC, date, datetime, timedelta
 from pathlib import Path
 from random import Random
+from unittest import mock
 
 import msgspec
 import numpy as np
@@ -109,7 +110,9 @@ def copy_beside_guard_page(column: np.ndarray, is_guard_after: bool) -> np.ndarr
     size = column.nbytes + -column.nbytes % mmap.PAGESIZE
     memory = np.frombuffer(mmap.mmap(-1, size + 2 * mmap.PAGESIZE), np.uint8)
     for offset in 0, mmap.PAGESIZE + size:
-        if ctypes.CDLL(None).mprotect(ctypes.c_void_p(memory.ctypes.data + offset), mmap.PAGESIZE, 0):
+        if ctypes.CDLL(None).mprotect(
+            ctypes.c_void_p(memory.ctypes.data + offset), mmap.PAGESIZE, 0
+        ):
             raise OSError("mprotect failed")
     start = mmap.PAGESIZE + (size - column.nbytes) * is_guard_after
     copy = memory[start : start + column.nbytes].view(column.dtype)
@@ -123,7 +126,9 @@ def compare_segmentations(directory: Path, seed: int, batch_count: int) -> int:
 
     def open_view(name: str) -> SegmentView:
         segment = builder.open_segment(name)
-        segment.columns = Columns(*[copy_beside_guard_page(c, seed % 2 == 0) for c in segment.columns])
+        segment.columns = Columns(
+            *[copy_beside_guard_page(c, seed % 2 == 0) for c in segment.columns]
+        )
         return SegmentView(segment)
 
     for index, count in enumerate(SEGMENT_SIZES):
@@ -131,14 +136,19 @@ def compare_segmentations(directory: Path, seed: int, batch_count: int) -> int:
         references = np.frombuffer(random.randbytes(12 * count), np.uint32).reshape(-1, 3).copy()
         view = open_view(builder.build_segment(encoded, references, index % 2 == 0))
         views.append(view.delete_documents(np.arange(5, count, 11), deleted_at=0))
-    snapshots = Snapshot(views), Snapshot([open_view(builder.merge_segments(Snapshot(views), False))])
+    snapshots = (
+        Snapshot(views),
+        Snapshot([open_view(builder.merge_segments(Snapshot(views), False))]),
+    )
     for _ in range(batch_count):
         plans, top_k = [generate_plan(random) for _ in range(10)], random.choice([1, 3, 64])
         searcher = Searcher(is_quoting=random.random() < 0.9, thread_count=1)
         searcher.population = 10  # The records of a common name are only sampled.
+        work_limit = random.choice([0, 10**5, *[10**10] * 8])
         searches = [Search(encode_plans(plans), top_k) for _ in snapshots]
         for snapshot, search in zip(snapshots, searches, strict=True):
-            searcher.search_batch(snapshot, search, math.inf)
+            with mock.patch(f"{Search.__module__}.BASE_WORK_LIMIT", work_limit):
+                searcher.search_batch(snapshot, search, math.inf)
         for query_index, plan in enumerate(plans):
             cells = list(searches[0].plans.locate_query_fields(query_index))
             split, merged = ({name: s.get_reply()[name][i] for name, i in cells} for s in searches)
