@@ -51,11 +51,15 @@ def get_content_keys(segment: Segment) -> Array:
 
 def open_segments(directory: Path) -> list[Segment]:
     """Open the complete files of `directory`, in which another process may write and remove."""
-    segments = []
-    for path in sorted(directory.glob(f"*{SEGMENT_SUFFIX}")):
-        with suppress(ProtocolError):
-            segments.append(Segment(path))
-    return segments
+    segments: dict[Path, Segment] = {}
+    while True:
+        paths = sorted(set(directory.glob(f"*{SEGMENT_SUFFIX}")) - segments.keys())
+        for path in paths:
+            with suppress(ProtocolError):
+                segments[path] = Segment(path)
+        # A file that has vanished was merged into one that is now complete.
+        if all(path in segments or os.path.lexists(path) for path in paths):
+            return list(segments.values())
 
 
 class PreparedIndex:
