@@ -16,6 +16,7 @@ from fedanswer.member.index.building import SegmentBuilder
 from fedanswer.member.index.collection import Collection
 from fedanswer.member.silo import imports, upgrade
 from fedanswer.member.silo.config import Disclosures, SiloConfig
+from tests.importers.writers import create_zip
 from tests.index.support import create_plan, find_ids, search_plans
 
 
@@ -156,6 +157,16 @@ def test_rows_that_lost_a_marking_are_outdated(member, is_removed, has_retractio
         )
         assert find_notes(collection) == [2, 3, 4, 5]
         assert not search_plans(collection, [create_plan("lottery")])["has_outdated_records"]
+
+
+def test_flattened_file_inside_an_archive_is_named(member):
+    (member.directory / "a.zip").write_bytes(
+        create_zip({"memo.pdf": "", "note.txt": create_note(1).text})
+    )
+    member.import_documents("a.zip", list(map(create_flat_document, ("memo", "note"), range(2))))
+    with member.open_upgraded() as collection:
+        assert find_notes(collection) == [1]
+        assert collection.count_outdated_sources(9) == {f"{member.directory}/a.zip/memo.pdf": 1}
 
 
 def test_documents_without_a_ledger_are_outdated_until_their_loss_is_accepted(member):

@@ -192,7 +192,7 @@ def _read_source(source: Source) -> Rows:
         source.stream = open_gzip(source.stream, source.budget)
     file_format = source.options.file_format or _get_format(source)
     if file_format in source.skipped_formats:
-        raise InputError("skipped_format", f"{file_format=} is skipped")
+        raise InputError("unsupported_format", f"{file_format=} is skipped")
     if file_format == "zip":
         yield from _read_archive(source)
         return

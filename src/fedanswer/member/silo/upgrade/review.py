@@ -166,7 +166,10 @@ class _Source:
             documents = [row for row in sample if isinstance(row, Document)]
             self._review_documents(name, documents, is_verified)
             for row in sample:
-                if isinstance(row, RejectedRow) and row.code == "skipped_format":
+                if (
+                    isinstance(row, RejectedRow)
+                    and get_suffix_format(row.path) in _FLATTENED_FORMATS
+                ):
                     self._add_file(row.path)
                 elif isinstance(row, RejectedRow):  # The import may have had options.
                     self._add_loss(read_path_marking(root, path / row.path[len(name) + 1 :]))
