@@ -8,7 +8,7 @@ In each area, entries about replaced designs come last.
 | Area | Entry | Subject |
 |---|---|---|
 | Questions | [query-formats](query-formats.md) | Typed queries, and what plans, replies and records hold |
-| | [question-parsing](question-parsing.md) | One resolver, and a fitted model for whether words name a party |
+| | [question-parsing](question-parsing.md) | One resolver, a grammar of names, and fitted scores for names and their roles |
 | | [request-frames](request-frames.md) | The words around a described pattern (replaced) |
 | | [code-words](code-words.md) | When a rare word or a short code restricts a search (replaced) |
 | | [staff-phrasings](staff-phrasings.md) | Nine fresh sets: dictated numbers, chatty questions and names of ordinary words (replaced) |

@@ -177,3 +177,63 @@ The first lost `Coastal Framing` and `Tri-County Auto Auction`, and a lost party
 
 Caching term weights and skipping runs without digits did not measurably speed up parsing: 3.9-4.6 CPU ms a complaint before, and 4.1-4.6 after, with the new rules,
 in three concurrent pairs of runs at a load of 60. The profile is flat; the largest part is the value scanner, at a fifth.
+
+## A grammar and a table of roles
+
+### Problem
+
+Release 0.2.0 sent every name that no rule recognized as the asker's own. Its benchmark counted only missed parties, so nothing showed
+the cost: in 48 new narratives, 72 of 201 sent subjects were victims, relatives, staff, towns or shops. The rules had 186 constants and
+21 functions with a cyclomatic complexity above 20.
+
+### Design
+
+- Each token becomes one symbol, and nine regular expressions over the symbols delimit names (`name_grammar.py`). They replace 412 lines of passes over tokens.
+- One table gives the evidence for a role by position: noun, modifier, verb, or verb and preposition (`vocabulary.toml`).
+- In a narrative a name needs a party's cue. A fitted score of 20 terms then weighs its cues. A heavy cue for another role, such as `our customer`, always holds.
+- The request's references (`this company`, `him`, `these payees`) select among the parties.
+
+### Options
+
+All sets are model-labelled and were written by the parser's author. *Implicit* narratives often leave a role to be inferred, as in
+`the card was mailed to ...`, and have few identifiers. The first 48 were written before the old rules were read.
+
+| Version | Set | Parties searched | Sent subjects that are no party |
+|---|---|---|---|
+| 0.2.0 | 48 implicit; 40 more; 24 case notes with identifiers | 95%; 95%; 95% | 36%; 34%; 20% |
+| The heaviest hand-weighted cue holds | The 48, first run | 88% | 9% |
+| The same, after fixing those | The 40, first run | 81% | 16% |
+| 50 fitted terms over each row of the table and all name features | The 40, seen but not fitted | 84% | 10% |
+| 30 terms over cumulative weights, with no cue required | The 40 | 91% | 10% |
+| 14 or 22 single terms, or 30 with pairs, with a cue required | The 40 | 88-89% | 7-8% |
+| 20 single terms and a threshold of -0.3 (chosen) | The 24, first run | 93% | 1% |
+
+Adding cues one by one did not generalize: the second set had a new tail of verbs and nouns. A weight for each row overfitted about 1,000 names.
+Letting a weight imply all lower ones shares evidence between rows. Pairs of features added nothing. On the training narratives, lowering the threshold
+from 0 to -0.6 gained 7 parties and sent 17 more wrong names. What remains needs the story's meaning, such as whether the name that an impostor
+used is a victim's. A sequence tagger was not tried: its thousands of weights could be neither reviewed nor committed.
+
+On short questions, the first runs were 76 of 90 right (0.2.0: 59), 42 of 60 (0.2.0: 42) and 28 of 39. The score that tells a name from
+a description still moves two or three of 726 questions with each refit.
+
+### Wrong guesses
+
+- **That a grammar would shrink the package by much.** Names, features and roles fell from 1,194 lines of Python to about 830, but narrowing, payment
+  references and the removal of private text are new. The package went from 3,560 lines to about 3,220, plus 300 of tables.
+- **That `X in connection with check washing` asks for both.** It made the holders of an identifier only possible matches. Only `+`, `AND`, `both` and `only if` do so now.
+- **That the score would reject unfamiliar lower-case words.** It made a subject of them in 78 of 100 generated descriptions, so the candidates' rule for jargon returned.
+- **That `have any` always addresses the members.** In complaints it is `they do not have any right`, which set date filters and widened the request.
+
+### Cost
+
+CPU ms of `create_ask` for 300 new questions of the benchmark's kinds, in three alternating runs on a busy machine. The new figures include the glossary
+lookup, which silos did before.
+
+| Question | 0.2.0 | Now |
+|---|---|---|
+| Case narrative | 3.6, 5.5, 5.2 | 3.5, 3.2, 3.1 |
+| Person | 0.31, 0.47, 0.41 | 0.38, 0.26, 0.31 |
+| Account | 0.27, 0.43, 0.37 | 0.29, 0.20, 0.20 |
+| Typology | 0.09, 0.16, 0.13 | 0.33, 0.35, 0.29 |
+
+The profile is flat. Classifying unseen words, roles, scoring and the disclosure rules each take about a tenth.

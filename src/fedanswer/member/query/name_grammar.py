@@ -131,7 +131,8 @@ def _get_symbols(text: str) -> str:
     ):
         return symbol * 3
     is_opener = symbol in "wz" and word.frequencies.word > 5e-6 and not word.frequencies.surname
-    return symbol + symbol.upper() + ("V" if is_opener and text.istitle() else symbol.upper())
+    opener = "V" if is_opener and text.istitle() else symbol.upper()
+    return symbol + symbol.upper() + ("Q" if symbol == "s" and not word.is_content else opener)
 
 
 def _is_cased(sentence: list[Token]) -> bool:

@@ -67,8 +67,11 @@ def _is_requested(span: Span, is_alone: bool) -> bool:
 
 def _find_reason(question: Question, span: Span, is_requested: bool) -> Reason | None:
     """Return why `span` is sent only if the asker selects it, or None."""
-    token = span.tokens[0]
-    if token.is_restricted and not (token.is_suspected and span.confidence >= Confidence.LIKELY):
+    token, is_subject = (
+        span.tokens[0],
+        span.confidence >= Confidence.LIKELY or span.kind == "amount",
+    )
+    if token.is_restricted and not (token.is_suspected and is_subject):
         return Reason.IN_RESTRICTED
     reason = _find_role_reason(question, span, is_requested)
     is_masked = span.is_masked or span.kind in MASKED_KINDS
@@ -110,8 +113,9 @@ def _select_topics(question: Question, spans: list[Span]) -> list[Span]:
     """Return those of the tentative `spans` that a question without a subject is about."""
     covered = {token for span in spans for token in span.tokens}
     context = [token for token in list_content_tokens(question.sentences) if token not in covered]
-    if len(amounts := [span for span in spans if span.kind == "amount"]) == 1:
-        amounts[0].confidence = _grade_amount(question, amounts[0], context)
+    for span in (amounts := [span for span in spans if span.kind == "amount"]):
+        span.confidence = _grade_amount(span, context)
+    if amounts:
         return []
     is_keyword_list = any(question.text[a.end : b.start] == " " for a, b in pairwise(spans))
     if is_keyword_list or any(token.word.is_content for token in context):
@@ -121,7 +125,7 @@ def _select_topics(question: Question, spans: list[Span]) -> list[Span]:
     return spans
 
 
-def _grade_amount(question: Question, span: Span, context: list[Token]) -> Confidence:
+def _grade_amount(span: Span, context: list[Token]) -> Confidence:
     digits = re.sub(r"\D", "", span.value).rstrip("0")
     is_round = len(digits) < 4 or digits.endswith(("99", "95"))
     is_modifier = any(token in context for token in span.after[:1])

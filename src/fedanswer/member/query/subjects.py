@@ -39,7 +39,7 @@ _SAME_RECORD = re.compile(
 )
 _CONDITION = re.compile(
     r" \+ |[a-z\d] AND [a-z]|"
-    r"(?i:\b(?:both(?=\W*$| .+ and )|only (?:if|where|when)|in connection with)\b)"
+    r"(?i:\b(?:both(?=\W*$| .+ and )|only (?:if|where|when))\b)"
 )
 _FRAGMENT_CUE = re.compile(r"(?i)\b(?:(?:start|begin|end)(?:s|n?ing)(?: with| in)?|bin) \Z")
 _SHORT_SUFFIX = re.compile(r"(?i),? (?:and )?(end(?:s|ing)(?: with| in)? \w{0,2}\d)\b")
