@@ -131,8 +131,8 @@ def _get_symbols(text: str) -> str:
     ):
         return symbol * 3
     is_opener = symbol in "wz" and word.frequencies.word > 5e-6 and not word.frequencies.surname
-    opener = "V" if is_opener and text.istitle() else symbol.upper()
-    return symbol + symbol.upper() + ("Q" if symbol == "s" and not word.is_content else opener)
+    opener = "V" if is_opener else "Q" if symbol == "s" and not word.is_content else symbol
+    return symbol + (symbol + (opener if text.istitle() else symbol)).upper()
 
 
 def _is_cased(sentence: list[Token]) -> bool:
@@ -170,15 +170,15 @@ def list_candidates(sentence: list[Token]) -> Iterator[tuple[Token, Token, str]]
 
 
 def _revise_symbol(symbol: str, previous_symbol: str, token: Token, following: Token) -> str:
-    """Return the symbol of a value, of a field's label, or of one letter."""
-    if token.is_consumed:  # A short number can open a company's name.
+    """Return the symbol of a value, a field's label or one letter. "3 Ltd" can end a name."""
+    if token.is_consumed and not (symbol in "LI" and token.gap == " " and previous_symbol in "dI"):
         return (
             "d"
             if symbol == "d" and token.text.isalnum() and previous_symbol not in "mFfVH"
             else "x"
         )
     if len(token.text) > 1:
-        return symbol if symbol in "GNRLgnrul" and following.gap[:1] == ":" else "x"
+        return symbol if symbol in "GNRLgnrul" and following.gap[:1] != "=" else "x"
     is_initial = following.gap[:1] == "." or (token.text.isupper() and previous_symbol in "Gg")
     if symbol == "x" and is_initial:
         return "I" if token.text.isupper() and previous_symbol != "g" else "i"

@@ -180,6 +180,8 @@ def _is_title(tokens: list[Token]) -> bool:
 def _find_verb_cue(position: str, tokens: list[Token]) -> Cue:
     """Return the cue of the verb `tokens[0]` with one of the other `tokens`, or else alone."""
     verb = tokens[0].word
+    if "label" in verb.tags:  # "X emails" is a noun phrase.
+        return NO_CUE
     cues = (CUES.get(("subject", f"{verb.stem}_{token.word.stem}")) for token in tokens[1:])
     position = "subject" if verb.key.endswith("ing") else position
     return next(filter(None, cues), get_cue(position, verb.stem))

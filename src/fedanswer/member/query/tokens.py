@@ -115,6 +115,7 @@ class Question:
             if tokens[-1].is_request:
                 keys = [token.key for token in tokens if token.is_request]
                 is_inside = MAX_FRAME_SENTENCES <= index < len(self.sentences) - MAX_FRAME_SENTENCES
+                is_inside |= index + 1 < min(self.addressed_indexes, default=0)
                 is_quoted = is_inside or not _COMPLAINT_WORDS.isdisjoint(keys)
                 for token in tokens if is_quoted and index not in self.addressed_indexes else ():
                     token.is_request = False
