@@ -5,6 +5,7 @@ from typing import get_args
 
 import msgspec
 import pytest
+from msgspec.structs import replace
 from playwright.sync_api import Error, expect
 
 from fedanswer import Query, parse_question
@@ -22,6 +23,7 @@ from tests.gateway.console import (
     get_history_entries,
     sign_in,
 )
+from tests.gateway.provider import create_bearer_header
 from tests.gateway.support import (
     ACCOUNT,
     MARKUP,
@@ -30,6 +32,7 @@ from tests.gateway.support import (
     REVIEWED_ACCOUNT,
     get_usage,
     import_text,
+    open_silo,
     pause_nodes,
 )
 from tests.support import COMMAND
@@ -103,7 +106,7 @@ def test_unedited_draft_equals_its_query(signed_out_page, question):
         }""",
         msgspec.to_builtins(query),
     )
-    assert msgspec.json.decode(result, type=Query) == query
+    assert msgspec.json.decode(result, type=Query) == replace(query, cues=msgspec.UNSET)
 
 
 def test_narrative_is_sent_only_after_its_parties_are_confirmed(page, investigator, cluster):
@@ -155,6 +158,106 @@ def test_records_have_months_counts_and_further_pages(page):
     expect_heading(page, f"{ONE_MATCH} on page 2")
     expect(page.locator(".month")).to_have_text(["Feb 2026", "Jan 2026"])
     expect(page.get_by_role("button", name="Ask for page")).to_have_count(0)
+
+
+def test_later_page_counts_only_the_members_on_it(page, cluster, investigator):
+    address = f"{investigator}@pages.example"
+    for index, silo in enumerate(["bank-c", *["bank-b"] * 4]):
+        import_text(cluster, silo, f"Message {index} came from {address}.")
+    ask_question(page, address)
+    expect_heading(page)
+    click_button(page, "Ask for page 2")
+    expect_heading(page, f"{ONE_MATCH} on page 2")
+    expect(page.get_by_role("button", name="Contact")).to_have_count(1)
+    expect(page.get_by_title("bank-c: None on this page")).to_be_visible()
+
+
+def test_uncited_subject_has_a_reference_that_contact_includes(page, cluster, investigator):
+    addresses = [f"{investigator}@host{index}.example" for index in range(4)]
+    for address in addresses:
+        import_text(cluster, "bank-b", f"A message came from {address}.")
+    ask_question(page, " or ".join(addresses))
+    reference = page.get_by_role("table").locator("code").inner_text()
+    expect(page.get_by_role("article")).to_contain_text(reference)
+    check_accessibility(page)
+    check_narrow_layout(page)
+    click_button(page, "Contact bank-b")
+    expect(page.get_by_role("dialog")).to_contain_text(reference)
+    with open_silo(cluster) as admin:
+        assert all(admin.resolve_references([reference]))
+
+
+def test_history_and_answer_show_the_corrected_search(page):
+    page.get_by_label("Question").fill("account 9988776655")
+    click_button(page, "Edit search")
+    page.get_by_label("Value").fill(ACCOUNT)
+    click_button(page, "Confirm and ask")
+    expect(get_history_entries(page).locator(".entry-title")).to_have_text(f"account {ACCOUNT}")
+    expect(page.get_by_label("Summary").locator(".not-searched")).to_contain_text("9988776655")
+
+
+def test_holders_precede_what_was_not_searched(page, client, issuer, investigator):
+    query = {
+        "subjects": [
+            {"identifiers": [{"kind": "account", "value": v}]} for v in ("483920174", ACCOUNT)
+        ],
+        "not_searched": [{"text": f"Party {n}", "reason": "It has no role."} for n in range(14)],
+        "searches_masked_values": False,
+    }
+    body, headers = (
+        {"question": query, "wait_for_all": True},
+        create_bearer_header(issuer, investigator),
+    )
+    answer = client.post("/api/v1/answers", json=body, headers=headers).json()
+    page.evaluate("(id) => { location.hash = `answer=${id}`; }", answer["id"])
+    expect(page.get_by_role("row", name=ACCOUNT)).to_be_in_viewport()
+    expect(page.get_by_role("row", name="483920174")).to_contain_text(
+        "Not fully searched at bank-a"
+    )
+    expect(page.get_by_title("bank-a: Partly searched")).to_be_visible()
+    notices = page.get_by_label("Summary").locator(".not-searched")
+    expect(notices.get_by_role("listitem")).to_have_count(3)
+    check_accessibility(page)
+    click_button(notices, "Show all 15")
+    expect(notices.get_by_role("listitem").last).to_contain_text("masked for their shape")
+    expect(notices).to_be_focused()
+
+
+def test_preview_shows_every_field_that_members_receive(page):
+    def add_fields(route):
+        received = preview["members_receive"] | {"cues": ["dispenser"], "imported_since": 86_400}
+        route.fulfill(json=preview | {"members_receive": received | {"page": 7}})
+
+    with page.expect_request("**/preview"):
+        page.get_by_label("Question").fill("account 483920174 in a scam since March 2026")
+    preview = page.evaluate(
+        """async () => {
+          const [{ fetchPreview }, { state }] = await Promise.all(
+            ["actions/form", "state"].map((name) => import(`/console/${name}.js`)));
+          return fetchPreview(state.form);
+        }"""
+    )
+    page.route("**/preview", add_fields)
+    click_button(page, "Edit search")
+    expected_texts = {
+        "asker": "bank-a/person-",
+        "purpose": "fraud investigation",
+        "subjects": "Account: 483920174",
+        "terms": "scam",
+        "is_ranking_only": "Words for ranking",
+        "since": "from Mar 1, 2026",
+        "until": "Dates",
+        "page": "Page7",
+        "cues": "dispenser",
+        "searches_masked_values": "Compared with 483920174",
+        "imported_since": "Jan 2, 1970",
+    }
+    assert expected_texts.keys() == preview["members_receive"].keys()
+    for text in expected_texts.values():
+        expect(page.locator("#members-receive")).to_contain_text(text)
+    page.unroute("**/preview")
+    page.get_by_label("Also compare numbers").uncheck()
+    expect(page.locator("#members-receive")).to_contain_text("Not compared")
 
 
 def test_absent_excerpt_has_a_reason_and_its_reference_can_be_copied(page, cluster, investigator):

@@ -1,6 +1,7 @@
 """History, cases, shares, watches and screenings in the console."""
 
 import csv
+import re
 import secrets
 from urllib.parse import unquote
 
@@ -18,7 +19,7 @@ from tests.gateway.console import (
     sign_in,
 )
 from tests.gateway.provider import create_bearer_header
-from tests.gateway.support import ACCOUNT, import_text, pause_nodes, wait_for_all_silos
+from tests.gateway.support import ACCOUNT, get_usage, import_text, pause_nodes, wait_for_all_silos
 
 
 def save_answers(client, headers, questions, case_reference=""):
@@ -44,6 +45,7 @@ def test_history_is_paged_searched_and_grouped_by_case(page, client, issuer, inv
     click_button(page, "Show older")
     case_entries = page.get_by_role("group", name="FR-1").get_by_role("listitem")
     expect(case_entries).to_contain_text(["Lena Marchetti", ACCOUNT])
+    expect(entries.filter(has_text="8800112200")).to_be_focused()
     entries.first.click()
     expect_heading(page, ONE_MATCH)
     page.get_by_label("Search history").fill("773100459921")
@@ -91,6 +93,37 @@ def test_case_is_drawn_shared_and_followed_up(page, client, issuer, investigator
     assert ACCOUNT not in link
 
 
+def test_case_joins_spellings_and_states_the_searched_dates(page, client, issuer, investigator):
+    questions = [f"account {ACCOUNT}", "773100459921", "acct 7731 0045 9921"]
+    questions += ["+1 415 555 0134", "phone (415) 555-0134", "account 5501288170 since July 2026"]
+    save_answers(client, create_bearer_header(issuer, investigator), questions, "FR-3")
+    page.reload()
+    page.get_by_role("link", name="Case FR-3").click()
+    expect(page.get_by_role("rowheader")).to_have_count(3)
+    expected_text = "At no searched member · Only records dated from Jul 1, 2026"
+    expect(page.get_by_role("row", name="5501288170")).to_contain_text(expected_text)
+
+
+def test_stop_sharing_a_case_ends_the_shares_of_its_answers(page, client, issuer, investigator):
+    headers = create_bearer_header(issuer, investigator)
+    readers = {name: create_bearer_header(issuer, f"{investigator}-{name}") for name in "ab"}
+    save_answers(client, headers, [ACCOUNT, "Lena Marchetti"], "FR-4")
+    path = f"/api/v1/answers/{client.get('/api/v1/answers', headers=headers).json()[1]['id']}"
+    for name, scope in (("a", "answer"), ("a", "case"), ("b", "answer")):
+        client.get("/api/v1/person", headers=readers[name])
+        body = {"reader": f"{investigator}-{name}", "scope": scope}
+        client.post(f"{path}/shares", json=body, headers=headers).raise_for_status()
+    page.reload()
+    page.get_by_role("link", name="Case FR-4").click()
+    click_button(page, "Share case")
+    items = page.get_by_role("dialog").get_by_role("listitem")
+    expect(items).to_contain_text(["can read this case", "can read 1 answer of this case"])
+    click_button(items.first, "Stop sharing")
+    expect(items).to_have_count(1)
+    expect(page.get_by_label("Colleague")).to_be_focused()
+    assert [client.get(path, headers=each).status_code for each in readers.values()] == [403, 200]
+
+
 def test_watch_shows_only_new_members_and_records(page, cluster):
     account = f"44{secrets.randbelow(10**10):010}"
     import_text(cluster, "bank-b", f"Account {account} was opened.")
@@ -103,6 +136,7 @@ def test_watch_shows_only_new_members_and_records(page, cluster):
     import_text(cluster, "bank-c", f"A wire went to account {account}.")
     click_button(page, "Check now")
     expect(page.get_by_role("article", name="bank-c")).to_contain_text("New member")
+    expect(page.get_by_role("button", name="Check now")).to_be_focused()
     excerpts = page.get_by_role("article", name="bank-b").locator("blockquote")
     expect(excerpts).to_have_text([f"Account {account} was frozen."])
     expect(page.get_by_role("link", name="Watches")).to_contain_text("1 new")
@@ -110,6 +144,10 @@ def test_watch_shows_only_new_members_and_records(page, cluster):
     check_narrow_layout(page)
     click_button(page, "Mark as read")
     expect(page.get_by_role("main")).to_contain_text("Nothing new")
+    for index in range(5):
+        import_text(cluster, "bank-c", f"Wire {index} went to account {account}.")
+    click_button(page, "Check now")
+    expect(page.get_by_role("main")).to_contain_text("bank-c has more new records")
     click_button(page, "Remove")
     expect(page.get_by_role("main")).to_contain_text("You have no watches")
 
@@ -137,6 +175,32 @@ def test_screening_stops_resumes_and_is_downloaded(page, cluster, tmp_path, down
     rows = csv.DictReader(table.read_text("utf-8-sig").splitlines())
     hits = [(row["subject"], row["silo"]) for row in rows if row["status"] == "match"]
     assert hits == [("Lena Marchetti", "bank-b"), (ACCOUNT, "bank-b"), (ACCOUNT, "bank-c")]
+
+
+def test_list_is_shown_before_it_is_sent_and_its_hits_join_the_case(
+    page, cluster, investigator, tmp_path
+):
+    header = "Customer Number,First Name,Last Name,DOB,Account"
+    (tmp_path / "list.csv").write_text(f"{header}\n7,Lena,Marchetti,03/04/1984,483920174\n")
+    page.get_by_role("link", name="Screening").click()
+    page.get_by_label("List, as CSV or xlsx").set_input_files(tmp_path / "list.csv")
+    expect(page.get_by_role("row", name="Customer Number")).to_contain_text("Not searched or sent")
+    expect(page.get_by_label("Unread cells")).to_contain_text("choose how dates are read")
+    expect(page.get_by_label("Also compare 1 number with masked values")).not_to_be_checked()
+    check_accessibility(page)
+    check_narrow_layout(page)
+    assert f"bank-a/{investigator}" not in get_usage(cluster)
+    page.get_by_label("Case reference").fill("FR-6")
+    with pause_nodes(cluster, "bank-b"):
+        click_button(page, "Screen the list")
+        expect(page.get_by_role("main")).to_contain_text("bank-b did not reply for 2 subjects")
+    wait_for_all_silos(cluster)
+    click_button(page, "Repeat the missed subjects")
+    expect(
+        page.get_by_role("row", name=re.compile("Lena Marchetti (Possible m|M)atch bank-b"))
+    ).to_be_visible()
+    page.get_by_role("navigation", name="History").get_by_role("link", name="Case FR-6").click()
+    expect(page.get_by_role("row", name="Lena Marchetti")).to_contain_text("bank-b 1 record")
 
 
 def test_unreadable_list_is_explained_at_its_field(page, tmp_path):

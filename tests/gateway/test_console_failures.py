@@ -149,11 +149,28 @@ def test_corrected_question_replaces_the_pending_one(page):
 
 def test_exhausted_silo_can_be_excluded(page, cluster, investigator):
     exhaust_limit(cluster, investigator, "Odalys Brennerman")
-    ask_question(page)
+    page.get_by_label("Question").fill(f"account {ACCOUNT}")
+    click_button(page, "Edit search")
+    click_button(page, "Confirm and ask")
     expect(page.get_by_role("alert")).to_contain_text("Daily limit reached")
+    expect(page.get_by_label("Check the search")).to_contain_text("Your last attempt was sent")
     check_accessibility(page)
     click_button(page, "Ask again without bank-b")
     expect(page.locator(".coverage li")).to_contain_text(["bank-b: Excluded", "bank-c: Matched"])
+    ask_question(page, "Thaddeus Oyelaran")
+    expect(page.get_by_role("row", name="Oyelaran")).to_contain_text("Not fully searched at bank-b")
+    click_button(page, "Include again")
+    ask_question(page)
+    expect(page.get_by_role("alert")).to_contain_text("Daily limit reached")
+
+
+def test_lookup_refusal_names_the_number_and_its_remedy(page):
+    refusal = {"error": {"code": "lookup_limit_exceeded", "message": "", "silos": ["bank-b"]}}
+    page.route(ANSWERS, lambda route: route.fulfill(status=429, json=refusal))
+    ask_question(page, f"483920174 or account {ACCOUNT}")
+    expect(page.get_by_role("alert")).to_contain_text(
+        "looks up 483920174. If a number is an account"
+    )
 
 
 def test_limit_that_leaves_no_quorum_gives_the_reset_time_and_no_retry(page, cluster, investigator):

@@ -99,8 +99,9 @@ def test_masked_values_are_searched_only_on_request(cluster):
 def test_refused_screening_keeps_every_charged_answer(cluster):
     subjects = [Subject(identifiers=[Part("tax_id", f"512-34-{4000 + i}")]) for i in range(640)]
     client, answer_ids = Client.from_profile(cluster.get_profile_path("bank-a")), {}
-    with client, expect_error("lookup_limit_exceeded"):
+    with client, expect_error("lookup_limit_exceeded") as refusal:
         client.screen(subjects, investigator="frank", answer_ids=answer_ids)
+    assert "***-**-4448" in refusal.value.message
     admin = SiloAdmin.from_config(cluster.get_silo_config_path("bank-b"))
     assert admin.get_lookup_usage()["bank-a/frank"] == 64 * len(answer_ids) > 0
 

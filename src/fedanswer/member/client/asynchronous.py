@@ -137,7 +137,14 @@ class AsyncClient:
         else:
             operation = create_operation()
         call = Call(self._validate_investigator(investigator), operation.wait_for_all)
-        return await self._request_answer(operation, call)
+        try:
+            return await self._request_answer(operation, call)
+        except RefusalError as error:
+            if error.code != "lookup_limit_exceeded":
+                raise
+            from fedanswer.member.client.lookups import explain_lookup_refusal  # Loads the scanner.
+
+            raise explain_lookup_refusal(error, operation.query) from None
 
     async def wait_for_missed(
         self, answer: Answer, *, investigator: str | None = None, owner: str | None = None

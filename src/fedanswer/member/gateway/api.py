@@ -13,6 +13,7 @@ from fedanswer.common.protocol.answer import Answer
 from fedanswer.common.protocol.policy import PolicyChain
 from fedanswer.member.client.asynchronous import AsyncClient
 from fedanswer.member.client.receipt import Receipt
+from fedanswer.member.gateway.cases import CaseOverview, create_overview
 from fedanswer.member.gateway.database import Database
 from fedanswer.member.gateway.details import AnswerDetails, compute_details
 from fedanswer.member.gateway.history import (
@@ -34,7 +35,7 @@ from fedanswer.member.gateway.screenings import (
     ScreeningStatus,
 )
 from fedanswer.member.gateway.sessions import Person
-from fedanswer.member.gateway.shares import Share, ShareRequest, Shares
+from fedanswer.member.gateway.shares import CaseShare, Share, ShareRequest, Shares
 from fedanswer.member.gateway.sign_in import SignIn
 from fedanswer.member.gateway.watches import ReadMarker, Watch, Watches, WatchRequest
 
@@ -77,6 +78,8 @@ class Api:
             Operation("GET", f"{answer}/receipt", self.fetch_receipt, Receipt),
             Operation("GET", f"{answer}/details", self.fetch_details, AnswerDetails),
             Operation("GET", f"{answer}/case", history.fetch_case, list[Answer]),
+            Operation("GET", f"{answer}/case/overview", self.fetch_case_overview, CaseOverview),
+            Operation("GET", f"{answer}/case/shares", shares.list_case_shares, list[CaseShare]),
             Operation("POST", f"{answer}/shares", shares.add_share, list[Share], ShareRequest),
             Operation("GET", f"{answer}/shares", shares.list_shares, list[Share]),
             Operation("DELETE", f"{answer}/shares/{{share_id}}", shares.delete_share, list[Share]),
@@ -134,6 +137,11 @@ class Api:
         """Verify an answer's receipt, and return its attestation and its excerpts' highlights."""
         receipt = bytes(await self.fetch_receipt(person, answer_id))
         return await asyncio.to_thread(compute_details, receipt, self._receipt_chain)
+
+    async def fetch_case_overview(self, person: Person, answer_id: str) -> CaseOverview:
+        """Return the answers of a case, and which of their subjects are the same."""
+        answers = await self._history.fetch_case(person, answer_id)
+        return await asyncio.to_thread(create_overview, answers)
 
     async def _run_operation(self, operation: Operation, request: web.Request) -> web.Response:
         person = await self._sign_in.authenticate_request(request)

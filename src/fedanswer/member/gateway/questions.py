@@ -15,6 +15,7 @@ from fedanswer.common.protocol.query import MAX_PAGE, Part, Query
 from fedanswer.common.protocol.requests import DEFAULT_PURPOSE
 from fedanswer.member.client.arguments import prepare_ask
 from fedanswer.member.client.asynchronous import AsyncClient
+from fedanswer.member.client.lookups import list_lookups
 from fedanswer.member.disclosure import normalize_text
 from fedanswer.member.gateway.database import Database
 from fedanswer.member.gateway.history import History
@@ -66,12 +67,16 @@ class ReceivedQuery(msgspec.Struct, frozen=True):
 class Preview(msgspec.Struct, frozen=True):
     """Send `query`, corrected or not, as the `question` of a request for an answer.
 
-    If `needs_confirmation`, the parser chose among the parties of a narrative.
+    If `needs_confirmation`, the parser chose among the parties of a narrative. `lookups` are the
+    values that count toward the lookup limit, and `optional_lookups` those that do so while half
+    of it remains.
     """
 
     query: Query
     members_receive: ReceivedQuery
     needs_confirmation: bool
+    lookups: list[str]
+    optional_lookups: list[str]
 
 
 def _create_preview(ask: Ask, asker: str) -> Preview:
@@ -85,7 +90,8 @@ def _create_preview(ask: Ask, asker: str) -> Preview:
     fields: dict[str, Any] = msgspec.structs.asdict(plan)
     fields["subjects"] = [ReceivedSubject(each.parts, each.exclusions) for each in plan.subjects]
     needs_confirmation = isinstance(ask.question, str) and _has_inferred_parties(query)
-    return Preview(query, ReceivedQuery(asker, ask.purpose, **fields), needs_confirmation)
+    received = ReceivedQuery(asker, ask.purpose, **fields)
+    return Preview(query, received, needs_confirmation, *list_lookups(query))
 
 
 def _has_inferred_parties(query: Query) -> bool:

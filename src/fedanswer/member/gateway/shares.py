@@ -26,6 +26,12 @@ class Share(msgspec.Struct, frozen=True):
     scope: Scope
 
 
+class CaseShare(Share, frozen=True):
+    """A share of `answer_id`, or of its case."""
+
+    answer_id: str
+
+
 class Shares:
     def __init__(self, database: Database, history: History, people: People) -> None:
         self._database = database
@@ -42,6 +48,19 @@ class Shares:
             person.investigator,
         )
         return [Share(*row) for row in rows]
+
+    async def list_case_shares(self, person: Person, answer_id: str) -> list[CaseShare]:
+        """List the shares that let colleagues read any answer of one of the person's cases."""
+        await self._history.index_cases(person, person.investigator)
+        rows = await self._database.execute_statement(
+            "SELECT id, reader, scope, shares.answer_id FROM shares JOIN history USING (answer_id) "
+            "JOIN history AS other USING (investigator, case_digest) "
+            "WHERE other.answer_id = ?1 AND investigator = ?2 "
+            "AND (case_digest != '' OR shares.answer_id = ?1) ORDER BY id",
+            answer_id,
+            person.investigator,
+        )
+        return [CaseShare(*row) for row in rows]
 
     async def add_share(self, person: Person, request: ShareRequest, answer_id: str) -> list[Share]:
         """Let a colleague read one of the person's answers, or its case. Returns its shares."""

@@ -33,25 +33,65 @@ function patchAttributes(element, previous, next) {
   }
 }
 
-/** An element with the same index, tag and key is reused, so it keeps its focus and selection. */
+/** Returns, for each of `nodes`, the child of `parent` with its tag and its key or else its index. */
+function findReusableNodes(parent, nodes) {
+  const getIdentity = ({ tag, key }, index) => JSON.stringify([tag, key, key ?? index]);
+  const children = new Map(
+    [...parent.childNodes].map((child, index) => [
+      getIdentity(virtualNodes.get(child) ?? { tag: "foreign" }, index),
+      child,
+    ]),
+  );
+  return nodes.map(getIdentity).map((identity) => {
+    const child = children.get(identity);
+    children.delete(identity);
+    return child;
+  });
+}
+
+/** A reused element keeps its focus, its selection and its open state. */
 export function patchChildren(parent, nodes) {
-  const domNodes = [...parent.childNodes];
-  for (const surplus of domNodes.slice(nodes.length)) surplus.remove();
+  const reusedNodes = findReusableNodes(parent, nodes);
+  const keptNodes = new Set(reusedNodes);
+  for (const child of [...parent.childNodes]) if (!keptNodes.has(child)) child.remove();
   nodes.forEach((node, index) => {
-    const previous = virtualNodes.get(domNodes[index]);
-    const isReused =
-      previous !== undefined && previous.tag === node.tag && previous.key === node.key;
-    const domNode = isReused ? domNodes[index] : createDomNode(parent, node);
+    const domNode = reusedNodes[index] ?? createDomNode(parent, node);
     if (node.tag) {
       patchChildren(domNode, node.children);
-      patchAttributes(domNode, isReused ? previous.attributes : {}, node.attributes);
+      patchAttributes(domNode, virtualNodes.get(domNode)?.attributes ?? {}, node.attributes);
     } else if (domNode.data !== node) {
       domNode.data = node;
     }
     virtualNodes.set(domNode, node);
-    if (!domNodes[index]) parent.append(domNode);
-    else if (!isReused) domNodes[index].replaceWith(domNode);
+    const current = parent.childNodes[index] ?? null;
+    if (current !== domNode) parent.insertBefore(domNode, current);
   });
+}
+
+/** Runs `update`. If that removes the focused element, its nearest remaining ancestor takes over. */
+export function preserveFocus(update) {
+  const path = [];
+  for (let element = document.activeElement; element; element = element.parentElement) {
+    path.push(element);
+  }
+  update();
+  const target = path.find((element) => element.checkVisibility());
+  const hasMoved = ![document.body, path[0]].includes(document.activeElement);
+  if (!target || hasMoved || target === document.activeElement) return;
+  if (target.tabIndex < 0) target.tabIndex = -1;
+  target.focus({ preventScroll: true });
+}
+
+/** Runs `update`, and keeps the first `selector` element in the viewport at its position. */
+export function preserveScrollPosition(selector, update) {
+  const getTop = (element) => element.getBoundingClientRect().top;
+  const elements = [...document.querySelectorAll(selector)].filter((item) =>
+    item.checkVisibility(),
+  );
+  const anchor = elements.find((element) => getTop(element) >= 0) ?? elements.at(-1);
+  const top = anchor && getTop(anchor);
+  update();
+  if (anchor?.checkVisibility()) window.scrollBy(0, getTop(anchor) - top);
 }
 
 /** Moves the focus to the first element that matches `selector`, and scrolls it into view. */

@@ -2,14 +2,15 @@
 
 import { openRoute } from "./actions/navigation.js";
 import { startSession } from "./actions/session.js";
-import { patchChildren } from "./dom.js";
+import { patchChildren, preserveFocus } from "./dom.js";
 import { getPerson, stateChanges } from "./state.js";
 import { renderPage } from "./views/page.js";
 
-stateChanges.addEventListener("change", () => {
+function patchPage() {
   patchChildren(document.getElementById("root"), renderPage());
   document.querySelector("dialog:not([open])")?.showModal();
-});
+}
+stateChanges.addEventListener("change", () => preserveFocus(patchPage));
 
 window.addEventListener("hashchange", () => {
   // Pasting the sign-in address into an open tab changes only the fragment and loads no page.

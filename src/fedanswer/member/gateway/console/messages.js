@@ -1,9 +1,16 @@
 // The words for every code that the gateway or an answer can hold.
 
+import { listMatches } from "./answers.js";
+
+const MAX_NAMED_MEMBERS = 5;
+
 export const formatCount = (count, noun, plural = `${noun}s`) =>
   `${count.toLocaleString("en")} ${count === 1 ? noun : plural}`;
 
 export const formatList = (items) => new Intl.ListFormat("en-GB").format(items);
+
+export const formatMembers = (silos) =>
+  silos.length > MAX_NAMED_MEMBERS ? formatCount(silos.length, "member") : formatList(silos);
 
 const formatUtc = (timestamp, options) =>
   new Date(timestamp).toLocaleString("en", { timeZone: "UTC", ...options });
@@ -20,15 +27,26 @@ export const formatDates = ({ since, until }) =>
     .filter(Boolean)
     .join(" ");
 
+/** Returns the conditions on a query's records, such as "dated from Mar 1, 2026". */
+export const formatFilters = ({ imported_since, ...dates }) =>
+  [
+    formatDates(dates) && `dated ${formatDates(dates)}`,
+    imported_since && `imported since ${formatTime(1000 * imported_since)}`,
+  ]
+    .filter(Boolean)
+    .join(" and ");
+
 export const formatRecordCount = (count) =>
   count >= 10 ? "10 or more records" : formatCount(count, "record");
 
-function describeLimit(limit, { silos, resets_at, can_exclude }) {
+function describeLimit(limit, { silos, resets_at, can_exclude }, ...remedies) {
   const localTime = new Date(resets_at).toLocaleTimeString("en", { timeStyle: "short" });
   return [
-    `You have reached today's limit on ${limit} at ${formatList(silos)}.`,
+    `You have reached today's limit on ${limit} at ${formatMembers(silos)}.`,
+    ...remedies,
     can_exclude === false && "Too few members remain to answer without them.",
     `The limit resets at 00:00 UTC${resets_at ? `, which is ${localTime} your time` : ""}.`,
+    "The question was sent, and members that searched it have counted it toward your limits.",
   ]
     .filter(Boolean)
     .join(" ");
@@ -42,7 +60,13 @@ const ERRORS = {
   release_limit_exceeded: ["Daily limit reached.", (error) => describeLimit("records", error)],
   lookup_limit_exceeded: [
     "Daily lookup limit reached.",
-    (error) => describeLimit("lookups of cards and identity numbers", error),
+    (error) =>
+      describeLimit(
+        "lookups of cards and identity numbers",
+        error,
+        error.lookups?.length && `This question looks up ${formatList(error.lookups)}.`,
+        "If a number is an account or a phone, label it as one. Otherwise remove it.",
+      ),
   ],
   quorum_not_met: [
     "Too few members could be searched.",
@@ -149,6 +173,14 @@ export const PART_KINDS = {
   phrase: ["Exact phrase", "phrase "],
 };
 
+export const COLUMN_ROLES = {
+  ...Object.fromEntries(Object.entries(PART_KINDS).map(([kind, [name]]) => [kind, name])),
+  subject: "Name or identifier",
+  given_name: "First name",
+  middle_name: "Middle name",
+  surname: "Last name",
+};
+
 export const SCREENING_STATUSES = {
   match: "Match",
   possible: "Possible match",
@@ -162,7 +194,9 @@ export const describeScreeningReason = (reason) =>
   REASONS[reason] ?? reason.replace(/set --date-order.*/, "choose how dates are read");
 
 /** Returns the result in one line. It is no all-clear while a member or a part was not searched. */
-export function summarizeAnswer({ matches, contributed, audit, not_searched = [], page = 1 }) {
+export function summarizeAnswer(answer) {
+  const { contributed, audit, not_searched = [], page = 1 } = answer;
+  const matches = listMatches(answer);
   const fullMatches = matches.filter((match) => !match.is_partial);
   const otherCount = fullMatches.filter((match) => match.silo !== audit.member).length;
   const records = page > 1 ? `records on page ${page}` : "records";
@@ -182,8 +216,8 @@ export function summarizeAnswer({ matches, contributed, audit, not_searched = []
 }
 
 /** Returns an e-mail that holds references, and no subject, excerpt or case reference. */
-export function composeContactMessage(silo, citations, { member, purpose }, person) {
-  const lines = citations.map(
+export function composeContactMessage(silo, references, { member, purpose }, person) {
+  const lines = references.map(
     ({ reference, month }) => `  ${reference}${month ? ` (${formatMonth(month)})` : ""}`,
   );
   const paragraphs = [

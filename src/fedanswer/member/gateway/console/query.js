@@ -4,6 +4,8 @@ import { ApiError } from "./api.js";
 import { PART_KINDS } from "./messages.js";
 
 const NAME_KINDS = ["name", "person", "organization"];
+const QUALIFIER_KINDS = ["birth_date", "routing_number"];
+const REPLACED = "The asker replaced it.";
 const MASKED_KINDS = ["card", "tax_id", "identity_document"];
 
 function listParts({ name, name_kind, birth_date, identifiers = [], exclusions = [] }) {
@@ -16,15 +18,22 @@ function listParts({ name, name_kind, birth_date, identifiers = [], exclusions =
   ].filter(Boolean);
 }
 
+const isMainPart = ({ kind, isExcluded }) => !isExcluded && !QUALIFIER_KINDS.includes(kind);
+
+const getPartLabel = ({ kind, value }) =>
+  MASKED_KINDS.includes(kind) ? value.replace(/\w(?=.{4})/g, "*") : value;
+
 export function describeParts(parts) {
-  const describePart = ({ kind, value, isExcluded }) => {
-    const text = MASKED_KINDS.includes(kind) ? value.replace(/\w(?=.{4})/g, "*") : value;
-    return `${isExcluded ? "but not " : ""}${PART_KINDS[kind][1]}${text}`;
-  };
+  const describePart = (part) =>
+    `${part.isExcluded ? "but not " : ""}${PART_KINDS[part.kind][1]}${getPartLabel(part)}`;
   return parts.map(describePart).join(", ");
 }
 
 export const describeSubject = (subject) => describeParts(listParts(subject));
+
+/** Returns the text by which an answer's `not_searched` names `subject`. */
+export const getSubjectLabel = (subject) =>
+  listParts(subject).filter(isMainPart).map(getPartLabel).join(" and ");
 
 const isValidDay = (text) => new Date(text).toJSON()?.slice(0, 10) === text;
 
@@ -59,6 +68,7 @@ export function createDraft({ subjects = [], negated_terms = [], since, until, .
     not_searched: [],
     ...fields,
     subjects: subjects.map(createDraftSubject),
+    originalParts: subjects.flatMap(listParts).filter(isMainPart),
     negated_terms: negated_terms.join(" "),
     since: since ?? "",
     until: until ?? "",
@@ -75,45 +85,32 @@ export function validateDraft(draft) {
   }
 }
 
-export function createQuery(draft, question) {
+/** A value that the asker overwrote is still in the question, so the answer must say it is unsearched. */
+function listReplacedParts(originalParts, subjects, notices) {
+  const getKey = ({ value }) => value.toLowerCase().replace(/[^\p{L}\p{N}]/gu, "");
+  const listedSubjects = [...subjects, ...notices.flatMap((notice) => notice.subject ?? [])];
+  const keys = new Set(listedSubjects.flatMap(listParts).map(getKey));
+  const texts = originalParts
+    .filter((part) => !keys.has(getKey(part)))
+    .map((part) => describeParts([part]));
+  return [...new Set(texts)].map((text) => ({ text, reason: REPLACED }));
+}
+
+export function createQuery({ originalParts, not_searched, ...draft }, question) {
   const subjects = draft.subjects.map(createSubject).filter(Boolean);
+  const searchedTexts = subjects.flatMap(listParts).map((part) => describeParts([part]));
+  const notices = not_searched.filter(
+    ({ text, reason }) => reason !== REPLACED || !searchedTexts.includes(text),
+  );
   return {
     ...draft,
     question,
     subjects,
+    not_searched: [...notices, ...listReplacedParts(originalParts, subjects, notices)],
+    cues: undefined, // The gateway derives them from the pattern.
     negated_terms: draft.negated_terms.match(/[^\s,]+/g) ?? [],
     is_ranking_only: draft.is_ranking_only && subjects.length > 0,
     since: draft.since || null,
     until: draft.until || null,
   };
-}
-
-/** Returns each subject of `answers` with its holders, and the best finding of each holder. */
-export function listHoldings(answers) {
-  const holdersByLabel = new Map();
-  const addSubject = (label) => holdersByLabel.set(label, holdersByLabel.get(label) ?? new Map());
-  for (const { query, matches } of answers) {
-    const labels = query?.subjects.map(describeSubject) ?? [];
-    labels.forEach(addSubject);
-    for (const { silo, subjects, identifiers, is_partial } of matches) {
-      // An answer of format 1 has only the labels of the held subjects.
-      for (const finding of subjects ?? identifiers.map((label) => ({ label, is_partial }))) {
-        const label = labels[finding.subject] ?? finding.label;
-        const holders = addSubject(label).get(label);
-        const isBetter = !holders.has(silo) || holders.get(silo).is_partial > finding.is_partial;
-        const isPartOfQuestion = query?.subjects[finding.subject].is_partial;
-        if (isBetter) holders.set(silo, { ...finding, silo, isPartOfQuestion });
-      }
-    }
-  }
-  return [...holdersByLabel].map(([label, holders]) => ({
-    label,
-    holders: [...holders.values()].sort((first, second) => first.is_partial - second.is_partial),
-  }));
-}
-
-/** Omits each answer that another of `answers` completes with late replies. */
-export function omitSuperseded(answers) {
-  const supersededIds = new Set(answers.map((answer) => answer.previous_answer_id));
-  return answers.filter((answer) => !supersededIds.has(answer.id));
 }

@@ -16,17 +16,26 @@ export const EMPTY_FORM = {
 const INITIAL_STATE = {
   route: { view: "ask", id: "" },
   form: EMPTY_FORM,
+  isFormEdited: false, // Since it was filled or answered.
   isReviewing: false,
+  unsentForms: [], // Edited forms that another question replaced.
+  hasUnansweredRequest: false, // Members may have received it.
+  limits: [], // { code, silos, resets_at } of the refusals whose members are left out.
   // The last question that was submitted and has no answer yet: { body, options, requestId }.
   submission: null,
   historyText: "",
-  screeningForm: { date_order: "", purpose: DEFAULT_PURPOSE, case_reference: "" },
+  screeningForm: {
+    date_order: "",
+    purpose: DEFAULT_PURPOSE,
+    case_reference: "",
+    searches_masked_values: false,
+  },
   dialog: null, // { type, ...arguments }
   expandedLists: [],
   toast: "",
   // Every call to the gateway, by name: { isPending, value, error }. The names are session, signOut,
   // preview, ask, answer, details, lateAnswer, history, case, watches, screenings, upload,
-  // colleagues, shares and command.
+  // listPreview, colleagues, shares and command.
   requests: {},
 };
 

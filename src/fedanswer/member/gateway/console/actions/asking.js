@@ -1,123 +1,50 @@
-// The question form. Every way to ask fills the form first, so what it shows is what is asked.
+// Sends questions. Every way to ask fills the form first, so what it shows is what is asked.
 
 import { getPath, sendRequest } from "../api.js";
-import { focusElement } from "../dom.js";
-import {
-  createDraft,
-  createDraftSubject,
-  createQuery,
-  createSubject,
-  describeParts,
-  validateDraft,
-} from "../query.js";
-import {
-  clearRequests,
-  EMPTY_FORM,
-  getRequest,
-  isSuccess,
-  runRequest,
-  setRequest,
-  state,
-  updateState,
-} from "../state.js";
+import { focusElement, preserveScrollPosition } from "../dom.js";
+import { createDraft, describeParts } from "../query.js";
+import { clearRequests, getRequest, runRequest, setRequest, state, updateState } from "../state.js";
 import { loadHistory } from "./casework.js";
-import { debounce } from "./commands.js";
-import { showAnswer, showForm } from "./navigation.js";
-
-function createBody({ question, purpose, case_reference, since, until, draft }) {
-  if (draft) return { question: createQuery(draft, question), purpose, case_reference };
-  return { question, purpose, case_reference, since: since || null, until: until || null };
-}
-
-async function fetchPreview(form) {
-  if (form.draft) validateDraft(form.draft);
-  return sendRequest("POST", getPath("preview"), createBody(form));
-}
-
-const schedulePreview = debounce(() => {
-  const { form } = state;
-  if (form.question.trim() || form.draft) runRequest("preview", () => fetchPreview(form));
-  else clearRequests("preview");
-});
-
-function updateForm(changes) {
-  if (getRequest("ask").error?.field) clearRequests("ask");
-  updateState({ form: { ...state.form, ...changes } });
-  schedulePreview();
-}
-
-/** A new question discards the corrections of the previous one. A draft has its own dates. */
-export function setField(name, value) {
-  let { draft } = state.form;
-  if (name === "question") {
-    draft = null;
-    updateState({ isReviewing: false });
-  } else if (draft && ["since", "until"].includes(name)) {
-    draft = { ...draft, [name]: value };
-  }
-  updateForm({ [name]: value, draft });
-}
-
-export const updateDraft = (changes) => updateForm({ draft: { ...state.form.draft, ...changes } });
-
-function startReview(preview) {
-  setRequest("preview", { value: preview });
-  updateState({ form: { ...state.form, draft: createDraft(preview.query) }, isReviewing: true });
-  focusElement("#review-heading");
-}
-
-/** Opens the editor on the current text, which may be newer than the displayed preview. */
-export async function openEditor() {
-  schedulePreview.cancel();
-  const { form } = state;
-  const outcome = await runRequest("preview", () => fetchPreview(form));
-  if (!outcome || state.form !== form) return;
-  if (isSuccess(outcome)) return startReview(outcome.value);
-  const draft = form.draft ?? createDraft({ since: form.since, until: form.until });
-  updateState({ form: { ...form, draft }, isReviewing: true });
-}
-
-/** Adds the withheld party that the question wrote as `text` to the subjects. */
-export async function selectParty(text) {
-  if (!state.isReviewing) await openEditor();
-  const { subjects, not_searched = [] } = state.form.draft ?? {};
-  const notice = not_searched.find((item) => item.text === text && item.subject);
-  if (!notice) return;
-  updateDraft({
-    subjects: [...subjects, createDraftSubject(notice.subject)],
-    not_searched: not_searched.filter((item) => item !== notice),
-  });
-}
-
-/** A removed subject is listed as not searched, so the answer is no all-clear for it. */
-export function removeSubject(index) {
-  const { subjects, not_searched } = state.form.draft;
-  const subject = createSubject(subjects[index]);
-  const notice = {
-    text: describeParts(subjects[index].parts),
-    reason: "The asker removed it.",
-    subject,
-  };
-  updateDraft({
-    subjects: subjects.toSpliced(index, 1),
-    not_searched: subject ? [...not_searched, notice] : not_searched,
-  });
-}
+import {
+  createBody,
+  fetchPreview,
+  openEditor,
+  replaceForm,
+  restoreUnsentForm,
+  schedulePreview,
+  startReview,
+} from "./form.js";
+import { listLimitedSilos } from "./limits.js";
+import { fetchDetails, showAnswer, showCompletedAnswer, showForm } from "./navigation.js";
 
 /** Replaces an incomplete answer, if it is still displayed, with the one that has late replies. */
-async function waitForMissed(answer) {
-  const path = getPath("answers", answer.id, "wait-for-missed");
-  const response = sendRequest("POST", path);
+async function waitForMissed({ id }) {
+  const response = sendRequest("POST", getPath("answers", id, "wait-for-missed"));
   response.then(
     () => loadHistory(),
     () => {},
   );
-  if (state.route.id !== answer.id) return;
-  const outcome = await runRequest("lateAnswer", () => response);
-  if (!isSuccess(outcome) || outcome.value.id === answer.id) return;
-  const hadFocus = document.activeElement.id === "answer-heading";
-  showAnswer(outcome.value);
-  if (hadFocus) document.getElementById("answer-heading").focus({ preventScroll: true });
+  if (state.route.id !== id) return;
+  const pending = setRequest("lateAnswer", { isPending: true });
+  const answer = await response.catch(() => ({ id }));
+  // Citations are renumbered, so the answer and its details must change together.
+  const details = answer.id !== id && (await fetchDetails(answer.id).catch(() => null));
+  if (getRequest("lateAnswer") !== pending) return;
+  preserveScrollPosition("#answer :is(h2, tbody tr, article, .citation, details)", () => {
+    clearRequests("lateAnswer");
+    if (answer.id !== id) showCompletedAnswer(answer, details);
+  });
+}
+
+async function sendQuestion({ body, requestId }, { query, lookups }) {
+  const exclude_silos = [...(body.exclude_silos ?? []), ...listLimitedSilos(lookups.length)];
+  const request = { ...body, question: query, exclude_silos, request_id: requestId };
+  updateState({ hasUnansweredRequest: true });
+  const answer = await sendRequest("POST", getPath("answers"), request).catch((error) => {
+    throw Object.assign(error, { lookups });
+  });
+  updateState({ hasUnansweredRequest: false });
+  return answer;
 }
 
 /** Asks what the form shows, or opens the review if its parties need confirmation. */
@@ -136,8 +63,7 @@ export async function submitForm(options = {}) {
   const outcome = await runRequest("ask", async () => {
     const preview = await fetchPreview(form);
     if (preview.needs_confirmation || state.submission !== submission) return { preview };
-    const request = { ...body, question: preview.query, request_id: submission.requestId };
-    const answer = await sendRequest("POST", getPath("answers"), request);
+    const answer = await sendQuestion(submission, preview);
     if (state.submission === submission) updateState({ submission: null });
     loadHistory();
     // The timer fires after the answer is displayed, and also if a navigation has discarded it.
@@ -151,25 +77,22 @@ export async function submitForm(options = {}) {
   if (answer) showAnswer(answer);
   if (!isFormUnchanged) return;
   if (!answer) return startReview(preview);
-  updateState({ isReviewing: false });
-  setRequest("preview", { value: form.draft && preview });
+  updateState({ isReviewing: false, isFormEdited: false });
+  if (state.unsentForms.length) restoreUnsentForm();
+  else setRequest("preview", { value: form.draft && preview });
   focusElement("#answer-heading");
 }
 
 /** Submits the form with the page and exclusions of the failed question, if that is unchanged. */
-export function retryForm({ exclude_silos = [], ...changes } = {}) {
+export function retryForm(changes) {
   const { body, options } = state.submission ?? {};
   const isUnchanged =
     JSON.stringify({ ...createBody(state.form), ...options }) === JSON.stringify(body);
-  const next = { ...(isUnchanged && options), ...changes };
-  if (exclude_silos.length) next.exclude_silos = [...(next.exclude_silos ?? []), ...exclude_silos];
-  submitForm(next);
+  submitForm({ ...(isUnchanged && options), ...changes });
 }
 
-function fillForm({ purpose, case_reference }, fields) {
-  clearRequests("preview");
-  updateState({ form: { ...EMPTY_FORM, purpose, case_reference, ...fields }, isReviewing: false });
-}
+const fillForm = ({ purpose, case_reference }, fields) =>
+  replaceForm({ purpose, case_reference, ...fields });
 
 function copyQuestion({ question, query, audit }) {
   const dates = { since: audit.since ?? "", until: audit.until ?? "" };
@@ -181,8 +104,9 @@ export function askAgain(answer, options) {
   submitForm({ exclude_silos: answer.excluded, page: answer.page, ...options });
 }
 
-export function editQuestion(answer) {
-  copyQuestion(answer);
+/** The editor has no control for a watch's `imported_since`, so that filter is dropped. */
+export function editQuestion({ query, ...answer }) {
+  copyQuestion({ ...answer, query: query && { ...query, imported_since: undefined } });
   showForm();
   openEditor();
 }

@@ -1,21 +1,30 @@
 // History, receipts, shares and watches.
 
 import { downloadFile, getPath, sendRequest } from "../api.js";
-import { getPerson, getRequest, runRead, state, updateState } from "../state.js";
+import { focusElement } from "../dom.js";
+import { getPerson, getRequest, isSuccess, runRead, state, updateState } from "../state.js";
 import { debounce, runCommand, setDialog } from "./commands.js";
+
+const CHECK_TIMEOUT_MS = 60_000; // A check is several questions, which may each wait for a member.
 
 /** Loads the newest answers that match the search text, or those after `previousPage`. */
 export function loadHistory(previousPage) {
-  if (!getPerson()) return;
+  if (!getPerson()) return null;
   const text = previousPage?.text ?? state.historyText;
-  runRead("history", async () => {
+  return runRead("history", async () => {
     const search = { text, before: previousPage?.next_before };
     const page = await sendRequest("POST", getPath("history", "search"), search);
     return { ...page, text, answers: [...(previousPage?.answers ?? []), ...page.answers] };
   });
 }
 
-export const loadOlderHistory = () => loadHistory(getRequest("history").value);
+/** Appends the next page, and moves the focus to its first entry. */
+export async function loadOlderHistory() {
+  const page = getRequest("history").value;
+  const outcome = await loadHistory(page);
+  const answer = isSuccess(outcome) && outcome.value.answers[page.answers.length];
+  if (answer) focusElement(`.history .entry[href$="${answer.id}"]`);
+}
 
 const scheduleHistorySearch = debounce(() => loadHistory());
 
@@ -33,30 +42,38 @@ export function downloadReceipt({ id, audit }) {
 export const loadColleagues = () =>
   runRead("colleagues", () => sendRequest("GET", getPath("colleagues")));
 
-const loadShares = ({ id }) =>
-  runRead("shares", () => sendRequest("GET", getPath("answers", id, "shares")));
+/** A case's dialog also lists the shares of its single answers. */
+function loadShares({ id }, scope) {
+  const path = getPath("answers", id, ...(scope === "case" ? ["case"] : []), "shares");
+  return runRead("shares", () => sendRequest("GET", path));
+}
 
 export function openShareDialog(answer, scope) {
   setDialog({ type: "share", answer, scope });
   loadColleagues();
-  loadShares(answer);
+  loadShares(answer, scope);
 }
 
 export async function addShare(answer, share) {
   const path = getPath("answers", answer.id, "shares");
-  if (await runCommand(() => sendRequest("POST", path, share))) loadShares(answer);
+  if (await runCommand(() => sendRequest("POST", path, share))) loadShares(answer, share.scope);
 }
 
-export async function deleteShare(answer, { id }) {
-  const path = getPath("answers", answer.id, "shares", id);
-  if (await runCommand(() => sendRequest("DELETE", path))) loadShares(answer);
+export async function deleteShares(answer, scope, shares) {
+  const deleteShare = ({ id, answer_id = answer.id }) =>
+    sendRequest("DELETE", getPath("answers", answer_id, "shares", id));
+  if (await runCommand(() => Promise.all(shares.map(deleteShare)))) focusElement("#reader");
+  loadShares(answer, scope);
 }
 
 export const loadWatches = () => runRead("watches", () => sendRequest("GET", getPath("watches")));
 
 async function changeWatch(method, segments, body, toast) {
   const path = getPath("watches", ...segments);
-  const isChanged = await runCommand(() => sendRequest(method, path, body), toast);
+  const isChanged = await runCommand(
+    () => sendRequest(method, path, body, { timeoutMs: CHECK_TIMEOUT_MS }),
+    toast,
+  );
   loadWatches();
   loadHistory();
   return isChanged;

@@ -2,23 +2,25 @@
 
 import { getPath, sendRequest } from "../api.js";
 import { focusElement } from "../dom.js";
-import { clearRequests, isSuccess, runRead, setRequest, updateState } from "../state.js";
+import { clearRequests, isSuccess, runRead, setRequest, state, updateState } from "../state.js";
 import { loadWatches } from "./casework.js";
+import { expandLists, updateDialog } from "./commands.js";
 import { loadScreenings } from "./screenings.js";
 
 const LOADERS = {
   ask: () => focusElement("#question"),
   answer: loadAnswer,
-  case: (id) => runRead("case", () => sendRequest("GET", getPath("answers", id, "case"))),
+  case: (id) =>
+    runRead("case", () => sendRequest("GET", getPath("answers", id, "case", "overview"))),
   watches: loadWatches,
   screenings: loadScreenings,
 };
 
 export const getFragment = (view, id) => `#${view}${id ? `=${encodeURIComponent(id)}` : ""}`;
 
-function loadDetails(id) {
-  runRead("details", () => sendRequest("GET", getPath("answers", id, "details")));
-}
+export const fetchDetails = (id) => sendRequest("GET", getPath("answers", id, "details"));
+
+const loadDetails = (id) => runRead("details", () => fetchDetails(id));
 
 async function loadAnswer(id) {
   if (isSuccess(await runRead("answer", () => sendRequest("GET", getPath("answers", id))))) {
@@ -28,7 +30,7 @@ async function loadAnswer(id) {
 }
 
 function setRoute(view, id) {
-  clearRequests("answer", "details", "lateAnswer", "case", "command");
+  clearRequests("answer", "details", "lateAnswer", "case", "listPreview", "command");
   updateState({ route: { view, id }, dialog: null, expandedLists: [] });
 }
 
@@ -53,4 +55,19 @@ export function showAnswer(answer) {
   setRoute("answer", answer.id);
   setRequest("answer", { value: answer });
   loadDetails(answer.id);
+}
+
+/** Adds late replies to the displayed answer. Dialogs, lists and the focus stay as they are. */
+export function showCompletedAnswer(answer, details) {
+  const visibleCards = [...document.querySelectorAll("#answer article:not([data-truncated])")];
+  history.replaceState(null, "", getFragment("answer", answer.id));
+  updateState({
+    route: { view: "answer", id: answer.id },
+    requests: { ...state.requests, answer: { value: answer }, details: { value: details } },
+  });
+  if (visibleCards.some((card) => card.dataset.truncated)) {
+    expandLists("matches", "possible matches");
+  }
+  if (state.dialog?.type === "watch") updateDialog({ answer });
+  if (!details) loadDetails(answer.id);
 }

@@ -11,17 +11,24 @@ import {
   state,
   updateState,
 } from "../state.js";
+import { loadHistory } from "./casework.js";
 import { runCommand } from "./commands.js";
+import { listLimitedSilos } from "./limits.js";
 
 const POLL_INTERVAL_MS = 500;
 const UPLOAD_TIMEOUT_MS = 120_000;
 
+const isRunning = (screening) => screening.state === "running";
+
 export async function loadScreenings() {
   const outcome = await runRead("screenings", () => sendRequest("GET", getPath("screenings")));
-  if (isSuccess(outcome) && outcome.value.some((screening) => screening.state === "running")) {
+  if (!isSuccess(outcome)) return;
+  if (outcome.value.some(isRunning)) {
     const isCurrent = () =>
       getRequest("screenings") === outcome && state.route.view === "screenings";
     setTimeout(() => isCurrent() && loadScreenings(), POLL_INTERVAL_MS);
+  } else if (outcome.value.length) {
+    loadHistory(); // It has the answers with hits.
   }
 }
 
@@ -40,20 +47,44 @@ function readBase64(file) {
   });
 }
 
-export async function uploadList(fileInput) {
-  if (getRequest("upload").isPending) return;
-  const [file] = fileInput.files;
-  const { date_order, ...fields } = state.screeningForm;
-  const outcome = await runRequest("upload", async () => {
-    const content = await readBase64(file);
-    const body = { ...fields, date_order: date_order || null, file_name: file.name, content };
-    return sendRequest("POST", getPath("screenings"), body, { timeoutMs: UPLOAD_TIMEOUT_MS });
+function sendList(segment, { date_order, ...fields }) {
+  const body = { ...fields, date_order: date_order || null };
+  return sendRequest("POST", getPath(segment), body, { timeoutMs: UPLOAD_TIMEOUT_MS });
+}
+
+/** Shows how the chosen file is read. Only the bytes that were previewed are ever screened. */
+export async function previewList() {
+  const [file] = document.getElementById("content").files;
+  const { date_order, screening_id } = state.screeningForm;
+  clearRequests("listPreview", "upload");
+  if (!file) return;
+  await runRequest("listPreview", async () => {
+    const list = { file_name: file.name, content: await readBase64(file) };
+    return {
+      list,
+      ...(await sendList("screening-preview", { ...list, date_order, screening_id })),
+    };
   });
+}
+
+export function selectScreening(screening_id) {
+  const fileInput = document.getElementById("content");
+  if (fileInput) fileInput.value = "";
+  clearRequests("listPreview");
+  updateScreeningForm({ screening_id });
+}
+
+export async function startScreening() {
+  const { value: preview, isPending } = getRequest("listPreview");
+  if (isPending || getRequest("upload").isPending) return;
+  if (!preview) return previewList();
+  const exclude_silos = listLimitedSilos(preview.lookup_count);
+  const body = { ...state.screeningForm, ...preview.list, exclude_silos };
+  const outcome = await runRequest("upload", () => sendList("screenings", body));
   if (!outcome) return;
   loadScreenings();
-  if (outcome.error) return focusElement("[aria-invalid], #upload-error");
-  fileInput.value = "";
-  updateScreeningForm({ screening_id: null });
+  if (outcome.error) focusElement("[aria-invalid], #upload-error");
+  else selectScreening(null);
 }
 
 async function changeScreening(method, ...segments) {
@@ -63,9 +94,11 @@ async function changeScreening(method, ...segments) {
 
 export function resumeScreening(screening) {
   if (screening.state === "stopped") return changeScreening("POST", screening.id, "resume");
-  updateScreeningForm({ screening_id: screening.id });
+  selectScreening(screening.id);
   focusElement("#content");
 }
+
+export const repeatMissed = ({ id }) => changeScreening("POST", id, "repeat-missed");
 
 export const deleteScreening = ({ id }) => changeScreening("DELETE", id);
 

@@ -4,9 +4,10 @@ import { askAboutSubject, askAgain, editQuestion } from "../actions/asking.js";
 import { downloadReceipt, openShareDialog } from "../actions/casework.js";
 import { expandLists, setDialog } from "../actions/commands.js";
 import { getFragment } from "../actions/navigation.js";
+import { listMatches } from "../answers.js";
 import { focusElement, tags } from "../dom.js";
+import { listHoldings } from "../holdings.js";
 import { formatCount, formatDates, formatList, formatTime, summarizeAnswer } from "../messages.js";
-import { listHoldings } from "../query.js";
 import { getPerson, getRequest } from "../state.js";
 import { renderAttestation } from "./attestation.js";
 import {
@@ -19,7 +20,7 @@ import {
   renderTruncated,
 } from "./components.js";
 import { renderCoverage } from "./coverage.js";
-import { renderMatch } from "./matches.js";
+import { renderMatch, renderReference } from "./matches.js";
 import { renderHoldings, renderNotSearched, renderPattern } from "./searched.js";
 
 const { a, div, h2, p, section, span } = tags;
@@ -41,8 +42,10 @@ function renderIncompleteNotice(answer) {
   );
 }
 
-function renderSource(answer, { subject, citations }) {
+function renderSource(answer, { subject, citations, reference, label, silo }) {
   if (!citations) return null;
+  if (!citations.length && reference) return renderReference(reference, `of ${label} at ${silo}`);
+  // An answer of record format 2 has no reference for an uncited subject.
   if (!citations.length) {
     const askAlone = () => askAboutSubject(answer, answer.query.subjects[subject]);
     return renderButton("Ask alone for its reference", askAlone, { class: "link" });
@@ -75,7 +78,9 @@ function renderSummary(answer) {
     subject && renderButton("Ask for it alone", () => askAboutSubject(answer, subject));
   const scope = {
     Pattern: query && !query.is_ranking_only && renderPattern(query),
+    "Typology cues": query?.cues?.join(", "),
     "Dated records only": formatDates(audit),
+    "Imported since": query?.imported_since && formatTime(1000 * query.imported_since),
   };
   const askerName = getDisplayName(audit.investigator);
   return section(
@@ -85,17 +90,17 @@ function renderSummary(answer) {
       h2({ id: "answer-heading", tabindex: -1 }, summarizeAnswer(answer)),
       renderActions(answer),
     ),
-    renderNotSearched(not_searched, renderAskButton),
+    not_searched.length &&
+      p(
+        { class: "caution small" },
+        `${formatCount(not_searched.length, "part")} of the question not searched, as listed below.`,
+      ),
     renderIncompleteNotice(answer),
     answer.question &&
       p({ class: "question", dir: "auto", tabindex: 0 }, renderText(answer.question)),
     renderDescriptions(scope, "tabular"),
-    renderHoldings(
-      // A later page omits the records of the earlier ones, so it cannot show that a subject has none.
-      listHoldings([answer]).filter(({ holders }) => holders.length || answer.page === 1),
-      audit.member,
-      (holder) => renderSource(answer, holder),
-    ),
+    renderHoldings(listHoldings([answer]), audit.member, (holder) => renderSource(answer, holder)),
+    renderNotSearched(not_searched, renderAskButton, "not searched"),
     renderDescriptions(
       {
         Asked: formatTime(audit.asked_at),
@@ -115,7 +120,7 @@ function renderSummary(answer) {
 function renderMatches(answer) {
   const { segments } = getRequest("details").value ?? {};
   const renderGroup = (listId, isPartial, visibleCount) => {
-    const matches = answer.matches.filter((match) => match.is_partial === isPartial);
+    const matches = listMatches(answer).filter((match) => match.is_partial === isPartial);
     const cards = matches.map((match) => renderMatch(match, answer, { segments }));
     return renderTruncated(listId, (items) => div({ class: "stack" }, items), cards, visibleCount);
   };
@@ -123,7 +128,7 @@ function renderMatches(answer) {
   return div(
     { class: "stack" },
     renderGroup("matches", false, VISIBLE_MATCH_COUNT),
-    answer.matches.some((match) => match.is_partial) &&
+    listMatches(answer).some((match) => match.is_partial) &&
       div(
         h2({ class: "minor" }, "Possible matches"),
         p({ class: "muted small" }, "These are leads, and the headline does not count them."),
@@ -145,7 +150,7 @@ function renderMatches(answer) {
 
 export function renderAnswer(answer) {
   return div(
-    { id: "answer", class: "stack", key: answer.id },
+    { id: "answer", class: "stack", key: answer.previous_answer_id ?? answer.id },
     renderSummary(answer),
     div(
       { class: "columns" },

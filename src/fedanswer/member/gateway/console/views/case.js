@@ -2,9 +2,10 @@
 
 import { startCaseQuestion } from "../actions/asking.js";
 import { openShareDialog } from "../actions/casework.js";
+import { listMatches, listReferences, omitSuperseded } from "../answers.js";
 import { tags } from "../dom.js";
+import { listHoldings } from "../holdings.js";
 import { formatCount, formatList } from "../messages.js";
-import { listHoldings, omitSuperseded } from "../query.js";
 import { getPerson } from "../state.js";
 import { getDisplayName, renderButton, renderNotice, renderTruncated } from "./components.js";
 import { renderAnswerLink } from "./history.js";
@@ -15,6 +16,7 @@ const { bdi, div, g, h2, h3, li, ol, p, path, rect, section, span, svg, text, ti
 
 const MAX_DRAWN_NODES = 20;
 const MAX_LABEL_LENGTH = 36;
+const VISIBLE_ANSWER_COUNT = 20;
 const VISIBLE_MEMBER_COUNT = 10;
 const GRAPH = { width: 900, nodeWidth: 280, nodeHeight: 32, rowHeight: 42 };
 
@@ -80,25 +82,23 @@ function renderGraph(holdings) {
 }
 
 function renderMember([silo, matches], audit) {
-  const citations = matches.flatMap((match) =>
-    match.citations.map((number) => match.answer.citations[number - 1]),
-  );
-  const referenceCount = new Set(citations.map((citation) => citation.reference)).size;
+  const references = matches.flatMap((match) => listReferences(match, match.answer));
+  const referenceCount = new Set(references.map(({ reference }) => reference)).size;
   return li(
     { class: "row spread" },
     p(silo, span({ class: "muted" }, ` · ${formatCount(referenceCount, "reference")}`)),
-    renderContactButton(matches[0], citations, audit),
+    renderContactButton(matches[0], references, audit),
   );
 }
 
-export function renderCase(allAnswers) {
+export function renderCase({ answers: allAnswers, subject_ids }) {
   const answers = omitSuperseded(allAnswers);
   const [latest] = answers;
   const { audit } = latest;
   const isOwner = audit.investigator === getPerson().investigator;
-  const holdings = listHoldings(answers);
+  const holdings = listHoldings(answers, subject_ids);
   const matches = answers.flatMap((answer) =>
-    answer.matches.map((match) => ({ ...match, answer })),
+    listMatches(answer).map((match) => ({ ...match, answer })),
   );
   const members = [...Map.groupBy(matches, (match) => match.silo)];
   const absentSilos = new Set(
@@ -111,6 +111,7 @@ export function renderCase(allAnswers) {
     !isOwner && `shared by ${getDisplayName(audit.investigator)}`,
   ];
   const renderList = (items) => ul({ class: "plain stack compact" }, items);
+  const renderAnswerList = (items) => ol({ class: "plain" }, items);
   const memberItems = members.map((member) => renderMember(member, audit));
   return [
     section(
@@ -142,7 +143,12 @@ export function renderCase(allAnswers) {
       div(
         { class: "card stack compact" },
         h3("Answers"),
-        ol({ class: "plain" }, answers.map(renderAnswerLink)),
+        renderTruncated(
+          "answers",
+          renderAnswerList,
+          answers.map(renderAnswerLink),
+          VISIBLE_ANSWER_COUNT,
+        ),
       ),
       div(
         { class: "card stack small" },

@@ -26,8 +26,11 @@ export function renderText(text) {
     .map((part, index) => (index % 2 ? renderNumber(part) : part));
 }
 
-export const renderButton = (text, action, attributes = {}) =>
-  button({ type: "button", onclick: () => action(), ...attributes }, text);
+/** A button that `isBusy` ignores clicks. Unlike a disabled one, it keeps the focus. */
+export function renderButton(text, action, { isBusy, ...attributes } = {}) {
+  const onclick = () => isBusy || action();
+  return button({ type: "button", onclick, "aria-disabled": isBusy, ...attributes }, text);
+}
 
 export const renderTag = (text, variant = "") => bdi({ class: `tag ${variant}` }, renderText(text));
 

@@ -1,6 +1,7 @@
 // The coverage grid: what each silo of the roster did. A symbol accompanies every color.
 
 import { expandLists } from "../actions/commands.js";
+import { listMatches } from "../answers.js";
 import { tags } from "../dom.js";
 import { formatList, OUTCOMES } from "../messages.js";
 import { state } from "../state.js";
@@ -13,15 +14,19 @@ const STATUSES = {
   matched: { label: "Matched", symbol: "✓" },
   partial: { label: "Possible match", symbol: "~" },
   unmatched: { label: "No match", symbol: "–" },
+  incomplete: { label: "Partly searched", symbol: "?", isOptional: true },
+  exhausted: { label: "None on this page", symbol: "–", isOptional: true },
   missed: { label: "Missed", symbol: "!" },
   excluded: { label: "Excluded", symbol: "×" },
 };
 
 function getStatus(answer, silo) {
-  const match = answer.matches.find((item) => item.silo === silo);
+  const match = listMatches(answer).find((item) => item.silo === silo);
   if (match) return match.is_partial ? "partial" : "matched";
-  if (answer.contributed.includes(silo)) return "unmatched";
-  return answer.excluded.includes(silo) ? "excluded" : "missed";
+  if (answer.excluded.includes(silo)) return "excluded";
+  if (!answer.contributed.includes(silo)) return "missed";
+  if (answer.not_searched?.some((item) => item.silos?.includes(silo))) return "incomplete";
+  return answer.page > 1 ? "exhausted" : "unmatched";
 }
 
 const renderSymbol = (status) =>
@@ -43,9 +48,10 @@ export function renderCoverage(answer) {
   const statuses = silos.map((silo) => getStatus(answer, silo));
   const hasNames = silos.length <= MAX_NAMED_SILOS || state.expandedLists.includes("coverage");
   const showNames = () => expandLists("coverage");
-  const legend = Object.entries(STATUSES).map(([status, { label }]) =>
-    li(renderSymbol(status), `${label}: ${statuses.filter((value) => value === status).length}`),
-  );
+  const legend = Object.entries(STATUSES).map(([status, { label, isOptional }]) => {
+    const count = statuses.filter((value) => value === status).length;
+    return (count || !isOptional) && li(renderSymbol(status), `${label}: ${count}`);
+  });
   const absentSilos = [...answer.missed_deadline, ...answer.excluded];
   const reasons = [...Map.groupBy(absentSilos, (silo) => outcomes[silo])].map(([outcome, names]) =>
     li(strong(formatList(names)), ` ${OUTCOMES[outcome] ?? "did not search"}.`),

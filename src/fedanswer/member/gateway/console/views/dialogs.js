@@ -1,10 +1,10 @@
 // The dialogs that contact a member, share an answer or case, and set a watch.
 
-import { addShare, deleteShare, setWatch } from "../actions/casework.js";
+import { addShare, deleteShares, setWatch } from "../actions/casework.js";
 import { copyText, setDialog, updateDialog } from "../actions/commands.js";
 import { getFragment } from "../actions/navigation.js";
 import { tags } from "../dom.js";
-import { composeContactMessage } from "../messages.js";
+import { composeContactMessage, formatCount } from "../messages.js";
 import { describeSubject } from "../query.js";
 import { getPerson, getRequest } from "../state.js";
 import {
@@ -25,8 +25,8 @@ const DEFAULT_WATCH_DAYS = 30;
 const getFutureDay = (dayCount) =>
   new Date(Date.now() + dayCount * 86_400_000).toJSON().slice(0, 10);
 
-function renderContact({ silo, contact, citations, audit }) {
-  const { subject, body } = composeContactMessage(silo, citations, audit, getPerson());
+function renderContact({ silo, contact, references, audit }) {
+  const { subject, body } = composeContactMessage(silo, references, audit, getPerson());
   const encodedBody = encodeURIComponent(body.replaceAll("\n", "\r\n"));
   const href = `mailto:${contact}?subject=${encodeURIComponent(subject)}&body=${encodedBody}`;
   return [
@@ -69,14 +69,20 @@ function renderShare({ answer, scope }) {
       ),
       button({ class: "primary" }, "Give access"),
     );
-  const renderReader = (share) =>
+  const describeAccess = (shares) => {
+    if (shares.some((share) => share.scope === "case")) return "this case";
+    return scope === "case"
+      ? `${formatCount(shares.length, "answer")} of this case`
+      : "this answer";
+  };
+  const renderReader = ([reader, shares]) =>
     li(
-      { class: "row spread" },
+      { class: "row spread", key: reader },
       p(
-        bdi(getDisplayName(share.reader)),
-        span({ class: "muted" }, ` can read this ${share.scope}`),
+        bdi(getDisplayName(reader)),
+        span({ class: "muted" }, ` can read ${describeAccess(shares)}`),
       ),
-      renderButton("Stop sharing", () => deleteShare(answer, share), { class: "link" }),
+      renderButton("Stop sharing", () => deleteShares(answer, scope, shares), { class: "link" }),
     );
   return [
     `Share this ${scope}`,
@@ -87,7 +93,10 @@ function renderShare({ answer, scope }) {
     ),
     renderRead("colleagues", renderForm),
     renderRead("shares", (shares) =>
-      ul({ class: "plain stack compact" }, shares.map(renderReader)),
+      ul(
+        { class: "plain stack compact" },
+        [...Map.groupBy(shares, (share) => share.reader)].map(renderReader),
+      ),
     ),
     div(
       renderButton("Copy link", () =>

@@ -2,9 +2,10 @@
 
 import { loadOlderHistory, setHistoryText } from "../actions/casework.js";
 import { getFragment } from "../actions/navigation.js";
+import { omitSuperseded } from "../answers.js";
 import { tags } from "../dom.js";
-import { formatTime, summarizeAnswer } from "../messages.js";
-import { describeSubject, omitSuperseded } from "../query.js";
+import { formatFilters, formatTime, summarizeAnswer } from "../messages.js";
+import { describeSubject } from "../query.js";
 import { getPerson, state } from "../state.js";
 import { getDisplayName, renderButton, renderRead, renderText } from "./components.js";
 
@@ -20,28 +21,40 @@ function renderRouteLink(view, id, className, ...children) {
   return a(attributes, children);
 }
 
+/** Returns what was searched. The question may name other things, which the editor replaced. */
+function describeSearch({ question, query }) {
+  if (!query) return question;
+  const { subjects, pattern, is_ranking_only, not_searched } = query;
+  const hasPattern = pattern.split(" ").every((word) => question.toLowerCase().includes(word));
+  if (hasPattern && !subjects.length && !not_searched.length) return question;
+  return [...subjects.map(describeSubject), !is_ranking_only && pattern].filter(Boolean).join("; ");
+}
+
 export function renderAnswerLink(answer) {
-  const { id, question, query, audit } = answer;
-  const title =
-    question || [...query.subjects.map(describeSubject), query.pattern].filter(Boolean).join("; ");
+  const { id, query, audit } = answer;
+  const filters = formatFilters(query ?? audit);
   return li(
+    { key: id },
     renderRouteLink(
       "answer",
       id,
       "entry",
-      bdi({ class: "entry-title" }, renderText(title.slice(0, 300))),
-      span(summarizeAnswer(answer)),
+      bdi({ class: "entry-title" }, renderText(describeSearch(answer).slice(0, 300))),
+      span(summarizeAnswer(answer), filters && `, ${filters}`),
       span({ class: "muted" }, formatTime(audit.asked_at)),
     ),
   );
 }
+
+const getCaseKey = ({ audit }) =>
+  `${audit.investigator}\n${audit.case_reference.trim().toLowerCase()}`;
 
 function renderGroup(answers) {
   const [{ id, audit }] = answers;
   const isShared = audit.investigator !== getPerson().investigator;
   const reference = audit.case_reference.trim();
   return div(
-    { role: "group", "aria-label": reference || "No case" },
+    { key: getCaseKey(answers[0]), role: "group", "aria-label": reference || "No case" },
     h3(
       reference ? renderRouteLink("case", id, "", "Case ", bdi(reference)) : "No case",
       isShared && span({ class: "muted" }, " shared by ", bdi(getDisplayName(audit.investigator))),
@@ -51,8 +64,6 @@ function renderGroup(answers) {
 }
 
 function renderPage({ answers, next_before, text }) {
-  const getCaseKey = ({ audit }) =>
-    `${audit.investigator}\n${audit.case_reference.trim().toLowerCase()}`;
   const noMatchText = next_before === null ? "No answer holds this text." : "No match so far.";
   return [
     div(
@@ -68,7 +79,7 @@ function renderPage({ answers, next_before, text }) {
 export function renderHistory() {
   return nav(
     { class: "history stack no-print", "aria-labelledby": "history-heading" },
-    h2({ id: "history-heading", class: "minor" }, "History"),
+    h2({ id: "history-heading", class: "minor", tabindex: -1 }, "History"),
     input({
       type: "search",
       "aria-label": "Search history",

@@ -2,12 +2,13 @@
 
 import { askAboutSubject } from "../actions/asking.js";
 import { copyText, setDialog } from "../actions/commands.js";
+import { listReferences } from "../answers.js";
 import { tags } from "../dom.js";
 import { formatList, formatMonth, formatRecordCount, NO_EXCERPT_REASONS } from "../messages.js";
 import { renderButton, renderTag, renderText } from "./components.js";
 import { renderGrade } from "./searched.js";
 
-const { article, b, blockquote, code, div, h3, li, mark, ol, p, span } = tags;
+const { article, b, bdi, blockquote, code, div, h3, li, mark, ol, p, span } = tags;
 
 const MAX_LISTED_TERMS = 8;
 
@@ -21,10 +22,17 @@ function renderSegment({ text, role, kind }, answer) {
   return renderButton(content, askAboutValue, attributes);
 }
 
+export function renderReference(reference, description) {
+  const attributes = { class: "link", "aria-label": `Copy reference ${description}` };
+  return [
+    span("Reference ", code(reference), " "),
+    renderButton("Copy", () => copyText(reference), attributes),
+  ];
+}
+
 function renderCitation(citation, match, answer, segments) {
   const { number, excerpt, reference, month, is_partial, no_excerpt_reason } = citation;
   const describeReason = NO_EXCERPT_REASONS[no_excerpt_reason ?? "unrecorded"];
-  const copyAttributes = { class: "link", "aria-label": `Copy reference ${number}` };
   return li(
     { id: `citation-${answer.id}-${number}`, class: "citation", tabindex: -1 },
     span({ class: "muted" }, `[${number}]`),
@@ -41,15 +49,14 @@ function renderCitation(citation, match, answer, segments) {
         { class: "row muted small" },
         month !== undefined && span({ class: "month" }, month ? formatMonth(month) : "Undated"),
         is_partial && !match.is_partial && renderGrade(true),
-        span("Reference ", code(reference)),
-        renderButton("Copy", () => copyText(reference), copyAttributes),
+        renderReference(reference, number),
       ),
     ),
   );
 }
 
-export function renderContactButton({ silo, contact }, citations, audit) {
-  const openDialog = () => setDialog({ type: "contact", silo, contact, citations, audit });
+export function renderContactButton({ silo, contact }, references, audit) {
+  const openDialog = () => setDialog({ type: "contact", silo, contact, references, audit });
   return renderButton("Contact", openDialog, { "aria-label": `Contact ${silo}` });
 }
 
@@ -67,13 +74,20 @@ function describePossibleMatch({ subjects = [], missing_terms = [] }, { query })
 export function renderMatch(match, answer, { segments = {}, badge } = {}) {
   const { silo, contact, identifiers, is_partial, record_count } = match;
   const citations = match.citations.map((number) => answer.citations[number - 1]);
+  const references = listReferences(match, answer);
+  const renderUncited = ({ label, reference }) =>
+    li(
+      { class: "row muted small" },
+      span(bdi(renderText(label)), " is in a further record."),
+      renderReference(reference, `of ${label}`),
+    );
   const notes = [
     silo === answer.audit.member && "your institution",
     record_count && formatRecordCount(record_count),
   ];
   const explanation = is_partial && describePossibleMatch(match, answer);
   return article(
-    { class: "card stack", "aria-label": silo },
+    { class: "card stack", key: silo, "aria-label": silo },
     div(
       { class: "row spread" },
       div(
@@ -84,9 +98,9 @@ export function renderMatch(match, answer, { segments = {}, badge } = {}) {
         span({ class: "muted small" }, notes.filter(Boolean).join(" · ")),
       ),
       span({ class: "print-only small" }, contact),
-      renderContactButton(match, citations, answer.audit),
+      renderContactButton(match, references, answer.audit),
     ),
-    !citations.length &&
+    !references.length &&
       p(
         { class: "muted small" },
         "These records are beyond the cited ones. Ask for one subject alone, or for the next page.",
@@ -101,6 +115,7 @@ export function renderMatch(match, answer, { segments = {}, badge } = {}) {
     ol(
       { class: "plain stack" },
       citations.map((item) => renderCitation(item, match, answer, segments)),
+      references.slice(citations.length).map(renderUncited),
     ),
   );
 }

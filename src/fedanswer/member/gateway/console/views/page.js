@@ -65,6 +65,12 @@ function renderSignIn() {
   );
 }
 
+function showHistory() {
+  const heading = document.getElementById("history-heading");
+  heading.focus({ preventScroll: true });
+  heading.scrollIntoView();
+}
+
 function renderSections() {
   const unreadCount = getRequest("watches").value?.filter((watch) => watch.updates.length).length;
   const current = ["answer", "case"].includes(state.route.view) ? "ask" : state.route.view;
@@ -79,6 +85,7 @@ function renderSections() {
       unreadCount && span({ class: "badge" }, `${unreadCount} new`),
     ),
     renderLink("screenings", "Screening"),
+    renderButton("History", showHistory),
   );
 }
 

@@ -1,6 +1,6 @@
 // The controls that correct a draft's subjects and pattern.
 
-import { removeSubject, updateDraft } from "../actions/asking.js";
+import { removeSubject, updateDraft } from "../actions/form.js";
 import { focusElement, tags } from "../dom.js";
 import { PART_KINDS } from "../messages.js";
 import { renderButton, renderField } from "./components.js";
@@ -72,7 +72,9 @@ function renderSubject({ parts, is_partial }, subjectIndex, subjects) {
   );
 }
 
-export function renderQueryEditor(draft) {
+export function renderQueryEditor(draft, preview) {
+  const hasMaskedValueChoice =
+    preview?.optional_lookups.length || "searches_masked_values" in draft;
   const { subjects } = draft;
   const addSubject = () => {
     updateDraft({ subjects: [...subjects, { parts: [{ kind: "name", value: "" }] }] });
@@ -106,6 +108,16 @@ export function renderQueryEditor(draft) {
         { class: "toggle" },
         input({ type: "checkbox", checked: !draft.is_ranking_only, onchange }),
         "Also list members that match only the pattern",
+      ),
+    hasMaskedValueChoice &&
+      label(
+        { class: "toggle" },
+        input({
+          type: "checkbox",
+          checked: draft.searches_masked_values !== false,
+          onchange: (event) => updateDraft({ searches_masked_values: event.target.checked }),
+        }),
+        "Also compare numbers with masked values",
       ),
   );
 }

@@ -1,8 +1,17 @@
 // The question form, its preview, and the progress or refusal of a question.
 
-import { openEditor, retryForm, selectParty, setField, submitForm } from "../actions/asking.js";
+import { retryForm, submitForm } from "../actions/asking.js";
+import { openEditor, restoreUnsentForm, selectParty, setField } from "../actions/form.js";
+import { excludeLimitedSilos } from "../actions/limits.js";
 import { focusElement, tags } from "../dom.js";
-import { describeError, formatCount, formatDates, formatList, PART_KINDS } from "../messages.js";
+import {
+  describeError,
+  formatCount,
+  formatDates,
+  formatList,
+  formatTime,
+  PART_KINDS,
+} from "../messages.js";
 import { describeSubject } from "../query.js";
 import { getRequest, state } from "../state.js";
 import {
@@ -12,11 +21,12 @@ import {
   renderDisclosure,
   renderError,
   renderField,
+  renderNotice,
   renderTag,
   renderText,
 } from "./components.js";
 import { renderQueryEditor } from "./query-editor.js";
-import { renderNotSearched, renderPattern } from "./searched.js";
+import { renderLimitedSilos, renderNotSearched, renderPattern } from "./searched.js";
 
 const { button, div, form, h2, h3, input, li, p, section, span, textarea, ul } = tags;
 
@@ -35,7 +45,18 @@ const EXAMPLES = {
   ],
 };
 
-function renderReceived({ asker, purpose, subjects, terms, is_ranking_only, ...dates }) {
+function describeMaskedSearch({ members_receive, lookups, optional_lookups }) {
+  const values = [...lookups, ...optional_lookups];
+  const sentences = [
+    values.length && `Compared with ${formatList(values)}, for one of your daily lookups each.`,
+    !members_receive.searches_masked_values && "Not compared with accounts or phones.",
+  ];
+  return sentences.filter(Boolean).join(" ");
+}
+
+function renderReceived(preview) {
+  const { asker, purpose, subjects, terms, cues, is_ranking_only, imported_since, page, ...dates } =
+    preview.members_receive;
   const describePart = ({ kind, value }) => `${PART_KINDS[kind][0]}: ${value}`;
   const renderSubject = ({ parts, exclusions }) => {
     const texts = [
@@ -49,7 +70,11 @@ function renderReceived({ asker, purpose, subjects, terms, is_ranking_only, ...d
     "Your reason": purpose,
     Subjects: subjects.length && ul({ class: "plain" }, subjects.map(renderSubject)),
     [is_ranking_only ? "Words for ranking" : "Words, unordered"]: terms.join(", "),
+    "Typology cues": cues.join(", "),
+    "Masked values": describeMaskedSearch(preview),
     Dates: formatDates(dates),
+    "Imported since": imported_since && formatTime(1000 * imported_since),
+    Page: page > 1 && `${page}`,
   };
   return div(
     { id: "members-receive", class: "stack compact" },
@@ -70,12 +95,15 @@ const renderPartyButton = ({ text, subject }) =>
 /** An incomplete question is normal during typing, so its error is only a hint until it is asked. */
 function renderPreviewError(error) {
   const { title, text } = describeError(error);
-  return !getRequest("ask").error && p({ class: "muted small" }, title, " ", text);
+  return (
+    !getRequest("ask").error &&
+    p({ class: "muted small" }, title, " ", text, error.isTransient && " Retrying…")
+  );
 }
 
 function renderPreview() {
   const { value: preview, error } = getRequest("preview");
-  if (!preview && !error?.field) return null;
+  if (!preview && !error) return null;
   const { query } = preview ?? {};
   const renderSearch = () =>
     renderDescriptions(
@@ -98,9 +126,8 @@ function renderPreview() {
       error ? div(renderPreviewError(error)) : renderSearch(),
       renderButton("Edit search", openEditor),
     ),
-    !error && renderNotSearched(query.not_searched, renderPartyButton),
-    !error &&
-      renderDisclosure("What members would receive", renderReceived(preview.members_receive)),
+    !error && renderNotSearched(query.not_searched, renderPartyButton, "not sent"),
+    !error && renderDisclosure("What members would receive", renderReceived(preview)),
   );
 }
 
@@ -126,20 +153,23 @@ function renderReview(askError) {
       ),
       p(
         { class: "muted small" },
-        "Nothing has left your institution. Editing the text above starts over.",
+        state.hasUnansweredRequest
+          ? "Your last attempt was sent, and members may have searched and counted it."
+          : "This search is sent only when you confirm it.",
+        " Editing the text above starts over.",
       ),
     ),
     div(
       { class: "columns" },
       div(
         { class: "stack" },
-        renderQueryEditor(draft),
+        renderQueryEditor(draft, preview),
         renderNotSearched(notices, renderPartyButton),
       ),
       div(
         { class: "card stack compact" },
         h3("What members would receive"),
-        error ? renderPreviewError(error) : preview && renderReceived(preview.members_receive),
+        error ? renderPreviewError(error) : preview && renderReceived(preview),
       ),
     ),
     askError?.field === "question" && renderError(askError, "ask-error"),
@@ -148,10 +178,14 @@ function renderReview(askError) {
 }
 
 /** Returns the button that can resolve `error`, if there is one. */
-function renderRemedy({ code, silos, can_exclude, isTransient }) {
+function renderRemedy(error) {
+  const { code, silos, can_exclude, isTransient } = error;
   if (can_exclude) {
     const names = silos.length > 2 ? formatCount(silos.length, "member") : formatList(silos);
-    return renderButton(`Ask again without ${names}`, () => retryForm({ exclude_silos: silos }));
+    return renderButton(`Ask again without ${names}`, () => {
+      excludeLimitedSilos(error);
+      retryForm();
+    });
   }
   if (code === "quorum_not_met") {
     return renderButton("Ask again and wait for all", () => retryForm({ wait_for_all: true }));
@@ -208,6 +242,15 @@ export function renderQuestionForm() {
     ),
     p({ class: "muted progress", role: "status" }, isPending && "Asking all members…"),
     error && !error.field && renderError(error, "ask-error", renderRemedy(error)),
+    renderLimitedSilos(getRequest("preview").value?.lookups.length),
+    !isPending &&
+      state.unsentForms.length &&
+      renderNotice(
+        "information small",
+        "You have an unsent question.",
+        "It is kept in this tab.",
+        renderButton("Restore it", restoreUnsentForm),
+      ),
   );
 }
 

@@ -1,44 +1,68 @@
 // The upload of a list, and the progress and result of each screening.
 
+import { getFragment } from "../actions/navigation.js";
 import {
   deleteScreening,
   downloadResult,
+  previewList,
+  repeatMissed,
   resumeScreening,
+  selectScreening,
+  startScreening,
   updateScreeningForm,
-  uploadList,
 } from "../actions/screenings.js";
-import { getFragment } from "../actions/navigation.js";
 import { tags } from "../dom.js";
-import {
-  describeScreeningReason,
-  formatCount,
-  formatList,
-  formatMonth,
-  formatTime,
-  SCREENING_STATUSES,
-} from "../messages.js";
+import { formatCount, formatMembers, formatTime, SCREENING_STATUSES } from "../messages.js";
 import { getRequest, state } from "../state.js";
 import {
   createSubmitHandler,
   renderButton,
   renderDescriptions,
+  renderDisclosure,
   renderError,
   renderField,
   renderNotice,
   renderRead,
-  renderText,
 } from "./components.js";
+import { renderColumns, renderResultRows, renderUnreadCells } from "./screening-tables.js";
+import { renderLimitedSilos } from "./searched.js";
 
-const { a, bdi, button, code, div, form, h2, h3, input, li, option, p, progress, select, ul } =
-  tags;
-const { table, tbody, td, th, thead, tr } = tags;
+const { a, bdi, button, div, form, h2, h3, input, label, li, option, p, progress } = tags;
+const { section, select, ul } = tags;
 
-const DATE_ORDERS = { "": "Reject", mdy: "Month first", dmy: "Day first" };
-const COLUMNS = ["Row", "Subject", "Result", "Member", "Details", "Reference"];
+const DATE_ORDERS = { "": "Use only the year", mdy: "Month first", dmy: "Day first" };
+
+function renderMaskedValueToggle(count) {
+  const checked = state.screeningForm.searches_masked_values;
+  const onchange = (event) => updateScreeningForm({ searches_masked_values: event.target.checked });
+  return label(
+    { class: "toggle" },
+    input({ type: "checkbox", checked, onchange }),
+    `Also compare ${formatCount(count, "number")} with masked values, for one lookup each`,
+  );
+}
+
+function renderListPreview(preview, hasOptions) {
+  const { columns, first_rows, subject_count, lookup_count, optional_lookup_count } = preview;
+  return section(
+    { class: "stack", "aria-label": "How the list is read" },
+    renderColumns(columns),
+    renderUnreadCells(first_rows),
+    hasOptions && optional_lookup_count && renderMaskedValueToggle(optional_lookup_count),
+    p(
+      { class: "small", role: "status" },
+      `Every member would receive ${formatCount(subject_count, "subject")}, your ID and the purpose.`,
+      lookup_count && ` They use ${formatCount(lookup_count, "lookup")} of your daily limit.`,
+    ),
+  );
+}
 
 function renderUploadForm() {
   const values = state.screeningForm;
-  const { isPending, error } = getRequest("upload");
+  const [preview, upload] = [getRequest("listPreview"), getRequest("upload")];
+  const error = preview.error ?? upload.error;
+  const resumed = getRequest("screenings").value?.find(({ id }) => id === values.screening_id);
+  const hasOptions = !resumed?.has_saved_options;
   const renderInput = (text, control, id, attributes, ...children) => {
     const oninput = (event) => updateScreeningForm({ [id]: event.target.value });
     return renderField(
@@ -54,60 +78,53 @@ function renderUploadForm() {
     type: "file",
     required: true,
     accept: ".csv,.tsv,.txt,.xlsx,.json",
+    onchange: previewList,
+    oncancel: previewList, // Choosing the same file again, after correcting it, is no change.
   };
   const dateOptions = Object.entries(DATE_ORDERS).map(([value, text]) => option({ value }, text));
-  const onsubmit = createSubmitHandler((_, { elements }) => uploadList(elements.content));
+  const onsubmit = createSubmitHandler(startScreening);
+  const isBusy = preview.isPending || upload.isPending;
   return form(
     { class: "card stack no-print", autocomplete: "off", spellcheck: "false", onsubmit },
     values.screening_id &&
       renderNotice(
         "information small",
         "Choose the same file to resume.",
-        "Rows that were already asked are not charged again.",
-        renderButton("Cancel", () => updateScreeningForm({ screening_id: null })),
+        [
+          !hasOptions && "It keeps its purpose, case and date order. ",
+          "Rows that were already asked are not charged again.",
+        ],
+        renderButton("Cancel", () => selectScreening(null)),
       ),
     renderField("List, as CSV or xlsx", input, fileAttributes, error),
+    hasOptions &&
+      div(
+        { class: "fields" },
+        renderInput("Purpose", input, "purpose", { required: true, maxlength: 256 }),
+        renderInput("Case reference", input, "case_reference", { maxlength: 256 }),
+        renderInput(
+          "Dates like 03/04/1984",
+          select,
+          "date_order",
+          { onchange: previewList },
+          dateOptions,
+        ),
+      ),
+    preview.value && renderListPreview(preview.value, hasOptions),
+    renderLimitedSilos(preview.value?.lookup_count),
     div(
-      { class: "fields" },
-      renderInput("Purpose", input, "purpose", { required: true, maxlength: 256 }),
-      renderInput("Case reference", input, "case_reference", { maxlength: 256 }),
-      renderInput("Dates like 03/04/1984", select, "date_order", {}, dateOptions),
+      { class: "row end" },
       button(
-        { class: "primary", disabled: isPending },
-        isPending ? "Uploading…" : "Screen the list",
+        { class: "primary", "aria-disabled": isBusy },
+        isBusy ? "Reading…" : "Screen the list",
       ),
     ),
     !error?.field && renderError(error, "upload-error"),
   );
 }
 
-function renderRow({
-  row,
-  subject,
-  status,
-  silo,
-  month,
-  reasons,
-  not_searched,
-  reference,
-  answer_id,
-}) {
-  const notes = [
-    month && formatMonth(month),
-    not_searched.length && `lacks ${formatCount(not_searched.length, "member")}`,
-    ...reasons.map(describeScreeningReason),
-  ];
-  return tr(
-    td(`${row}`),
-    td(bdi(renderText(subject))),
-    td(SCREENING_STATUSES[status]),
-    td(silo),
-    td({ class: "muted" }, notes.filter(Boolean).join(" · ")),
-    td(reference && a({ href: getFragment("answer", answer_id) }, code(reference))),
-  );
-}
-
-function renderResult({ total_count, row_counts, unsearched_silos, first_rows }) {
+function renderResult(screening) {
+  const { total_count, row_counts, missed_count, missed_silos, first_rows, columns } = screening;
   const counts = Object.entries(SCREENING_STATUSES).map(([status, text]) => [
     text,
     row_counts[status] ?? 0,
@@ -119,22 +136,17 @@ function renderResult({ total_count, row_counts, unsearched_silos, first_rows })
   const rowCount = counts.reduce((sum, [, count]) => sum + count, 0);
   return [
     renderDescriptions(Object.fromEntries(totals), "totals"),
-    unsearched_silos.length &&
+    missed_count &&
       renderNotice(
         "warning small",
-        "Some subjects were not searched at",
-        `${formatList(unsearched_silos)}.`,
+        `${formatMembers(missed_silos)} did not reply for ${formatCount(missed_count, "subject")}.`,
+        "Asking for those again counts toward your limits at every member.",
+        renderButton("Repeat the missed subjects", () => repeatMissed(screening)),
       ),
-    first_rows.length &&
-      div(
-        { class: "scrollable", tabindex: 0 },
-        table(
-          thead(tr(COLUMNS.map((name) => th({ scope: "col" }, name)))),
-          tbody(first_rows.map(renderRow)),
-        ),
-      ),
+    renderResultRows(first_rows),
     rowCount > first_rows.length &&
       p({ class: "muted small" }, `The download has all ${formatCount(rowCount, "row")}.`),
+    renderDisclosure("How the list was read", renderColumns(columns)),
   ];
 }
 
@@ -162,6 +174,14 @@ const RENDERERS = {
   needs_list: renderMissingList,
 };
 
+function renderCaseLink({ case_reference, first_rows }) {
+  const hit = first_rows.find((row) => row.silo);
+  const text = ["Case ", bdi(case_reference)];
+  return (
+    case_reference && [" · ", hit ? a({ href: getFragment("case", hit.answer_id) }, text) : text]
+  );
+}
+
 function renderScreening(screening) {
   const canResume = ["stopped", "needs_list"].includes(screening.state);
   return li(
@@ -170,7 +190,7 @@ function renderScreening(screening) {
       { class: "row spread" },
       div(
         h3(bdi(screening.file_name || "Earlier screening")),
-        p({ class: "muted small" }, formatTime(screening.started_at)),
+        p({ class: "muted small" }, formatTime(screening.started_at), renderCaseLink(screening)),
       ),
       div(
         { class: "row" },

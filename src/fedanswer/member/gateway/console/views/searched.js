@@ -1,12 +1,21 @@
 // What a query searches and omits, and which members hold each subject.
 
+import { includeLimitedSilos, listLimitedSilos } from "../actions/limits.js";
 import { tags } from "../dom.js";
-import { formatList, formatRecordCount, REASONS } from "../messages.js";
-import { renderTag, renderText, renderTruncated } from "./components.js";
+import { formatList, formatMembers, formatRecordCount, REASONS } from "../messages.js";
+import {
+  renderButton,
+  renderNotice,
+  renderTag,
+  renderText,
+  renderTruncated,
+} from "./components.js";
 
 const { bdi, div, li, p, span, strong, table, tbody, td, th, thead, tr, ul } = tags;
 
 const VISIBLE_HOLDER_COUNT = 5;
+const VISIBLE_SUBJECT_COUNT = 16;
+const VISIBLE_NOTICE_COUNT = 3;
 
 export const renderGrade = (isPartial) =>
   span({ class: `grade ${isPartial ? "partial" : "matched"}` }, isPartial ? "Possible" : "Match");
@@ -17,9 +26,24 @@ export function renderPattern({ pattern, negated_terms }) {
   return pattern && div({ class: "row tags" }, pattern.split(" ").map(renderTerm));
 }
 
-export function renderNotSearched(notices, renderAction) {
+export function renderLimitedSilos(hasLookups) {
+  const silos = listLimitedSilos(hasLookups);
+  return (
+    silos.length &&
+    renderNotice(
+      "warning small",
+      `Questions leave out ${formatMembers(silos)}.`,
+      "Your daily limit there resets at 00:00 UTC.",
+      renderButton("Include again", includeLimitedSilos),
+    )
+  );
+}
+
+/** With a `listId`, a long list is truncated. */
+export function renderNotSearched(notices, renderAction, listId) {
+  const renderList = (items) => ul({ class: "plain stack compact" }, items);
   const renderItem = (notice) => {
-    const location = notice.silos?.length ? ` at ${formatList(notice.silos)}` : "";
+    const location = notice.silos?.length ? ` at ${formatMembers(notice.silos)}` : "";
     return li(
       { class: "row spread" },
       p("“", bdi(renderText(notice.text)), `”${location}. `, notice.reason),
@@ -31,7 +55,12 @@ export function renderNotSearched(notices, renderAction) {
     div(
       { class: "notice warning small not-searched" },
       strong("Not searched"),
-      ul({ class: "plain stack compact" }, notices.map(renderItem)),
+      renderTruncated(
+        listId,
+        renderList,
+        notices.map(renderItem),
+        listId ? VISIBLE_NOTICE_COUNT : Infinity,
+      ),
     )
   );
 }
@@ -62,6 +91,7 @@ function describeHolder({
 export function renderHoldings(holdings, ownMember, renderSource = () => null) {
   const renderHolder = (holder) =>
     li(
+      { key: holder.silo },
       renderGrade(holder.is_partial),
       p(
         strong(holder.silo),
@@ -71,21 +101,30 @@ export function renderHoldings(holdings, ownMember, renderSource = () => null) {
       ),
     );
   const renderList = (items) => ul({ class: "plain holders" }, items);
-  const renderRow = ({ label, holders }) =>
-    tr(
+  const renderRow = ({ id, label, holders, filters, unsearchedSilos }) => {
+    const notes = [
+      !holders.length && "At no searched member",
+      filters.length && `Only records ${filters.join(", or ")}`,
+      unsearchedSilos.length && `Not fully searched at ${formatMembers(unsearchedSilos)}`,
+    ];
+    const items = holders.map(renderHolder);
+    return tr(
+      { key: id },
       th({ scope: "row" }, bdi(renderText(label))),
       td(
-        holders.length
-          ? renderTruncated(label, renderList, holders.map(renderHolder), VISIBLE_HOLDER_COUNT)
-          : span({ class: "muted" }, "At no searched member"),
+        holders.length && renderTruncated(`holders ${id}`, renderList, items, VISIBLE_HOLDER_COUNT),
+        p({ class: "muted" }, notes.filter(Boolean).join(" · ")),
       ),
     );
-  return (
-    holdings.length &&
+  };
+  const renderTable = (rows) =>
     table(
       { class: "holdings", "aria-label": "Subjects" },
       thead(tr(th({ scope: "col" }, "Searched for"), th({ scope: "col" }, "Held by"))),
-      tbody(holdings.map(renderRow)),
-    )
-  );
+      tbody(rows),
+    );
+  const held = holdings.filter(({ holders }) => holders.length);
+  const rows = [...held, ...holdings.filter(({ holders }) => !holders.length)].map(renderRow);
+  const visibleCount = Math.max(held.length, VISIBLE_SUBJECT_COUNT);
+  return rows.length && div(renderTruncated("subjects", renderTable, rows, visibleCount));
 }

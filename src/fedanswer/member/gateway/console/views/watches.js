@@ -9,14 +9,40 @@ import { describeSubject } from "../query.js";
 import { getRequest } from "../state.js";
 import { renderButton, renderNotice, renderRead, renderTag } from "./components.js";
 import { renderMatch } from "./matches.js";
+import { renderNotSearched } from "./searched.js";
 
 const { a, div, h2, li, p, ul } = tags;
 
+const renderOmissions = (notices) =>
+  renderNotSearched(
+    notices.filter((notice) => notice.silos),
+    () => null,
+  );
+
 function renderUpdate({ answer, changes }) {
-  const renderChange = ({ silo, is_new_member, citations }) => {
+  const renderChange = ({ silo, is_new_member, citations, subjects, has_more }) => {
     const match = answer.matches.find((item) => item.silo === silo);
-    const badge = is_new_member ? "New member" : "New records";
-    return renderMatch({ ...match, citations }, answer, { badge });
+    // The match's own count and subjects may include older records.
+    const newSubjects = match.subjects.filter((held) => subjects.includes(held.subject));
+    const identifiers = match.identifiers.filter((text) =>
+      newSubjects.some(({ label }) => label === text),
+    );
+    const arrivals = {
+      ...match,
+      citations,
+      subjects: newSubjects,
+      identifiers,
+      record_count: null,
+    };
+    return [
+      renderMatch(arrivals, answer, { badge: is_new_member ? "New member" : "New records" }),
+      has_more &&
+        renderNotice(
+          "warning small",
+          `${silo} has more new records than a check can show.`,
+          "Open the whole answer and ask for its next page, or contact the member.",
+        ),
+    ];
   };
   return div(
     { class: "stack compact" },
@@ -26,11 +52,12 @@ function renderUpdate({ answer, changes }) {
       a({ href: getFragment("answer", answer.id) }, "Whole answer"),
     ),
     changes.map(renderChange),
+    renderOmissions(answer.not_searched),
   );
 }
 
 function renderWatch(watch) {
-  const { answer, until, checked_at, missed_silos, error_code, updates } = watch;
+  const { answer, until, checked_at, missed_silos, error_code, updates, not_searched = [] } = watch;
   const hasEnded = until < new Date().toJSON().slice(0, 10);
   const facts = [
     answer.audit.case_reference && `Case ${answer.audit.case_reference}`,
@@ -48,7 +75,7 @@ function renderWatch(watch) {
       div(
         { class: "row" },
         renderButton("Check now", () => checkWatch(watch), {
-          disabled: getRequest("command").isPending,
+          isBusy: getRequest("command").isPending,
         }),
         renderButton("Change date", () => setDialog({ type: "watch", answer, until })),
         renderButton("Remove", () => deleteWatch(watch)),
@@ -64,8 +91,9 @@ function renderWatch(watch) {
       renderNotice(
         "warning small",
         "The last check was incomplete.",
-        `It lacks ${formatList(missed_silos)}.`,
+        `It lacks ${formatList(missed_silos)}. A later check reports what a missed member received.`,
       ),
+    renderOmissions(not_searched),
     div({ class: "stack" }, updates.toReversed().map(renderUpdate)),
     updates.length
       ? div(renderButton("Mark as read", () => markWatchRead(watch)))

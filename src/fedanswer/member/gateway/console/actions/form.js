@@ -1,0 +1,136 @@
+// The question form's fields, its preview and its editor.
+
+import { getPath, sendRequest } from "../api.js";
+import { focusElement } from "../dom.js";
+import {
+  createDraft,
+  createDraftSubject,
+  createQuery,
+  createSubject,
+  describeParts,
+  validateDraft,
+} from "../query.js";
+import {
+  clearRequests,
+  EMPTY_FORM,
+  getRequest,
+  isSuccess,
+  runRead,
+  setRequest,
+  state,
+  updateState,
+} from "../state.js";
+import { debounce } from "./commands.js";
+
+export function createBody({ question, purpose, case_reference, since, until, draft }) {
+  if (draft) return { question: createQuery(draft, question), purpose, case_reference };
+  return { question, purpose, case_reference, since: since || null, until: until || null };
+}
+
+export async function fetchPreview(form) {
+  if (form.draft) validateDraft(form.draft);
+  return sendRequest("POST", getPath("preview"), createBody(form));
+}
+
+export const schedulePreview = debounce(() => {
+  const { form } = state;
+  if (form.question.trim() || form.draft) runRead("preview", () => fetchPreview(form));
+  else clearRequests("preview");
+});
+
+function updateForm(changes) {
+  if (getRequest("ask").error?.field) clearRequests("ask");
+  updateState({ form: { ...state.form, ...changes } });
+  schedulePreview();
+}
+
+const joinWords = (text) => text.trim().replace(/\s+/g, " ");
+
+/** Other words discard the corrections of the previous question. The displayed dates stay. */
+function setQuestion(question) {
+  const { form } = state;
+  if (joinWords(question) === joinWords(form.question)) return updateForm({ question });
+  const { since, until } = form.draft ?? form;
+  updateState({ isReviewing: false, isFormEdited: true });
+  updateForm({ question, since, until, draft: null });
+}
+
+export function setField(name, value) {
+  const { draft } = state.form;
+  const isDraftField = draft && ["since", "until"].includes(name);
+  if (name === "question") setQuestion(value);
+  else updateForm({ [name]: value, draft: isDraftField ? { ...draft, [name]: value } : draft });
+}
+
+export function updateDraft(changes) {
+  updateState({ isFormEdited: true });
+  updateForm({ draft: { ...state.form.draft, ...changes } });
+}
+
+export function startReview(preview) {
+  setRequest("preview", { value: preview });
+  updateState({ form: { ...state.form, draft: createDraft(preview.query) }, isReviewing: true });
+  focusElement("#review-heading");
+}
+
+/** Opens the editor on the current text, which may be newer than the displayed preview. */
+export async function openEditor() {
+  schedulePreview.cancel();
+  const { form } = state;
+  const outcome = await runRead("preview", () => fetchPreview(form));
+  if (!outcome || state.form !== form) return;
+  if (isSuccess(outcome)) return startReview(outcome.value);
+  // Only a question that has no reading starts from an empty search.
+  if (!form.draft && outcome.error.field !== "question") return;
+  const draft = form.draft ?? createDraft({ since: form.since, until: form.until });
+  updateState({ form: { ...form, draft }, isReviewing: true });
+}
+
+/** Adds the withheld party that the question wrote as `text` to the subjects. */
+export async function selectParty(text) {
+  if (!state.isReviewing) await openEditor();
+  const { subjects, not_searched = [] } = state.form.draft ?? {};
+  const notice = not_searched.find((item) => item.text === text && item.subject);
+  if (!notice) return;
+  updateDraft({
+    subjects: [...subjects, createDraftSubject(notice.subject)],
+    not_searched: not_searched.filter((item) => item !== notice),
+  });
+}
+
+/** A removed subject is listed as not searched, so the answer is no all-clear for it. */
+export function removeSubject(index) {
+  const { subjects, not_searched } = state.form.draft;
+  const subject = createSubject(subjects[index]);
+  const notice = {
+    text: describeParts(subjects[index].parts),
+    reason: "The asker removed it.",
+    subject,
+  };
+  updateDraft({
+    subjects: subjects.toSpliced(index, 1),
+    not_searched: subject ? [...not_searched, notice] : not_searched,
+  });
+}
+
+/** Replaces the form. One that was edited and has no answer is kept in `unsentForms`. */
+export function replaceForm(fields, unsentForms = state.unsentForms) {
+  const { form, isFormEdited } = state;
+  const isKept = isFormEdited && (form.question.trim() || form.draft);
+  schedulePreview.cancel();
+  clearRequests("preview");
+  updateState({
+    form: { ...EMPTY_FORM, ...fields },
+    isFormEdited: false,
+    isReviewing: false,
+    unsentForms: isKept ? [...unsentForms, form] : unsentForms,
+  });
+}
+
+export function restoreUnsentForm() {
+  const [form, ...otherForms] = state.unsentForms;
+  clearRequests("ask");
+  replaceForm(form, otherForms);
+  updateState({ isFormEdited: true });
+  schedulePreview();
+}

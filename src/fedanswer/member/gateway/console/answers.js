@@ -1,0 +1,19 @@
+// What an answer says about each member.
+
+/** Returns the references of a match: its citations, and those of its uncited subjects. */
+export function listReferences({ citations, subjects = [] }, answer) {
+  const uncitedSubjects = subjects.filter((held) => held.reference && !held.citations.length);
+  return [...citations.map((number) => answer.citations[number - 1]), ...uncitedSubjects];
+}
+
+/** A later page of record format 2 also lists the members whose records are on earlier pages. */
+export const listMatches = (answer) =>
+  answer.page > 1
+    ? answer.matches.filter((match) => listReferences(match, answer).length)
+    : answer.matches;
+
+/** Omits each answer that another of `answers` completes with late replies. */
+export function omitSuperseded(answers) {
+  const supersededIds = new Set(answers.map((answer) => answer.previous_answer_id));
+  return answers.filter((answer) => !supersededIds.has(answer.id));
+}
