@@ -1,6 +1,5 @@
-"""The bytes that questions cost, and their latency beside screenings or over distant links.
+"""The bytes that questions cost, and their latency over distant links.
 
-A screening phase ends with its list, so give it a longer duration than that takes.
 One line holds each phase's figures. The exit code is 1 after a wrong answer or a broken promise.
 """
 
@@ -26,7 +25,6 @@ from benchmarks.generated_cluster import (
     report_progress,
     start_generated_cluster,
 )
-from benchmarks.screening import ROW_FACTORIES, screen_rows
 from benchmarks.shaped_link import open_shaped_link
 from fedanswer.cluster.local import LocalCluster
 from fedanswer.common.config import read_config, write_config
@@ -39,7 +37,7 @@ from fedanswer.workload.report import format_figures, summarize_history
 
 SILOS_PER_PROXY = 12
 LINK_MBIT_S = 10_000
-PHASES = ("skewed", "unique", *ROW_FACTORIES)
+PHASES = ("skewed", "unique")
 SCRAPE_INTERVAL_S = 0.25
 
 
@@ -129,8 +127,6 @@ def measure_phase(cluster: LocalCluster, options: argparse.Namespace, index: int
     load = create_load(cluster, options, options.duration_s)
     hot_share = load.hot_share if phase == "skewed" else 0
     load = replace(load, hot_share=hot_share, stream_seed=1 + index)
-    create_rows = ROW_FACTORIES.get(phase)
-    rows = create_rows(load.consortium, options.document_count) if create_rows else []
     with (
         run_load(load, history_directory, get_process_roles(cluster)) as stop,
         measure_counter_increases(cluster) as totals,
@@ -138,9 +134,6 @@ def measure_phase(cluster: LocalCluster, options: argparse.Namespace, index: int
         report_progress(f"Measuring for {options.duration_s:g} s.")
         ends_at_s = time.monotonic() + options.duration_s
         sent_bytes = count_loopback_bytes()
-        screening = asyncio.run(screen_rows(load.profile_paths[-1], rows)) if rows else {}
-        if screening:
-            stop.set()
         stop.wait(max(ends_at_s - time.monotonic(), 0))
     sent_bytes = count_loopback_bytes() - sent_bytes
     history = read_history(history_directory)
@@ -157,17 +150,15 @@ def measure_phase(cluster: LocalCluster, options: argparse.Namespace, index: int
         "violation_count": len(violations),
     }
     report = summarize_history(history)
-    duration_s = screening.get("screening_s", options.duration_s)
     costs = {
-        "silo_batches_per_s": round(totals["batches_total"] / duration_s, 1),
+        "silo_batches_per_s": round(totals["batches_total"] / options.duration_s, 1),
         "plan_and_reply_bytes_per_query": totals["batch_bytes_total"] // (report.query_count or 1),
         "stored_bytes_per_answer": totals["saved_bytes_total"]
         // (totals["saved_answers_total"] or 1),
         "loopback_bytes_per_query": sent_bytes // (report.query_count or 1),
-        **screening,
     }
     print(format_figures(conditions), report.format_line(), format_figures(costs), flush=True)
-    return not (violations or report.wrong_answers or screening.get("missing_hit_count"))
+    return not (violations or report.wrong_answers)
 
 
 def main() -> None:

@@ -14,7 +14,7 @@ from pathlib import Path
 from threading import Event as Flag
 from typing import NamedTuple
 
-from benchmarks.main_job import faults
+from benchmarks.main_job import faults, screening
 from benchmarks.main_job.cluster import Cluster, Node, read_cpu_times
 from fedanswer.workload.clocks import read_clock
 from fedanswer.workload.corpus import Consortium
@@ -36,6 +36,7 @@ class Measurement(NamedTuple):
     started_at: float
     cpu_s: Counter[str]
     stage_p99_ms_by_silo: dict[str, dict[str, float]]
+    screening_run: screening.ScreeningRun | None
 
 
 def create_load(cluster: Cluster, consortium: Consortium, options: argparse.Namespace) -> Load:
@@ -59,6 +60,10 @@ def measure_load(
     stop, outages, cpu_s = Flag(), list[Outage](), Counter[str]()
     roster = load.consortium.silo_names
     listed_silos = roster if len(roster) <= MAX_LISTED_SILOS else []
+    rows, screening_run = screening.Rows(), None
+    if options.screen:
+        arguments = options.screen, options.screen_row_count, load.stream_seed
+        rows = screening.create_rows(load.consortium, *arguments)
     with tempfile.TemporaryDirectory() as directory, ThreadPoolExecutor(len(nodes)) as pool:
         history_directory = Path(options.history_directory or directory, str(load.stream_seed))
         initial_counts = list(pool.map(cluster.count_batches, listed_silos))
@@ -79,6 +84,11 @@ def measure_load(
                     silo = nodes[load.consortium.silo_names[0]]
                     loops.append(pool.submit(faults.pause_silo, silo, stop, outages))
                     loops.append(pool.submit(faults.restart_replicas, cluster, nodes, stop, cpu_s))
+                if rows:
+                    time.sleep(options.duration_s / 3)
+                    screening_run = screening.screen_rows(
+                        load.profile_paths[-1], options.screen, rows
+                    )
                 time.sleep(max(ends_at - read_clock(), 0))
             finally:
                 stop.set()
@@ -89,7 +99,7 @@ def measure_load(
         counts = map(Counter.__sub__, pool.map(cluster.count_batches, listed_silos), initial_counts)
         stage_p99_ms = dict(zip(listed_silos, map(compute_stage_p99_ms, counts), strict=True))
         history = [*read_history(history_directory), *outages]
-        return Measurement(history, started_at, cpu_s, stage_p99_ms)
+        return Measurement(history, started_at, cpu_s, stage_p99_ms, screening_run)
 
 
 def compute_stage_p99_ms(batch_counts: Counter[tuple[str, float]]) -> dict[str, float]:
@@ -122,7 +132,7 @@ def print_figures(
     options: argparse.Namespace,
 ) -> bool:
     """Print all figures and then the key ones. Return whether every promise held."""
-    history, started_at, cpu_s, stage_p99_ms_by_silo = measurement
+    history, started_at, cpu_s, stage_p99_ms_by_silo, screening_run = measurement
     roster = consortium.silo_names
     verdicts = check_history(history, Contract(roster, -(-2 * len(roster) // 3), DAILY_LIMIT))
     violations = [violation for verdict in verdicts.values() for violation in verdict.violations]
@@ -177,5 +187,7 @@ def print_figures(
         "first_answer_p50_ms": report.first_answer_p50_ms,
         "first_answer_p99_ms": report.first_answer_p99_ms,
     }
+    if screening_run:
+        figures |= screening.compute_figures(screening_run, events)
     print(format_figures(figures), flush=True)
     return not violations

@@ -15,6 +15,7 @@ from benchmarks.main_job.cluster import Cluster
 from benchmarks.main_job.faults import add_jitter
 from benchmarks.main_job.measurement import create_load, measure_load, print_figures
 from benchmarks.main_job.preparation import MANIFEST_NAME, prepare_cluster, start_cluster
+from benchmarks.main_job.screening import HEADERS
 
 
 def parse_options() -> argparse.Namespace:
@@ -44,6 +45,8 @@ def parse_options() -> argparse.Namespace:
     add("--stream-seed", type=int, default=secrets.randbits(32), help="of the new questions")
     add("--cores-per-silo", type=int, default=0, help="pin each silo to its own CPUs")
     add("--history-directory", type=Path, help="keep the history here")
+    add("--screen", choices=HEADERS, help="screen such a list after a third of --duration-s")
+    add("--screen-row-count", type=int, default=10_000, help="of that list")
     add = parser.add_argument_group("faults").add_argument
     add("--faults", action="store_true", help="pause a silo and restart replicas, repeatedly")
     add("--throttle", nargs="+", default=[], metavar="NODE", help="hold each to --cpu-share")
