@@ -82,6 +82,8 @@ def test_heading_gives_its_role(headings, expected_role):
         ("account", "5,501,288,170", ["5501288170"]),
         ("email", "a@mail.example,b@mail.example", ["a@mail.example", "b@mail.example"]),
         ("username", "darkfox", ["darkfox"]),
+        ("username", "dark.fox_20931", ["dark.fox_20931"]),
+        ("address", "418 Larkspur Ave,\nAustin TX 78701", ["418 Larkspur Ave, Austin TX 78701"]),
         ("passport", "KH 6902387", ["KH 6902387"]),
         ("card", "4111 1111 1111 1111", ["4111 1111 1111 1111"]),
         ("alias", "Ann Lee; Bo Ray", ["Ann Lee", "Bo Ray"]),

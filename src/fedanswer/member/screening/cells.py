@@ -5,7 +5,7 @@ from contextlib import suppress
 from datetime import UTC, datetime
 from typing import cast
 
-from fedanswer.common.protocol.query import MASKED_KINDS, MAX_PART_LENGTH, Part, PartKind
+from fedanswer.common.protocol.query import MAX_PART_LENGTH, Part, PartKind
 from fedanswer.importers import DateOrder
 from fedanswer.importers.dates import parse_timestamp
 from fedanswer.importers.fields import ROUNDED_NUMBER
@@ -13,7 +13,9 @@ from fedanswer.importers.source import InputError
 from fedanswer.member.disclosure import normalize_text
 from fedanswer.member.screening.columns import NAME_PART_ROLES, NAME_ROLES, Role
 from fedanswer.member.screening.results import Notice
+from fedanswer.member.text.layout import MIN_CARD_LENGTH
 from fedanswer.member.text.lookups import has_masked_shape
+from fedanswer.member.text.scanner.codes import MIN_WALLET_LENGTH
 from fedanswer.member.text.values import Value, find_values
 
 MIN_IDENTIFIER_LENGTH = 5  # A shorter number beside another is a year, a branch or a count.
@@ -31,6 +33,8 @@ _PLACEHOLDER = re.compile(
 _NAME_SEPARATOR = re.compile(r"[;|]|\(?\b(?:[af]ka|dba|DBA|(?i:[af][/.]k[/.]a|d[/.]b[/.]a))\b[.:]?")
 # These also occur within one name: "De La Cruz, Maria Elena".
 _AMBIGUOUS_SEPARATOR = re.compile(r"[\n,/&]| (?:and|or) ", re.IGNORECASE)
+_FORMATTED_INTEGER = re.compile(r"(?:\d{1,3}(?:,\d{3})+|\d+)(?:\.0)?")
+_ENCLOSING_CHARACTERS = "'\"=<>"  # A spreadsheet or a mail client adds them.
 _YEAR = re.compile(r"(?<!\d)\d{4}(?!\d)")
 
 
@@ -75,32 +79,51 @@ def _split_names(cell: str) -> list[str]:
 def _read_identifiers(text: str, kind: PartKind) -> Reading:
     parts, notice = [], None
     for piece in re.split(r"[;|]" if kind == "address" else r"[\n;|]|, ", text):
-        if _PLACEHOLDER.fullmatch(piece := " ".join(piece.split())):
+        piece = " ".join(piece.split()).strip(_ENCLOSING_CHARACTERS)
+        if _FORMATTED_INTEGER.fullmatch(piece):
+            piece = piece.replace(",", "").removesuffix(".0")
+        if _PLACEHOLDER.fullmatch(piece):
             continue
-        is_whole = kind in MASKED_KINDS and has_masked_shape(piece)  # "KH 6902387".
-        values = [] if is_whole else find_values(piece)
+        values = find_values(piece)
         if any(value.kind == "last_four" for value in values):
             notice = Notice("rejected", "The cell has only the last digits of a number")
-        elif found := [p for value in values if (p := _convert_value(piece, value, kind))]:
+            parts += _convert_values(piece, values, kind)
+        elif found := _select_identifiers(piece, values, kind):
             parts += found
-        elif kind == "address" or (kind != "identifier" and not any(map(str.isdigit, piece))):
-            notice = Notice("rejected", f'"{piece}" is no {kind.replace("_", " ")}')
         else:
-            parts.append(Part(kind, piece))  # A user name, or a short code.
+            label = Part(kind, piece).label
+            notice = Notice("rejected", f'"{label}" is no {kind.replace("_", " ")}')
     return parts, notice if parts else notice or Notice("ignored", "The cell is read as empty")
 
 
-def _convert_value(text: str, value: Value, kind: PartKind) -> Part | None:
-    source = text[value.start : value.end]
-    if value.kind == "address":
-        return Part("address", source)
-    if value.kind in ("email", "url", "ip", "handle"):
-        return Part("identifier", source)
-    if value.kind == "amount":  # A number format made it 5,501,288,170 or 5501288170.0.
-        source = value.readings[0]
-    if len(value.readings[0]) < MIN_IDENTIFIER_LENGTH or (kind == "address" and " " in text):
-        return None
-    return Part("identifier" if kind == "address" else kind, source)  # A wallet is an address too.
+def _select_identifiers(text: str, values: list[Value], kind: PartKind) -> list[Part]:
+    """Return the `values` of `text`, or all of it if it is one code, as `KH 6902387` is."""
+    digit_count = sum(map(str.isdigit, text))
+    if kind == "card" and digit_count < MIN_CARD_LENGTH:
+        return []
+    parts = _convert_values(text, values, kind)
+    is_one_code = (parts and not re.search("[ ,/&]", text)) or (
+        len(parts) == 1 and has_masked_shape(text)
+    )
+    if is_one_code or not (parts or kind == "address"):
+        is_readable = parts or digit_count or kind == "identifier"  # A user name has no digit.
+        return [Part(parts[0].kind if parts else kind, text)] if is_readable else []
+    return parts
+
+
+def _convert_values(text: str, values: list[Value], kind: PartKind) -> list[Part]:
+    parts = []
+    for value in values:
+        source = text[value.start : value.end]
+        if value.kind == "address":
+            parts.append(Part("address", source))
+        elif value.kind in ("email", "url", "ip", "handle"):
+            parts.append(Part("identifier", source))
+        elif kind != "address" and len(value.readings[0]) >= MIN_IDENTIFIER_LENGTH:
+            parts.append(Part(kind, source))
+        elif len(value.readings[0]) >= MIN_WALLET_LENGTH:
+            parts.append(Part("identifier", source))
+    return parts
 
 
 def _read_routing_number(cell: str) -> Reading:

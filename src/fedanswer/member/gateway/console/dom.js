@@ -82,13 +82,19 @@ export function preserveFocus(update) {
   target.focus({ preventScroll: true });
 }
 
-/** Runs `update`, and keeps the first `selector` element in the viewport at its position. */
+let lastFocusedElement; // Outside dialogs, so it is the control that opened the current one.
+document.addEventListener("focusin", ({ target }) => {
+  if (!target.closest("dialog")) lastFocusedElement = target;
+});
+
+/** Runs `update`, and keeps the focused or else the first `selector` element in view in position. */
 export function preserveScrollPosition(selector, update) {
   const getTop = (element) => element.getBoundingClientRect().top;
-  const elements = [...document.querySelectorAll(selector)].filter((item) =>
-    item.checkVisibility(),
+  const isInViewport = (element) => getTop(element) >= 0 && getTop(element) < window.innerHeight;
+  const elements = [lastFocusedElement, ...document.querySelectorAll(selector)].filter((element) =>
+    element?.checkVisibility(),
   );
-  const anchor = elements.find((element) => getTop(element) >= 0) ?? elements.at(-1);
+  const anchor = elements.find(isInViewport) ?? elements.findLast((element) => getTop(element) < 0);
   const top = anchor && getTop(anchor);
   update();
   if (anchor?.checkVisibility()) window.scrollBy(0, getTop(anchor) - top);

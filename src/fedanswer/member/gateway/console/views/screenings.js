@@ -30,7 +30,7 @@ import { renderLimitedSilos } from "./searched.js";
 const { a, bdi, button, div, form, h2, h3, input, label, li, option, p, progress } = tags;
 const { section, select, ul } = tags;
 
-const DATE_ORDERS = { "": "Use only the year", mdy: "Month first", dmy: "Day first" };
+const DATE_ORDERS = { "": "Year only", mdy: "Month first", dmy: "Day first" };
 
 function renderMaskedValueToggle(count) {
   const checked = state.screeningForm.searches_masked_values;
