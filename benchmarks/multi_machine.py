@@ -7,10 +7,13 @@ each machine, and there `start` that machine's nodes.
 import signal
 import time
 from pathlib import Path
+from threading import Event, Timer
 from typing import Annotated
 
 from typer import Option
 
+from benchmarks.main_job import faults
+from benchmarks.main_job.cluster import Node as RunningNode
 from fedanswer.cli.application import create_app
 from fedanswer.cluster.local import LocalCluster
 from fedanswer.cluster.processes import Supervisor
@@ -115,6 +118,14 @@ def pause_repeatedly(
             time.sleep(pause_s)
         finally:
             supervisor.signal_node(node, signal.SIGCONT)
+
+
+@app.command("throttle")
+def throttle_silo(process_id: int, core_count: float, duration_s: float) -> None:
+    """Hold a silo's processes to `core_count` cores for `duration_s`."""
+    stop = Event()
+    Timer(duration_s, stop.set).start()
+    faults.throttle_node(RunningNode("", "silo", [process_id], ""), stop, core_count)
 
 
 if __name__ == "__main__":

@@ -12,7 +12,7 @@ from fedanswer.common.errors import UsageError
 from fedanswer.member.client.profile import Profile
 from fedanswer.member.silo.config import SiloConfig
 from fedanswer.workload.canaries import encode_needles, scan_files, scan_process_memory
-from fedanswer.workload.corpus import MAX_SILO_COUNT, Consortium
+from fedanswer.workload.corpus import MAX_SILO_COUNT, SIZE_RATIO, Consortium
 from fedanswer.workload.history import open_recorder, read_history
 from fedanswer.workload.load import Load, run_load
 from fedanswer.workload.operations import fetch_all_answers
@@ -32,6 +32,9 @@ SiloCount = Annotated[
 ]
 DocumentCount = Annotated[
     int, typer.Option(min=0, help="Mean documents per silo; the same in every command.")
+]
+SizeRatio = Annotated[
+    float, typer.Option(min=1, help="Largest silo over smallest; the same in every command.")
 ]
 TextFile = Annotated[
     Path | None,
@@ -55,13 +58,14 @@ def generate_corpora(
     output_directory: Annotated[Path | None, typer.Option(help="Write SILO.jsonl here.")] = None,
     config_paths: SiloConfigs,
     process_count: Annotated[int, typer.Option(min=1, help="Generator processes.")] = 1,
+    size_ratio: SizeRatio = SIZE_RATIO,
     text_file: TextFile = None,
     seed: Seed = 0,
 ) -> None:
     """Write all corpora to files, or stream one into the silo of each --config."""
     if bool(output_directory) == bool(config_paths):
         raise UsageError("invalid_argument", "expected either --output-directory or --config")
-    consortium = Consortium(seed, silo_count, text_file).add_parties(document_count)
+    consortium = Consortium(seed, silo_count, text_file).add_parties(document_count, size_ratio)
     if output_directory:
         consortium.write_corpus(output_directory, document_count)
     else:
@@ -94,6 +98,7 @@ def generate_load(
     ] = None,
     narrative_percent: Annotated[float | None, typer.Option(min=0, max=100)] = None,
     document_count: DocumentCount = 10_000,
+    size_ratio: SizeRatio = SIZE_RATIO,
     text_file: TextFile = None,
     seed: Seed = 0,
 ) -> None:
@@ -105,7 +110,7 @@ def generate_load(
         *(read_config(path, SiloConfig) for path in config_paths[:1]),
     ]
     clock_url = clock_url or next((url for each in configs for url in each.coordinators), None)
-    consortium = Consortium(seed, silo_count, text_file).add_parties(document_count)
+    consortium = Consortium(seed, silo_count, text_file).add_parties(document_count, size_ratio)
     load = Load(
         consortium,
         duration_s,

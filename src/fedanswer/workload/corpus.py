@@ -96,9 +96,11 @@ class Consortium:
         """The counterparties. Needs `document_counts`."""
         return PartyTable(self.seed, self.document_counts)
 
-    def add_parties(self, mean_count: int) -> Self:
+    def add_parties(self, mean_count: int, size_ratio: float = SIZE_RATIO) -> Self:
         """Return a copy with `document_counts` of that mean, if documents are long."""
-        counts = tuple(self.count_documents(index, mean_count) for index in range(self.silo_count))
+        counts = tuple(
+            self.count_documents(index, mean_count, size_ratio) for index in range(self.silo_count)
+        )
         return replace(self, document_counts=counts) if self.text_file and mean_count else self
 
     def sample_party(self, random: Random, interval: int = 1) -> tuple[Party, frozenset[str]]:
@@ -118,11 +120,13 @@ class Consortium:
         position = random.randrange(max(self.document_counts), NAME_COUNT // self.silo_count)
         return self.parties.create_party(0, position)
 
-    def count_documents(self, silo_index: int, mean_count: int) -> int:
+    def count_documents(
+        self, silo_index: int, mean_count: int, size_ratio: float = SIZE_RATIO
+    ) -> int:
         """Return the size of one silo: of `document_counts`, or else given the mean size of all."""
         if self.document_counts:
             return self.document_counts[silo_index]
-        weights = np.geomspace(1, SIZE_RATIO if self.text_file else 1, self.silo_count)
+        weights = np.geomspace(1, size_ratio if self.text_file else 1, self.silo_count)
         return round(mean_count * float(weights[silo_index] / weights.mean()))
 
     def get_silo_index(self, silo_name: str) -> int:
