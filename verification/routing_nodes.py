@@ -39,6 +39,7 @@ MAX_SILO_WAIT_S = 2.5
 AUTHENTICATION_S, REFUSAL_S, ANSWER_S, RELAY_S = 0.0004, 0.0003, 0.0023, 0.00005
 STARVED_SLOWDOWN = 100
 STARVED_PERIOD_S = 0.1  # It runs once in each.
+MISDIRECTED = Refusal("unavailable", "misdirected")
 UNAVAILABLE = Refusal("unavailable", "", is_retryable=True)
 BELOW_QUORUM = Refusal("quorum_not_met", "", is_retryable=True)
 
@@ -46,7 +47,6 @@ BELOW_QUORUM = Refusal("quorum_not_met", "", is_retryable=True)
 @dataclass(slots=True, eq=False)
 class Question(Call):
     called_at_s: float = 0.0
-    cost: int = 1
     search_count: int = 0
     latency_s: float = 0.0
     result: str = ""
@@ -253,7 +253,8 @@ class Coordinator(Node):
         aggregator = self._world.aggregators[name]
         is_misdirected = health.is_misdirected(name, self._sent_reports[client], report)
         if is_misdirected or aggregator.fault == "killed":
-            self.send_response(client, now_s, client.handle_response, request, TIMED_OUT)
+            error = MISDIRECTED if is_misdirected else TIMED_OUT
+            self.send_response(client, now_s, client.handle_response, request, error)
         else:
             aggregator.run_task(AUTHENTICATION_S, aggregator.handle_request, request)
 
@@ -271,7 +272,12 @@ class Coordinator(Node):
         self.run_task(0, self._send_pings, self._world.now_s)
 
     def _send_pings(self, due_at_s: float) -> None:
+        previous_report = self._tracker.report
         self._tracker.update_report(due_at_s, self._world.now_s)
+        if health.has_new_failure(previous_report, self._tracker.report):
+            for client in self._world.clients:
+                if link := client.find_waiting_link(self._name):
+                    self.send_response(client, 0, client.handle_report, link)
         is_probe = self._tracker.needs_probe
         for name, history in self._tracker.histories.items():
             if history.pinged_at_s == math.inf:
@@ -337,10 +343,19 @@ class Client:
         self._table.record_response(attempt.route.coordinator, response, attempt.sent_at_s, now_s)
         if refusal:
             cause = Cause.LOST if refusal is TIMED_OUT else classify_refusal(refusal)
+            cause = Cause.RETURNED if refusal is MISDIRECTED else cause
             self._scheduler.handle_failure(attempt, cause, refusal, now_s)
         else:
             self._finish_call(attempt.call, None)
             self._scheduler.remove_call(attempt.call, now_s)
+
+    def find_waiting_link(self, coordinator: str) -> Link | None:
+        links = (attempt.route.coordinator for attempt in self._pending)
+        return next((link for link in links if link.url == coordinator), None)
+
+    def handle_report(self, response: RelayResponse, link: Link) -> None:
+        if link.routes:
+            self._table.record_report(link, response.report, self._now_s)
 
     def handle_kill(self, node: str) -> None:
         for link in self._table.coordinators:

@@ -32,9 +32,9 @@ def test_service_is_shared_by_cost_between_members_and_then_investigators():
 def test_full_queue_sheds_the_heaviest_investigator_of_the_heaviest_member():
     queue = AdmissionQueue(1)
     shed = [each for _ in range(MAX_QUEUED_COST + 5) for each in queue.add_entry(create_query())]
-    assert len(shed) == 5
+    assert len(shed) == 1 + 2 * 4  # After its first overflow, the queue shrinks.
     assert queue.add_entry(create_query(investigator="bob"))[0].investigator == "alice"
-    for index in range(MAX_QUEUED_COST):
+    for index in range(MAX_QUEUED_COST // 2):
         queue.add_entry(create_query(investigator=str(index)))
     for _ in range(100):
         assert queue.add_entry(create_query("bank-1"))[0].member == "bank-0"
@@ -48,7 +48,7 @@ def test_light_query_passes_a_backlog_of_all_members_and_a_false_claim_gains_lit
         (query := create_query(member, "bob")).is_light = True
         queue.add_entry(query)
     batch = queue.pop_batch(0, 0, 120)
-    assert Counter(q.member for q in batch if q.is_light) == {"liar": 4, "bank-119": 1}
+    assert Counter(q.member for q in batch if q.is_light) == {"liar": 6, "bank-119": 1}
 
 
 def test_queries_with_distinct_exclusions_cannot_starve_the_others():

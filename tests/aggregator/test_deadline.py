@@ -67,6 +67,18 @@ def test_silo_that_was_given_up_is_awaited_only_for_quorum_until_it_acknowledges
     assert collector.get_wait_limit()[1] == "grace_period"
 
 
+def test_open_batches_stop_waiting_once_a_silo_has_trailed_three():
+    monitor = create_monitor(0.04, 0.04)
+    collectors = [create_collector(monitor) for _ in range(3)]
+    for collector in collectors:
+        collector.record_acknowledgment(2, 0)
+    for collector in collectors:
+        assert collectors[0].get_wait_limit()[1] == "grace_period"
+        collector.review_silos(0.1)
+        collectors[0].review_silos(0.1)
+    assert collectors[0].get_wait_limit()[1] == "responsive_replied"
+
+
 def list_waits(delays_s, interval_s=0.1):
     """Return each first answer's wait, if one silo acknowledges and then takes `delays_s`."""
     monitors, waits_s = {silo: SiloMonitor() for silo in range(3)}, []

@@ -12,6 +12,7 @@ import msgspec
 from fedanswer.common.protocol.host import REQUEST_ID
 
 RELAY_HEADER_BYTES = 1 + REQUEST_ID.size
+PING_ID, UNSOLICITED_ID = 0, 1  # The request IDs of a ping, and of a report that was not requested.
 MAX_AGGREGATORS = 256
 
 Seconds = Annotated[float, msgspec.Meta(ge=-1e13, le=1e13)]

@@ -23,6 +23,7 @@ SESSION_LIFETIME_S = 600.0
 MAX_CLOCK_SKEW_S = 60.0
 TURN_S = 0.025  # All clients send to one aggregator for this long, and then to the next.
 MAX_TURN_WAIT_S = 0.25
+SUBJECTS_PER_COST_UNIT = 4  # A short question costs one unit.
 LATE_REPLY_RETENTION_S = 5.0
 DEFAULT_PURPOSE = "fraud investigation"
 

@@ -12,13 +12,13 @@ TURN_MARGIN_S = 0.004  # For requests that are in transit when their turn ends.
 IDLE_BURST_S = 1.0  # An idle service sends this many seconds' worth of batches without a wait.
 MAX_QUEUED_COST = 2048
 # The queue holds this much of the silos' time: a long burst, but little once it has overflowed.
-BURST_QUEUE_S, OVERLOAD_QUEUE_S = 2.0, 1.0
+BURST_QUEUE_S, OVERLOAD_QUEUE_S = 2.0, 0.6
 # The window is the cost that awaits a quorum. These sizes are of all aggregators together.
 INITIAL_SERVICE_COST, MAX_SERVICE_COST = 128, 1024
 MIN_WINDOW = 16  # Of each aggregator, because a turn's load does not shrink with their number.
 TARGET_BATCH_DURATION_S = 0.35  # Until the quorum.
 # What each member may send as light, a second to all aggregators and at once to one.
-LIGHT_COST_PER_S, LIGHT_BURST_COST = 5, 4
+LIGHT_COST_PER_S, LIGHT_BURST_COST = 5, 6
 STALL_TIMEOUT_S = 0.6
 BACKLOG_S = 2.5  # For so long after an overflow or a stall, the queue holds its backlog.
 MAX_BATCH_REPLY_COST = 60_000  # A batch's cost times the number of silos: about 100 MB.
@@ -53,6 +53,7 @@ class AdmissionQueue(Generic[E]):
         self._max_window = MAX_SERVICE_COST / aggregator_count
         self._window = max(INITIAL_SERVICE_COST / aggregator_count, MIN_WINDOW)
         self._is_window_full = False
+        self._sent_cost = self._sent_at_s = 0.0  # The cost decays to that of about one second.
         self._last_duration_s = 0.0
         self._rotation_s = TURN_S * aggregator_count
         self._busy_until_s = -math.inf  # A leaky bucket that drains one query per rotation.
@@ -66,10 +67,14 @@ class AdmissionQueue(Generic[E]):
         self.due_at_s = min(self.due_at_s, due_at_s) if self.entries else due_at_s
         path = self._choose_class(entry), entry.member, entry.investigator
         self.entries.add_item(entry, path, entry.cost)
-        queue_s = OVERLOAD_QUEUE_S if self.has_overflowed(now_s) else BURST_QUEUE_S
-        capacity = queue_s * self._window / max(self._last_duration_s, TURN_S)
-        excess = []
-        while self.entries.cost > min(max(capacity, self._max_window), MAX_QUEUED_COST):
+        if self.has_overflowed(now_s):
+            capacity = max(OVERLOAD_QUEUE_S * self._sent_cost, 2 * MIN_WINDOW)
+        else:
+            cost_per_s = self._window / max(self._last_duration_s, TURN_S)
+            capacity = max(BURST_QUEUE_S * cost_per_s, self._max_window)
+        # A queue that is too long shrinks only as fast as queries arrive.
+        excess, min_cost = [], self.entries.cost - 2 * entry.cost
+        while self.entries.cost > max(min(capacity, MAX_QUEUED_COST), min_cost):
             excess.append(self.entries.pop_excess())
             self._overflowed_at_s = now_s
         return excess
@@ -107,6 +112,12 @@ class AdmissionQueue(Generic[E]):
         expired = [entry for entry in self.entries if entry.deadline_s < finished_at_s]
         if len(expired) == len(self.entries):  # Otherwise no batch would correct the estimate.
             self._last_duration_s /= 2
+        elif (
+            expired
+            and self.get_wait_s(now_s) > BURST_QUEUE_S / 2
+            and not self.has_met_stall(expired[0])
+        ):
+            self._overflowed_at_s = now_s
         return [self.entries.remove_item(entry) for entry in expired]
 
     def pop_batch(self, now_s: float, outstanding_cost: int, silo_count: int) -> list[E]:
@@ -121,6 +132,9 @@ class AdmissionQueue(Generic[E]):
             while self.entries and budget > 0 and len(batch) < MAX_BATCH_QUERIES:
                 batch.append(self.entries.pop_next())
                 budget -= batch[-1].cost
+            self._sent_cost *= math.exp(self._sent_at_s - now_s)
+            self._sent_cost += sum(entry.cost for entry in batch)
+            self._sent_at_s = now_s
         self._is_window_full |= now_s >= self.due_at_s and bool(self.entries)
         return batch
 

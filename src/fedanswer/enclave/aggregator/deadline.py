@@ -27,7 +27,7 @@ class SiloMonitor:
         self.silent_since_s = math.inf  # Finite while an acknowledgment is outstanding.
         self.heard_at_s = -math.inf
         self.is_keeping_up = True
-        self._is_lagging = False
+        self.is_lagging = False
         self._mean_s = self._deviation_s = self._timed_at_s = 0.0
         self._lag_score = self._judged_at_s = 0.0
         self._sent_id = self._acknowledged_id = self._timed_id = self._late_id = 0
@@ -47,7 +47,7 @@ class SiloMonitor:
         if batch_id <= self._acknowledged_id:
             return
         self._acknowledged_id = batch_id
-        self.is_keeping_up = not self._is_lagging and self._late_id <= batch_id
+        self.is_keeping_up = not self.is_lagging and self._late_id <= batch_id
         self.silent_since_s = now_s if batch_id < self._sent_id else math.inf
         if 0 < self._timed_id <= batch_id:
             sample_s = min(now_s - self._timed_at_s, self.round_trip_s + MAX_SAMPLE_EXCESS_S)
@@ -58,22 +58,22 @@ class SiloMonitor:
 
     def record_late_batch(self, batch_id: int, now_s: float) -> None:
         self._lag_score, self._judged_at_s = min(self._lag_score + 1, MAX_LAG_SCORE), now_s
-        self._is_lagging |= self._lag_score >= LAGGING_SCORE
+        self.is_lagging |= self._lag_score >= LAGGING_SCORE
         self._late_id = max(self._late_id, batch_id)
-        self.is_keeping_up = not self._is_lagging and self._late_id <= self._acknowledged_id
+        self.is_keeping_up = not self.is_lagging and self._late_id <= self._acknowledged_id
 
     def record_timely_batch(self, now_s: float) -> None:
         if self._lag_score:
             credit = max(TIMELY_CREDIT, now_s - self._judged_at_s)
             self._lag_score, self._judged_at_s = max(self._lag_score - credit, 0), now_s
             if not self._lag_score:
-                self._is_lagging, self.is_keeping_up = False, self._late_id <= self._acknowledged_id
+                self.is_lagging, self.is_keeping_up = False, self._late_id <= self._acknowledged_id
 
 
 class Collector:
     """Each silo's outcomes for one batch, which was sent at `sent_at_s` to `monitors`' silos.
 
-    Each silo is judged once. It is late if the first answer gave it up, or if it replied after the
+    Each silo is judged once. It is late if the first answer gave it up, or if it trails the
     quorum by more than both the silence margin and the quorum's own time.
     """
 
@@ -154,6 +154,14 @@ class Collector:
         if limit_s < grace_ends_at_s:
             return limit_s, "responsive_replied"
         return grace_ends_at_s, "grace_period"
+
+    def review_silos(self, now_s: float) -> float:
+        """Stop waiting for silos that have begun to lag, and return when to review them again."""
+        if now_s < self._late_from_s:
+            return self._late_from_s
+        self._record_late_silos(self._awaited_silos, now_s)
+        self._awaited_silos -= {s for s in self._awaited_silos if self._monitors[s].is_lagging}
+        return now_s + self._margin_s / 2
 
     def record_first_answer(self, now_s: float) -> None:
         if self.has_quorum:

@@ -243,9 +243,10 @@ class FanOut:
             self._record_duration(duration_s := time.monotonic() - batch.sent_at_s)
             self._metrics.count_stage("quorum", duration_s)
         if not batch.is_answerable.is_set():
+            review_at_s = collector.review_silos(now_s)
             limit_s, rule = collector.get_wait_limit()
             if now_s < limit_s and not is_closed:
-                due_at_s = min(due_at_s, limit_s)
+                due_at_s = min(due_at_s, limit_s, review_at_s)
             else:
                 batch.rule = "maximum" if now_s >= due_at_s else rule
                 collector.record_first_answer(answered_at_s := time.monotonic())

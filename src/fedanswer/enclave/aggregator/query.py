@@ -5,12 +5,18 @@ from dataclasses import dataclass
 from fedanswer.common.crypto.symmetric import encrypt_record
 from fedanswer.common.protocol.encoding import add_padding, encode_message
 from fedanswer.common.protocol.replies import TERM_CAPACITIES, get_subject_capacity
-from fedanswer.common.protocol.requests import AnswerList, Ask, Refusal, Response, SavedAnswer
+from fedanswer.common.protocol.requests import (
+    SUBJECTS_PER_COST_UNIT,
+    AnswerList,
+    Ask,
+    Refusal,
+    Response,
+    SavedAnswer,
+)
 from fedanswer.enclave.aggregator.admission import QueueEntry
 from fedanswer.enclave.runtime import HostRequest
 
 RESPONSE_OVERHEAD_BYTES = 512
-SUBJECTS_PER_COST_UNIT = 4
 BYTES_PER_COST_UNIT = 32 * 1024
 EXCLUSION_COST = 2  # Other recipients need another batch.
 

@@ -21,6 +21,7 @@ from fedanswer.common.protocol.policy import Policy, PolicyChain, SignedPolicy
 from fedanswer.common.protocol.query import Query, Subject
 from fedanswer.common.protocol.requests import (
     DEFAULT_PURPOSE,
+    SUBJECTS_PER_COST_UNIT,
     AnswerList,
     Ask,
     Fetch,
@@ -137,6 +138,7 @@ class AsyncClient:
         else:
             operation = create_operation()
         call = Call(self._validate_investigator(investigator), operation.wait_for_all)
+        call.cost = max(len(operation.query.subjects) // SUBJECTS_PER_COST_UNIT, 1)
         try:
             return await self._request_answer(operation, call)
         except RefusalError as error:

@@ -16,6 +16,7 @@ TICK_INTERVAL_S = 0.05
 DEADLINE_S = 2.8
 MIN_ATTEMPT_S = 0.35
 MAX_CALLS_IN_FLIGHT = 512
+LIGHT_COST = 4
 MAX_LOST_ATTEMPTS = 4  # Silos waive the charge of three repeats.
 RETRY_DELAY_S = 0.25  # On the same route.
 RETRY_TOKENS_PER_CALL = 0.25
@@ -30,6 +31,7 @@ class Cause(IntEnum):
 
     NONE = 0
     NOT_HELD = auto()  # The aggregator lacks the replies that a follow-up needs.
+    RETURNED = auto()  # Unread: it followed an old report, or used a former boot's key.
     LOST = auto()  # No authentic response came back.
     UNVERIFIED = auto()  # The aggregator's evidence or policy was rejected.
     UNAVAILABLE = auto()  # The aggregator starts, stops or waits for a dependency.
@@ -66,6 +68,7 @@ class Call:
     waits_for_all: bool = False
     is_follow_up: bool = False
     aggregator: str | None = None
+    cost: int = 1  # In short questions.
     spent_s: float = 0.0  # By the caller's earlier request for the same result.
     deadline_s: float = 0.0
     is_light: bool = False  # Its investigator has made few calls lately.
@@ -73,9 +76,14 @@ class Call:
     overdue_attempts: set["Attempt"] = field(default_factory=set)  # They still may be.
     tried_at_s: dict[Route, float] = field(default_factory=dict)
     refusing_aggregators: dict[str, Cause] = field(default_factory=dict)  # Never asked again.
-    lost_count: int = 0
+    lost_count: float = 0
     cause: Cause = Cause.NONE
     refusal: Refusal = TIMED_OUT
+
+    @property
+    def throttle_key(self) -> str:
+        """Light investigators are judged together, because each has too few outcomes."""
+        return "" if self.is_light else self.investigator
 
 
 @dataclass(slots=True, eq=False)
@@ -124,13 +132,12 @@ class CallScheduler:
 
     def add_call(self, call: Call, now_s: float) -> None:
         call.deadline_s = now_s + DEADLINE_S - call.spent_s
-        self._throttle.record_call(call.investigator, now_s)
-        call.is_light = self._throttle.is_light(call.investigator)
+        call.is_light = self._throttle.record_call(call.investigator, call.cost, now_s) < LIGHT_COST
         is_full = self._in_flight_count >= MAX_CALLS_IN_FLIGHT
         if call.is_follow_up:
             self._start_call(call, now_s)
-        elif self._is_throttled(call.investigator, is_full):
-            self._fail_call(call, OVERLOADED, now_s)
+        elif self._is_throttled(call.throttle_key, is_full):
+            self._fail_call(call, OVERLOADED)
         elif is_full:
             call.refusal = OVERLOADED
             self._held.add_item(call, (call.investigator,))
@@ -140,7 +147,7 @@ class CallScheduler:
     def remove_call(self, call: Call, now_s: float) -> None:
         """Forget a call that was answered or cancelled."""
         if call in self._started:
-            self._throttle.record_answer(call.investigator)
+            self._throttle.record_answer(call.throttle_key)
         self._forget_call(call)
         self._start_held_calls(now_s)
 
@@ -160,11 +167,11 @@ class CallScheduler:
                 self._update_call(call, now_s)
         self._start_held_calls(now_s)
 
-    def _is_throttled(self, investigator: str, is_full: bool) -> bool:
+    def _is_throttled(self, key: str, is_full: bool) -> bool:
         """Holding calls smooths a burst, but in overload it only uses up their time."""
         if is_full:
-            return self._throttle.was_refused(investigator)
-        probability = self._throttle.get_send_probability(investigator)
+            return self._throttle.was_refused(key)
+        probability = self._throttle.get_send_probability(key)
         return self._random.random() > probability and self._is_congested()
 
     def _is_congested(self) -> bool:
@@ -175,9 +182,9 @@ class CallScheduler:
         while self._held:
             oldest = next(iter(self._held))
             # In overload, a call that is sent with little time left only wastes a search.
-            reserved_share = 0.5 if self._throttle.was_refused(oldest.investigator) else 0.25
+            reserved_share = 0.5 if self._throttle.was_refused(oldest.throttle_key) else 0.25
             if oldest.deadline_s - now_s < reserved_share * DEADLINE_S:
-                self._fail_call(oldest, OVERLOADED, now_s)
+                self._fail_call(oldest, OVERLOADED)
             elif self._in_flight_count < MAX_CALLS_IN_FLIGHT:
                 self._start_call(self._held.pop_next(), now_s)
             else:
@@ -197,12 +204,12 @@ class CallScheduler:
             self._held.remove_item(call)
         call.attempt = None
 
-    def _fail_call(self, call: Call, refusal: Refusal, now_s: float) -> None:
+    def _fail_call(self, call: Call, refusal: Refusal) -> None:
         if not self._table.routes and call.cause <= Cause.LOST:
             refusal = DISCONNECTED
         elif refusal.code == "overloaded":
-            self._throttle.record_refusal(call.investigator)
-            is_serving = any(route.is_serving(now_s) for route in self._table.routes)
+            self._throttle.record_refusal(call.throttle_key)
+            is_serving = any(route.state <= AggregatorState.SLOW for route in self._table.routes)
             # An outage fills every queue at any load.
             if not is_serving or self._table.get_newest_report().has_recent_outage:
                 refusal = self._outage_refusal
@@ -215,7 +222,9 @@ class CallScheduler:
         call, route = attempt.call, attempt.route
         if attempt is call.attempt:
             call.attempt = None
-            call.lost_count += cause is Cause.LOST and attempt.is_sent
+            # A coordinator can claim to have returned a request that it delivered.
+            if attempt.is_sent and cause in (Cause.RETURNED, Cause.LOST):
+                call.lost_count += 1 if cause is Cause.LOST else 0.5
         if cause > call.cause:
             call.cause, call.refusal = cause, refusal
         if cause > Cause.UNAVAILABLE or cause is Cause.NOT_HELD:
@@ -240,7 +249,7 @@ class CallScheduler:
             self._start_attempt(call.attempt)
         elif now_s >= call.deadline_s or not self._can_succeed(call, has_time):
             is_queued = call.cause <= Cause.LOST and self._is_congested()
-            self._fail_call(call, OVERLOADED if is_queued else call.refusal, now_s)
+            self._fail_call(call, OVERLOADED if is_queued else call.refusal)
 
     def _is_lost(self, attempt: Attempt, now_s: float) -> bool:
         """A report can overtake a response through another coordinator, so both get a margin."""

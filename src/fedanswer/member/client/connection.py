@@ -12,12 +12,18 @@ from fedanswer.common.errors import FedanswerError, ProtocolError
 from fedanswer.common.protocol.encoding import decode_message, encode_message
 from fedanswer.common.protocol.framing import MAX_FRAME_BYTES
 from fedanswer.common.protocol.host import REQUEST_ID, HostError, HostKind
-from fedanswer.common.protocol.relay import RELAY_HEADER_BYTES, RelayRequest, RelayResponse
+from fedanswer.common.protocol.relay import (
+    PING_ID,
+    RELAY_HEADER_BYTES,
+    UNSOLICITED_ID,
+    RelayRequest,
+    RelayResponse,
+)
 from fedanswer.member.client.calls import RETRY_DELAY_S, TICK_INTERVAL_S
 from fedanswer.member.client.routes import Coordinator, RouteTable
 
 CONNECTION_TIMEOUT_S = 10.0  # For the handshake, and for the response to a ping.
-_PING_ID = 0
+_PASSED_ERROR_CODES = ("overloaded", "misdirected", "invalid_ciphertext")
 
 
 class Connection:
@@ -38,7 +44,7 @@ class Connection:
         self._handle_open = handle_open
         self._websocket: aiohttp.ClientWebSocketResponse[Any] | None = None
         self._timeout = asyncio.timeout(None)
-        self._request_ids = itertools.count(_PING_ID + 1)
+        self._request_ids = itertools.count(UNSOLICITED_ID + 1)
         self._pending: dict[int, tuple[asyncio.Future[bytes | None], float]] = {}
 
     async def reconnect_forever(self) -> None:
@@ -50,7 +56,7 @@ class Connection:
     async def send_ping(self) -> None:
         if self._websocket is not None and not self._timeout.expired():
             self._timeout.reschedule(asyncio.get_running_loop().time() + CONNECTION_TIMEOUT_S)
-            await self._send_message(HostKind.PING, _PING_ID, RelayRequest("", b""))
+            await self._send_message(HostKind.PING, PING_ID, RelayRequest("", b""))
 
     async def send_request(self, aggregator: str, kind: HostKind, payload: bytes) -> bytes:
         """Return the unauthenticated response, or raise FedanswerError."""
@@ -99,7 +105,7 @@ class Connection:
         response = decode_message(memoryview(message)[RELAY_HEADER_BYTES:], RelayResponse)
         (request_id,) = REQUEST_ID.unpack_from(message, 1)
         coordinator, now_s = self._coordinator, self._read_clock()
-        if request_id == _PING_ID and coordinator.pinged_at_s <= now_s:
+        if request_id == PING_ID and coordinator.pinged_at_s <= now_s:
             self._table.record_pong(coordinator, response, now_s)
             if not self._timeout.expired():
                 self._timeout.reschedule(None)
@@ -112,8 +118,10 @@ class Connection:
             if message[0] == HostKind.RESPONSE:
                 future.set_result(response.payload)
             else:  # The coordinator can forge a HostError, so its text is never shown to the user.
-                is_overloaded = decode_message(response.payload, HostError).code == "overloaded"
-                code = "overloaded" if is_overloaded else "unavailable"
+                code = decode_message(response.payload, HostError).code
+                code = code if code in _PASSED_ERROR_CODES else "unavailable"
                 future.set_exception(
-                    FedanswerError(code, f"The service is {code}; ask again shortly")
+                    FedanswerError(code, "The service is unavailable; ask again shortly")
                 )
+        elif coordinator.routes:
+            self._table.record_report(coordinator, response.report, now_s)

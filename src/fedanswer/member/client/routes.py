@@ -67,8 +67,7 @@ class RouteTable:
     def record_response(
         self, coordinator: Coordinator, response: RelayResponse, sent_at_s: float, now_s: float
     ) -> None:
-        self._set_report(coordinator, response.report)
-        coordinator.heard_at_s, coordinator.silent_since_s = now_s, math.inf
+        self.record_report(coordinator, response.report, now_s)
         coordinator.clock_offsets_s.append(response.received_at_s - sent_at_s)
         transit_s = max(now_s - sent_at_s - (response.responded_at_s - response.received_at_s), 0)
         weight = 1 / min(len(coordinator.clock_offsets_s), 4)
@@ -79,8 +78,8 @@ class RouteTable:
         coordinator.pinged_at_s = math.inf
 
     def record_disconnection(self, coordinator: Coordinator) -> None:
-        self._set_report(coordinator, HealthReport(0, {}))
-        coordinator.heard_at_s, coordinator.pinged_at_s = -math.inf, math.inf
+        self.record_report(coordinator, HealthReport(0, {}), -math.inf)
+        coordinator.pinged_at_s = math.inf
         coordinator.clock_offsets_s.clear()
 
     def record_clock_stop(self, stopped_s: float) -> None:
@@ -163,11 +162,12 @@ class RouteTable:
             chosen = _get_scheduled_route(best, turn)
         return chosen, (turn + 1) * TURN_S - offset_s
 
-    def _set_report(self, coordinator: Coordinator, report: HealthReport) -> None:
+    def record_report(self, coordinator: Coordinator, report: HealthReport, now_s: float) -> None:
         if report.aggregators.keys() != coordinator.report.aggregators.keys():
             coordinator.routes = [Route(coordinator, address) for address in report.aggregators]
             self.routes = [route for each in self.coordinators for route in each.routes]
-        coordinator.report = report
+        coordinator.report, coordinator.heard_at_s = report, now_s
+        coordinator.silent_since_s = math.inf
 
 
 def _get_scheduled_route(routes: Sequence[Route], turn: int) -> Route:

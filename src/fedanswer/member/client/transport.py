@@ -20,6 +20,7 @@ from fedanswer.common.protocol.host import HostKind
 from fedanswer.common.protocol.policy import PolicyChain
 from fedanswer.common.protocol.requests import (
     MAX_TURN_WAIT_S,
+    OVERLOADED,
     AnswerList,
     Operation,
     Refusal,
@@ -48,6 +49,11 @@ T = TypeVar("T")
 
 MAX_TICK_GAP_S = 0.5
 CLOSED = Refusal("unavailable", "The client was closed")
+_HOST_ERRORS = {
+    "overloaded": (Cause.OVERLOADED, OVERLOADED),
+    "misdirected": (Cause.RETURNED, TIMED_OUT),
+    "invalid_ciphertext": (Cause.RETURNED, TIMED_OUT),
+}
 
 
 class Result(NamedTuple):
@@ -192,11 +198,10 @@ class Transport:
             outcome = await self._send_request(attempt, operation, aggregator)
         except FedanswerError as error:
             cause = Cause.UNVERIFIED if isinstance(error, VerificationError) else Cause.LOST
-            if error.code == "overloaded":
-                cause = Cause.OVERLOADED
-            else:
-                self._verified.pop(attempt.route.aggregator, None)
             refusal = Refusal(error.code, error.message)
+            cause, refusal = _HOST_ERRORS.get(error.code, (cause, refusal))
+            if error.code == "invalid_ciphertext":
+                self._verified.pop(attempt.route.aggregator, None)
         except Exception as error:
             return self._set_outcome(attempt.call, error)
         else:

@@ -29,9 +29,23 @@ def sample_ping_interval_s(random: Random) -> float:
 def is_misdirected(aggregator: str, last_sent: HealthReport, current: HealthReport) -> bool:
     """Whether a client would choose another aggregator if it had `current`."""
     old_state, new_state = (each.aggregators[aggregator].state for each in (last_sent, current))
-    return old_state < AggregatorState.SLOW <= new_state and any(
-        each.state < AggregatorState.CONGESTED for each in current.aggregators.values()
+    return (
+        old_state < AggregatorState.SLOW <= new_state
+        and new_state is not AggregatorState.STALLED
+        and any(each.state < AggregatorState.CONGESTED for each in current.aggregators.values())
     )
+
+
+def has_new_failure(last_sent: HealthReport, current: HealthReport) -> bool:
+    """Whether a client that waits for a response needs `current` before its next ping."""
+    return any(
+        last_sent.aggregators[address].state < each.state >= AggregatorState.SUSPECT
+        for address, each in current.aggregators.items()
+    )
+
+
+def _is_congested(health: Health) -> bool:
+    return health.has_overflowed or health.queue_wait_s > SHORT_WAIT_S
 
 
 def _update_mean(mean_s: float, sample_s: float) -> float:
@@ -56,6 +70,15 @@ class PingHistory:
         self.clock_offsets_s.append(health.time_s - self.sampled_at_s)
         self.round_trips_s.append(sample_s := now_s - self.sampled_at_s)
         self.round_trip_s = _update_mean(self.round_trip_s, sample_s)
+
+    def get_backlog_s(self) -> float:
+        """Return how long a request may lately have waited in the connection, unseen."""
+        return min(max(self.round_trips_s), 2 * DOWN_TIMEOUT_S) + PING_INTERVAL_S / 2
+
+    def is_live(self, now_s: float) -> bool:
+        """An overloaded aggregator is given twice as long."""
+        timeout_s = DOWN_TIMEOUT_S * (2 if self.health and _is_congested(self.health) else 1)
+        return now_s - self.pinged_at_s < timeout_s
 
     def record_disconnection(self) -> None:
         self.health, self.pinged_at_s = None, math.inf
@@ -82,44 +105,42 @@ class HealthTracker:
         self._timer_delay_s = _update_mean(self._timer_delay_s, now_s - due_at_s)
         if self._timer_delay_s > SLOW_EXCESS_S:
             self._own_breaker.record_failure(now_s)
-        live = {
-            each: each.health
-            for each in self.histories.values()
-            if each.health and now_s - each.pinged_at_s < DOWN_TIMEOUT_S + each.health.queue_wait_s
-        }
+        histories = self.histories.values()
+        live = {each: each.health for each in histories if each.health and each.is_live(now_s)}
         states = _grade_aggregators(live, now_s) if live else {}
-        if 2 * sum(state <= AggregatorState.SLOW for state in states.values()) > len(
-            self.histories
-        ):
+        if 2 * sum(state <= AggregatorState.SLOW for state in states.values()) > len(histories):
             self._has_served = True
         elif self._has_served:
             self._outage_at_s = now_s
-        is_service_prompt = (
-            median_low([h.oldest_ages_s[0] for h in live.values()] or [0]) < SHORT_WAIT_S
-        )
-        reports = {}
-        for address, each in self.histories.items():
-            state, ordinary_s, waiting_s = states.get(each, AggregatorState.DOWN), now_s, now_s
-            if (health := live.get(each)) and health.can_finish:
-                # An age omits the time that its request waited in the connection.
-                sampled_at_s = each.sampled_at_s - min(
-                    max(each.round_trips_s), DOWN_TIMEOUT_S + health.queue_wait_s
-                )
-                if state is not AggregatorState.SUSPECT:
-                    ordinary_s = sampled_at_s - health.oldest_ages_s[0]
-                if state is AggregatorState.SLOW and is_service_prompt:
-                    ordinary_s = max(ordinary_s, now_s - SHORT_WAIT_S)
-                # A short silence must not repeat every call that waits for a paused silo.
-                if state is not AggregatorState.SUSPECT or not health.is_stalled:
-                    waiting_s = sampled_at_s - health.oldest_ages_s[1]
-            reports[address] = AggregatorReport(state, (ordinary_s, waiting_s))
-        offset_s = median_low([min(each.clock_offsets_s) for each in live] or [0.0])
         self.report = HealthReport(
-            offset_s,
-            reports,
-            now_s < self._outage_at_s + OUTAGE_BACKLOG_S,
-            now_s < self._own_breaker.open_until_s,
+            turn_offset_s=median_low([min(each.clock_offsets_s) for each in live] or [0.0]),
+            aggregators={
+                address: _create_report(each, states.get(each, AggregatorState.DOWN), now_s)
+                for address, each in self.histories.items()
+            },
+            has_recent_outage=now_s < self._outage_at_s + OUTAGE_BACKLOG_S,
+            is_coordinator_starved=now_s < self._own_breaker.open_until_s,
         )
+
+
+def _create_report(history: PingHistory, state: AggregatorState, now_s: float) -> AggregatorReport:
+    health, is_suspect = history.health, state is AggregatorState.SUSPECT
+    if (
+        not (health and health.can_finish)
+        or state is AggregatorState.DOWN
+        or (is_suspect and health.is_stalled)
+    ):
+        return AggregatorReport(state, (now_s, now_s))
+    seen_until_s = history.sampled_at_s - history.get_backlog_s()
+    ordinary_s, waiting_s = (seen_until_s - age_s for age_s in health.oldest_ages_s)
+    # A slow or briefly silent one must not repeat every call that waits for a paused silo.
+    if is_suspect or (
+        state is AggregatorState.SLOW
+        and history.round_trips_s[-1] > SHORT_WAIT_S
+        and not _is_congested(health)
+    ):
+        ordinary_s = now_s
+    return AggregatorReport(state, (ordinary_s, waiting_s))
 
 
 def _grade_aggregators(
@@ -137,8 +158,10 @@ def _grade_aggregators(
     # Load makes any aggregator slower than an idle one, so only a minority can be passed over.
     slowest = sorted(live, key=lambda each: -each.breaker.open_until_s)[: (len(live) - 1) // 2]
     least_unreachable = min(health.unreachable_share for health in live.values())
+    # A far older request than the others have is also the first sign of a partition.
+    max_age_s = 3 * median_low(health.oldest_ages_s[0] for health in live.values()) + SHORT_WAIT_S
     congested = {
-        each for each, h in live.items() if h.has_overflowed or h.queue_wait_s > SHORT_WAIT_S
+        each for each, h in live.items() if _is_congested(h) or h.oldest_ages_s[0] > max_age_s
     }
     are_silos_responsive = any(
         health.has_heard_quorum and not health.is_stalled and health.oldest_ages_s[0] < SHORT_WAIT_S

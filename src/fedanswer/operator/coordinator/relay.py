@@ -12,12 +12,17 @@ from fedanswer.common.errors import ProtocolError
 from fedanswer.common.protocol.credentials import VetoRegistry
 from fedanswer.common.protocol.encoding import decode_message, encode_message
 from fedanswer.common.protocol.framing import MAX_FRAME_BYTES
-from fedanswer.common.protocol.host import HostError, HostKind
-from fedanswer.common.protocol.relay import RELAY_HEADER_BYTES, RelayRequest, RelayResponse
-from fedanswer.operator.coordinator.health import is_misdirected
+from fedanswer.common.protocol.host import REQUEST_ID, HostError, HostKind
+from fedanswer.common.protocol.relay import (
+    RELAY_HEADER_BYTES,
+    UNSOLICITED_ID,
+    RelayRequest,
+    RelayResponse,
+)
+from fedanswer.operator.coordinator.health import has_new_failure, is_misdirected
 from fedanswer.operator.coordinator.upstreams import UNREACHABLE, Upstreams
 
-_CONTROL_KINDS = (HostKind.STATUS, HostKind.EXCHANGE_POLICIES)
+_MISDIRECTED = encode_message(HostError("misdirected", "The client's report is out of date"))
 _FULL = encode_message(HostError("overloaded", "The connection has too many pending requests"))
 
 
@@ -59,6 +64,13 @@ class Relay:
             await asyncio.sleep(0.02)
         self._responses.put_nowait(None)
 
+    def announce_failure(self) -> None:
+        if self._pending_count and has_new_failure(
+            self._sent_report, self._upstreams.health.report
+        ):
+            self._pending_count += 1
+            self._queue_response(REQUEST_ID.pack(UNSOLICITED_ID), 0, 0.0, HostKind.RESPONSE, b"")
+
     def _cancel_tasks(self) -> None:
         while self._tasks:
             self._tasks.pop().cancel()
@@ -92,11 +104,13 @@ class Relay:
             respond(HostKind.ERROR, _FULL)
         elif kind == HostKind.ENCRYPTED_REQUEST:
             if is_misdirected(request.aggregator, self._sent_report, self._upstreams.health.report):
-                respond(HostKind.ERROR, UNREACHABLE)
+                respond(HostKind.ERROR, _MISDIRECTED)
             else:
                 upstream.send_request(kind, payload, respond)
-        elif kind in _CONTROL_KINDS:
-            task = asyncio.create_task(upstream.send_control_request(kind, payload, respond))
+        elif kind == HostKind.STATUS:
+            upstream.request_status(respond)
+        elif kind == HostKind.EXCHANGE_POLICIES:
+            task = asyncio.create_task(upstream.exchange_policies(payload, respond))
             self._tasks.add(task)
             task.add_done_callback(self._tasks.discard)
         else:

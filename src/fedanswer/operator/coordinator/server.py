@@ -94,7 +94,7 @@ class Coordinator:
         log_event("listening", address=self._config.listen_address)
         poller = asyncio.create_task(self._monitor.poll_forever())
         ticker = asyncio.create_task(self._pool.tick_forever())
-        pinger = asyncio.create_task(self._upstreams.run_forever())
+        pinger = asyncio.create_task(self._upstreams.run_forever(self._announce_failure))
         await stop.wait()
         with contextlib.suppress(TimeoutError):
             async with asyncio.timeout(DRAIN_TIMEOUT_S):
@@ -104,6 +104,10 @@ class Coordinator:
         pinger.cancel()
         listener.close()
         await runner.cleanup()
+
+    def _announce_failure(self) -> None:
+        for relay in self._relays:
+            relay.announce_failure()
 
     def _create_application(self) -> web.Application:
         registry = CollectorRegistry()

@@ -18,12 +18,13 @@ from fedanswer.operator.coordinator.health import (
     PING_INTERVAL_S,
     HealthTracker,
     PingHistory,
+    has_new_failure,
     sample_ping_interval_s,
 )
 
 CONNECT_TIMEOUT_S = 2.0
 RESPONSE_TIMEOUT_S = 10.0
-MAX_CONTROL_CONNECTIONS = 8  # To each aggregator.
+MAX_POLICY_CONNECTIONS = 8  # To each aggregator.
 UNREACHABLE = encode_message(HostError("unavailable", "The aggregator is unreachable"))
 
 Respond = Callable[[int, bytes], None]  # Takes the kind and the payload of a response.
@@ -38,7 +39,8 @@ class Upstream:
         self._connection = HostConnection(self._handle_message)
         self._request_ids = itertools.count()
         self._pending: dict[bytes, Respond] = {}
-        self._control_slots = asyncio.Semaphore(MAX_CONTROL_CONNECTIONS)
+        self._status_waiters: list[Respond] = []
+        self._policy_slots = asyncio.Semaphore(MAX_POLICY_CONNECTIONS)
 
     async def reconnect_forever(self) -> None:
         while True:
@@ -65,12 +67,23 @@ class Upstream:
         else:
             respond(HostKind.ERROR, UNREACHABLE)
 
-    async def send_control_request(self, kind: int, payload: bytes, respond: Respond) -> None:
+    def request_status(self, respond: Respond) -> None:
+        """Clients that ask together, as after a restart, share one request."""
+
+        def respond_to_all(kind: int, payload: bytes) -> None:
+            while self._status_waiters:
+                self._status_waiters.pop()(kind, payload)
+
+        self._status_waiters.append(respond)
+        if len(self._status_waiters) == 1:
+            self.send_request(HostKind.STATUS, b"", respond_to_all)
+
+    async def exchange_policies(self, payload: bytes, respond: Respond) -> None:
         """Use a new connection: anyone may ask for these responses, which can be large."""
         try:
-            async with self._control_slots:
+            async with self._policy_slots:
                 response = await call_enclave(
-                    self._address, HostKind(kind), payload, RESPONSE_TIMEOUT_S
+                    self._address, HostKind.EXCHANGE_POLICIES, payload, RESPONSE_TIMEOUT_S
                 )
         except FedanswerError as error:
             respond(HostKind.ERROR, encode_message(HostError(error.code, error.message)))
@@ -99,7 +112,7 @@ class Upstreams:
         self.health = HealthTracker(addresses)
         self.by_address = {item[0]: Upstream(*item) for item in self.health.histories.items()}
 
-    async def run_forever(self) -> None:
+    async def run_forever(self, announce_failure: Callable[[], None]) -> None:
         random = Random()
         async with asyncio.TaskGroup() as tasks:
             for upstream in self.by_address.values():
@@ -107,7 +120,10 @@ class Upstreams:
             while True:
                 due_at_s = time.monotonic() + (delay_s := sample_ping_interval_s(random))
                 await asyncio.sleep(delay_s)
+                previous_report = self.health.report
                 self.health.update_report(due_at_s, now_s := time.monotonic())
+                if has_new_failure(previous_report, self.health.report):
+                    announce_failure()
                 is_probe = self.health.needs_probe
                 for upstream in self.by_address.values():
                     upstream.send_ping(is_probe, now_s)
