@@ -104,6 +104,8 @@ def test_payment_reference_is_a_phrase(opening, template, reference):
     [
         ("ALERT 7710 | PH 314-555-0187 | MOBILE DEP 3,100.00 REVERSED", "314-555-0187"),
         ("BNF: MARLOW TERN SUPPLY CORP BBK: FIRST PLAINS", "MARLOW TERN SUPPLY CORP"),
+        ("paid on 17 April 2025 Kestrel Freight", "Kestrel Freight"),
+        ("acct 88170 Kestrel Freight LLC", "88170 | Kestrel Freight LLC"),
         ("Yuxuan Wen DOB 1993-08-12", "Yuxuan Wen + 1993-08-12"),
         (
             "Seen these accounts? account 5501288170 at routing 123456780 or account 77310045",

@@ -158,7 +158,11 @@ def list_candidates(sentence: list[Token]) -> Iterator[tuple[Token, Token, str]]
         if token.gap != " " and index and (gap := _GAP_SYMBOLS.get(token.gap, "/")):
             symbols.append("/" if gap == "." and len(sentence[index - 1].text) > 4 else gap)
             indexes.append(index)
-        if token.is_consumed or following.gap[:1] in (":", "=") or len(token.text) == 1:
+        if token.is_consumed:
+            symbol = _revise_value_symbol(
+                symbol, symbols[-1], sentence[max(0, index - 1) : index + 1]
+            )
+        elif following.gap[:1] in (":", "=") or len(token.text) == 1:
             symbol = _revise_symbol(symbol, symbols[-1], token, following)
         symbols.append(symbol)
         indexes.append(index)
@@ -169,14 +173,19 @@ def list_candidates(sentence: list[Token]) -> Iterator[tuple[Token, Token, str]]
             yield sentence[first], sentence[last], shape
 
 
+def _revise_value_symbol(symbol: str, previous_symbol: str, tokens: list[Token]) -> str:
+    """A name can have a short number, "Leasing 3 Ltd", unless it is labelled or a date's."""
+    *before, token = tokens
+    if symbol in "LI" and previous_symbol in "dI":
+        return symbol
+    is_value = any(
+        each.is_consumed or each.word.is_financial or each.key == "in" for each in before
+    )
+    return "d" if symbol == "d" and token.text.isalnum() and not is_value else "x"
+
+
 def _revise_symbol(symbol: str, previous_symbol: str, token: Token, following: Token) -> str:
-    """Return the symbol of a value, a field's label or one letter. "3 Ltd" can end a name."""
-    if token.is_consumed and not (symbol in "LI" and token.gap == " " and previous_symbol in "dI"):
-        return (
-            "d"
-            if symbol == "d" and token.text.isalnum() and previous_symbol not in "mFfVH"
-            else "x"
-        )
+    """Return the symbol of a field's label, or of one letter."""
     if len(token.text) > 1:
         return symbol if symbol in "GNRLgnrul" and following.gap[:1] != "=" else "x"
     is_initial = following.gap[:1] == "." or (token.text.isupper() and previous_symbol in "Gg")
