@@ -1,6 +1,7 @@
 """P7: a silo's reply is the same, byte for byte, without the withheld text or with other types."""
 
 import random
+from functools import partial
 
 import pytest
 from msgspec.structs import replace
@@ -37,7 +38,27 @@ PLANS = [
 ]
 
 
-def generate_corpora(seed):
+def write_list(sentences, marker, separator):
+    return separator.join(f"{marker.format(n)} {text}" for n, text in enumerate(sentences, 1))
+
+
+def write_table(sentences, delimiter):
+    rows = [("Notes", "PIN"), *[(text.removesuffix("."), "7294") for text in sentences]]
+    return "\n".join(map(delimiter.join, rows))
+
+
+# Each numbers its items afresh, so that a corpus without a statement has no gap.
+LAYOUTS = {
+    "inline list": partial(write_list, marker="({})", separator=" "),
+    "numbered lines": partial(write_list, marker="{}.", separator="\n"),
+    "bullets": partial(write_list, marker="-", separator="\n"),
+    "table": partial(write_table, delimiter=" | "),
+    "tabs": partial(write_table, delimiter="\t"),
+    "form": lambda sentences: "\n".join(f"Notes: {text}" for text in sentences),
+}
+
+
+def generate_corpora(seed, write_text=None):
     """Return a corpus, and the same corpus without its restricted statements."""
     generator, complete, reduced = random.Random(seed), [], []
     for index in range(60):
@@ -55,9 +76,11 @@ def generate_corpora(seed):
             )
         ]
         separator, title = generator.choice([" ", "\n", "\n\n"]), generator.choice([None, "SAR 12"])
-        complete.append(Document(str(index), separator.join(s for _, s in sentences), title=title))
+        join_sentences = write_text or separator.join
+        text = join_sentences([sentence for _, sentence in sentences])
+        complete.append(Document(str(index), text, title=title))
         if facts := [sentence for is_fact, sentence in sentences if is_fact]:
-            reduced.append(Document(str(index), separator.join(facts)))
+            reduced.append(Document(str(index), join_sentences(facts)))
         complete.append(replace(complete[-1], id=f"restricted-{index}", is_restricted=True))
     return complete, reduced
 
@@ -84,6 +107,11 @@ def test_deleting_withheld_text_changes_no_reply(tmp_path, seed):
     assert_same_replies(tmp_path, *generate_corpora(seed), is_quoting=seed % 3 > 0)
 
 
+@pytest.mark.parametrize("layout", LAYOUTS)
+def test_deleting_a_withheld_item_row_or_field_changes_no_reply(tmp_path, layout):
+    assert_same_replies(tmp_path, *generate_corpora(layout, LAYOUTS[layout]))
+
+
 @pytest.mark.parametrize("seed", range(4))
 def test_changing_types_changes_no_reply(tmp_path, seed):
     documents, _ = generate_corpora(seed)
@@ -92,7 +120,7 @@ def test_changing_types_changes_no_reply(tmp_path, seed):
 
 @pytest.mark.parametrize(
     ("name", "replacement"),
-    [("_add_references", lambda *_: None), ("score_sentence", lambda *_: -1)],
+    [("add_references", lambda *_: None), ("_score_without_names", lambda *_: -1)],
 )
 def test_comparison_detects_a_removed_rule(tmp_path, monkeypatch, name, replacement):
     monkeypatch.setattr(withholding, name, replacement)
@@ -103,7 +131,7 @@ def test_comparison_detects_a_removed_rule(tmp_path, monkeypatch, name, replacem
 def test_comparison_detects_a_trace_of_withheld_text(tmp_path, monkeypatch):
     def withhold_with_marker(text, rules):
         remainder, withheld = withholding.withhold_sentences(text, rules)
-        return pipeline.scan_texts([remainder.text + " Redacted." * bool(withheld)])[0], withheld
+        return remainder + " Redacted." * bool(withheld), withheld
 
     monkeypatch.setattr(pipeline, "withhold_sentences", withhold_with_marker)
     with pytest.raises(AssertionError, match="the replies differ"):

@@ -1,4 +1,5 @@
 import pickle
+import random
 
 import pytest
 
@@ -9,8 +10,11 @@ from fedanswer.member.disclosure import (
     disclose_document,
     disclose_text,
     fitting,
-    topics,
 )
+from fedanswer.member.disclosure.sentences import CLASSIFIER
+from fedanswer.member.disclosure.topics import score_text
+from fedanswer.member.index.analysis import analyze_documents
+from fedanswer.member.native import memory
 
 BEFORE, AFTER = "Account 48392017 received three wires.", "The customer withdrew the cash."
 
@@ -61,6 +65,126 @@ def test_ordinary_fraud_note_is_kept(text):
     assert disclose_text(text).text == text
 
 
+@pytest.mark.parametrize(
+    "text",
+    [
+        "He sent a purchase order from Quillon Auto Sales. It was forged. We recalled the wire.",
+        "There was no match on SSN. It was his second application.",
+        "The caller said a gag order kept her from telling anyone. It frightened her.",
+        'A "federal officer" ordered her to empty account 71100004. She did so.',
+        "A man posed as a marshal. He said that a search warrant was ready. She paid him.",
+        "The fraudster posed as a FinCEN examiner and asked for a fee.",
+    ],
+)
+def test_lookalike_or_scammers_claim_is_kept(text):
+    assert disclose_text(text).text == text
+
+
+@pytest.mark.parametrize(
+    "statement",
+    [
+        "The scammer's account 71100004 is in the subpoena.",
+        "We received a subpoena about the fake officer.",
+        "The checks were forged, SAR filed.",
+        "The caller claimed that we had filed a SAR, which is true.",
+        "The detective told me that a seizure warrant will be served on us.",
+    ],
+)
+def test_own_matter_is_withheld_in_a_scam_report(statement):
+    report = "A man posed as a marshal and took the cash."
+    assert disclose_text(f"{report} {statement}").text == report
+
+
+def test_real_officials_words_are_no_scammers_claim():
+    kept = "A man posed as a marshal and took the cash. Detective Ruiz phoned about the wires."
+    assert "subpoena" not in disclose_text(f"{kept} He said that a subpoena is coming.").text
+
+
+@pytest.mark.parametrize("separator", [" ", "\n", "\n\n"])
+@pytest.mark.parametrize("introduction", ["", "Actions: ", "Actions:\n"])
+def test_list_shows_no_gap(introduction, separator):
+    items = ["Froze funds.", "SAR filed.", "Closed the account.", "Called Ann."]
+    for markers in [
+        *[[style.format(n) for n in "1234"] for style in ("({})", "{}.", "{})", "[{}]", "#{}")],
+        *[[style.format(n) for n in "1234"] for style in ("Step {}:", "2.{}", "{} -")],
+        *[[style.format(n) for n in "abcd"] for style in ("({})", "{}.", "{})")],
+        *map(str.split, ("A. B. C. D.", "I. II. III. IV.", "(i) (ii) (iii) (iv)", "- - - -")),
+        ["First,", "Second,", "Third,", "Fourth,"],
+    ]:
+        text = introduction + separator.join(map(" ".join, zip(markers, items, strict=True)))
+        expected = f"{introduction} Froze funds. Closed the account. Called Ann."
+        assert disclose_text(text).text.split() == expected.split(), text
+
+
+@pytest.mark.parametrize(
+    "text",
+    [
+        "A. Smith paid. J. Roe did not.",
+        "Priority: 1. Call her.",
+        "She lives in Apt. 4. The wire left on Jan. 5. It was recalled.",
+        "(02) 9876 5432 called. 2.5 million left. 12 checks cleared.",
+    ],
+)
+def test_initial_or_number_is_no_list_marker(text):
+    assert disclose_text(text).text == text
+
+
+def test_items_under_a_withheld_heading_are_withheld():
+    text = f"The SAR names:\n1. Ann Lee, who wired the cash\n2. Account 71100004\n{AFTER}"
+    assert disclose_text(text).text == AFTER
+
+
+@pytest.mark.parametrize("footer", ["Page 1 of 2", "Harbor Bank - Internal\nCase 7710 | 1"])
+@pytest.mark.parametrize(
+    "halves",
+    [
+        ("On Monday we filed a SAR naming both", "receiving parties and account 71100004."),
+        ("Account 71100004 and both receiving parties", "were named in the SAR."),
+    ],
+)
+def test_sentence_across_a_page_break_is_withheld_whole(halves, footer):
+    text = disclose_text(f"{BEFORE}\n{halves[0]}\n\n{footer}\n\f{halves[1]} {AFTER}").text
+    assert (BEFORE in text, AFTER in text) == (True, True)
+    assert ("receiving" in text, "71100004" in text) == (False, False)
+
+
+def test_mail_disclaimer_withholds_only_itself():
+    for disclaimer in (
+        "This e-mail may contain privileged and confidential information.",
+        "This message may be protected by the attorney-client privilege.",
+    ):
+        assert disclose_text(f"See below.\n{disclaimer}\n{BEFORE}").text == f"See below.\n{BEFORE}"
+
+
+def test_party_that_only_withheld_text_names_is_not_indexed_and_its_record_is_flagged():
+    text = "The credit union is filing this report on Osric Bellwether. He deposited six checks."
+    batch = analyze_documents([Document("1", text), Document("2", BEFORE)])
+    assert b"Bellwether" not in batch.text
+    assert batch.has_withheld_text.tolist() == [True, False]
+
+
+def test_interpreted_and_compiled_scores_are_equal(monkeypatch):
+    generator, examples = random.Random(0), fitting.read_examples()
+    fragments = [
+        *' .,:!?()[]#-*"@/\n\0\u3002\u2022Aai12',
+        " ",
+        ". ",
+        "SAR",
+        "Step ",
+        "supbeona",
+        "Mr",
+    ]
+    texts = ["".join(generator.choices(fragments, k=generator.randrange(12))) for _ in range(1500)]
+    texts += [" ".join(generator.sample(examples[name], 3)) for name in list(examples) * 20]
+    CLASSIFIER.load_code()
+    compiled = list(map(score_text, texts))
+    monkeypatch.setattr(CLASSIFIER, "call_function", lambda function, state, _: function(state))
+    monkeypatch.setattr(memory, "RETAINED_CAPACITY", -1)  # Each array has only its own size.
+    assert [
+        text for text, each in zip(texts, compiled, strict=True) if score_text(text) != each
+    ] == []
+
+
 def test_later_mention_of_the_document_is_withheld_but_a_police_report_is_not():
     police = "The police report names her nephew."
     text = f"We filed a SAR. {BEFORE} {police} The report names 71100004."
@@ -72,14 +196,12 @@ def test_misspelled_topic_is_withheld(text):
     assert disclose_text(text).text == ""
 
 
-def test_unfamiliar_words_count_against_a_topic_but_names_do_not(monkeypatch):
+def test_unfamiliar_words_count_against_a_topic_but_names_do_not():
     abstract = (
         "Regulatory lymphocytes were reported to suppress cytokine secretion in murine spleens."
     )
     assert disclose_text(abstract).text == abstract
     assert disclose_text("We filed on Zbigniew Quarshie and Norvale Emporium.").text == ""
-    monkeypatch.setattr(topics, "UNKNOWN_WORD_LOG_ODDS", 0)
-    assert disclose_text(abstract).text == ""
 
 
 def test_statement_across_captions_is_withheld():
@@ -118,4 +240,4 @@ def test_rules_agree_with_their_labelled_examples():
 
 def test_fit_is_deterministic():
     texts = {name: texts[:50] for name, texts in fitting.read_examples().items()}
-    assert fitting.fit_models(texts) == fitting.fit_models(texts)
+    assert fitting.fit_model(texts) == fitting.fit_model(texts)

@@ -6,6 +6,7 @@ import sys
 
 import pytest
 
+from fedanswer.member.native import memory
 from fedanswer.member.text import scanning
 from fedanswer.member.text.layout import REQUIRED_LOOKUP
 from fedanswer.member.text.scanner.parts import PART_KINDS
@@ -63,7 +64,7 @@ def test_interpreted_and_compiled_scans_are_equal(monkeypatch, text_count=1200, 
     monkeypatch.setattr(
         scanning.SCANNER, "call_function", lambda function, state, _: function(state)
     )
-    monkeypatch.setattr(scanning, "_RETAINED_CAPACITY", -1)  # Each array has only its own size.
+    monkeypatch.setattr(memory, "RETAINED_CAPACITY", -1)  # Each array has only its own size.
     for text, kind, expected in zip(texts, kinds, compiled, strict=True):
         assert run_entry_points(text, kind) == expected, text
 

@@ -5,6 +5,7 @@ from concurrent.futures import ThreadPoolExecutor
 
 from fedanswer.common.errors import FedanswerError
 from fedanswer.member.client.arguments import load_parser
+from fedanswer.member.disclosure.sentences import CLASSIFIER
 from fedanswer.member.disclosure.topics import map_topic_model
 from fedanswer.member.index.warm_up import prepare_kernels
 from fedanswer.member.text.scanning import SCANNER
@@ -17,6 +18,7 @@ def fill_caches() -> None:
     with ThreadPoolExecutor(1) as executor:
         compilation = executor.submit(prepare_kernels)
         SCANNER.load_code()
+        CLASSIFIER.load_code()
         map_topic_model()
         load_parser()
         try:

@@ -1,29 +1,26 @@
-"""Fits the topic model to the labelled sentences in examples/, deterministically, in seconds."""
+"""Fits the topic model to the labelled texts in examples/, deterministically, in seconds."""
 
-from collections.abc import Sequence
-from functools import cache
+from collections.abc import Iterator, Sequence
 from importlib.resources import files
 from itertools import cycle
 from typing import NamedTuple
 
 import numpy as np
 
-from fedanswer.member.disclosure.concepts import (
-    PRIORS,
-    find_concepts,
-    is_undecided,
-    list_weak_cues,
-    list_words,
-)
-from fedanswer.member.disclosure.features import INTERCEPT, list_features, list_word_features
-from fedanswer.member.disclosure.lexicon import fold_text
+from fedanswer.member.disclosure import concepts
+from fedanswer.member.disclosure.classifier.layout import SCORE_UNIT, WEIGHT_SLOT_COUNT
+from fedanswer.member.disclosure.classifier.scoring import ORDERED_PAIRS, get_concept_key
+from fedanswer.member.disclosure.sentences import extract_features
+from fedanswer.member.native.hash_table import Entry, find_slot
+from fedanswer.member.text.labels import expand_phrases
 
 ITERATION_COUNT = 400
 MOMENTUM = 0.95
-VARIANT_COUNT = 2
 LONE_CUE_WEIGHT = 0.15
+PRIOR_VARIANCE, ORDERED_PAIR_VARIANCE = 2.0, 0.5
+MAX_FEATURE_COUNT = WEIGHT_SLOT_COUNT * 7 // 8
 
-Coefficients = dict[str, dict[str, float]]
+_OTHER_PROCEEDING = concepts.encode_concepts("other_proceeding")
 
 
 class Example(NamedTuple):
@@ -33,16 +30,16 @@ class Example(NamedTuple):
 
 
 def read_examples() -> dict[str, list[str]]:
-    """Return the model-labelled sentences of each file. Only "restricted" ones are withheld."""
+    """Return the model-labelled texts of each file. Only "restricted" ones are withheld."""
     directory = files(__package__).joinpath("examples")
     return {
         name: directory.joinpath(f"{name}.txt").read_text("utf-8").splitlines()
-        for name in ("restricted", "ordinary", "customers", "general")
+        for name in ("restricted", "ordinary", "scams", "customers", "general")
     }
 
 
-def fit_models(texts: dict[str, list[str]]) -> Coefficients:
-    """Return the coefficients of the "screening" and "sentence" models.
+def fit_model(texts: dict[str, list[str]]) -> dict[int, int]:
+    """Return the weight of each feature.
 
     Each note also occurs beside ordinary facts, so that no fact excuses a restricted statement.
     A weak cue alone is an ordinary example, so that unfamiliar text is not restricted by default.
@@ -50,47 +47,62 @@ def fit_models(texts: dict[str, list[str]]) -> Coefficients:
     facts = cycle(list(filter(_is_plain_fact, texts["ordinary"])))
     examples = [
         Example(text, False, LONE_CUE_WEIGHT)
-        for cue in list_weak_cues()
+        for cue in _list_weak_cues()
         for text in (cue, f"{cue} {next(facts)}")
     ]
     for name, sentences in texts.items():
         is_restricted = name == "restricted"
         partners = cycle(reversed(sentences)) if name in ("customers", "general") else facts
         for text in sentences:
-            variants = [f"{text} {next(partners)}" for _ in range(VARIANT_COUNT)]
+            variants = f"{text} {next(partners)}", f"{next(partners).rstrip('.')}, {text}"
             examples.append(Example(text, is_restricted))
-            examples += [Example(each, is_restricted, 1 / VARIANT_COUNT) for each in variants]
-    get_word_features = cache(list_word_features)
-    rows: dict[str, list[list[str]]] = {"screening": [], "sentence": []}
-    for example in examples:
-        folded = fold_text(example.text)
-        words = list_words(folded)
-        rows["sentence"].append(list_features(words, find_concepts(words)))
-        features = [feature for word in folded.split() for feature in get_word_features(word)]
-        rows["screening"].append([INTERCEPT, *features])
-    return {model: _fit_regression(rows[model], examples) for model in rows}
+            examples += [Example(each, is_restricted, 1 / len(variants)) for each in variants]
+    return _fit_regression([extract_features(example.text)[1] for example in examples], examples)
+
+
+def encode_weights(weights: dict[int, int]) -> bytes:
+    """Return the slots of `Workspace.weights`."""
+    if len(weights) > MAX_FEATURE_COUNT:
+        raise ValueError(f"feature_count={len(weights)} needs a larger WEIGHT_SLOT_COUNT")
+    slots = (Entry * WEIGHT_SLOT_COUNT)()
+    for key, weight in weights.items():
+        entry = find_slot(slots, WEIGHT_SLOT_COUNT, key)
+        entry.key, entry.number = key, weight
+    return bytes(slots)
+
+
+def _list_weak_cues() -> Iterator[str]:
+    """Yield the single words of the topical concepts that have no positive prior."""
+    for name, bit in concepts.BITS.items():
+        if (concepts.TOPICAL & ~concepts.STRONG) >> bit & 1:
+            phrases = expand_phrases(concepts.DATA["concepts"][name])
+            yield from (phrase.rstrip("*") for phrase in phrases if " " not in phrase)
 
 
 def _is_plain_fact(text: str) -> bool:
-    concepts = find_concepts(list_words(fold_text(text)))
-    return not is_undecided(concepts) and "other_proceeding" not in concepts
+    excluded = concepts.TOPICAL | concepts.IMPOSTOR | _OTHER_PROCEEDING
+    return not extract_features(text)[0] & excluded
 
 
-def _fit_regression(rows: list[list[str]], examples: Sequence[Example]) -> dict[str, float]:
-    """Maximize the posterior under unit-variance priors, by gradient descent with momentum."""
-    indexes = {name: index for index, name in enumerate(sorted(set().union(*rows)))}
-    columns = np.array([indexes[name] for row in rows for name in row])
+def _fit_regression(rows: list[list[int]], examples: Sequence[Example]) -> dict[int, int]:
+    """Maximize the posterior under normal priors, by gradient descent with momentum."""
+    keys, columns = np.unique([key for row in rows for key in row], return_inverse=True)
     lengths = np.array(list(map(len, rows)))
-    row_indexes = np.repeat(np.arange(len(rows)), lengths)
+    row_starts = np.cumsum(lengths) - lengths
     labels, weights = np.array([example[1:] for example in examples], float).T
-    means = np.array([PRIORS.get(name, 0.0) for name in indexes], float)
+    priors = {
+        get_concept_key(concepts.BITS[name], concepts.BITS[name]): mean
+        for name, mean in concepts.DATA["priors"].items()
+    }
+    means = np.array([priors.get(key, 0) for key in keys.tolist()], float)
+    variances = np.where(keys >= ORDERED_PAIRS, ORDERED_PAIR_VARIANCE, PRIOR_VARIANCE)
     # A diagonal bound on the Hessian, so that no step diverges.
-    steps = 1 / (np.bincount(columns, (weights * lengths / 4)[row_indexes]) + 1)
-    values, velocity = means.copy(), np.zeros(len(indexes))
+    steps = 1 / (np.bincount(columns, (weights * lengths / 4).repeat(lengths)) + 1 / variances)
+    values, velocity = means.copy(), np.zeros(len(keys))
     for _ in range(ITERATION_COUNT):
-        probabilities = 1 / (1 + np.exp(-np.bincount(row_indexes, values[columns])))
-        errors = weights * (probabilities - labels)
-        gradient = np.bincount(columns, errors[row_indexes]) + values - means
+        probabilities = 1 / (1 + np.exp(-np.add.reduceat(values[columns], row_starts)))
+        errors = (weights * (probabilities - labels)).repeat(lengths)
+        gradient = np.bincount(columns, errors) + (values - means) / variances
         velocity = MOMENTUM * velocity - steps * gradient
         values += velocity
-    return dict(zip(indexes, values.round(2).tolist(), strict=True))
+    return dict(zip(keys.tolist(), np.rint(SCORE_UNIT * values).astype(int).tolist(), strict=True))

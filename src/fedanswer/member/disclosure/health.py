@@ -1,19 +1,22 @@
 """Finds a person's health conditions and medicines, from the lists in `health.toml`."""
 
 import re
+import tomllib
+from pathlib import Path
 
-from fedanswer.member.disclosure.lexicon import Lexicon, read_data
+from fedanswer.member.disclosure.lexicon import Lexicon, fold_text
 from fedanswer.member.disclosure.shapes import Mask
 
-_PHRASES = read_data("health.toml")
+_PHRASES = tomllib.loads(Path(__file__).with_suffix(".toml").read_text("utf-8"))
 _PERSONS = Lexicon({"person": _PHRASES.pop("person")})
 _TERMS = Lexicon(_PHRASES)
 _NAME = re.compile(r"[A-Z][a-z]+ [A-Z][a-z]+")
 _TERM_END = re.compile(r"\w*(?:'s)?(?: (?:disease|disorder|syndrome))?", re.IGNORECASE)
 
 
-def find_health_masks(text: str, folded: bytes) -> list[Mask]:
-    """Return the masks of `text`, whose `fold_text` is `folded`. They may overlap."""
+def find_health_masks(text: str) -> list[Mask]:
+    """Return the masks of `text`. They may overlap."""
+    folded = fold_text(text)
     phrases = _TERMS.find_phrases(folded)
     if not phrases or not (_NAME.search(text) or _PERSONS.find_phrases(folded)):
         return []

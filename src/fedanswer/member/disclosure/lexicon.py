@@ -1,12 +1,9 @@
 """Finds every phrase of a lexicon in one pass over a text."""
 
 import re
-import tomllib
 import unicodedata
 from collections.abc import Mapping
 from functools import cached_property
-from importlib.resources import files
-from typing import Any
 
 from ahocorasick_rs import BytesAhoCorasick, Implementation
 
@@ -18,11 +15,6 @@ _NON_ASCII = re.compile("[^\\x00-\\x7f]")
 _FOLDING_TABLE = bytes(
     ord(chr(code).lower()) if code < 128 and chr(code).isalnum() else 32 for code in range(256)
 )
-
-
-def read_data(file_name: str) -> dict[str, Any]:
-    """Return the content of one of this package's TOML files."""
-    return tomllib.loads(files(__package__).joinpath(file_name).read_text("utf-8"))
 
 
 def fold_text(text: str) -> bytes:

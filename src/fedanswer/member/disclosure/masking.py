@@ -25,8 +25,8 @@ _MAX_DOCUMENT_NUMBER_LENGTH = 20
 _SUFFIX = re.compile(r"[ /](\d{1,6})\b")  # That of a member's account: "483920174 01".
 
 
-def find_masks(scan: Scan, folded: bytes, rules: DisclosureRules) -> list[Mask]:
-    """Return the disjoint masks of `scan`, in order. `folded` is the `fold_text` of its text."""
+def find_masks(scan: Scan, rules: DisclosureRules) -> list[Mask]:
+    """Return the disjoint masks of `scan`, in order."""
     text = scan.text
     masks = find_number_masks(scan) if scan.links else []
     if scan.label_kinds & LABEL_KINDS:
@@ -35,7 +35,7 @@ def find_masks(scan: Scan, folded: bytes, rules: DisclosureRules) -> list[Mask]:
         masks += _find_printed_numbers(scan)
     if "@" in text:
         masks += find_url_passwords(text)
-    masks += find_health_masks(text, folded)
+    masks += find_health_masks(text)
     for pattern in rules.mask_expressions:
         masks += [
             Mask(*match.span(), "member_rule") for match in pattern.finditer(text) if match[0]

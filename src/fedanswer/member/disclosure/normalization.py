@@ -41,6 +41,7 @@ _HYPHEN = re.compile("[\u2010-\u2013\u2212]")
 _NON_ASCII_DIGIT = re.compile(r"[^\D0-9]")
 # Unicode normalization sorts consecutive combining marks in quadratic time.
 _EXCESS_MARKS = re.compile(r"([^\w\s\x00-\x7f]{30})[^\w\s\x00-\x7f]+")
+_PAGE_NUMBER = re.compile(r"\W{0,3}page \d{1,4}(?: ?(?:of|/) ?\d{1,4})?\W{0,3}|- \d{1,3} -", re.I)
 _SPEAKER_LABEL = re.compile(r"([A-Z](?<!\S.)[\w'-]{0,20}(?: [A-Z][\w'-]{0,20}){0,2}(?: \d)?: )")
 _ITEM_START = re.compile(r"[A-Za-z][\w'/ -]{0,30}: |[-*\u2022] |\d\d?[.)] |\[?\d\d?[:/]\d\d?\b")
 _SENTENCE_OPENER = re.compile(r"(?:The|This|We|He|She|They|It|An?|On|Customer|Account)\b")
@@ -149,6 +150,8 @@ def _unwrap_lines(text: str) -> str:
     for raw_line in text.splitlines():
         is_clean = raw_line.isprintable() and "  " not in raw_line
         line = (raw_line.rstrip() if is_clean else " ".join(raw_line.split())).lstrip("> ")
+        if len(line) < 24 and _PAGE_NUMBER.fullmatch(line):  # It may interrupt a sentence.
+            continue
         if line and pieces:
             previous = pieces[-1]
             if previous[-1] == "-" and previous[-2:-1].isalnum() and line[0].isalnum():

@@ -10,8 +10,9 @@ from fedanswer.common.protocol.document import Document
 from fedanswer.member.disclosure.masking import find_masks, list_possible_codes
 from fedanswer.member.disclosure.normalization import normalize_text
 from fedanswer.member.disclosure.rules import DEFAULT_RULES, DisclosureRules
-from fedanswer.member.disclosure.scanning import ScannedText, scan_texts
-from fedanswer.member.disclosure.sentences import Spans, split_sentences
+from fedanswer.member.disclosure.sentences import Spans, list_spans, split_sentences
+from fedanswer.member.disclosure.shapes import Mask
+from fedanswer.member.disclosure.topics import score_text
 from fedanswer.member.disclosure.withholding import withhold_sentences
 from fedanswer.member.text.scanning import Scan, scan_text
 
@@ -96,9 +97,9 @@ def find_redactions(
     A negative `max_prior` lowers the log odds of each sentence by at least that much.
     `scan` is the `scan_text` of `text`, if the caller has it.
     """
-    [scanned] = scan_texts([text])
-    spans = [Span(*span, True) for span in withhold_sentences(scanned, rules, max_prior)[1]]
-    masks = find_masks(scan or scan_text(text), scanned.folded, rules)
+    _, withheld = withhold_sentences(score_text(text, max_prior), rules, max_prior)
+    spans = [Span(*span, True) for span in withheld]
+    masks = find_masks(scan or scan_text(text), rules)
     return spans + [Span(mask.start, mask.end, mask.rule, False) for mask in masks]
 
 
@@ -113,22 +114,29 @@ def _withhold_document(document: Document) -> Disclosed:
 
 
 def _disclose_normalized(texts: list[str], rules: DisclosureRules) -> list[Disclosed]:
-    remainders = [withhold_sentences(scanned, rules) for scanned in scan_texts(texts)]
+    """Run each pass over all `texts` before the next, so that its tables stay in cache."""
+    originals = list(map(score_text, texts))
+    remainders = [withhold_sentences(original, rules) for original in originals]
+    scans = [scan_text(text) for text, _ in remainders]
+    masks = [find_masks(scan, rules) for scan in scans]
     results = []
-    for text, (remainder, withheld) in zip(texts, remainders, strict=True):
-        redactions = [Redaction(rule, text[start:end], True) for start, end, rule in withheld]
-        results.append(_mask_text(remainder, rules, redactions))
+    for original, (text, withheld), scan, own_masks in zip(
+        originals, remainders, scans, masks, strict=True
+    ):
+        redactions = [
+            Redaction(rule, original.text[start:end], True) for start, end, rule in withheld
+        ]
+        if own_masks:
+            results.append(_apply_masks(scan, own_masks, redactions))
+        else:
+            spans = list_spans(original.fields) if text is original.text else split_sentences(text)
+            results.append(Disclosed(text, [], redactions, spans, scan))
     return results
 
 
-def _mask_text(
-    scanned: ScannedText, rules: DisclosureRules, redactions: list[Redaction]
-) -> Disclosed:
-    """Mask `scanned`, which is what remains of a text after `redactions`."""
-    text, scan = scanned.text, scan_text(scanned.text)
-    if not (masks := find_masks(scan, scanned.folded, rules)):
-        spans = split_sentences(text) if redactions else scanned.spans
-        return Disclosed(text, [], redactions, spans, scan)
+def _apply_masks(scan: Scan, masks: list[Mask], redactions: list[Redaction]) -> Disclosed:
+    """Mask the text of `scan`, which is what remains of a text after `redactions`."""
+    text = scan.text
     pieces, values, end, length = [], [], 0, 0
     for mask, codes in zip(masks, list_possible_codes(scan, masks), strict=True):
         pieces += [text[end : mask.start], mask.replacement]

@@ -14,7 +14,9 @@ from fedanswer.member.text.scanning import hash_scanner_sources
 def hash_built_in_rules() -> str:
     """Hash this package's files, so that no edit of a rule can leave an index stale."""
     directory = Path(__file__).parent
-    paths = [path for glob in ("*.py", "*.toml", "examples/*.txt") for path in directory.glob(glob)]
+    paths = [
+        path for glob in ("**/*.py", "*.toml", "examples/*.txt") for path in directory.glob(glob)
+    ]
     return hashlib.sha256(b"\0".join(map(Path.read_bytes, sorted(paths)))).hexdigest()
 
 

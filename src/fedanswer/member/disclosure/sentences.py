@@ -1,48 +1,87 @@
-"""The sentence rule that disclosure, indexing and excerpts share."""
+"""Runs the passes of the classifier that need no fitted weights."""
 
-import re
-from collections.abc import Sequence
-from itertools import groupby
+import ctypes
+from collections.abc import Callable, Sequence
+from functools import cache
+from pathlib import Path
+
+from fedanswer.member.cache import map_cached_file
+from fedanswer.member.disclosure.classifier import entry_points
+from fedanswer.member.disclosure.classifier.layout import (
+    MAX_FEATURE_COUNT,
+    ROWS_PER_CHARACTER,
+    Sentence,
+    Workspace,
+)
+from fedanswer.member.disclosure.vocabulary import build_lexicon, build_spellings
+from fedanswer.member.native.library import NativeLibrary, hash_sources
+from fedanswer.member.native.memory import Memory, ThreadMemory
+from fedanswer.member.text import layout
+from fedanswer.member.text.scanner import characters
+from fedanswer.member.text.scanning import encode_text
 
 Spans = Sequence[tuple[int, int]]
 
-# After one of these or an initial, a period does not end a sentence.
-_ABBREVIATIONS = """mr mrs ms dr prof st mt ft det sgt lt ofc atty asst vs approx acct susp subp
-cont orig prev reg cust dept attn ste apt soc"""
-# After one of these or an ellipsis, it does so only before a capital letter.
-_FINAL_ABBREVIATIONS = """inc ltd llc corp co jr sr no nos ref ext exp tel etc ave rd blvd sec act
-rpt jan feb mar apr jun jul aug sep sept oct nov dec"""
-# No name continues with one of these, so a sentence ends before it: "in the U.S. The wire".
-_OPENERS = "The|An?|This|These|Several|Some(?:one)?|Our|We|She|They|It|His|Her|Their"
+SENTENCE_FIELDS = list(Sentence.__annotations__)
+_START, _END = SENTENCE_FIELDS.index("start"), SENTENCE_FIELDS.index("end")
+_DIRECTORY = Path(__file__).parent
+SOURCES = [
+    *_DIRECTORY.glob("classifier/*.py"),
+    *(_DIRECTORY / name for name in ("concepts.py", "concepts.toml", "vocabulary.py")),
+    *(Path(str(module.__file__)) for module in (characters, layout)),
+]
+CLASSIFIER = NativeLibrary(
+    [entry_points.split_text, entry_points.extract_features, entry_points.score_text], SOURCES
+)
 
 
-def _create_lookbehinds(words: str) -> str:
-    """Return assertions that the preceding text is none of `words` and a period."""
-    groups = groupby(sorted(words.split(), key=len), len)
-    return "".join(rf"(?<!\b(?i:{'|'.join(group)})\.)" for _, group in groups)
+@cache
+def _load_tables() -> dict[str, bytearray]:
+    lexicon = map_cached_file(f"concepts-{hash_sources(SOURCES)[:16]}.bin", build_lexicon)
+    spellings, corrections = build_spellings()
+    return {"lexicon": bytearray(lexicon), "spellings": spellings, "corrections": corrections}
 
 
-_AFTER_TERMINATOR = rf"""(?:
-      (?<=[a-z]{{4}}[a-wyz]\.)\s  # The common case: a word that is longer than an abbreviation.
-    | (?<=[\n\u3002])\s? | \n | ["')\]]{{1,3}}\s
-    | (?<!(?<![\w'/@-])[A-Za-z]\.){_create_lookbehinds(_ABBREVIATIONS)}
-      (?:\ (?=[A-Z]) | (?<!\.\.){_create_lookbehinds(_FINAL_ABBREVIATIONS)}\ )
-    | (?<=[A-Z]\.)\ (?=(?:{_OPENERS})\ [a-z])
-    )"""
-_BOUNDARY = re.compile(rf"[.!?\n\u3002]{_AFTER_TERMINATOR}", re.VERBOSE)
-_PERIOD_BOUNDARY = re.compile(rf"\.{_AFTER_TERMINATOR}", re.VERBOSE)  # A literal is found faster.
+def create_workspace() -> Workspace:
+    """Return a workspace with every table but `weights`."""
+    workspace = Workspace()
+    workspace.allocate_array("features", MAX_FEATURE_COUNT)
+    for name, table in _load_tables().items():
+        workspace.attach_array(name, table)
+    return workspace
+
+
+_reserve_memory = ThreadMemory(create_workspace, ROWS_PER_CHARACTER).reserve_memory
+
+
+def run_classifier(workspace: Workspace, entry_point: Callable[[Workspace], int], text: str) -> int:
+    workspace.length = len(text)
+    workspace.text[: len(text)] = encode_text(text)
+    return CLASSIFIER.call_function(entry_point, workspace, len(text))
+
+
+def copy_sentences(memory: Memory[Workspace]) -> memoryview:
+    """Return the fields of the sentences in `memory`, row by row."""
+    size = 8 * len(SENTENCE_FIELDS) * memory.workspace.sentence_count
+    return memoryview(memory.arrays["sentences"][:size]).cast("q")
+
+
+def list_spans(fields: memoryview, start_field: int = _START) -> Spans:
+    """Return the offsets in a result of `copy_sentences`, by default without list markers."""
+    step = len(SENTENCE_FIELDS)
+    return list(zip(fields[start_field::step], fields[_END::step], strict=True))
 
 
 def split_sentences(text: str) -> Spans:
     """Return the (start, end) of each sentence of normalized `text`, without whitespace."""
-    spans, start = [], 0
-    has_other_terminator = "\n" in text or "?" in text or "!" in text or not text.isascii()
-    for match in (_BOUNDARY if has_other_terminator else _PERIOD_BOUNDARY).finditer(text):
-        next_start = match.end()
-        end = next_start - (text[next_start - 1] != "\u3002")
-        if end > start:
-            spans.append((start, end))
-        start = next_start
-    if start < len(text):
-        spans.append((start, len(text)))
-    return spans
+    memory = _reserve_memory(len(text))
+    run_classifier(memory.workspace, entry_points.split_text, text)
+    return list_spans(copy_sentences(memory), SENTENCE_FIELDS.index("marker_start"))
+
+
+def extract_features(text: str) -> tuple[int, list[int]]:
+    """Return the concepts of `text`, and the keys of its features."""
+    memory = _reserve_memory(len(text))
+    concepts = run_classifier(memory.workspace, entry_points.extract_features, text)
+    keys = ctypes.string_at(memory.workspace.features_address, 8 * memory.workspace.feature_count)
+    return concepts, memoryview(keys).cast("q").tolist()

@@ -292,7 +292,7 @@ def _read_spaced_table(lines: list[str], start: int) -> Rewrite | None:
         has_owner = bool(merged) and merged[-1].lower() in _OWNERS
         merged.append(f"{merged.pop()} {heading}" if has_owner else heading)
     # So may "Account Name".
-    divided = [word for each in merged for word in re.split(r"(?<=Account) (?=Name)", each)]
+    divided = [word for each in merged for word in re.split(r"(?<!aiden) (?=Name$)", each)]
     rewrites = (_read_spaced_rows(lines, start, each) for each in (divided, merged, headings))
     return next(filter(None, rewrites), None)
 

@@ -1,117 +1,85 @@
-"""The topic model: how likely a sentence is to touch a restricted topic without naming it.
+"""The topic model: how likely each sentence is to be about a filing, legal process or advice.
 
-It is a logistic regression over word stems, concepts and pairs of each. A screening model over
-single words first discards most sentences, at one table lookup a word. Both are fitted at first use
-and cached. journal/disclosure-topics.md has the alternatives.
+Its weights are fitted at first use and cached. journal/disclosure-topics.md has the alternatives.
 """
 
-import json
-import math
 from functools import cache
-from itertools import repeat
+from pathlib import Path
+from typing import NamedTuple
+
+import msgspec
 
 from fedanswer.member.cache import map_cached_file
-from fedanswer.member.disclosure.concepts import (
-    BANK_CONCEPTS,
-    EVIDENCE_CONCEPTS,
-    MAX_CACHED_WORDS,
-    TOPICS,
-    Concepts,
-    find_concepts,
-    has_strong_concept,
-    is_undecided,
-    list_words,
-)
-from fedanswer.member.disclosure.features import (
-    INTERCEPT,
-    list_features,
-    list_word_features,
-    stem_word,
-)
-from fedanswer.member.disclosure.rules import hash_built_in_rules
+from fedanswer.member.disclosure import sentences
+from fedanswer.member.disclosure.classifier import entry_points
+from fedanswer.member.disclosure.classifier.layout import ROWS_PER_CHARACTER, SCORE_UNIT, Workspace
+from fedanswer.member.native.library import hash_sources
+from fedanswer.member.native.memory import ThreadMemory
 
-DECISION_LOG_ODDS = -1.0  # In doubt, withhold: this is a probability of 27%.
-SCREENING_LOG_ODDS = -3.5
-# Apart from names and one typing error, words that no example has suggest another subject.
-UNKNOWN_WORD_LOG_ODDS = -1.0
-MAX_NAME_WORDS = 4
-LONE_CONCEPT_LOG_ODDS = -1.0  # For "paperwork" or "government" without other evidence.
-WINDOW_WORDS = 40  # Words that are further apart in a long sentence are unrelated.
 
-_TOPIC_FEATURES = frozenset(map(str.upper, TOPICS))
+class ScoredSentence(NamedTuple):
+    """The first fields of `classifier.layout.Sentence`."""
+
+    marker_start: int
+    start: int
+    end: int
+    concepts: int
+    score: int
+    prior: int
+
+    @property
+    def is_item(self) -> bool:
+        return self.marker_start < self.start
+
+
+class ScoredText(msgspec.Struct, frozen=True, gc=False):
+    """Normalized `text`, and the `copy_sentences` of its scores."""
+
+    text: str
+    fields: memoryview
+    restricted_count: int
+    marker_count: int
+
+    def __repr__(self) -> str:
+        return f"ScoredText(length={len(self.text)})"
+
+    def list_sentences(self) -> list[ScoredSentence]:
+        step = len(sentences.SENTENCE_FIELDS)
+        columns = [self.fields[index::step] for index in range(len(ScoredSentence._fields))]
+        return list(map(ScoredSentence._make, zip(*columns, strict=True)))
 
 
 def map_topic_model() -> memoryview:
-    """Return the coefficients as JSON. The first call on a machine fits them, in seconds."""
+    """Return the table of weights. The first call on a machine fits them, in seconds."""
 
-    def encode_coefficients() -> bytes:
-        from fedanswer.member.disclosure.fitting import fit_models, read_examples  # Loads numpy.
+    def fit_weights() -> bytes:
+        from fedanswer.member.disclosure import fitting  # Loads numpy.
 
-        return json.dumps(fit_models(read_examples())).encode()
+        sentences.CLASSIFIER.load_code()
+        return fitting.encode_weights(fitting.fit_model(fitting.read_examples()))
 
-    return map_cached_file(f"topics-{hash_built_in_rules()[:16]}.json", encode_coefficients)
+    directory = Path(__file__).parent
+    sources = [*sentences.SOURCES, directory / "fitting.py", *directory.glob("examples/*.txt")]
+    return map_cached_file(f"topics-{hash_sources(sources)[:16]}.bin", fit_weights)
 
 
 @cache
-def _load_coefficients() -> dict[str, dict[str, float]]:
-    return dict(json.loads(bytes(map_topic_model())))
+def _load_weights() -> bytearray:
+    return bytearray(map_topic_model())
 
 
-def _sum_coefficients(model: str, features: list[str]) -> float:
-    # `sum` rounds differently from Python 3.12 on, and a score can equal a threshold.
-    return math.fsum(map(_load_coefficients()[model].get, features, repeat(0.0)))
+def _create_workspace() -> Workspace:
+    workspace = sentences.create_workspace()
+    workspace.attach_array("weights", _load_weights())
+    return workspace
 
 
-class _ScreeningScores(dict[bytes, float]):
-    """Each folded word's contribution to the screening model."""
-
-    def __missing__(self, word: bytes) -> float:
-        if len(word) > 4 and word.isdigit():
-            return self[b"0"]
-        if len(self) >= MAX_CACHED_WORDS:
-            self.clear()
-        features = list_word_features(word)
-        is_topic_name = not _TOPIC_FEATURES.isdisjoint(features)
-        score = self[word] = math.inf if is_topic_name else _sum_coefficients("screening", features)
-        return score
+_reserve_memory = ThreadMemory(_create_workspace, ROWS_PER_CHARACTER).reserve_memory
 
 
-_get_screening_score = _ScreeningScores().__getitem__
-
-
-def score_words(words: list[str], concepts: Concepts, sentence: str) -> float:
-    """Return log odds, shifted so that `words` of `sentence` are restricted from 0."""
-    if not is_undecided(concepts):
-        return -math.inf if concepts.isdisjoint(TOPICS) else math.inf
-    is_strong = has_strong_concept(concepts)
-    known_stems = _load_coefficients()["sentence"]
-    unknown_count = len(words) - sum(map(known_stems.__contains__, map(stem_word, words)))
-    name_count = min(MAX_NAME_WORDS, sum(map(str.istitle, sentence.split()[1:])))
-    if not is_strong and concepts.isdisjoint(BANK_CONCEPTS):
-        name_count = 0
-    penalty = UNKNOWN_WORD_LOG_ODDS * max(0, unknown_count - name_count - 1)
-    if not is_strong and len(concepts & EVIDENCE_CONCEPTS) == 1:
-        penalty += LONE_CONCEPT_LOG_ODDS
-    log_odds = _sum_coefficients("sentence", list_features(words, concepts))
-    return log_odds + penalty - DECISION_LOG_ODDS
-
-
-def score_sentence(folded_words: list[bytes], sentence: str, prior: float = 0) -> float:
-    """Return `prior` plus the best `score_words` of the windows that pass the screening model."""
-    if len(folded_words) > WINDOW_WORDS:
-        step = WINDOW_WORDS // 2
-        starts = range(0, len(folded_words) - step, step)
-        return max(
-            score_sentence(folded_words[start : start + WINDOW_WORDS], sentence, prior)
-            for start in starts
-        )
-    intercept = _load_coefficients()["screening"][INTERCEPT] + prior
-    if intercept + math.fsum(map(_get_screening_score, folded_words)) < SCREENING_LOG_ODDS:
-        return -math.inf
-    words = list_words(b" ".join(folded_words))
-    return prior + score_words(words, find_concepts(words), sentence)
-
-
-def choose_topic(concepts: Concepts) -> str:
-    """Return the topic that `concepts` name, or else the one with most of them."""
-    return max(TOPICS, key=lambda topic: (topic in concepts, len(TOPICS[topic] & concepts)))
+def score_text(text: str, max_prior: int = 0) -> ScoredText:
+    """Score the sentences of normalized `text`. A negative `max_prior` lowers their log odds."""
+    memory = _reserve_memory(len(text))
+    memory.workspace.max_prior = SCORE_UNIT * max_prior
+    count = sentences.run_classifier(memory.workspace, entry_points.score_text, text)
+    return ScoredText(text, sentences.copy_sentences(memory), count, memory.workspace.marker_count)

@@ -1,192 +1,137 @@
-"""Deletes the sentences that touch a restricted topic, and those that refer to them."""
+"""Deletes the sentences about the bank's own filings, legal process and legal advice."""
 
 import re
 from bisect import bisect_right
 
-from fedanswer.member.disclosure.concepts import (
-    Concepts,
-    find_concepts,
-    find_outsider_offsets,
-    is_undecided,
-    list_words,
-)
-from fedanswer.member.disclosure.lexicon import fold_text
+from fedanswer.member.disclosure.classifier.scoring import MIN_UNMARKED_LINE_PRIOR
+from fedanswer.member.disclosure.concepts import TOPICAL, TOPICS, choose_topic, encode_concepts
+from fedanswer.member.disclosure.references import add_references
 from fedanswer.member.disclosure.rules import DisclosureRules
-from fedanswer.member.disclosure.scanning import ScannedText, scan_texts
-from fedanswer.member.disclosure.sentences import Spans
-from fedanswer.member.disclosure.topics import choose_topic, score_sentence, score_words
+from fedanswer.member.disclosure.sentences import extract_features
+from fedanswer.member.disclosure.topics import ScoredSentence, ScoredText, score_text
 from fedanswer.member.names.frequencies import get_frequencies
 
-# Once a sentence reaches CERTAIN_SCORE, less evidence suffices for the other sentences of its text.
-CERTAIN_SCORE = 0.5
-CONTEXT_SCORE = -1.0
-NEIGHBOR_SCORE = -3.0
-MAX_FRAGMENT_WORDS = 7
+# Once a sentence reaches this score, less evidence suffices for the other sentences of its text.
+CERTAIN_SCORE = 50
 MAX_PASS_COUNT = 8
-MAX_SUBJECT_WORDS = 3
 MAX_REPLACED_NAMES = 8
 MIN_NAME_SHARE = 1e-5
-# Customers and scam callers speak of filings, agents and lawyers, but know nothing restricted. Each
-# of their phrases after the first lowers a text's log odds by 1, down to these bounds.
-MIN_OUTSIDER_PRIOR = -3
-MIN_UNMARKED_LINE_PRIOR = -2  # A line without such a phrase may be an employee's turn or note.
 
-_OWN_SUBJECT = re.compile(
-    r"(?:the |our )?(?:customer|member|victim|suspect|caller)\b", re.IGNORECASE
-)
-_INDEFINITE_SUBJECT = re.compile(r"(?:an?|another|several|some(?:one)?|many|multiple) ", re.I)
-_PASSIVE_OR_PRONOUN = re.compile(r"\b(?:is|are|was|were|been|its?|they|them|there)\b", re.I)
-# "GJ" is no cue in "TS-0157-GJ".
-_CODE_FRAGMENT = re.compile(rb"[a-z]{1,3} \d|(?<=\d )[a-z]{1,3}\b")
-# A mailbox, or the letters between two numbers of a code.
-_OPAQUE_TEXT = re.compile(
-    r"(?<![\w.+-])[\w.+-]{1,64}(?=@\w)|(?<=\d{3}[-/])(?<!20\d\d[-/])[A-Za-z]{1,3}(?=[-/]\d)"
-)
+_DISCLAIMER = encode_concepts("disclaimer")
+_REVEALING_CONCEPTS = TOPICS | TOPICAL | encode_concepts("document_reference anaphor decision")
+_LABEL = re.compile(r"[A-Z][A-Za-z'-]{0,20}(?: [A-Za-z'-]{1,20}){0,2}(?: \d)?: ")
 _CAPITALIZED_PAIR = re.compile(r"\b(?=([A-Z][a-z]+) ([A-Z][a-z]+))")
-_NAME = re.compile("[A-Z][a-z]+ [A-Z][a-z]")
 
 
 def withhold_sentences(
-    original: ScannedText, rules: DisclosureRules, max_prior: int = 0
-) -> tuple[ScannedText, list[tuple[int, int, str]]]:
+    original: ScoredText, rules: DisclosureRules, max_prior: int = 0
+) -> tuple[str, list[tuple[int, int, str]]]:
     """Return what remains of `original`, and each withheld sentence's (start, end, rule).
 
     The remainder is a fixed point, so a text that never had those sentences gives the same (P7).
+    It has no list markers, whose gaps would show where an item was.
     """
-    remainder = original
+    if not (original.restricted_count or original.marker_count or rules.withhold_expressions):
+        return original.text, []
+    remainder, sentences = original, original.list_sentences()
+    remainder_starts = [sentence.marker_start for sentence in sentences]
     withheld: list[tuple[int, int, str]] = []
-    original_spans = original.spans
+    labels: dict[int, str] = {}  # By the start of the sentence that inherits one.
     for _ in range(MAX_PASS_COUNT):
-        if not (verdicts := _classify_sentences(remainder, rules, max_prior)):
-            return remainder, sorted(withheld)
-        withheld += [(*original_spans[index], rule) for index, rule in verdicts.items()]
-        original_spans = [
-            span for index, span in enumerate(original_spans) if index not in verdicts
-        ]
-        text, spans = _join_sentences(original.text, original_spans)
-        [remainder] = scan_texts([text], [spans])
-    withheld += [(*span, "back_reference") for span in original_spans]
-    return scan_texts([""])[0], sorted(withheld)
+        if not (spans := _list_restricted_spans(remainder, rules)):
+            text, _ = _join_spans(original.text, sentences, labels, keeps_markers=False)
+            return text, sorted(withheld)
+        # Two sentences that a deleted one separated may now be read as one.
+        verdicts = {
+            index: rule
+            for start, end, rule in spans
+            for index in range(
+                bisect_right(remainder_starts, start) - 1, bisect_right(remainder_starts, end - 1)
+            )
+        }
+        withheld += [(sentences[i].start, sentences[i].end, rule) for i, rule in verdicts.items()]
+        _pass_on_labels(original.text, sentences, verdicts, labels)
+        sentences = [each for index, each in enumerate(sentences) if index not in verdicts]
+        text, remainder_starts = _join_spans(original.text, sentences, labels, keeps_markers=True)
+        remainder = score_text(text, max_prior)
+    return "", sorted(withheld + [(each.start, each.end, "back_reference") for each in sentences])
 
 
-def _join_sentences(text: str, spans: Spans) -> tuple[str, Spans]:
-    """Return the text of `spans` with no trace of what lay between them, and their new offsets."""
-    pieces, new_spans, length = [], [], 0
-    for index, (start, end) in enumerate(spans):
-        gap = text[spans[index - 1][1] : start] if index else ""
+def _pass_on_labels(
+    text: str, sentences: list[ScoredSentence], verdicts: dict[int, str], labels: dict[int, str]
+) -> None:
+    """Give the "Agent: " of a withheld sentence to the next in its line, or a gap would show."""
+    for index in sorted(verdicts):
+        sentence, following = sentences[index], sentences[index + 1 : index + 2]
+        if not following or "\n" in text[sentence.end : following[0].start]:
+            continue
+        match = _LABEL.match(text, sentence.start, sentence.end)
+        is_own = match and not extract_features(match[0])[0] & _REVEALING_CONCEPTS
+        if label := labels.get(sentence.start) or (match[0] if match and is_own else ""):
+            labels[following[0].start] = "" if _LABEL.match(text, following[0].start) else label
+
+
+def _join_spans(
+    text: str, sentences: list[ScoredSentence], labels: dict[int, str], keeps_markers: bool
+) -> tuple[str, list[int]]:
+    """Return the text of `sentences` with no trace of what lay between them, and their starts."""
+    pieces, starts, length = [], [], 0
+    for index, sentence in enumerate(sentences):
+        gap = text[sentences[index - 1].end : sentence.marker_start] if index else ""
         separator = "\n" if "\n" in gap else " " if gap.startswith(" ") else ""
-        pieces += [separator, text[start:end]]
-        length += len(separator) + end - start
-        new_spans.append((length - (end - start), length))
-    return "".join(pieces), new_spans
+        marker = text[sentence.marker_start : sentence.start] if keeps_markers else ""
+        piece = marker + labels.get(sentence.start, "") + text[sentence.start : sentence.end]
+        pieces += [separator, piece]
+        starts.append(length + len(separator))
+        length = starts[-1] + len(piece)
+    return "".join(pieces), starts
 
 
-def _classify_sentences(
-    scanned: ScannedText, rules: DisclosureRules, max_prior: int
-) -> dict[int, str]:
-    """Return the rule that withholds each sentence, by index."""
-    text, folded, spans, matches = scanned.text, scanned.folded, scanned.spans, scanned.cues.copy()
-    for expression in rules.withhold_expressions:
-        matches += [("member_rule", *match.span()) for match in expression.finditer(text)]
-    if not matches:
-        return {}
+def _list_restricted_spans(
+    scored: ScoredText, rules: DisclosureRules
+) -> list[tuple[int, int, str]]:
+    """Return the start, end and rule of each sentence of `scored` that is withheld."""
+    text = scored.text
+    matches = [match.span() for each in rules.withhold_expressions for match in each.finditer(text)]
+    if not (scored.restricted_count or matches):
+        return []
+    sentences = scored.list_sentences()
     verdicts: dict[int, str] = {}
-    candidates = set()
-    for rule, start, end in matches:
-        first_index = bisect_right(spans, (start + 1,)) - 1
-        if rule == "cue":
-            if not _CODE_FRAGMENT.match(folded, start):
-                candidates.add(first_index)
-        else:  # A line break may divide the match.
-            verdicts |= dict.fromkeys(range(first_index, bisect_right(spans, (end,))), rule)
+    for start, end in matches:  # A line break may divide a match.
+        indexes = range(
+            max(0, bisect_right(sentences, (start + 1,)) - 1), bisect_right(sentences, (end,))
+        )
+        verdicts |= dict.fromkeys(indexes, "member_rule")
     is_certain = bool(verdicts)
-    offsets = find_outsider_offsets(folded)
-    prior = max(MIN_OUTSIDER_PRIOR, min(max_prior, 1 - len(offsets)))
-    line_end, line_prior = -1, prior
-    for index in sorted(candidates.difference(verdicts)):
-        start, end = spans[index]
-        if prior < MIN_UNMARKED_LINE_PRIOR and start > line_end:
-            line_end = text.find("\n", start) % (len(text) + 1)
-            line_start = text.rfind("\n", 0, start)
-            is_marked = bisect_right(offsets, line_start) < bisect_right(offsets, line_end)
-            line_prior = prior if is_marked else min(max_prior, MIN_UNMARKED_LINE_PRIOR)
-        sentence = text[start:end]
-        score = score_sentence(folded[start:end].split(), sentence, line_prior)
-        if score >= 0 and (prose := _replace_identifiers(sentence)) != sentence:
-            score = score_sentence(fold_text(prose).split(), prose, line_prior)
-        if score >= 0:
-            verdicts[index] = choose_topic(find_concepts(list_words(folded[start:end])))
-            is_certain |= score >= CERTAIN_SCORE and prior >= MIN_UNMARKED_LINE_PRIOR
+    is_staff_text = min([each.prior for each in sentences], default=0) >= MIN_UNMARKED_LINE_PRIOR
+    disclaimers = {}
+    for index, sentence in enumerate(sentences):
+        score = sentence.score + sentence.prior
+        if score >= 0 and not sentence.concepts & TOPICS:
+            score = _score_without_names(text[sentence.start : sentence.end], sentence)
+        if score >= 0 and sentence.concepts & _DISCLAIMER:  # Nothing refers to a mail's footer.
+            disclaimers[index] = choose_topic(sentence.concepts)
+        elif score >= 0:
+            verdicts.setdefault(index, choose_topic(sentence.concepts))
+            is_certain |= score >= CERTAIN_SCORE and (
+                is_staff_text or bool(sentence.concepts & TOPICS)
+            )
     if is_certain:
-        _add_references([text[start:end] for start, end in spans], verdicts, prior)
-    return verdicts
+        add_references(text, sentences, verdicts)
+    return [
+        (sentences[i].start, sentences[i].end, rule) for i, rule in (verdicts | disclaimers).items()
+    ]
 
 
-def _replace_identifiers(sentence: str) -> str:
-    """Return `sentence` with "0" for each mailbox, inner group of a code and personal name.
-
-    "Virginia Smith" is no evidence of a topic. A term that names a topic withholds even there.
-    """
-    concepts = find_concepts(list_words(fold_text(sentence)))
-    for words in _CAPITALIZED_PAIR.findall(sentence)[:MAX_REPLACED_NAMES]:
+def _score_without_names(text: str, sentence: ScoredSentence) -> int:
+    """Return the score and prior of `sentence`, in which "Virginia Smith" suggests no topic."""
+    original = text
+    for words in _CAPITALIZED_PAIR.findall(text)[:MAX_REPLACED_NAMES]:
         first, last = (get_frequencies(word.lower()) for word in words)
         if min(first.given_name, last.surname) >= MIN_NAME_SHARE:
-            replaced = sentence.replace(" ".join(words), "0")
-            if (remaining := find_concepts(list_words(fold_text(replaced)))) < concepts:
-                sentence, concepts = replaced, remaining
-    return _OPAQUE_TEXT.sub("0", sentence)
-
-
-def _add_references(sentences: list[str], verdicts: dict[int, str], prior: float) -> None:
-    """Add to `verdicts` the sentences that continue, introduce or mention a withheld one."""
-    first_index = min(verdicts)
-    is_under_legend = has_speaker = False
-    for index, sentence in enumerate(sentences):
-        words = list_words(fold_text(sentence))
-        concepts = find_concepts(words)
-        if index not in verdicts:
-            is_neighbor = index - 1 in verdicts or index + 1 in verdicts
-            is_fact = not concepts.isdisjoint(("transaction", "ordinary"))
-            min_score = NEIGHBOR_SCORE if is_neighbor and not is_fact else CONTEXT_SCORE
-            is_reference = (index > first_index and "document_reference" in concepts) or (
-                index - 1 in verdicts
-                and _is_dependent(sentence, concepts, has_speaker, verdicts[index - 1])
-            )
-            if (
-                is_under_legend
-                or (index - 1 in verdicts and sentences[index - 1].endswith(("?", ":")))
-                or prior + score_words(words, concepts, sentence) >= min_score
-                or (is_reference and not _introduces_event(sentence, words, concepts))
-            ):
-                verdicts[index] = "back_reference"
-        is_under_legend |= "legend" in concepts
-        has_speaker = index in verdicts and (has_speaker or "official" in concepts)
-
-
-def _introduces_event(sentence: str, words: list[str], concepts: Concepts) -> bool:
-    """Return whether `sentence` tells what a new party did in a scheme: "A victim reported..."."""
-    subject_concepts = find_concepts(words[:MAX_SUBJECT_WORDS])
-    return (
-        _INDEFINITE_SUBJECT.match(sentence) is not None
-        and not _PASSIVE_OR_PRONOUN.search(sentence)
-        and not concepts.isdisjoint(("scheme", "ordinary"))
-        and subject_concepts.isdisjoint(("anaphor", "document_reference", "official", "records"))
-    )
-
-
-def _is_dependent(sentence: str, concepts: Concepts, has_speaker: bool, previous_rule: str) -> bool:
-    """Return whether `sentence` continues the withheld one before it, and states no fact itself."""
-    if has_speaker and "personal_pronoun" in concepts:
-        return True
-    is_event = not concepts.isdisjoint(("transaction", "scheme", "ordinary", "other_proceeding"))
-    if is_event and _OWN_SUBJECT.match(sentence):
-        return False
-    if "anaphor" in concepts or sentence.startswith(("- ", "* ", "\u2022 ")):
-        return True
-    if is_event or "contact" in concepts:
-        return False
-    if is_undecided(concepts) or not concepts.isdisjoint(("records", "demand", "advice")):
-        return True
-    has_party = not concepts.isdisjoint(("party", "personal_pronoun")) or _NAME.match(sentence)
-    is_fragment = sentence.count(" ") < MAX_FRAGMENT_WORDS
-    return not has_party and (is_fragment or previous_rule != "back_reference")
+            replaced = text.replace(" ".join(words), "0")
+            if extract_features(text)[0] & ~extract_features(replaced)[0]:
+                text = replaced
+    if text == original:
+        return sentence.score + sentence.prior
+    return max(each.score for each in score_text(text).list_sentences()) + sentence.prior

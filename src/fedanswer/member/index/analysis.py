@@ -12,6 +12,7 @@ from fedanswer.member.disclosure import (
     DisclosureRules,
     disclose_documents,
 )
+from fedanswer.member.disclosure.sentences import CLASSIFIER
 from fedanswer.member.index.arrays import compute_offsets
 from fedanswer.member.index.chunk_table import ChunkTable
 from fedanswer.member.index.kernels import analysis as kernels
@@ -128,6 +129,7 @@ def analyze_documents(
 ) -> AnalyzedBatch:
     """Return the passages of `documents`. A document's result does not depend on the others."""
     SCANNER.load_code()
+    CLASSIFIER.load_code()
     text = _BatchText(disclose_documents(documents, rules))
     offsets = text.convert_to_bytes(text.sentence_offsets)
     searchable = text.searchable.encode()

@@ -7,6 +7,7 @@ import importlib
 import inspect
 import multiprocessing
 import os
+import re
 import sys
 from concurrent.futures import ProcessPoolExecutor
 from functools import cache, partial
@@ -59,9 +60,10 @@ def _generate_bitcode(module_name: str, function_names: tuple[str, ...], index: 
     function = _declare_callees(module_name, function_names)[index]
     options: Any = {"error_model": "numpy", "_nrt": False, "no_rewrites": True}
     callback = numba.cfunc(get_signature(function), **options)(function)
-    module = binding.parse_assembly(callback.inspect_llvm().replace("noinline", "alwaysinline"))
-    module.get_function(callback.native_name).name = _get_symbol(function)
-    return bytes(module.as_bitcode())
+    symbol, assembly = _get_symbol(function), callback.inspect_llvm()
+    assembly = re.sub(rf"(?m)^declare .*@{re.escape(symbol)}\(.*", "", assembly)  # It is recursive.
+    assembly = assembly.replace(callback.native_name, symbol).replace("noinline", "alwaysinline")
+    return bytes(binding.parse_assembly(assembly).as_bitcode())
 
 
 def compile_object(module_name: str, function_names: tuple[str, ...]) -> bytes:
@@ -83,7 +85,8 @@ def compile_object(module_name: str, function_names: tuple[str, ...]) -> bytes:
     builder = binding.create_pass_builder(machine, binding.create_pipeline_tuning_options(2))
     builder.getModulePassManager().run(module, builder)
     # Only a function that can raise an exception refers to numba's runtime.
-    if names := [item.name for item in module.functions if item.name.startswith("numba_")]:
+    undefined = {item.name for item in module.functions if item.is_declaration} - {HASH_SYMBOL}
+    if names := [name for name in undefined if not name.startswith("llvm.")]:
         raise TypeError(f"{module_name} needs {names}, which a process without numba lacks")
     return bytes(machine.emit_object(module))
 

@@ -34,8 +34,9 @@ def _link_hash_function() -> None:
 
 
 def hash_sources(paths: Iterable[Path]) -> str:
-    """Return a digest that changes with the content of any of `paths`."""
-    return hashlib.sha256(b"\0".join(map(Path.read_bytes, sorted(paths)))).hexdigest()
+    """Return a digest that changes with the content of any of `paths`, and of this package."""
+    all_paths = sorted({*paths, *Path(__file__).parent.glob("*.py")})
+    return hashlib.sha256(b"\0".join(map(Path.read_bytes, all_paths))).hexdigest()
 
 
 class NativeLibrary:
@@ -53,7 +54,7 @@ class NativeLibrary:
 
     @cached_property
     def _file_name(self) -> str:
-        digest = hash_sources([*self._sources, *Path(__file__).parent.glob("*.py")])
+        digest = hash_sources(self._sources)
         return f"native-{os.uname().machine}-{digest[:16]}.o"
 
     def call_function(self, function: Callable[[State], int], state: State, size: int) -> int:

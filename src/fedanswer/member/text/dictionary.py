@@ -1,9 +1,10 @@
 """Builds the scanner's dictionary from the labels and the word lists, once per machine."""
 
-import ctypes
 import re
 from collections.abc import Iterable, Mapping
+from functools import reduce
 
+from fedanswer.member.native.hash_table import Entry, extend_key, find_slot
 from fedanswer.member.text import layout
 from fedanswer.member.text.labels import read_phrases
 from fedanswer.member.text.lexicon import (
@@ -17,7 +18,7 @@ from fedanswer.member.text.lexicon import (
     parse_words,
 )
 from fedanswer.member.text.scanner.codes import MAX_GROUP_LENGTH
-from fedanswer.member.text.scanner.words import SLOT_COUNT, extend_key, find_entry
+from fedanswer.member.text.scanner.words import SLOT_COUNT
 
 _MIN_FREQUENT_WORD_SHARE = 3e-5
 _SPANISH_NUMBERS = parse_numbers(
@@ -90,14 +91,11 @@ def build_dictionary() -> bytes:
         ],
         layout.TOP_LEVEL_DOMAIN: tld_set | parse_words("example invalid onion test"),
     }
-    scan, slots = layout.Workspace(), bytearray(SLOT_COUNT * ctypes.sizeof(layout.Entry))
-    scan.attach_array("dictionary", slots)
+    slots = (Entry * SLOT_COUNT)()
     for flags, phrases in classes.items():
         for phrase in sorted(filter(str.isascii, phrases)):
-            key = 0
-            for character in phrase.encode():
-                key = extend_key(key, character)
-            entry = find_entry(scan, key)
+            key = reduce(extend_key, phrase.encode(), 0)
+            entry = find_slot(slots, SLOT_COUNT, key)
             entry.key, entry.flags = key, entry.flags | flags
             if flags in _NUMBERS:
                 entry.number = _NUMBERS[flags][phrase]

@@ -1,12 +1,12 @@
 """The constants and records that the scanner shares with its callers."""
 
+from fedanswer.member.native.hash_table import Entry
 from fedanswer.member.native.structs import Buffer, Rows, Struct, define_fields
 
 # The scanner reads one byte for each character. An accented Latin letter is its ASCII letter.
 FOREIGN_LETTER = 0x80  # The first of the bytes for Greek and Cyrillic, which a domain may have.
 FOREIGN_LETTER_COUNT = 0x70
-OTHER_LETTER, CURRENCY_SIGN, BULLET, OTHER_SYMBOL = range(0xF0, 0xF4)
-PADDING = 32  # The zero bytes on each side of the text. No rule looks further past an end.
+OTHER_LETTER, CURRENCY_SIGN, BULLET, OTHER_SYMBOL, IDEOGRAPHIC_PERIOD = range(0xF0, 0xF5)
 
 # The kinds of values. IDENTIFIER is any other run of groups that has a digit, however short.
 IDENTIFIER, ACCOUNT, ROUTING_NUMBER, PHONE, BIRTH_DATE, LAST_FOUR = range(6)
@@ -66,15 +66,6 @@ SPELLED_PERIOD = 1 << 51
 DIGITS = 1 << 56
 OTHER_FORMAT = 1 << 57  # Its digits are in a date, an amount or the like.
 AMBIGUOUS_FORMAT = 1 << 58  # They seem to be, but odd separators could give a card that shape.
-
-
-@define_fields
-class Entry(Struct):
-    """A slot of the dictionary, with the hash of a word or phrase, or else zeros."""
-
-    key: int
-    flags: int
-    number: int
 
 
 @define_fields
@@ -201,7 +192,6 @@ class Workspace(Struct):
 
 
 TERMS_PER_CHARACTER = 8
-# The most rows that each array needs for a character of the padded text.
 ROWS_PER_CHARACTER = {
     **dict.fromkeys(("words", "labels", "tokens", "groups"), 1),
     **dict.fromkeys(("blocks", "values", "links"), 2),

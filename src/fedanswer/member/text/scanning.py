@@ -2,7 +2,6 @@
 
 import re
 import struct
-import threading
 import unicodedata
 from collections.abc import Callable, Iterator
 from functools import cache
@@ -14,10 +13,11 @@ from anyascii import anyascii
 from fedanswer.common.protocol import query
 from fedanswer.member.cache import map_cached_file
 from fedanswer.member.native.library import NativeLibrary, hash_sources
+from fedanswer.member.native.memory import ThreadMemory
 from fedanswer.member.native.structs import Struct
 from fedanswer.member.text import layout
 from fedanswer.member.text.dictionary import build_dictionary
-from fedanswer.member.text.layout import PADDING, ROWS_PER_CHARACTER, Workspace
+from fedanswer.member.text.layout import ROWS_PER_CHARACTER, Workspace
 from fedanswer.member.text.scanner.entry_points import classify_part, scan_document, scan_part
 from fedanswer.member.text.scanner.parts import PART_KINDS
 
@@ -31,7 +31,6 @@ SCANNER = NativeLibrary(
     [*_DIRECTORY.glob("scanner/*.py"), _DIRECTORY / "layout.py", Path(query.__file__)],
 )
 
-_RETAINED_CAPACITY = 1 << 15  # A longer text has memory of its own, which is then released.
 _NON_ASCII = re.compile("[^\\x00-\\x7f]")
 _ROW_FORMATS: dict[type[Struct], struct.Struct] = {
     row_type: struct.Struct(f"{len(row_type.__annotations__)}q")
@@ -121,48 +120,32 @@ class _ScannedCharacters(dict[int, int]):
 _SCANNED_CHARACTERS = _ScannedCharacters()
 
 
-def _encode_text(text: str) -> bytes:
+def encode_text(text: str) -> bytes:
+    """Return one byte for each character of `text`, as `layout` defines them."""
     if not text.isascii():
         text = _NON_ASCII.sub(lambda match: chr(_SCANNED_CHARACTERS[ord(match[0])]), text)
     return text.encode("latin-1")
 
 
-class _Memory:
-    """A workspace for a text of up to `capacity` characters, and its arrays by name."""
-
-    def __init__(self, capacity: int) -> None:
-        self.workspace = Workspace()
-        self.workspace.attach_array("dictionary", load_dictionary())
-        self.workspace.allocate_array("text", capacity + 2 * PADDING, offset=PADDING)
-        self.arrays = {
-            name: self.workspace.allocate_array(name, count * (capacity + PADDING))
-            for name, count in ROWS_PER_CHARACTER.items()
-        }
-
-    def run_scanner(self, entry_point: Callable[[Workspace], int], text: str) -> int:
-        self.workspace.length = len(text)
-        self.workspace.text[: len(text)] = _encode_text(text)
-        return SCANNER.call_function(entry_point, self.workspace, len(text))
+def _create_workspace() -> Workspace:
+    workspace = Workspace()
+    workspace.attach_array("dictionary", load_dictionary())
+    return workspace
 
 
-class _ThreadMemory(threading.local):
-    retained: _Memory | None = None
-
-    def reserve_memory(self, capacity: int) -> _Memory:
-        if capacity > _RETAINED_CAPACITY:
-            return _Memory(capacity)
-        if self.retained is None:
-            self.retained = _Memory(_RETAINED_CAPACITY)
-        return self.retained
+_reserve_memory = ThreadMemory(_create_workspace, ROWS_PER_CHARACTER).reserve_memory
 
 
-_reserve_memory = _ThreadMemory().reserve_memory
+def _run_scanner(workspace: Workspace, entry_point: Callable[[Workspace], int], text: str) -> int:
+    workspace.length = len(text)
+    workspace.text[: len(text)] = encode_text(text)
+    return SCANNER.call_function(entry_point, workspace, len(text))
 
 
 def scan_text(text: str) -> Scan:
     """Return the values, terms, labels, hints and chains of normalized `text`."""
     memory = _reserve_memory(len(text))
-    memory.run_scanner(scan_document, text)
+    _run_scanner(memory.workspace, scan_document, text)
     workspace, arrays = memory.workspace, memory.arrays
     return Scan(
         text,
@@ -181,7 +164,7 @@ def find_part_terms(kind: query.PartKind, text: str, lookup: int) -> tuple[int, 
     memory = _reserve_memory(len(text))
     workspace = memory.workspace
     workspace.part_kind, workspace.lookup = PART_KINDS[kind], lookup
-    status = memory.run_scanner(scan_part, text)
+    status = _run_scanner(memory.workspace, scan_part, text)
     value = workspace.values[workspace.value_count - 1]
     return status, [workspace.terms[row].value for row in range(value.term_start, value.term_end)]
 
@@ -190,4 +173,4 @@ def classify_part_text(kind: query.PartKind, text: str) -> int:
     """Return the result of `classify_part`."""
     memory = _reserve_memory(len(text))
     memory.workspace.part_kind = PART_KINDS[kind]
-    return memory.run_scanner(classify_part, text)
+    return _run_scanner(memory.workspace, classify_part, text)

@@ -11,8 +11,9 @@ from numba.core import cgutils
 from fedanswer.member.index.kernels.compiler import subroutine
 from fedanswer.member.index.kernels.intrinsics import cast_address, intrinsic, types
 from fedanswer.member.index.kernels.layout import Array
+from fedanswer.member.native.memory import PADDING
 from fedanswer.member.native.structs import get_row_type
-from fedanswer.member.text.layout import PADDING, ROWS_PER_CHARACTER, ValueRow, Workspace
+from fedanswer.member.text.layout import ROWS_PER_CHARACTER, ValueRow, Workspace
 from fedanswer.member.text.scanner import entry_points
 from fedanswer.member.text.scanner.lookups import SHAPED_PART_KINDS
 from fedanswer.member.text.scanner.parts import COMPLETE

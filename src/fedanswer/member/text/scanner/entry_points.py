@@ -1,5 +1,6 @@
 """The scanner's passes, in order. The caller sets `text`, `length` and `dictionary`."""
 
+from fedanswer.member.native.memory import PADDING
 from fedanswer.member.text import layout
 from fedanswer.member.text.layout import Workspace
 from fedanswer.member.text.scanner.chains import find_chains
@@ -25,7 +26,7 @@ _COMMA = ord(",")
 
 def _read_written_text(scan: Workspace) -> None:
     text = scan.text
-    for index in range(layout.PADDING):
+    for index in range(PADDING):
         text[scan.length + index] = 0
     scan.reading_size = scan.value_count = scan.term_count = scan.hint_count = 0
     scan.label_count = scan.label_kinds = scan.group_count = scan.link_count = 0

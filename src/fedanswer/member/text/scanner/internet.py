@@ -118,7 +118,7 @@ def _skip_path(text: Buffer, start: int) -> int:
     end = start
     for index in range(start + 1, start + _MAX_PATH_LENGTH):
         character = text[index]
-        if is_blank(character) or character in b'<>"|,()[]' or character == layout.OTHER_SYMBOL:
+        if is_blank(character) or character in b'<>"|,()[]' or character >= layout.OTHER_SYMBOL:
             break
         if is_word_character(character) or character in b"/=":
             end = index + 1

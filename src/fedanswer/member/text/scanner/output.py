@@ -1,7 +1,8 @@
 """Appends values, their readings and their terms to the results of a scan."""
 
+from fedanswer.member.native.memory import PADDING
 from fedanswer.member.native.structs import hash_buffer
-from fedanswer.member.text.layout import PADDING, TERMS_PER_CHARACTER, ValueRow, Workspace
+from fedanswer.member.text.layout import TERMS_PER_CHARACTER, ValueRow, Workspace
 from fedanswer.member.text.scanner.characters import LOWER_CASE, ZERO, is_alphanumeric, is_upper
 
 _MAX_COMPARED_TERMS = 16  # A value with more terms may have one twice, which is harmless.

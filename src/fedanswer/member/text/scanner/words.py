@@ -1,9 +1,9 @@
 """Divides the text into words, and finds them and their phrases in the dictionary."""
 
+from fedanswer.member.native.hash_table import Entry, extend_key, find_slot
 from fedanswer.member.text import layout
-from fedanswer.member.text.layout import Entry, Workspace
+from fedanswer.member.text.layout import Workspace
 from fedanswer.member.text.scanner.characters import (
-    LOWER_CASE,
     is_alphanumeric,
     is_digit,
     is_letter,
@@ -12,22 +12,13 @@ from fedanswer.member.text.scanner.characters import (
 )
 
 SLOT_COUNT = 1 << 13
-_KEY_MASK = (1 << 55) - 1  # No product overflows, so both modes of execution agree.
 _SPACE = ord(" ")
 _MIN_ATTACHED_DIGITS = 3  # A label may touch its number, as in "SSN536228174".
 
 
-def extend_key(key: int, character: int) -> int:
-    """Return the key of a phrase that has the letter, digit or space `character` appended."""
-    return (131 * key + (character | LOWER_CASE)) & _KEY_MASK
-
-
 def find_entry(scan: Workspace, key: int) -> Entry:
     """Return the entry of `key`, or else the empty slot in which it would be."""
-    slot = ((key ^ key >> 28) & 0xFFFFFFF) * 0x9E3779B1 >> 19 & SLOT_COUNT - 1
-    while scan.dictionary[slot].key != key and scan.dictionary[slot].key != 0:
-        slot = (slot + 1) & SLOT_COUNT - 1
-    return scan.dictionary[slot]
+    return find_slot(scan.dictionary, SLOT_COUNT, key)
 
 
 def find_word_entry(scan: Workspace, start: int, end: int) -> Entry:

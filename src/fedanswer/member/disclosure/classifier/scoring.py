@@ -1,0 +1,168 @@
+"""Scores sentences with a logistic regression over stems, concepts and pairs of each."""
+
+from fedanswer.member.disclosure import concepts
+from fedanswer.member.disclosure.classifier.layout import (
+    MAX_FEATURE_COUNT,
+    MAX_SCORE,
+    SCORE_UNIT,
+    WEIGHT_SLOT_COUNT,
+    Workspace,
+)
+from fedanswer.member.disclosure.classifier.words import compute_stem_key
+from fedanswer.member.native.hash_table import Entry, combine_keys, find_slot
+from fedanswer.member.text.scanner.characters import has_any, is_lower, is_upper
+
+DECISION_LOG_ODDS = -100  # In doubt, withhold: this is a probability of 27%.
+# Apart from names and one typing error, words that no example has suggest another subject.
+UNKNOWN_WORD_LOG_ODDS = -100
+MAX_NAME_WORDS = 4
+LONE_CONCEPT_LOG_ODDS = -100  # For "paperwork" or "government" without other evidence.
+FORGERY_REACH = 4  # In words: "a fake federal gag order", "the subpoena was clearly fake".
+WINDOW_WORDS = 40  # Words that are further apart in a long sentence are unrelated.
+# Customers and scam callers speak of filings, agents and lawyers, but know nothing restricted. Each
+# of their phrases after the first lowers a text's log odds by 1, down to these bounds.
+MIN_OUTSIDER_PRIOR = -300
+MIN_UNMARKED_LINE_PRIOR = -200  # A line without such a phrase may be an employee's turn or note.
+
+# The keys of features. No word or pair of words has one of these, or of those that follow each.
+INTERCEPT, CONCEPT_PAIRS, ORDERED_PAIRS = 1 << 56, 2 << 56, 3 << 56
+_SUBJECT_WORDS = 2
+
+
+def get_concept_key(bit: int, other_bit: int) -> int:
+    """Return the feature of a pair of concepts, or of one concept if the bits are equal."""
+    return CONCEPT_PAIRS + 64 * bit + other_bit
+
+
+def _find_weight(scan: Workspace, key: int) -> Entry:
+    return find_slot(scan.weights, WEIGHT_SLOT_COUNT, key)
+
+
+def _add_feature(scan: Workspace, key: int) -> None:
+    scan.features[scan.feature_count].key = key
+    scan.feature_count = min(scan.feature_count + 1, MAX_FEATURE_COUNT - 1)
+
+
+def collect_concepts(scan: Workspace, start: int, stop: int) -> int:
+    found = 0
+    for index in range(start, stop):
+        found |= scan.words[index].concepts
+    return found
+
+
+def list_features(scan: Workspace, start: int, stop: int) -> None:
+    """Write the distinct stems, adjacent stems, first stems and concepts of some words."""
+    words, scan.feature_count, seen = scan.words, 0, 0
+    _add_feature(scan, INTERCEPT)
+    for index in range(start, stop):
+        word = words[index]
+        word.stem_key = key = word.stem_key or compute_stem_key(scan.text, word.start, word.end)
+        is_new, is_new_pair = True, index > start
+        for other in range(start, index if seen >> key % 61 & 1 else start):
+            if words[other].stem_key == key:
+                is_new = False
+                is_new_pair &= (
+                    other == start or words[other - 1].stem_key != words[index - 1].stem_key
+                )
+        seen |= 1 << key % 61
+        if is_new:
+            _add_feature(scan, key)
+        if is_new_pair:
+            _add_feature(scan, combine_keys(words[index - 1].stem_key, key))
+    for index in range(start, min(start + _SUBJECT_WORDS, stop)):
+        _add_feature(scan, combine_keys(words[index].stem_key, concepts.CONCEPT_COUNT))
+    found = collect_concepts(scan, start, stop)
+    for bit in range(concepts.CONCEPT_COUNT):
+        if found >> bit & 1:
+            _add_concept_features(scan, start, stop, bit, found)
+
+
+def _add_concept_features(scan: Workspace, start: int, stop: int, bit: int, found: int) -> None:
+    """Pair concept `bit` with the others, with those before it, and with the first word."""
+    while not scan.words[stop - 1].concepts >> bit & 1:
+        stop -= 1
+    _add_pairs(scan, get_concept_key(bit, 0), found & (1 << bit) - 1 | 1 << bit)
+    _add_pairs(scan, ORDERED_PAIRS + 64 * bit, collect_concepts(scan, start, stop - 1))
+    if (concepts.TOPICS | concepts.TOPICAL) >> bit & 1:
+        _add_feature(scan, combine_keys(combine_keys(scan.words[start].stem_key, 0), bit))
+
+
+def _add_pairs(scan: Workspace, key: int, others: int) -> None:
+    while others:
+        step = 1 if others & 0xF else 4
+        if others & 1:
+            _add_feature(scan, key)
+        key, others = key + step, others >> step
+
+
+def _is_attributed(scan: Workspace, start: int, stop: int, found: int) -> bool:
+    """Return whether the topic that the words name may be only what an impostor claimed."""
+    if found & concepts.SAR_TOPIC and found & concepts.INSTITUTION:
+        return False
+    index = start
+    while not scan.words[index].concepts & concepts.TOPICS:
+        index += 1
+    nearby = collect_concepts(
+        scan, max(start, index - FORGERY_REACH), min(stop, index + FORGERY_REACH + 1)
+    )
+    is_reported = collect_concepts(scan, start, index) & concepts.REPORTED_SPEECH != 0
+    return is_reported or nearby & concepts.FORGERY != 0
+
+
+def _compute_penalty(scan: Workspace, start: int, stop: int, found: int) -> int:
+    text, unknown_count, name_count = scan.text, 0, 0
+    for index in range(start, stop):
+        word = scan.words[index]
+        unknown_count += _find_weight(scan, word.stem_key).key == 0
+        name_count += (
+            index > start and is_upper(text[word.start]) and is_lower(text[word.start + 1])
+        )
+    name_count = min(name_count, MAX_NAME_WORDS if found & (concepts.STRONG | concepts.BANK) else 0)
+    evidence = found & concepts.EVIDENCE
+    is_lone = not found & concepts.STRONG and not evidence & evidence - 1
+    unknown_count = 0 if found & concepts.TOPICS else max(0, unknown_count - name_count - 1)
+    return UNKNOWN_WORD_LOG_ODDS * unknown_count + LONE_CONCEPT_LOG_ODDS * is_lone
+
+
+def _score_words(scan: Workspace, start: int, stop: int) -> int:
+    found = collect_concepts(scan, start, stop)
+    if not found & (concepts.TOPICS | concepts.TOPICAL):
+        return -MAX_SCORE
+    if found & concepts.TOPICS and not _is_attributed(scan, start, stop, found):
+        return MAX_SCORE
+    list_features(scan, start, stop)
+    score = _compute_penalty(scan, start, stop, found) - DECISION_LOG_ODDS
+    for index in range(scan.feature_count):
+        score += _find_weight(scan, scan.features[index].key).number
+    return score
+
+
+def _assign_priors(scan: Workspace) -> None:
+    sentences, outsider_count, first = scan.sentences, 0, 0
+    for index in range(scan.sentence_count):
+        outsider_count += sentences[index].outsider_count
+    prior = max(MIN_OUTSIDER_PRIOR, min(scan.max_prior, SCORE_UNIT * (1 - outsider_count)))
+    unmarked_prior = max(prior, min(scan.max_prior, MIN_UNMARKED_LINE_PRIOR))
+    is_marked = False
+    for stop in range(1, scan.sentence_count + 1):
+        is_marked |= sentences[stop - 1].outsider_count > 0
+        is_last = stop == scan.sentence_count
+        if is_last or has_any(scan.text, sentences[stop - 1].end, sentences[stop].start, b"\n"):
+            for index in range(first, stop):
+                sentences[index].prior = prior if is_marked else unmarked_prior
+            first, is_marked = stop, False
+
+
+def score_sentences(scan: Workspace) -> int:
+    """Set each sentence's prior and its best window's score. Return how many are restricted."""
+    _assign_priors(scan)
+    count, step = 0, WINDOW_WORDS // 2
+    for index in range(scan.sentence_count):
+        sentence, stop = scan.sentences[index], scan.sentences[index + 1].word_start
+        start, sentence.score = sentence.word_start, -MAX_SCORE
+        if sentence.concepts & (concepts.TOPICS | concepts.TOPICAL):
+            while start == sentence.word_start or start < stop - step:
+                score = _score_words(scan, start, min(start + WINDOW_WORDS, stop))
+                start, sentence.score = start + step, max(sentence.score, score)
+            count += sentence.score + sentence.prior >= 0
+    return count

@@ -1,0 +1,92 @@
+"""The sentence rule that disclosure, indexing, questions and excerpts share."""
+
+from fedanswer.member.disclosure.classifier import layout
+from fedanswer.member.disclosure.classifier.layout import Workspace
+from fedanswer.member.disclosure.classifier.markers import continues_list, match_marker, starts_list
+from fedanswer.member.disclosure.classifier.words import get_properties
+from fedanswer.member.text.layout import IDEOGRAPHIC_PERIOD
+from fedanswer.member.text.scanner.characters import (
+    is_blank,
+    is_digit,
+    is_letter,
+    is_lower,
+    is_upper,
+    is_word_character,
+    skip_any,
+    skip_letters,
+)
+
+_TERMINATORS = b".!?\n" + bytes([IDEOGRAPHIC_PERIOD])
+
+
+def _is_final_period(scan: Workspace, index: int) -> bool:
+    """Return whether the period at `index`, before a space, ends a sentence."""
+    text, start = scan.text, index
+    while is_letter(text[start - 1]):
+        start -= 1
+    properties = 0 if is_word_character(text[start - 1]) else get_properties(scan, start, index)
+    is_initial = start == index - 1 and not (
+        is_word_character(text[start - 1]) or text[start - 1] in b"'/@-"
+    )
+    if is_initial or properties & layout.ABBREVIATION:
+        end = skip_letters(text, index + 2)
+        is_opener = (
+            is_upper(text[index + 2]) and get_properties(scan, index + 2, end) & layout.OPENER != 0
+        )
+        return (
+            is_upper(text[index - 1])
+            and is_opener
+            and text[end] in b" "
+            and is_lower(text[end + 1])
+        )
+    return is_upper(text[index + 2]) or not (
+        text[index - 1] in b"." or properties & layout.FINAL_ABBREVIATION != 0
+    )
+
+
+def _find_sentence_end(scan: Workspace, start: int) -> int:
+    text, length = scan.text, scan.length
+    for index in range(start, length):
+        character = text[index]
+        if is_lower(character) or character in b" ":
+            continue
+        if character in b":":
+            if text[index + 1] in b" " and starts_list(scan, index + 2):
+                return index + 1
+        elif character not in _TERMINATORS:
+            is_counter = is_digit(character) or character in b"(["
+            if (
+                is_counter
+                and index > start
+                and text[index - 1] in b" "
+                and continues_list(scan, index)
+            ):
+                return index - 1
+        elif character in b"\n":
+            return index
+        elif character == IDEOGRAPHIC_PERIOD:
+            return index + 1
+        else:
+            end = skip_any(text, index + 1, b"\"')]", 3)
+            if text[end] in b" " and (
+                end > index + 1 or character not in b"." or _is_final_period(scan, index)
+            ):
+                return end
+    return length
+
+
+def split_sentences(scan: Workspace) -> None:
+    """Fill the offsets of `scan.sentences`, which exclude the whitespace between them."""
+    scan.sentence_count = scan.marker_count = scan.next_item = start = 0
+    while start < scan.length:
+        if is_blank(scan.text[start]):
+            start += 1
+            continue
+        sentence = scan.sentences[scan.sentence_count]
+        sentence.marker_start = sentence.start = start
+        marker_end = match_marker(scan, start)
+        while marker_end and not is_blank(scan.text[marker_end]):  # "1. (a) Froze"
+            sentence.start, marker_end = marker_end, match_marker(scan, marker_end)
+        scan.marker_count += sentence.start > start
+        sentence.end = start = _find_sentence_end(scan, sentence.start)
+        scan.sentence_count += 1

@@ -1,0 +1,118 @@
+"""Finds the sentences that continue, introduce or mention a withheld one."""
+
+import re
+
+from fedanswer.member.disclosure.concepts import TOPICAL, encode_concepts
+from fedanswer.member.disclosure.sentences import extract_features
+from fedanswer.member.disclosure.topics import ScoredSentence
+
+# In a text with a withheld sentence, these scores suffice: anywhere, and directly beside it.
+CONTEXT_SCORE = -100
+NEIGHBOR_SCORE = -300
+MAX_FRAGMENT_WORDS = 7
+MAX_SUBJECT_WORDS = 3
+MAX_INTERRUPTING_LINES = 3  # Of a page's footer and the next page's header.
+MAX_INTERRUPTING_WORDS = 12
+
+_LEGEND, _DISCLAIMER, _OFFICIAL = map(encode_concepts, ("legend", "disclaimer", "official"))
+_ANAPHOR, _PRONOUN, _CONTACT = map(encode_concepts, ("anaphor", "personal_pronoun", "contact"))
+_DOCUMENT = encode_concepts("document_reference")
+_FACT = encode_concepts("transaction ordinary")
+_SCHEME = encode_concepts("scheme perpetrator forgery pretense claim ordinary")
+_EVENT = _FACT | _SCHEME | encode_concepts("other_proceeding")
+_PARTY = encode_concepts("party personal_pronoun")
+_PROCEDURE = TOPICAL | encode_concepts("records demand advice")
+_REFERRING_SUBJECT = encode_concepts("anaphor document_reference official records")
+
+_OWN_SUBJECT = re.compile(r"(?:the |our )?(?:customer|member|victim|suspect|caller)\b", re.I)
+_INDEFINITE_SUBJECT = re.compile(r"(?:an?|another|several|some(?:one)?|many|multiple) ", re.I)
+_PASSIVE_OR_PRONOUN = re.compile(r"\b(?:is|are|was|were|been|its?|they|them|there)\b", re.I)
+_INTRODUCTION = re.compile(r"\b(?:following|follows|these|below)\b|:\Z")
+_COMPLETE_END = re.compile(r"""[.!?]["')\]]*\Z""")
+
+
+def add_references(text: str, sentences: list[ScoredSentence], verdicts: dict[int, str]) -> None:
+    """Add to `verdicts`, by their index, the `sentences` of `text` that depend on those in it."""
+    texts = [text[sentence.start : sentence.end] for sentence in sentences]
+    for first, last in _find_interruptions(texts, sentences):
+        if first in verdicts or last in verdicts:
+            verdicts |= {i: "back_reference" for i in (first, last) if i not in verdicts}
+    first_index = min(verdicts)
+    first_item_index = next((i for i, each in enumerate(sentences) if each.is_item), 0)
+    is_under_legend = is_under_heading = has_speaker = False
+    for index, sentence in enumerate(sentences):
+        concepts, follows_withheld = sentence.concepts, index - 1 in verdicts
+        if not sentence.is_item:
+            is_under_heading = False
+        elif follows_withheld and not sentences[index - 1].is_item:
+            is_under_heading = _INTRODUCTION.search(texts[index - 1]) is not None
+            is_under_heading |= index == first_item_index and _is_datum(texts[index])
+        if index not in verdicts:
+            is_neighbor = follows_withheld or index + 1 in verdicts
+            min_score = NEIGHBOR_SCORE if is_neighbor and not concepts & _FACT else CONTEXT_SCORE
+            is_reference = (index > first_index and concepts & _DOCUMENT) or (
+                follows_withheld
+                and _is_dependent(texts[index], sentence, has_speaker, verdicts[index - 1])
+            )
+            if (
+                is_under_legend
+                or is_under_heading
+                or (follows_withheld and texts[index - 1].endswith(("?", ":")))
+                or sentence.score + sentence.prior >= min_score
+                or (is_reference and not _introduces_event(texts[index], concepts))
+            ):
+                verdicts[index] = "back_reference"
+        is_under_legend |= concepts & (_LEGEND | _DISCLAIMER) == _LEGEND and index in verdicts
+        has_speaker = index in verdicts and (has_speaker or bool(concepts & _OFFICIAL))
+
+
+def _find_interruptions(texts: list[str], sentences: list[ScoredSentence]) -> list[tuple[int, int]]:
+    """Return the indexes of the two halves of each sentence that a page break may have divided."""
+    pairs = []
+    for last, text in enumerate(texts):
+        if not text[0].islower() or sentences[last].is_item:
+            continue
+        for first in range(last - 1, max(last - 2 - MAX_INTERRUPTING_LINES, -1), -1):
+            if _COMPLETE_END.search(texts[first][-4:]) or texts[first][0].islower():
+                break
+            pairs.append((first, last))
+            if texts[first].count(" ") >= MAX_INTERRUPTING_WORDS:
+                break
+    return pairs
+
+
+def _is_datum(text: str) -> bool:
+    """Return whether `text` is a name, a number or a fragment, and no statement."""
+    return not (text.endswith(".") and any(map(str.islower, text.split())))
+
+
+def _introduces_event(text: str, concepts: int) -> bool:
+    """Return whether `text` tells what a new party did in a scheme: "A victim reported..."."""
+    if not concepts & _SCHEME or not _INDEFINITE_SUBJECT.match(text):
+        return False
+    subject = " ".join(text.split()[:MAX_SUBJECT_WORDS])
+    return not (
+        _PASSIVE_OR_PRONOUN.search(text) or extract_features(subject)[0] & _REFERRING_SUBJECT
+    )
+
+
+def _is_dependent(
+    text: str, sentence: ScoredSentence, has_speaker: bool, previous_rule: str
+) -> bool:
+    """Return whether `sentence` continues the withheld one before it, and states no fact itself."""
+    concepts = sentence.concepts
+    if has_speaker and concepts & _PRONOUN:
+        return True
+    if concepts & _EVENT and _OWN_SUBJECT.match(text):
+        return False
+    if concepts & _ANAPHOR:
+        return True
+    if concepts & (_EVENT | _CONTACT):
+        return False
+    if concepts & _PROCEDURE:
+        return True
+    if sentence.is_item:  # Its list, and not the item before it, says what it is about.
+        return False
+    has_party = concepts & _PARTY or re.match("[A-Z][a-z]+ [A-Z][a-z]", text)
+    is_fragment = text.count(" ") < MAX_FRAGMENT_WORDS
+    return not has_party and (is_fragment or previous_rule != "back_reference")
