@@ -1,8 +1,8 @@
 """Measure whole silo processes: links, limits, search, release log, writes and background tasks.
 
 DIRECTORY is a cluster from `benchmarks.main_job.run --prepare-only`. A probe with valid evidence
-replaces its first replica, and sends every silo the same batches, open-loop. No client or
-aggregator runs, so the silos can have almost all CPUs. The last line holds the figures.
+replaces its first replica, and sends every silo the same batches. No client or aggregator runs, so
+the silos can have almost all CPUs. The last line holds the figures.
 """
 
 import argparse
@@ -52,7 +52,8 @@ TIMEOUT_S = 2.5
 class Probe:
     """The LinkHandler that times every silo's replies, and keeps those of SILO_NAME."""
 
-    def __init__(self) -> None:
+    def __init__(self, concurrency: int) -> None:
+        self._slots = asyncio.Semaphore(concurrency) if concurrency else None
         self.links: set[Link] = set()
         self.latencies_ms: list[float] = []
         self.payloads: dict[int, bytes] = {}
@@ -71,13 +72,19 @@ class Probe:
             self.latencies_ms.append(1000 * (time.monotonic() - self._scheduled_times_s[batch_id]))
             if link.peer.name == SILO_NAME:
                 self.payloads[batch_id] = payload
+                if self._slots:
+                    self._slots.release()
 
     async def send_batches(self, messages: list[SearchBatch], interval_s: float) -> None:
         self.latencies_ms.clear()
         self.payloads.clear()
         start_s, expected_count = time.monotonic(), len(messages) * len(self.links)
         for index, message in enumerate(messages):
-            scheduled_s = self._scheduled_times_s[message.batch_id] = start_s + index * interval_s
+            scheduled_s = start_s + index * interval_s
+            if self._slots:
+                await self._slots.acquire()
+                scheduled_s = time.monotonic()
+            self._scheduled_times_s[message.batch_id] = scheduled_s
             await asyncio.sleep(scheduled_s - time.monotonic())
             payload = encode_message(replace(message, timestamp_s=time.time()))
             for link in self.links:
@@ -139,7 +146,7 @@ async def print_figures(
 ) -> None:
     pids = [node.pids[0] for node in cluster.get_status().nodes if node.role == "silo"]
     batches, interval_s = generate_batches(consortium, options), options.batch_size / options.rate
-    network, probe = Network(create_identity(cluster)), Probe()
+    network, probe = Network(create_identity(cluster)), Probe(options.concurrency)
     messages = list(create_messages(batches, network.identity.chain.version))
     address = parse_address(cluster.topology.aggregator_addresses[0][0])
     server = await asyncio.get_running_loop().create_server(lambda: Link(network, probe), *address)
@@ -151,9 +158,9 @@ async def print_figures(
     warmup_count = round(options.warmup_s / interval_s)
     await probe.send_batches(messages[:warmup_count], interval_s)
     print(f"Measuring {pids=}.", flush=True)
-    initial_cpu_s = measure_cpu_s(pids)
+    started_at, initial_cpu_s = time.monotonic(), measure_cpu_s(pids)
     await probe.send_batches(messages[warmup_count:], interval_s)
-    cpu_s = measure_cpu_s(pids) - initial_cpu_s
+    elapsed_s, cpu_s = time.monotonic() - started_at, measure_cpu_s(pids) - initial_cpu_s
     for writer in writers:
         if not writer.cancel():
             writer.result()
@@ -167,6 +174,7 @@ async def print_figures(
     query_count = sum(len(batch.queries) for batch in batches[warmup_count:])
     figures = {
         "query_count": query_count,
+        "queries_per_s": round(query_count / elapsed_s),
         "failure_count": failure_count,
         "reply_ms": format_distribution(probe.latencies_ms),
         "cpu_us_per_query": round(1e6 * cpu_s / len(pids) / query_count, 1),
@@ -181,6 +189,8 @@ def main() -> None:
     add = parser.add_argument
     add("directory", type=Path)
     add("--rate", type=float, default=400, help="queries per second")
+    add("--concurrency", type=int, default=0, help="send closed-loop, this many batches at a time")
+    add("--cores-per-silo", type=int, default=0, help="pin each silo to its own CPUs")
     add("--batch-size", type=int, default=10, help="queries")
     add("--duration-s", type=float, default=20, help="of the measurement")
     add("--warmup-s", type=float, default=5, help="before the measurement")
@@ -195,7 +205,7 @@ def main() -> None:
         if not options.keep_running:
             stack.callback(nodes.run_command, "down")
         consortium = prepare_cluster(nodes, options)
-        for node in start_cluster(nodes, cores_per_silo=0).values():
+        for node in start_cluster(nodes, options.cores_per_silo).values():
             if node.role == "coordinator" or node.name == REPLICA.name:
                 cluster.stop_node(node.name)  # The probe does not serve health checks.
         # Without a listener, the silos' redials of the stopped store would count as CPU time.

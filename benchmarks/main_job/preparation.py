@@ -11,6 +11,7 @@ from pathlib import Path
 import msgspec
 
 from benchmarks.main_job.cluster import Cluster, Node, read_cpu_times, set_affinity
+from benchmarks.main_job.faults import override_silo_config
 from fedanswer.workload.corpus import Consortium
 from fedanswer.workload.population import populate_silos
 
@@ -18,6 +19,7 @@ MANIFEST_NAME = "benchmark.json"  # Written once every corpus is imported.
 MAX_IDLE_CORES = 0.2
 IDLE_POLL_INTERVAL_S = 2
 IDLE_TIMEOUT_S = 600
+WORKERS_PER_GENERATOR = 5
 
 
 class Manifest(msgspec.Struct):
@@ -52,12 +54,25 @@ def create_cluster(cluster: Cluster, consortium: Consortium, options: argparse.N
             Path(corpus_directory, f"{name}.jsonl").touch()
         cluster.run_command("up", "--no-gateway", "--corpus", corpus_directory, *arguments)
     started_at = time.monotonic()
-    paths = [cluster.get_silo_config_path(name) for name in reversed(consortium.silo_names)]
-    process_count = min(len(os.sched_getaffinity(0)), 2 * len(paths))
-    populate_silos(consortium, paths, max(consortium.document_counts), process_count)
+    import_corpora(cluster, consortium, options.import_process_count)
     elapsed_s = time.monotonic() - started_at
     print(f"Imported {document_count} documents in {elapsed_s:.0f} s.", file=sys.stderr)
     wait_until_idle([node for node in cluster.get_status().nodes if node.role == "silo"])
+
+
+def import_corpora(cluster: Cluster, consortium: Consortium, worker_count: int | None) -> None:
+    """Fill all silos at once, or, given `worker_count`, each in turn with that many workers."""
+    paths = list(map(cluster.get_silo_config_path, consortium.silo_names))
+    if not worker_count:
+        process_count = min(len(os.sched_getaffinity(0)), 2 * len(paths))
+        populate_silos(consortium, paths[::-1], max(consortium.document_counts), process_count)
+        return
+    generator_count = -(-worker_count // WORKERS_PER_GENERATOR)
+    for index, name in enumerate(consortium.silo_names):
+        with override_silo_config(cluster, name, import_process_count=worker_count):
+            cluster.restart_node(name)
+        document_count = consortium.document_counts[index]
+        populate_silos(consortium, [paths[index]], document_count, generator_count)
 
 
 def wait_until_idle(silos: list[Node]) -> None:

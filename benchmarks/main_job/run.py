@@ -35,6 +35,7 @@ def parse_options() -> argparse.Namespace:
     add("--replica-count", type=int, default=3, help="enclave replicas")
     add("--aggregator-count", type=int, default=1, help="per replica")
     add("--seed", type=int, default=0, help="of the corpora and the hot questions")
+    add("--import-process-count", type=int, help="fill one silo at a time, with this many workers")
     add = parser.add_argument_group("a run").add_argument
     add("--rate", type=float, default=400, help="queries per second")
     add("--duration-s", type=float, default=60, help="of the measurement")
