@@ -169,7 +169,12 @@ WORKSPACE_DTYPE = define_struct(
     scorer=define_struct(
         list_count="i8",
         bitmap_count="i8",
-        lists=(define_struct(cursor="i8", end="i8", weight="i4", level="i4"), MAX_PATTERN_TERMS),
+        lists=(
+            define_struct(
+                cursor="i8", end="i8", weight="i4", level="i4", priority="i4", bound="i4"
+            ),
+            MAX_PATTERN_TERMS,
+        ),
         bitmaps=(
             define_struct(offset="i8", weight="i4", level="i4", increment="i4", bound="i4"),
             _QUERY_BITMAPS + 1,

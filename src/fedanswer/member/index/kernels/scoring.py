@@ -3,7 +3,8 @@
 Passages are sorted by length class, so within a class a term's impact depends only on its
 frequency, and each of its bitmaps adds one constant. A chunk's scores start from the posting
 lists. Bitmaps are then added by descending increment, and a tile is dropped as soon as its best
-score plus all remaining increments cannot exceed the k-th best hit.
+score plus all remaining increments cannot exceed the k-th best hit. Long lists that can add little
+are deferred: they count at their bound, and are read only for the tiles that remain.
 """
 
 import time
@@ -54,6 +55,7 @@ from fedanswer.member.index.kernels.query import bind_query
 _CHUNK_PASSAGES = CHUNK_TILES * TILE_PASSAGES
 _TILE_BITS = TILE_PASSAGES.bit_length() - 1
 _MAX_GROUP_BITMAPS = 8
+_DEFERRED_PERCENT = 10  # Of the threshold, for the bounds of all deferred lists.
 
 
 @subroutine
@@ -71,7 +73,7 @@ def _compute_impact(weight: int, saturation: int) -> int:
 
 @subroutine
 def _open_terms(workspace: Struct, segment: Struct) -> None:
-    """List the posting lists and bitmaps of the ranking terms, bitmaps by descending increment."""
+    """List the terms' bitmaps by descending increment, and their lists by length per weight."""
     query, scorer, columns = workspace.query, workspace.scorer, get_columns(segment)
     scorer.list_count = scorer.bitmap_count = 0
     for column in range(query.term_count):
@@ -89,45 +91,78 @@ def _open_terms(workspace: Struct, segment: Struct) -> None:
             bitmap.offset = (columns.bitmap_offsets[term] + level) * segment.word_count
             bitmap.weight, bitmap.level, bitmap.increment = weight, level, priority
             scorer.bitmap_count += 1
-        entry = scorer.lists[scorer.list_count]
-        entry.cursor, entry.end = columns.posting_offsets[term], columns.posting_offsets[term + 1]
-        entry.weight, entry.level = weight, level_count
-        scorer.list_count += entry.cursor < entry.end
+        start, stop = columns.posting_offsets[term], columns.posting_offsets[term + 1]
+        if start < stop:
+            slot, priority = scorer.list_count, ((stop - start) * (level_count + 1) << 8) // weight
+            while slot > 0 and scorer.lists[slot - 1].priority > priority:
+                scorer.lists[slot] = scorer.lists[slot - 1]
+                slot -= 1
+            entry = scorer.lists[slot]
+            entry.cursor, entry.end, entry.priority = start, stop, priority
+            entry.weight, entry.level = weight, level_count
+            scorer.list_count += 1
 
 
 @subroutine
 def _set_increments(scorer: Struct, saturations: Array) -> None:
-    """Set each bitmap's `increment` in a length class, and `bound`, the sum from it onward."""
+    """Set each bitmap's `increment` in a length class. A `bound` includes all later entries."""
     bound = scorer.bitmaps[scorer.bitmap_count].bound = 0
     for slot in range(scorer.bitmap_count - 1, -1, -1):
         bitmap = scorer.bitmaps[slot]
         bitmap.increment = _compute_impact(bitmap.weight, saturations[bitmap.level + 1])
         bitmap.increment -= _compute_impact(bitmap.weight, saturations[bitmap.level])
         bitmap.bound = bound = bound + bitmap.increment
+    bound = 0
+    for slot in range(scorer.list_count - 1, -1, -1):
+        entry = scorer.lists[slot]
+        bound += _compute_impact(entry.weight, saturations[MAX_FREQUENCY])
+        entry.bound = bound = bound - _compute_impact(entry.weight, saturations[entry.level])
+
+
+@subroutine
+def _add_posting(posting: int, scores: Array, impacts: tuple[Array, int, int]) -> tuple[int, int]:
+    """Return a posting's passage and its new score. `impacts` ends with what the bitmaps add."""
+    saturations, weight, bitmap_impact = impacts
+    impact = _compute_impact(weight, saturations[posting & MAX_FREQUENCY]) - bitmap_impact
+    return posting >> FREQUENCY_BITS, scores[posting >> FREQUENCY_BITS] + impact
 
 
 @subroutine
 def _add_lists(
-    scorer: Struct, postings: Array, saturations: Array, scores: Array, bounds: tuple[int, int, int]
+    scorer: Struct, postings: Array, saturations: Array, scores: Array, bounds: tuple[int, ...]
 ) -> int:
     """Add the part of each impact that the term's bitmaps do not add.
 
-    `bounds` is (start, stop, cutoff). Return the tiles in which a score has risen above the cutoff.
+    `bounds` is a range of lists, a range of passages and a cutoff. Return the tiles in which a
+    score has risen above the cutoff.
     """
-    start, stop, cutoff = bounds
+    first_list, last_list, start, stop, cutoff = bounds
     tiles, first = 0, start & -TILE_PASSAGES
-    for slot in range(scorer.list_count):
+    for slot in range(first_list, last_list):
         entry = scorer.lists[slot]
         cursor, end, weight = entry.cursor, entry.end, entry.weight
         while cursor + 16 < end and postings[cursor + 16] < start << FREQUENCY_BITS:
             cursor += 16
         while cursor < end and postings[cursor] < start << FREQUENCY_BITS:
             cursor += 1
-        bitmap_impact = _compute_impact(weight, saturations[entry.level])
+        impacts = saturations, weight, _compute_impact(weight, saturations[entry.level])
+        # Each group's loads precede its stores, since a virtual machine may not reorder the two.
+        while cursor + 3 < end and postings[cursor + 3] < stop << FREQUENCY_BITS:
+            index_0, score_0 = _add_posting(postings[cursor], scores, impacts)
+            index_1, score_1 = _add_posting(postings[cursor + 1], scores, impacts)
+            index_2, score_2 = _add_posting(postings[cursor + 2], scores, impacts)
+            index_3, score_3 = _add_posting(postings[cursor + 3], scores, impacts)
+            scores[index_0], scores[index_1] = score_0, score_1
+            scores[index_2], scores[index_3] = score_2, score_3
+            if max(score_0, score_1, score_2, score_3) > cutoff:
+                tiles |= (score_0 > cutoff) << (index_0 - first >> _TILE_BITS)
+                tiles |= (score_1 > cutoff) << (index_1 - first >> _TILE_BITS)
+                tiles |= (score_2 > cutoff) << (index_2 - first >> _TILE_BITS)
+                tiles |= (score_3 > cutoff) << (index_3 - first >> _TILE_BITS)
+            cursor += 4
         while cursor < end and postings[cursor] < stop << FREQUENCY_BITS:
-            impact = _compute_impact(weight, saturations[postings[cursor] & MAX_FREQUENCY])
-            index = postings[cursor] >> FREQUENCY_BITS
-            scores[index] = score = scores[index] + impact - bitmap_impact
+            index, score = _add_posting(postings[cursor], scores, impacts)
+            scores[index] = score
             tiles |= (score > cutoff) << (index - first >> _TILE_BITS)
             cursor += 1
         for position in range(cursor, 2 * cursor - entry.cursor + 16, 16):
@@ -210,19 +245,22 @@ def _search_chunk(
     scores = get_pointer(workspace.scores, -first)  # Indexed by passage.
     for index in range(first, last):
         scores[index] = 0
-    bitmaps, threshold = (
-        get_pointer(columns.bitmaps, first >> 6),
-        get_threshold(workspace.collector),
-    )
-    cutoff = threshold - scorer.bitmaps[0].bound
-    raised_tiles = _add_lists(scorer, columns.postings, saturations, scores, (start, stop, cutoff))
-    if cutoff >= 0:  # The bitmaps alone cannot make a hit.
+    threshold, count, slack = get_threshold(workspace.collector), scorer.list_count, 0
+    while count and 100 * scorer.lists[count - 1].bound <= _DEFERRED_PERCENT * threshold:
+        count, slack = count - 1, scorer.lists[count - 1].bound
+    cutoff = threshold - slack - scorer.bitmaps[0].bound
+    bounds = 0, count, start, stop, cutoff if cutoff >= 0 else MAX_SCORE
+    raised_tiles = _add_lists(scorer, columns.postings, saturations, scores, bounds)
+    if cutoff >= 0:  # The bitmaps and the deferred lists alone cannot make a hit.
         tiles &= raised_tiles
-    tiles = _add_bitmaps(scorer, bitmaps, get_pointer(scores, first), tiles, threshold)
+    bitmaps = get_pointer(columns.bitmaps, first >> 6)
+    tiles = _add_bitmaps(scorer, bitmaps, get_pointer(scores, first), tiles, threshold - slack)
     while tiles:
         tile_start, tiles = first + find_lowest_bit(tiles) * TILE_PASSAGES, tiles & tiles - 1
-        tile_stop = min(stop, tile_start + TILE_PASSAGES)
-        _offer_range(workspace, segment, scores, max(start, tile_start), tile_stop)
+        tile_start, tile_stop = max(start, tile_start), min(stop, tile_start + TILE_PASSAGES)
+        bounds = count, scorer.list_count, tile_start, tile_stop, MAX_SCORE
+        _add_lists(scorer, columns.postings, saturations, scores, bounds)
+        _offer_range(workspace, segment, scores, tile_start, tile_stop)
 
 
 @subroutine
