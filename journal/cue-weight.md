@@ -75,3 +75,10 @@ a small consortium overrates words such as `tax`. Words of clearance, such as `v
 and 4 to 13% of true records, and would take the place of cues, so they were not built.
 
 `sextortion` was a synonym of `extort`, and made 106 complaints about debt collectors full matches. It is its own term now.
+
+## The possible threshold and the consortium's size
+
+Without a typology, the model's threshold for a possible match also rises with the number of members. That cut wrong members of 120 from
+6.5 to 5.4, but only 49% of the peers' keyword answers still had ten excerpts, against 99%. Exempting passages that hold an asked word
+that English lacks, as names of sites and apps are, kept the 5.4. A cap on weak listings was rejected, because one member's passages could
+then displace another's.

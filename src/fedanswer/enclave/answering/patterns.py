@@ -25,10 +25,12 @@ MIN_DENIED_SHARE = 0.8
 SIMILARITY_BONUS, COVERAGE_BONUS = 0.1, 0.15
 # Beyond so many members, a possible match needs odds that grow with the root of their number.
 SMALL_CONSORTIUM_SIZE = 6
+MIN_NAME_RARITY = 11  # That does not apply to a word that English lacks, such as a site's name.
 TYPOLOGY_LOG_ODDS = 2.0  # It needs this much more if the pattern has cues that the passage lacks.
 CUE_LOG_ODDS = 0.7  # What any cue adds to the log-odds of a match.
 # Most words of so short a description, with no cue of its typology, may be ordinary business.
 MAX_SHORT_PATTERN_TERMS = 6
+MIN_LABEL_RARITY = 7  # So may all its words, if they are as frequent in English as "structure".
 GROUP_WIDTH_STEP = 8
 MIN_DISTINCTIVE_LOG_WEIGHT = 0  # That of a typical word, which one passage in 400 holds.
 # In a label such as "direct debit fraud", the other words alone may describe routine business.
@@ -122,7 +124,9 @@ def _grade_group(
     )
     is_match = (match_odds >= -CUE_LOG_ODDS * has_any_cue) & has_enough_terms
     is_match |= is_phrase & is_distinctive
-    possible_odds -= math.log(max(group.silo_count / SMALL_CONSORTIUM_SIZE, 1)) / 2
+    held_rarities = is_equal * is_term * group.statistics.rarities[..., None]
+    size_log_odds = math.log(max(group.silo_count / SMALL_CONSORTIUM_SIZE, 1)) / 2
+    possible_odds -= size_log_odds * (held_rarities.max(axis=1) < MIN_NAME_RARITY)
     is_listed = np.where(
         has_typology, (possible_odds >= TYPOLOGY_LOG_ODDS) & has_enough_terms, possible_odds >= 0
     )
@@ -131,7 +135,8 @@ def _grade_group(
     grades = (is_listed | is_cue_possible) * _POSSIBLE
     is_match &= is_cue_possible | (missing_terms & head_terms[:, None] == 0)
     is_short = has_typology & (is_term.sum(axis=1) <= MAX_SHORT_PATTERN_TERMS)
-    is_match &= ~is_short | has_any_cue | (missing_terms == 0)
+    is_label = (missing_terms == 0) & (held_rarities.sum(axis=1) >= MIN_LABEL_RARITY)
+    is_match &= ~is_short | has_any_cue | is_label
     queries, passages = cells = (is_match & is_listed | is_cue_match).nonzero()
     is_contradicted = _find_contradictions(
         group.weights[queries] * is_held[queries, :, passages],
