@@ -90,6 +90,17 @@ def test_large_roster_or_costly_queries_get_small_batches(silo_count, subject_co
     assert len(queue.pop_batch(0, 0, silo_count)) == expected_size
 
 
+def test_saturated_silos_get_a_partial_batch_only_when_none_is_outstanding():
+    queue, sizes = AdmissionQueue(1), []
+    for duration_s in (0.02, 0.2, 0.2, 0.2):
+        queue.record_duration(duration_s)
+    for count, outstanding_cost in ((30, 10), (40, 10), (0, 10), (0, 0)):
+        for _ in range(count):
+            queue.add_entry(create_query())
+        sizes.append(len(queue.pop_batch(0.1, outstanding_cost, 120)))
+    assert sizes == [0, 64, 0, 6]
+
+
 def test_window_follows_the_silos_speed():
     queue, sizes = AdmissionQueue(4), []
     for _ in range(1000):

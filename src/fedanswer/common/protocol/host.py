@@ -54,7 +54,7 @@ class Health(msgspec.Struct, frozen=True, array_like=True):
     has_heard_quorum: bool = False  # Just now.
     unreachable_share: float = 0  # Of the roster's silos.
     queue_wait_s: float = 0
-    has_overflowed: bool = False  # Its queue, lately.
+    is_saturated: bool = False  # Its queue has just overflowed, or its batches queue at the silos.
     # Of its oldest ordinary request, and of its oldest that waits for every silo.
     oldest_ages_s: tuple[float, float] = (0, 0)
 

@@ -19,6 +19,7 @@ MIN_WINDOW = 16  # Of each aggregator, because a turn's load does not shrink wit
 TARGET_BATCH_DURATION_S = 0.35  # Until the quorum.
 # What each member may send as light, a second to all aggregators and at once to one.
 LIGHT_COST_PER_S, LIGHT_BURST_COST = 5, 6
+DELAYED_EXCESS_S = 0.06  # A batch is delayed if it takes this much longer than the fastest.
 STALL_TIMEOUT_S = 0.6
 BACKLOG_S = 2.5  # For so long after an overflow or a stall, the queue holds its backlog.
 MAX_BATCH_REPLY_COST = 60_000  # A batch's cost times the number of silos: about 100 MB.
@@ -54,7 +55,8 @@ class AdmissionQueue(Generic[E]):
         self._window = max(INITIAL_SERVICE_COST / aggregator_count, MIN_WINDOW)
         self._is_window_full = False
         self._sent_cost = self._sent_at_s = 0.0  # The cost decays to that of about one second.
-        self._last_duration_s = 0.0
+        self._last_duration_s, self._min_duration_s = 0.0, math.inf
+        self._delayed_batch_count = 0  # In a row.
         self._rotation_s = TURN_S * aggregator_count
         self._busy_until_s = -math.inf  # A leaky bucket that drains one query per rotation.
 
@@ -67,7 +69,7 @@ class AdmissionQueue(Generic[E]):
         self.due_at_s = min(self.due_at_s, due_at_s) if self.entries else due_at_s
         path = self._choose_class(entry), entry.member, entry.investigator
         self.entries.add_item(entry, path, entry.cost)
-        if self.has_overflowed(now_s):
+        if now_s < self._overflowed_at_s + BACKLOG_S:
             capacity = max(OVERLOAD_QUEUE_S * self._sent_cost, 2 * MIN_WINDOW)
         else:
             cost_per_s = self._window / max(self._last_duration_s, TURN_S)
@@ -88,8 +90,9 @@ class AdmissionQueue(Generic[E]):
         self._light_until_s[entry.member] = until_s
         return "light"
 
-    def has_overflowed(self, now_s: float) -> bool:
-        return now_s < self._overflowed_at_s + BACKLOG_S
+    def is_saturated(self, now_s: float) -> bool:
+        is_delayed = self._delayed_batch_count >= 3 and now_s < self._sent_at_s + BACKLOG_S / 2
+        return is_delayed or now_s < self._overflowed_at_s + BACKLOG_S
 
     def get_wait_s(self, now_s: float) -> float:
         return next((now_s - entry.received_at_s for entry in self.entries), 0.0)
@@ -121,9 +124,16 @@ class AdmissionQueue(Generic[E]):
         return [self.entries.remove_item(entry) for entry in expired]
 
     def pop_batch(self, now_s: float, outstanding_cost: int, silo_count: int) -> list[E]:
-        """Return the entries to send now, if any. Silos are working on `outstanding_cost`."""
+        """Return the entries to send now, if any. `outstanding_cost` awaits a quorum."""
         batch: list[E] = []
         free_cost = self._window - (0 if self._is_stalled else outstanding_cost)
+        # Much of a batch's cost is fixed, so in saturation only a full one overlaps another.
+        if (
+            outstanding_cost
+            and self.entries.cost < min(MAX_BATCH_QUERIES, self._window)
+            and self.is_saturated(now_s)
+        ):
+            return batch
         # Filling every small gap in the window would split a backlog into many small batches.
         if now_s >= self.due_at_s and free_cost >= min(
             self._window, MAX_BATCH_QUERIES, self.entries.cost
@@ -143,6 +153,10 @@ class AdmissionQueue(Generic[E]):
         if self._is_stalled:
             return
         self._last_duration_s = min(duration_s, 2 * TARGET_BATCH_DURATION_S)
+        # The minimum rises slowly, so that it follows a lasting change of the network.
+        self._min_duration_s = min(self._min_duration_s * 1.001, duration_s)
+        is_delayed = duration_s > self._min_duration_s + DELAYED_EXCESS_S
+        self._delayed_batch_count = self._delayed_batch_count + 1 if is_delayed else 0
         max_factor = 1.5 if self._is_window_full else 1
         factor = min(math.sqrt(TARGET_BATCH_DURATION_S / max(duration_s, 0.001)), max_factor)
         # The additive term makes the windows of aggregators that share the silos converge.

@@ -201,7 +201,7 @@ class Aggregator:
             has_heard_quorum=fan_out.has_heard_quorum(now_s - STALL_TIMEOUT_S / 2),
             unreachable_share=1 - reachable_count / len(self._chain.current.members),
             queue_wait_s=self._scheduler.queue.get_wait_s(now_s),
-            has_overflowed=self._scheduler.queue.has_overflowed(now_s),
+            is_saturated=self._scheduler.queue.is_saturated(now_s),
             oldest_ages_s=(now_s - ordinary_s, now_s - waiting_s),
         )
         request.send_response(encode_message(health))

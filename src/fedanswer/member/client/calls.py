@@ -18,6 +18,7 @@ MIN_ATTEMPT_S = 0.35
 MAX_CALLS_IN_FLIGHT = 512
 LIGHT_COST = 4
 MAX_LOST_ATTEMPTS = 4  # Silos waive the charge of three repeats.
+BUSY_MARGIN_S = 0.6  # When every process is slow, a needless retry is likely and costs most.
 RETRY_DELAY_S = 0.25  # On the same route.
 RETRY_TOKENS_PER_CALL = 0.25
 MAX_RETRY_TOKENS = 2 * MAX_CALLS_IN_FLIGHT
@@ -175,8 +176,7 @@ class CallScheduler:
         return self._random.random() > probability and self._is_congested()
 
     def _is_congested(self) -> bool:
-        states = (route.state for route in self._table.routes)
-        return bool(self._held) or AggregatorState.CONGESTED in states
+        return bool(self._held) or self._table.get_best_state() is AggregatorState.CONGESTED
 
     def _start_held_calls(self, now_s: float) -> None:
         while self._held:
@@ -209,7 +209,7 @@ class CallScheduler:
             refusal = DISCONNECTED
         elif refusal.code == "overloaded":
             self._throttle.record_refusal(call.throttle_key)
-            is_serving = any(route.state <= AggregatorState.SLOW for route in self._table.routes)
+            is_serving = self._table.get_best_state() <= AggregatorState.SLOW
             # An outage fills every queue at any load.
             if not is_serving or self._table.get_newest_report().has_recent_outage:
                 refusal = self._outage_refusal
@@ -259,7 +259,9 @@ class CallScheduler:
             attempt.overdue_since_s = min(attempt.overdue_since_s, now_s)
         else:
             attempt.overdue_since_s = math.inf
-        return now_s - attempt.overdue_since_s >= TRANSIT_MARGIN_S
+            return False
+        is_busy = self._table.get_best_state() is AggregatorState.CONGESTED
+        return now_s - attempt.overdue_since_s >= (BUSY_MARGIN_S if is_busy else TRANSIT_MARGIN_S)
 
     def _can_succeed(self, call: Call, has_time: bool) -> bool:
         if call.cause is Cause.FINAL:

@@ -105,6 +105,10 @@ class RouteTable:
     def get_newest_report(self) -> HealthReport:
         return max(self.coordinators, key=lambda each: each.heard_at_s).report
 
+    def get_best_state(self) -> AggregatorState:
+        reports = self.get_newest_report().aggregators.values()
+        return min((each.state for each in reports), default=AggregatorState.DOWN)
+
     def list_live_aggregators(self) -> list[str]:
         reports = self.get_newest_report().aggregators
         return [address for address, each in reports.items() if each.state < AggregatorState.DOWN]

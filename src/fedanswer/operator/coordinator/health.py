@@ -45,7 +45,7 @@ def has_new_failure(last_sent: HealthReport, current: HealthReport) -> bool:
 
 
 def _is_congested(health: Health) -> bool:
-    return health.has_overflowed or health.queue_wait_s > SHORT_WAIT_S
+    return health.is_saturated or health.queue_wait_s > SHORT_WAIT_S
 
 
 def _update_mean(mean_s: float, sample_s: float) -> float:
@@ -164,7 +164,9 @@ def _grade_aggregators(
         each for each, h in live.items() if _is_congested(h) or h.oldest_ages_s[0] > max_age_s
     }
     are_silos_responsive = any(
-        health.has_heard_quorum and not health.is_stalled and health.oldest_ages_s[0] < SHORT_WAIT_S
+        health.has_heard_quorum
+        and not (health.is_stalled or health.is_saturated)
+        and health.oldest_ages_s[0] < SHORT_WAIT_S
         for health in live.values()
     )
 
