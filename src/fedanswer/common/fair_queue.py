@@ -77,9 +77,13 @@ class FairQueue(Generic[T]):
                 flow.credit -= cost
                 return self.remove_item(item)
 
-    def pop_excess(self) -> T:
-        """Remove the newest item of the path that has the greatest cost queued."""
-        flow = self._root
+    def get_cost(self, key: str) -> int:
+        """Return the cost of the items whose paths start with `key`."""
+        return flow.cost if (flow := self._root.children.get(key)) else 0
+
+    def pop_excess(self, key: str) -> T:
+        """Remove the newest item of the costliest path that starts with `key`."""
+        flow = self._root.children[key]
         while flow.children:
             flow = max(flow.children.values(), key=lambda child: child.cost)
         return self.remove_item(next(reversed(flow.items)))

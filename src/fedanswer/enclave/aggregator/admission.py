@@ -67,19 +67,22 @@ class AdmissionQueue(Generic[E]):
         self._busy_until_s = now_s + min(debt_s + self._rotation_s, 2 * IDLE_BURST_S)
         due_at_s = now_s if debt_s < IDLE_BURST_S else entry.turn_ends_at_s + TURN_MARGIN_S
         self.due_at_s = min(self.due_at_s, due_at_s) if self.entries else due_at_s
-        path = self._choose_class(entry), entry.member, entry.investigator
-        self.entries.add_item(entry, path, entry.cost)
-        if now_s < self._overflowed_at_s + BACKLOG_S:
-            capacity = max(OVERLOAD_QUEUE_S * self._sent_cost, 2 * MIN_WINDOW)
-        else:
-            cost_per_s = self._window / max(self._last_duration_s, TURN_S)
-            capacity = max(BURST_QUEUE_S * cost_per_s, self._max_window)
+        class_name, entries = self._choose_class(entry), self.entries
+        entries.add_item(entry, (class_name, entry.member, entry.investigator), entry.cost)
+        capacity = self._get_capacity(now_s) * (2 if class_name == "light" else 1)
         # A queue that is too long shrinks only as fast as queries arrive.
-        excess, min_cost = [], self.entries.cost - 2 * entry.cost
-        while self.entries.cost > max(min(capacity, MAX_QUEUED_COST), min_cost):
-            excess.append(self.entries.pop_excess())
+        max_cost = max(capacity, entries.get_cost(class_name) - 2 * entry.cost)
+        excess = []
+        while entries.get_cost(class_name) > max_cost:
+            excess.append(entries.pop_excess(class_name))
             self._overflowed_at_s = now_s
         return excess
+
+    def _get_capacity(self, now_s: float) -> float:
+        if now_s < self._overflowed_at_s + BACKLOG_S:
+            return min(max(OVERLOAD_QUEUE_S * self._sent_cost, 2 * MIN_WINDOW), MAX_QUEUED_COST)
+        cost_per_s = self._window / max(self._last_duration_s, TURN_S)
+        return min(max(BURST_QUEUE_S * cost_per_s, self._max_window), MAX_QUEUED_COST)
 
     def _choose_class(self, entry: E) -> str:
         """With every member backlogged, one round over them takes longer than a query may wait."""
