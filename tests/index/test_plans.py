@@ -21,6 +21,8 @@ from tests.index.support import add_texts, open_collection
 WORDS = st.one_of(
     st.sampled_from(sorted(WORD_GROUPS)),
     st.text(string.ascii_letters, max_size=64),
+    st.text(string.digits, max_size=9),
+    st.text("019aeSy", max_size=64),
     st.text(max_size=64),
 )
 VALUES = st.one_of(st.sampled_from(["Ana Lopez", "5501288170", "536-22-8174"]), st.text())

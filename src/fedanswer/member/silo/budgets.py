@@ -10,6 +10,7 @@ import numpy as np
 from fedanswer.common.protocol.answer import Outcome
 from fedanswer.common.protocol.fanout import SearchBatch
 from fedanswer.common.protocol.policy import PolicyChain
+from fedanswer.member.index.kernels.layout import Array
 from fedanswer.member.index.search import Search
 from fedanswer.member.silo.calls import Call, Charge, Payment, RecentCalls
 from fedanswer.member.silo.ledger import Reservation
@@ -90,17 +91,12 @@ class Budgets:
             passages = self._passages.admit_batch(batch.timestamp_s, batch.askers, max_counts)
             if passages is None:
                 return None
-            for index in passages.refusals:
-                lookup_counts[index] = shape_counts[index] = 0
-            lookups = self._lookups.admit_batch(batch.timestamp_s, batch.askers, lookup_counts)
-            if lookups is None:
+            charge.admissions = [(self._passages, passages)]
+            if not search.get_parameter("part_count"):
+                # Every batch opens the day, so that the day's first lookup causes no append.
+                self._lookups.request_days(batch.timestamp_s)
+            elif not self._charge_lookups(charge, lookup_counts):
                 return None
-            for index in lookups.refusals:
-                lookup_counts[index] = 0
-            refusals = self._lookups.charge_batch(lookups, lookup_counts.copy(), shape_counts)
-            for index, refusal in refusals.items():
-                passages.refusals[index] = _LOOKUP_REFUSALS.get(refusal, refusal)
-            charge.admissions = (self._passages, passages), (self._lookups, lookups)
             for index in charge.repeat_indexes:
                 shape_counts[index] = charge.calls[index].get_shape_count()
         search.restrict_queries(passages.refusals, shape_counts)
@@ -160,6 +156,21 @@ class Budgets:
     def close(self) -> list[Reservation]:
         """End all charging, and return the exact counts."""
         return self._passages.close() + self._unwritten_entries + self._lookups.close()
+
+    def _charge_lookups(self, charge: Charge, counts: Array) -> bool:
+        """Charge `counts` and the shape counts that fit. Return False if the day is not open."""
+        for index in charge.refusals:
+            counts[index] = charge.shape_counts[index] = 0
+        admission = self._lookups.admit_batch(charge.batch.timestamp_s, charge.batch.askers, counts)
+        if admission is None:
+            return False
+        for index in admission.refusals:  # They must not make a top-up due.
+            counts[index] = 0
+        refusals = self._lookups.charge_batch(admission, counts.copy(), charge.shape_counts)
+        for index, refusal in refusals.items():
+            charge.refusals[index] = _LOOKUP_REFUSALS.get(refusal, refusal)
+        charge.admissions = [*charge.admissions, (self._lookups, admission)]
+        return True
 
     def _charge_attempt(
         self, charge: Charge, search: Search, index: int, call: Call, monotonic_s: float

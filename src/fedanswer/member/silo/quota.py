@@ -187,6 +187,11 @@ class Quota:
     def has_new_accounts(self) -> bool:
         return bool(self._new_accounts)
 
+    def request_days(self, timestamp_s: float) -> None:
+        """Open the days that `admit_batch` would, for a batch that costs this budget nothing."""
+        with self._lock:
+            self._request_days(timestamp_s)
+
     def admit_batch(
         self, timestamp_s: float, askers: Sequence[str], max_counts: Array
     ) -> Admission | None:
@@ -196,11 +201,8 @@ class Quota:
         """
         day_number = get_day(timestamp_s)
         with self._lock:
-            if self._is_closed or day_number <= self._last_forgotten_day:
+            if (day := self._request_days(timestamp_s)) is None:
                 return None
-            day = self._request_day(day_number)
-            if (timestamp_s + NEXT_DAY_LEAD_S) // SECONDS_PER_DAY > day_number:
-                self._request_day(day_number + 1)
             try:
                 rows = np.fromiter(map(day.rows.__getitem__, askers), _COUNT, len(askers))
             except KeyError:
@@ -330,6 +332,15 @@ class Quota:
             if name.partition("/")[2] and possible_count:
                 usage[name] = max(certain_count, min(possible_count, self._investigator_limit))
         return usage
+
+    def _request_days(self, timestamp_s: float) -> _Day | None:
+        day_number = get_day(timestamp_s)
+        if self._is_closed or day_number <= self._last_forgotten_day:
+            return None
+        day = self._request_day(day_number)
+        if (timestamp_s + NEXT_DAY_LEAD_S) // SECONDS_PER_DAY > day_number:
+            self._request_day(day_number + 1)
+        return day
 
     def _request_day(self, day_number: int) -> _Day:
         day = self._days.get(day_number) or self._days.setdefault(day_number, _Day())

@@ -25,7 +25,7 @@ from fedanswer.member.index.kernels.compiler import short_kernel, subroutine
 from fedanswer.member.index.kernels.intrinsics import cast_address, get_fields, get_pointer
 from fedanswer.member.index.kernels.layout import MAX_DAY, MIN_DAY, Array
 from fedanswer.member.index.kernels.parts import NEEDS_PYTHON, classify_part
-from fedanswer.member.index.kernels.words import is_ascii_word
+from fedanswer.member.index.kernels.words import is_alphanumeric
 from fedanswer.member.text.lookups import OPTIONAL_LOOKUP, REQUIRED_LOOKUP
 
 MALFORMED = -1
@@ -173,7 +173,7 @@ def _unpack_strings(batch: Array, content: bytes, query_index: int) -> None:
         offset += STRING_SIZE_BYTES + _read_integer(content, offset, STRING_SIZE_BYTES)
         fields.word_stops[column] = offset
         word = get_pointer(fields.plan_bytes, fields.word_starts[column])
-        if not is_ascii_word(word, offset - fields.word_starts[column]):
+        if not is_alphanumeric(word, offset - fields.word_starts[column]):
             fields.other_words[fields.other_word_count[0]] = column
             fields.other_word_count[0] += 1
     first_subject = fields.subject_offsets[query_index]

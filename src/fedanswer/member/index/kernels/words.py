@@ -6,10 +6,13 @@ from fedanswer.member.index.kernels.compiler import subroutine
 from fedanswer.member.index.kernels.intrinsics import get_fields, get_pointer
 from fedanswer.member.index.kernels.layout import Array, Struct
 from fedanswer.member.index.kernels.libraries import create_stemmer, hash_stem
+from fedanswer.member.text.layout import MAX_AMOUNT_DIGITS, MIN_AMOUNT_DIGITS
 from fedanswer.member.text.terms import hash_key
 from fedanswer.member.text.words import GROUP_STEMS
 
 _CASE_BIT, _FIRST_LETTER, _LAST_LETTER = 0x20, ord("a"), ord("z")
+_FIRST_DIGIT, _LAST_DIGIT = ord("0"), ord("9")
+_AMOUNT_PREFIX = tuple(b"amount:")
 _GROUP_SLOT_MASK = (4 << len(GROUP_STEMS).bit_length()) - 1
 
 
@@ -28,24 +31,32 @@ _GROUP_TABLE = _build_group_table()
 
 
 @subroutine
-def is_ascii_word(text: Array, size: int) -> bool:
-    """Return whether the `size` bytes at `text` are all ASCII letters."""
-    is_word = True
+def _count_characters(text: Array, size: int) -> tuple[int, int]:
+    """Return the numbers of ASCII letters and of digits among the `size` bytes at `text`."""
+    letter_count = digit_count = 0
     for index in range(size):
-        is_word &= _FIRST_LETTER <= text[index] | _CASE_BIT <= _LAST_LETTER
-    return is_word
+        letter_count += _FIRST_LETTER <= text[index] | _CASE_BIT <= _LAST_LETTER
+        digit_count += _FIRST_DIGIT <= text[index] <= _LAST_DIGIT
+    return letter_count, digit_count
 
 
 @subroutine
-def hash_ascii_word(workspace: Struct, text: Array, size: int) -> int:
-    """Return `hash_word` of up to MAX_TERM_LENGTH ASCII letters, and 0 for any other text."""
-    if size > len(workspace.word) or not is_ascii_word(text, size):
-        return 0
+def is_alphanumeric(text: Array, size: int) -> bool:
+    """Return whether `hash_words` can read a word: it has only ASCII letters and digits."""
+    letter_count, digit_count = _count_characters(text, size)
+    return letter_count + digit_count == size
+
+
+@subroutine
+def _hash_word(workspace: Struct, text: Array, size: int, prefix_size: int) -> int:
+    """Return the term of `text`, in lower case, after `prefix_size` bytes of _AMOUNT_PREFIX."""
     if not workspace.stemmer:
         workspace.stemmer = create_stemmer()
+    for index in range(prefix_size):
+        workspace.word[index] = _AMOUNT_PREFIX[index]
     for index in range(size):
-        workspace.word[index] = text[index] | _CASE_BIT
-    term = max(hash_stem(workspace.stemmer, get_pointer(workspace.word, 0), size), 1)
+        workspace.word[prefix_size + index] = text[index] | _CASE_BIT  # Digits have that bit.
+    term = max(hash_stem(workspace.stemmer, get_pointer(workspace.word, 0), prefix_size + size), 1)
     slot = term & _GROUP_SLOT_MASK
     while _GROUP_TABLE[slot, 0] and _GROUP_TABLE[slot, 0] != term:
         slot = slot + 1 & _GROUP_SLOT_MASK
@@ -53,11 +64,22 @@ def hash_ascii_word(workspace: Struct, text: Array, size: int) -> int:
 
 
 @subroutine
+def hash_ascii_word(workspace: Struct, text: Array, size: int) -> int:
+    """Return `hash_word` of up to MAX_TERM_LENGTH ASCII letters, and 0 for any other text."""
+    is_word = _count_characters(text, size)[0] == size <= len(workspace.word)
+    return _hash_word(workspace, text, size, 0) if is_word else 0
+
+
+@subroutine
 def hash_words(batch: Array, workspace: Struct) -> None:
-    """Fill those of the batch's `terms` that are still zero."""
+    """Fill the `terms` of the batch's alphanumeric words. Those of all others must be set."""
     fields = get_fields(batch)
     for column in range(fields.term_count):
         start, stop = fields.word_starts[column], fields.word_stops[column]
         if stop and not fields.terms[column]:
-            text = get_pointer(fields.plan_bytes, start)
-            fields.terms[column] = hash_ascii_word(workspace, text, stop - start)
+            text, size = get_pointer(fields.plan_bytes, start), stop - start
+            is_number = _count_characters(text, size)[1] == size
+            is_amount = is_number and MIN_AMOUNT_DIGITS <= size <= MAX_AMOUNT_DIGITS
+            fields.terms[column] = _hash_word(
+                workspace, text, size, is_amount * len(_AMOUNT_PREFIX)
+            )
