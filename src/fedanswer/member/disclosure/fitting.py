@@ -10,6 +10,7 @@ import numpy as np
 from fedanswer.member.disclosure import concepts
 from fedanswer.member.disclosure.classifier.layout import SCORE_UNIT, WEIGHT_SLOT_COUNT
 from fedanswer.member.disclosure.classifier.scoring import ORDERED_PAIRS, get_concept_key
+from fedanswer.member.disclosure.classifier.words import MAX_STEM_KEY
 from fedanswer.member.disclosure.sentences import extract_features
 from fedanswer.member.native.hash_table import Entry, find_slot
 from fedanswer.member.text.labels import expand_phrases
@@ -18,7 +19,8 @@ ITERATION_COUNT = 400
 MOMENTUM = 0.95
 LONE_CUE_WEIGHT = 0.15
 PRIOR_VARIANCE, ORDERED_PAIR_VARIANCE = 2.0, 0.5
-MAX_FEATURE_COUNT = WEIGHT_SLOT_COUNT * 7 // 8
+MAX_FEATURE_COUNT = WEIGHT_SLOT_COUNT * 3 // 4
+MIN_WEIGHT = 3  # Half of all pairs weigh less, and would only lengthen the table's probes.
 
 _OTHER_PROCEEDING = concepts.encode_concepts("other_proceeding")
 
@@ -62,6 +64,12 @@ def fit_model(texts: dict[str, list[str]]) -> dict[int, int]:
 
 def encode_weights(weights: dict[int, int]) -> bytes:
     """Return the slots of `Workspace.weights`."""
+    # A stem stays whatever its weight, because its presence makes a word known.
+    weights = {
+        key: weight
+        for key, weight in weights.items()
+        if abs(weight) >= MIN_WEIGHT or key < MAX_STEM_KEY
+    }
     if len(weights) > MAX_FEATURE_COUNT:
         raise ValueError(f"feature_count={len(weights)} needs a larger WEIGHT_SLOT_COUNT")
     slots = (Entry * WEIGHT_SLOT_COUNT)()

@@ -41,6 +41,7 @@ _HYPHEN = re.compile("[\u2010-\u2013\u2212]")
 _NON_ASCII_DIGIT = re.compile(r"[^\D0-9]")
 # Unicode normalization sorts consecutive combining marks in quadratic time.
 _EXCESS_MARKS = re.compile(r"([^\w\s\x00-\x7f]{30})[^\w\s\x00-\x7f]+")
+_PRINTABLE_BYTES = b"\n" + bytes(range(0x20, 0x7F))
 _PAGE_NUMBER = re.compile(r"\W{0,3}page \d{1,4}(?: ?(?:of|/) ?\d{1,4})?\W{0,3}|- \d{1,3} -", re.I)
 _SPEAKER_LABEL = re.compile(r"([A-Z](?<!\S.)[\w'-]{0,20}(?: [A-Z][\w'-]{0,20}){0,2}(?: \d)?: )")
 _ITEM_START = re.compile(r"[A-Za-z][\w'/ -]{0,30}: |[-*\u2022] |\d\d?[.)] |\[?\d\d?[:/]\d\d?\b")
@@ -109,7 +110,7 @@ def normalize_text(text: str) -> str:
         text = _remove_repeated_speakers(text)
     if "\n" in text or "\t" in text or "|" in text:
         text = rewrite_tables(text)
-    if "  " in text or not text.isprintable() or text.startswith(">"):
+    if "\n" in text or "  " in text or not text.isprintable() or text.startswith(">"):
         return _unwrap_lines(text)
     return text.strip()
 
@@ -147,8 +148,12 @@ def _remove_repeated_speakers(text: str) -> str:
 def _unwrap_lines(text: str) -> str:
     pieces: list[str] = []
     is_new_paragraph = False
+    is_printable = text.isascii() and not text.encode().translate(None, _PRINTABLE_BYTES)
     for raw_line in text.splitlines():
-        is_clean = raw_line.isprintable() and "  " not in raw_line
+        if not raw_line:
+            is_new_paragraph = True
+            continue
+        is_clean = (is_printable or raw_line.isprintable()) and "  " not in raw_line
         line = (raw_line.rstrip() if is_clean else " ".join(raw_line.split())).lstrip("> ")
         if len(line) < 24 and _PAGE_NUMBER.fullmatch(line):  # It may interrupt a sentence.
             continue
@@ -167,9 +172,9 @@ def _unwrap_lines(text: str) -> str:
 
 def _is_wrapped(previous: str, line: str, is_new_paragraph: bool) -> bool:
     """Return whether `line` continues the sentence at the end of `previous`."""
-    last_word = previous.rpartition(" ")[2]
     if previous[-1] in ".!?" or _ITEM_START.match(line):
         return False
+    last_word = previous.rpartition(" ")[2]
     if _INCOMPLETE_END.search(last_word):
         return True
     words = previous.split()

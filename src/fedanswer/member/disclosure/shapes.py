@@ -4,6 +4,7 @@ import re
 from typing import Literal, NamedTuple
 
 from fedanswer.member.text.layout import MAX_CARD_LENGTH, MIN_CARD_LENGTH
+from fedanswer.member.text.scanner.candidates import has_luhn_checksum
 
 CARD_LENGTHS = range(MIN_CARD_LENGTH, MAX_CARD_LENGTH + 1)
 
@@ -48,9 +49,7 @@ def has_card_checksum(digits: str) -> bool:
     """Return whether `digits` has a payment card's length, first digit and Luhn checksum."""
     if len(digits) not in CARD_LENGTHS or digits[0] == "0":
         return False
-    from stdnum import luhn  # Few questions need it, and its import is slow.
-
-    return bool(luhn.is_valid(digits))
+    return has_luhn_checksum(memoryview(digits.encode()), len(digits))
 
 
 def is_issued_card(digits: str) -> bool:

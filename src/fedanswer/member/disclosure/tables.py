@@ -68,7 +68,12 @@ def rewrite_tables(text: str) -> str:
             paragraphs, next_table = _read_table(lines, index)
         rewrite_end = next_table
         is_short = index >= next_form and len(line) <= MAX_SPACED_HEADER_LENGTH
-        if not paragraphs and is_short and has_heading_words(line):
+        if (
+            not paragraphs
+            and is_short
+            and not _is_sentence(line.rstrip())
+            and has_heading_words(line)
+        ):
             paragraphs, next_form = _read_spaced_table(lines, index) or _read_form(lines, index)
             rewrite_end = next_form
         if paragraphs:
@@ -122,7 +127,9 @@ def _read_table(lines: list[str], start: int) -> Rewrite:
     """Read the table whose first line is `start`. Its headings are a row or a column."""
     next_start = start + 1
     for delimiter in _DELIMITERS:
-        cells = _split_cells(lines[start], delimiter) if delimiter in lines[start] else []
+        if delimiter not in lines[start]:
+            continue
+        cells = _split_cells(lines[start], delimiter)
         # Prose has commas too, so a table with a space after each needs more evidence.
         is_spaced = delimiter in ",;" and f"{delimiter} " in lines[start]
         if len(cells) < 2:
@@ -155,7 +162,7 @@ def _is_dictated(cells: list[str]) -> bool:
 
 def _may_be_header(cells: list[str], is_spaced: bool) -> bool:
     if is_spaced:
-        return is_header(cells) and all(cell.count(" ") < 3 for cell in cells)
+        return all(cell.count(" ") < 3 for cell in cells) and is_header(cells)
     value_count = sum(classify_cell(cell) == CellKind.VALUE for cell in cells)
     return sum(map(_is_heading, cells)) > 2 * value_count and not _is_dictated(cells)
 
@@ -224,7 +231,9 @@ def _join_fragments(row: list[str]) -> list[str]:
 
 
 def _is_sentence(text: str) -> bool:
-    return " " in text and text.endswith((".", "?")) and text[-2].islower() and not text.istitle()
+    return (
+        " " in text and text.endswith((".", "?")) and text[-3:-1].islower() and not text.istitle()
+    )
 
 
 def _is_form_value(line: str) -> bool:

@@ -42,6 +42,8 @@ class Word(Struct):
     start: int
     end: int
     key: int
+    own_concepts: int  # Those of its entry and of its wildcard's.
+    properties: int
     wildcard_key: int  # That of the longest "prefix*" that it matches, or 0.
     stem_key: int
     concepts: int  # Of the phrases that start with it.

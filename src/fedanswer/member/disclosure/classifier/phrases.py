@@ -22,30 +22,27 @@ def _add_match(scan: Workspace, first: int, last: int, found: int) -> None:
 
 
 def _match_phrases(scan: Workspace, first: int) -> None:
-    """Add the phrases that start at word `first`. A line break may divide one."""
+    """Add the longer phrases that start at word `first`. A line break may divide one."""
     words, key = scan.words, scan.words[first].key
-    entry = find_entry(scan, key)
-    wildcard_key = words[first].wildcard_key
-    _add_match(
-        scan, first, first, entry.flags | (wildcard_key and find_entry(scan, wildcard_key).flags)
-    )
     for last in range(first + 1, scan.word_count):
         word, previous = words[last], words[last - 1]
-        if not entry.number & layout.PHRASE_PREFIX:
-            break
         if word.sentence != previous.sentence and word.start > previous.end + 1:
             break
         found = word.wildcard_key and find_entry(scan, combine_keys(key, word.wildcard_key)).flags
         key = combine_keys(key, word.key)
         entry = find_entry(scan, key)
         _add_match(scan, first, last, entry.flags | found)
+        if not entry.number & layout.PHRASE_PREFIX:
+            break
 
 
 def find_concepts(scan: Workspace) -> None:
     """Set the concepts of words and sentences, except those that an ordinary phrase explains."""
     words, scan.match_count = scan.words, 0
     for index in range(scan.word_count):
-        _match_phrases(scan, index)
+        _add_match(scan, index, index, words[index].own_concepts)
+        if words[index].properties & layout.PHRASE_PREFIX:
+            _match_phrases(scan, index)
     for index in range(scan.sentence_count):
         scan.sentences[index].outsider_count = 0
     for index in range(scan.match_count):

@@ -24,6 +24,7 @@ MIN_CORRECTED_LENGTH = 5
 MIN_TWO_EDIT_LENGTH = 8
 _MIN_LETTER_COUNT = 3  # Of a word that digits may touch, as in "SAR4471".
 _STEM_LENGTH = 6
+MAX_STEM_KEY = 256**_STEM_LENGTH
 _MAX_ADDRESS_LENGTH = 64
 
 
@@ -141,6 +142,10 @@ def _add_word(scan: Workspace, start: int, end: int, key: int, sentence: int) ->
     word.wildcard_key = _find_wildcard(scan, text, start, end)
     if not (entry.key or word.wildcard_key) and end - start >= MIN_CORRECTED_LENGTH:
         _correct_spelling(scan, word)
+        entry = find_entry(scan, word.key) if word.key != key else entry
+    word.own_concepts, word.properties = entry.flags, entry.number
+    if word.wildcard_key:
+        word.own_concepts |= find_entry(scan, word.wildcard_key).flags
 
 
 def split_words(scan: Workspace) -> None:

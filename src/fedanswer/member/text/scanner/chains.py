@@ -7,7 +7,6 @@ separates form a *chain*, and a card or tax ID may span a chain. Masking decides
 from fedanswer.member.native.structs import Buffer
 from fedanswer.member.text import layout
 from fedanswer.member.text.layout import (
-    MIN_CARD_LENGTH,
     REFERENCE_LABEL,
     TAX_ID_LENGTH,
     Group,
@@ -15,6 +14,7 @@ from fedanswer.member.text.layout import (
     Workspace,
 )
 from fedanswer.member.text.scanner import clauses
+from fedanswer.member.text.scanner.candidates import get_length, may_hold_value
 from fedanswer.member.text.scanner.characters import (
     count_digits,
     has_any,
@@ -94,10 +94,6 @@ def _add_link(scan: Workspace, group: Group, boundary: int) -> None:
     scan.link_count += 1
 
 
-def _count_digits(link: Link) -> int:
-    return link.digit_end - link.digit_start
-
-
 def _get_category(kinds: int) -> int:
     """Return the one sensitive kind among `kinds`, or else REFERENCE_LABEL."""
     sensitive = kinds & clauses.SENSITIVE_LABELS
@@ -111,8 +107,8 @@ def _label_number(scan: Workspace, first: int, stop: int, previous_end: int) -> 
         current = scan.links[index]
         is_joined = index == first or current.start - scan.links[index - 1].end <= 1
         if size == total and (is_joined or not is_digit(scan.text[current.start])):
-            size += _count_digits(current)
-        total += _count_digits(current)
+            size += get_length(current)
+        total += get_length(current)
     index, is_fitting = clauses.choose_label(scan, link.start, previous_end, size, total), False
     if index >= 0:
         label = scan.labels[index]
@@ -145,9 +141,9 @@ def _continues_chain(scan: Workspace, head: Link, previous: Link, link: Link, en
         if is_listed and link.label == 0:
             link.label = REFERENCE_LABEL
         return False
-    if link.label != 0 and (link.label != head.label or _count_digits(link) >= TAX_ID_LENGTH):
+    if link.label != 0 and (link.label != head.label or get_length(link) >= TAX_ID_LENGTH):
         return False
-    is_alike = _count_digits(link) == _count_digits(previous)
+    is_alike = get_length(link) == get_length(previous)
     if previous.label == layout.PIN_LABEL and is_listed and is_alike:
         link.label = layout.PIN_LABEL  # "PIN changed from 7316 to 5530"
     return not clauses.starts_field(scan.text, end, link.start, b";|")
@@ -155,7 +151,7 @@ def _continues_chain(scan: Workspace, head: Link, previous: Link, link: Link, en
 
 def _is_unrelated(scan: Workspace, left: Link, right: Link) -> bool:
     """Return whether sentences of prose separate two groups, of which one is short for a card's."""
-    if min(_count_digits(left), _count_digits(right)) >= _MIN_CARD_GROUP_DIGITS:
+    if min(get_length(left), get_length(right)) >= _MIN_CARD_GROUP_DIGITS:
         return False
     is_distant = right.start - left.end > _MAX_PAUSE_LENGTH
     if not is_distant or has_any(scan.text, left.end, right.start, b":["):  # Another speaker.
@@ -200,25 +196,6 @@ def _find_boundary(scan: Workspace, first: int, min_boundary: int) -> int:
     return stop
 
 
-def _may_hold_value(scan: Workspace, first: int, stop: int) -> bool:
-    """Return whether a chain has a secret's label, or groups with a tax ID's or card's length."""
-    total, window_size, window_start = 0, 0, first
-    for index in range(first, stop):
-        link = scan.links[index]
-        total, window_size = total + _count_digits(link), window_size + _count_digits(link)
-        while window_size > TAX_ID_LENGTH:
-            window_size -= _count_digits(scan.links[window_start])
-            window_start += 1
-        # Of three groups that words separate, only an SSN's have two digits in the middle.
-        is_divided = index - window_start == 2 and _count_digits(scan.links[index - 1]) != 2
-        is_divided = is_divided and link.boundary != layout.SAME_NUMBER
-        if window_size == TAX_ID_LENGTH and not is_divided:
-            return True
-        if link.label & (clauses.SECRET_LABELS | layout.TAX_ID_LABEL):
-            return True
-    return total >= MIN_CARD_LENGTH or (total > TAX_ID_LENGTH and stop - first > 3)
-
-
 def find_chains(scan: Workspace) -> None:
     """Fill `scan.links` with the chains that may hold a masked value."""
     has_ambiguous_group = _find_groups(scan)
@@ -228,7 +205,7 @@ def find_chains(scan: Workspace) -> None:
     first = count = 0
     while first < scan.link_count:
         stop = _find_boundary(scan, first, layout.NEW_CHAIN)
-        if _may_hold_value(scan, first, stop):
+        if may_hold_value(scan, first, stop):
             for index in range(first, stop):
                 source, link = scan.links[index], scan.links[count]
                 link.start, link.end, link.boundary = source.start, source.end, source.boundary
