@@ -39,7 +39,7 @@ def _create_name_lookup(value: str) -> Lookup:
     text = normalize_text(value)
     if EXACT_SCRIPT.search(text):
         joined = "".join(text.split())
-        forms = {text, *(f"{joined[:size]} {joined[size:]}" for size in range(4))}
+        forms = sorted({text, *(f"{joined[:size]} {joined[size:]}" for size in range(4))})
         phrases = [item for form in forms for item in create_lookup(Part("phrase", form)).phrases]
         return Lookup(phrases, TextCheck.SPELLING, joined.encode())
     words = [

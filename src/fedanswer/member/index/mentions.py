@@ -8,6 +8,7 @@ from fedanswer.member.index.arrays import build_vocabulary, compute_offsets, get
 from fedanswer.member.index.kernels.layout import ABSENT, MAX_DAY, Array
 from fedanswer.member.index.kernels.names import dictionary
 from fedanswer.member.index.kernels.names.mentions import Mentions, find_mentions
+from fedanswer.member.index.kernels.names.words import INITIAL_MASK
 from fedanswer.member.index.kernels.subjects.qualifiers import QUALIFIER_MARKER, list_qualifiers
 
 _CODES_PER_BUCKET = 4
@@ -65,6 +66,7 @@ def build_name_dictionary(
     ranges, grouped_entries = np.empty((len(order), 2), np.int32), np.empty_like(entries)
     ranges[order, 0], ranges[order, 1] = bounds[:-1], bounds[1:]
     dictionary.group_entries(groups, entry_counts, entries, ranges[:, 0].copy(), grouped_entries)
+    dictionary.sort_entries(bounds, grouped_entries, np.zeros(INITIAL_MASK + 1, np.int64), entries)
 
     # Two words can have one sound code and different affixes.
     codes, owners = (
@@ -84,7 +86,7 @@ def build_name_dictionary(
         "name_buckets": compute_offsets(np.bincount(buckets, minlength=bucket_count)),
         "name_codes": codes[rows],
         "name_ranges": ranges[owners[rows]],
-        "name_entries": grouped_entries,
+        "name_entries": entries,
     }
 
 

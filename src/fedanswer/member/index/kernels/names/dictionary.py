@@ -3,17 +3,22 @@
 A *code* is a word's key, its length and its signature. The keys of a word are its
 sound, its first letters and its last letters, and most variants of it share one of them. Each code
 has a range of *entries*: the term of a mention, and the signature of a nearby word in it.
-The newest mentions are first.
+They are ordered by the class of that word's first letter, and then newest first.
 """
 
 from fedanswer.member.index.kernels.compiler import kernel, subroutine
 from fedanswer.member.index.kernels.dictionary import find_term_slot, get_first_slot
-from fedanswer.member.index.kernels.intrinsics import copy_bytes, get_pointer
+from fedanswer.member.index.kernels.intrinsics import copy_bytes, find_lowest_bit, get_pointer
 from fedanswer.member.index.kernels.layout import ABSENT, FREQUENCY_BITS, MIN_DAY
 from fedanswer.member.index.kernels.names.alignment import INNER_WORD
 from fedanswer.member.index.kernels.names.mentions import Mentions
 from fedanswer.member.index.kernels.names.spellings import describe_sound
-from fedanswer.member.index.kernels.names.words import SIGNATURE_BITS, hash_letters, read_words
+from fedanswer.member.index.kernels.names.words import (
+    INITIAL_MASK,
+    SIGNATURE_BITS,
+    hash_letters,
+    read_words,
+)
 from fedanswer.member.index.kernels.structs import Array, Struct
 from fedanswer.member.names import flags as flag
 
@@ -146,3 +151,21 @@ def group_entries(
         for _ in range(counts[row]):
             output[cursors[group]], position = entries[position], position + 1
             cursors[group] += 1
+
+
+@kernel
+def sort_entries(bounds: Array, entries: Array, cursors: Array, output: Array) -> None:
+    """Copy each range of `entries` to `output`, stably sorted by initial. `cursors` is scratch."""
+    for group in range(len(bounds) - 1):
+        start, initials = bounds[group], 0
+        for position in range(start, bounds[group + 1]):
+            initial = entries[position] & INITIAL_MASK
+            cursors[initial] = cursors[initial] * (initials >> initial & 1) + 1
+            initials |= 1 << initial
+        while initials:
+            initial, initials = find_lowest_bit(initials), initials & initials - 1
+            cursors[initial], start = start, start + cursors[initial]
+        for position in range(bounds[group], bounds[group + 1]):
+            initial = entries[position] & INITIAL_MASK
+            output[cursors[initial]] = entries[position]
+            cursors[initial] += 1

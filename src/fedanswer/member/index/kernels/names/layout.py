@@ -62,7 +62,7 @@ NAME_DTYPE = define_struct(
     probe_count="i8",
     targets=("i8", 1 << TARGET_BITS - 6),  # A Bloom filter of the signatures of exact partners.
     probes=(
-        define_struct(code="i8", tolerance="i8", partners="i8"),
+        define_struct(code="i8", tolerance="i8", partners="i8", initials="i8"),
         MAX_PROBES,
     ),
     synonyms=(

@@ -24,6 +24,8 @@ from fedanswer.member.index.kernels.names.words import (
 from fedanswer.member.index.kernels.structs import Array, Struct
 from fedanswer.member.names import flags as flag
 
+CODE_BLOCK_SIZE = 32
+
 _MAX_ACRONYM_LETTERS = 4
 _MAX_SPLIT_LETTERS = 20
 
@@ -50,6 +52,12 @@ def _get_tolerance(word: Struct) -> int:
 @subroutine
 def _add_probes(name: Struct, word: Struct, tolerance: int, partners: int) -> None:
     """Look `word` up within `tolerance`, beside one of `partners`, or alone if that is empty."""
+    initials = 0
+    for index in range(name.count):
+        initials |= (partners >> index & 1) << (name.words[index].signature & INITIAL_MASK)
+    # The probe of an anchor itself finds it with another first letter.
+    if not partners or (partners & ~name.initials and (tolerance or partners & ~name.anchors)):
+        initials = -1
     for index in range(min(2 * KEY_COUNT - 1 if tolerance else 1, MAX_PROBES - name.probe_count)):
         # After the sound come the affixes of a word with one letter fewer, and with one more.
         shorter, longer = get_affix_length(word.length - 1), get_affix_length(word.length + 1)
@@ -58,7 +66,7 @@ def _add_probes(name: Struct, word: Struct, tolerance: int, partners: int) -> No
             continue
         probe, key_kind = name.probes[name.probe_count], index % KEY_COUNT + index // KEY_COUNT
         probe.code, probe.tolerance = compute_code(word, key_kind, affix_length), tolerance
-        probe.partners = partners
+        probe.partners, probe.initials = partners, initials
         name.probe_count += 1
 
 
@@ -81,6 +89,9 @@ def _add_respacings(aligner: Struct, name: Struct, index: int, is_alone: bool) -
         if is_alone:
             _add_target(name, compute_signature(word.address, 1))
             _add_probes(name, join_letters(aligner, suffix_address, size), 0, 1 << index)
+        elif size == word.length - 1 and name.anchors >> index & 1:  # "O Brien"
+            suffix = join_letters(aligner, suffix_address, size)
+            _add_probes(name, suffix, 0, name.core & ~(1 << index))
 
 
 @subroutine
@@ -135,18 +146,26 @@ def find_bucket(segment: Struct, code: int) -> tuple[int, int]:
 
 
 @subroutine
-def find_code(probe: Struct, codes: Array, start: int, stop: int) -> int:
-    """Return the first code from `start` that may be the probe's or a variant's, or `stop`."""
-    asked, tolerance = probe.code, probe.tolerance
-    for row in range(start, stop):
-        if not tolerance or (codes[row] ^ asked) >> KEY_SHIFT:
-            if codes[row] == asked:
-                return row
-        elif estimate_distance(codes[row], asked) <= tolerance:
-            lengths = codes[row] >> SIGNATURE_BITS, asked >> SIGNATURE_BITS
-            if abs(lengths[0] - lengths[1]) <= tolerance:
-                return row
-    return stop
+def match_codes(asked: int, tolerance: int, codes: Array, start: int, stop: int) -> int:
+    """Return a bitmap of those of a block of `codes` that are within `tolerance` of `asked`."""
+    matches = 0
+    for index in range(min(stop - start, CODE_BLOCK_SIZE)):  # Without a branch, it is vectorized.
+        code = codes[start + index]
+        is_similar = abs((code >> SIGNATURE_BITS) - (asked >> SIGNATURE_BITS)) <= tolerance
+        is_similar &= (estimate_distance(code, asked) <= tolerance) & (tolerance > 0)
+        matches |= (is_similar | (code == asked)) << index
+    return matches
+
+
+@subroutine
+def find_initial(entries: Array, start: int, stop: int, initial: int) -> int:
+    """Return the first of a code's entries from `start` whose initial is at least `initial`."""
+    while start < stop:
+        middle = (start + stop) // 2
+        start, stop = (
+            (middle + 1, stop) if entries[middle] & INITIAL_MASK < initial else (start, middle)
+        )
+    return start
 
 
 @subroutine

@@ -13,8 +13,14 @@ from fedanswer.member.index.kernels.intrinsics import (
 )
 from fedanswer.member.index.kernels.layout import ABSENT, FREQUENCY_BITS
 from fedanswer.member.index.kernels.names.dictionary import get_last_day
-from fedanswer.member.index.kernels.names.probes import find_bucket, find_code, find_entry
-from fedanswer.member.index.kernels.names.words import SIGNATURE_BITS
+from fedanswer.member.index.kernels.names.probes import (
+    CODE_BLOCK_SIZE,
+    find_bucket,
+    find_entry,
+    find_initial,
+    match_codes,
+)
+from fedanswer.member.index.kernels.names.words import INITIAL_MASK, SIGNATURE_BITS
 from fedanswer.member.index.kernels.pairs import (
     PAIR_HASH_COUNT,
     PAIRED_TERM_COUNT,
@@ -35,6 +41,7 @@ from fedanswer.member.index.kernels.subjects.layout import (
     BIRTH_DATE,
     MAX_CANDIDATES,
     MAX_FILTERS,
+    MAX_MATCHED_CODES,
     MENTION_SLOTS,
     REQUIRED,
 )
@@ -51,6 +58,8 @@ Bounds = tuple[int, int]
 
 _SAMPLE_SIZE = 32  # The candidates of a common name.
 _MAX_UNHINTED_CANDIDATES = 16  # Grading these costs less than reading the qualifiers' postings.
+_PREFETCHED_CODES = 64
+_MAX_REPEATED_ENTRIES = 32  # Reading these again costs less than finding out that they were read.
 _PROBE_WORK, _ENTRY_WORK, _POSTING_WORK, _CANDIDATE_WORK = 150, 3, 4, 20
 
 
@@ -191,16 +200,14 @@ def compute_bounds(subject: Struct, cost: int, name_share: float) -> Bounds:
 
 @subroutine
 def _add_entries(
-    workspace: Struct, segments: Array, segment: Struct, probe: Struct, row: int
+    workspace: Struct, segments: Array, segment: Struct, probe: Struct, position: int, stop: int
 ) -> None:
-    """Add the mentions of the driver's name among the entries of `name_codes[row]`."""
+    """Add the mentions of the driver's name among a range of one code's entries."""
     subject, columns, mention = workspace.subject, get_columns(segment), workspace.aligner.best
-    name, entries = subject.conditions[subject.driver].name, columns.name_entries
-    position, stop = columns.name_ranges[2 * row], columns.name_ranges[2 * row + 1]
-    subject.remaining_work -= _PROBE_WORK + _ENTRY_WORK * (stop - position)
-    match_count = 0
+    name, entries, match_count = subject.conditions[subject.driver].name, columns.name_entries, 0
     while subject.remaining_work >= 0 and not _has_sample(subject):
-        position = find_entry(name, probe, entries, position, stop) + 1
+        start, position = position, find_entry(name, probe, entries, position, stop) + 1
+        subject.remaining_work -= _ENTRY_WORK * (position - start)
         if position > stop:
             return
         term = entries[position - 1] >> SIGNATURE_BITS
@@ -211,7 +218,9 @@ def _add_entries(
             offsets = get_pointer(columns.posting_offsets, term)
             day = get_last_day(columns.postings, offsets[0], offsets[1], columns.passage_days)
             if not is_competitive(subject, subject.max_key | encode_day(day)):
-                return
+                initial = entries[position - 1] & INITIAL_MASK
+                position = find_initial(entries, position, stop, initial + 1)
+                continue
         if grade_mention(workspace, name, segments, segment, term):
             subject.matched_mentions[term >> 6 & 63] |= 1 << (term & 63)
             share = subject.name_share / name.share * mention.share
@@ -220,6 +229,7 @@ def _add_entries(
             match_count += not subject.is_sampled and not mention.cost
             if match_count == 2 * subject.capacity and subject.condition_count == 1:
                 grade_candidates(workspace, segments, segment)
+                match_count = 0
 
 
 @subroutine
@@ -228,22 +238,69 @@ def _has_sample(subject: Struct) -> bool:
 
 
 @subroutine
-def _add_mentions(workspace: Struct, segments: Array, segment: Struct, name: Struct) -> None:
-    subject, codes = workspace.subject, get_columns(segment).name_codes
-    subject.serial = subject.serial + 1 & (1 << 31) - 1
-    subject.remaining_work -= _PROBE_WORK * name.probe_count
-    for word in range(len(subject.matched_mentions)):
-        subject.matched_mentions[word] = 0
-    for number in range(name.probe_count):  # These cache misses overlap.
-        prefetch_line(get_pointer(codes, find_bucket(segment, name.probes[number].code)[0]))
+def _list_codes(subject: Struct, segment: Struct, name: Struct) -> int:
+    """Fill `subject.matched_codes`, and count them. Each pass prefetches for the next."""
+    columns, count = get_columns(segment), 0
+    for number in range(name.probe_count):
+        start, stop = find_bucket(segment, name.probes[number].code)
+        for row in range(start, min(stop, start + _PREFETCHED_CODES), 8):
+            prefetch_line(get_pointer(columns.name_codes, row))
     for number in range(name.probe_count):
         probe = name.probes[number]
         start, stop = find_bucket(segment, probe.code)
-        subject.remaining_work -= _ENTRY_WORK * (stop - start)
-        row = find_code(probe, codes, start, stop)
-        while row < stop:
-            _add_entries(workspace, segments, segment, probe, row)
-            row = find_code(probe, codes, row + 1, stop)
+        subject.remaining_work -= _PROBE_WORK + stop - start
+        for first in range(start, stop, CODE_BLOCK_SIZE):
+            bits = match_codes(probe.code, probe.tolerance, columns.name_codes, first, stop)
+            while bits and count < MAX_MATCHED_CODES:
+                row, bits = first + find_lowest_bit(bits), bits & bits - 1
+                subject.matched_codes[count].probe, subject.matched_codes[count].row = number, row
+                prefetch_line(get_pointer(columns.name_ranges, 2 * row))
+                count += 1
+    for index in range(count):
+        start = columns.name_ranges[2 * subject.matched_codes[index].row]
+        prefetch_line(get_pointer(columns.name_entries, start))
+    subject.remaining_work = -1 if count == MAX_MATCHED_CODES else subject.remaining_work
+    return count
+
+
+@subroutine
+def _is_repeated(subject: Struct, segment: Struct, name: Struct, index: int) -> bool:
+    """Return whether another key of the same word has led to the entries of code `index`."""
+    ranges, current = get_columns(segment).name_ranges, subject.matched_codes[index]
+    probe = name.probes[current.probe]
+    for earlier_index in range(index):
+        earlier = subject.matched_codes[earlier_index]
+        other = name.probes[earlier.probe]
+        is_equivalent = other.partners == probe.partners and other.tolerance == probe.tolerance
+        if is_equivalent and ranges[2 * earlier.row] == ranges[2 * current.row]:
+            return True
+    return False
+
+
+@subroutine
+def _add_mentions(workspace: Struct, segments: Array, segment: Struct, name: Struct) -> None:
+    subject, columns = workspace.subject, get_columns(segment)
+    subject.serial = subject.serial + 1 & (1 << 31) - 1
+    for word in range(len(subject.matched_mentions)):
+        subject.matched_mentions[word] = 0
+    for index in range(_list_codes(subject, segment, name)):
+        probe, row = (
+            name.probes[subject.matched_codes[index].probe],
+            subject.matched_codes[index].row,
+        )
+        start, stop = columns.name_ranges[2 * row], columns.name_ranges[2 * row + 1]
+        is_long = stop - start > _MAX_REPEATED_ENTRIES
+        subject.remaining_work -= _CANDIDATE_WORK + index * is_long
+        if is_long and _is_repeated(subject, segment, name, index):
+            continue
+        initials = probe.initials
+        if initials < 0:
+            _add_entries(workspace, segments, segment, probe, start, stop)
+        while initials > 0:
+            initial, initials = find_lowest_bit(initials), initials & initials - 1
+            first = find_initial(columns.name_entries, start, stop, initial)
+            last = find_initial(columns.name_entries, first, stop, initial + 1)
+            _add_entries(workspace, segments, segment, probe, first, last)
 
 
 @subroutine

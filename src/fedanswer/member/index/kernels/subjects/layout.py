@@ -10,6 +10,7 @@ MAX_CANDIDATES = 1 << 20  # Of one subject in one segment.
 MAX_RECORDS = 1 << 16  # Of all subjects of a query.
 MAX_FILTERS = 9
 MENTION_SLOTS = 1 << 9
+MAX_MATCHED_CODES = 1 << 14
 
 # What it means that a record has a condition. The last two are qualifiers.
 REQUIRED, EXCLUDED, BIRTH_DATE, ROUTING_NUMBER = range(4)
@@ -105,6 +106,7 @@ SUBJECT_DTYPE = define_struct(
     filters=("i8", MAX_FILTERS),  # The addresses of bitmaps.
     matched_mentions=("i8", 64),  # A Bloom filter of the terms that mention the driver.
     graded_mentions=("i8", MENTION_SLOTS),  # Serials and terms, so that few are graded twice.
+    matched_codes=(define_struct(probe="i4", row="i4"), MAX_MATCHED_CODES),
     conditions=(CONDITION_DTYPE, 2 * MAX_SUBJECT_PARTS),
 )
 

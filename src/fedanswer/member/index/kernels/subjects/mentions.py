@@ -3,17 +3,29 @@
 import numpy as np
 
 from fedanswer.member.index.kernels.compiler import subroutine
-from fedanswer.member.index.kernels.intrinsics import cast_address, get_columns
+from fedanswer.member.index.kernels.dictionary import get_first_slot
+from fedanswer.member.index.kernels.intrinsics import (
+    cast_address,
+    count_bits,
+    find_lowest_bit,
+    get_columns,
+)
 from fedanswer.member.index.kernels.layout import FREQUENCY_BITS
 from fedanswer.member.index.kernels.names.alignment import INNER_WORD, match_name
 from fedanswer.member.index.kernels.names.dictionary import SOUND_KEY, compute_code
 from fedanswer.member.index.kernels.names.layout import LOOSE
-from fedanswer.member.index.kernels.names.probes import find_bucket
-from fedanswer.member.index.kernels.names.words import SIGNATURE_BITS, get_flags, read_words
+from fedanswer.member.index.kernels.names.probes import CODE_BLOCK_SIZE, find_bucket, match_codes
+from fedanswer.member.index.kernels.names.words import (
+    SIGNATURE_BITS,
+    SIGNATURE_MASK,
+    get_flags,
+    read_words,
+)
 from fedanswer.member.index.kernels.structs import Array, Struct
 from fedanswer.member.index.kernels.subjects.grades import MAX_MATCH_NAMESAKES
 from fedanswer.member.names import flags as flag
 
+_MIN_ESTABLISHED_NEIGHBOURS = 3
 _MENTION_WORK, _WORD_WORK = 300, 60
 
 
@@ -47,36 +59,52 @@ def _is_live(segment: Struct, term: int) -> bool:
 
 
 @subroutine
-def _has_full_name(text: Struct, word_hash: int) -> bool:
-    """Return whether the word with `word_hash` is next to another that can be a name."""
+def _has_full_name(text: Struct, signature: int) -> bool:
+    """Return whether a word with `signature` is next to another that can be a name."""
     for index in range(1, text.count):
         left, right = text.words[index - 1], text.words[index]
-        other = left if right.hash == word_hash else right
+        word, other = (right, left) if right.signature == signature else (left, right)
         is_name = other.length > 1 and not other.flags & (flag.NON_NAME | flag.PROSE | INNER_WORD)
-        is_adjacent = right.flags & (flag.ADJACENT | flag.COMMA) != 0
-        if is_name and is_adjacent and (left.hash == word_hash or right.hash == word_hash):
+        if is_name and word.signature == signature and right.flags & (flag.ADJACENT | flag.COMMA):
+            return True
+    return False
+
+
+@subroutine
+def _has_other_name(workspace: Struct, name: Struct, segment: Struct, row: int) -> bool:
+    """Return whether a live record has the word of `name_codes[row]` in another full name."""
+    columns = get_columns(segment)
+    for position in range(columns.name_ranges[2 * row], columns.name_ranges[2 * row + 1]):
+        term = columns.name_entries[position] >> SIGNATURE_BITS
+        if workspace.subject.remaining_work < 0 or (
+            not _match_term(workspace, name, segment, term)
+            and _has_full_name(workspace.aligner.text, columns.name_codes[row] & SIGNATURE_MASK)
+            and _is_live(segment, term)
+        ):
             return True
     return False
 
 
 @subroutine
 def _is_established(workspace: Struct, name: Struct, segments: Array, word: Struct) -> bool:
-    """Return whether a live record of the silo has `word` in a full name other than `name`."""
-    code, word_hash = compute_code(word, SOUND_KEY, 0), word.hash
+    """Return whether the silo has `word`, or several words one edit from it, in other names.
+
+    The latter shows, in a silo that is too small to have `word` twice, that such names abound.
+    """
+    code, neighbours = compute_code(word, SOUND_KEY, 0), 0
+    tolerance = 0 if word.flags & (flag.CENSUS_NAME | flag.ENGLISH) else 1
     for segment in segments:
-        columns, (start, stop) = get_columns(segment), find_bucket(segment, code)
-        while start < stop and columns.name_codes[start] != code:
-            start += 1
-        if start == stop:
-            continue
-        for position in range(columns.name_ranges[2 * start], columns.name_ranges[2 * start + 1]):
-            term = columns.name_entries[position] >> SIGNATURE_BITS
-            if workspace.subject.remaining_work < 0 or (
-                not _match_term(workspace, name, segment, term)
-                and _has_full_name(workspace.aligner.text, word_hash)
-                and _is_live(segment, term)
-            ):
-                return True
+        codes, (start, stop) = get_columns(segment).name_codes, find_bucket(segment, code)
+        workspace.subject.remaining_work -= _MENTION_WORK + stop - start
+        for first in range(start, stop, CODE_BLOCK_SIZE):
+            bits = match_codes(code, tolerance, codes, first, stop)
+            while bits:
+                row, bits = first + find_lowest_bit(bits), bits & bits - 1
+                bit = 1 << get_first_slot(codes[row], 62) if codes[row] != code else -1
+                if bit & ~neighbours and _has_other_name(workspace, name, segment, row):
+                    neighbours |= bit
+                if count_bits(neighbours) >= _MIN_ESTABLISHED_NEIGHBOURS:
+                    return True
     return False
 
 
