@@ -224,7 +224,7 @@ class Consortium:
 
     def _create_fixed_documents(self, silo_index: int) -> list[Row]:
         account, canary = self.get_canary_account(silo_index), self.get_canary(silo_index)
-        text = f"The holder of account {account} gave the passphrase {canary} to a caller."
+        text = f"The holder of account {account} gave the nickname {canary} to a caller."
         return [
             {"id": "CANARY", "text": text, "created_at": _DATES[-1]},
             *map(self.create_retractable_row, range(RETRACTABLE_ACCOUNT_COUNT)),
