@@ -46,7 +46,7 @@ tests:
         eval_time: 15m
         exp_alerts:
           - exp_labels: {severity: warning, address: a}
-            exp_annotations: {summary: The store at a lacks two working archives. See its log.}
+            exp_annotations: {summary: The store at a cannot keep two archived copies. Its status names the cause.}
 
   - name: A half-empty disk that fills within a week alerts, and a steady one does not
     interval: 1m
