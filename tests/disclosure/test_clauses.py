@@ -6,6 +6,7 @@ from itertools import product
 import pytest
 
 from fedanswer.member.disclosure import disclose_text
+from tests.text.support import is_match
 
 SENSITIVE_VALUES = [
     *product(
@@ -92,6 +93,11 @@ def test_value_is_masked_and_nothing_else(template, value):
         "The OTP was sent to phone 4155550134.",
         "The OTP was sent to her phone ending in 0134.",
         "The PIN was used at the ATM to withdraw 500 dollars.",
+        "He got the OTP and sent the money to 61720394.",
+        "PIN verified, wire to 61720394 released.",
+        "After the PIN change he withdrew 2500 in cash.",
+        "The code was sent to 555-0187.",
+        "The account that needed the PIN was 61720394.",
         "He gave his SSN and account 483920174.",
         "A stolen SSN opened an account at routing 123456780.",
         "SSN: none; Account: 483920174.",
@@ -110,3 +116,12 @@ def test_harmless_value_beside_a_sensitive_label_stays_readable(text):
 def test_label_ends_at_its_own_value():
     text = disclose_text("SSN 536228174 account 483920174. PIN is 7316 and the loss was 4500.").text
     assert text == "SSN ********* account 483920174. PIN is **** and the loss was 4500."
+
+
+@pytest.mark.parametrize(
+    ("template", "account"),
+    [("The account linked to that SSN is {}.", "592837461"), ("ACH debit {}.", "7731004599218802")],
+)
+def test_account_after_a_sensitive_label_is_masked_and_found(template, account):
+    assert account not in disclose_text(template.format(account)).text
+    assert is_match("account", account, template.format(account))

@@ -73,6 +73,7 @@ def test_ordinary_fraud_note_is_kept(text):
         "The caller said a gag order kept her from telling anyone. It frightened her.",
         'A "federal officer" ordered her to empty account 71100004. She did so.',
         "A man posed as a marshal. He said that a search warrant was ready. She paid him.",
+        "Sar Chanthou of Apt 314A says that a hotel in Jeddah billed SAR 2,100.",
         "The fraudster posed as a FinCEN examiner and asked for a fee.",
     ],
 )
@@ -86,6 +87,8 @@ def test_lookalike_or_scammers_claim_is_kept(text):
         "The scammer's account 71100004 is in the subpoena.",
         "We received a subpoena about the fake officer.",
         "The checks were forged, SAR filed.",
+        "Sar Completed for 71100004.",
+        "SAR 4471 covers the wires to Riyadh.",
         "The caller claimed that we had filed a SAR, which is true.",
         "The detective told me that a seizure warrant will be served on us.",
     ],

@@ -65,8 +65,10 @@ def list_possible_codes(scan: Scan, masks: list[Mask]) -> list[tuple[str, ...]]:
         codes = set() if mask.is_certain else {mask.value, *enclosing}
         # A question takes the letters of "DE 211 341 948" for a label.
         if (
-            letters := scan.text[mask.start : mask.end].partition(" ")[0]
-        ).isupper() and letters.isalpha():
+            (letters := scan.text[mask.start : mask.end].partition(" ")[0]).isupper()
+            and letters.isalpha()
+            and mask.rule == "tax_id"
+        ):
             codes.add(mask.value.removeprefix(letters.lower()))
         result.append(tuple(sorted(codes - {""})))
     return result

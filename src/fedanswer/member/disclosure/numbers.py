@@ -73,9 +73,14 @@ def find_number_masks(scan: Scan) -> list[Mask]:
     if not masks:
         return masks
     labels = {n.groups[0].start: n.label for chain in chains for n in chain if n.is_certain}
-    return [
-        mask._replace(is_certain=mask.rule in ("secret", labels.get(mask.start))) for mask in masks
-    ]
+    return [mask._replace(is_certain=_is_certain(mask, labels.get(mask.start))) for mask in masks]
+
+
+def _is_certain(mask: Mask, adjacent_label: str | None) -> bool:
+    """The number of "ACH debit 7731004599218802" is no network's, so it may be an account."""
+    if mask.rule == "card" and mask.value and not is_issued_card(mask.value):
+        return False
+    return mask.rule in ("secret", adjacent_label)
 
 
 class Gap(IntEnum):

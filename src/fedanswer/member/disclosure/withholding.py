@@ -16,10 +16,19 @@ CERTAIN_SCORE = 50
 MAX_PASS_COUNT = 8
 MAX_REPLACED_NAMES = 8
 MIN_NAME_SHARE = 1e-5
+MAX_NAME_WORD_SHARE = 1e-7
 
 _DISCLAIMER = encode_concepts("disclaimer")
 _REVEALING_CONCEPTS = TOPICS | TOPICAL | encode_concepts("document_reference anaphor decision")
 _LABEL = re.compile(r"[A-Z][A-Za-z'-]{0,20}(?: [A-Za-z'-]{1,20}){0,2}(?: \d)?: ")
+# These only look like a topic's name: a room, a rescue team, a given name, and an amount of riyals.
+_HOMONYM = re.compile(
+    r"(?i:\b(?:suite|ste|apt|apartment|unit|room|lot|box|po|invoice|route|flight)\.? #?314 ?a\b"
+    r"|(?<=search.and.rescue) \(sar\))"
+    r"|\bSar(?= (?P<surname>[A-Z][a-z]+))"
+    r"|(?P<amount>\bSAR ?\d{1,3}(?:,\d{3}|\.\d\d)\b|(?<![$\d,])\d{1,3}(?:,\d{3}|\.\d\d)+ SAR\b)"
+)
+_SAUDI_WORD = re.compile(r"Saudi|Riyadh|Jeddah|Mecca|[Rr]iyal")
 _CAPITALIZED_PAIR = re.compile(r"\b(?=([A-Z][a-z]+) ([A-Z][a-z]+))")
 
 
@@ -107,7 +116,7 @@ def _list_restricted_spans(
     disclaimers = {}
     for index, sentence in enumerate(sentences):
         score = sentence.score + sentence.prior
-        if score >= 0 and not sentence.concepts & TOPICS:
+        if score >= 0:
             score = _score_without_names(text[sentence.start : sentence.end], sentence)
         if score >= 0 and sentence.concepts & _DISCLAIMER:  # Nothing refers to a mail's footer.
             disclaimers[index] = choose_topic(sentence.concepts)
@@ -123,10 +132,19 @@ def _list_restricted_spans(
     ]
 
 
+def _replace_homonym(match: re.Match[str]) -> str:
+    is_word = (
+        match["surname"] and get_frequencies(match["surname"].lower()).word > MAX_NAME_WORD_SHARE
+    )
+    is_other_amount = match["amount"] and not _SAUDI_WORD.search(match.string)
+    return match[0] if is_word or is_other_amount else "0"
+
+
 def _score_without_names(text: str, sentence: ScoredSentence) -> int:
     """Return the score and prior of `sentence`, in which "Virginia Smith" suggests no topic."""
-    original = text
-    for words in _CAPITALIZED_PAIR.findall(text)[:MAX_REPLACED_NAMES]:
+    original, is_named = text, sentence.concepts & TOPICS
+    text = _HOMONYM.sub(_replace_homonym, text) if is_named else text
+    for words in [] if is_named else _CAPITALIZED_PAIR.findall(text)[:MAX_REPLACED_NAMES]:
         first, last = (get_frequencies(word.lower()) for word in words)
         if min(first.given_name, last.surname) >= MIN_NAME_SHARE:
             replaced = text.replace(" ".join(words), "0")

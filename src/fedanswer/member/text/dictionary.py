@@ -53,6 +53,11 @@ _WORDS: dict[int, Iterable[str]] = {
     layout.CONJUNCTION: parse_words("and but so then while because before after"),
     layout.DETERMINER: parse_words("my his her the their your our"),
     layout.LIST_WORD: parse_words("and or to into from"),
+    layout.TRANSFER: parse_words(
+        """deposit deposited funds lost money moved paid payment sent took transfer transferred went
+        wire wired withdraw withdrew zelle"""
+    ),
+    layout.CHANGE: parse_words("change changed changing reset set switched updated"),
     layout.APPROXIMATION: parse_words("about abt approx approximately around c ca circa"),
     layout.SPEAKER: parse_words("caller client cust customer member speaker victim"),
     layout.FILLER: parse_words(

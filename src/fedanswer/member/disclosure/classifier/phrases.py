@@ -5,7 +5,8 @@ from fedanswer.member.disclosure.classifier import layout
 from fedanswer.member.disclosure.classifier.layout import Workspace
 from fedanswer.member.disclosure.classifier.words import find_entry
 from fedanswer.member.native.hash_table import combine_keys
-from fedanswer.member.text.scanner.characters import has_literal, is_letter
+from fedanswer.member.native.structs import Buffer
+from fedanswer.member.text.scanner.characters import has_literal, is_letter, skip_letters
 
 
 def _add_match(scan: Workspace, first: int, last: int, found: int) -> None:
@@ -51,11 +52,7 @@ def find_concepts(scan: Workspace) -> None:
         scan.sentences[first.sentence].outsider_count += found & concepts.OUTSIDER != 0
         if found and (first.is_explained or last.is_explained):
             found = found & concepts.UNEXPLAINED | concepts.ORDINARY
-        if (
-            found & concepts.SPEAKER
-            and scan.text[last.end] in b'"'
-            and _opens_quotation(scan, first.start)
-        ):
+        if found & concepts.SPEAKER and _is_quoted(scan.text, first.start, last.end):
             found |= concepts.FORGERY | concepts.CLAIM  # The "federal officer".
         first.concepts |= found
         if first.sentence != last.sentence:
@@ -89,12 +86,13 @@ def _is_active(scan: Workspace, row: int, stop: int) -> bool:
     return is_progressive or not scan.words[row].concepts & concepts.PASSIVE
 
 
-def _opens_quotation(scan: Workspace, start: int) -> bool:
-    """Return whether a quotation starts at `start`, or one word before it."""
-    start -= scan.text[start - 1] in b" "
-    while is_letter(scan.text[start - 1]):
+def _is_quoted(text: Buffer, start: int, end: int) -> bool:
+    """Return whether quotation marks enclose a span, with at most one more word on each side."""
+    start -= text[start - 1] in b" "
+    while is_letter(text[start - 1]):
         start -= 1
-    return scan.text[start - 1] in b'"'
+    end = skip_letters(text, end + (text[end] in b" "))
+    return text[start - 1] in b'"' and text[end + (text[end] in b",")] in b'"'
 
 
 def _mark_claims(scan: Workspace) -> None:

@@ -12,7 +12,7 @@ from fedanswer.member.disclosure.classifier.words import compute_stem_key
 from fedanswer.member.native.hash_table import Entry, combine_keys, find_slot
 from fedanswer.member.text.scanner.characters import has_any, is_lower, is_upper
 
-DECISION_LOG_ODDS = -100  # In doubt, withhold: this is a probability of 27%.
+DECISION_LOG_ODDS = -40  # In doubt, withhold: this is a probability of 40%.
 # Apart from names and one typing error, words that no example has suggest another subject.
 UNKNOWN_WORD_LOG_ODDS = -100
 MAX_NAME_WORDS = 4

@@ -54,7 +54,8 @@ def _starts_card(scan: Workspace, first: int, stop: int) -> bool:
         for offset in range(link.digit_start, link.digit_end):
             scan.key[length] = scan.readings[offset]
             length += 1
-        is_issued = length >= _MIN_ISSUED_LENGTH and scan.key[0] in b"23456"
+        min_length = _MIN_ISSUED_LENGTH if scan.key[0] in b"3" else _MAX_ISSUED_LENGTH
+        is_issued = length >= min_length and scan.key[0] in b"23456"
         if is_issued and has_luhn_checksum(scan.key, length):
             return True
     return False

@@ -113,7 +113,8 @@ def _label_number(scan: Workspace, first: int, stop: int, previous_end: int) -> 
     if index >= 0:
         label = scan.labels[index]
         link.label = _get_category(label.kinds)
-        link.is_certain = clauses.is_adjacent(scan, label, link.start)
+        is_adjacent = clauses.is_adjacent(scan, label, link.start)
+        link.is_certain = is_adjacent and clauses.find_harmless_subject(scan, index, link.start) < 0
         is_fitting = clauses.fits_label(link.label, size) or clauses.fits_label(link.label, total)
         label.is_used |= is_fitting or (link.is_certain != 0 and size >= 4)
     if not (is_fitting or link.is_certain):

@@ -234,6 +234,51 @@ def choose_label(scan: Workspace, start: int, previous_end: int, size: int, tota
     It has `total` digits, of which the first `size` have no pause between them. The number before
     it ends at `previous_end`.
     """
+    index = _find_likeliest_label(scan, start, previous_end, size, total)
+    if index < 0 or not scan.labels[index].kinds & SECRET_LABELS:
+        return index
+    label, subject = scan.labels[index], find_harmless_subject(scan, index, start)
+    if subject >= 0 and size >= MIN_WHOLE_LENGTH:
+        return subject
+    return -1 if _is_transferred(scan, label, start) else index
+
+
+def find_harmless_subject(scan: Workspace, index: int, start: int) -> int:
+    """Return the index of "account" in "The account that the PIN unlocked was", or else -1."""
+    if index == 0 or not _is_introduced(scan, start, layout.COPULA):
+        return -1
+    subject, end = scan.labels[index - 1], scan.labels[index].start
+    first = find_word(scan, subject.start)
+    first -= first > 0 and scan.words[first - 1].flags & layout.DETERMINER != 0
+    if first > 0 and not has_boundary(scan, scan.words[first - 1].end, subject.start, b",;|\n"):
+        return -1
+    is_described = _has_word(scan, subject.end, end, layout.FUNCTION_WORD) and not (
+        _has_word(scan, subject.end, end, layout.COPULA | layout.CONJUNCTION | layout.DIGITS)
+        or has_any(scan.text, subject.end, end, b",:;|.\n")
+    )
+    return index - 1 if is_described and subject.kinds & PUBLIC_LABELS else -1
+
+
+def _is_transferred(scan: Workspace, label: Label, start: int) -> bool:
+    """Return whether the number after a secret's `label` is money, or where something was sent."""
+    index = find_word(scan, start) - 1
+    previous = scan.words[index]
+    if previous.start < label.end or start > previous.end + 1:
+        return False
+    if not has_literal(scan.text, previous.end - 2, b"to") or not previous.flags & layout.LIST_WORD:
+        return previous.flags & layout.TRANSFER != 0 and not has_literal(
+            scan.text, previous.start, b"sent"
+        )
+    while index > 0 and scan.words[index].start >= label.end:
+        if scan.words[index].flags & (layout.TRANSFER | layout.CHANGE):
+            return scan.words[index].flags & layout.TRANSFER != 0
+        index -= 1
+    return False
+
+
+def _find_likeliest_label(
+    scan: Workspace, start: int, previous_end: int, size: int, total: int
+) -> int:
     chosen = _find_nearest_label(scan, start, previous_end, size)
     kinds = scan.labels[chosen].kinds if chosen >= 0 else 0
     if fits_label(kinds, size) or fits_label(kinds, total):
