@@ -102,6 +102,25 @@ def test_birth_date_qualifies_only_its_own_person(collection):
     assert grades == expected | {"near": Grade.MATCH}
 
 
+@pytest.mark.parametrize(
+    "owner",
+    [
+        *(
+            "Guy Hamilton",
+            "Buddy Barry",
+            "Hope Kostelnick",
+            "Hunter North",
+            "Ed Jimenez",
+            "Will West",
+        ),
+        *("G. Hamilton", "Mr. Hamilton", "TAVIRA OKOLANTI", "susan whitlock", "WHITLOCK, SUSAN"),
+    ],
+)
+def test_birth_date_of_a_later_person_is_no_conflict(collection, owner):
+    add_texts(collection, note=f"It went to Malaro Idulisko. We spoke to {owner}, DOB 1966-07-17.")
+    assert find_ids(collection, "", ["name:Malaro Idulisko & birth_date:1970-01-05"]) == ["note"]
+
+
 def test_conjunction_and_exclusion_hold_across_the_passages_of_one_record(collection):
     first, last = "Lena Marchetti opened it.", "Funds went to account 5501288170."
     add_texts(collection, both=f"{first} {FILLER * 200}{last}", name=first, account=last)

@@ -43,7 +43,7 @@ def load_indexing_kernels() -> None:
     """Load the kernels of merges, whose first use would otherwise hold the GIL under load."""
     with tempfile.TemporaryDirectory() as directory:
         builder = SegmentBuilder(Path(directory))
-        encoded = msgspec.msgpack.encode(Document("1", "One passage."))
+        encoded = msgspec.msgpack.encode(Document("1", "Ana Lopez called."))
         segment = builder.open_segment(builder.build_segment([encoded], _REFERENCES, False))
         builder.merge_segments(Snapshot([SegmentView(segment)]), False)
 

@@ -27,7 +27,8 @@ _LISTED_WORDS = {
     flags.HONORIFIC: "mr mrs ms miss mx dr prof rev sir",
     flags.GENERATION: "jr sr ii iii iv",
     flags.DEGREE: "esq phd md cpa dds",
-    flags.NAME_LABEL: "name surname first last middle given family nee",
+    flags.NAME_LABEL: "name names surname forename forenames firstname lastname"
+    " first last middle given family nee",
     flags.VALUE_LABEL: "dob yob ssn acct aka dba fka",
     flags.ALIAS_LABEL: "aka fka alias knownas goesby",
     flags.CONNECTOR: "and the of for in et und",

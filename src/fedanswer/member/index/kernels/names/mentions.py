@@ -171,7 +171,7 @@ def find_mentions(
                     _copy_mention(content, span, starts, mentions, count)
                     is_street = get_flags(text, first - 1) & flag.HAS_DIGIT != 0
                     is_street &= word.flags & flag.ADJACENT != 0
-                    is_person = has_person(text, first, last + 1) and not is_street
+                    is_person = last > first and not is_street and has_person(text, first, last + 1)
                     markers[count, 0] = word.start
                     markers[count, 1] = PERSON_MARKER if is_person else MENTION_MARKER
                     count += 1

@@ -69,22 +69,34 @@ def _follows_alias_label(text: Struct, index: int) -> bool:
 
 
 @subroutine
+def _are_personal_names(text: Struct, index: int) -> bool:
+    """Return whether word `index` and the one before it are probably someone's name."""
+    left, right = get_flags(text, index - 1), get_flags(text, index)
+    separator = right & flag.SEPARATOR
+    if (left | right) & (flag.HAS_DIGIT | flag.VALUE_LABEL) or get_length(text, index) == 1:
+        return False
+    if (left | right) & flag.LOWER_CASE:
+        is_surname = right & (flag.ADJACENT | flag.NON_NAME | flag.NEEDS_CAPITAL) == flag.ADJACENT
+        return is_surname and left & right & flag.LOWER_CASE != 0 and left & flag.GIVEN_NAME != 0
+    if separator == flag.SPACE | flag.COMMA | flag.DIVIDER:
+        return right & flag.GIVEN_NAME != 0
+    if get_length(text, index - 1) == 1 or left & flag.HONORIFIC:
+        is_adjacent = separator & ~flag.PERIOD == flag.SPACE
+        return is_adjacent and not right & flag.NON_NAME
+    # A name can be an ordinary word, as "Hope" is.
+    mask = flag.NON_NAME | flag.CENSUS_NAME
+    are_names = flag.NON_NAME not in (left & mask, right & mask, left & right & flag.NON_NAME)
+    return separator == flag.SPACE and (are_names or left & flag.GIVEN_NAME != 0)
+
+
+@subroutine
 def has_person(text: Struct, start: int, stop: int) -> bool:
-    """Return whether two adjacent words from `start` to `stop` probably name a further person."""
-    for index in range(start + 1, stop):
-        left, right = get_flags(text, index - 1), get_flags(text, index)
-        separator = right & flag.SEPARATOR
-        is_uncased = left & right & flag.LOWER_CASE and left & right & flag.CENSUS_NAME
-        if (left | right) & (flag.HAS_DIGIT | (flag.ORDINARY if is_uncased else flag.LOWER_CASE)):
-            continue
-        is_foreign = not (left | right) & flag.ENGLISH and left & right & flag.HAS_LOWER != 0
-        is_name = separator == flag.SPACE and (left & flag.GIVEN_NAME != 0 or is_foreign)
-        is_name |= (
-            separator == flag.SPACE | flag.COMMA | flag.DIVIDER and right & flag.GIVEN_NAME != 0
-        )
-        if is_name and not (
-            _follows_alias_label(text, index - 1) or _follows_alias_label(text, index - 2)
-        ):
+    """Return whether the words from `start` to `stop` name a person, other than by an alias."""
+    is_alias = False
+    for index in range(start, stop):
+        is_alias &= get_flags(text, index) & flag.ADJACENT != 0
+        is_alias |= _follows_alias_label(text, index)
+        if index > start and not is_alias and _are_personal_names(text, index):
             return True
     return False
 
@@ -103,7 +115,8 @@ def _count_inner_names(text: Struct, left: Struct, right: Struct) -> int:
         return 0 if is_couple and left.index < right.index else NO_MATCH
     for index in range(start, stop):
         flags = get_flags(text, index)
-        if flags & IGNORED & ~flag.HONORIFIC:
+        is_particle = flags & flag.LOWER_CASE and get_flags(text, index + 1) & flag.PERIOD  # "v.d."
+        if flags & IGNORED & ~flag.HONORIFIC or (is_particle and get_length(text, index) == 1):
             continue
         if (
             flags & (flag.HONORIFIC | flag.VALUE_LABEL)

@@ -27,6 +27,7 @@ from fedanswer.member.names import flags as flag
 CODE_BLOCK_SIZE = 32
 
 _MAX_ACRONYM_LETTERS = 4
+_MAX_PARTICLE_LETTERS = 3
 _MAX_SPLIT_LETTERS = 20
 
 
@@ -71,6 +72,14 @@ def _add_probes(name: Struct, word: Struct, tolerance: int, partners: int) -> No
 
 
 @subroutine
+def _is_particle(aligner: Struct, address: int, length: int) -> bool:
+    """Return whether a surname may be split after these letters, as in "O Brien" or "Al Harbi"."""
+    if length == 1 or length > _MAX_PARTICLE_LETTERS:
+        return length == 1
+    return bool(join_letters(aligner, address, length).flags & flag.PARTICLE)
+
+
+@subroutine
 def _add_respacings(aligner: Struct, name: Struct, index: int, is_alone: bool) -> None:
     """Add word `index` joined with the next ones, and its parts, as in "Clear Water"."""
     word = name.words[index]
@@ -89,7 +98,7 @@ def _add_respacings(aligner: Struct, name: Struct, index: int, is_alone: bool) -
         if is_alone:
             _add_target(name, compute_signature(word.address, 1))
             _add_probes(name, join_letters(aligner, suffix_address, size), 0, 1 << index)
-        elif size == word.length - 1 and name.anchors >> index & 1:  # "O Brien"
+        elif name.anchors >> index & 1 and _is_particle(aligner, word.address, word.length - size):
             suffix = join_letters(aligner, suffix_address, size)
             _add_probes(name, suffix, 0, name.core & ~(1 << index))
 
