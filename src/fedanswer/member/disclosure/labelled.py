@@ -9,6 +9,7 @@ from functools import cache
 from typing import NamedTuple
 
 from fedanswer.member.disclosure.shapes import Mask, MaskRule, canonicalize_value
+from fedanswer.member.text.labels import get_heading_kind
 from fedanswer.member.text.lexicon import FUNCTION_WORDS, NUMBER_WORDS
 from fedanswer.member.text.scanning import Scan, encode_label_kinds
 from fedanswer.member.text.values import find_values
@@ -26,7 +27,7 @@ _HEADING_END = r"(?: ?(?:\([^)]{1,40}\)|#|no\.))?"
 _COPULA = rf"(?: [\w']+){{0,5}}?{_HEADING_END}(?: {_VERB}| ?[:=] ?| - )(?:{_ADVERB}|(?!{_ADVERB}))"
 # A phrase that describes the label, whatever other labels it has: "used to open the account was".
 _DESCRIPTION = (
-    r"(?: (?:numbers?|no\.|card))?,? (?:(?:that|which)(?: was)?|for|on|to|of|in|from|at"
+    r"(?: (?:numbers?|no\.|card))?,? (?:(?:that|which)(?: was)?|whose|for|on|to|of|in|from|at"
     r"|s?he|they|I|we|the|sent|given|shown|\w+ed)\b"
     r"(?:(?:that|which) was|\.(?=\S)"
     r"|(?! (?:and|but|then|when|is|was|are|were)\b|, [a-z]+\d\w*,)[^.;|!?\n]){0,120}?"
@@ -168,6 +169,13 @@ _BEFORE_LABEL = (
 )
 _GIVING = r"\b(?:gave|us(?:ed|ing)|entered|typed|provided|shared|with)(?: the)? \Z"
 _PLAIN_WORD = rf" {_NO_PREDICATE}(?!\w+ing\b|manager|resets)(?P<word>[a-z]{{6,24}})\b(?![-'@]|\.\w)"
+# The label is inside a phrase that describes the subject: "the account opened with her SSN was".
+_DESCRIBED_SUBJECT = (
+    r"(?i)\b(?:the|an?|her|his|their) (?P<noun>\w+(?: \w+){0,2}?) "
+    r"(?:that|which|\w+ed (?:with|to|for|under|by|using)) "
+    r"(?:(?!\b(?:and|but|is|was|ha[sd]|said|says)\b)[\w' ]){0,40}\Z"
+)
+_SUBJECT_VERB = r"(?: (?!which|that|number)\w+)? (?:is|was) "
 _IN_URL = re.compile(r"://[^\s/:@]{1,64}:(?P<password>[^\s/]{1,64})@")
 _compile_pattern = cache(re.compile)  # On demand, because most questions have no label.
 
@@ -188,7 +196,8 @@ def find_labelled_masks(scan: Scan) -> Iterator[Mask]:
     for kind, start, end in scan.list_labels(LABEL_KINDS):
         rule = _MASK_RULES.get(kind, "secret")
         for pattern, is_certain in _compile_rules(kind):
-            if not (match := pattern.match(text, end)):
+            match = pattern.match(text, end)
+            if not match or _is_value_of_subject(match, start):
                 continue
             if match.lastgroup not in ("code", "dictation"):
                 yield _create_mask(match, rule)
@@ -205,6 +214,19 @@ def find_labelled_masks(scan: Scan) -> Iterator[Mask]:
         if kind == "password":
             yield from _find_nearby_passwords(text, end)
             yield from _find_given_password(text, start, end)
+
+
+def _is_value_of_subject(match: re.Match[str], label_start: int) -> bool:
+    """Return whether the value of `match` has the kind of a subject that its label describes."""
+    text, (start, end) = match.string, match.span(match.lastgroup or 0)
+    if not _compile_pattern(_SUBJECT_VERB).fullmatch(text, match.start(), start):
+        return False
+    window = max(0, label_start - MAX_LABEL_DISTANCE), label_start
+    if not (subject := _compile_pattern(_DESCRIBED_SUBJECT).search(text, *window)):
+        return False
+    if get_heading_kind(subject["noun"]) in ("account", "phone"):
+        return canonicalize_value(text[start:end]).isdigit()
+    return [value.kind for value in find_values(text[start:end])] in (["email"], ["url"], ["ip"])
 
 
 def _read_dictation(text: str, start: int) -> tuple[int, str]:

@@ -11,6 +11,7 @@ from fedanswer.member.disclosure.labelled import (
     find_url_passwords,
 )
 from fedanswer.member.disclosure.numbers import find_number_masks
+from fedanswer.member.disclosure.related import find_related_masks
 from fedanswer.member.disclosure.rules import DisclosureRules
 from fedanswer.member.disclosure.shapes import (
     PRINTED_DOCUMENT_NUMBER,
@@ -40,7 +41,10 @@ def find_masks(scan: Scan, rules: DisclosureRules) -> list[Mask]:
         masks += [
             Mask(*match.span(), "member_rule") for match in pattern.finditer(text) if match[0]
         ]
-    return _merge_masks(masks) if masks else masks
+    if not masks:
+        return masks
+    masks = _merge_masks(masks)
+    return _merge_masks(masks + related) if (related := find_related_masks(scan, masks)) else masks
 
 
 def list_possible_codes(scan: Scan, masks: list[Mask]) -> list[tuple[str, ...]]:
