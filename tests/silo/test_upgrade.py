@@ -159,6 +159,16 @@ def test_rows_that_lost_a_marking_are_outdated(member, is_removed, has_retractio
         assert not search_plans(collection, [create_plan("lottery")])["has_outdated_records"]
 
 
+@pytest.mark.parametrize("note_count", [3, 6])
+def test_rows_of_a_file_removed_from_a_directory_are_outdated(member, note_count):
+    notes = [create_note(number, type="call_transcript") for number in range(note_count)]
+    member.write_table("export/calls.csv", notes[1:])  # It was imported with --type.
+    member.import_documents("export", notes)
+    with member.open_upgraded() as collection:
+        assert find_notes(collection) == list(range(1, note_count))
+        assert collection.count_outdated_sources(9) == {str(member.directory / "export"): 1}
+
+
 def test_flattened_file_inside_an_archive_is_named(member):
     (member.directory / "a.zip").write_bytes(
         create_zip({"memo.pdf": "", "note.txt": create_note(1).text})

@@ -5,10 +5,11 @@ from collections.abc import Callable, Sequence
 
 import msgspec
 import numpy as np
+from xxhash import xxh3_64_digest
 
 from fedanswer.common.protocol.document import FINGERPRINT_BYTES, Document
 from fedanswer.common.protocol.encoding import compute_digest
-from fedanswer.importers.identity import compute_fingerprint, derive_id
+from fedanswer.importers.identity import derive_id
 from fedanswer.importers.markings import Marking
 from fedanswer.member.index.kernels.layout import Array
 from fedanswer.member.index.records import get_encoded_document
@@ -45,6 +46,7 @@ class Inventory:
         self._get_reference = get_reference
         self.file_prefixes: dict[int, str] = {}
         content_keys, reference_keys, fingerprints, markings = [], [], bytearray(), bytearray()
+        text_keys = bytearray()
         decode_document = msgspec.msgpack.Decoder(Document).decode
         for segment in (view.segment for view in views):
             indexes = np.flatnonzero(~reviewed.contains_keys(keys := get_content_keys(segment)))
@@ -55,11 +57,13 @@ class Inventory:
                 if prefix := _get_file_prefix(document):
                     self.file_prefixes[len(fingerprints) // FINGERPRINT_BYTES] = prefix
                 fingerprints += compute_digest(encoded)[:FINGERPRINT_BYTES]
+                text_keys += _compute_text_key(document)
                 markings.extend((document.type == "sar", document.is_restricted))
         self.content_keys = np.concatenate(content_keys)
         self._is_sar, self._is_restricted = np.frombuffer(markings, np.bool_).reshape(-1, 2).T
         self._fingerprints = np.frombuffer(fingerprints, "<u8")
         self._by_fingerprint = _SortedColumn(self._fingerprints)
+        self._by_text = _SortedColumn(np.frombuffer(text_keys, "<u8"))
         self._by_reference = _SortedColumn(np.concatenate(reference_keys))
 
     def select_unmarked(self, indexes: Array, marking: Marking) -> Array:
@@ -72,8 +76,9 @@ class Inventory:
         return self._by_reference.find_indexes(np.frombuffer(keys, "<u8"))
 
     def find_identical(self, documents: Sequence[Document]) -> Array:
-        keys = b"".join(map(compute_fingerprint, documents))
-        return self._by_fingerprint.find_indexes(np.frombuffer(keys, "<u8"))
+        """Compare only the ID and the text, because an import's options set the other fields."""
+        keys = b"".join(map(_compute_text_key, documents))
+        return self._by_text.find_indexes(np.frombuffer(keys, "<u8"))
 
     def find_batch(self, entry: Import) -> Array | None:
         """Return the documents of `entry`, or None for a large batch that is no longer whole."""
@@ -85,6 +90,10 @@ class Inventory:
             if compute_batch_digest([value.tobytes() for value in run]) == entry.digest:
                 return np.arange(start, start + len(run))
         return None
+
+
+def _compute_text_key(document: Document) -> bytes:
+    return xxh3_64_digest(f"{document.id}\n{document.text}".encode())
 
 
 def _get_file_prefix(document: Document) -> str | None:

@@ -121,6 +121,8 @@ class _Source:
         self._recognized_count = 0
         for root in self._list_roots():
             try:
+                if root.is_dir():  # A marked file may have been removed from it.
+                    self._add_loss(_ANY_MARKING)
                 for _, path in list_files([root]):
                     self._review_file(root, path, is_verified, is_exhaustive)
             except (UsageError, OSError):
@@ -187,7 +189,7 @@ class _Source:
                 filter(None, map(inventory.file_prefixes.get, identical.tolist()))
             )
             self.unmarked_documents |= dict.fromkeys(unmarked.tolist(), name)
-            self._recognized_count += min(len(identical) + len(unmarked), len(group))
+            self._recognized_count += min(len(np.union1d(identical, unmarked)), len(group))
             if len(unmarked) or not len(identical):
                 self._add_loss(marking)
 
