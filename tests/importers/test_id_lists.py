@@ -65,3 +65,13 @@ def test_stored_id_with_a_delimiter_or_padding_is_kept_whole(tmp_path):
 def test_unclear_list_is_refused(tmp_path, content, code):
     with expect_error(code):
         read_content(tmp_path, content)
+
+
+def test_filtered_workbook_retracts_nothing(tmp_path):
+    workbook = openpyxl.Workbook()
+    for document_id in IDS:
+        workbook.active.append([document_id])
+    workbook.active.row_dimensions[2].hidden = True
+    workbook.save(path := tmp_path / "ids.xlsx")
+    with expect_error("hidden_cells"):
+        read_id_list(path, STORED_IDS.intersection)

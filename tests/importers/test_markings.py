@@ -1,12 +1,16 @@
+import io
 import json
 
+import openpyxl
 import pytest
 
+from fedanswer.importers import ImportOptions, read_documents
 from fedanswer.importers.markings import UNMARKED, Marking, get_marking
 from tests.importers.writers import (
     create_mail,
     create_zip,
     draw_pdf,
+    serialize,
     write_csv,
     write_docx,
     write_parquet,
@@ -21,6 +25,12 @@ CSV = write_csv(ROWS)
 
 def write_footer(text):
     return write_docx([TEXT], lambda document: document.sections[0].footer.add_paragraph(text))
+
+
+def write_sheet_footer(text):
+    workbook = openpyxl.load_workbook(io.BytesIO(write_xlsx(ROWS)))
+    workbook.active.oddFooter.center.text = text
+    return serialize(workbook.save)
 
 
 def write_watermark(text):
@@ -42,6 +52,20 @@ FILES = {
         SAR,
     ),
     "heading.html": (lambda: f"<h1>Suspicious Activity Report</h1><p>{TEXT}", SAR),
+    "FinCEN111.csv": (lambda: CSV, SAR),
+    "S.A.R. 114.csv": (lambda: CSV, SAR),
+    "SARDATA.csv": (lambda: CSV, SAR),
+    "heading.md": (lambda: f"# SAR narrative\n\n{TEXT}", SAR),
+    "legend.txt": (lambda: f"{TEXT}\n\nDO NOT SHARE", RESTRICTED),
+    "level.csv": (lambda: f"text,Access Level\n{TEXT},Restricted", RESTRICTED),
+    "flag.csv": (lambda: f"text,Attorney Client Privileged\n{TEXT},Y", RESTRICTED),
+    "tags.jsonl": (lambda: json.dumps({"id": 1, "text": TEXT, "tags": ["restricted"]}), RESTRICTED),
+    "adjacent.csv": (lambda: f"text,Fraud Type,Class\n{TEXT},No,Restricted", RESTRICTED),
+    "footer.xlsx": (lambda: write_sheet_footer("Attorney-Client Privileged"), RESTRICTED),
+    "label.eml": (lambda: f"msip_labels: MSIP_Label_1_Name=Restricted;\n\n{TEXT}", RESTRICTED),
+    "negated.csv": (lambda: f"text,Case Type,Class\n{TEXT},Non-SAR,Not restricted", UNMARKED),
+    "product.csv": (lambda: f"text,Account Type\n{TEXT},Restricted savings", UNMARKED),
+    "page.xlsx": (lambda: write_sheet_footer("Alder Bank, page &P"), UNMARKED),
     "Privileged/a.csv": (lambda: CSV, RESTRICTED),
     "restricted=true/a.csv": (lambda: CSV, RESTRICTED),
     "title.csv": (lambda: f"Do not share\n{CSV}", RESTRICTED),
@@ -90,3 +114,14 @@ def test_marked_rows_of_an_attached_table_are_apart_from_the_others(read_file):
     assert len({document.id for document in documents}) == 3
     for name, expected in (("Ana", UNMARKED), ("Bo", RESTRICTED), ("Cy", SAR)):
         assert [get_marking(each) for each in documents if name in each.text] == [expected]
+
+
+@pytest.mark.parametrize(("name", "expected"), [("SARs", SAR), ("Privileged", RESTRICTED)])
+def test_no_option_removes_the_reported_marking_of_a_path(tmp_path, name, expected):
+    (path := tmp_path / "a.zip").write_bytes(create_zip({f"{name}/a.csv": CSV, "b.csv": CSV}))
+    column_map, notices = (("type", ""), ("is_restricted", "")), []
+    options = ImportOptions(default_type="case_note", column_map=column_map)
+    documents = read_documents([path], options, report_notice=notices.append)
+    assert list(map(get_marking, documents)) == [expected, UNMARKED]
+    assert {each.path for each in notices} == {f"{path}/{name}/a.csv"}
+    assert [each.code for each in notices] == ["marked_path"] + ["restricted"] * expected[1]

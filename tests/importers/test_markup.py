@@ -173,3 +173,12 @@ def test_unescaped_from_line_stays_in_its_message(read_file):
     assert [(each.text, each.created_at.date()) for each in documents] == [
         (body, date(2026, 3, 31))
     ] * 2
+
+
+@pytest.mark.parametrize(
+    "rule",
+    ["b {color: transparent}", "@media screen {b {display: none}}", "b {background: #000 none}"],
+)
+def test_text_that_a_style_rule_conceals_is_not_imported(read_file, rule):
+    [document], _ = read_file("a.html", f"<style>{rule}</style><p>Shown.<b>CANARY</b>")
+    assert document.text == "Shown."

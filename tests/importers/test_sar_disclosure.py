@@ -44,7 +44,8 @@ def test_subject_identifiers_match_and_are_quoted_like_any_text(start_cluster, t
     [
         ("SAR_2026_114_narrative.txt", None, "sar"),
         ("SARs/2026/114.txt", None, "sar"),
-        ("SAR_2026_114_narrative.txt", "case_note", "case_note"),
+        ("SAR_2026_114_narrative.txt", "case_note", "sar"),
+        ("calls/SARs/114.txt", "call_transcript", "sar"),
         ("Sara Roe/non-SAR note.txt", None, "case_note"),
     ],
 )

@@ -6,7 +6,7 @@ import openpyxl
 import pytest
 
 from fedanswer.common.protocol.document import Document
-from fedanswer.importers import read_documents
+from fedanswer.importers import ImportOptions, read_documents
 
 MARCH_14 = datetime(2026, 3, 14, tzinfo=UTC)
 EXPECTED = [Document("007", "José paid, twice.\nSee above.", "sar", None, MARCH_14)]
@@ -210,6 +210,50 @@ def test_hidden_sheet_is_reported_and_not_imported(read_file):
     sheet.sheet_state = "hidden"
     documents, [rejection] = read_file("notes.xlsx", serialize_workbook(workbook))
     assert (documents, rejection.code) == ([], "hidden_sheet")
+
+
+def create_workbook(rows, hidden_columns=""):
+    workbook = openpyxl.Workbook()
+    for row in rows:
+        workbook.active.append(row)
+    if hidden_columns:
+        workbook.active.column_dimensions.group(hidden_columns[0], hidden_columns[-1], hidden=True)
+    return workbook
+
+
+def test_hidden_rows_are_rejected_and_hidden_columns_still_identify_and_mark(read_file):
+    rows = [["id", "type", "text"], [1, "", "CANARY"], [2, "sar", "Shown"], [3, "", "CANARY"]]
+    workbook = create_workbook(rows, hidden_columns="AB")
+    workbook.active.row_dimensions[2].hidden = True
+    workbook.active.row_dimensions[4].hidden = True
+    documents, rejections = read_file("notes.xlsx", serialize_workbook(workbook))
+    assert documents == [Document("2", "Shown", "sar")]
+    assert {each.row: each.code for each in rejections} == {2: "hidden_cells", 4: "hidden_cells"}
+
+
+def test_hidden_text_column_is_imported_only_by_name(read_file):
+    content = serialize_workbook(create_workbook([["text", "comments"], ["A", "B"]], "B"))
+    documents, [rejection] = read_file("notes.xlsx", content)
+    assert (documents, rejection.code) == ([], "hidden_cells")
+    assert "column B" in rejection.cause
+    for column, expected in (("text", "A"), ("comments", "B")):
+        [document], rejections = read_file("notes.xlsx", content, [f"text={column}"])
+        assert (document.text, rejections) == (expected, [])
+
+
+@pytest.mark.parametrize(
+    ("name", "content"),
+    [
+        ("a.csv", "id,Payee,text,Restricted,Acct\n1,Ana,Paid.,N,7110\n2,Bo,Paid.,N,7111\n"),
+        ("a.jsonl", '{"id": "1", "Payee": "Ana", "text": "Paid.", "Acct": "7110"}\n' * 2),
+    ],
+)
+def test_unused_columns_are_reported_once(tmp_path, name, content):
+    (path := tmp_path / name).write_text(content)
+    for column_map, expected_count in (((), 1), ((("name", "Payee"), ("account", "Acct")), 0)):
+        options, notices = ImportOptions(column_map=column_map), []
+        assert len(list(read_documents([path], options, report_notice=notices.append))) == 2
+        assert ["['Payee', 'Acct']" in each.cause for each in notices] == [True] * expected_count
 
 
 def test_workbook_rejects_ids_that_differ_from_their_display_or_repeat_across_sheets(read_file):

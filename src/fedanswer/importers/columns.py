@@ -65,6 +65,12 @@ class Layout(NamedTuple):
     markings: MarkingColumns
     inferred_id_name: str | None
     labels: dict[int, str]
+    unused_names: list[str]
+
+    def list_text_indexes(self) -> list[int]:
+        """Return the indexes of the columns that other members can search."""
+        groups = (self.indexes.get(field, ()) for field in ("text", "title", *PARTY_FIELDS))
+        return [*chain(*groups, self.other_text_indexes, self.labels)]
 
     def select_fields(self, cells: Sequence[object]) -> dict[str, object]:
         """Return one row's values by field. Several text columns become paragraphs."""
@@ -119,7 +125,12 @@ def find_layout(header: Sequence[object], column_map: ColumnMap) -> Layout:
         {} if "text" in indexes else _find_labels(header, {*chain(*indexes.values(), *markings)})
     )
     id_name = None if id_name == "id" else id_name
-    return Layout(names, indexes, other_text_indexes, markings, id_name, labels)
+    flag_indexes = markings.prohibitions + markings.permissions
+    used_indexes = {*chain(*indexes.values(), flag_indexes, other_text_indexes, labels)}
+    unused_names = [
+        str(header[i]) for i, name in enumerate(names) if name and i not in used_indexes
+    ]
+    return Layout(names, indexes, other_text_indexes, markings, id_name, labels, unused_names)
 
 
 def _find_labels(header: Sequence[object], used_indexes: set[int]) -> dict[int, str]:

@@ -16,6 +16,7 @@ from typing import BinaryIO, get_args
 from msgspec.structs import replace
 
 from fedanswer.common.errors import UsageError
+from fedanswer.common.protocol.document import Document
 from fedanswer.importers.compression import open_gzip, open_zip_member
 from fedanswer.importers.identity import IdRegistry
 from fedanswer.importers.markings import UNMARKED, Marking, read_name_marking, read_whole_marking
@@ -26,6 +27,7 @@ from fedanswer.importers.source import (
     ExpansionBudget,
     InputError,
     RejectedRow,
+    ReportNotice,
     Rows,
     Source,
     mark_rows,
@@ -67,23 +69,26 @@ def read_documents(
     paths: Iterable[str | Path],
     options: ImportOptions = DEFAULT_OPTIONS,
     report_progress: Callable[[int], object] = lambda byte_count: None,
+    report_notice: ReportNotice = lambda notice: None,
 ) -> Rows:
     """Yield every record of `paths` as a Document or a RejectedRow, in a deterministic order.
 
     A path is a file, a directory, a pipe, or `-` for standard input. `report_progress` receives
-    increments in bytes that sum to `get_total_bytes(paths)`.
+    increments in bytes that sum to `get_total_bytes(paths)`. `report_notice` receives each column
+    that is not imported, and each file whose path marks its records.
 
     Raises:
         UsageError: before the first row, if a path does not exist.
         OSError: if a directory cannot be listed.
     """
-    return read_files(list_files(paths), options, report_progress)
+    return read_files(list_files(paths), options, report_progress, report_notice)
 
 
 def read_files(
     files: Iterable[tuple[Path, Path]],
     options: ImportOptions = DEFAULT_OPTIONS,
     report_progress: Callable[[int], object] = lambda byte_count: None,
+    report_notice: ReportNotice = lambda notice: None,
     skipped_formats: Collection[FileFormat] = (),
 ) -> Rows:
     """Read the result of `list_files`. A file of `skipped_formats` is rejected unread."""
@@ -91,9 +96,9 @@ def read_files(
         for root, path in files:
             # A file name may hold bytes that are not UTF-8, which a report could not encode.
             name = str(path).encode(errors="replace").decode()
-            marking = _apply_options(read_path_marking(root, path), options)
+            marking = read_path_marking(root, path)
             source = Source(name, io.BytesIO(), options, id_registry, marking=marking)
-            source.skipped_formats = skipped_formats
+            source.skipped_formats, source.report_notice = skipped_formats, report_notice
             rows = _read_file(path, source, report_progress)
             yield from _report_failure(name, rows)
 
@@ -130,14 +135,6 @@ def read_path_marking(root: Path, path: Path) -> Marking:
     names = (root.resolve().name, root.name, *path.relative_to(root).parts, path.resolve().name)
     ancestors = {*root.absolute().parts, *path.resolve().parts}
     return UNMARKED.combine(*map(read_name_marking, names), *map(read_whole_marking, ancestors))
-
-
-def _apply_options(marking: Marking, options: ImportOptions) -> Marking:
-    """`--type` and `--column is_restricted=` override what a path says."""
-    return Marking(
-        marking.is_sar and not options.default_type,
-        marking.is_restricted and ("is_restricted", "") not in options.column_map,
-    )
 
 
 def list_files(paths: Iterable[str | Path]) -> Iterator[tuple[Path, Path]]:
@@ -196,9 +193,18 @@ def _read_source(source: Source) -> Rows:
     if file_format == "zip":
         yield from _read_archive(source)
         return
+    if source.marking != UNMARKED and not source.is_attachment:
+        name = "restricted" if source.marking.is_restricted else "a SAR"
+        cause = f"its path marks every record as {name}; rename it if that is wrong"
+        source.add_notice("marked_path", cause)
     source.options = replace(source.options, file_format=file_format)
     rows = import_module(f"{__package__}.{_MODULE_BY_FORMAT[file_format]}").read_rows(source)
-    yield from mark_rows(rows, source.marking)
+    restricted_count = 0
+    for row in mark_rows(rows, source.marking):
+        restricted_count += isinstance(row, Document) and row.is_restricted
+        yield row
+    if restricted_count:
+        source.add_notice("restricted", f"{restricted_count=} records are never searched")
 
 
 def read_member(container: Source, name: str, stream: BinaryIO) -> Rows:
@@ -211,7 +217,7 @@ def read_member(container: Source, name: str, stream: BinaryIO) -> Rows:
         path=f"{container.path}/{name}",
         stream=stream,
         options=replace(container.options, file_format=None),
-        marking=container.marking.combine(_apply_options(marking, container.options)),
+        marking=container.marking.combine(marking),
         depth=container.depth + 1,
     )
     return _report_failure(source.path, _read_source(source))

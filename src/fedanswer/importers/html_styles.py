@@ -2,6 +2,7 @@
 
 import re
 from collections import defaultdict
+from collections.abc import Iterator
 from contextlib import suppress
 from functools import lru_cache
 from typing import Any, NamedTuple
@@ -18,6 +19,7 @@ MAX_SELECTOR_TESTS = 200_000_000
 _PROPERTIES = """display visibility opacity mso-hide font-size color background background-color
 background-image height max-height width overflow left top text-indent"""
 _PROPERTY_NAMES = frozenset(_PROPERTIES.split())
+_SCREEN_MEDIA = ("all", "screen", "only screen")
 _ZERO = re.compile(r"(?:0+\.?0*|\.0+)[a-z%]*")
 _OFF_SCREEN = re.compile(r"-\d{3}")
 
@@ -37,13 +39,13 @@ class TextStyle(NamedTuple):
 
 
 class StyleSheet:
-    """The rules of a page's `style` elements, outside media queries."""
+    """The rules of a page's `style` elements that apply on every screen."""
 
     def __init__(self, tree: LexborHTMLParser, tag_count: int) -> None:
         rules = [
             (tinycss2.serialize(rule.prelude).strip(), declarations)
             for element in tree.css("style")
-            for rule in tinycss2.parse_stylesheet(element.text(), skip_comments=True)
+            for rule in _list_rules(element.text())
             if rule.type == "qualified-rule" and (declarations := _parse_declarations(rule.content))
         ]
         if len(rules) * tag_count > MAX_SELECTOR_TESTS:
@@ -74,15 +76,24 @@ class StyleSheet:
         background = parent.background
         fill = get("background-color") or get("background") or attributes.get("bgcolor")
         if fill and fill not in ("transparent", "none", "inherit", "initial"):
-            background = _parse_color(fill)
+            background = _parse_background(fill)
         has_image = "(" in get("background-image") or "background" in attributes
+        color = get("color") or attributes.get("color") or ""
         return TextStyle(
-            _parse_color(get("color") or attributes.get("color") or "") or parent.color,
+            (background if color == "transparent" else _parse_color(color)) or parent.color,
             None if has_image else background,
             not _ZERO.fullmatch(get("font-size")) if get("font-size") else parent.has_size,
             get("visibility") not in ("hidden", "collapse")
             and (parent.is_shown or get("visibility") == "visible"),
         )
+
+
+def _list_rules(source: str) -> Iterator[Any]:
+    for rule in tinycss2.parse_stylesheet(source, skip_comments=True):
+        yield rule
+        is_media = rule.type == "at-rule" and rule.lower_at_keyword == "media" and rule.content
+        if is_media and tinycss2.serialize(rule.prelude).strip().lower() in _SCREEN_MEDIA:
+            yield from tinycss2.parse_stylesheet(rule.content, skip_comments=True)
 
 
 def _parse_declarations(source: Any) -> dict[str, str]:
@@ -94,6 +105,12 @@ def _parse_declarations(source: Any) -> dict[str, str]:
 
 
 _parse_style = lru_cache(maxsize=256)(_parse_declarations)
+
+
+def _parse_background(text: str) -> Color | None:
+    """Return the color of the `background` shorthand, or None if it has an image."""
+    words = [text] if "(" in text else text.split()
+    return next(filter(None, map(_parse_color, words)), None)
 
 
 def _parse_color(text: str) -> Color | None:

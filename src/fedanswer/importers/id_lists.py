@@ -18,6 +18,8 @@ _SAMPLE_SIZE = 1000
 def read_id_list(path: Path, find_known_ids: FindKnownIds) -> list[str]:
     """Return the IDs that `path` lists, or raise FedanswerError if none or several columns do."""
     file = ListFile.read(path)
+    if file.has_hidden_rows:
+        raise InputError("hidden_cells", f"{path} has hidden or filtered rows; show or delete them")
     lines = [line for line in file.lines if clean_cell(line)]
     cells = [cell for table in file.tables for cell in _select_cells(table, lines, find_known_ids)]
     if any(isinstance(cell, FormattedNumber) for cell in cells):

@@ -40,6 +40,7 @@ def read_rows(source: Source) -> Rows:
 def convert_object(source: Source, record: Any) -> Document:
     document = parse_document(record, source.options)
     layout = get_layout(tuple(record), source.options.column_map)
+    source.report_unused_columns(layout.unused_names)
     return register_document(source, layout, document) if layout.inferred_id_name else document
 
 

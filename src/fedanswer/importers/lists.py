@@ -39,6 +39,7 @@ class ListFile:
         if len(content) > MAX_LIST_BYTES:
             raise InputError("too_large", f"{path} exceeds {MAX_LIST_BYTES} bytes")
         self.is_workbook = path.suffix.lower() == ".xlsx"
+        self.has_hidden_rows = False
         self.lines: list[str] = []
         self.tables: list[Table] = []
         self._max_row_count = max_row_count
@@ -64,11 +65,13 @@ class ListFile:
             self._add_table(_read_delimited(text, self.lines[:1000]))
 
     def _read_workbook(self, source: Source) -> None:
-        from fedanswer.importers.workbook import open_worksheets, read_cells  # Takes 0.1 s.
+        from fedanswer.importers import workbook  # Takes 0.1 s.
 
-        with open_worksheets(source) as worksheets:
+        with workbook.open_worksheets(source) as worksheets:
             for worksheet in worksheets:
-                self._add_table(read_cells(worksheet))
+                self._add_table(workbook.read_cells(worksheet))
+                hidden = workbook.read_sheet_view(worksheet).hidden_row_numbers
+                self.has_hidden_rows |= any(number in hidden for number, _ in self.tables[-1])
 
     def _add_table(self, rows: Iterable[tuple[int, Cells]]) -> None:
         remaining_count = self._max_row_count - sum(map(len, self.tables))

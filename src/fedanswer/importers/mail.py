@@ -52,6 +52,7 @@ MAX_HEADER_LENGTH = 50_000
 
 _ADDRESS_HEADERS = ("From", "Sender", "Reply-To", "To", "Cc", "Bcc", "Resent-From", "Resent-To")
 _MARKING_HEADERS = ("Subject", "Sensitivity", "Keywords", "X-Classification")
+_SENSITIVITY_LABEL = re.compile("_Name=([^;]*)")  # Of Microsoft Purview.
 _ENVELOPE = re.compile(rb"From \S+ .*\d:\d\d.*\d{4}")
 _HEADER = re.compile(rb"(?:From|To|Date|Subject|Received|[A-Z]\w*-[\w-]+):", re.IGNORECASE)
 _PADDED_BREAK = re.compile(rb"=[ \t]+\r?\n")
@@ -154,7 +155,8 @@ class _MessageReader:
             raise InputError("encrypted_file", "the message is encrypted")
         attachments: list[tuple[int, Any]] = []
         body = self._read_body(message, attachments).strip()
-        headers = (str(message[name] or "") for name in _MARKING_HEADERS)
+        headers = [str(message[name] or "") for name in _MARKING_HEADERS]
+        headers += _SENSITIVITY_LABEL.findall(str(message["msip_labels"] or ""))
         marking = marking.combine(read_legends((), body), *map(read_title_marking, headers))
         names = (*_ADDRESS_HEADERS, "Subject") if is_forwarded else _ADDRESS_HEADERS
         fields = [(name, value) for name in names for value in message.get_all(name, ())]

@@ -23,13 +23,21 @@ _SAR_FIELD = re.compile(
     r"(?:is)?(?:sar|bsa|fincen|suspiciousactivity(?:report)?)(?:report|filing)?"
     r"(?:id|identifier|no|num|number|ref|reference|narrative|text|)"
 )
-_CATEGORY = re.compile(r".*(?:type|kind|form|category|class|classification|sensitivity|marking)")
+_CATEGORY = re.compile(
+    r"(?!acc(?:oun)?t|card).*(?:type|kind|form|category|class|classification|sensitivity|marking"
+    r"|confidentiality|visibility|handling|level|label|tag)s?"
+)
 _PROHIBITION = re.compile(
-    r"(?:is)?(?:restricted|confidential|privileged|internalonly"
-    r"|(?:donot|dont|not?|notfor)(?:shar|disclos|releas)\w*)(?:flag|ind|yn)?"
+    r"(?:is)?(?:restricted|confidential|(?:legal(?:ly)?|attorneyclient)?privileged?|internalonly"
+    r"|(?:attorney)?workproduct|(?:donot|dont|not?|notfor)(?:shar|disclos|releas)\w*)"
+    r"(?:case|document|note|record)?(?:flag|ind|indicator|yn)?"
 )
 _PERMISSION = re.compile(r"(?:is|can|may|okto)?(?:share|share?able|sharingallowed)(?:flag|ind|yn)?")
-_SAR_VALUE = re.compile(r"(?<![a-z])sar[sx]?(?![a-z])|suspicious.?activity.?reports?|fincen", re.I)
+_SAR_VALUE = re.compile(
+    r"(?<![a-z])(?:sar[sx]?|s\.a\.r)(?=[^a-z]|$|data|export|filing|narrative|report)"
+    r"|suspicious.?activity.?(?:report|filing|narrative)s?|fincen|(?<![a-z])fin cen(?![a-z])",
+    re.I,
+)
 _RESTRICTED_VALUE = re.compile(
     r"(?<![a-z])(?:(?:restricted|privileged)(?!.?(?:account|card|part[iy]|countr|user))"
     r"|do.?not.?(?:share|disclose)|attorney.?client|work.?product)",
@@ -163,7 +171,8 @@ class MarkingColumns(NamedTuple):
         def has_other_value(indexes: list[int], values: tuple[str, ...]) -> bool:
             return any(normalize_name(str(cells[index])) not in values for index in indexes)
 
-        categories = " ".join(str(cells[index]) for index in self.categories)
+        categories = " | ".join(str(cells[index]) for index in self.categories)
+        categories = _NEGATED_VALUE.sub("", categories)
         markings: dict[str, object] = {
             "is_restricted": has_other_value(self.prohibitions, _FALSE_VALUES)
             or has_other_value(self.permissions, _TRUE_VALUES)

@@ -7,7 +7,7 @@ from fedanswer.common.protocol.document import MAX_DOCUMENT_LENGTH
 from fedanswer.importers.columns import find_layout
 from fedanswer.importers.content import get_id_prefix
 from fedanswer.importers.fields import build_document
-from fedanswer.importers.markings import UNMARKED, Marking, find_marking_columns, normalize_name
+from fedanswer.importers.markings import Marking, find_marking_columns, normalize_name, read_legends
 from fedanswer.importers.source import Rows, Source
 from fedanswer.importers.tables import MAX_HEADER_ROW
 from fedanswer.member.text.grids import is_header
@@ -16,7 +16,7 @@ from fedanswer.member.text.grids import is_header
 def read_rows(source: Source) -> Rows:
     text = source.read_text(MAX_DOCUMENT_LENGTH).strip()
     document = build_document({"text": text}, source.options, get_id_prefix(source.path))
-    yield UNMARKED.combine(*set(_list_row_markings(text))).mark_document(document)
+    yield read_legends((), text).combine(*set(_list_row_markings(text))).mark_document(document)
 
 
 def is_table(source: Source) -> bool:

@@ -2,7 +2,7 @@
 
 import io
 import json
-from collections.abc import Collection, Iterator
+from collections.abc import Callable, Collection, Iterable, Iterator
 from contextlib import contextmanager
 from dataclasses import dataclass, field
 from functools import cached_property
@@ -27,6 +27,7 @@ MAX_EXPANDED_BYTES = 64 * 2**30
 # Text compresses less than tenfold. A file that expands to less than 64 MiB is always read.
 MAX_EXPANSION_RATIO = 200
 MIN_LIMITED_BYTES = 64 * 2**20
+MAX_REPORTED_COLUMNS = 1000  # Of one file.
 
 
 class InputError(FedanswerError):
@@ -48,6 +49,7 @@ class RejectedRow(msgspec.Struct, frozen=True):
 
 
 Rows = Iterator[Document | RejectedRow]
+ReportNotice = Callable[[RejectedRow], object]
 
 
 def mark_rows(rows: Rows, marking: Marking) -> Rows:
@@ -88,6 +90,8 @@ class Source:
     depth: int = 0
     is_attachment: bool = False
     skipped_formats: Collection[str] = ()
+    report_notice: ReportNotice = lambda notice: None
+    reported_columns: set[str] = field(default_factory=set)
 
     @cached_property
     def first_bytes(self) -> bytes:
@@ -130,6 +134,19 @@ class Source:
     def reject_row(self, row: int | None, error: FedanswerError) -> RejectedRow:
         path = f"{self.path} (sheet {self.sheet_number})" if self.sheet_number else self.path
         return RejectedRow(path, row, error.code, error.message)
+
+    def add_notice(self, code: str, cause: str) -> None:
+        self.report_notice(self.reject_row(None, InputError(code, cause)))
+
+    def report_unused_columns(self, names: Iterable[str]) -> None:
+        """Name each column once. Importing it unasked could disclose a member's own customers."""
+        new_names = [name for name in names if name not in self.reported_columns]
+        if new_names and len(self.reported_columns) < MAX_REPORTED_COLUMNS:
+            self.reported_columns.update(new_names)
+            cause = (
+                f"columns {new_names} are not imported; to search one, set --column FIELD=COLUMN"
+            )
+            self.add_notice("unused_column", cause)
 
 
 @contextmanager

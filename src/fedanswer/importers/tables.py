@@ -100,6 +100,7 @@ def _read_records(source: Source, header: Cells, rows: Iterable[NumberedRow]) ->
     """Skip empty rows and repetitions of the header."""
     options = source.options
     layout = check_layout(find_layout(header, options.column_map), options.column_map)
+    source.report_unused_columns(layout.unused_names)
     header = _trim_cells(header)
     for row_number, row in rows:
         try:

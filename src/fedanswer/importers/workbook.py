@@ -8,13 +8,17 @@ from contextlib import closing, contextmanager
 from dataclasses import replace
 from datetime import date
 from itertools import chain, islice
-from typing import Any
+from typing import Any, NamedTuple
+from xml.parsers import expat
 
 import openpyxl
+from openpyxl.utils import get_column_letter
 from openpyxl.utils.escape import unescape
+from openpyxl.xml.constants import SHEET_MAIN_NS
 
+from fedanswer.importers.columns import find_layout
 from fedanswer.importers.fields import FormattedNumber
-from fedanswer.importers.markings import read_name_marking
+from fedanswer.importers.markings import normalize_name, read_legends, read_name_marking
 from fedanswer.importers.source import InputError, Rows, Source, mark_rows, report_damage
 from fedanswer.importers.tables import MAX_HEADER_ROW, Cells, find_header, read_table
 
@@ -23,6 +27,20 @@ MAX_RESIDENT_BYTES = 2**30
 
 _LITERAL_IN_FORMAT = re.compile(r"[^0#?,.@]")
 _MAX_EXACT_NUMBER = 10**15
+_ROW_TAG, _COLUMN_TAG = f"{SHEET_MAIN_NS} row", f"{SHEET_MAIN_NS} col"
+_MARGINS_TAG, _EXTENSIONS_TAG = f"{SHEET_MAIN_NS} headerFooter", f"{SHEET_MAIN_NS} extLst"
+_MARGIN_CODE = re.compile(r'&(?:"[^"]*"|K.{6}|\d+|[A-Z])|_x000[AD]_')
+
+
+class SheetView(NamedTuple):
+    """A worksheet's hidden or filtered rows, its hidden columns, and its headers and footers."""
+
+    hidden_row_numbers: set[int]
+    hidden_column_indexes: list[range]
+    margin_texts: list[str]
+
+    def is_column_hidden(self, index: int) -> bool:
+        return any(index in indexes for indexes in self.hidden_column_indexes)
 
 
 def read_rows(source: Source) -> Rows:
@@ -30,8 +48,7 @@ def read_rows(source: Source) -> Rows:
         for number, worksheet in enumerate(worksheets, 1):
             sheet_source = replace(source, sheet_number=number)
             try:
-                rows = _read_worksheet(sheet_source, worksheet)
-                yield from mark_rows(rows, read_name_marking(worksheet.title))
+                yield from _read_worksheet(sheet_source, worksheet)
             except InputError as error:
                 yield sheet_source.reject_row(None, error)
     with zipfile.ZipFile(source.stream) as archive:
@@ -65,6 +82,36 @@ def read_cells(worksheet: Any) -> Iterator[tuple[int, Cells]]:
             yield number, cells
 
 
+def read_sheet_view(worksheet: Any) -> SheetView:
+    """Parse the worksheet again, because openpyxl discards these elements when it streams."""
+    view, row_number = SheetView(set(), [], []), 0
+
+    def handle_element(tag: str, attributes: dict[str, str]) -> None:
+        nonlocal row_number
+        if tag == _ROW_TAG:
+            row_number = int(float(attributes.get("r", row_number + 1)))
+            if _is_hidden(attributes, "ht"):
+                view.hidden_row_numbers.add(row_number)
+        elif tag == _COLUMN_TAG and _is_hidden(attributes, "width"):
+            view.hidden_column_indexes.append(
+                range(int(attributes["min"]) - 1, int(attributes["max"]))
+            )
+        elif tag == _MARGINS_TAG:  # It follows all cells.
+            parser.CharacterDataHandler = view.margin_texts.append
+        elif tag == _EXTENSIONS_TAG:
+            parser.CharacterDataHandler = None
+
+    parser = expat.ParserCreate(namespace_separator=" ")
+    parser.StartElementHandler = handle_element
+    with worksheet._get_source() as stream:
+        parser.ParseFile(stream)
+    return view
+
+
+def _is_hidden(attributes: dict[str, str], size_name: str) -> bool:
+    return attributes.get("hidden") in ("1", "true") or float(attributes.get(size_name, 1)) == 0
+
+
 def _check_size(source: Source) -> None:
     with zipfile.ZipFile(source.stream) as archive:
         source.budget.charge_bytes(sum(part.file_size for part in archive.infolist()))
@@ -82,7 +129,28 @@ def _read_worksheet(source: Source, worksheet: Any) -> Rows:
     if first_rows := list(islice(rows, MAX_HEADER_ROW)):
         _, index = find_header([[[*cells, None] for _, cells in first_rows]], source)
         *preamble, header = (cells for _, cells in first_rows[: index + 1])
-        yield from read_table(source, header, chain(first_rows[index + 1 :], rows), preamble)
+        view = read_sheet_view(worksheet)
+        _check_hidden_columns(source, header, view)
+        error = InputError("hidden_cells", "the row is hidden or filtered; show it to import it")
+        body = (
+            (number, error if number in view.hidden_row_numbers else cells)
+            for number, cells in chain(first_rows[index + 1 :], rows)
+        )
+        margins = _MARGIN_CODE.split("".join(view.margin_texts))
+        marking = read_name_marking(worksheet.title).combine(read_legends(margins))
+        yield from mark_rows(read_table(source, header, body, preamble), marking)
+
+
+def _check_hidden_columns(source: Source, header: Cells, view: SheetView) -> None:
+    """A hidden column may identify, date or mark its rows. Only `--column` makes it text."""
+    column_map = source.options.column_map
+    layout = find_layout(header, column_map)
+    indexes = ([] if source.is_attachment else layout.list_text_indexes()) or range(len(header))
+    mapped_names = {normalize_name(column) for _, column in column_map if column}
+    for index in filter(view.is_column_hidden, indexes):
+        if header[index] and layout.names[index] not in mapped_names:
+            cause = f"column {get_column_letter(index + 1)} is hidden; unhide or delete it"
+            raise InputError("hidden_cells", cause)
 
 
 def _get_value(cell: Any) -> str | date | None:

@@ -67,6 +67,9 @@ class _RejectionReport:
         )
         self._add_notice("withheld_parties", message, "More records have only withheld parties")
 
+    def add_file_notice(self, notice: RejectedRow) -> None:
+        self._add_notice(notice.code, str(notice), f"More files have the notice {notice.code}")
+
     def _add_notice(self, code: str, message: str, overflow_message: str) -> None:
         self._notice_counts[code] += 1
         if self._write_row:
@@ -113,7 +116,7 @@ def import_files(
         rejections = _RejectionReport(resources, report)
         if dry_run:
             counts = {"valid_count": 0}
-            for row in read_documents(files, options, report_progress):
+            for row in read_documents(files, options, report_progress, rejections.add_file_notice):
                 if isinstance(row, RejectedRow):
                     rejections.add_row(row)
                 else:
@@ -127,6 +130,7 @@ def import_files(
                 process_count=process_count,
                 report_blocked=rejections.add_blocked_id,
                 report_withheld_parties=rejections.add_withheld_party_id,
+                report_notice=rejections.add_file_notice,
             )._asdict()
     counts["rejected_count"] = rejections.row_count
     if as_json:

@@ -2,6 +2,7 @@
 
 import json
 import sys
+from functools import partial
 from typing import Annotated, NamedTuple
 
 import typer
@@ -76,7 +77,7 @@ def preview_files(
 
     options = create_import_options(file_format, column, default_type, date_order, encoding)
     exit_code = 0
-    for row in read_documents(files, options):
+    for row in read_documents(files, options, report_notice=partial(print, file=sys.stderr)):
         if isinstance(row, RejectedRow):
             print(f"Rejected {row}", file=sys.stderr)
             exit_code = 1

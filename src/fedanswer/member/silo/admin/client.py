@@ -135,12 +135,14 @@ class SiloAdmin:
         process_count: int | None = None,
         report_blocked: Callable[[str], object] = lambda document_id: None,
         report_withheld_parties: Callable[[str], object] = lambda document_id: None,
+        report_notice: Callable[["RejectedRow"], object] = lambda notice: None,
     ) -> ImportCounts:
         """Import the valid rows of files and directories, as `import_documents` does."""
         from fedanswer.importers import ImportOptions, read_documents
 
         def select_documents() -> Iterator[Document]:
-            for row in read_documents(paths, options or ImportOptions(), report_progress):
+            rows = read_documents(paths, options or ImportOptions(), report_progress, report_notice)
+            for row in rows:
                 if isinstance(row, Document):
                     yield row
                 else:
