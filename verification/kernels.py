@@ -24,7 +24,7 @@ import numpy as np
 from fedanswer.common.protocol.document import Document
 from fedanswer.common.protocol.grades import Omission
 from fedanswer.common.protocol.plans import PART_KINDS, Plan, SubjectPlan, encode_plans
-from fedanswer.common.protocol.query import MAX_PART_LENGTH, QUALIFIER_KINDS, Part
+from fedanswer.common.protocol.query import MAX_PART_LENGTH, NAME_KINDS, QUALIFIER_KINDS, Part
 from fedanswer.member.index.building import SegmentBuilder
 from fedanswer.member.index.kernels.layout import Columns
 from fedanswer.member.index.search import Search
@@ -106,6 +106,12 @@ def generate_plan(random: Random) -> Plan:
     )
 
 
+def depends_on_driver(subject: SubjectPlan) -> bool:
+    """Beside a rarer part, a name also matches in spellings that its own lookup does not reach."""
+    names = {part for part in subject.parts if part.kind in NAME_KINDS}
+    return len(subject.parts) > 1 and not names.issubset(PARTS)
+
+
 def copy_beside_guard_page(column: np.ndarray, is_guard_after: bool) -> np.ndarray:
     size = column.nbytes + -column.nbytes % mmap.PAGESIZE
     memory = np.frombuffer(mmap.mmap(-1, size + 2 * mmap.PAGESIZE), np.uint8)
@@ -152,7 +158,8 @@ def compare_segmentations(directory: Path, seed: int, batch_count: int) -> int:
         for query_index, plan in enumerate(plans):
             cells = list(searches[0].plans.locate_query_fields(query_index))
             split, merged = ({name: s.get_reply()[name][i] for name, i in cells} for s in searches)
-            if Omission.WORK_LIMIT in (*split["subject_omissions"], *merged["subject_omissions"]):
+            omissions = [*split["subject_omissions"], *merged["subject_omissions"]]
+            if Omission.WORK_LIMIT in omissions or any(map(depends_on_driver, plan.subjects)):
                 continue
             finding_count += np.count_nonzero(split["subject_grades"])
             for name in split:

@@ -385,4 +385,4 @@ def test_calls_of_a_batch_do_not_grow_with_segments_or_candidates(collection, mo
 
 
 def test_replies_do_not_depend_on_segments(tmp_path):
-    assert kernels.compare_segmentations(tmp_path, seed=0, batch_count=20) > 100
+    assert kernels.compare_segmentations(tmp_path, seed=0, batch_count=30) > 100

@@ -9,7 +9,8 @@ import numpy as np
 
 from fedanswer.common.protocol.document import Document
 from fedanswer.common.protocol.grades import REFERENCE_BYTES
-from fedanswer.common.protocol.plans import Plan, encode_plan
+from fedanswer.common.protocol.plans import Plan, SubjectPlan, encode_plan
+from fedanswer.common.protocol.query import Part
 from fedanswer.member.disclosure.topics import map_topic_model
 from fedanswer.member.index.arrays import get_workspace
 from fedanswer.member.index.building import SegmentBuilder
@@ -54,7 +55,7 @@ def _load_search_kernel() -> None:
 
 
 def _load_lookup_kernels() -> None:
-    search = Search(encode_plan(Plan(terms=("wire",))), top_k=1)
+    search = Search(encode_plan(Plan((SubjectPlan((Part("name", "Zoë López"),)),))), top_k=1)
     count_lookups(search.batch)
     encode_lookups(search)
 

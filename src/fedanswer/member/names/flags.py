@@ -70,7 +70,9 @@ SEVERAL_TERMS = -1  # The term of a word that is indexed with others. That of a 
 HASH_MULTIPLIER = 0x2545F4914F6CDD1D
 LAST_CHARACTER = 0x20000  # It stands for all later code points.
 # Byte offsets in the table, which starts with the rows.
-CHARACTERS_OFFSET = ROW_BYTES * ROW_COUNT  # int64
+CENSUS_FILTER_OFFSET = ROW_BYTES * ROW_COUNT  # A bitmap of the high bits of census names' hashes.
+CENSUS_FILTER_SHIFT = 42
+CHARACTERS_OFFSET = CENSUS_FILTER_OFFSET + (1 << 60 - CENSUS_FILTER_SHIFT)  # int64
 SYNONYM_BOUNDS_OFFSET = CHARACTERS_OFFSET + 8 * (LAST_CHARACTER + 1)  # int64
 SYNONYM_LIST_COUNT = 1 << 32 - SYNONYM_SHIFT
 STRINGS_OFFSET = SYNONYM_BOUNDS_OFFSET + 8 * SYNONYM_LIST_COUNT

@@ -127,7 +127,11 @@ def _build_rows(synonym_keys: list[str]) -> bytes:
         rows[slot] = digest, flags.SEVERAL_TERMS if len(terms) > 1 else sum(terms), shares, value
     table = np.zeros(flags.ROW_COUNT, _ROW_DTYPE)
     table[list(rows)] = np.array(list(rows.values()), _ROW_DTYPE)
-    return table.tobytes()
+    is_census_name = np.zeros(1 << 63 - flags.CENSUS_FILTER_SHIFT, np.bool_)
+    is_census_name[
+        table["hash"][table["shares"][:, :2].any(axis=1)] >> flags.CENSUS_FILTER_SHIFT
+    ] = True
+    return table.tobytes() + np.packbits(is_census_name, bitorder="little").tobytes()
 
 
 def _describe_character(character: str, strings: bytearray) -> int:

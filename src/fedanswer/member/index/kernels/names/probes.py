@@ -24,7 +24,7 @@ from fedanswer.member.index.kernels.names.words import (
 from fedanswer.member.index.kernels.structs import Array, Struct
 from fedanswer.member.names import flags as flag
 
-CODE_BLOCK_SIZE = 32
+BLOCK_SIZE = 32
 
 _MAX_ACRONYM_LETTERS = 4
 _MAX_PARTICLE_LETTERS = 3
@@ -66,7 +66,8 @@ def _add_probes(name: Struct, word: Struct, tolerance: int, partners: int) -> No
         if index and not affix_length:
             continue
         probe, key_kind = name.probes[name.probe_count], index % KEY_COUNT + index // KEY_COUNT
-        probe.code, probe.tolerance = compute_code(word, key_kind, affix_length), tolerance
+        probe.code = compute_code(word, key_kind, affix_length)
+        probe.tolerance = min(tolerance, 1 + word.length // 10) if index else tolerance
         probe.partners, probe.initials = partners, initials
         name.probe_count += 1
 
@@ -158,7 +159,7 @@ def find_bucket(segment: Struct, code: int) -> tuple[int, int]:
 def match_codes(asked: int, tolerance: int, codes: Array, start: int, stop: int) -> int:
     """Return a bitmap of those of a block of `codes` that are within `tolerance` of `asked`."""
     matches = 0
-    for index in range(min(stop - start, CODE_BLOCK_SIZE)):  # Without a branch, it is vectorized.
+    for index in range(min(stop - start, BLOCK_SIZE)):  # Without a branch, it is vectorized.
         code = codes[start + index]
         is_similar = abs((code >> SIGNATURE_BITS) - (asked >> SIGNATURE_BITS)) <= tolerance
         is_similar &= (estimate_distance(code, asked) <= tolerance) & (tolerance > 0)
@@ -178,22 +179,19 @@ def find_initial(entries: Array, start: int, stop: int, initial: int) -> int:
 
 
 @subroutine
-def find_entry(name: Struct, probe: Struct, entries: Array, start: int, stop: int) -> int:
-    """Return the first entry from `start` whose partner may be one of the probe's, or `stop`."""
-    if not probe.partners:
-        return start
-    for position in range(start, stop):
-        entry, partners = entries[position], probe.partners
-        index, bits = _locate_target(entry)
-        if name.targets[index] & bits == bits:
-            return position
-        while partners:
-            word, partners = name.words[find_lowest_bit(partners)], partners & partners - 1
-            if word.length == 1:
-                if not (entry ^ word.signature) & INITIAL_MASK:
-                    return position
-            elif estimate_distance(entry, word.signature) <= min(
-                _get_tolerance(word), probe.tolerance + 1
-            ):
-                return position
-    return stop
+def match_entries(name: Struct, probe: Struct, entries: Array, start: int, stop: int) -> int:
+    """Return a bitmap of those of a block of `entries` whose partner may be one of the probe's."""
+    count, partners, matches = min(stop - start, BLOCK_SIZE), probe.partners, 0
+    if not partners:
+        return (1 << count) - 1
+    for position in range(count):
+        index, bits = _locate_target(entries[start + position])
+        matches |= (name.targets[index] & bits == bits) << position
+    while partners:
+        word, partners = name.words[find_lowest_bit(partners)], partners & partners - 1
+        signature, tolerance = word.signature, min(_get_tolerance(word), probe.tolerance + 1)
+        mask = INITIAL_MASK if word.length == 1 else SIGNATURE_MASK
+        for position in range(count):
+            distance = estimate_distance(entries[start + position] & mask, signature)
+            matches |= (distance <= tolerance) << position
+    return matches

@@ -150,6 +150,7 @@ def sum_neighbour_shares(aligner: Struct, word: Struct, column: int) -> float:
     letters, length, total = cast_address(word.address, np.uint8), word.length, 0.0
     address = aligner.joined.plain_letters.ctypes.data
     edited = cast_address(address, np.uint8)
+    census = cast_address(aligner.text.table + flag.CENSUS_FILTER_OFFSET, np.uint8)
     for index in range(length + 1 if _MIN_EDITED_LENGTH <= length <= _MAX_EDITED_LENGTH else 0):
         # An insertion, a change, a deletion and a swap.
         for removed, added in ((0, 1), (1, 1), (1, 0), (2, 2)):
@@ -165,6 +166,7 @@ def sum_neighbour_shares(aligner: Struct, word: Struct, column: int) -> float:
                 if added == 1:
                     edited[index] = letter
                 digest = hash_letters(address, size)
-                if digest != word.hash:
+                bit = digest >> flag.CENSUS_FILTER_SHIFT
+                if census[bit >> 3] >> (bit & 7) & 1 and digest != word.hash:
                     total += cast_address(find_row(aligner.text.table, digest), np.float32)[column]
     return total

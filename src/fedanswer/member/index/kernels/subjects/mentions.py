@@ -14,7 +14,7 @@ from fedanswer.member.index.kernels.layout import FREQUENCY_BITS
 from fedanswer.member.index.kernels.names.alignment import INNER_WORD, match_name
 from fedanswer.member.index.kernels.names.dictionary import SOUND_KEY, compute_code
 from fedanswer.member.index.kernels.names.layout import LOOSE
-from fedanswer.member.index.kernels.names.probes import CODE_BLOCK_SIZE, find_bucket, match_codes
+from fedanswer.member.index.kernels.names.probes import BLOCK_SIZE, find_bucket, match_codes
 from fedanswer.member.index.kernels.names.words import (
     SIGNATURE_BITS,
     SIGNATURE_MASK,
@@ -96,7 +96,7 @@ def _is_established(workspace: Struct, name: Struct, segments: Array, word: Stru
     for segment in segments:
         codes, (start, stop) = get_columns(segment).name_codes, find_bucket(segment, code)
         workspace.subject.remaining_work -= _MENTION_WORK + stop - start
-        for first in range(start, stop, CODE_BLOCK_SIZE):
+        for first in range(start, stop, BLOCK_SIZE):
             bits = match_codes(code, tolerance, codes, first, stop)
             while bits:
                 row, bits = first + find_lowest_bit(bits), bits & bits - 1

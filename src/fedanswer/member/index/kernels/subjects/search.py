@@ -8,8 +8,8 @@ from fedanswer.member.index.kernels.layout import ABSENT
 from fedanswer.member.index.kernels.query import load_query
 from fedanswer.member.index.kernels.scoring import is_expired
 from fedanswer.member.index.kernels.structs import Array, Struct
-from fedanswer.member.index.kernels.subjects.candidates import compute_bounds, list_candidates
-from fedanswer.member.index.kernels.subjects.conditions import NO_CHECK, load_subject
+from fedanswer.member.index.kernels.subjects.candidates import choose_driver, compute_bounds
+from fedanswer.member.index.kernels.subjects.conditions import NAME_CHECK, NO_CHECK, load_subject
 from fedanswer.member.index.kernels.subjects.grades import (
     IS_MATCH,
     IS_QUOTED,
@@ -21,7 +21,9 @@ from fedanswer.member.index.kernels.subjects.grades import (
 )
 from fedanswer.member.index.kernels.subjects.heap import sort_heap
 from fedanswer.member.index.kernels.subjects.ordering import write_page
+from fedanswer.member.index.kernels.subjects.phrases import add_phrases
 from fedanswer.member.index.kernels.subjects.pool import grade_candidates, is_listed
+from fedanswer.member.index.kernels.subjects.probing import add_mentions
 
 MAX_UNSHARED_SUBJECTS = 16  # More subjects share the limits of this many.
 # The pattern orders only this many of a subject's newest records: of an identifier, and of a
@@ -33,6 +35,21 @@ _WORK_LIMIT = Omission.WORK_LIMIT.value
 
 
 @subroutine
+def _search_segment(workspace: Struct, segments: Array, segment: Struct) -> None:
+    subject = workspace.subject
+    subject.driver = choose_driver(subject, segment)
+    if subject.driver == ABSENT:
+        return
+    subject.candidate_count = subject.has_hints = 0
+    subject.has_whole_mentions = subject.has_all_mentions = False
+    if subject.conditions[subject.driver].check == NAME_CHECK:
+        add_mentions(workspace, segments, segment, subject.conditions[subject.driver].name)
+    subject.has_all_mentions = True
+    add_phrases(workspace, segment)
+    grade_candidates(workspace, segments, segment)
+
+
+@subroutine
 def _search_segments(workspace: Struct, segments: Array) -> None:
     subject = workspace.subject
     subject.max_key = compute_bounds(subject, 0, subject.name_share)[1] | (1 << REFERENCE_BITS) - 1
@@ -41,8 +58,7 @@ def _search_segments(workspace: Struct, segments: Array) -> None:
             break
         has_arrivals = segment.last_arrival_time >= workspace.query.imported_since
         if has_arrivals and is_competitive(subject, subject.max_key | encode_day(segment.last_day)):
-            list_candidates(workspace, segments, segment)
-            grade_candidates(workspace, segments, segment)
+            _search_segment(workspace, segments, segment)
 
 
 @subroutine
