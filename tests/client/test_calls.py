@@ -87,6 +87,15 @@ def test_fixed_set_of_callers_within_the_deadline_is_never_refused(harness):
     assert harness.refused == []
 
 
+def test_burst_is_held_although_an_earlier_one_was_too_large(harness):
+    harness.add_calls(2000)
+    harness.advance_time(2.5)
+    harness.answer_attempts(2000)
+    refused_count = len(harness.refused)
+    harness.add_calls(2000)
+    assert len(harness.refused) == refused_count > 0
+
+
 def test_overload_promptly_refuses_only_the_investigator_who_causes_it(harness):
     for _ in range(200):
         harness.add_calls(90)

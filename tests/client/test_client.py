@@ -66,6 +66,12 @@ async def test_caller_that_blocks_its_event_loop_is_not_refused(client, is_conne
     assert list_matches(await task) == ["bank-b", "bank-c"]
 
 
+async def test_burst_of_fetches_is_answered(client):
+    answer = await client.ask(QUESTION, investigator="al")
+    fetches = (client.fetch(answer.id, investigator="al") for _ in range(2000))
+    assert await asyncio.gather(*fetches) == [answer] * 2000
+
+
 async def test_only_the_asker_fetches(cluster, client):
     answer = await client.ask(QUESTION, investigator="alice")
     assert await client.fetch(answer.id, investigator="alice") == answer

@@ -26,7 +26,7 @@ def test_requirements_hold_in_runs_that_once_failed(scenario, seed):
         (routes, "MIN_PING_INTERVAL_S", 0.1, "slow_silos", "pings_per_s"),
         (calls, "MAX_LOST_ATTEMPTS", 1, "faults", "wrongful_refusal_count"),
         (throttle, "FREE_CALL_COUNT", 10**9, "overload", "unused_percent"),
-        (health, "SLOW_EXCESS_S", 1000, "starved", "p90_s"),
+        (routes.Route, "state", health.AggregatorState.READY, "starved", "p90_s"),
         (health, "OUTAGE_BACKLOG_S", 0, "outage", "overloaded_count"),
         (admission, "MAX_SERVICE_COST", 8, "overload", "unused_percent"),
     ],

@@ -10,7 +10,7 @@ from fedanswer.common.protocol.requests import TURN_S
 
 TURN_MARGIN_S = 0.004  # For requests that are in transit when their turn ends.
 IDLE_BURST_S = 1.0  # An idle service sends this many seconds' worth of batches without a wait.
-MAX_QUEUED_COST = 2048
+MIN_BURST_COST, MAX_QUEUED_COST = 2 * MAX_BATCH_QUERIES, 2048
 # The queue holds this much of the silos' time: a long burst, but little once it has overflowed.
 BURST_QUEUE_S, OVERLOAD_QUEUE_S = 2.0, 0.6
 # The window is the cost that awaits a quorum. These sizes are of all aggregators together.
@@ -69,7 +69,7 @@ class AdmissionQueue(Generic[E]):
         self.due_at_s = min(self.due_at_s, due_at_s) if self.entries else due_at_s
         class_name, entries = self._choose_class(entry), self.entries
         entries.add_item(entry, (class_name, entry.member, entry.investigator), entry.cost)
-        capacity = self._get_capacity(now_s) * (2 if class_name == "light" else 1)
+        capacity = self._get_capacity(now_s) + (MIN_BURST_COST if class_name == "light" else 0)
         # A queue that is too long shrinks only as fast as queries arrive.
         max_cost = max(capacity, entries.get_cost(class_name) - 2 * entry.cost)
         excess = []
@@ -81,8 +81,11 @@ class AdmissionQueue(Generic[E]):
     def _get_capacity(self, now_s: float) -> float:
         if now_s < self._overflowed_at_s + BACKLOG_S:
             return min(max(OVERLOAD_QUEUE_S * self._sent_cost, 2 * MIN_WINDOW), MAX_QUEUED_COST)
-        cost_per_s = self._window / max(self._last_duration_s, TURN_S)
-        return min(max(BURST_QUEUE_S * cost_per_s, self._max_window), MAX_QUEUED_COST)
+        if (wait_s := self.get_wait_s(now_s)) < TARGET_BATCH_DURATION_S:
+            return MAX_QUEUED_COST
+        cost_per_s = self._sent_cost / -math.expm1(-wait_s)  # If nothing was sent before that wait.
+        capacity = max(BURST_QUEUE_S * cost_per_s, self._max_window / 2, MIN_BURST_COST)
+        return min(capacity, MAX_QUEUED_COST)
 
     def _choose_class(self, entry: E) -> str:
         """With every member backlogged, one round over them takes longer than a query may wait."""

@@ -53,7 +53,6 @@ from fedanswer.enclave.runtime import Enclave, HostRequest
 TICK_INTERVAL_S = 0.1
 SILENT_LINK_S = 2.5
 MAX_SAVE_DELAY_S = 0.3
-STUCK_SAVE_S = 1.0
 JOIN_WINDOW_S = 1.0
 DRAIN_TIMEOUT_S = 5.0
 MAX_REQUESTS = 8192  # Of ordinary ones, and again of those that wait for every silo.
@@ -103,7 +102,7 @@ class Aggregator:
         self._authenticator = Authenticator(self._chain, enclave.keys, revocations)
         # The arrival times of ordinary requests, and of those that wait for every silo.
         self._requests: list[dict[asyncio.Task[None], float]] = [{}, {}]
-        self._stall_refusal = OVERLOADED
+        self._is_stalled, self._stall_refusal = False, OVERLOADED
         self._joined_at_s = math.inf
 
     async def serve(self) -> None:
@@ -122,10 +121,13 @@ class Aggregator:
         async with asyncio.TaskGroup() as group:
             sender = group.create_task(self._scheduler.send_forever())
             while not enclave.stop.is_set():
+                slept_at_s = time.monotonic()
                 await asyncio.sleep(TICK_INTERVAL_S)
                 self._authenticator.rotate_request_key_if_due(time.monotonic())
                 self._find_missing_dependency()
-                self._update_stall(time.monotonic())
+                # After a delay of this loop, the silos' frames may merely be unread.
+                if (now_s := time.monotonic()) < slept_at_s + 2 * TICK_INTERVAL_S:
+                    self._update_stall(now_s)
             deadline_s = time.monotonic() + DRAIN_TIMEOUT_S
             while time.monotonic() < deadline_s and (any(self._requests) or self._fan_out.batches):
                 await asyncio.sleep(TICK_INTERVAL_S)
@@ -180,7 +182,8 @@ class Aggregator:
 
     def _update_stall(self, now_s: float) -> None:
         fan_out, policy, since_s = self._fan_out, self._chain.current, now_s - STALL_TIMEOUT_S
-        if is_silent := fan_out.is_stalled(since_s) and not fan_out.has_heard_quorum(since_s):
+        self._is_stalled = fan_out.is_stalled(since_s)
+        if is_silent := self._is_stalled and not fan_out.has_heard_quorum(since_s):
             reachable = fan_out.list_reachable_silos(since_s)
             absent = [name for name in policy.member_names if name not in reachable]
             self._stall_refusal = create_quorum_refusal(policy, absent, is_retryable=True)
@@ -192,12 +195,11 @@ class Aggregator:
         now_s, fan_out = time.monotonic(), self._fan_out
         reachable_count = len(fan_out.list_reachable_silos(now_s - SILENT_LINK_S))
         ordinary_s, waiting_s = (next(iter(each.values()), now_s) for each in self._requests)
-        is_saving = self._completer.get_delay_s() < STUCK_SAVE_S
         health = Health(
             time_s=time.time(),
             is_accepting=not (self._enclave.stop.is_set() or self._find_missing_dependency()),
-            can_finish=is_saving and not self._store.find_missing_dependency(),
-            is_stalled=fan_out.is_stalled(now_s - STALL_TIMEOUT_S),
+            can_finish=not self._store.find_missing_dependency(),
+            is_stalled=self._is_stalled,
             has_heard_quorum=fan_out.has_heard_quorum(now_s - STALL_TIMEOUT_S / 2),
             unreachable_share=1 - reachable_count / len(self._chain.current.members),
             queue_wait_s=self._scheduler.queue.get_wait_s(now_s),

@@ -46,6 +46,7 @@ if TYPE_CHECKING:
     from fedanswer.member.screening.subject_list import ListPreview
 
 MAX_ANSWER_ID_LENGTH = 256
+MAX_CONCURRENT_FETCHES = 256  # Any number of others wait, so that no saved answer seems lost.
 MAX_INLINE_PARSE_LENGTH = 4000  # A longer question could block the event loop for over 50 ms.
 
 
@@ -62,6 +63,7 @@ class AsyncClient:
         self._chain = chain or PolicyChain(profile.service_id)
         self._transport: Transport | None = None
         self._parser_lock = asyncio.Lock()
+        self._fetch_slots = asyncio.Semaphore(MAX_CONCURRENT_FETCHES)
         self._incomplete_calls = IncompleteCalls(self._request_answer)
 
     @classmethod
@@ -211,7 +213,8 @@ class AsyncClient:
         answer_id = validate_argument("answer_id", answer_id, str).strip()[:MAX_ANSWER_ID_LENGTH]
         operation: Fetch = validate_argument("owner", Fetch(answer_id, owner), Fetch)
         call = Call(self._validate_investigator(investigator))
-        return await self._request_answer(operation, call)
+        async with self._fetch_slots:
+            return await self._request_answer(operation, call)
 
     async def list_answers(
         self,

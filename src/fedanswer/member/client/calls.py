@@ -16,7 +16,7 @@ TICK_INTERVAL_S = 0.05
 DEADLINE_S = 2.8
 MIN_ATTEMPT_S = 0.35
 MAX_CALLS_IN_FLIGHT = 512
-LIGHT_COST = 4
+LIGHT_COST = 3
 MAX_LOST_ATTEMPTS = 4  # Silos waive the charge of three repeats.
 BUSY_MARGIN_S = 0.6  # When every process is slow, a needless retry is likely and costs most.
 RETRY_DELAY_S = 0.25  # On the same route.
@@ -127,6 +127,7 @@ class CallScheduler:
         self._in_flight_count = 0
         self._retry_tokens: float = MAX_RETRY_TOKENS
         self._outage_refusal = TIMED_OUT
+        self._has_refused = False  # As `overloaded`, since the client was last idle.
 
     def get_oldest_start_s(self) -> float:
         return next((call.deadline_s - DEADLINE_S for call in self._started), math.inf)
@@ -134,6 +135,7 @@ class CallScheduler:
     def add_call(self, call: Call, now_s: float) -> None:
         call.deadline_s = now_s + DEADLINE_S - call.spent_s
         call.is_light = self._throttle.record_call(call.investigator, call.cost, now_s) < LIGHT_COST
+        self._has_refused &= self._in_flight_count > 0
         is_full = self._in_flight_count >= MAX_CALLS_IN_FLIGHT
         if call.is_follow_up:
             self._start_call(call, now_s)
@@ -171,9 +173,12 @@ class CallScheduler:
     def _is_throttled(self, key: str, is_full: bool) -> bool:
         """Holding calls smooths a burst, but in overload it only uses up their time."""
         if is_full:
-            return self._throttle.was_refused(key)
+            return self._is_shedding(key)
         probability = self._throttle.get_send_probability(key)
         return self._random.random() > probability and self._is_congested()
+
+    def _is_shedding(self, key: str) -> bool:
+        return self._has_refused and self._throttle.was_refused(key)
 
     def _is_congested(self) -> bool:
         return bool(self._held) or self._table.get_best_state() is AggregatorState.CONGESTED
@@ -182,7 +187,7 @@ class CallScheduler:
         while self._held:
             oldest = next(iter(self._held))
             # In overload, a call that is sent with little time left only wastes a search.
-            reserved_share = 0.5 if self._throttle.was_refused(oldest.throttle_key) else 0.25
+            reserved_share = 0.5 if self._is_shedding(oldest.throttle_key) else 0.15
             if oldest.deadline_s - now_s < reserved_share * DEADLINE_S:
                 self._fail_call(oldest, OVERLOADED)
             elif self._in_flight_count < MAX_CALLS_IN_FLIGHT:
@@ -208,6 +213,7 @@ class CallScheduler:
         if not self._table.routes and call.cause <= Cause.LOST:
             refusal = DISCONNECTED
         elif refusal.code == "overloaded":
+            self._has_refused = True
             self._throttle.record_refusal(call.throttle_key)
             is_serving = self._table.get_best_state() <= AggregatorState.SLOW
             # An outage fills every queue at any load.

@@ -47,7 +47,7 @@ from fedanswer.member.client.verification import AggregatorVerifier, VerifiedAgg
 
 T = TypeVar("T")
 
-MAX_TICK_GAP_S = 0.5
+MAX_TICK_GAP_S = 0.25
 CLOSED = Refusal("unavailable", "The client was closed")
 _HOST_ERRORS = {
     "overloaded": (Cause.OVERLOADED, OVERLOADED),

@@ -2,7 +2,7 @@
 
 import math
 from collections import deque
-from collections.abc import Iterable, Mapping
+from collections.abc import Collection, Iterable, Mapping
 from random import Random
 from statistics import median_low
 
@@ -93,6 +93,7 @@ class HealthTracker:
         self._timer_delay_s = 0.0  # The mean.
         self._own_breaker = CircuitBreaker()
         self._outage_at_s = -math.inf
+        self.report = HealthReport(0, {})
         self.update_report(0.0, 0.0)
 
     @property
@@ -110,7 +111,9 @@ class HealthTracker:
         states = _grade_aggregators(live, now_s) if live else {}
         if 2 * sum(state <= AggregatorState.SLOW for state in states.values()) > len(histories):
             self._has_served = True
-        elif self._has_served:
+        elif self._has_served and (
+            self.report.has_recent_outage or not _is_overloaded(histories, now_s)
+        ):
             self._outage_at_s = now_s
         self.report = HealthReport(
             turn_offset_s=median_low([min(each.clock_offsets_s) for each in live] or [0.0]),
@@ -121,6 +124,15 @@ class HealthTracker:
             has_recent_outage=now_s < self._outage_at_s + OUTAGE_BACKLOG_S,
             is_coordinator_starved=now_s < self._own_breaker.open_until_s,
         )
+
+
+def _is_overloaded(histories: Collection[PingHistory], now_s: float) -> bool:
+    """Whether most aggregators are only too busy to answer pings."""
+    return len(histories) < 2 * sum(
+        _is_congested(health) and health.is_accepting and not health.is_stalled
+        for each in histories
+        if (health := each.health) and now_s - each.sampled_at_s < 4 * DOWN_TIMEOUT_S
+    )
 
 
 def _create_report(history: PingHistory, state: AggregatorState, now_s: float) -> AggregatorReport:
