@@ -9,7 +9,9 @@ from fedanswer.member.names.keys import get_spelling_key
 # Without spaces or punctuation, so that "S.A. de C.V." equals "SA de CV".
 LEGAL_FORMS = frozenset(map(get_spelling_key, get_unique_terms())) | {
     *("na", "pty", "pvt", "fze", "fzco", "jsc", "ojsc", "pjsc", "cjsc"),
-    *("jointstockcompany", "limitedliabilitycompany"),
+    *("jointstockcompany", "limitedliabilitycompany", "sociedadanonima", "societeanonyme"),
+    *("gesellschaftmitbeschrankterhaftung", "aktiengesellschaft", "aktsionernoeobshchestvo"),
+    "obshchestvosogranichennoyotvetstvennostyu",
 }
 ABBREVIATIONS: list[tuple[str, str]] = re.findall(
     r"(\w+)=(\w+)",

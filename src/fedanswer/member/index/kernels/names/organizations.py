@@ -38,7 +38,7 @@ def compare_organization_word(name: Struct, index: int, found: Struct) -> int:
     if is_plural and have_same_letters(asked.address, found.address, shorter):
         return MINOR
     cost = compare_spellings(asked, found)
-    if cost < NO_MATCH and asked.flags & found.flags & flag.ORDINARY:
+    if cost < NO_MATCH and asked.flags & found.flags & flag.ENGLISH:
         # "Rail" and "Mail" are different words, unlike "Organisation" and "Organization".
         size = 4 if asked.sound == found.sound else 6
         if size > shorter or not have_same_letters(asked.address, found.address, size):

@@ -152,7 +152,8 @@ def _parse_organization(name: Struct, text: Struct) -> None:
     while count_legal_words(text, start + 1, stop, -1):
         stop -= count_legal_words(text, start + 1, stop, -1)
     name.has_legal_form = stop < text.count
-    start += _count_legal_prefix(text, start, stop - name.has_legal_form)
+    prefix_count = _count_legal_prefix(text, start, stop - name.has_legal_form)
+    start, name.has_legal_form = start + prefix_count, name.has_legal_form | (prefix_count > 0)
     is_lone = stop - start == 1
     if is_lone and _estimate_organization_share(text.words[start]) > MAX_DISTINCTIVE_SHARE:
         stop = text.count

@@ -218,7 +218,9 @@ def _get_omission_cost(name: Struct, missing: int, before: int, middle: int, aft
     lacks_middle = count_bits(missing) > end_count
     if end_count == 2 or (lacks_middle and middle) or (end_count and before + middle + after):
         return NO_MATCH
-    cost = LOOSE if end_count or before or (lacks_middle and after) else 0
+    cost = (
+        LOOSE if end_count or before or (lacks_middle and after) or count_bits(missing) > 2 else 0
+    )
     return cost + (CLOSE + MINOR if after else 0) + (MINOR if lacks_middle or middle else 0)
 
 

@@ -67,7 +67,7 @@ def _add_probes(name: Struct, word: Struct, tolerance: int, partners: int) -> No
             continue
         probe, key_kind = name.probes[name.probe_count], index % KEY_COUNT + index // KEY_COUNT
         probe.code = compute_code(word, key_kind, affix_length)
-        probe.tolerance = min(tolerance, 1 + word.length // 10) if index else tolerance
+        probe.tolerance = min(tolerance, 1 + word.length // 9) if index else tolerance
         probe.partners, probe.initials = partners, initials
         name.probe_count += 1
 
@@ -189,7 +189,10 @@ def match_entries(name: Struct, probe: Struct, entries: Array, start: int, stop:
         matches |= (name.targets[index] & bits == bits) << position
     while partners:
         word, partners = name.words[find_lowest_bit(partners)], partners & partners - 1
-        signature, tolerance = word.signature, min(_get_tolerance(word), probe.tolerance + 1)
+        signature, tolerance = (
+            word.signature,
+            min(_get_tolerance(word), probe.tolerance + 1),
+        )
         mask = INITIAL_MASK if word.length == 1 else SIGNATURE_MASK
         for position in range(count):
             distance = estimate_distance(entries[start + position] & mask, signature)

@@ -168,7 +168,7 @@ def _load_value(subject: Struct, condition: Struct, kind: int, value: Array, siz
         subject.is_ambiguous |= _LAST_FOUR_KINDS >> kind & 1
         subject.needs_qualifier = False
         condition.number = number % 10_000 if _ACCOUNT_KINDS >> kind & 1 else ABSENT
-    elif condition.role != EXCLUDED:
+    elif condition.role != EXCLUDED and condition.term_count:
         is_date = condition.role == BIRTH_DATE
         condition.number = number * 10_000 if is_date and digit_count == 4 else number
         subject.qualifier_share *= BIRTH_DATE_SHARE if is_date else ROUTING_NUMBER_SHARE
@@ -185,7 +185,8 @@ def _load_condition(workspace: Struct, condition: Struct, batch: Array, part: in
     condition.check, condition.number, condition.term_count = lookup[CHECK], ABSENT, 0
     if condition.check == NAME_CHECK:
         read_words(text, argument, 0, lookup[ARGUMENT_SIZE])
-        if not 0 < text.count <= min(MAX_NAME_WORDS, term_count // 2):
+        is_letter = text.count == 1 == text.words[0].length  # Nearly every record may have it.
+        if is_letter or not 0 < text.count <= min(MAX_NAME_WORDS, term_count // 2):
             return _WORK_LIMIT
         _load_name(workspace, condition, kind, terms)
         return 0
