@@ -1,6 +1,7 @@
 """Sends a screening's requests at a fixed rate, and abandons none that may have been charged."""
 
 import asyncio
+import time
 from collections.abc import Awaitable, Callable, Iterable
 from contextlib import suppress
 from typing import TypeVar
@@ -34,6 +35,7 @@ class Pacer:
         """
         tasks: set[asyncio.Task[None]] = set()
         failures: list[Exception] = []
+        next_start_s = time.monotonic()
 
         async def run_task(item: T) -> None:
             try:
@@ -54,7 +56,8 @@ class Pacer:
                 if failures:
                     break
                 tasks.add(task := asyncio.create_task(run_task(item)))
-                await asyncio.sleep(interval_s)
+                next_start_s = max(next_start_s + interval_s, time.monotonic())
+                await asyncio.sleep(next_start_s - time.monotonic())
                 if is_serial(item):
                     await asyncio.wait([task])
             if tasks:
