@@ -60,6 +60,7 @@ In each area, entries about replaced designs come last.
 | | [untrusted-requests](untrusted-requests.md) | Listener bounds, addresses from a coordinator, and long policy chains |
 | Operation | [governance](governance.md) | Votes through the coordinators, retirement dates, and WebSocket links |
 | | [gateway](gateway.md) | The web server, sign-in, history, watches, highlights and the console's state |
+| | [screening-and-watches](screening-and-watches.md) | Screening in one round, reading a list, pacing, and watches across skewed clocks |
 | | [local-cluster](local-cluster.md) | Starting and reopening 130 processes with one command |
 | | [deployment](deployment.md) | Running the operator guide as a test |
 | | [safe-defaults](safe-defaults.md) | Mistyped revocations, silos without documents, and errors that lowered quality |
