@@ -1,6 +1,6 @@
 """Documents that one core analyzes and indexes in a CPU second, starting with empty caches.
 
-python -m benchmarks.import_rate [--complaints complaints-large.csv.gz]
+python -m benchmarks.import_rate [--complaints complaints-large.csv.gz | --documents FILE.jsonl]
 """
 
 import argparse
@@ -35,10 +35,13 @@ def read_complaints(path: Path) -> list[Document]:
 def main() -> None:
     parser = argparse.ArgumentParser(description=__doc__)
     parser.add_argument("--complaints", type=Path, help="Default: generated 100-word notes")
+    parser.add_argument("--documents", type=Path, help="A JSON Lines file, in place of either")
     parser.add_argument("--document-count", type=int, default=200_000)
     arguments = parser.parse_args()
     if arguments.complaints:
         documents = read_complaints(arguments.complaints)[: arguments.document_count]
+    elif arguments.documents:
+        documents = msgspec.json.Decoder(Document).decode_lines(arguments.documents.read_bytes())
     else:
         documents = list(Consortium(1, 120).generate_documents(0, arguments.document_count))
     encoded = list(map(msgspec.msgpack.encode, documents))
