@@ -20,7 +20,7 @@ MOMENTUM = 0.95
 LONE_CUE_WEIGHT = 0.15
 PRIOR_VARIANCE, ORDERED_PAIR_VARIANCE = 2.0, 0.5
 MAX_FEATURE_COUNT = WEIGHT_SLOT_COUNT * 3 // 4
-MIN_WEIGHT = 3  # Half of all pairs weigh less, and would only lengthen the table's probes.
+MIN_WEIGHT = 3  # Many pairs weigh less, and would only lengthen the table's probes.
 
 _OTHER_PROCEEDING = concepts.encode_concepts("other_proceeding")
 

@@ -5,8 +5,7 @@ import quopri
 import re
 import unicodedata
 from html.parser import HTMLParser
-
-from fedanswer.member.disclosure.tables import rewrite_tables
+from itertools import pairwise
 
 MIN_WRAPPED_LINE_LENGTH = 45
 MIN_PROSE_WORDS = 3
@@ -100,19 +99,19 @@ def normalize_text(text: str) -> str:
         text = extractor.join_pieces()
     if "\\" in text:
         text = _ESCAPED_WHITESPACE.sub(lambda m: "\n" if m[1] else " " if m[2] else m[0], text)
-    if "\\" in text or "*" in text:
+    if "\\" in text or "**" in text:
         text = _MARKDOWN.sub(lambda match: match[1] or match[2], text)
     if not text.isascii():
         text = _normalize_unicode(text)
     if "_" in text:
         text = text.replace("_x000D_", "")  # A carriage return in a spreadsheet export.
-    if ":" in text and text.count(": ") > 1:
+    if text.find(":") != text.rfind(":"):
         text = _remove_repeated_speakers(text)
     if "\n" in text or "\t" in text or "|" in text:
-        text = rewrite_tables(text)
-    if "\n" in text or "  " in text or not text.isprintable() or text.startswith(">"):
-        return _unwrap_lines(text)
-    return text.strip()
+        from fedanswer.member.disclosure import tables  # Most questions are one plain line.
+
+        text = tables.rewrite_tables(text)
+    return _unwrap_lines(text)
 
 
 def _decode_bytes(match: re.Match[str]) -> str:
@@ -129,7 +128,10 @@ def _normalize_unicode(text: str) -> str:
 
 def _remove_repeated_speakers(text: str) -> str:
     """Join one speaker's consecutive captions. A repeated field, such as "Phone:", is kept."""
-    label_ends = [piece[-2:].lstrip() for piece in text.split(": ")[:-1] if piece[-1:].isalnum()]
+    pairs = pairwise(text.split(":"))
+    label_ends = [
+        left[-2:].lstrip() for left, right in pairs if left[-1:].isalnum() and right[:1] == " "
+    ]
     if len(set(label_ends)) == len(label_ends):
         return text
     pieces = _SPEAKER_LABEL.split(text)
@@ -153,9 +155,12 @@ def _unwrap_lines(text: str) -> str:
         if not raw_line:
             is_new_paragraph = True
             continue
-        is_clean = (is_printable or raw_line.isprintable()) and "  " not in raw_line
-        line = (raw_line.rstrip() if is_clean else " ".join(raw_line.split())).lstrip("> ")
-        if len(line) < 24 and _PAGE_NUMBER.fullmatch(line):  # It may interrupt a sentence.
+        if not (is_printable or raw_line.isprintable()):
+            raw_line = " ".join(raw_line.split())
+        while "  " in raw_line:
+            raw_line = raw_line.replace("  ", " ")
+        line = raw_line.rstrip().lstrip("> ")
+        if pieces and len(line) < 24 and _PAGE_NUMBER.fullmatch(line):  # It may cut a sentence.
             continue
         if line and pieces:
             previous = pieces[-1]

@@ -43,6 +43,12 @@ class ScoredText(msgspec.Struct, frozen=True, gc=False):
     def __repr__(self) -> str:
         return f"ScoredText(length={len(self.text)})"
 
+    def remove_markers(self) -> str:
+        """Return `text` without the markers of its lists."""
+        step = len(sentences.SENTENCE_FIELDS)
+        bounds = zip([0, *self.fields[1::step]], [*self.fields[::step], None], strict=True)
+        return "".join([self.text[start:end] for start, end in bounds])
+
     def list_sentences(self) -> list[ScoredSentence]:
         step = len(sentences.SENTENCE_FIELDS)
         columns = [self.fields[index::step] for index in range(len(ScoredSentence._fields))]

@@ -2,7 +2,7 @@
 
 from collections.abc import Iterator
 from functools import reduce
-from itertools import accumulate, pairwise
+from itertools import accumulate, chain, pairwise
 
 from fedanswer.member.disclosure.classifier import layout
 from fedanswer.member.disclosure.classifier.words import collect_letters
@@ -12,6 +12,7 @@ from fedanswer.member.text.labels import expand_phrases
 from fedanswer.member.text.lexicon import MONTHS
 
 _MIN_WORD_SHARE = 5e-7  # A word that is this frequent in English is no misspelling.
+_FREQUENT_WORD_COUNT = 3000
 _CORRECTED_WORDS = DATA["spelling"]["corrected"].split()
 _PROPERTIES = {
     layout.SKIPPED: DATA["spelling"]["skipped"],
@@ -40,6 +41,9 @@ def _list_uncorrected_words() -> Iterator[str]:
     from wordfreq import get_frequency_dict
 
     words = [word for word, share in get_frequency_dict("en").items() if share >= _MIN_WORD_SHARE]
+    # With an entry, a frequent word needs one lookup and no comparison of spellings.
+    inflected = tuple(_CORRECTED_WORDS)
+    yield from (word for word in words[:_FREQUENT_WORD_COUNT] if not word.startswith(inflected))
     for word in _CORRECTED_WORDS:
         matches = process.extract_iter(word, words, scorer=distance.OSA.distance, score_cutoff=2)
         yield from (match[0] for match in matches if not match[0].startswith(word))
@@ -61,20 +65,27 @@ def build_lexicon() -> bytes:
             entry.number | properties,
         )
 
+    phrases = {name: list(expand_phrases(source)) for name, source in DATA["concepts"].items()}
+    stems = tuple({word[:-1] for word in " ".join(chain(*phrases.values())).split() if "*" in word})
+
+    def add_word(word: str, properties: int = 0) -> None:
+        properties |= layout.MATCHES_WILDCARD * word.startswith(stems)
+        add_entry(_compute_key(word), properties=properties)
+
     for properties, text in {**_PROPERTIES, 0: " ".join(_list_uncorrected_words())}.items():
         for word in text.split():
-            add_entry(_compute_key(word), properties=properties)
+            add_word(word, properties)
     skipped = set(_PROPERTIES[layout.SKIPPED].split())
-    for name, source in DATA["concepts"].items():
-        for phrase in expand_phrases(source):
+    for name in phrases:
+        for phrase in phrases[name]:
             words = [word for word in phrase.split() if word not in skipped]
             *prefixes, key = accumulate(map(_compute_key, words), combine_keys)
             add_entry(key, concepts=1 << BITS[name])
             for prefix in prefixes:
                 add_entry(prefix, properties=layout.PHRASE_PREFIX)
             for word in words:
-                add_entry(_compute_key(word))
+                add_word(word)
                 if word.endswith("*"):
                     length_bit = 1 << layout.STEM_SHIFT + len(word) - 1
-                    add_entry(_compute_key(word[: layout.MIN_STEM_LENGTH]), properties=length_bit)
+                    add_word(word[: layout.MIN_STEM_LENGTH], length_bit)
     return bytes(slots)

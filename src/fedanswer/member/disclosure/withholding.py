@@ -40,8 +40,8 @@ def withhold_sentences(
     The remainder is a fixed point, so a text that never had those sentences gives the same (P7).
     It has no list markers, whose gaps would show where an item was.
     """
-    if not (original.restricted_count or original.marker_count or rules.withhold_expressions):
-        return original.text, []
+    if not (original.restricted_count or rules.withhold_expressions):
+        return original.remove_markers() if original.marker_count else original.text, []
     remainder, sentences = original, original.list_sentences()
     remainder_starts = [sentence.marker_start for sentence in sentences]
     withheld: list[tuple[int, int, str]] = []

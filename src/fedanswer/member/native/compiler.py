@@ -82,7 +82,7 @@ def compile_object(module_name: str, function_names: tuple[str, ...]) -> bytes:
         if not item.is_declaration and item.name not in symbols:
             item.linkage = "internal"
     machine = binding.Target.from_default_triple().create_target_machine(jit=True)
-    builder = binding.create_pass_builder(machine, binding.create_pipeline_tuning_options(2))
+    builder = binding.create_pass_builder(machine, binding.create_pipeline_tuning_options(3))
     builder.getModulePassManager().run(module, builder)
     # Only a function that can raise an exception refers to numba's runtime.
     undefined = {item.name for item in module.functions if item.is_declaration} - {HASH_SYMBOL}

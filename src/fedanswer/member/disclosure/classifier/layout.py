@@ -17,8 +17,9 @@ OPENER = 1 << 4  # No name continues with it, so a sentence ends before it: "the
 ORDINAL = 1 << 5  # "Second,"
 ITEM_NOUN = 1 << 6  # "Step 2:"
 MONTH = 1 << 7
+MATCHES_WILDCARD = 1 << 8
 # In the entry of a word's first letters, bit STEM_SHIFT + n is set if a wildcard follows n letters.
-STEM_SHIFT = 8
+STEM_SHIFT = 9
 MIN_STEM_LENGTH = 3
 WILDCARD = ord("*")
 

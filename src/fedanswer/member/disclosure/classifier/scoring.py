@@ -78,12 +78,17 @@ def list_features(scan: Workspace, start: int, stop: int) -> None:
 
 
 def _add_concept_features(scan: Workspace, start: int, stop: int, bit: int, found: int) -> None:
-    """Pair concept `bit` with the others, with those before it, and with the first word."""
+    """Pair concept `bit` with the others, with those before it, and with the first word.
+
+    One of each pair suggests a topic. The other pairs cost time and add no accuracy.
+    """
+    is_topical = (concepts.TOPICS | concepts.TOPICAL) >> bit & 1
+    partners = found if is_topical else found & (concepts.TOPICS | concepts.TOPICAL)
     while not scan.words[stop - 1].concepts >> bit & 1:
         stop -= 1
-    _add_pairs(scan, get_concept_key(bit, 0), found & (1 << bit) - 1 | 1 << bit)
-    _add_pairs(scan, ORDERED_PAIRS + 64 * bit, collect_concepts(scan, start, stop - 1))
-    if (concepts.TOPICS | concepts.TOPICAL) >> bit & 1:
+    _add_pairs(scan, get_concept_key(bit, 0), partners & (1 << bit) - 1 | 1 << bit)
+    _add_pairs(scan, ORDERED_PAIRS + 64 * bit, partners & collect_concepts(scan, start, stop - 1))
+    if is_topical:
         _add_feature(scan, combine_keys(combine_keys(scan.words[start].stem_key, 0), bit))
 
 

@@ -139,7 +139,8 @@ def _add_word(scan: Workspace, start: int, end: int, key: int, sentence: int) ->
     word.concepts = word.is_explained = word.stem_key = 0
     is_separate = is_blank(text[start - 1]) and is_blank(text[end])
     word.is_opaque = not is_separate and _is_opaque(text, start, end)
-    word.wildcard_key = _find_wildcard(scan, text, start, end)
+    is_plain = entry.key != 0 and not entry.number & layout.MATCHES_WILDCARD
+    word.wildcard_key = 0 if is_plain else _find_wildcard(scan, text, start, end)
     if not (entry.key or word.wildcard_key) and end - start >= MIN_CORRECTED_LENGTH:
         _correct_spelling(scan, word)
         entry = find_entry(scan, word.key) if word.key != key else entry
