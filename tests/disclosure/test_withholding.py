@@ -87,6 +87,7 @@ def test_lookalike_or_scammers_claim_is_kept(text):
         "The scammer's account 71100004 is in the subpoena.",
         "We received a subpoena about the fake officer.",
         "The checks were forged, SAR filed.",
+        "He claimed that they were loans, but the subpoena suggests otherwise.",
         "Sar Completed for 71100004.",
         "SAR 4471 covers the wires to Riyadh.",
         "The caller claimed that we had filed a SAR, which is true.",

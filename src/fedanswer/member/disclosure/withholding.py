@@ -21,10 +21,11 @@ MAX_NAME_WORD_SHARE = 1e-7
 _DISCLAIMER = encode_concepts("disclaimer")
 _REVEALING_CONCEPTS = TOPICS | TOPICAL | encode_concepts("document_reference anaphor decision")
 _LABEL = re.compile(r"[A-Z][A-Za-z'-]{0,20}(?: [A-Za-z'-]{1,20}){0,2}(?: \d)?: ")
-# These only look like a topic's name: a room, a rescue team, a given name, and an amount of riyals.
+# These only look like a topic's name, as a room, a public notice, a given name or riyals do.
 _HOMONYM = re.compile(
-    r"(?i:\b(?:suite|ste|apt|apartment|unit|room|lot|box|po|invoice|route|flight)\.? #?314 ?a\b"
-    r"|(?<=search.and.rescue) \(sar\))"
+    r"(?i:\b(?:suite|ste|apt|apartment|unit|room|lot|box|po|invoice|route|flight)\.? #?314[ -]?a\b"
+    r"|(?<=search.and.rescue) \(sar\)|\bsars-cov\b|\battorney.client(?= trust)"
+    r"|(?<=registered with )fincen|\bfincen(?= (?:advisor|guidance|published|logo|\w+ fee\b)))"
     r"|\bSar(?= (?P<surname>[A-Z][a-z]+))"
     r"|(?P<amount>\bSAR ?\d{1,3}(?:,\d{3}|\.\d\d)\b|(?<![$\d,])\d{1,3}(?:,\d{3}|\.\d\d)+ SAR\b)"
 )

@@ -10,7 +10,7 @@ from fedanswer.member.disclosure.classifier.layout import (
 )
 from fedanswer.member.disclosure.classifier.words import compute_stem_key
 from fedanswer.member.native.hash_table import Entry, combine_keys, find_slot
-from fedanswer.member.text.scanner.characters import has_any, is_lower, is_upper
+from fedanswer.member.text.scanner.characters import equals_literal, has_any, is_lower, is_upper
 
 DECISION_LOG_ODDS = -40  # In doubt, withhold: this is a probability of 40%.
 # Apart from names and one typing error, words that no example has suggest another subject.
@@ -110,7 +110,13 @@ def _is_attributed(scan: Workspace, start: int, stop: int, found: int) -> bool:
     nearby = collect_concepts(
         scan, max(start, index - FORGERY_REACH), min(stop, index + FORGERY_REACH + 1)
     )
-    is_reported = collect_concepts(scan, start, index) & concepts.REPORTED_SPEECH != 0
+    first = index  # What follows "but" or a semicolon is the writer's own statement.
+    while first > start and not (
+        equals_literal(scan.text, scan.words[first].start, scan.words[first].end, b"but")
+        or has_any(scan.text, scan.words[first - 1].end, scan.words[first].start, b";")
+    ):
+        first -= 1
+    is_reported = collect_concepts(scan, first, index) & concepts.REPORTED_SPEECH != 0
     return is_reported or nearby & concepts.FORGERY != 0
 
 
