@@ -42,3 +42,32 @@ def test_answer_keeps_the_reasons_and_the_preview_the_text():
 
 def test_searched_value_stays_in_the_question():
     assert create_ask("SSN 219-09-9999").query.question == "SSN 219-09-9999"
+
+
+@pytest.mark.parametrize(
+    "question",
+    [
+        "Who has seen our SAR subject Oren Talwick?",
+        "Who has seen Oren Talwick, the subject of a Suspicious Activity Report?",
+        "SAR 2026-114 Oren Talwick",
+        "SAR Oren Talwick",
+        "Grand Jury Subpoena Oren Talwick",
+    ],
+)
+def test_name_of_a_restricted_topic_is_not_sent_as_a_subject(question):
+    query = create_ask(question).query
+    assert [subject.label for subject in query.subjects] == ["Oren Talwick"]
+    assert (query.pattern, query.question) == ("", "[...]")
+
+
+@pytest.mark.parametrize("address", ["fincen-refund.example", "subpoenas@fake-court.example"])
+def test_address_with_the_name_of_a_restricted_topic_is_searched(address):
+    [subject] = create_ask(f"Who has seen {address}?").query.subjects
+    assert subject.label == address
+
+
+@pytest.mark.parametrize(("label", "value"), [("SSN", "412-67-9035"), ("phone", "314-555-0111")])
+def test_victims_value_is_not_sent_in_another_layout(label, value):
+    digits = value.replace("-", "")
+    question = f"Victim {label} {value} (keyed as {digits}). Who has seen account 61720394?"
+    assert [subject.label for subject in create_ask(question).query.subjects] == ["61720394"]

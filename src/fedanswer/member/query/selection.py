@@ -11,6 +11,7 @@ from fedanswer.member.query.spans import STATED_WEIGHT, Confidence, Role, Span
 from fedanswer.member.query.subjects import NARROWING_KINDS
 from fedanswer.member.query.tokens import Question, Token
 from fedanswer.member.query.vocabulary import GENDERS, REFERENTS, WORDS
+from fedanswer.member.text.words import compact_text
 
 # Among more content words than this, a round amount or a price is part of a description.
 MAX_AMOUNT_CONTEXT = 2
@@ -33,6 +34,7 @@ def select_spans(question: Question, spans: list[Span]) -> tuple[list[Span], dic
     requested = {span for span in spans if _is_requested(span, is_alone=len(spans) == 1)}
     reasons = ((span, _find_reason(question, span, span in requested)) for span in spans)
     withheld = {span: reason for span, reason in reasons if reason}
+    withheld |= _find_repetitions([span for span in spans if span not in requested], withheld)
     for span in spans:
         if span in withheld or span.confidence == Confidence.CERTAIN:
             question.consume_range(span.start, span.end)
@@ -48,6 +50,17 @@ def select_spans(question: Question, spans: list[Span]) -> tuple[list[Span], dic
         if span.confidence == Confidence.CERTAIN or question.is_narrative:
             question.consume_range(span.start, span.end)
     return sorted(selected, key=lambda span: span.start), withheld
+
+
+def _find_repetitions(spans: list[Span], withheld: dict[Span, Reason]) -> dict[Span, Reason]:
+    """Return the `spans` that have no role, and repeat a value that its stated role withholds."""
+    reasons = {
+        compact_text(span.value): reason
+        for span, reason in withheld.items()
+        if not span.is_name and span.cue.role >= Role.VICTIM and span.cue.weight >= STATED_WEIGHT
+    }
+    candidates = [span for span in spans if reasons and span.cue.role is not Role.PARTY]
+    return {s: reason for s in candidates if (reason := reasons.get(compact_text(s.value)))}
 
 
 def _limit_confidence(question: Question, spans: list[Span]) -> None:

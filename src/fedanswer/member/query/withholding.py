@@ -10,6 +10,8 @@ import msgspec
 
 from fedanswer.common.protocol.query import MASKED_KINDS, NotSearched, Query
 from fedanswer.member.disclosure import find_redactions, normalize_text
+from fedanswer.member.disclosure.concepts import TOPICS
+from fedanswer.member.disclosure.sentences import extract_features
 from fedanswer.member.query.notices import PRIVATE_REASONS, Notices, Reason
 from fedanswer.member.query.spans import Confidence, Span, SpanKind
 from fedanswer.member.query.tokens import Question, Token
@@ -22,11 +24,14 @@ Redaction = tuple[int, int, str, bool]  # Its start, end and rule, and whether i
 MIN_MASKED_LENGTH = 5
 CERTAIN_LOG_ODDS = 3
 MIN_DESCRIPTION_WORDS, MAX_DESCRIPTION_WORDS = 3, 64
+MAX_TOPIC_NAME_WORDS = 3
 REMOVAL_MARK = "[...]"
 
 _TAX_LABELS = get_label_words("tax_id")
 _MASKED_LABELS = get_label_words("card", "tax_id", "identity_document")
 _WHOLE_KINDS = ("identifier", "phone", "account")
+_FILING_NUMBER = re.compile(r"(?i)(?: (?:number|no\.?|id))?[ #]+\d[\w/-]*")
+_HOST = re.compile(r"(?i)\w\.[a-z]{2}")  # "fincen-refund.example" is a scammer's.
 _GROUPED_NUMBER = re.compile(r"\d{3,4}(?:[- ]\d{3,4}){2,}")
 
 
@@ -52,6 +57,8 @@ def _list_redactions(question: Question, scan: Scan | None) -> Sequence[Redactio
             continue
         for token in tokens:
             token.is_suspected = not is_certain
+        for token in _list_topic_names(question, tokens) if has_party else ():
+            token.is_secret = token.is_consumed = True
         words = (
             []
             if has_party or (is_certain and is_statement)
@@ -64,6 +71,20 @@ def _list_redactions(question: Question, scan: Scan | None) -> Sequence[Redactio
 def _may_identify(token: Token) -> bool:
     is_marked = token.index > 0 and token.text.istitle()
     return is_marked or token.word.word_class in ("name", "number")
+
+
+def _list_topic_names(question: Question, tokens: list[Token]) -> list[Token]:
+    """Return the terms such as "SAR 2026-114", which must not be sent as or within a subject."""
+    indexes: set[int] = set()
+    for length in range(1, MAX_TOPIC_NAME_WORDS + 1):
+        for start in range(len(tokens) - length + 1):
+            stop = start + length
+            text = question.text[tokens[start].start : tokens[stop - 1].end]
+            if indexes.isdisjoint(range(start, stop)) and extract_features(text)[0] & TOPICS:
+                indexes.update(range(start, stop))
+    names = [tokens[index] for index in indexes if not _HOST.search(tokens[index].text)]
+    numbers = filter(None, [_FILING_NUMBER.match(question.text, token.end) for token in names])
+    return names + [token for match in numbers for token in question.get_tokens(*match.span())]
 
 
 def _list_topic_words(question: Question, tokens: list[Token]) -> list[Token]:
