@@ -11,6 +11,7 @@ from benchmarks.independent.corpus import (
     PRIVATE_MARKER,
     PUBLIC_MARKER,
     QUESTION,
+    RESTRICTED_STATEMENT,
     WITHHELD_ACCOUNT,
     WITHHELD_MARKER,
     get_account,
@@ -136,12 +137,16 @@ def check_withheld_text(history: History) -> Cases:
 def check_previews(history: History) -> Cases:
     """P8: the previewed query is searched, and what the preview omits is on no node.
 
+    No saved answer holds the question's restricted statement.
     The memory of some silo must hold a subject, which shows that the scan sees what they receive.
     """
     for ask in history.list_answered():
         if preview := history.previews.get(ask.question):
             is_private = PRIVATE_MARKER not in repr(preview["members_receive"])
-            yield is_private and preview["query"] == ask.answer["query"], describe_ask(ask)
+            unsent_fields = dict.fromkeys(["question", "not_searched"])
+            is_previewed = preview["query"] | unsent_fields == ask.answer["query"] | unsent_fields
+            is_saved = RESTRICTED_STATEMENT in repr(ask.answer)
+            yield is_private and is_previewed and not is_saved, describe_ask(ask)
     for scan in history.scans:
         forbidden = {PRIVATE_MARKER} | (set() if scan.node in history.texts else {PUBLIC_MARKER})
         yield forbidden.isdisjoint(scan.markers), repr(scan)
@@ -202,8 +207,9 @@ def check_interface(history: History) -> Cases:
         answer, citations = ask.answer, ask.answer["citations"]
         numbers = list(range(1, len(citations) + 1))
         matched = [(n, match["silo"]) for match in answer["matches"] for n in match["citations"]]
+        head, statement, _ = ask.question.partition(RESTRICTED_STATEMENT)
         is_valid = (
-            answer["question"] == ask.question
+            answer["question"].partition("[...]")[:2] == (head, statement and "[...]")
             and [citation["number"] for citation in citations] == numbers
             and sorted(matched) == [(item["number"], item["silo"]) for item in citations]
             and set(map(int, re.findall(r"\[(\d+)\]", answer["text"]))) == set(numbers)

@@ -18,11 +18,12 @@ PRIVATE_MARKER = "qxprivate"  # In the parts of NARRATIVE that members must not 
 PUBLIC_MARKER = "qxpublic"  # In a subject of NARRATIVE.
 
 QUESTION = "Which other members have seen account {account}?"
+RESTRICTED_STATEMENT = "We filed a SAR"
 NARRATIVE = (
     f"Our customer Zelphine Z{PRIVATE_MARKER} was scammed by a caller who claimed to work for a "
     "software vendor, and who asked for two payments to reverse a refund. The caller wrote from "
     f"z{PUBLIC_MARKER}@example.net and had the money wired to account {{account}}. "
-    f"We filed a SAR about z{PRIVATE_MARKER}. Has anyone seen these counterparties?"
+    f"{RESTRICTED_STATEMENT} about z{PRIVATE_MARKER}. Has anyone seen these counterparties?"
 )
 WITHHELD_SENTENCES = [
     f" We filed a SAR on account {WITHHELD_ACCOUNT} as z{WITHHELD_MARKER}.",

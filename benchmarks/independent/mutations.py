@@ -8,6 +8,7 @@ import msgspec
 from benchmarks.independent.checker import Check
 from benchmarks.independent.corpus import (
     ABSENT_ACCOUNT,
+    NARRATIVE,
     PRIVATE_MARKER,
     QUESTION,
     WITHHELD_ACCOUNT,
@@ -139,6 +140,11 @@ def omit_previewed_subject(history: History) -> None:
     next(iter(history.previews.values()))["query"]["subjects"].pop()
 
 
+def save_restricted_statement(history: History) -> None:
+    ask = next(ask for ask in history.list_answered() if ask.question in history.previews)
+    ask.answer["query"]["question"] = NARRATIVE
+
+
 def drop_subject(history: History) -> None:
     history.asks[0].answer["query"]["subjects"].pop()
 
@@ -198,7 +204,7 @@ MUTATIONS: dict[str, list[Mutation]] = {
     "p5_findings": [omit_logged_findings, omit_finding_charges],
     "p5_limits": [exceed_limit],
     "p7_withheld": [quote_withheld_sentence, count_restricted_record, mark_withheld_account],
-    "p8_previews": [send_customer_name, omit_previewed_subject],
+    "p8_previews": [send_customer_name, omit_previewed_subject, save_restricted_statement],
     "subjects": [drop_subject],
     "second_answers": [return_two_second_answers, change_asked_at, lose_first_reply],
     "charges": [charge_without_cause],
