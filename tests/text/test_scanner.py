@@ -88,6 +88,7 @@ print(sorted({"llvmlite", "numba"} & sys.modules.keys()))"""
         ("cuarenta y ocho, trescientos noventa y dos, cero once", "identifier", "48392011"),
         ("account 3390017745 at Green Dot Bank", "account", "3390017745"),
         ("ACCT 3390017745 AT GREEN DOT BANK", "account", "3390017745"),
+        ("Ann Vasko (b. 11/22/1951)", "birth_date", "1951-11-22"),
         ("DOB 22 Mar 71", "birth_date", "1971-03-22"),
         ("born in Leeds on 22 March 1971", "birth_date", "1971-03-22"),
         ("born circa 1968", "birth_date", "1968"),

@@ -71,6 +71,7 @@ def _read_word(scan: Workspace, word: Word, start: int, label_kinds: int, label_
     if is_alphanumeric(text[start - 1]) and start != scan.next_label_end:
         return 0
     may_start_value = word.flags & _VALUE_STARTERS != 0 or text[start] in b"xX"
+    may_start_value |= has_literal(text, start, b"b.")
     if label_kinds or may_start_value or not _is_separate(scan, word):
         return _read_token(scan, start, label_kinds, label_end)
     if tokens.is_letter_group(text, word.start, word.end, word.flags):
