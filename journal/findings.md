@@ -14,6 +14,9 @@ without an exclusion. In the scenario `limit-100`, 33 of those 36 cases fail aga
 After the search, a kernel lists each (subject, record) that the reply reveals, 15 bytes each. The check for retractions, the charge,
 the release record and the waiver all read that list, so they cannot disagree. A grade without a listed record fails the whole batch.
 
+A later page still leaked: a right guess fills a slot of the first page, and so moves a known record to the second. That was charged, but
+only against the known record. So the best record of each held subject that a page skips is now logged too, free of charge.
+
 ## The worst case
 
 A refusal must not depend on the query's own hits, so a query needs the most that its plan can cost.

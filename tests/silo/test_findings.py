@@ -111,6 +111,8 @@ def test_every_finding_is_charged_and_logged_against_its_record(cluster, same_ut
             for item in held:
                 expected[accounts[item.subject]] += max(len(item.citations), 1)
             assert usage.get(f"bank-a/{name}", 0) == expected.total(), (mode, name)
+            # A subject of an earlier page is free, but decides which records are on this one.
+            expected |= Counter(accounts * is_searched)
             assert Counter(key.partition("-")[0] for key in logged_ids[name]) == expected, name
             if page == 1 or is_removing or not is_searched:
                 assert len(held) == len(accounts) * (is_searched and not is_removing), (mode, name)

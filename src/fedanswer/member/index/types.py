@@ -19,10 +19,12 @@ class FindingFlag(IntFlag):
     CITED = 1
     BEST = 2  # The subject's cell describes it, and the finding reference resolves to it.
     REMOVED = 4  # Only an exclusion or a conflicting qualifier kept it out of the reply.
+    # Its subject is not on this later page, but can have moved other records onto it. It is free.
+    SKIPPED = 8
 
 
 class Finding(NamedTuple):
-    """One subject, or the pattern, in one record. It costs one passage."""
+    """One subject, or the pattern, in one record. It costs one passage, unless it is SKIPPED."""
 
     query_index: int
     subject_index: int

@@ -16,7 +16,7 @@ from fedanswer.member.silo.ledger import LogAnchor
 from fedanswer.member.silo.record_log import list_log_files, parse_records
 from fedanswer.member.silo.release_chain import create_empty_anchor, extend_anchor
 
-_CITED = FindingFlag.CITED.value
+_CITED, _SKIPPED = FindingFlag.CITED.value, FindingFlag.SKIPPED.value
 
 
 class _RecordHeader(msgspec.Struct, frozen=True, array_like=True, gc=False):
@@ -48,7 +48,7 @@ class Release(msgspec.Struct, frozen=True, gc=False):
     """One query of a ReleaseRecord.
 
     `references` are the cited documents. `findings` has a document's reference once for each
-    passage that it cost, whether or not it was cited.
+    passage that it cost, whether or not it was cited. `skipped` are those that shaped a later page.
     """
 
     time: str
@@ -60,6 +60,7 @@ class Release(msgspec.Struct, frozen=True, gc=False):
     measurement: str
     policy_version: int
     findings: list[str]
+    skipped: list[str]
     is_waived: bool
     query_id: str
 
@@ -141,7 +142,8 @@ def _expand_record(record: ReleaseRecord) -> Iterator[Release]:
             references=[reference.hex() for reference in dict.fromkeys(cited)],
             measurement=record.measurement,
             policy_version=record.policy_version,
-            findings=[finding.reference.hex() for finding in findings[index]],
+            findings=[f.reference.hex() for f in findings[index] if f.flags != _SKIPPED],
+            skipped=[f.reference.hex() for f in findings[index] if f.flags == _SKIPPED],
             is_waived=index in record.waived_indexes,
             query_id=create_query_id(record.batch_key, index).hex() if record.batch_key else "",
         )

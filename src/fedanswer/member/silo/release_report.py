@@ -33,7 +33,7 @@ def _require_known_document(config: SiloConfig, document: str, references: set[s
         cause = f"is neither a document ID nor a reference of member={config.member!r}"
     except FedanswerError:
         releases = read_releases(config.release_log_directory, -math.inf, math.inf)
-        if any(references.intersection(release.findings) for release in releases):
+        if any(references.intersection(release.findings + release.skipped) for release in releases):
             return
         cause = "is in no release. Start the silo to learn whether that document exists"
     raise FedanswerError("not_found", f"{document!r} {cause}")
@@ -59,7 +59,7 @@ def report_releases(
     anchors, is_empty = _read_anchors(config), True
     directory = config.release_log_directory
     for release in read_releases(directory, start_s, end_s, anchors or (), archive_directories):
-        if document is None or references.intersection(release.findings):
+        if document is None or references.intersection(release.findings + release.skipped):
             is_empty = False
             yield release
     if anchors is None:

@@ -12,6 +12,7 @@ from fedanswer.member.index.kernels.layout import ABSENT, INDEX_MASK, Array
 from fedanswer.member.index.types import FINDING_BYTES, NO_SUBJECT, FindingFlag
 
 _CITED, _BEST, _REMOVED = FindingFlag.CITED.value, FindingFlag.BEST.value, FindingFlag.REMOVED.value
+_SKIPPED = FindingFlag.SKIPPED.value
 
 
 @subroutine
@@ -25,7 +26,7 @@ def _add_finding(
     reference = get_pointer(references, 3 * (document & INDEX_MASK))
     copy_bytes(get_pointer(row, FINDING_BYTES - REFERENCE_BYTES), reference, REFERENCE_BYTES)
     fields.findings_size[0] += FINDING_BYTES
-    fields.finding_counts[query_index] += 1
+    fields.finding_counts[query_index] += flags != _SKIPPED
 
 
 @subroutine
@@ -50,7 +51,8 @@ def _list_query_findings(batch: Array, segments: Array, query_index: int) -> Non
     for index in range(subject_count):
         best = fields.finding_documents[start + index]
         if best != ABSENT and not cited_subjects >> index & 1:
-            _add_finding(batch, segments, best, query_index, index, _BEST)
+            flags = _BEST if fields.subject_grades[start + index] else _SKIPPED
+            _add_finding(batch, segments, best, query_index, index, flags)
         removed = fields.removed_documents[start + index]
         if removed != ABSENT:
             _add_finding(batch, segments, removed, query_index, index, _REMOVED)

@@ -135,6 +135,7 @@ def _search_subject(
             best = _keep_records(workspace, index, window)
             # A later page describes only the records that are on it.
             results.cells[index] = best if page == 1 else ABSENT
+            fields.finding_documents[column] = results.records[best].document
     if subject.omission:
         fields.subject_omissions[column] = subject.omission
 
@@ -155,6 +156,7 @@ def search_subjects(batch: Array, query_index: int, segments: Array, workspace: 
                 fields.passages[query_index * fields.top_k + slot] = ABSENT
             for column in range(first_column, first_column + index):
                 fields.removed_documents[column], fields.subject_omissions[column] = ABSENT, 0
+                fields.finding_documents[column] = ABSENT
             return True
         _search_subject(workspace, batch, query_index, segments, index)
     if workspace.results.record_count:
