@@ -65,13 +65,15 @@ In each area, entries about replaced designs come last.
 | | [deployment](deployment.md) | Running the operator guide as a test |
 | | [safe-defaults](safe-defaults.md) | Mistyped revocations, silos without documents, and errors that lowered quality |
 | | [python-versions](python-versions.md) | Four differences between Python 3.11.2 and 3.15, two of which changed the index |
-| Load | [failover-and-overload](failover-and-overload.md) | Client failover, rotation and load shedding |
+| Load | [routing-model](routing-model.md) | Health reports, one deadline, throttling, and what the simulation missed |
+| | [slow-silos](slow-silos.md) | Which silos a first answer waits for, and repeating a call for late replies |
 | | [separate-machines](separate-machines.md) | Bottlenecks at 2,000 queries a second and 1,000 members, and faults on real machines |
 | | [baseline](baseline.md) | The commit that later speed is compared with |
 | | [throughput](throughput.md) | What each change gained on ten CPUs |
 | | [first-release-performance](first-release-performance.md) | Every figure of the first release |
 | | [release-comparison](release-comparison.md) | 0.2.0 beside 0.1.0: fewer bytes and wrong answers, twice the silo CPU time |
 | | [start-up](start-up.md) | Start-up time and idle memory |
+| | [failover-and-overload](failover-and-overload.md) | Four versions of client failover and load shedding, and rotation (partly replaced) |
 | | [load-distribution](load-distribution.md) | Filling one aggregator, or spreading queries over all (replaced) |
 | Verification | [workload](workload.md) | A generated workload whose right answers are known |
 | | [fault-campaign](fault-campaign.md) | Eleven fault scenarios under load, and the requirements missed |
