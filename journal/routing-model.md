@@ -92,7 +92,7 @@ Batches stayed small because most calls waited in the client and the coordinator
 
 ## Not built
 
-On that workload, silos took 75% of all CPU time, aggregators 9%, the client 6%, stores 4% and coordinators 3%.
+On that workload, silos took 77% of all CPU time, aggregators 9%, the client 6%, stores 4% and coordinators 3%.
 
 | Change | Largest possible gain |
 |---|---|

@@ -21,7 +21,7 @@ Two details came from runs:
 
 - A resumed silo needs up to 24 timely batches to clear its score, and in a small consortium it would often be the last by a millisecond. So lagging silos first got 10 ms beyond the quorum.
   With two of 12 silos starved, every answer then paid it: p50 was 82 ms against 57, in single runs on a busy machine. Now only a silo whose score is falling gets it.
-- A batch first counted as late when its reply or the grace period's end came. When five of 120 silos were starved, the median wait for replies was 250 ms for a whole second, twice.
+- A batch first counted as late when its reply or the grace period's end came. When five of 120 silos were starved, most batches waited out the grace period for a whole second.
   Now it counts as soon as it trails, and open batches stop waiting when the silo begins to lag.
 
 ## Second answers

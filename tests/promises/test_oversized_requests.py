@@ -2,11 +2,15 @@
 
 import asyncio
 
+import aiohttp
 import pytest
 
+from benchmarks.faults.injection import pause_nodes
 from fedanswer import AsyncClient
-from fedanswer.common.protocol.host import HostKind
+from fedanswer.common.protocol.encoding import encode_message
+from fedanswer.common.protocol.host import REQUEST_ID, HostKind
 from fedanswer.common.protocol.host_client import call_enclave
+from fedanswer.common.protocol.relay import RelayRequest
 from fedanswer.member.client import session
 from tests.support import expect_error
 
@@ -39,6 +43,36 @@ async def test_padding_of_one_request_fails_no_other_query_of_its_batch(
         results = await asyncio.gather(*asks, return_exceptions=True)
     assert isinstance(results.pop(20), Exception) != is_accepted
     assert [result for result in results if isinstance(result, Exception)] == []
+
+
+async def test_bad_or_replayed_requests_each_get_a_response_and_fail_no_other_client(
+    cluster, monkeypatch
+):
+    [[address]], [url] = cluster.topology.aggregator_addresses, cluster.topology.coordinator_urls
+    encrypt_request, ciphertexts = session.RequestSession.encrypt_request, asyncio.Queue()
+
+    def record_ciphertext(*arguments):
+        ciphertexts.put_nowait(ciphertext := encrypt_request(*arguments))
+        return ciphertext
+
+    monkeypatch.setattr(session.RequestSession, "encrypt_request", record_ciphertext)
+    async with (
+        AsyncClient.from_profile(cluster.get_profile_path("bank-a")) as client,
+        aiohttp.ClientSession() as http_session,
+        http_session.ws_connect(f"{url}/v1/relay") as websocket,
+    ):
+        with pause_nodes(cluster, "bank-b"):
+            task = asyncio.create_task(client.ask(QUESTION, investigator="al", wait_for_all=True))
+            valid = await ciphertexts.get()
+            await asyncio.sleep(0.3)
+            payloads = [valid, valid, b"", valid[:31], valid[:1610], valid[:-1], bytes(2**20)]
+            for index, payload in enumerate(payloads, 2):
+                header = bytes([HostKind.ENCRYPTED_REQUEST]) + REQUEST_ID.pack(index)
+                await websocket.send_bytes(header + encode_message(RelayRequest(address, payload)))
+        assert len((await task).contributed) == 2
+        responses = [await websocket.receive_bytes(timeout=60) for _ in payloads]
+    assert len({response[1 : 1 + REQUEST_ID.size] for response in responses}) == len(payloads)
+    assert ciphertexts.empty()
 
 
 async def test_long_host_request_is_refused(cluster):

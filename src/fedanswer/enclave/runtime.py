@@ -72,7 +72,8 @@ class _ListenerState:
 
     unauthenticated: ConnectionPool
     large: ConnectionPool = field(default_factory=partial(ConnectionPool, MAX_LARGE_CONNECTIONS))
-    pending_tags: set[bytes] = field(default_factory=set)  # Of the encrypted requests.
+    # The replays of each encrypted request in progress, by its tag.
+    replays: dict[bytes, list[HostRequest]] = field(default_factory=dict)
 
 
 class _InboundConnection(Link):
@@ -104,8 +105,9 @@ class _InboundConnection(Link):
 
     def complete_request(self, request: HostRequest, kind: HostKind, payload: bytes) -> None:
         self._pending_count -= 1
-        self._state.pending_tags.discard(request.tag)
         self.send_frame(kind, request.request_id + payload)
+        for replay in self._state.replays.pop(request.tag, ()):
+            replay.send_error(ProtocolError("request_replayed", "The request was in progress"))
 
     def handle_tick(self) -> None:
         if self._pending_count:  # A host that waits for a slow response is not idle.
@@ -150,12 +152,13 @@ class _InboundConnection(Link):
         if len(body) < REQUEST_ID.size:
             raise ProtocolError("malformed_message", "The request has no ID")
         request = HostRequest(self, bytes(body[: REQUEST_ID.size]), bytes(body[REQUEST_ID.size :]))
-        if kind == HostKind.ENCRYPTED_REQUEST:
-            request.tag = get_request_tag(request.payload)
-            if request.tag in self._state.pending_tags:
-                return  # The refusal of a replay would overtake the answer.
-            self._state.pending_tags.add(request.tag)
         self._pending_count += 1
+        if kind == HostKind.ENCRYPTED_REQUEST:
+            if (tag := get_request_tag(request.payload)) in self._state.replays:
+                # An immediate refusal would overtake the answer.
+                self._state.replays[tag].append(HostRequest(self, request.request_id, b""))
+                return
+            request.tag, self._state.replays[tag] = tag, []
         try:
             if len(body) > MAX_REQUEST_BYTES and kind not in _POLICY_KINDS:
                 message = f"size={len(body)} exceeds MAX_REQUEST_BYTES={MAX_REQUEST_BYTES}"

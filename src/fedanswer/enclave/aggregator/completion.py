@@ -99,6 +99,7 @@ def find_refusals(policy: Policy, outcomes: Outcomes) -> dict[int, Refusal]:
             code, limit_name = _LIMITS[outcome]
             exhausted = [policy.member_names[silo] for silo in np.flatnonzero(column == outcome)]
             message = f"The daily {limit_name} is reached at {', '.join(exhausted)}; "
+            message += "ask about fewer subjects, or "
             if spare_counts[index] >= 0:
                 message += "exclude these silos or "
             refusals[index] = Refusal(code, f"{message}ask again after 00:00 UTC", exhausted)

@@ -55,7 +55,7 @@ class BatchScheduler:
         for query in queries:
             if query.responder.host_request.connection.is_open:
                 groups[query.ask.exclude_silos].append(query)
-            else:  # The client has left, and must not be charged.
+            else:  # Its response could not be delivered, so it must not be charged.
                 self._futures.pop(query).set_result(None)
         for group in groups.values():
             try:
