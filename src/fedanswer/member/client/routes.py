@@ -13,6 +13,7 @@ from fedanswer.common.protocol.requests import TURN_S
 MIN_PING_INTERVAL_S = 1.0  # Over all coordinators.
 KEEPALIVE_INTERVAL_S = 5.0
 SILENCE_S = 0.4
+PING_DELAY_S = 0.6  # An earlier report could not yet show that a request is lost.
 TRANSIT_MARGIN_S = 0.1
 SLOW_TRANSIT_EXCESS_S = 0.01  # Beyond twice that of the fastest coordinator.
 
@@ -96,7 +97,7 @@ class RouteTable:
         if not idle or now_s - self._pinged_at_s < MIN_PING_INTERVAL_S:
             return None
         chosen = min(idle, key=lambda each: each.heard_at_s)
-        is_needed = now_s - max(waiting_since_s, chosen.heard_at_s) > SILENCE_S
+        is_needed = now_s - max(waiting_since_s, chosen.heard_at_s) > PING_DELAY_S
         if not is_needed and now_s - chosen.heard_at_s < KEEPALIVE_INTERVAL_S:
             return None
         chosen.pinged_at_s = self._pinged_at_s = now_s

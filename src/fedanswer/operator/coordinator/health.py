@@ -108,17 +108,22 @@ class HealthTracker:
             self._own_breaker.record_failure(now_s)
         histories = self.histories.values()
         live = {each: each.health for each in histories if each.health and each.is_live(now_s)}
-        states = _grade_aggregators(live, now_s) if live else {}
-        if 2 * sum(state <= AggregatorState.SLOW for state in states.values()) > len(histories):
-            self._has_served = True
-        elif self._has_served and (
-            self.report.has_recent_outage or not _is_overloaded(histories, now_s)
-        ):
-            self._outage_at_s = now_s
+        states = _grade_aggregators(live, len(histories), now_s) if live else {}
+        serving_count = sum(state <= AggregatorState.SLOW for state in states.values())
+        has_ready = AggregatorState.READY in states.values()
+        has_majority = 2 * serving_count > len(histories)
+        self._has_served |= has_majority
+        if self.report.has_recent_outage:  # Its backlog lasts longer if an aggregator is missing.
+            is_outage = not has_majority or (serving_count < len(histories) and not has_ready)
+        else:
+            is_outage = self._has_served and not (has_majority or _is_overloaded(histories, now_s))
+        self._outage_at_s = now_s if is_outage else self._outage_at_s
         self.report = HealthReport(
             turn_offset_s=median_low([min(each.clock_offsets_s) for each in live] or [0.0]),
             aggregators={
-                address: _create_report(each, states.get(each, AggregatorState.DOWN), now_s)
+                address: _create_report(
+                    each, states.get(each, AggregatorState.DOWN), has_ready, now_s
+                )
                 for address, each in self.histories.items()
             },
             has_recent_outage=now_s < self._outage_at_s + OUTAGE_BACKLOG_S,
@@ -135,7 +140,9 @@ def _is_overloaded(histories: Collection[PingHistory], now_s: float) -> bool:
     )
 
 
-def _create_report(history: PingHistory, state: AggregatorState, now_s: float) -> AggregatorReport:
+def _create_report(
+    history: PingHistory, state: AggregatorState, has_ready: bool, now_s: float
+) -> AggregatorReport:
     health, is_suspect = history.health, state is AggregatorState.SUSPECT
     if (
         not (health and health.can_finish)
@@ -146,17 +153,16 @@ def _create_report(history: PingHistory, state: AggregatorState, now_s: float) -
     seen_until_s = history.sampled_at_s - history.get_backlog_s()
     ordinary_s, waiting_s = (seen_until_s - age_s for age_s in health.oldest_ages_s)
     # A slow or briefly silent one must not repeat every call that waits for a paused silo.
-    if is_suspect or (
-        state is AggregatorState.SLOW
-        and history.round_trips_s[-1] > SHORT_WAIT_S
-        and not _is_congested(health)
-    ):
+    is_far_slower = (
+        history.round_trip_s > PING_INTERVAL_S or history.round_trips_s[-1] > SHORT_WAIT_S
+    )
+    if is_suspect or (state is AggregatorState.SLOW and is_far_slower and has_ready):
         ordinary_s = now_s
     return AggregatorReport(state, (ordinary_s, waiting_s))
 
 
 def _grade_aggregators(
-    live: Mapping[PingHistory, Health], now_s: float
+    live: Mapping[PingHistory, Health], aggregator_count: int, now_s: float
 ) -> dict[PingHistory, AggregatorState]:
     usual_s = 3 * median_low(max(each.round_trip_s, now_s - each.pinged_at_s) for each in live)
     silent = {
@@ -169,12 +175,14 @@ def _grade_aggregators(
             each.breaker.record_failure(now_s)
     # Load makes any aggregator slower than an idle one, so only a minority can be passed over.
     slowest = sorted(live, key=lambda each: -each.breaker.open_until_s)[: (len(live) - 1) // 2]
+    slow = {each for each in slowest if now_s < each.breaker.open_until_s}
     least_unreachable = min(health.unreachable_share for health in live.values())
     # A far older request than the others have is also the first sign of a partition.
     max_age_s = 3 * median_low(health.oldest_ages_s[0] for health in live.values()) + SHORT_WAIT_S
     congested = {
         each for each, h in live.items() if _is_congested(h) or h.oldest_ages_s[0] > max_age_s
     }
+    lacks_capacity = congested - slow and 2 * len(live.keys() - congested - slow) < aggregator_count
     are_silos_responsive = any(
         health.has_heard_quorum
         and not (health.is_stalled or health.is_saturated)
@@ -189,10 +197,10 @@ def _grade_aggregators(
             return AggregatorState.UNAVAILABLE
         if health.is_stalled and not health.has_heard_quorum:
             return AggregatorState.STALLED
-        if each in slowest and now_s < each.breaker.open_until_s:
+        if each in slow:
             return AggregatorState.SLOW
         # In overload, all clients would otherwise turn to the one whose queue has just drained.
-        if each in congested or 2 * len(congested) > len(live):
+        if each in congested or lacks_capacity:
             return AggregatorState.CONGESTED
         is_partial = health.unreachable_share > least_unreachable + UNREACHABLE_SHARE_MARGIN
         return AggregatorState.PARTIAL if is_partial else AggregatorState.READY
