@@ -12,14 +12,15 @@ In each area, entries about replaced designs come last.
 | | [request-frames](request-frames.md) | The words around a described pattern (replaced) |
 | | [code-words](code-words.md) | When a rare word or a short code restricts a search (replaced) |
 | | [staff-phrasings](staff-phrasings.md) | Nine fresh sets: dictated numbers, chatty questions and names of ordinary words (replaced) |
-| Text | [analyzer](analyzer.md) | Terms for values and words, and what they cost |
+| Text | [value-scanner](value-scanner.md) | One scanner of values and labels, interpreted in commands and compiled in silos |
+| | [analyzer](analyzer.md) | Terms for values and words, and what they cost |
 | | [synonyms](synonyms.md) | Synonyms and irregular forms |
 | | [analyzer-speed](analyzer-speed.md) | Analyzing 10,000 documents a second on one core (replaced) |
 | | [import-cost](import-cost.md) | The cost of disclosure at import and at start-up |
 | | [identifier-matching](identifier-matching.md) | Matching identifiers and names across formats (replaced) |
 | | [independent-text-evaluation](independent-text-evaluation.md) | The analyzer on phrasings that it was not built from (replaced) |
-| Disclosure | [disclosure-topics](disclosure-topics.md) | Withholding by topic: six models and their first-run leak rates |
-| | [masked-values](masked-values.md) | Masking on the digit stream, and the lookup budget |
+| Disclosure | [disclosure-topics](disclosure-topics.md) | Withholding by topic: the models, their first-run leak rates, and scammers' claims |
+| | [masked-values](masked-values.md) | Masking on the digit stream, a label's scope, false all-clears and the lookup budget |
 | Retrieval | [retrieval-engine](retrieval-engine.md) | 400 searches a second on 20 million documents |
 | | [document-store](document-store.md) | Storing documents in the index's segments |
 | | [subject-search](subject-search.md) | Name variants, conjunctions and rarity, up to 20 million documents |

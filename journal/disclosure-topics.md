@@ -81,3 +81,36 @@ Whole imports, in documents a CPU second (`benchmarks.import_rate`, alternating,
 
 Splitting sentences takes 9 of the 36 µs, and the analyzer reuses it. The rest is interpreter work per cue and per word. The next
 step would be to screen a whole batch in the analyzer's compiled table of words.
+That was [done later](import-cost.md#compiled-rules).
+
+## Scammers' claims and look-alikes
+
+Option 8 withheld `The caller claimed to have a warrant`, with its account, and many notes that only share words with a restricted topic.
+The concepts now include who speaks and whether it is a pretense, and there are about 3,300 more model-labelled examples.
+
+Restricted statements that pass in cross-validation, at the thresholds at which 2% and 4% of ordinary notes lose a sentence:
+
+| Features | At 2% | At 4% |
+|---|---|---|
+| Stems and concepts | 9.5% | 4.3% |
+| With naive Bayes weighting | 9.5% | 3.6% |
+| With a sentence's first word | 5.9% | 1.6% |
+| With that and ordered pairs of concepts (chosen) | 5.5% | 0.8% |
+| With skip-grams and pairs of a word and a concept | 6.7% | 1.2% |
+| With potion-base-8M vectors | 6.7% | 0.8% |
+
+Vectors again added nothing. Separate stems for the words that a concept already covers gained nothing either.
+
+| Set, on its first run | Restricted statements that passed: `5182248`; new | Ordinary notes that lost a sentence: `5182248`; new |
+|---|---|---|
+| Difficult, by the author of the rules: 115 and 110 | 4; 5 | 19; 8 |
+| Another such: 70 and 60 | 1; 1 | 20; 5 |
+| Blind: 300 and 300 | Not run; **4** | Not run; **15** |
+
+After the kinds of those errors were fixed, the blind set gave 0 and 3, and then joined the examples.
+
+What got worse or stayed: robocall sentences withheld rose from 0.58% to 0.94%, and of 70 sentences written to use a legal term in
+another sense (`production order`, `work product`, `under seal`), 12 are withheld.
+
+**Lists.** Items `1.` and `3.` showed that `2.` had been withheld (P7). Renumbering would have to imitate every style of marker and
+every author's mistakes, so all lists lose their markers.

@@ -5,7 +5,7 @@
 With the [new analyzer](analyzer.md) and disclosure rules, import ran at 0.4 times the rate of `28f1b5c`. The goal was 0.8,
 with no result changed. **It is missed.** The same rules also slowed `ask`, the first demo and a fresh silo's first import.
 
-Every figure is from a shared 32-core machine whose load average varied from 14 to 80.
+[Compiling the rules](#compiled-rules) later halved the cost. Every figure is from a shared 32-core machine whose load average varied from 14 to 80.
 
 ## Import
 
@@ -61,3 +61,25 @@ question parser shares those rules and does not load numba, so each would be wri
 
 `ask` therefore remains about 0.2 s slower than the release. Its largest new items are two expressions, for values and
 dates, at under 20 ms each. Importing the parser while garbage collection is off saved 3 ms and was dropped.
+
+## Compiled rules
+
+The next goal was half the CPU time of `5182248` on real complaints, and no more on generated documents. The [scanner](value-scanner.md)
+removed the need to write each rule twice. `experiments/import_turns.py` alternates two installations on 20,000 documents.
+
+| Step | µs a complaint, in single runs | Largest stages |
+|---|---|---|
+| `5182248` | 719 | Withholding 253, masking 130, values 86, chunks 73, normalization 55, sentences and cues 48 |
+| Compiled scanner, and a search for plain-text tables | 793 | The search for tables, 164 |
+| Tuning, before withholding was compiled | 590 | |
+| Compiled sentences, concepts and scores | 377 | Scores 69, normalization 62, masking 46, scan 39, chunks 29, names 28 |
+
+The scanner alone gained nothing, because withholding was the largest stage and tables added a new one.
+The ratio then stood at 0.50 to 0.52. Scoring fewer pairs of concepts took it to 0.48, with equal cross-validated accuracy.
+
+| Ratio to `5182248`, three runs | Batches of 1 MiB | Single documents |
+|---|---|---|
+| Complaints | 0.47, 0.48, 0.48 (360 µs against 757) | 0.93, 0.93, 0.94 |
+| Generated documents | 0.50, 0.50, 0.52 (314 µs against 631) | 0.76, 0.76, 0.77 |
+
+The margin is small: before the last savings in normalization and masking, three runs gave 0.49, 0.50 and 0.50.

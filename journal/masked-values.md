@@ -30,3 +30,25 @@ A miss was free, so lists of guesses recovered a masked SSN in seconds.
 These were reasoned, not measured. Under a limit of 20 the block is 0, which is the second option, so that a crash cannot forfeit a
 small budget. A boot's block is fixed, so a policy that lowered 500 to 10 would have left a block of 25. A change of limits therefore
 closes the quota with exact counts and opens a new one.
+
+## A label's scope
+
+With only the nearest label, `the SSN used to open the account was 536228174` was an account. Letting any sensitive label of the sentence
+win would mask `SSN on file, account 483920174`. So a sensitive label wins within its clause, if the number has a length that fits it, and
+unless the nearer label is attached to the number. A heading can be any distance above its value, so tables are rewritten as
+`label: value`, and one rule serves prose, tables and forms.
+
+## False all-clears
+
+A masked account was found by no question, and the answer did not say so. A mask now records whether it is certain. An uncertain one is
+also indexed under the identifiers that it may hide, which only a charged lookup reaches. `tests/disclosure/test_completeness.py` generates
+documents of known values and asks for each by its true kind.
+
+| Step | Faults |
+|---|---|
+| First run | 570 in 15,000 documents |
+| After the first fixes | 69 |
+| A larger sample | 46 in 40,000 |
+| Last run, with seed 9 | 0 in 30,000 |
+
+[Three known cases](../docs/matching.md#masked-values) remain.

@@ -32,7 +32,7 @@ class Number(NamedTuple):
 
 
 def join_digits(groups: Sequence[DigitGroup]) -> str:
-    return "".join([group.digits for group in groups])
+    return groups[0].digits if len(groups) == 1 else "".join([group.digits for group in groups])
 
 
 def list_chains(scan: Scan) -> tuple[list[list[Number]], list[list[Number]]]:

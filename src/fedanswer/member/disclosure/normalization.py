@@ -99,7 +99,7 @@ def normalize_text(text: str) -> str:
         text = extractor.join_pieces()
     if "\\" in text:
         text = _ESCAPED_WHITESPACE.sub(lambda m: "\n" if m[1] else " " if m[2] else m[0], text)
-    if "\\" in text or "**" in text:
+    if "\\" in text or ("*" in text and "**" in text):  # A search for one character is faster.
         text = _MARKDOWN.sub(lambda match: match[1] or match[2], text)
     if not text.isascii():
         text = _normalize_unicode(text)
@@ -151,7 +151,7 @@ def _unwrap_lines(text: str) -> str:
     pieces: list[str] = []
     is_new_paragraph = False
     is_printable = text.isascii() and not text.encode().translate(None, _PRINTABLE_BYTES)
-    for raw_line in text.splitlines():
+    for raw_line in text.split("\n") if is_printable else text.splitlines():
         if not raw_line:
             is_new_paragraph = True
             continue

@@ -112,11 +112,9 @@ def _find_chain_masks(text: str, chain: list[Number]) -> list[Mask]:
     cards = {mask.value for mask in masks if mask.rule == "card"}
     for number in chain:
         # A valid card does not absorb the count in "4539 1488 0343 6467 3 times".
-        masks += [
-            mask
-            for mask in _match_number(text, number)
-            if len(number.groups) == 1 or cards.isdisjoint((mask.value[:15], mask.value[:16]))
-        ]
+        for mask in _match_number(text, number):
+            if len(number.groups) == 1 or cards.isdisjoint((mask.value[:15], mask.value[:16])):
+                masks.append(mask)
     related = [each for mask in masks for each in _match_related_digits(text, mask, chain)]
     return masks + related or list(_match_misheard_value(text, chain))
 
