@@ -21,17 +21,39 @@ from fedanswer.member.index.kernels.names.words import (
 from fedanswer.member.index.kernels.structs import Struct
 from fedanswer.member.names import flags as flag
 
+_MIN_ABBREVIATION_LENGTH = 3
 _CONNECTORS = flag.PARTICLE | flag.CONNECTOR
 _DIVIDES_WORDS = flag.SEPARATOR & ~(flag.SPACE | flag.HYPHEN | flag.AMPERSAND)
 _VARIANT, _INCOMPLETE = Reason.VARIANT_SPELLING.value, Reason.INCOMPLETE_NAME.value
 
 
 @subroutine
+def _abbreviates(short: Struct, full: Struct) -> bool:
+    """Return whether `short` starts `full`, or is no word and has its letters in order: "TRDG"."""
+    if not _MIN_ABBREVIATION_LENGTH <= short.length < full.length or full.flags & flag.HAS_DIGIT:
+        return False
+    if not have_same_letters(
+        short.address, full.address, short.length if short.flags & flag.ENGLISH else 1
+    ):
+        return False
+    letters, count = cast_address(short.address, np.uint8), 0
+    for index in range(full.length):
+        count += (
+            count < short.length and letters[count] == cast_address(full.address, np.uint8)[index]
+        )
+    return bool(count == short.length)
+
+
+@subroutine
 def compare_organization_word(name: Struct, index: int, found: Struct) -> int:
     """Return the cost of the different word `found` in the role of word `index`."""
     asked = name.words[index]
+    # Payment fields shorten the ordinary words after the first.
+    is_shortened = asked.flags & flag.ENGLISH != 0 and _abbreviates(found, asked)
+    is_shortened |= found.flags & flag.ENGLISH != 0 and _abbreviates(asked, found)
+    max_cost = LOOSE if is_shortened and index > name.first else NO_MATCH
     if asked.length < (6 if name.count == 1 else 4 if name.count <= MIN_SUFFICIENT_WORDS else 2):
-        return NO_MATCH
+        return max_cost
     shorter = min(asked.length, found.length)
     longer = cast_address(asked.address if asked.length > shorter else found.address, np.uint8)
     is_plural = abs(asked.length - found.length) == 1 and longer[shorter] == ord("s")
@@ -42,8 +64,8 @@ def compare_organization_word(name: Struct, index: int, found: Struct) -> int:
         # "Rail" and "Mail" are different words, unlike "Organisation" and "Organization".
         size = 4 if asked.sound == found.sound else 6
         if size > shorter or not have_same_letters(asked.address, found.address, size):
-            return NO_MATCH
-    return cost if cost <= LOOSE else NO_MATCH
+            return max_cost
+    return cost if cost <= LOOSE else max_cost
 
 
 @subroutine

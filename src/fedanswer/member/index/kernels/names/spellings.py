@@ -129,18 +129,23 @@ def compare_spellings(asked: Struct, found: Struct) -> int:
     is_extension = have_same_letters(asked.address, found.address, shorter)
     # "Maria" is more probably another person than an error for "Mario".
     is_other_name = asked.flags & found.flags & flag.FREQUENT_NAME != 0
-    is_respelling = is_homophone and have_same_letters(asked.address, found.address, 1)
-    is_respelling &= not is_extension
+    has_same_initial = have_same_letters(asked.address, found.address, 1)
+    is_respelling = is_homophone and has_same_initial and not is_extension
     if is_other_name and distance > 1 + is_respelling:
         return NO_MATCH
     max_distance = max(1, 2 * longer // 5 if is_homophone else (shorter + 1) // 4)
     if distance > max_distance:
         is_truncated = is_extension and shorter >= _MIN_TRUNCATED_LENGTH
         is_near = plain_distance < max_distance or (plain_distance == 1 and shorter > 4)
-        if is_truncated or is_near:
+        is_mistyped = (
+            distance == 2 and longer > 5 and not asked.flags & found.flags & flag.CENSUS_NAME
+        )
+        if is_truncated or is_near or (is_mistyped and has_same_initial):
             return LOOSE
         return NO_MATCH if (asked.signature ^ found.signature) & INITIAL_MASK else DISTANT
     is_close = 3 * distance < longer and (distance == 1 or is_homophone)
+    # Nearly every short name is one edit from another, as "Moyo" is from "Mayo".
+    is_other_name |= longer <= 4 and found.flags & flag.CENSUS_NAME != 0
     return CLOSE if is_close and not is_other_name else LOOSE
 
 
