@@ -6,6 +6,7 @@ frequencies. There is one person for every four documents, and a consortium has 
 
 import argparse
 import csv
+import gc
 import gzip
 import math
 import re
@@ -88,6 +89,7 @@ def run_cost(arguments: argparse.Namespace) -> None:
     with open_collection(arguments.directory) as collection:
         person_count = collection.get_statistics().document_count // DOCUMENTS_PER_PERSON
         collection.set_population(SILO_COUNT * person_count)
+        gc.freeze()  # A collection of the census tables would count as a lookup.
         for kind, list_parts in LOOKUPS.items():
             rows = []
             for serial in range(arguments.queries):
