@@ -1,15 +1,15 @@
 """Fit the scores of names and of parties, and write member/query/log_odds.toml.
 
-python -m benchmarks.quality.fit_name_score DATA_DIRECTORY
+python -m benchmarks.quality.fit_name_score DATA_DIRECTORY [name] [party]
 """
 
 import csv
 import gzip
 import json
-import math
 import os
 import re
 import sys
+import textwrap
 import tomllib
 from collections import Counter, defaultdict
 from collections.abc import Callable, Iterator
@@ -28,13 +28,15 @@ from benchmarks.quality import parties
 from fedanswer import RefusalError, parse_question
 from fedanswer.member.query import scoring
 from fedanswer.member.query.lexicon import get_word
+from fedanswer.member.query.notices import Reason
 from fedanswer.member.query.spans import Role
 from fedanswer.workload.corpus import Consortium
 from fedanswer.workload.questions import create_question
 
-# By score: its count of terms, and the least weight of the examples that have a pair of features.
-# A rarer pair would describe a few examples, and not a kind.
-SCORES = {"name": (80, 200), "party": (20, math.inf)}
+NAME_TERM_COUNT = 80
+MIN_PAIR_SUPPORT = 200  # A pair of features with less weight describes a few examples, and no kind.
+WORD_L1_PENALTY, PARTY_L1_PENALTY, PARTY_L2_PENALTY = 1.5, 0.3, 1.0
+MIN_WORD_SUPPORT = 10
 PENALTY = 1.5
 PAIR_DISCOUNT = 0.5  # A pair of features must gain more than a single one to be selected.
 SAMPLES_PER_TEMPLATE = 120
@@ -51,15 +53,30 @@ class Example(NamedTuple):
     is_labelled: Callable[[list[str]], bool] = bool
 
 
-def list_narratives() -> Iterator[parties.Narrative]:
-    for name in ("case_narratives.txt", "case_narratives_implicit.txt"):
-        yield from parties.read_case_narratives(name)
+def list_narratives(pattern: str) -> Iterator[parties.Narrative]:
+    for path in sorted(parties.DATA_DIRECTORY.glob(f"case_narratives{pattern}")):
+        if "held_out" not in path.name:
+            yield from parties.read_case_narratives(path)
+
+
+def list_party_examples() -> Iterator[Example]:
+    """Yield each narrative in three letter cases. A party that its request omits is still one."""
+    for narrative in list_narratives("*"):
+        notices = parse_question(narrative.text).not_searched
+        names = narrative.subjects + [
+            each.text
+            for each in notices
+            if each.reason == Reason.NOT_ASKED
+            and not parties.has_mention(each.text, narrative.private_values)
+        ]
+        for set_case, weight in ((str, 1), (str.lower, 0.15), (str.upper, 0.15)):
+            yield Example(set_case(narrative.text), list(map(set_case, names)), weight)
 
 
 def list_written_examples() -> Iterator[Example]:
     for question, subjects in parties.read_questions("questions.txt"):
         yield Example(question, re.split(r" [|+] ", subjects), 40)
-    for narrative in list_narratives():
+    for narrative in list_narratives("*.txt"):
         yield Example(narrative.text, narrative.subjects + narrative.private_values, 4)
 
 
@@ -129,6 +146,9 @@ def is_plain_prose(features: list[str]) -> bool:
     """Return whether a candidate of a complaint is unlikely to be the company that it names."""
     is_ordinary = {
         "one_word",
+        "company_words_1",
+        "person_words_1",
+        "heading",
         "upper_case",
         "lower_case",
         "collocation",
@@ -176,18 +196,16 @@ def label_candidates(score: str, example: Example) -> list[tuple[list[str], bool
     return labelled
 
 
-def fit_terms(
-    rows: list[tuple[list[str], bool, float]], term_count: int, min_pair_support: float
-) -> dict[str, float]:
+def fit_name_terms(rows: list[tuple[list[str], bool, float]]) -> dict[str, float]:
     """Select features and pairs of them stepwise by the score test, and return their log odds."""
     totals, supports = Counter(), Counter()
     for features, label, weight in rows:
         totals[tuple(sorted(features)), label] += weight
-    term_lists = [[(), *combinations(row, 1), *combinations(row, 2)] for row, _ in totals]
+    term_lists = [[*combinations(row, 1), *combinations(row, 2)] for row, _ in totals]
     for row_terms, weight in zip(term_lists, totals.values(), strict=True):
         supports.update(dict.fromkeys(row_terms, weight))
     terms = sorted(
-        term for term, support in supports.items() if len(term) < 2 or support >= min_pair_support
+        term for term, support in supports.items() if len(term) < 2 or support >= MIN_PAIR_SUPPORT
     )
     columns = {term: index for index, term in enumerate(terms)}
     matrix = np.zeros((len(totals), len(terms)), np.float32)
@@ -195,8 +213,8 @@ def fit_terms(
         row[[columns[term] for term in row_terms if term in columns]] = 1
     labels, weights = np.array([label for _, label in totals]), np.array([*totals.values()], "f4")
     discounts = np.array([PAIR_DISCOUNT if len(term) == 2 else 1 for term in terms])
-    selected, gains = [], np.ones(1)
-    for count in range(1, term_count + 1):
+    selected, gains = [], np.array([term == ("always",) for term in terms])
+    for count in range(1, NAME_TERM_COUNT + 1):
         selected.append(gains.argmax())
         design, values = matrix[:, selected], np.zeros(count, np.float32)
         for _ in range(8):  # Newton's method.
@@ -213,35 +231,59 @@ def fit_terms(
         gains[selected] = 0
     accuracy = np.average((predicted > 0.5) == labels, weights=weights)
     print(f"{len(rows)} candidates; training accuracy {accuracy:.3f}", file=sys.stderr)
-    return {" ".join(terms[i]): value for i, value in zip(selected, values, strict=True)}
+    return {"+".join(terms[i]): value for i, value in zip(selected, values, strict=True)}
+
+
+def fit_party_terms(rows: list[tuple[list[str], bool, float]]) -> dict[str, float]:
+    """Return the log odds of an elastic-net logistic regression, fitted by FISTA."""
+    names, columns = np.unique([name for row in rows for name in row[0]], return_inverse=True)
+    lengths, labels, weights = np.array([(len(row[0]), *row[1:]) for row in rows]).T
+    indexes = np.repeat(np.arange(len(rows)), lengths.astype(int))
+    curvatures = np.bincount(columns, (weights * lengths)[indexes]) / 4 + PARTY_L2_PENALTY
+    is_word = np.array([bool(re.match("[<>]+[^A-Z<>]", name)) for name in names])
+    penalties = np.where(is_word, WORD_L1_PENALTY, PARTY_L1_PENALTY)
+    penalties[np.bincount(columns, weights[indexes]) < MIN_WORD_SUPPORT] = np.inf
+    values = point = np.zeros(len(names))
+    for step in range(400):
+        errors = weights * (1 / (1 + np.exp(-np.bincount(indexes, point[columns]))) - labels)
+        point = (
+            point - (np.bincount(columns, errors[indexes]) + PARTY_L2_PENALTY * point) / curvatures
+        )
+        shrunk = np.sign(point) * np.maximum(abs(point) - penalties / curvatures, 0)
+        values, point = shrunk, shrunk + step / (step + 3) * (shrunk - values)
+    return dict(zip(names.tolist(), values, strict=True))
+
+
+def format_terms(terms: dict[str, float]) -> Iterator[str]:
+    """Yield one TOML entry for each value other than zero, with the terms that have it."""
+    for value in sorted(set(terms.values()) - {0}, reverse=True):
+        names = " ".join(sorted(term for term in terms if terms[term] == value))
+        quote = '"""' if len(names) > 105 else '"'
+        entry = f'"{value}" = {quote}{names}{quote}'
+        yield textwrap.fill(entry, 120, subsequent_indent="    ", break_on_hyphens=False)
 
 
 def main() -> None:
-    data_directory = Path(sys.argv[1])
-    examples = {
-        "name": [
-            *list_written_examples(),
-            *generate_examples(data_directory, Random(0)),
-            *list_public_examples(data_directory),
-        ],
-        "party": [Example(each.text, each.subjects, 1) for each in list_narratives()],
-    }
-    examples["party"] += [
-        example._replace(
-            text=set_case(example.text), parties=[*map(set_case, example.parties)], weight=0.15
-        )
-        for example in examples["party"]
-        for set_case in (str.lower, str.upper)
-    ]
-    examples["party"] += [each._replace(weight=0.03) for each in examples["name"][-1000:]]
-    lines = ["# `python -m benchmarks.quality.fit_name_score` writes this file."]
-    for score, limits in SCORES.items():  # The first score is a feature of the second.
+    data_directory, scores = Path(sys.argv[1]), sys.argv[2:] or ["name", "party"]
+    public_examples = list(list_public_examples(data_directory))
+    for score in scores:  # The first score is a feature of the second.
+        if score == "name":
+            generated = generate_examples(data_directory, Random(0))
+            examples = [*list_written_examples(), *generated, *public_examples]
+        else:
+            complaints = [each._replace(weight=0.1) for each in public_examples[-1000:]]
+            examples = [*list_party_examples(), *complaints]
         with Pool(len(os.sched_getaffinity(0))) as pool:
-            results = pool.map(partial(label_candidates, score), examples[score])
-        terms = fit_terms([row for rows in results for row in rows], *limits)
-        scoring.TERMS[score] = [(frozenset(term.split()), value) for term, value in terms.items()]
-        lines += [f"\n[{score}]"]
-        lines += [f'"{term}" = {terms[term]:.1f}' for term in sorted(terms, key=terms.get)[::-1]]
+            results = pool.map(partial(label_candidates, score), examples)
+        fit_terms = fit_name_terms if score == "name" else fit_party_terms
+        terms = fit_terms([row for rows in results for row in rows])
+        scoring.TERMS[score] = {term: round(float(value), 1) for term, value in terms.items()}
+        scoring.list_pairs.cache_clear()
+    lines = [
+        "# `python -m benchmarks.quality.fit_name_score` writes this file, as LOG_ODDS = TERMS."
+    ]
+    for score, terms in scoring.TERMS.items():
+        lines += [f"\n[{score}]", *format_terms(terms)]
     Path(scoring.__file__).with_name("log_odds.toml").write_text("\n".join(lines) + "\n")
 
 

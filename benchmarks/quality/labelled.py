@@ -9,7 +9,7 @@ from benchmarks.quality.cases import ALL_KINDS, Builders, Case, Dataset, Options
 from benchmarks.quality.planted import CorpusBuilder
 from fedanswer.common.protocol.document import Document
 
-TARGETS = {ALL_KINDS: {"right_answers": 0.8, "listed_recall": 0.85, "precision": 0.95}}
+TARGETS = {ALL_KINDS: {"right_answers": 0.85, "listed_recall": 0.85, "precision": 0.95}}
 
 
 class _Question(msgspec.Struct):
@@ -46,6 +46,6 @@ def load_dataset(path: Path, options: Options) -> Dataset:
 
 
 def list_datasets(options: Options) -> Builders:
-    """Return a builder for each JSON file of `data/`."""
-    paths = sorted((Path(__file__).parent / "data").glob("*.json"))
+    """Return a builder for each such file of `data/`."""
+    paths = sorted((Path(__file__).parent / "data").glob("investigator_questions*.json"))
     return {path.stem: partial(load_dataset, path, options) for path in paths}

@@ -1,8 +1,9 @@
 """The parties of a narrative that are searched: in case narratives, and in web text.
 
-`python -m benchmarks.quality.parties` prints what the parser makes of each file of narratives.
+`python -m benchmarks.quality.parties [FILE ...]` counts the outcomes for each file of narratives.
 """
 
+import argparse
 import json
 import re
 from collections import Counter
@@ -30,9 +31,16 @@ class Narrative(NamedTuple):
     private_values: list[str]
 
 
-def read_case_narratives(name: str) -> Iterator[Narrative]:
-    """Read paragraphs in which [brackets] mark subjects, and {braces} the asker's own values."""
-    for paragraph in (DATA_DIRECTORY / name).read_text().strip().split("\n\n"):
+def read_case_narratives(name: str | Path) -> Iterator[Narrative]:
+    """Read paragraphs in which [brackets] mark subjects, and {braces} the asker's own values.
+
+    A JSON file is instead a list of objects with `text` and `parties`.
+    """
+    path = DATA_DIRECTORY / name
+    if path.suffix == ".json":
+        yield from (Narrative(r["text"], r["parties"], []) for r in json.loads(path.read_bytes()))
+        return
+    for paragraph in path.read_text().strip().split("\n\n"):
         marked = paragraph.replace("\\n", "\n")
         text = re.sub(r"[][{}]", "", marked)
         yield Narrative(text, re.findall(r"\[(.*?)\]", marked), re.findall(r"\{(.*?)\}", marked))
@@ -55,19 +63,31 @@ def read_web_texts(data_directory: Path, split: Split) -> Iterator[Narrative]:
         yield Narrative(row["text"], parties, [])
 
 
-def count_outcomes(name: str) -> Counter[str]:
-    """Count the parties of a file by outcome, and the sent subjects that are not labelled."""
+def list_outcomes(narrative: Narrative) -> Iterator[tuple[str, str]]:
+    """Yield the outcome of each party, and of each name that is sent."""
+    query = parse_question(narrative.text)
+    sent = [subject.label for subject in query.subjects]
+    for party in filter(_is_name, narrative.subjects):
+        is_listed = has_mention(party, [notice.text for notice in query.not_searched])
+        yield (
+            "searched" if has_mention(party, sent) else "listed" if is_listed else "unlisted",
+            party,
+        )
+    for name in filter(None, (subject.name for subject in query.subjects)):
+        yield "sent", name
+        if not has_mention(name, narrative.subjects):
+            yield "sent_wrongly", name
+
+
+def count_outcomes(name: str | Path, show_errors: bool = False) -> Counter[str]:
+    """Count the outcomes of all narratives of a file."""
     counts = Counter()
     for narrative in read_case_narratives(name):
-        query = parse_question(narrative.text)
-        sent = [subject.label for subject in query.subjects]
-        for party in filter(_is_name, narrative.subjects):
-            is_listed = _has_mention(party, [notice.text for notice in query.not_searched])
-            counts[
-                "searched" if _has_mention(party, sent) else "listed" if is_listed else "unlisted"
-            ] += 1
-        counts["sent"] += len(sent)
-        counts["sent_wrongly"] += sum(not _has_mention(label, narrative.subjects) for label in sent)
+        for outcome, party in list_outcomes(narrative):
+            counts[outcome] += 1
+            if show_errors and outcome not in ("searched", "sent"):
+                before, _, after = narrative.text.partition(party)
+                print(outcome, repr(f"{before[-50:]}[{party}]{after[:40]}"))
     return counts
 
 
@@ -75,7 +95,7 @@ def _is_name(value: str) -> bool:
     return not re.search(r"\d|@|\.example", value)
 
 
-def _has_mention(value: str, others: list[str]) -> bool:
+def has_mention(value: str, others: list[str]) -> bool:
     words, *other_words = (set(re.findall(r"\w+", each.lower())) for each in (value, *others))
     return any(words <= each or each <= words for each in other_words)
 
@@ -99,6 +119,14 @@ def list_datasets(options: Options) -> Builders:
     return {"parties": partial(_create_dataset, options)}
 
 
+def main() -> None:
+    parser = argparse.ArgumentParser(description=__doc__)
+    parser.add_argument("files", nargs="*", type=Path, help="default: the project's own sets")
+    parser.add_argument("--show-errors", action="store_true", help="print each misread name")
+    arguments = parser.parse_args()
+    for path in arguments.files or sorted(DATA_DIRECTORY.glob("case_narratives*")):
+        print(path.name, dict(count_outcomes(path.resolve(), arguments.show_errors)))
+
+
 if __name__ == "__main__":
-    for path in sorted(DATA_DIRECTORY.glob("case_narratives*.txt")):
-        print(path.name, dict(count_outcomes(path.name)))
+    main()

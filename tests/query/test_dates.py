@@ -106,3 +106,22 @@ def test_new_year_is_the_first_of_january(text):
 def test_date_in_a_customers_own_words_is_no_filter(sentence):
     query = parse_text(NARRATIVE + sentence)
     assert (query.since, query.until) == (None, None)
+
+
+@pytest.mark.parametrize(
+    ("question", "expected_since", "expected_until"),
+    [
+        ("Ann Ruiz since Thanksgiving", "2025-11-27", "None"),
+        ("Ann Ruiz since last summer", "2025-06-01", "None"),
+        ("Any hits on Ann Ruiz over the winter?", "2025-12-01", "2026-03-31"),
+        ("Ann Ruiz since mid-March", "2026-03-01", "None"),
+        ("Ann Ruiz more than a year ago", "None", "2025-06-29"),
+        ("washed checks last month", "2026-05-01", "2026-05-31"),
+        ("Has anyone seen the summer job scam?", "None", "None"),
+        ("Has anyone seen this summer job scam?", "None", "None"),
+        ("Has anyone seen wires of more than 2000?", "None", "None"),
+    ],
+)
+def test_named_period_is_a_filter(question, expected_since, expected_until):
+    query = parse_text(question)
+    assert (str(query.since), str(query.until)) == (expected_since, expected_until)

@@ -109,3 +109,28 @@ def test_request_without_a_party_loses_only_its_restricted_words():
     query = parse_text("Who has seen a courier pickup with subpoena gold bars?")
     assert query.pattern == "courier pickup gold bars"
     assert [notice.text for notice in query.not_searched] == ["subpoena"]
+
+
+@pytest.mark.parametrize(
+    "question",
+    [
+        "Caller claims a grand jury subpoena was issued and demands gift cards.",
+        "Scammers say a SAR was filed and a subpoena served, then want Zelle or $500 gift cards.",
+        "Who has seen letters about a subpoena and a FinCEN filing that demand gift cards?",
+    ],
+)
+def test_scheme_with_several_restricted_words_is_searched(question):
+    query = parse_text(question)
+    assert {"gift", "cards"} <= set(query.pattern.split())
+    assert prepare_query(query).pattern == query.pattern
+
+
+@pytest.mark.parametrize(
+    ("question", "expected_cue"),
+    [
+        ("checks deposited twice", "duplicate"),
+        ("A bank employee looks up customer details and sells them to outsiders.", "insider"),
+    ],
+)
+def test_plain_description_reaches_its_typology(question, expected_cue):
+    assert expected_cue in parse_text(question).cues

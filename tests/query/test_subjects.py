@@ -199,3 +199,35 @@ def test_unapplied_condition_is_reported(question, expected_text, expected_is_pa
 def test_subject_without_a_required_description_is_a_possible_match(question):
     subjects = [(subject.label, subject.is_partial) for subject in parse_text(question).subjects]
     assert subjects == [("312-555-0177 and bail scam", False), ("312-555-0177", True)]
+
+
+@pytest.mark.parametrize(
+    ("question", "expected"),
+    [
+        ('She got "Your card is locked, call 833-555-0112". Is that number known?', "833-555-0112"),
+        ('The log says "Device 7c1e-44ab-90fd added a payee." Who has it?', "7c1e-44ab-90fd"),
+        ('He wrote "I sent it to a man named Rainer Voss". Anything on him?', "Rainer Voss"),
+        ('caller "Mr. Prescott" from a number ending in 0196', "Prescott + 0196"),
+        ('wires with the memo "invoice 7731045"', "invoice 7731045"),
+    ],
+)
+def test_quoted_message_is_searched_by_its_subjects(question, expected):
+    assert format_subjects(question) == expected
+
+
+@pytest.mark.parametrize(
+    ("question", "expected_full_labels"),
+    [
+        ("Michael Johnson, phone 313-555-0142", ["313-555-0142"]),
+        ("Michael Johnson or phone 313-555-0142", ["Michael Johnson", "313-555-0142"]),
+        ("Lena Marchetti, phone 313-555-0142", ["Lena Marchetti", "313-555-0142"]),
+        ("Lena Marchetti, SSN 219-09-9999", ["***-**-9999"]),
+        ("Premier Auto Group of Dayton", ["Premier Auto Group and Dayton"]),
+        ("Last name Haverkamp, SSN ends 5520", []),
+        ("first name Ikechukwu, surname starts with Mad", []),
+    ],
+)
+def test_name_without_its_distinguishing_detail_is_a_possible_match(question, expected_full_labels):
+    subjects = parse_text(question).subjects
+    assert any(subject.name and not subject.identifiers for subject in subjects)
+    assert [each.label for each in subjects if not each.is_partial] == expected_full_labels

@@ -10,7 +10,7 @@ from typing import NamedTuple
 from fedanswer.member.names.frequencies import get_frequencies
 from fedanswer.member.text.words import stem_word
 
-MIN_DESCRIPTION_WORDS = 3
+MIN_DESCRIPTION_WORDS = 2
 MAX_DESCRIPTION_WORDS = 16  # A longer pattern is a narrative, and leaves too little room for cues.
 MAX_TYPOLOGIES = 3
 MIN_DESCRIPTION_WEIGHT = 12  # Of the cues among a pattern's words: about three ordinary words.
@@ -29,7 +29,7 @@ GENERIC_STEMS = frozenset(
 
 
 class Typology(NamedTuple):
-    """An entry of the glossary. `stems` are those of all its names and cues."""
+    """An entry of the glossary. `stems` are those of all its words."""
 
     names: tuple[frozenset[str], ...]
     cues: tuple[str, ...]
@@ -44,8 +44,9 @@ def load_typologies() -> list[Typology]:
         if not entry.startswith("#"):
             first_line, _, rest = entry.partition("\n")
             names = tuple(frozenset(map(stem_word, name.split())) for name in first_line.split(","))
-            cues = tuple(rest.split())
-            typologies.append(Typology(names, cues, frozenset(map(stem_word, cues)).union(*names)))
+            cues, _, description = (part.split() for part in rest.partition("~"))
+            stems = frozenset(map(stem_word, cues + description)).union(*names)
+            typologies.append(Typology(names, tuple(cues), stems))
     return typologies
 
 

@@ -26,7 +26,13 @@ _UNITS |= {"m": relativedelta(months=1), "q": relativedelta(months=3), "y": rela
 _UNIT_WORDS = parse_words(
     "hours hrs day days week weeks wks month months mo mos quarter quarters year years yr yrs"
 )
-_SEASONS = parse_words("spring summer fall autumn winter christmas thanksgiving easter holidays")
+# The first month of each season. It lasts four, to cover both of its usual definitions.
+_SEASONS = {"spring": 3, "summer": 6, "fall": 9, "autumn": 9, "winter": 12}
+_HOLIDAYS = {
+    "labor": relativedelta(month=9, day=1, weekday=0),
+    "thanksgiving": relativedelta(month=11, day=22, weekday=3),
+    "christmas": relativedelta(month=12, day=25),
+}
 
 _MONTH, _UNIT = rf"{join_alternatives(MONTHS)}\b", rf"{join_alternatives(_UNIT_WORDS)}\b"
 _YEAR, _DAY = r"(?:19|20)\d\d", r"\d\d?(?:st|nd|rd|th)?\b"
@@ -40,6 +46,8 @@ _PERIOD = rf"""(?:\0+|{_YEAR}-\d\d-\d\d|\d\d?/\d\d?/\d{{2,4}}
         | {_YEAR}(?:-[01]\d)?(?!\ \d{{3}})|{"|".join(WEEKDAYS)}
         | (?:this|last|(?<=[tg]\ of\ )the)\ (?:week|month|quarter|year))
     | \d\d?/(?:{_YEAR}|\d\d?)|{_COUNT}\ {_UNIT}\ ago|yesterday|today
+    | (?<=since\ )(?:labor\ day|thanksgiving|christmas)
+    | (?:(?:the|this|last)\ |(?<=since\ ))(?:{"|".join(_SEASONS)})(?:\ (?:of\ )?{_YEAR})?
     )(?![/.,:]?\w)"""
 _EXPRESSION = rf"""(?<![\w$#/.-])(?:
       (?:(?:between|from|in|during)\ )?(?P<first>{_PERIOD})
@@ -50,11 +58,11 @@ _EXPRESSION = rf"""(?<![\w$#/.-])(?:
     | (?P<ytd>ytd|year[ -]to[ -]date
         |since\ (?:the\ )?new\ year(?:'?s(?:\ day)?)?(?!'|\ \d|\ eve))\b
     | (?:(?P<relation>on\ or\ after|on\ or\ before|since|after|before|prior\ to|until|till|through
-          |thru|up\ to|starting|(?:older|newer|earlier|later)\ than|in|during|from|for|on|dated)\ )?
+          |thru|up\ to|starting|(?:older|newer|earlier|later)\ than|more\ than(?=.+\ ago)
+          |in|during|over(?=\ the)|from|for|on|dated)\ )?
       (?P<period>{_PERIOD})(?P<open>\ (?:onwards?|forward|or\ later|to\ (?:date|now|present)))?
-    | (?:since|before|after|until|(?:in|over)\ the\ (?:last|past))\ (?:\w+\ ){{0,2}}?
-      (?:{"|".join(_SEASONS)}|days|weeks|months|years)\b
-    | (?:this|last|(?:in|during|over)\ the)\ (?:{"|".join(_SEASONS)})\b
+    | (?:since|before|after|until|(?:in|over)\ the\ (?:last|past)|(?:over|during)(?=\ the\ h))
+      \ (?:\w+\ ){{0,2}}?(?:christmas|thanksgiving|easter|holidays|days|weeks|months|years)\b
     )"""
 # A date after one of these words describes an event, and not the record.
 _EVENT_WORDS = parse_words(
@@ -64,8 +72,10 @@ _EVENT_WORDS = parse_words(
 _SEARCH_WORDS = parse_words("any anyone anything seen hits records cases members activity appeared")
 _FACTUAL_WORDS = parse_words("who what which when where why how i my")
 _NARRATION_WORDS = WORDS["pronoun"] | {"was", "were", "sent"}
-_TRIGGERS = _UNIT_WORDS.union(MONTHS, WEEKDAYS, _SEASONS, ["today", "yesterday", "ytd"])
+_TRIGGERS = _UNIT_WORDS.union(MONTHS, WEEKDAYS, _SEASONS, _HOLIDAYS)
+_TRIGGERS |= {"easter", "holidays", "today", "yesterday"}
 _FIRST_RECORD_YEAR = "2009"
+_PERIOD_RELATIONS = ("", "in", "during", "over", "for", "from")
 _LOWER_BOUNDS = ("since", "on or after", "starting")
 _UPPER_BOUNDS = ("on or before", "until", "till", "through", "thru", "up to")
 
@@ -103,7 +113,8 @@ def _find_expressions(question: Question, text: str) -> Iterator[re.Match[str]]:
     triggers = [
         token
         for token in question.tokens
-        if token.key in _TRIGGERS or (token.word.word_class == "number" and len(token.key) < 10)
+        if token.key.removeprefix("mid") in _TRIGGERS
+        or (token.word.word_class == "number" and len(token.key) < 10)
     ]
     for index, group in groupby(triggers, lambda token: token.sentence_index):
         tokens, sentence = list(group), question.sentences[index]
@@ -119,10 +130,12 @@ def _compile_expression() -> re.Pattern[str]:
 
 def _is_date(span: Span, match: re.Match[str]) -> bool:
     """Return whether `match` is a date, unlike "May", "in June Carter's" or "ending 1983"."""
-    if match["period"] and match[0].isalpha() and match[0].lower() not in ("today", "yesterday"):
+    text = match[0].lower().removeprefix("the ")
+    if match["period"] and text.isalpha() and text not in ("today", "yesterday"):
         return False
-    words = [token.word for token in span.after[:1] if token.gap == " " and token.text.istitle()]
-    is_name = match[0][-1].isalpha() and any(word.word_class in ("name", "rare") for word in words)
+    words = [token.word for token in span.after[:1] if token.gap == " " and text[-1].isalpha()]
+    is_name = any(word.is_capitalized and word.word_class in ("name", "rare") for word in words)
+    is_name |= span.tokens[-1].key in _SEASONS and any(word.is_content for word in words)
     return not is_name and span.get_key_before() not in ("ending", "ends")
 
 
@@ -134,14 +147,15 @@ def _is_filter(question: Question, span: Span, match: re.Match[str]) -> bool:
     keys = {word.key for word in others}
     if _EVENT_WORDS.intersection(before[:1]) or relation in ("on", "dated"):
         return False
-    is_bound = relation not in ("", "in", "during", "for", "from") or match["unit"] or match["open"]
+    is_bound = relation not in _PERIOD_RELATIONS or match["unit"] or match["open"]
     if not is_bound and _dates_event(match, before, keys):
         return False
     if question.is_narrative:
         return first.is_request and not keys & {"i", "my"}  # Else a customer's own words.
     if first.is_request or not any(word.is_content for word in others):
         return True
-    is_narration = keys & _NARRATION_WORDS or any(w.is_verb and w.key[-2:] == "ed" for w in others)
+    verbs = [token.key for token in span.before[:-1] + span.after if token.word.is_verb]
+    is_narration = keys & _NARRATION_WORDS or any(key.endswith("ed") for key in verbs)
     return not question.request and bool(is_bound or not is_narration)
 
 
@@ -184,7 +198,7 @@ class _Period(NamedTuple):
             raise RefusalError("invalid_question", message) from None
         if relation in ("after", "newer than", "later than"):
             return end + timedelta(1), None
-        if relation in ("before", "prior to", "older than", "earlier than"):
+        if relation in ("before", "prior to", "more than", "older than", "earlier than"):
             return None, start - timedelta(1)
         is_open = match["open"] or relation in _LOWER_BOUNDS or (relation, start) == ("from", end)
         return None if relation in _UPPER_BOUNDS else start, None if is_open else end
@@ -206,6 +220,9 @@ class _Period(NamedTuple):
             day = today - timedelta((today.weekday() - WEEKDAYS.index(words[-1]) - 1) % 7 + 1)
         elif text in ("today", "yesterday"):
             day = today - timedelta(text == "yesterday")
+        elif words[0] in _HOLIDAYS:
+            day = today + _HOLIDAYS[words[0]]
+            day = today - relativedelta(years=day > today) + _HOLIDAYS[words[0]]
         elif words[-1] == "week":
             monday = today - timedelta(today.weekday() + 7 * (words[-2] == "last"))
             return monday, monday + timedelta(6)
@@ -244,13 +261,15 @@ def _parse_months(text: str, today: date) -> tuple[date, date]:
     numbers += [_ORDINALS.index(word) + 1 for word in words if word in _ORDINALS]
     month = next((MONTHS[word] for word in words if word in MONTHS), None)
     length = 3 if {"q", "quarter"} & set(words) else 6 if {"h", "half"} & set(words) else 1
+    for word in _SEASONS.keys() & words:
+        month, length = _SEASONS[word], 4
     if len(numbers) > 1:
         raise ValueError(f"{text} has no valid day and month")
     if month or numbers:
         first_month = month or length * (numbers[0] - 1) + 1
         start = date(year or today.year, first_month, numbers[0] if month and numbers else 1)
-        is_future = start > today or ("last" in words and start.month == today.month)
-        start -= relativedelta(years=not year and is_future)
+        while not year and start + relativedelta(months=length * ("last" in words)) > today:
+            start -= relativedelta(years=1)
     elif year:
         start, length = date(year, 1, 1), 12
     else:

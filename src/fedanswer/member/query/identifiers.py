@@ -96,17 +96,14 @@ def _convert_value(question: Question, value: Value) -> Span | None:
     is_number = value.kind in ("identifier", "phone", "address") or "XX" in span.value
     if "date" in value.kind or not span.tokens:
         return None
-    if value.kind == "last_four" or (
-        span.get_key_before().startswith("acc") and re.fullmatch(r"\d{4}", span.value)
-    ):
+    digit_count = len(span.value) if re.fullmatch(r"\d+", span.value) else 0
+    if value.kind == "last_four" or (digit_count == 4 and span.get_key_before().startswith("acc")):
         is_card = get_label_words("card").intersection(span.list_keys_before(4))
         span.kind, span.values = "card_last_four" if is_card else "last_four", (span.value[-4:],)
         is_certain = not question.is_narrative or span.tokens[0].is_request
     elif is_number and _QUANTITY.fullmatch(span.value):
         return None
-    elif {"ending", "ends", "last"} & {*span.list_keys_before(2)} and re.fullmatch(
-        r"\d{5,8}", span.value
-    ):
+    elif 5 <= digit_count <= 8 and {"ending", "ends", "last"} & {*span.list_keys_before(2)}:
         is_certain, span.partial_reading = True, Part("last_four", span.value[-4:])
     else:
         is_certain = _is_distinctive(span, value)

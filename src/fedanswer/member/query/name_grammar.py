@@ -20,10 +20,11 @@ from functools import lru_cache
 from fedanswer.member.names.keys import PARTICLES
 from fedanswer.member.query.lexicon import Word, get_word, is_legal_form
 from fedanswer.member.query.tokens import Token
-from fedanswer.member.query.vocabulary import WORDS
+from fedanswer.member.query.vocabulary import WEEKDAYS, WORDS
 
 _KEY_SYMBOLS = {"and": "a", "&": "&", "or": "c", "of": "o", "the": "e", "in": "m", "all": "q"}
 _KEY_SYMBOLS |= dict.fromkeys(["jr", "sr", "ii", "iii"], "j") | dict.fromkeys(["will", "may"], "h")
+_KEY_SYMBOLS |= dict.fromkeys(WEEKDAYS[:5], "v")
 _TAG_SYMBOLS = {"label": "x", "naming": "x", "field": "x", "business": "b", "introducing": "t"}
 _GAP_SYMBOLS = {" ": "", ".": ".", ". ": ".", ",": ",", ", ": ",", "., ": ",", " (": "(", ") ": ")"}
 _GAP_SYMBOLS |= dict.fromkeys([' "', '" ', " '", "' ", " \u00ab", "\u00bb "], "") | {"), ": ")"}
@@ -32,11 +33,12 @@ _WORD = "[GNRHSKZWFVBP]"
 _INNER = r"(?:[GNRHSKZWFVBPQYU]|(?<!B)T|X(?=B)|I\.?|(?<=[PBWKF])\.(?=[A-Z])|[pi]{1,2}(?=[A-Z]))"
 _RUN = rf"(?:p{{1,2}}[NRSK]|{_WORD}|(?<!^/)Y(?=[GN])|I\.?){_INNER}{{0,11}}"
 _COMPANY_END = r"[A-Z&d]{0,8}[,.]?[BL]"
-_LINK = rf"(?:oe?|&(?![GH][GNR])|d(?={_COMPANY_END})|(?<=[WZSFV])a(?=[WZSFQ]{{1,2}}[BL])|a(?=B))"
+_AND = r"&(?![GH][GNR])|(?<=[WZSFV])a(?=[WZSFQ]{1,2}[BL])|a(?=B)"
+_LINK = rf"(?:(?<![A-Z]B)oe?|d(?={_COMPANY_END})|{_AND})"
 _LEGAL_FORMS = r"(?:d?[,.()]?[Ppi&a]?[Ll]){1,4}"
 _PERSON = r"[GHNR](?:(?:I\.?|[Pp]{1,2})?[GNRSK]){1,3}"
 _INVERTED = (
-    r"(?<![NRm])(?<!/[NR],)[Pp]{0,2}(?:[NRS],[GHRK][NRK]$|(?:[NRSK]{1,2}|[GHZ]),"
+    r"(?<![NRm])(?<!/[NR],)[Pp]{0,2}(?:[NRS],[GHRK][NRK](?=$|,[a-z])|(?:[NRSK]{1,2}|[GHZ]),"
     r"(?:[GH]{1,2}I?|I|[NRSK](?![,ac][GNR](?![GNR]))))(?![GNRSKBL])"
 )
 # At each position, the first rule that matches holds. Only a capturing group is a candidate.
@@ -47,12 +49,12 @@ _RULES = (
     # The words before a name: "Loan Officer", "Later".
     rf"(?:[WFQZSB]{{0,3}}T(?=[GHNRKI])|[WFQZ]{{0,2}}[FVQ](?={_PERSON}|(?<=^/V)[NR])(?!{_COMPANY_END}))",
     # A person's name ends before a link, a title or a word of an alert.
-    rf"({_PERSON})(?=o|[a&](?![BL])|(?:[WZSH]?[VT]|F)(?!{_COMPANY_END}))",
+    rf"({_PERSON}|K[NR](?=o))(?=o|[a&](?![BL])|(?:[WZSH]?(?:V(?![NR])|T)|F)(?!{_COMPANY_END}))",
     # The whole object of a question: "Who has seen Gebaa 2480 Sal?"
     r"(?<=[xq]x|qo)([A-SU-Z](?:[A-Zdpie.]|(?<![GNRK])o|[krnw](?=[A-Z])){1,12}(?:[A-Z]|[.l]i?))$",
     # "88 Trading LLC", "Smith and Cole Ltd", "House of Gold", "ICBC (Asia) Limited"
     rf"((?:(?:[dQTY]|[A-Z]a(?![GH]))(?={_COMPANY_END})|L|[TQ]o)?{_RUN}(?:{_LINK}{_RUN}){{0,3}}"
-    rf"(?:(?:\({_RUN}\)B?)?{_LEGAL_FORMS}|,?J|(?<=/[GH])[nr]{{1,2}})?|d{_LEGAL_FORMS})",
+    rf"(?:&T)?(?:(?:\({_RUN}\)B?)?{_LEGAL_FORMS}|,?J|(?<=/[GH])[nr]{{1,2}})?|d{_LEGAL_FORMS})",
     # Without capitals, a company needs a legal form or a business word.
     r"(d?(?:i[a&]i)?(?:[gnrhskzwbp&]|(?<=[b-w])[fv]){1,5}(?:[,.]?l){1,2})",
     r"([hszwk]?[gnr][gnrhskzw&]{0,3}b{1,2}|(?:k|[hskzw]{2,3})b{1,2}(?!f))",
@@ -89,9 +91,7 @@ def _get_open_symbol(word: Word) -> str:
     if not word.key.isalpha():
         return "d" if len(word.key) < 8 else "x"
     if len(word.key) < 5 and not (word.may_be_name or re.search("[aeiouy]", word.key)):
-        return (
-            "f" if word.is_content and not word.is_english else _get_english_symbol(word)
-        )  # "txn"
+        return "f" if word.is_content and not word.is_english else _get_english_symbol(word)
     if word.word_class == "rare":
         return "u" if word.is_unpronounceable else "r"
     if word.word_class == "name":
@@ -124,11 +124,8 @@ def _get_symbols(text: str) -> str:
     symbol = _get_closed_symbol(text, word) or _get_open_symbol(word)
     if "&" in text[1:]:  # "J&R"
         symbol = "w"
-    if (
-        not word.is_capitalized
-        or symbol in "dacoem"
-        or (symbol == "x" and "label" not in word.tags)
-    ):
+    is_caseless = symbol in "dacoem" or (symbol == "x" and "label" not in word.tags)
+    if is_caseless or not word.is_capitalized:
         return symbol * 3
     is_opener = symbol in "wz" and word.frequencies.word > 5e-6 and not word.frequencies.surname
     opener = "V" if is_opener else "Q" if symbol == "s" and not word.is_content else symbol
@@ -159,9 +156,7 @@ def list_candidates(sentence: list[Token]) -> Iterator[tuple[Token, Token, str]]
             symbols.append("/" if gap == "." and len(sentence[index - 1].text) > 4 else gap)
             indexes.append(index)
         if token.is_consumed:
-            symbol = _revise_value_symbol(
-                symbol, symbols[-1], sentence[max(0, index - 1) : index + 1]
-            )
+            symbol = _revise_value_symbol(symbol, symbols[-1], token, sentence[index - 1])
         elif following.gap[:1] in (":", "=") or len(token.text) == 1:
             symbol = _revise_symbol(symbol, symbols[-1], token, following)
         symbols.append(symbol)
@@ -173,15 +168,12 @@ def list_candidates(sentence: list[Token]) -> Iterator[tuple[Token, Token, str]]
             yield sentence[first], sentence[last], shape
 
 
-def _revise_value_symbol(symbol: str, previous_symbol: str, tokens: list[Token]) -> str:
+def _revise_value_symbol(symbol: str, previous_symbol: str, token: Token, previous: Token) -> str:
     """A name can have a short number, "Leasing 3 Ltd", unless it is labelled or a date's."""
-    *before, token = tokens
     if symbol in "LI" and previous_symbol in "dI":
         return symbol
-    is_value = any(
-        each.is_consumed or each.word.is_financial or each.key == "in" for each in before
-    )
-    return "d" if symbol == "d" and token.text.isalnum() and not is_value else "x"
+    is_label = previous.is_consumed or previous.word.is_financial or previous.key == "in"
+    return "d" if symbol == "d" and token.text.isalnum() and not (is_label and token.index) else "x"
 
 
 def _revise_symbol(symbol: str, previous_symbol: str, token: Token, following: Token) -> str:

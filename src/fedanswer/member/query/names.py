@@ -6,7 +6,7 @@ from itertools import takewhile
 
 from fedanswer.common.protocol.query import Part
 from fedanswer.member.query.name_grammar import list_candidates
-from fedanswer.member.query.spans import Confidence, Span
+from fedanswer.member.query.spans import Confidence, Span, SpanKind
 from fedanswer.member.query.tokens import Question, Token
 from fedanswer.member.query.vocabulary import WORDS
 
@@ -16,7 +16,7 @@ _MAX_HEAD_FREQUENCY = 5e-5
 
 _NAME_FIELDS = re.compile(
     r"(?i)\b(?:first name:? (?P<given>[\w'-]+)\W{1,3}(?:last |sur)name:? (?P<surname>[\w'-]+)"
-    r"|(?:last |sur)name:? ([\w'-]+)\W{1,3}first name:? ([\w'-]+))"
+    r"|(?:last |sur)name:? ([\w'-]+)\W{1,3}first name:? ([\w'-]+))\b(?<!starts)(?<!begins)(?! like)"
 )
 _QUOTATION = re.compile(
     r"""(?:"(?<!\w")(\S[^"\n]{1,120})"|'(?<![\w']')(\w\w[^'\n]{1,120})(?<! )'"""
@@ -57,22 +57,16 @@ def _is_candidate(shape: str, before: list[Token], may_be_jargon: bool, opener: 
 def _create_name(question: Question, start: int, end: int, shape: str) -> Span:
     end += question.text.count('"', start, end) % 2 and question.text.startswith('"', end)
     value = question.text[start:end].removesuffix("'s").removesuffix("'S")
-    span = question.create_span(
-        start, end, "organization" if "l" in shape[1:].lower() else "name", value
-    )
+    kind: SpanKind = "organization" if "l" in shape[1:].lower() else "name"
+    span = question.create_span(start, end, kind, value)
     span.confidence = Confidence.DESCRIPTIVE
     if shape.lower() in ("r", "u") and value.isascii():  # A code word matches only in its spelling.
         is_surname = value.istitle() or any(t.key in _NAME_LABELS for t in span.before + span.after)
         span.kind = "name" if is_surname and shape in "Rr" else "identifier"
-    elif (
-        shape in ("G", "H", "g") and len(span.after) > 2 and span.after[0].key in ("and", "or", "&")
-    ):
+    elif shape in ("G", "H", "g") and span.after[2:] and span.after[0].key in ("and", "or", "&"):
         given, surname = span.after[1:3]  # "Jose and Ana Munoz"
-        if (
-            given.word.is_given_name
-            and surname.gap == " "
-            and surname.word.word_class in ("name", "rare")
-        ):
+        is_surname = surname.gap == " " and surname.word.word_class in ("name", "rare")
+        if given.word.is_given_name and is_surname:
             span.values, span.confidence = (f"{value} {surname.text}",), Confidence.CERTAIN
     return span
 
@@ -117,18 +111,13 @@ def _read_reference(question: Question, label: Token) -> Span | None:
     if not link or (label.key in ("description", "obi") and not (link["colon"] and label.index)):
         return None
     first, *rest = question.get_tokens(link.end(), link.end() + 80) or [label]
-    tokens = list(
-        takewhile(lambda t: not t.is_consumed and (t is first or t.gap == " "), [first, *rest])
-    )
-    is_prose = any(
-        token.word.word_class == "grammar" and not token.word.may_be_name for token in tokens
-    )
+    clause = [first, *takewhile(lambda token: token.gap == " ", rest)]
+    tokens = list(takewhile(lambda token: not token.is_consumed, clause))
+    is_prose = any(t.word.word_class == "grammar" and not t.word.may_be_name for t in tokens)
     if len(tokens) > 4 if link["colon"] else len(tokens) > MIN_PHRASE_WORDS or is_prose:
         tokens = list(takewhile(_is_reference_word, tokens))
-    while tokens and question.text.startswith(
-        (":", "="), tokens[-1].end
-    ):  # The next field's label.
-        tokens.pop()
+    while tokens and question.text.startswith((":", "="), tokens[-1].end):
+        tokens.pop()  # The next field's label.
     if not (1 if link["colon"] else 2) <= len(tokens) <= MAX_REFERENCE_WORDS:
         return None
     # "Forged reference letters" and "memo line fraud" may only describe.

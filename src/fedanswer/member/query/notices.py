@@ -12,7 +12,7 @@ class Reason(StrEnum):
     RESTRICTED = "A statement on a restricted topic is not sent."
     SECRET = "Secrets and health conditions are never sent."
     PARTIAL_VALUE = "A tax ID or identity number matches only whole."
-    FRAGMENT = "It was searched as a whole value, and not as a part of a longer one."
+    FRAGMENT = "This part of a value has no index, so holders are only possible matches."
     IN_RESTRICTED = f"It is in a restricted statement. {_SELECTION_HINT}"
     MASKED = f"Cards, tax IDs and identity numbers in a description are not sent. {_SELECTION_HINT}"
     CUSTOMER = f"It appears to identify your own customer. {_SELECTION_HINT}"
@@ -24,7 +24,6 @@ class Reason(StrEnum):
     NOT_ASKED = f"The request asks about something else. {_SELECTION_HINT}"
     EVENT_DATE = 'The date of an event is no filter. For one, put "since" in the request.'
     UNREAD_DATE = "It was not read as a date, so it is no filter. Write a day, month or year."
-    SHORT_SUFFIX = "So short an ending is not searched, so holders are only possible matches."
     DISJOINT_DATES = "The dates do not form one range, so they are no filter."
     LONE_QUALIFIER = "A birth date or routing number is searched only with its name or account."
     LONE_EXCLUSION = "An exclusion applies only to a name or identifier."

@@ -55,10 +55,8 @@ def _validate_query(query: Query) -> None:
         for part in subject.list_parts() + subject.list_exclusions():
             if not _is_searchable(part):
                 requirement = _REQUIREMENTS.get(part.kind, "a letter or digit")
-                message = (
-                    f'The {part.kind} "{part.label}" cannot be searched. It needs {requirement}.'
-                )
-                raise RefusalError("invalid_question", message)
+                message = f'The {part.kind} "{part.label}" cannot be searched.'
+                raise RefusalError("invalid_question", f"{message} It needs {requirement}.")
 
 
 def _is_searchable(part: Part) -> bool:

@@ -41,18 +41,16 @@ def _filter_sentence(sentence: list[Token]) -> Iterator[Token]:
         is_description &= token.is_request == previous.is_request
         if token.is_consumed or word.word_class == "grammar" or token in category:
             continue
-        if not (word.tags or word.key in _GENERIC_MODIFIERS) or not _is_frame(
-            sentence, token.index, is_description
-        ):
+        may_be_frame = word.tags or word.key in _GENERIC_MODIFIERS
+        if not (may_be_frame and _is_frame(sentence, token.index, is_description)):
             is_description = True
             yield token
 
 
 def _is_frame(sentence: list[Token], index: int, is_description: bool) -> bool:
     word, previous_key = sentence[index].word, sentence[index - 1].key if index else ""
-    if "request" in word.tags or (
-        word.key in _GENERIC_MODIFIERS and _precedes_frame_noun(sentence, index)
-    ):
+    is_generic = word.key in _GENERIC_MODIFIERS and _precedes_frame_noun(sentence, index)
+    if is_generic or "request" in word.tags:
         return True
     if word.word_class != "request":
         is_reference = "scheme" in word.tags and previous_key in _REFERRING_WORDS
@@ -100,12 +98,8 @@ def list_negations(question: Question, content: list[Token]) -> list[tuple[Token
         return negations
     content_set, scope = set(content), None
     for token in question.tokens:
-        key = token.key
-        if (
-            token.gap.strip(" \"'$")
-            or key in _CLAUSE_ENDS
-            or (scope and key in WORDS["preposition"])
-        ):
+        key, has_punctuation = token.key, token.gap.strip(" \"'$")
+        if has_punctuation or key in _CLAUSE_ENDS or (scope and key in WORDS["preposition"]):
             scope = None
         if key in WORDS["negating"] and not (token.is_consumed or _is_number_sign(question, token)):
             scope = list[Token]()
@@ -129,9 +123,7 @@ def select_terms(terms: list[str]) -> list[str]:
     counts = Counter(terms)
     if len(counts) <= MAX_PATTERN_TERMS:
         return list(counts)
-    weights = {
-        term: (1 + math.log(count) / 2) * _compute_rarity(term) for term, count in counts.items()
-    }
+    weights = {term: (1 + math.log(counts[term]) / 2) * _compute_rarity(term) for term in counts}
     selected = set(sorted(weights, key=weights.__getitem__, reverse=True)[:MAX_PATTERN_TERMS])
     return [term for term in counts if term in selected]
 

@@ -5,7 +5,7 @@ from datetime import date
 
 from fedanswer.member.query.dates import find_dates
 from fedanswer.member.query.identifiers import find_identifiers
-from fedanswer.member.query.names import find_names, find_phrases
+from fedanswer.member.query.names import MAX_REFERENCE_WORDS, find_names, find_phrases
 from fedanswer.member.query.notices import Notices
 from fedanswer.member.query.roles import assign_roles
 from fedanswer.member.query.scoring import grade_names
@@ -61,15 +61,24 @@ def propose_spans(question: Question, notices: Notices, today: date | None) -> l
 def _separate_quoted_names(
     question: Question, values: list[Span], names: set[Span]
 ) -> tuple[list[Span], dict[Span, Confidence]]:
-    """A quoted name or identifier keeps its variants, unless it is likelier to be a phrase."""
+    """A quoted name keeps its variants, and a quoted message is searched by its subjects."""
     phrases, quoted_names = [], {}
     for phrase in find_phrases(question):
         inner = [span for span in (*values, *names) if phrase.start < span.start < phrase.end]
-        if inner and inner[0] in names and inner[0].value.rstrip(".") == phrase.value:
-            quoted_names[inner[0]] = phrase.confidence
-        elif not (inner and inner[0] in values) or " " in phrase.value.replace(inner[0].value, ""):
+        words = [token for token in phrase.tokens if "honorific" not in token.tags]
+        whole = next((span for span in inner if span.tokens == words), None)
+        is_message = len(words) > MAX_REFERENCE_WORDS - (phrase.confidence < Confidence.CERTAIN)
+        if whole and whole in names:
+            quoted_names[whole] = phrase.confidence
+        elif not (whole or (is_message and any(map(_may_be_subject, inner)))):
             phrases.append(phrase)
     return phrases, quoted_names
+
+
+def _may_be_subject(span: Span) -> bool:
+    if span.is_name:
+        return len(span.tokens) > 1 and not span.value.islower()
+    return span.confidence == Confidence.CERTAIN and span.kind not in DATE_KINDS
 
 
 def _remove_overlaps(question: Question, proposals: list[Span]) -> list[Span]:

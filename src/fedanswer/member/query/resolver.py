@@ -67,9 +67,8 @@ class Resolver:
             spans = propose_spans(question, self._notices, self._today)
         for span in spans:
             if span.is_masked or (span.cue.role > Role.SETTING and span.confidence):
-                self._withhold_span(
-                    span, Reason["MASKED" if span.is_masked else span.cue.role.name]
-                )
+                reason = Reason["MASKED" if span.is_masked else span.cue.role.name]
+                self._withhold_span(span, reason)
         tokens = question.tokens if is_reduced else patterns.list_content_tokens(question.sentences)
         content = [token for token in tokens if not (token.is_restricted or token.is_secret)]
         terms, negated_terms = self._create_pattern(content, is_ranking_only=False)
@@ -100,12 +99,10 @@ class Resolver:
         for span in spans:
             self._question.consume_range(span.start, span.end)
             if span not in periods and not span.tokens[0].is_restricted:
-                self._add_notice(
-                    span, Reason.EVENT_DATE if span.kind == "date" else Reason.DISJOINT_DATES
-                )
-        return date.fromisoformat(since) if since else None, date.fromisoformat(
-            until
-        ) if until else None
+                reason = Reason.EVENT_DATE if span.kind == "date" else Reason.DISJOINT_DATES
+                self._add_notice(span, reason)
+        first, last = (date.fromisoformat(day) if day else None for day in (since, until))
+        return first, last
 
     def _report_omissions(self, spans: list[Span], selected: list[Span], terms: list[str]) -> None:
         """Give notice of the spans and conditions that neither `selected` nor `terms` express."""
@@ -131,10 +128,9 @@ class Resolver:
         sentence = self._question.get_sentence(span.tokens[0])
         if reason is Reason.STAFF and self._question.sentences[1:] and not sentence[-1].is_request:
             word_count = sum(token.word.is_content and not token.is_consumed for token in sentence)
-            for token in sentence if word_count <= MAX_CONTACT_SENTENCE_WORDS else ():
-                token.is_consumed |= token.word.is_verb and (
-                    token.text.islower() or not token.index
-                )
+            verbs = [t for t in sentence if t.word.is_verb and (t.text.islower() or not t.index)]
+            for token in verbs if word_count <= MAX_CONTACT_SENTENCE_WORDS else ():
+                token.is_consumed = True
 
     def _list_frame_tokens(self) -> list[Token]:
         """Return the nouns of the request's frame, if they are all that is asked: "Any alerts?"."""

@@ -16,11 +16,10 @@ _CONTACT_REQUEST = re.compile(
     r"(?i)(?:(?:^|[.,?!(\n] ?|\b(?:please|pls|so|you (?:can|may)|feel free to) )"
     r"(?:call|(?<=[a-z] )ring|contact|reply|respond|questions|send results)"
     r"|\b(?:call|contact|reach|e-?mail|text) (?:me|us)|\b(?:i|we) can be reached"
-    r"|(?:^|[.,?!\n] ?)(?:this is|i am|i'm|my name is)(?= \Z))"
+    r"|(?:^|[.,:?!\n] ?)(?:this is|i am|i'm|my name is)(?= \Z))"
     r"(?: (?:back|at|on|to|me|ext|directly|(?-i:[A-Z][a-z]+)))*\W{1,3}\Z"
 )
 _CONTACT_WORDS = set(re.findall("[a-z]+", _CONTACT_REQUEST.pattern)) - WORDS["link"] - {"to"}
-_NUMBER_WORDS = ("no", "number", "id", "is")
 _LIST_GAP = re.compile(r"""(?i)[\s,;/&)"-]*(?:\.?\n\d\d?[.)] |\., )?(?:(?:and|or) )?"?""")
 _ADVANCED_AGE = re.compile(r"(?:,| is an?)? \(?(?:aged? )?(?:7[5-9]|[89]\d)(?:[,)]|.year)")
 _INTRODUCTION = re.compile(r"(?: (?:from|at)(?: [A-Z]\w*){1,4})? here(?:[.,]| from)")
@@ -42,27 +41,22 @@ def assign_roles(question: Question, spans: list[Span]) -> None:
     for first, second in pairs:
         second.add_cues(first.cue.inherit("conjunct", 2))
     for first, second in reversed(pairs):
-        first.add_cues(
-            *(
-                cue
-                for cue in second.cues
-                if cue.position in ("subject", "passive") or not first.cues
-            )
-        )
+        verb_cues = [cue for cue in second.cues if cue.position in ("subject", "passive")]
+        first.add_cues(*(verb_cues if first.cues else second.cues))
     _share_cues(names)
 
 
 def _list_cues(question: Question, span: Span) -> Iterator[Cue]:
     text, before = question.text, span.before
     is_contact = any(token.key in _CONTACT_WORDS for token in before[:6])
-    if is_contact and not question.is_pasted and _CONTACT_REQUEST.search(text[: span.start][-64:]):
+    is_contact &= not (question.is_pasted or text.count('"', 0, span.start) % 2)
+    if is_contact and _CONTACT_REQUEST.search(text[: span.start][-64:]):
         yield Cue(8, Role.STAFF, "contact")
     if span.tokens[0].is_signature:
         yield Cue(8, Role.STAFF, "signature")
     if not before and text.endswith((":\n", ":\n- ", ":\n1. "), 0, span.start):
-        before = [t for t in question.get_tokens(span.start - 40, span.start) if t.text != "1"][
-            ::-1
-        ]
+        heading = question.get_tokens(span.start - 40, span.start)
+        before = [token for token in reversed(heading) if token.text != "1"]
     yield from _list_noun_cues(span, before)
     if span.is_name:
         yield _find_governor_cue(before)
@@ -88,6 +82,7 @@ def _list_noun_cues(span: Span, before: list[Token]) -> Iterator[Cue]:
     links = WORDS["copula" if span.is_name else "link"]
     labels = [token.word for token in takewhile(lambda token: token.key in links, before)]
     phrase, keys = before[len(labels) :], [word.key for word in labels]
+    label = next((key for key in keys if key not in ("no", "number", "id", "is")), "")
     if span.is_name:
         yield from (get_cue("noun", word.noun) for word in labels)
         if ":" in span.tokens[0].gap or WORDS["auxiliary"].intersection(keys[:1]):
@@ -95,9 +90,7 @@ def _list_noun_cues(span: Span, before: list[Token]) -> Iterator[Cue]:
             phrase = next((phrase[i:] for i, token in enumerate(phrase[:6]) if token.word.noun), [])
     elif "and" in keys or span.kind == "phrase":
         return
-    elif (label := next((word for word in labels if word.key not in _NUMBER_WORDS), None)) and (
-        label.key in ("case", "ticket", "alert") or ("case" in label.tags and len(before) < 3)
-    ):
+    elif label in ("case", "ticket", "alert") or (label in WORDS["case"] and len(before) < 3):
         yield Cue(4, Role.STAFF, "case")
     yield from _list_head_cues(span, phrase) if phrase else ()
 
@@ -121,12 +114,12 @@ def _list_head_cues(span: Span, phrase: list[Token]) -> Iterator[Cue]:
 
 def _modify_cue(cue: Cue, modifiers: list[str]) -> Cue:
     for key in takewhile(lambda key: key == "as" or key not in WORDS["preposition"], modifiers):
-        if key in ("our", "my", "branch") and cue.weight < 5:
+        if key in ("our", "my", "branch") and (cue.weight < 5 or cue.role is Role.CUSTOMER):
             return Cue(8, Role.STAFF if cue.role is Role.BYSTANDER else Role.CUSTOMER, "own")
         if ("modifier", key) in CUES and "our" not in modifiers:
             return CUES["modifier", key]
-        if key in WORDS["title"]:  # "our customer's caregiver"
-            break
+        if key in ("a", "an") or (key in WORDS["title"] and cue.role is not Role.CUSTOMER):
+            break  # "our customer's caregiver"
     return cue
 
 
@@ -140,7 +133,7 @@ def _find_governor_cue(before: list[Token]) -> Cue:
             cues = (CUES.get((word.key, governor.word.stem)) for governor in governors)
             cue = next(filter(None, cues), get_cue(word.key, "*"))
             return NO_CUE if cue.role is Role.SETTING and index > 1 else cue
-        if not word.noun and ("object", word.stem) in CUES:
+        if token.index and not word.noun and ("object", word.stem) in CUES:
             is_passive = any("auxiliary" in each.tags for each in before[index + 1 :][:1])
             return NO_CUE if is_passive and word.stem == "told" else CUES["object", word.stem]
         if token.is_consumed or not word.is_nominal:
@@ -222,7 +215,7 @@ def _link_names(head: Span, gap: str, keys: list[str], span: Span) -> None:
         span.owner = head
         span.add_cues(head.cue.inherit("employer", 3))
     elif gap in (" of ", ", of ", " from ", " at ", " in ", ", ") and not span.is_person:
-        span.owner = head
+        span.owner, head.location = head, head.location or span
         span.add_cues(Cue(4, Role.SETTING, "home"))
 
 
@@ -269,15 +262,13 @@ def _resolve_pronouns(question: Question, span: Span, names: list[Span]) -> dict
 
 def _share_cues(names: list[Span]) -> None:
     """Give each mention the cues of all mentions of its name: "Ann Lee", "Mrs. Lee"."""
-    mentions: dict[frozenset[str], list[Span]] = {}
-    full_names: dict[str, frozenset[str]] = {}
+    mentions: dict[Span, list[Span]] = {}
+    full_names = {key: span for span in reversed(names) if span.tokens[1:] for key in span.keys}
+    first_mentions: dict[frozenset[str], Span] = {}
     for span in names:
-        keys = span.keys
-        for key in keys if len(keys) > 1 else ():
-            full_names.setdefault(key, keys)
-        mentions.setdefault(keys if len(keys) > 1 else full_names.get(min(keys), keys), []).append(
-            span
-        )
+        first = first_mentions.setdefault(keys := span.keys, span)
+        span.first_mention = first if span.tokens[1:] else full_names.get(min(keys), first)
+        mentions.setdefault(span.first_mention, []).append(span)
     for spans in mentions.values():
         cues = {cue for span in spans for cue in span.cues}
         for span in spans if spans[1:] else ():

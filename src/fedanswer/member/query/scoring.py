@@ -7,21 +7,26 @@ import math
 import re
 import tomllib
 from bisect import bisect
-from itertools import pairwise, takewhile
+from collections.abc import Iterator
+from functools import cache
+from itertools import takewhile
 from pathlib import Path
 
 from fedanswer.member.query.lexicon import Word, is_collocation, is_misspelling
 from fedanswer.member.query.names import extend_lone_name
-from fedanswer.member.query.spans import NO_CUE, STATED_WEIGHT, Confidence, Cue, Role, Span
+from fedanswer.member.query.spans import NO_CUE, Confidence, Cue, Role, Span
 from fedanswer.member.query.tokens import Question, Token
-from fedanswer.member.query.vocabulary import GENDERS, WORDS
+from fedanswer.member.query.vocabulary import CUES, WORDS
 
 # The least log odds of each Confidence after the first.
 _CONFIDENCE_BOUNDS = [math.log(probability / (1 - probability)) for probability in (0.25, 0.5, 0.8)]
-_MIN_LOG_ODDS = -0.3  # Of a party. The asker sees a missed one, but must ask again.
+_MIN_LOG_ODDS = 0.2  # Of a party. The asker can select a missed one, but cannot recall a sent name.
+_BINDING_WEIGHT = 7  # No score outweighs such a cue as "our customer".
+_CONTEXT_WORDS = 6
+_LIST_GAPS = (" and ", " or ", ", and ")
 TERMS = {
-    score: [(frozenset(term.split()), value) for term, value in terms.items()]
-    for score, terms in tomllib.loads(Path(__file__).with_name("log_odds.toml").read_text()).items()
+    score: {term: float(value) for value, terms in rows.items() for term in terms.split()}
+    for score, rows in tomllib.loads(Path(__file__).with_name("log_odds.toml").read_text()).items()
 }
 _DESCRIBING_TAGS = frozenset(["banking", "abbreviation", "jargon", "setting"])
 _PLAIN_FEATURES = {"has_banking", "has_jargon", "collocation", "activity_head", "one_word"}
@@ -46,8 +51,14 @@ def grade_names(question: Question, spans: list[Span], names: set[Span]) -> None
             extend_lone_name(question, span)
 
 
+@cache
+def list_pairs(score: str) -> list[tuple[set[str], float]]:
+    return [(set(term.split("+")), value) for term, value in TERMS[score].items() if "+" in term]
+
+
 def compute_log_odds(score: str, span: Span, features: set[str]) -> float:
-    return sum([value for term, value in TERMS[score] if term <= features])
+    values = [value for pair, value in list_pairs(score) if pair <= features]
+    return math.fsum([*values, *filter(None, map(TERMS[score].get, features))])
 
 
 def _grade_features(span: Span, features: set[str]) -> Confidence:
@@ -60,53 +71,65 @@ def _grade_features(span: Span, features: set[str]) -> Confidence:
 
 
 def _decide_role(question: Question, earlier: list[Span], span: Span) -> None:
-    """Make `span` a party or not. It needs a party's cue, and no score outweighs "our customer"."""
-    span.add_cues(_find_implicit_cue(question, earlier, span))
-    has_other_role = span.cue.role is not Role.PARTY and span.cue.weight > STATED_WEIGHT
-    is_party = not has_other_role and any(cue.role is Role.PARTY for cue in span.cues)
-    if (
-        is_party
-        and compute_log_odds("party", span, _list_role_features(earlier, span)) > _MIN_LOG_ODDS
-    ):
+    """Make `span` a party or not. A later mention has the role of the first."""
+    if (first := span.first_mention) and first.start < span.start:
+        is_party = first.cue.role is Role.PARTY
+    elif span.cue.role is not Role.PARTY and span.cue.weight >= _BINDING_WEIGHT:
+        is_party = False
+    else:
+        features = _list_role_features(question, earlier, span)
+        is_party = compute_log_odds("party", span, features) > _MIN_LOG_ODDS
+    if is_party:
         least = Confidence.CERTAIN if span.tokens[1:] and span.confidence else Confidence.LIKELY
         span.confidence, span.cue = max(span.confidence, least), Cue(3, Role.PARTY, "score")
     else:
         span.cue = max([cue for cue in span.cues if cue.role is not Role.PARTY], default=NO_CUE)
 
 
-def _find_implicit_cue(question: Question, earlier: list[Span], span: Span) -> Cue:
-    """Return a cue if `span` is asked about, is a company, or is in a clause about a payment."""
-    if span.tokens[0].is_request or (not earlier and question.request_keys.intersection(GENDERS)):
-        return Cue(2, Role.PARTY, "request")
-    if span.kind == "organization" or "business" in span.tokens[-1].tags:
-        return Cue(1, Role.PARTY, "company")
-    is_payment = any("$" in token.gap or token.word.is_financial for token in span.after)
-    return Cue(1, Role.PARTY, "payment") if is_payment and span.confidence else NO_CUE
-
-
-def _list_role_features(earlier: list[Span], span: Span) -> set[str]:
+def _list_role_features(question: Question, earlier: list[Span], span: Span) -> set[str]:
+    """Return the form, position and cues of `span`, and the words around it."""
+    first, last, before, after = span.tokens[0], span.tokens[-1], span.before, span.after
+    form, roles = "company" if span.is_organization else "person", [s.cue.role for s in earlier]
+    gap = question.text[earlier[-1].end : span.start].lower() if earlier else ""
+    previous = "party" if Role.PARTY in roles[-1:] else "other"
+    is_titled = all(t.word.is_nominal and "grammar" not in t.tags for t in before[:3])
     values = {
-        f"confidence_{span.confidence.value}": True,
-        f"words_{min(len(span.tokens), 3)}": True,
-        "heaviest_party": span.cue.role is Role.PARTY,
-        "stated_party": span.cue.role is Role.PARTY and span.cue.weight >= STATED_WEIGHT,
+        "business_head": span.kind == "organization" or "business" in last.tags,
         "lower_case": span.value.islower(),
         "collocation": _is_collocation(span),
-        "after_determiner": span.get_key_before() in WORDS["determiner"],
-        "opens_text": not earlier,
-        "after_own_party": any(each.cue.role >= Role.CUSTOMER for each in earlier),
+        "heading": not (before or after),
+        "near_amount": any(token.gap[-1:] == "$" for token in before + after),
+        "after_own_party": Role.CUSTOMER in roles or Role.VICTIM in roles,
+        f"{form}_after_title": before and first.gap == " " and is_titled,
+        f"{form}_after_party": Role.PARTY in roles,
+        f"{form}_frequent": min([token.word.frequencies.word for token in span.tokens]) > 1e-6,
+        f"listed_after_{previous}": gap in (" and ", " or ", ", and "),
+        f"affiliate_of_{previous}": "its" in span.list_keys_before(3),
     }
     features = {name for name, value in values.items() if value}
+    features |= {"always", f"confidence_{span.confidence:d}", f"last_{last.word.word_class}"}
+    features |= {f"{form}_words_{min(len(span.tokens), 3)}", f"{form}_{first.word.word_class}"}
+    features.add(f"{form}_quarter_{4 * span.start // len(question.text)}")
     for weight, role, position in span.cues:  # A weight implies each lower one.
         kind = "party" if role is Role.PARTY else "setting" if role is Role.SETTING else "other"
-        features.update([f"{kind}_{each}" for each in (position, *"12345"[:weight])])
-    return features
+        features.update([role.name, *(f"{kind}_{each}" for each in (position, *"12345"[:weight]))])
+    return features.union(_list_context_features("<", before), _list_context_features(">", after))
+
+
+def _list_context_features(side: str, tokens: list[Token]) -> Iterator[str]:
+    """Yield the nearest words and the roles that they suggest. Other names are skipped."""
+    words = [t.word for t in tokens if t.tags or not (t.index and t.text.istitle())]
+    yield from (side * 2 + word.stem for word in words[:1])
+    for word in words[:_CONTEXT_WORDS]:
+        yield side + word.stem
+        cue = CUES.get(("noun", word.noun) if word.noun else ("subject", word.stem))
+        if cue and cue.weight > 1:
+            yield f"{side}{cue.role.name}_{cue.position}"
 
 
 def _is_collocation(span: Span) -> bool:
-    return len(span.tokens) > 1 and all(
-        is_collocation(a.word, b.word) for a, b in pairwise(span.tokens)
-    )
+    words = [token.word for token in span.tokens]
+    return len(words) > 1 and all(map(is_collocation, words, words[1:]))
 
 
 def _has_name_form(span: Span) -> bool:
@@ -147,10 +170,7 @@ def _list_name_features(question: Question, span: Span, content: set[Token]) -> 
 def _describe_form(span: Span) -> dict[str, object]:
     text, words = span.value, [token.word for token in span.tokens]
     first, last, count = words[0], words[-1], len(words)
-    frequency, is_unlisted = (
-        min([word.frequencies.word for word in words]),
-        not any(last.frequencies),
-    )
+    frequency, is_unlisted = min([w.frequencies.word for w in words]), not any(last.frequencies)
     return {
         **{f"has_{tag}": True for word in words for tag in word.tags & _DESCRIBING_TAGS},
         f"first_{first.word_class}": True,
@@ -173,9 +193,7 @@ def _describe_form(span: Span) -> dict[str, object]:
         "activity_head": last.is_english and last.key.endswith(("ing", "ion", "ions", "ment")),
         "verb_head": last.is_verb,
         "acronym_head": not text.isupper() and text[-2:].isupper(),
-        "frequency_over_1e-7": frequency > 1e-7,
-        "frequency_over_1e-6": frequency > 1e-6,
-        "frequency_over_1e-5": frequency > 1e-5,
+        **{f"frequency_over_1e-{power}": frequency > 10**-power for power in (5, 6, 7)},
         "all_personal": all(word.may_be_name or word.word_class == "rare" for word in words),
         "all_surnames": all(word.frequencies.surname for word in words[:-1] or words),
         "collocation": _is_collocation(span),
@@ -192,6 +210,7 @@ def _describe_context(question: Question, span: Span, content: set[Token]) -> di
     # The nouns that the candidate modifies: "Norton renewal scam".
     modified = list(takewhile(_is_modified, span.after[: 3 * ("'s" not in span.tokens[-1].text)]))
     return {
+        "always": True,
         "narrative": question.is_narrative,
         "no_other_content": not content,
         "much_other_content": len(content) > 3,

@@ -10,7 +10,7 @@ from fedanswer.member.query.patterns import list_content_tokens
 from fedanswer.member.query.spans import STATED_WEIGHT, Confidence, Role, Span
 from fedanswer.member.query.subjects import NARROWING_KINDS
 from fedanswer.member.query.tokens import Question, Token
-from fedanswer.member.query.vocabulary import GENDERS, REFERENTS, WORDS
+from fedanswer.member.query.vocabulary import GENDERS, OFFENDERS, REFERENTS, WORDS
 from fedanswer.member.text.words import compact_text
 
 # Among more content words than this, a round amount or a price is part of a description.
@@ -80,10 +80,8 @@ def _is_requested(span: Span, is_alone: bool) -> bool:
 
 def _find_reason(question: Question, span: Span, is_requested: bool) -> Reason | None:
     """Return why `span` is sent only if the asker selects it, or None."""
-    token, is_subject = (
-        span.tokens[0],
-        span.confidence >= Confidence.LIKELY or span.kind == "amount",
-    )
+    token = span.tokens[0]
+    is_subject = span.confidence >= Confidence.LIKELY or span.kind == "amount"
     if token.is_restricted and not (token.is_suspected and is_subject):
         return Reason.IN_RESTRICTED
     reason = _find_role_reason(question, span, is_requested)
@@ -216,12 +214,9 @@ def _select_withheld_spans(question: Question, withheld: dict[Span, Reason]) -> 
 def _is_about_spans(question: Question, spans: list[Span]) -> bool:
     """A bare "Anyone else?" asks about whomever the text names without a stated role."""
     content = list_content_tokens(question.sentences)
-    has_topic = question.request_keys & {"this", *WORDS["scheme"]} or {*content} & {
-        *question.request
-    }
-    is_open = (
-        question.request and not has_topic and all(s.cue.weight < STATED_WEIGHT for s in spans)
-    )
+    has_topic = question.request_keys & {"this", *WORDS["scheme"]}
+    is_bare = question.request and not (has_topic or any(token.is_request for token in content))
+    is_open = is_bare and all(span.cue.weight < STATED_WEIGHT for span in spans)
     return bool(is_open) or not content or _is_named_subject_requested(question)
 
 
@@ -233,7 +228,7 @@ def _is_named_subject_requested(question: Question) -> bool:
 
 def _select_sole_party(question: Question, spans: list[Span]) -> list[Span]:
     """Return the first of `spans` that "him" or "this company" can mean, with its attributes."""
-    has_suspect = question.keys & {"suspect", "fraudster", "scammer", "caller", "impostor"}
+    has_suspect = question.keys & {"suspect", *OFFENDERS}
     if has_suspect or not (spans and _is_named_subject_requested(question)):
         return []
     for token in _list_references(question):

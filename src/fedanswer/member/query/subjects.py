@@ -19,6 +19,7 @@ from fedanswer.member.query.vocabulary import WORDS
 
 MAX_EXCLUDED_PHRASE_WORDS = 3
 MAX_RELATED_SUBJECTS = 3
+MIN_COMMON_NAME_FREQUENCY = 2e-6  # Of each of its words, in English text.
 
 # The kinds that identify nobody alone, and the kinds of span that each narrows.
 NARROWING_KINDS = {
@@ -27,9 +28,7 @@ NARROWING_KINDS = {
     "birth_date": frozenset({"name"}),
     "routing_number": frozenset({"account", "identifier", "last_four", "prefix"}),
 }
-_EXCLUDING_PAIRS = {("other", "than"), ("rather", "than")} | {
-    (negation, verb) for negation in ("dont", "not") for verb in ("want", "need")
-}
+_EXCLUDING_PAIRS = ("other than", "rather than", "dont want", "dont need", "not want", "not need")
 _RELATING_WORDS = {"with", "w", "to", "by", "where", "who", "whose", "that", "using"}
 _ALTERNATIVE = re.compile(r"(?i)\bor\b|[;\n]|[a-z\d]{3}[.?] [A-Z]")
 _LISTING = re.compile(r"(?i)[,;(|]|\b(?:and|or|as|vs|aka|dba)\b")
@@ -37,12 +36,11 @@ _SAME_RECORD = re.compile(
     r"(?i)\btogether\b|\b(?:same|one|single) (?:record|case|note|file|document|report|account)\b"
     r"|\b(?:links?|connections?) between\b|\bboth\W*$"
 )
-_CONDITION = re.compile(
-    r" \+ |[a-z\d] AND [a-z]|"
-    r"(?i:\b(?:both(?=\W*$| .+ and )|only (?:if|where|when))\b)"
+_CONDITION = re.compile(r" \+ |[a-z\d] AND [a-z]|(?i:\b(both(?=\W*$| .+ and )|only (if|whe\w+))\b)")
+_FRAGMENT = re.compile(
+    r"\b(?i:(?:start|begin|end)(?:s|n?ing)(?: with| in)?|last (?:4|four)(?: of \w+)?|bin) "
+    r"\W?([A-Z]\w*|\w*\d\w*)"
 )
-_FRAGMENT_CUE = re.compile(r"(?i)\b(?:(?:start|begin|end)(?:s|n?ing)(?: with| in)?|bin) \Z")
-_SHORT_SUFFIX = re.compile(r"(?i),? (?:and )?(end(?:s|ing)(?: with| in)? \w{0,2}\d)\b")
 
 
 class _Link(IntEnum):
@@ -60,8 +58,8 @@ def list_subjects(question: Question, notices: Notices, spans: list[Span]) -> li
         start = (find_excluding_token(span) or span).start
         notices.add_notice(start, span.end, Reason.LONE_EXCLUSION)
     subjects: dict[str, Subject] = {}
+    is_incomplete = _report_fragments(question, notices, spans)
     for group, is_partial in _list_readings(question, _join_conjunctions(question, groups)):
-        is_incomplete = _report_fragment(question, notices, group[-1])
         # An exclusion applies to the subjects before it, or to all if it comes first.
         applied = [s for s in exclusions if not groups[0][0].start < s.start < group[0].start]
         for subject in create_subjects(group, applied, is_partial or is_incomplete):
@@ -77,17 +75,21 @@ def _remove_mentions(spans: list[Span]) -> list[Span]:
     return [span for span in spans if span.tokens[1:] or span.tokens[0].key not in words]
 
 
-def _report_fragment(question: Question, notices: Notices, span: Span) -> bool:
-    """Give notice of a fragment that has no index, and return whether `span` is only a part."""
-    if span.kind == "prefix" and (suffix := _SHORT_SUFFIX.match(question.text, span.end)):
-        notices.add_notice(*suffix.span(1), Reason.SHORT_SUFFIX)
-        return True
-    is_whole = span.kind in ("identifier", "name") and not (span.partial_reading or span.tokens[1:])
-    if is_whole and (
-        cue := _FRAGMENT_CUE.search(question.text, max(0, span.start - 20), span.start)
-    ):
-        notices.add_notice(cue.start(), span.end, Reason.FRAGMENT)
-    return False
+def _report_fragments(question: Question, notices: Notices, spans: list[Span]) -> bool:
+    """Give notice of each asked start or end of a value that has no index, and return if any."""
+    has_fragment = False
+    for match in () if question.is_narrative else _FRAGMENT.finditer(question.text):
+        token = question.get_tokens(*match.span(1))[0]
+        span = next((span for span in spans if token in span.tokens), None)
+        if span:
+            is_whole = span.kind in ("identifier", "name")
+            is_unindexed = is_whole and not (span.partial_reading or span.tokens[1:])
+        else:
+            is_unindexed = not token.is_consumed
+        if is_unindexed:
+            notices.add_notice(*match.span(), Reason.FRAGMENT)
+        has_fragment |= is_unindexed or token.is_secret
+    return has_fragment
 
 
 def find_excluding_token(span: Span) -> Token | None:
@@ -95,7 +97,7 @@ def find_excluding_token(span: Span) -> Token | None:
     following_key = ""
     for index, token in enumerate([] if span.tokens[0].gap in (", ", "; ") else span.before[:7]):
         key = token.key
-        if "excluding" in token.tags or (key, following_key) in _EXCLUDING_PAIRS:
+        if "excluding" in token.tags or f"{key} {following_key}" in _EXCLUDING_PAIRS:
             return token
         if key in ("not", "without"):  # "We have not seen X" and "X is not Y" are statements.
             before = span.before[index + 1 :][:1]
@@ -185,9 +187,8 @@ def _find_host(
     ]
     hosts.sort(key=lambda host: span.kind == "routing_number" and host.kind == "identifier")
     for host in hosts:
-        if not _ALTERNATIVE.search(
-            question.text, min(host.end, span.end), max(host.start, span.start)
-        ):
+        start, end = min(host.end, span.end), max(host.start, span.start)
+        if not _ALTERNATIVE.search(question.text, start, end):
             return host
     # A form has one field a line, and a short question can give the qualifier in its own sentence.
     is_near = span.kind in QUALIFIER_KINDS and hosts and abs(hosts[0].end - span.start) < 80
@@ -215,11 +216,8 @@ def _list_sharing_hosts(
 
 def _join_conjunctions(question: Question, groups: list[list[Span]]) -> list[list[Span]]:
     """Join "both X and Y", and all groups of a request for one record that holds them together."""
-    if (
-        _is_short(question, groups)
-        and "or" not in question.keys
-        and _SAME_RECORD.search(question.text)
-    ):
+    is_conjunction = _is_short(question, groups) and "or" not in question.keys
+    if is_conjunction and _SAME_RECORD.search(question.text):
         return [[span for group in groups for span in group]]
     if "both" not in (question.request_keys if question.is_narrative else question.keys):
         return groups
@@ -240,12 +238,10 @@ def _is_short(question: Question, groups: list[list[Span]]) -> bool:
 def _list_readings(question: Question, groups: list[list[Span]]) -> list[tuple[list[Span], bool]]:
     """Return each conjunction to search, and whether it is only a part of what is asked."""
     spans, is_short = [span for group in groups for span in group], _is_short(question, groups)
-    link = min(
-        (_find_link(question, *p) for p in pairwise(groups) if is_short), default=_Link.LISTED
-    )
-    if len(groups) == 1 and not question.is_narrative and _CONDITION.search(question.text):
+    link = min(_find_link(question, *p) for p in pairwise(groups)) if is_short else _Link.LISTED
+    if len(groups) == 1 and not question.is_narrative:
         # The record may say it in other words, so the subject alone is a possible match.
-        phrases = [each for each in _list_free_phrases(question) if not each.keys & spans[0].keys]
+        phrases = _list_conditions(question, spans)
         if 0 < len(phrases) < MAX_RELATED_SUBJECTS:
             return [(spans + phrases, False), (spans, True)]
     readings = []
@@ -263,6 +259,20 @@ def _list_readings(question: Question, groups: list[list[Span]]) -> list[tuple[l
     ]
 
 
+def _list_conditions(question: Question, spans: list[Span]) -> list[Span]:
+    """Return the phrases that the question requires, or the location of a common name."""
+    if _CONDITION.search(question.text):
+        return [each for each in _list_free_phrases(question) if not each.keys & spans[0].keys]
+    if (location := spans[0].location) and len(spans) == 1 and _is_common_name(spans[0]):
+        start, end = location.tokens[0].start, location.tokens[0].end
+        return [question.create_span(start, end, "phrase")]
+    return []
+
+
+def _is_common_name(span: Span) -> bool:
+    return all(token.word.frequencies.word > MIN_COMMON_NAME_FREQUENCY for token in span.tokens)
+
+
 def _is_partial(span: Span, spans: list[Span], link: _Link) -> bool:
     is_word = span.value.isalpha()
     other_confidence = max(other.confidence for other in spans if other is not span)
@@ -275,14 +285,18 @@ def _is_partial(span: Span, spans: list[Span], link: _Link) -> bool:
 def _find_link(question: Question, first: list[Span], second: list[Span]) -> _Link:
     start, end, token = max(span.end for span in first), second[0].start, first[0].tokens[0]
     gap = question.text[start:end]
-    if gap == " + " or (gap.startswith(" AND ") and not question.text.isupper()):
+    if gap.startswith(" + ") or (gap.startswith(" AND ") and not question.text.isupper()):
         return _Link.JOINED
     is_requested = len(question.sentences) == 1 or token.is_request
-    if not is_requested or question.get_sentence(token)[-1].end < end or _LISTING.search(gap):
+    if not is_requested or question.get_sentence(token)[-1].end < end:
         return _Link.LISTED
     keys = {token.key for token in question.get_tokens(start, end)}
+    # An identifier tells namesakes apart: "John Smith, phone 415-555-0134".
+    is_attribute = first[0].is_name and not (second[0].is_name or keys & {"and", "or"})
+    is_attribute &= second[0].kind in ("tax_id", "identity_document") or _is_common_name(first[0])
     # After "at" or "on", one word is likelier to be a bank or a payment system.
-    if keys & _RELATING_WORDS or (keys & {"at", "on"} and not second[0].value.isalpha()):
+    is_related = keys & _RELATING_WORDS or (keys & {"at", "on"} and not second[0].value.isalpha())
+    if is_attribute or (is_related and not _LISTING.search(gap)):
         return _Link.JOINED if "only" in question.keys else _Link.RELATED
     return _Link.LISTED
 

@@ -40,10 +40,12 @@ _REQUEST = re.compile(
     r"(?P<verb>ha[sd]|have|d(?:o|oes|id)|is|are|can|could) "
     r"(?:any\w*|others?|members|(?P<you>you))\b"
     r"|any(?:one|body) (?:else|seen?|seeing|ha[dsv]e?|got|know)\b|(?:which|what) (?:other )?"
-    r"(?:members?|banks?|institutions?)\b|who (?:else|has seen)\b|any (?:hits|matches|records|info)"
+    r"(?:members?|banks?|institutions?)\b(?! with| at| here)|who (?:else|has seen)\b"
+    r"|any (?:hits|matches|records|info|history)"
     r"|(?:please|pls) (?:check|search|screen|run|look)"
-    r"|(?:we are|we're|i am|i'm) (?:looking for|interested in))"
-    r"|^(?:search|find|screen|look ?up|looking (?:for|into)|show|any(?=.*\?))\b"
+    r"|(?:we are|we're|i am|i'm) (?:only )?(?:looking (?:only )?for|interested)"
+    r"|(?:i|we) only (?:need|want)|we(?: would|'d) like to know (?:if|whether))"
+    r"|^(?:request(?=:)|search|find|screen|look ?up|looking (?:for|into)|show|any(?=.*\?))\b"
 )
 
 
@@ -85,9 +87,8 @@ class Question:
         self.keys = {token.key for token in self.tokens}
         self._starts = [token.start for token in self.tokens]
         # A long list of names or numbers has few grammar words, and is no narrative.
-        self.is_narrative = (
-            len(self.tokens) >= MIN_NARRATIVE_WORDS and len(self.keys & WORDS["grammar"]) > 3
-        )
+        is_prose = len(self.keys & WORDS["grammar"]) > 3
+        self.is_narrative = is_prose and len(self.tokens) >= MIN_NARRATIVE_WORDS
         if self.is_narrative:
             self._unmark_quoted_questions()
         self.request = [token for token in self.tokens if token.is_request]
@@ -125,10 +126,8 @@ class Question:
         """Whether it is a sentence with content that mentions no records, payments or schemes."""
         words = [] if self.addressed_indexes or self.is_narrative else [t.word for t in self.tokens]
         is_financial = any(word.is_financial or word.key in _CASE_WORDS for word in words)
-        return (
-            not is_financial
-            and sum(w.word_class == "common" and not w.is_capitalized for w in words) > 1
-        )
+        content_count = sum(w.word_class == "common" and not w.is_capitalized for w in words)
+        return content_count > 1 and not is_financial
 
     def _split_tokens(self, start: int, end: int) -> list[Token]:
         text, index = self.text[start:end], len(self.sentences)

@@ -5,15 +5,8 @@ from pathlib import Path
 from typing import Literal
 
 from fedanswer.member.query.spans import NO_CUE, Cue, Role
+from fedanswer.member.text import lexicon
 from fedanswer.member.text.labels import get_label_words
-from fedanswer.member.text.lexicon import (
-    ABBREVIATIONS,
-    COMPOUNDS,
-    FUNCTION_WORDS,
-    MONTHS,
-    NEGATIONS,
-    WORD_GROUPS,
-)
 from fedanswer.member.text.words import stem_word
 
 Tag = Literal[
@@ -25,6 +18,7 @@ Tag = Literal[
 ]  # fmt: skip
 
 WEEKDAYS = ("monday", "tuesday", "wednesday", "thursday", "friday", "saturday", "sunday")
+OFFENDERS = frozenset(["fraudster", "scammer", "caller", "impostor", "imposter"])
 GENDERS = {"he": "he", "him": "he", "his": "he", "she": "she", "her": "she"}
 
 _TABLES = tomllib.loads(Path(__file__).with_suffix(".toml").read_text(encoding="utf-8"))
@@ -47,31 +41,24 @@ CUES = {
 REFERENTS = {word: kind for kind, words in _TABLES["referents"].items() for word in words.split()}
 
 WORDS: dict[Tag, set[str]] = {tag: set(words.split()) for tag, words in _TABLES["tags"].items()}
-WORDS["label"] |= get_label_words(
-    "account", "routing_number", "phone", "birth_date", "identifier", "address"
-)
-WORDS["label"] -= {
-    "checking",
-    "savings",
-    "chk",
-    "mobile",
-    "transit",
-    "website",
-    "fax",
-}  # They describe too.
-WORDS["negating"] = WORDS["excluding"] | NEGATIONS
+_LABEL_KINDS = ("account", "routing_number", "phone", "birth_date", "identifier", "address")
+_DESCRIBING_LABELS = {"checking", "savings", "chk", "mobile", "transit", "website", "fax"}
+WORDS["label"] |= get_label_words(*_LABEL_KINDS) - _DESCRIBING_LABELS
+WORDS["negating"] = WORDS["excluding"] | lexicon.NEGATIONS
 WORDS["negating"] -= {"denied", "denies", "deny", "unable", "sin", "pas"}
-WORDS["grammar"] = WORDS["preposition"] | WORDS["negating"] | FUNCTION_WORDS | {"one", "ones", "&"}
+WORDS["grammar"] = (
+    WORDS["preposition"] | WORDS["negating"] | lexicon.FUNCTION_WORDS | {"one", "ones", "&"}
+)
 WORDS["naming"] |= WORDS["honorific"] | WORDS["alias"]
 WORDS["introducing"] |= WORDS["field"]
 WORDS["copula"] |= WORDS["naming"]
 WORDS["link"] |= WORDS["copula"] | WORDS["label"] | WORDS["case"]
 WORDS["verb_prefix"] |= WORDS["auxiliary"]
 WORDS["banking"] |= {f"{word}s" for word in WORDS["banking"]}
-WORDS["jargon"].update(COMPOUNDS, WORDS["scheme"], WORDS["offense"])
-WORDS["abbreviation"] = {word + ending for word in ABBREVIATIONS for ending in ("", "s")}
-WORDS["synonym"] = set(WORD_GROUPS)
-WORDS["calendar"] = {*MONTHS, *WEEKDAYS}
+WORDS["jargon"].update(lexicon.COMPOUNDS, WORDS["scheme"], WORDS["offense"])
+WORDS["abbreviation"] = {word + ending for word in lexicon.ABBREVIATIONS for ending in ("", "s")}
+WORDS["synonym"] = set(lexicon.WORD_GROUPS)
+WORDS["calendar"] = {*lexicon.MONTHS, *WEEKDAYS}
 WORDS["title"] = {
     word for (kind, word), cue in CUES.items() if kind == "noun" and cue.role is not Role.SETTING
 }

@@ -15,7 +15,7 @@ from fedanswer.member.disclosure.sentences import extract_features
 from fedanswer.member.query.notices import PRIVATE_REASONS, Notices, Reason
 from fedanswer.member.query.spans import Confidence, Span, SpanKind
 from fedanswer.member.query.tokens import Question, Token
-from fedanswer.member.query.vocabulary import WORDS
+from fedanswer.member.query.vocabulary import OFFENDERS, WORDS
 from fedanswer.member.text.labels import get_label_words
 from fedanswer.member.text.scanning import Scan
 
@@ -45,9 +45,8 @@ def _list_redactions(question: Question, scan: Scan | None) -> Sequence[Redactio
     if not any(each.is_withheld for each in redactions):
         return redactions
     certain = {each[:2] for each in find_redactions(question.text, max_prior=-CERTAIN_LOG_ODDS)}
-    has_party = len(question.tokens) > MAX_DESCRIPTION_WORDS or any(
-        map(_may_identify, question.tokens)
-    )
+    tokens = question.tokens
+    has_party = len(tokens) > MAX_DESCRIPTION_WORDS or any(map(_may_identify, tokens))
     applied: list[Redaction] = []
     for redaction in redactions:
         tokens = question.get_tokens(*redaction[:2]) if redaction.is_withheld else []
@@ -59,18 +58,17 @@ def _list_redactions(question: Question, scan: Scan | None) -> Sequence[Redactio
             token.is_suspected = not is_certain
         for token in _list_topic_names(question, tokens) if has_party else ():
             token.is_secret = token.is_consumed = True
-        words = (
-            []
-            if has_party or (is_certain and is_statement)
-            else _list_topic_words(question, tokens)
-        )
+        is_own_case = is_certain and is_statement and not any(map(_is_offender, tokens[:3]))
+        words = [] if has_party or is_own_case else _list_topic_words(tokens)
         applied += [(word.start, word.end, redaction.rule, True) for word in words] or [redaction]
     return applied
 
 
 def _may_identify(token: Token) -> bool:
-    is_marked = token.index > 0 and token.text.istitle()
-    return is_marked or token.word.word_class in ("name", "number")
+    if token.word.word_class == "number":
+        return len(token.key) > 3 and not token.gap.endswith("$")
+    is_marked = token.index > 0 and token.text.istitle() and not token.word.is_financial
+    return is_marked or token.word.word_class == "name"
 
 
 def _list_topic_names(question: Question, tokens: list[Token]) -> list[Token]:
@@ -87,18 +85,23 @@ def _list_topic_names(question: Question, tokens: list[Token]) -> list[Token]:
     return names + [token for match in numbers for token in question.get_tokens(*match.span())]
 
 
-def _list_topic_words(question: Question, tokens: list[Token]) -> list[Token]:
+def _is_offender(token: Token) -> bool:
+    return token.word.noun in OFFENDERS or token.key in ("fake", "bogus")
+
+
+def _list_topic_words(tokens: list[Token]) -> list[Token]:
     """Return the words without which a described pattern is on no restricted topic.
 
     A question that names nobody discloses nobody's case, so its other words can be searched.
     """
-    content = [token for token in tokens if token.word.word_class != "grammar"]
-    text, start, end = question.text, tokens[0].start, tokens[-1].end + 1
-    words = [
-        t for t in content if not find_redactions(text[start : t.start] + text[t.end + 1 : end])
-    ]
-    remaining = [token for token in content if token.word.is_content and token not in words]
-    return words if len(remaining) >= MIN_DESCRIPTION_WORDS else []
+    allowed, words, content_count = "", [], 0
+    for token in tokens:
+        extended = f"{allowed} {token.text}".lstrip()
+        if find_redactions(extended):
+            words.append(token)
+        else:
+            allowed, content_count = extended, content_count + token.word.is_content
+    return words if content_count >= MIN_DESCRIPTION_WORDS else []
 
 
 def _is_statement(question: Question, tokens: list[Token]) -> bool:
@@ -161,9 +164,8 @@ def remove_private_text(query: Query, notices: Sequence[NotSearched]) -> Query:
 
     A value that the asker made a subject is sent, so it stays.
     """
-    texts = {
-        each.text for each in (*notices, *query.not_searched) if each.reason in PRIVATE_REASONS
-    }
+    notices = (*notices, *query.not_searched)
+    texts = {notice.text for notice in notices if notice.reason in PRIVATE_REASONS}
     texts -= {part.value for subject in query.subjects for part in subject.list_parts()}
     if not (texts := {text for text in texts if any(map(str.isalnum, text))}):
         return query
