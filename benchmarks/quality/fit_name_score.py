@@ -251,7 +251,7 @@ def fit_party_terms(rows: list[tuple[list[str], bool, float]]) -> dict[str, floa
         )
         shrunk = np.sign(point) * np.maximum(abs(point) - penalties / curvatures, 0)
         values, point = shrunk, shrunk + step / (step + 3) * (shrunk - values)
-    return dict(zip(names.tolist(), values, strict=True))
+    return dict(zip(names.tolist(), np.round(values * 5) / 5, strict=True))
 
 
 def format_terms(terms: dict[str, float]) -> Iterator[str]:

@@ -3,7 +3,6 @@
 import re
 from collections.abc import Iterator, Sequence
 from datetime import date, timedelta
-from functools import cache
 from itertools import groupby
 from typing import NamedTuple
 
@@ -49,7 +48,7 @@ _PERIOD = rf"""(?:\0+|{_YEAR}-\d\d-\d\d|\d\d?/\d\d?/\d{{2,4}}
     | (?<=since\ )(?:labor\ day|thanksgiving|christmas)
     | (?:(?:the|this|last)\ |(?<=since\ ))(?:{"|".join(_SEASONS)})(?:\ (?:of\ )?{_YEAR})?
     )(?![/.,:]?\w)"""
-_EXPRESSION = rf"""(?<![\w$#/.-])(?:
+_EXPRESSION = rf"""(?aix)(?<![\w$#/.-])(?:
       (?:(?:between|from|in|during)\ )?(?P<first>{_PERIOD})
       (?:\ (?:and|or|to|through|thru|until)\ |\ ?-\ ?)(?P<last>{_PERIOD})
     | (?:(?:in|within|over|during|from|for)\ )?
@@ -119,13 +118,7 @@ def _find_expressions(question: Question, text: str) -> Iterator[re.Match[str]]:
     for index, group in groupby(triggers, lambda token: token.sentence_index):
         tokens, sentence = list(group), question.sentences[index]
         first, last = sentence[max(0, tokens[0].index - 6)], sentence[: tokens[-1].index + 4][-1]
-        yield from _compile_expression().finditer(text, first.start, last.end)
-
-
-@cache
-def _compile_expression() -> re.Pattern[str]:
-    """Compile on demand, because most questions have no date."""
-    return re.compile(_EXPRESSION, re.IGNORECASE | re.VERBOSE | re.ASCII)
+        yield from re.compile(_EXPRESSION).finditer(text, first.start, last.end)
 
 
 def _is_date(span: Span, match: re.Match[str]) -> bool:
@@ -161,7 +154,7 @@ def _is_filter(question: Question, span: Span, match: re.Match[str]) -> bool:
 
 def _dates_event(match: re.Match[str], before: list[str], keys: set[str]) -> bool:
     """Return whether a date without "since" or the like says when something happened."""
-    if match["period"] and not match["relation"] and re.search(rf"\0|\b{_DAY}", match[0]):
+    if match["period"] == match[0] and re.search(rf"\0|\b{_DAY}|^19|^200", match[0]):
         return True
     if (match["first"] or "").lower() in WEEKDAYS:  # Opening hours.
         return True

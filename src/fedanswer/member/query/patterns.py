@@ -19,7 +19,7 @@ _NUMBER_FREQUENCY = 1e-3
 _ADDRESSEES = frozenset(["your", "our", "other", "any", "which", "these", "this"])
 _REFERRING_WORDS = frozenset(["this", "these", "similar", "same", "such"])
 _GENERIC_MODIFIERS = frozenset(["fraud", "call", "suspicious", "aml"])
-_NUMBER_AFTER_SIGN = re.compile(r"[.:#] ?\w?\d| [\d-]{5}")
+_NUMBER_AFTER_SIGN = re.compile(r"[.:#] ?\w?\d| [\d-]{5}")  # "no. 4471", "acct no 55012881"
 _LABEL_LINKS = frozenset(["no", "date", "digits", "is", "was", "are", "in", "on", "of", "with"])
 _CLAUSE_ENDS = CLAUSE_OPENERS | {"and"}
 
@@ -101,17 +101,13 @@ def list_negations(question: Question, content: list[Token]) -> list[tuple[Token
         key, has_punctuation = token.key, token.gap.strip(" \"'$")
         if has_punctuation or key in _CLAUSE_ENDS or (scope and key in WORDS["preposition"]):
             scope = None
-        if key in WORDS["negating"] and not (token.is_consumed or _is_number_sign(question, token)):
+        is_number_sign = key == "no" and _NUMBER_AFTER_SIGN.match(question.text, token.end)
+        if key in WORDS["negating"] and not (token.is_consumed or is_number_sign):
             scope = list[Token]()
             negations.append((token, scope))
         elif scope is not None and token in content_set:
             scope.append(token)
     return negations
-
-
-def _is_number_sign(question: Question, token: Token) -> bool:
-    """Return whether `token` abbreviates "number", as in "no. 4471" or "acct no 55012881"."""
-    return token.key == "no" and bool(_NUMBER_AFTER_SIGN.match(question.text, token.end))
 
 
 def list_terms(tokens: list[Token]) -> list[str]:

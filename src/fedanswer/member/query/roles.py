@@ -36,6 +36,8 @@ def assign_roles(question: Question, spans: list[Span]) -> None:
             names.append(span)
         elif not (span.owner or span.cue.weight):
             _find_possessor(question, span, names[-32:])
+    for name, following in pairwise(names):
+        name.location = following if following.cue.role is Role.SETTING else None
     actors = [span for span in names if span.tokens[1:] and span.cue.role is not Role.SETTING]
     pairs = [pair for pair in pairwise(actors) if _is_coordinated(question, *pair)]
     for first, second in pairs:
@@ -116,6 +118,8 @@ def _modify_cue(cue: Cue, modifiers: list[str]) -> Cue:
     for key in takewhile(lambda key: key == "as" or key not in WORDS["preposition"], modifiers):
         if key in ("our", "my", "branch") and (cue.weight < 5 or cue.role is Role.CUSTOMER):
             return Cue(8, Role.STAFF if cue.role is Role.BYSTANDER else Role.CUSTOMER, "own")
+        if key == "a" and cue.role is Role.CUSTOMER:  # "X, a customer of ours"
+            return cue._replace(weight=cue.weight + 1)
         if ("modifier", key) in CUES and "our" not in modifiers:
             return CUES["modifier", key]
         if key in ("a", "an") or (key in WORDS["title"] and cue.role is not Role.CUSTOMER):
@@ -131,7 +135,7 @@ def _find_governor_cue(before: list[Token]) -> Cue:
             # Only the verb of a payment can be far from its preposition.
             governors = before[index + 1 : None if word.key in ("to", "from") else index + 3]
             cues = (CUES.get((word.key, governor.word.stem)) for governor in governors)
-            cue = next(filter(None, cues), get_cue(word.key, "*"))
+            cue = next(filter(None, cues), get_cue("after", word.key)._replace(position=word.key))
             return NO_CUE if cue.role is Role.SETTING and index > 1 else cue
         if token.index and not word.noun and ("object", word.stem) in CUES:
             is_passive = any("auxiliary" in each.tags for each in before[index + 1 :][:1])
@@ -215,7 +219,7 @@ def _link_names(head: Span, gap: str, keys: list[str], span: Span) -> None:
         span.owner = head
         span.add_cues(head.cue.inherit("employer", 3))
     elif gap in (" of ", ", of ", " from ", " at ", " in ", ", ") and not span.is_person:
-        span.owner, head.location = head, head.location or span
+        span.owner = head
         span.add_cues(Cue(4, Role.SETTING, "home"))
 
 

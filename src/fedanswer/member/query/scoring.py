@@ -74,9 +74,9 @@ def _decide_role(question: Question, earlier: list[Span], span: Span) -> None:
     """Make `span` a party or not. A later mention has the role of the first."""
     if (first := span.first_mention) and first.start < span.start:
         is_party = first.cue.role is Role.PARTY
-    elif span.cue.role is not Role.PARTY and span.cue.weight >= _BINDING_WEIGHT:
-        is_party = False
-    else:
+    elif span.cue.weight >= _BINDING_WEIGHT and span.cue.position != "modifier":
+        is_party = span.cue.role is Role.PARTY
+    elif is_party := bool(span.confidence or span.tokens[1:]):
         features = _list_role_features(question, earlier, span)
         is_party = compute_log_odds("party", span, features) > _MIN_LOG_ODDS
     if is_party:

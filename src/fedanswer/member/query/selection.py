@@ -21,6 +21,7 @@ _REFERENT_TESTS: dict[str, Callable[[Span], object]] = {
     "organization": lambda span: span.is_name and span.is_organization,
     "person": lambda span: span.is_name and not span.is_organization,
     "customer": lambda span: span.is_name and span.cue.role is Role.CUSTOMER,
+    "payee": lambda span: any(cue.position == "to" for cue in span.cues),
     "account": lambda span: span.kind in ("account", "last_four"),
     "value": lambda span: not span.is_name,
     "everything": lambda span: True,

@@ -19,12 +19,11 @@ from fedanswer.member.query.vocabulary import WORDS
 
 MAX_EXCLUDED_PHRASE_WORDS = 3
 MAX_RELATED_SUBJECTS = 3
-MIN_COMMON_NAME_FREQUENCY = 2e-6  # Of each of its words, in English text.
+MIN_COMMON_NAME_FREQUENCY = 5e-7  # Of each of its words, in English text.
 
 # The kinds that identify nobody alone, and the kinds of span that each narrows.
 NARROWING_KINDS = {
-    "last_four": NAME_KINDS,
-    "card_last_four": NAME_KINDS,
+    **dict.fromkeys(["last_four", "card_last_four", "prefix"], NAME_KINDS),
     "birth_date": frozenset({"name"}),
     "routing_number": frozenset({"account", "identifier", "last_four", "prefix"}),
 }
@@ -264,13 +263,13 @@ def _list_conditions(question: Question, spans: list[Span]) -> list[Span]:
     if _CONDITION.search(question.text):
         return [each for each in _list_free_phrases(question) if not each.keys & spans[0].keys]
     if (location := spans[0].location) and len(spans) == 1 and _is_common_name(spans[0]):
-        start, end = location.tokens[0].start, location.tokens[0].end
-        return [question.create_span(start, end, "phrase")]
+        return [replace(location, kind="phrase", values=(location.tokens[0].text,))]
     return []
 
 
 def _is_common_name(span: Span) -> bool:
-    return all(token.word.frequencies.word > MIN_COMMON_NAME_FREQUENCY for token in span.tokens)
+    words = [token.word for token in span.tokens]
+    return all(w.is_english or w.frequencies.word > MIN_COMMON_NAME_FREQUENCY for w in words)
 
 
 def _is_partial(span: Span, spans: list[Span], link: _Link) -> bool:

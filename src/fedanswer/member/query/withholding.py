@@ -45,7 +45,9 @@ def _list_redactions(question: Question, scan: Scan | None) -> Sequence[Redactio
     if not any(each.is_withheld for each in redactions):
         return redactions
     certain = {each[:2] for each in find_redactions(question.text, max_prior=-CERTAIN_LOG_ODDS)}
-    tokens = question.tokens
+    # "A scammer claims that a SAR was filed" is no statement about the asker's own filings.
+    is_scheme = any(t.word.noun in OFFENDERS or t.key == "fake" for t in question.tokens[:3])
+    tokens = [token for token in question.tokens if not (is_scheme and token.text == "SAR")]
     has_party = len(tokens) > MAX_DESCRIPTION_WORDS or any(map(_may_identify, tokens))
     applied: list[Redaction] = []
     for redaction in redactions:
@@ -58,7 +60,7 @@ def _list_redactions(question: Question, scan: Scan | None) -> Sequence[Redactio
             token.is_suspected = not is_certain
         for token in _list_topic_names(question, tokens) if has_party else ():
             token.is_secret = token.is_consumed = True
-        is_own_case = is_certain and is_statement and not any(map(_is_offender, tokens[:3]))
+        is_own_case = is_certain and is_statement and not (is_scheme and redaction[0] == 0)
         words = [] if has_party or is_own_case else _list_topic_words(tokens)
         applied += [(word.start, word.end, redaction.rule, True) for word in words] or [redaction]
     return applied
@@ -68,7 +70,7 @@ def _may_identify(token: Token) -> bool:
     if token.word.word_class == "number":
         return len(token.key) > 3 and not token.gap.endswith("$")
     is_marked = token.index > 0 and token.text.istitle() and not token.word.is_financial
-    return is_marked or token.word.word_class == "name"
+    return is_marked or token.word.word_class == "name" or token.gap[-1:] in ("@", ".", "$")
 
 
 def _list_topic_names(question: Question, tokens: list[Token]) -> list[Token]:
@@ -83,10 +85,6 @@ def _list_topic_names(question: Question, tokens: list[Token]) -> list[Token]:
     names = [tokens[index] for index in indexes if not _HOST.search(tokens[index].text)]
     numbers = filter(None, [_FILING_NUMBER.match(question.text, token.end) for token in names])
     return names + [token for match in numbers for token in question.get_tokens(*match.span())]
-
-
-def _is_offender(token: Token) -> bool:
-    return token.word.noun in OFFENDERS or token.key in ("fake", "bogus")
 
 
 def _list_topic_words(tokens: list[Token]) -> list[Token]:
