@@ -177,10 +177,18 @@ def test_name_without_the_subject_related_to_it_is_possible(question):
     assert list_grades(question, both, "Corvane Freight paid rent.") == ["match", "possible"]
 
 
-@pytest.mark.parametrize("part", ["ssn last 4 6789", "or wallet ending 0wlh77q", "this summer"])
-def test_part_that_cannot_be_searched_is_reported_and_hides_no_holder(part):
-    answer = ask_records(f"Ilka Brodzinski {part}", "Ilka Brodzinski, SSN 219-09-6789.")
-    assert get_matching_silos(answer) == {1}
+@pytest.mark.parametrize(
+    ("part", "expected_grade"),
+    [
+        ("ssn last 4 6789", "possible"),
+        ("or wallet ending 0wlh77q", "match"),
+        ("over the holidays", "match"),
+    ],
+)
+def test_part_that_cannot_be_searched_is_reported_and_hides_no_holder(part, expected_grade):
+    question, record = f"Ilka Brodzinski {part}", "Ilka Brodzinski, SSN 219-09-6789."
+    assert list_grades(question, record) == [expected_grade]
+    answer = ask_records(question, record)
     assert [part.endswith(each.text) for each in answer.not_searched] == [True]
 
 

@@ -10,7 +10,7 @@ from typing import NamedTuple
 from fedanswer.member.names.frequencies import get_frequencies
 from fedanswer.member.text.words import stem_word
 
-MIN_DESCRIPTION_WORDS = 2
+MIN_DESCRIPTION_WORDS = 3
 MAX_DESCRIPTION_WORDS = 16  # A longer pattern is a narrative, and leaves too little room for cues.
 MAX_TYPOLOGIES = 3
 MIN_DESCRIPTION_WEIGHT = 12  # Of the cues among a pattern's words: about three ordinary words.

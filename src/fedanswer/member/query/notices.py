@@ -12,7 +12,7 @@ class Reason(StrEnum):
     RESTRICTED = "A statement on a restricted topic is not sent."
     SECRET = "Secrets and health conditions are never sent."
     PARTIAL_VALUE = "A tax ID or identity number matches only whole."
-    FRAGMENT = "This part of a value has no index, so holders are only possible matches."
+    FRAGMENT = "Such a part of a longer value cannot be searched."
     IN_RESTRICTED = f"It is in a restricted statement. {_SELECTION_HINT}"
     MASKED = f"Cards, tax IDs and identity numbers in a description are not sent. {_SELECTION_HINT}"
     CUSTOMER = f"It appears to identify your own customer. {_SELECTION_HINT}"

@@ -68,6 +68,7 @@ def _separate_quoted_names(
         words = [token for token in phrase.tokens if "honorific" not in token.tags]
         whole = next((span for span in inner if span.tokens == words), None)
         is_message = len(words) > MAX_REFERENCE_WORDS - (phrase.confidence < Confidence.CERTAIN)
+        is_message |= " " not in phrase.value  # "tel:+1-415-555-0134"
         if whole and whole in names:
             quoted_names[whole] = phrase.confidence
         elif not (whole or (is_message and any(map(_may_be_subject, inner)))):

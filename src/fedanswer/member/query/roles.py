@@ -37,7 +37,8 @@ def assign_roles(question: Question, spans: list[Span]) -> None:
         elif not (span.owner or span.cue.weight):
             _find_possessor(question, span, names[-32:])
     for name, following in pairwise(names):
-        name.location = following if following.cue.role is Role.SETTING else None
+        if following.cue.role is Role.SETTING and following.cue.weight < 5:  # Else it is a bank.
+            name.location = following
     actors = [span for span in names if span.tokens[1:] and span.cue.role is not Role.SETTING]
     pairs = [pair for pair in pairwise(actors) if _is_coordinated(question, *pair)]
     for first, second in pairs:

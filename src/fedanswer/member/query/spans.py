@@ -72,7 +72,7 @@ class Span:
     noun: str = ""  # What the text calls it, or its list: "payee".
     owner: Span | None = None  # The span of which this one is an attribute or an alias.
     first_mention: Span | None = None  # Of its full name.
-    location: Span | None = None  # The town, employer or bank that follows a name.
+    location: Span | None = None  # The town or employer that follows a name.
     is_alias: bool = False  # It is one of several names of a party.
 
     def add_cues(self, *cues: Cue) -> None:

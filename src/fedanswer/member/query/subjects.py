@@ -57,8 +57,9 @@ def list_subjects(question: Question, notices: Notices, spans: list[Span]) -> li
         start = (find_excluding_token(span) or span).start
         notices.add_notice(start, span.end, Reason.LONE_EXCLUSION)
     subjects: dict[str, Subject] = {}
-    is_incomplete = _report_fragments(question, notices, spans)
+    has_fragment = _report_fragments(question, notices, spans) and "or" not in question.keys
     for group, is_partial in _list_readings(question, _join_conjunctions(question, groups)):
+        is_incomplete = has_fragment and group[0].kind in (*NAME_KINDS, *NARROWING_KINDS)
         # An exclusion applies to the subjects before it, or to all if it comes first.
         applied = [s for s in exclusions if not groups[0][0].start < s.start < group[0].start]
         for subject in create_subjects(group, applied, is_partial or is_incomplete):

@@ -31,7 +31,7 @@ _TAX_LABELS = get_label_words("tax_id")
 _MASKED_LABELS = get_label_words("card", "tax_id", "identity_document")
 _WHOLE_KINDS = ("identifier", "phone", "account")
 _FILING_NUMBER = re.compile(r"(?i)(?: (?:number|no\.?|id))?[ #]+\d[\w/-]*")
-_HOST = re.compile(r"(?i)\w\.[a-z]{2}")  # "fincen-refund.example" is a scammer's.
+_HOST = re.compile(r"[@.][a-z]{2}")  # "fincen-refund.example" is a scammer's.
 _GROUPED_NUMBER = re.compile(r"\d{3,4}(?:[- ]\d{3,4}){2,}")
 
 
@@ -82,7 +82,7 @@ def _list_topic_names(question: Question, tokens: list[Token]) -> list[Token]:
             text = question.text[tokens[start].start : tokens[stop - 1].end]
             if indexes.isdisjoint(range(start, stop)) and extract_features(text)[0] & TOPICS:
                 indexes.update(range(start, stop))
-    names = [tokens[index] for index in indexes if not _HOST.search(tokens[index].text)]
+    names = [tokens[i] for i in indexes if not _HOST.match(question.text, tokens[i].end)]
     numbers = filter(None, [_FILING_NUMBER.match(question.text, token.end) for token in names])
     return names + [token for match in numbers for token in question.get_tokens(*match.span())]
 
