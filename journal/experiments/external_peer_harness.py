@@ -1,6 +1,6 @@
 """Run fedanswer under the harness that measures OpenSearch, Sphinx and the other peers.
 
-    python -m benchmarks.peers HARNESS_DIRECTORY DATA_DIRECTORY fedanswer 120 --concurrency 128 256
+    python -m journal.experiments.external_peer_harness HARNESS_DIRECTORY DATA fedanswer 120
 
 Everything after HARNESS_DIRECTORY goes to that directory's `run_benchmark.py`, which supplies the
 corpus, the queries, the phases and the accounting. Its check of each reply is unchanged: an answer
@@ -27,6 +27,7 @@ import numpy as np
 import psutil
 
 from benchmarks.generated_cluster import report_progress, start_cluster
+from benchmarks.peers.corpus import compute_recall
 from fedanswer import AsyncClient, Query, SiloAdmin
 from fedanswer.common.protocol.document import Document
 from fedanswer.workload.corpus import write_documents
@@ -35,7 +36,6 @@ from fedanswer.workload.report import format_figures
 
 MIN_PASSAGES_PER_QUERY = 2.9  # Of 3: a few queries have fewer than three hits in a silo.
 SAMPLE_SIZE = 30
-BM25_K1 = 1.2
 # The harness's words, such as `w00123`, would be read as identifiers. These letters form no suffix.
 ENCODE_DIGITS = str.maketrans("0123456789", "bcfhjkmpqv")
 DECODE_DIGITS = {letter: digit for digit, letter in ENCODE_DIGITS.items()}
@@ -50,19 +50,6 @@ def parse_words(texts: Sequence[str]) -> np.ndarray:
 def read_rows(data_directory: Path, silo_index: int) -> list[list[str]]:
     path = import_module("workload").get_corpus_path(data_directory, silo_index)
     return [row.split("\t") for row in path.read_text().splitlines()]
-
-
-def measure_precision(corpus: np.ndarray, terms: list[str], excerpts: list[str]) -> float:
-    """Return the share of `excerpts` whose BM25 score is among the ten best of `corpus`."""
-    scores, excerpt_scores = np.zeros(len(corpus)), np.zeros(len(excerpts))
-    for term in np.unique(parse_words(terms)):
-        documents = np.flatnonzero(corpus == term) // corpus.shape[1]
-        counts = np.bincount(documents, minlength=len(corpus))
-        excerpt_counts = (parse_words(excerpts) == term).sum(axis=1)
-        idf = np.log((len(corpus) + 1) / (np.count_nonzero(counts) + 0.5))
-        scores += idf * counts / (counts + BM25_K1)
-        excerpt_scores += idf * excerpt_counts / (excerpt_counts + BM25_K1)
-    return float(np.mean(excerpt_scores >= np.sort(scores)[-10]))
 
 
 def convert_corpus(data_directory: Path, silo_count: int, output_directory: Path) -> None:
@@ -124,12 +111,15 @@ def create_peer_type(settings: dict[str, object]) -> type:
             passage_count = sum(SiloAdmin.from_config(config_path).get_usage().values())
             silos = (read_rows(self.work_directory, index) for index in range(self.silo_count))
             corpus = np.concatenate([parse_words([text for _, text in rows]) for rows in silos])
-            precisions = [measure_precision(corpus, *item) for item in self.sample]
+            recalls = [
+                compute_recall(corpus, *([x.translate(ENCODE_DIGITS) for x in row] for row in item))
+                for item in self.sample
+            ]
             figures = {
                 "cpu_count": len(os.sched_getaffinity(0)),
                 "passages_per_silo_per_answer": round(passage_count / self.answer_count, 2),
                 "excerpts_per_answer": round(self.excerpt_count / self.answer_count, 2),
-                "precision_at_10": round(float(np.mean(precisions)), 3),
+                "recall_at_10": round(float(np.mean(recalls)), 3),
             }
             report_progress(format_figures(figures))
             if passage_count < MIN_PASSAGES_PER_QUERY * self.answer_count:

@@ -1,0 +1,1 @@
+"""fedanswer beside one OpenSearch JVM, on the same corpus, queries and CPUs."""
