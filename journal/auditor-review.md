@@ -54,3 +54,63 @@ Nine of ten scripts passed at `0a5d89c`: a bit flip in the catalog and in a segm
 connections, a large ledger, lost imports, and a padded ID in a retraction list. The overload script failed twice, because its question is the
 table above. After that fix it passed, with 111, 214, 226, 231 and 216 answers in 20 s at 2, 8, 32, 128 and 300 concurrent
 questions, and no refusal of the colleague (3 silos of 100 documents, 32 busy cores, one run).
+
+# The second review, before 0.3.0
+
+Another model-written review began at `4ee7bb6`, by the same method. Its cluster had three silos, of which one excluded SARs and one was
+`match_only`. The probes again aim at suspected weaknesses, and the later runs follow fixes for those same probes.
+
+| Probes | Failed at first | After the fixes |
+|---|---|---|
+| 61 text probes of the faults of 0.2.0 | 2 | 0 |
+| 77 file and list probes of those faults | 0, but 2 ran wrongly without `sar = "exclude"` | 0 |
+| 13 reproduction scripts | 0 | Not repeated |
+| 179 new texts and questions | 11 | 2 |
+| 80 new files | 37 | 7 |
+
+## Findings
+
+| Severity | Finding | Cause and fix |
+|---|---|---|
+| High | `Who has seen our SAR subject Oren Talwick?` sent every member two names: `SAR` and his. 0.2.0 did so for `SAR subject Oren Talwick DOB 3/2/1971`. 10 of 22 such questions sent the topic. | A restricted sentence's subjects are sent if the question has no others, and the topic's capitalized name read as one. Its words and number are now in no subject. The cost: `SAR Logistics LLC` needs a typed query. |
+| High | A PIN that the agent read back was quoted, as was the second of two passports. A repeated password became a pattern word. | Only the value next to a label was masked. A mask now extends to repetitions and list items. On 10,000 complaints that took 0.1% of the disclosure time. |
+| High | `--type call_transcript` on a directory removed the marking of its `SARs/` subdirectory. | See the decisions. |
+| High | `FinCEN111.csv`, a text file headed `Suspicious Activity Report`, a sheet's privileged footer and `Access Level: Restricted` marked nothing. | Splitting at case changes gave `Fin CEN`, text files and sheet footers had no legends, and few column names counted. |
+| High | `retract --from-file` read the hidden rows of a filtered workbook, and a retraction is permanent. | Such a list is refused. |
+| Medium | A later page confirmed a guessed phrase with no row in that record's log. | A hit on page 1 moves another subject's record to page 2, and only that one was logged. A later page now logs each subject's best record as `skipped`. |
+| Medium | `Non-SAR`, `Not restricted` and `Account Type: Restricted savings` hid their records silently. | They no longer mark, and an import counts each file's restricted records. |
+| Medium | `The account opened with her SSN was 61720394` and `got the OTP and sent the money to 61720394` were silent all-clears. | A sensitive label reached every value of its clause. It now leaves the sentence's subject and a payment's destination. |
+| Medium | One burst of 4,000 fetches had 634 refused, and one of 5,000 questions 2,331; 0.2.0 answered all (2 cores, one run). | A held call has the same deadline as any other. Fetches now wait before it starts. Questions are still refused, by design. |
+| Low | A victim's SSN was sent if the question repeated it without hyphens. HTML text that was transparent, or hidden by `@media screen`, was quoted. | Fixed. |
+
+## Decisions on imports
+
+| Question | Options | Choice |
+|---|---|---|
+| Unused columns | Importing them would disclose customers whom members have relied on leaving out. Exit code 1 would fail nearly every export. | A notice names them, with exit code 0. |
+| Hidden Excel cells | Reading them imports what a filter removed. Skipping them silently loses records. | Hidden rows and text columns are rejected. Hidden ID and marking columns are read. |
+| `--type` against a path | Letting it override only the paths on the command line fails for `exports/*`. An error message even tells users to set it. | No option removes a path's marking, and a notice names the file. |
+| Old records whose file is gone | Outdating all of them would empty every silo that deletes its JSON Lines exports. | Records that a surviving directory no longer holds are outdated, as for a vanished one. Those of a single CSV or JSON file stay searchable. |
+
+A directory that was imported with `--column id=` or `text=` cannot be compared, because the ledger has no options. All of it is now outdated.
+
+## Remaining
+
+- Not markings: `SAR Flag`, `Source System: SAR`, an `is_sar` column beside a stated type, and a legend below a CSV's rows (exit code 1).
+- A credit union's `Share` column, which holds an account suffix, restricts every row. The import now says so.
+- A question that is only a table and a request sends the table's name and SSN, although the request names an account.
+- Account `59283746` does not find an unlabelled `059283746`.
+- A formula with no saved value is an empty cell.
+- `The person who asked for her password was Oren Talwick` masks `Oren`, and a device ID in that position is masked too.
+- `Who has seen Ozempic scams?` searches only `scams`, and says so.
+- With a daily limit of 5, any question with two subjects is refused, because its worst case is 6 passages.
+
+## What held
+
+- 540 queries joined a known account to 30 guesses under every part kind. Each match on a masked value cost a lookup, and none matched a secret or
+  withheld text. The `match_only` silo confirmed no free text but words in title case.
+- Exclusions and conflicting qualifiers were charged. Six calls with one ID cost two passages. Ten finding references resolved to their documents.
+- Shape-masked values were searched 250 times, and then reported as not searched.
+- P7: a name in withheld, restricted or retracted text did not change another name's grade, while a disclosed one did.
+- 3,000 malformed and oversized queries, of which 1,629 were valid, failed no silo.
+- Reading found no fault in the decoder of plans, the waiver or the archives' identities. Keys and policy were read only where they had changed.
