@@ -125,3 +125,15 @@ def test_label_ends_at_its_own_value():
 def test_account_after_a_sensitive_label_is_masked_and_found(template, account):
     assert account not in disclose_text(template.format(account)).text
     assert is_match("account", account, template.format(account))
+
+
+@pytest.mark.parametrize(
+    ("text", "secret"),
+    [
+        ("Card 4539 1488, my password is sunshine, 0343 6467.", "sunshine"),
+        ("Card 4539 1488, sorry, I have diabetes, 0343 6467.", "diabetes"),
+        ("Wired 2628-6678 to 4526 Elm Avenue. The password was Pzkzm!3643.", "Pzkzm"),
+    ],
+)
+def test_secret_inside_an_interrupted_card_is_masked(text, secret):
+    assert secret not in disclose_text(text).text

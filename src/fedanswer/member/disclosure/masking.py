@@ -24,6 +24,7 @@ from fedanswer.member.text.scanning import Scan, unpack_rows
 
 _MAX_DOCUMENT_NUMBER_LENGTH = 20
 _SUFFIX = re.compile(r"[ /](\d{1,6})\b")  # That of a member's account: "483920174 01".
+_INTERRUPTION = re.compile(r"\w\W*\*")  # Text that a mask keeps between two groups of digits.
 
 
 def find_masks(scan: Scan, rules: DisclosureRules) -> list[Mask]:
@@ -99,4 +100,6 @@ def _merge_masks(masks: list[Mask]) -> list[Mask]:
         elif mask.end > merged[-1].end:
             merged[-1] = merged[-1]._replace(replacement="****")
             merged.append(mask._replace(start=merged[-1].end, replacement=" ****"))
+        elif mask.replacement == "****" and _INTERRUPTION.search(merged[-1].replacement):
+            merged[-1] = merged[-1]._replace(replacement="****")
     return merged
