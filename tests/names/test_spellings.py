@@ -147,6 +147,7 @@ def test_name_matches_in_its_context(collection, name, text):
         ("Jinhai Everbright Trading Co., Limited", "Wire to JINHAI EVERBRIGHT TRDG CO LTD."),
         ("Corvane Electronics", "ACH CORVANE ELEC 4411"),
         ("Marrowby Office Solns", "Paid Marrowby Office Solutions."),
+        ("Clearwater Freight LLC", "Wire to CLEARWATER FRT today."),
         ("Dexter Moyo", "Dexter Mayo came in."),
         ("John Smith", "ACH SMITH J 4411"),
         ("Nina Kovalenkova", "N KOVALENKOVA W/D"),

@@ -26,6 +26,7 @@ from fedanswer.member.names import flags as flag
 
 BLOCK_SIZE = 32
 
+_ABBREVIATION_MASK = SIGNATURE_MASK - 0xFFF0  # All but the second to fourth letters.
 _MAX_ACRONYM_LETTERS = 4
 _MAX_PARTICLE_LETTERS = 3
 _MAX_SPLIT_LETTERS = 20
@@ -197,4 +198,9 @@ def match_entries(name: Struct, probe: Struct, entries: Array, start: int, stop:
         for position in range(count):
             distance = estimate_distance(entries[start + position] & mask, signature)
             matches |= (distance <= tolerance) << position
+        for position in range(count if word.flags & flag.ENGLISH and not name.is_person else 0):
+            is_abbreviation = (
+                entries[start + position] & _ABBREVIATION_MASK == signature & INITIAL_MASK
+            )
+            matches |= is_abbreviation << position
     return matches
