@@ -151,7 +151,7 @@ def test_dropped_request_is_sent_again_through_both_other_ends(harness):
     assert first.aggregator != second.aggregator
 
 
-def test_no_more_attempts_are_lost_than_silos_waive(harness):
+def test_lost_attempts_of_one_call_are_bounded(harness):
     harness.add_calls(1)
     attempt_count = 0
     while not harness.refused:
@@ -160,7 +160,7 @@ def test_no_more_attempts_are_lost_than_silos_waive(harness):
             (attempt := harness.attempts.pop()).record_send(harness.now_s)
             harness.scheduler.handle_failure(attempt, Cause.LOST, calls.TIMED_OUT, harness.now_s)
         harness.advance_time(0.1)
-    assert attempt_count == 4
+    assert attempt_count == calls.MAX_LOST_ATTEMPTS
 
 
 def test_budget_bounds_the_retries(harness):

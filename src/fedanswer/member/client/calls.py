@@ -17,7 +17,8 @@ DEADLINE_S = 2.8
 MIN_ATTEMPT_S = 0.35
 MAX_CALLS_IN_FLIGHT = 512
 LIGHT_COST = 3
-MAX_LOST_ATTEMPTS = 4  # Silos waive the charge of three repeats.
+# Silos waive three repeats. A refusal after four would only make the user ask, and pay, again.
+MAX_LOST_ATTEMPTS = 8
 BUSY_MARGIN_S = 0.6  # When every process is slow, a needless retry is likely and costs most.
 RETRY_DELAY_S = 0.25  # On the same route.
 RETRY_TOKENS_PER_CALL = 0.25
@@ -77,7 +78,7 @@ class Call:
     overdue_attempts: set["Attempt"] = field(default_factory=set)  # They still may be.
     tried_at_s: dict[Route, float] = field(default_factory=dict)
     refusing_aggregators: dict[str, Cause] = field(default_factory=dict)  # Never asked again.
-    lost_count: float = 0
+    lost_count: int = 0
     cause: Cause = Cause.NONE
     refusal: Refusal = TIMED_OUT
 
@@ -229,8 +230,7 @@ class CallScheduler:
         if attempt is call.attempt:
             call.attempt = None
             # A coordinator can claim to have returned a request that it delivered.
-            if attempt.is_sent and cause in (Cause.RETURNED, Cause.LOST):
-                call.lost_count += 1 if cause is Cause.LOST else 0.5
+            call.lost_count += attempt.is_sent and cause in (Cause.RETURNED, Cause.LOST)
         if cause > call.cause:
             call.cause, call.refusal = cause, refusal
         if cause > Cause.UNAVAILABLE or cause is Cause.NOT_HELD:
