@@ -49,6 +49,9 @@ documents of known values and asks for each by its true kind.
 | First run | 570 in 15,000 documents |
 | After the first fixes | 69 |
 | A larger sample | 46 in 40,000 |
-| Last run, with seed 9 | 0 in 30,000 |
+| After further fixes, with seed 9 | 0 in 30,000 |
+| Unused seeds: 77, and 18 to 21 | 22, in 7 of 58,000 documents |
 
-[Three known cases](../docs/matching.md#masked-values) remain.
+In six of those documents, nearby numbers formed a valid card by chance. That stays, because exempting them could expose an interrupted
+card. One also released a password, which the card's mask kept as text between its groups; that is fixed. In the seventh, an unlabelled tax ID
+after `WIRE` had a routing number's checksum. [Three known cases](../docs/matching.md#masked-values) remain.
