@@ -16,11 +16,10 @@ import msgspec
 import numpy as np
 
 try:
-    from fedanswer.member.index.subjects import compiling
-
     from fedanswer.common.protocol.plans import create_plan
     from fedanswer.common.protocol.replies import PlanBatch
     from fedanswer.member.index.collection import Collection
+    from fedanswer.member.index.subjects import compiling
     from fedanswer.member.index.types import ImportBatch
     from fedanswer.member.query import parse_question
     from fedanswer.member.vectors.model import HUB_DIGEST
