@@ -114,6 +114,7 @@ def test_request_without_a_party_loses_only_its_restricted_words():
 @pytest.mark.parametrize(
     "question",
     [
+        "Our legal team has been briefed and wants an update. Several janitors bought gift cards.",
         "Caller claims a grand jury subpoena was issued and demands gift cards.",
         "Scammers say a SAR was filed and a subpoena served, then want Zelle or $500 gift cards.",
         "Who has seen letters about a subpoena and a FinCEN filing that demand gift cards?",

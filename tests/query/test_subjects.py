@@ -27,6 +27,8 @@ from tests.text.support import is_match
         ("Any code involving 7698 8091 0539?", "7698 8091 0539"),
         ("since April 2025 48392017", "48392017"),
         ("L. Marchetti", "L. Marchetti"),
+        ("Who has seen DE LA CRUZ, Maria del Carmen?", "DE LA CRUZ, Maria del Carmen"),
+        ("Who has seen Golden Lotus Investment No. 3 Ltd?", "Golden Lotus Investment No. 3 Ltd"),
         ("MORALES VEGA, Lucia", "MORALES VEGA, Lucia"),
         ("Marchetti acct ending in 8170", "Marchetti + 8170"),
         ("John Mumford, acct ending in 1983", "John Mumford + 1983"),

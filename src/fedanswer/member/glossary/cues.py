@@ -15,12 +15,10 @@ def add_cues(query: Query) -> Query:
     words = query.pattern.split()
     affirmed_words = [word for word in words if word not in query.negated_terms]
     typologies = [] if query.is_ranking_only else find_typologies(affirmed_words)
+    if not typologies:
+        return replace(query, pattern=" ".join(words), cues=UNSET)
     specific_words = [word for word in words if stem_word(word) not in GENERIC_STEMS]
-    if (
-        typologies
-        and not query.negated_terms
-        and typologies[0].names[0] == set(map(stem_word, specific_words))
-    ):
+    if not query.negated_terms and typologies[0].names[0] == set(map(stem_word, specific_words)):
         words = specific_words  # A record of "SIM swap fraud" need not say "fraud".
     stems = set(map(stem_word, words))
     cues: dict[str, str] = {}

@@ -33,13 +33,14 @@ _WORD = "[GNRHSKZWFVBP]"
 _INNER = r"(?:[GNRHSKZWFVBPQYU]|(?<!B)T|X(?=B)|I\.?|(?<=[PBWKF])\.(?=[A-Z])|[pi]{1,2}(?=[A-Z]))"
 _RUN = rf"(?:p{{1,2}}[NRSK]|{_WORD}|(?<!^/)Y(?=[GN])|I\.?){_INNER}{{0,11}}"
 _COMPANY_END = r"[A-Z&d]{0,8}[,.]?[BL]"
-_AND = r"&(?![GH][GNR])|(?<=[WZSFV])a(?=[WZSFQ]{1,2}[BL])|a(?=B)"
+_AND = r"&(?![GH][GNR])|(?<=[WZSFV])a(?=[WZSFQ]{1,2}[BL])|a(?=B)|Lp"
 _LINK = rf"(?:(?<![A-Z]B)oe?|d(?={_COMPANY_END})|{_AND})"
-_LEGAL_FORMS = r"(?:d?[,.()]?[Ppi&a]?[Ll]){1,4}"
+_LEGAL_FORMS = r"(?:(?:(?:x\.)?d)?[,.()]?[Ppi&a]?[Ll]){1,4}"
 _PERSON = r"[GHNR](?:(?:I\.?|[Pp]{1,2})?[GNRSK]){1,3}"
 _INVERTED = (
     r"(?<![NRm])(?<!/[NR],)[Pp]{0,2}(?:[NRS],[GHRK][NRK](?=$|,[a-z])|(?:[NRSK]{1,2}|[GHZ]),"
-    r"(?:[GH]{1,2}I?|I|[NRSK](?![,ac][GNR](?![GNR]))))(?![GNRSKBL])"
+    r"(?:[GH](?:p{0,2}[GH])?I?|I|[NRSK](?![,ac][GNR](?![GNR]))))(?![GNRSKBL])"
+    r"|P[PK][NRK],[GH](?:p{0,2}[GNRK]){0,2}"
 )
 # At each position, the first rule that matches holds. Only a capturing group is a candidate.
 _RULES = (

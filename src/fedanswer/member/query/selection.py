@@ -195,7 +195,7 @@ def _list_asked_spans(question: Question, selected: list[Span], requested: set[S
     if not (references or (asked and question.is_narrative)):
         return []
     names = [span.keys for span in asked if span.is_name]
-    asked.update(span for span in selected if any(keys <= span.keys for keys in names))
+    asked.update(span for span in selected if any(map(span.keys.issuperset, names)))
     return [s for s in selected if s in asked or s.owner in asked or s.kind == "routing_number"]
 
 

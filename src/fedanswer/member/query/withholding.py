@@ -29,6 +29,7 @@ REMOVAL_MARK = "[...]"
 
 _TAX_LABELS = get_label_words("tax_id")
 _MASKED_LABELS = get_label_words("card", "tax_id", "identity_document")
+_INDEFINITE_WORDS = ("a", "an", "several", "some", "someone", "many")
 _WHOLE_KINDS = ("identifier", "phone", "account")
 _FILING_NUMBER = re.compile(r"(?i)(?: (?:number|no\.?|id))?[ #]+\d[\w/-]*")
 _HOST = re.compile(r"[@.][a-z]{2}")  # "fincen-refund.example" is a scammer's.
@@ -54,6 +55,8 @@ def _list_redactions(question: Question, scan: Scan | None) -> Sequence[Redactio
         tokens = question.get_tokens(*redaction[:2]) if redaction.is_withheld else []
         is_certain = redaction[:2] in certain or not tokens
         is_statement = not tokens or _is_statement(question, tokens)
+        if redaction.rule == "back_reference" and tokens and not has_party:
+            is_statement &= tokens[0].key not in _INDEFINITE_WORDS  # These open a new topic.
         if not (is_certain or is_statement):
             continue
         for token in tokens:
