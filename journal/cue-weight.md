@@ -82,3 +82,27 @@ Without a typology, the model's threshold for a possible match also rises with t
 6.5 to 5.4, but only 49% of the peers' keyword answers still had ten excerpts, against 99%. Exempting passages that hold an asked word
 that English lacks, as names of sites and apps are, kept the 5.4. A cap on weak listings was rejected, because one member's passages could
 then displace another's.
+
+## A blind set
+
+`benchmarks/quality/data/patterns/f.json` was first run at `4ee7bb6`; `a` to `e` are the tuning sets above. Unjudged filler counts as wrong.
+
+| Matches | 12 x 1,000 | 120 x 1,000 | 12 x 120,000 | Listed at 120; wrong members |
+|---|---|---|---|---|
+| First run | 48/72 | 43/30 | 32/22 | 54%; 5.2 |
+| With describing words and about 30 more cues, no longer blind | 58/78 | 52/36 | 41/26 | 64%; 5.4 |
+
+Plain descriptions often reached no typology, because a question says `looks up customer details and sells them` where a record says `screenshots`.
+An entry now also has words that only recognize a description. Over all six sets at 12 x 1,000:
+
+| Change | Matches | Listed |
+|---|---|---|
+| None | 44/58 | 61/46 |
+| **Describing words** | 45/59 | 64/47 |
+| And two words reach a typology, instead of three | 45/59 | 64/48 |
+| And the pattern's own words at 0.5 | 46/59 | 64/46 |
+| No other change, and a possible margin of 7 instead of 4.5 | 44/58 | 68/33 |
+
+Two words made `gift cards` a typology. The wider margin makes more answers right by a measure that ignores wrong possible matches, but it nearly doubles those.
+A steeper match threshold does not raise precision: with 2.4 instead of 1.2 for each factor of e, set `f` had 41/38 at 120 x 1,000 and 23/18 at 12 x 120,000.
+In a sample of wrong matches, some were complaints on the topic, and others shared only the question's everyday words, such as `buyer` and `seller`.

@@ -237,3 +237,67 @@ lookup, which silos did before.
 | Typology | 0.09, 0.16, 0.13 | 0.33, 0.35, 0.29 |
 
 The profile is flat. Classifying unseen words, roles, scoring and the disclosure rules each take about a tenth.
+
+## Roles from nearby words
+
+### Problem
+
+Three blind, model-labelled sets were first run at `4ee7bb6`. They are now tuning data in `benchmarks/quality/data`.
+
+| Set | First run | Target |
+|---|---|---|
+| `investigator_questions_3.json` | 73 of 100 right | 85% |
+| `case_narratives_mixed.json` | 92 of 110 parties searched, and the other 18 listed; 25 of 117 sent names were no party | 90%; 5% |
+| `patterns/f.json` | See [cue weight](cue-weight.md) | |
+
+The training narratives were all plain prose. The blind ones were also mail, chats and forms, and nearly each named an employee, a relative and a shop.
+A weak cue, such as `by` or `to`, was enough to send one. Two more sets were written in those genres, after reading the blind one. On their first runs the
+table of roles searched 76% and 78% of the parties, and 29% and 27% of its sent names were wrong.
+
+### Options
+
+Log loss by five-fold cross-validation, over about 2,500 names of 400 narratives. The last three rows have 60 more narratives.
+
+| Features of the party score | Terms | Log loss |
+|---|---|---|
+| Cues, form and position, with no cue required | 95 | 0.259 |
+| And six words on each side | 1,930 | 0.236 |
+| The same with an L1 penalty | 269 | 0.237 |
+| The same, skipping other names, with the nearby words' roles and a longer table | 257 | 0.226 |
+| The same with three; ten words on each side | 214; 281 | 0.235; 0.237 |
+| Form and position separately for people and companies, without single words | 113 | 0.231 |
+| The same with words | 278 | 0.210 |
+| **The same with only frequent words, penalized more than cues** | about 200 | 0.211 |
+
+Half, three quarters and all of the data gave 0.258, 0.244 and 0.235, so more narratives would still help. The earlier guess that lexical weights
+would be too many to review was wrong: the penalty leaves about a hundred words.
+
+| Threshold, through the whole parser, cross-validated on 425 narratives | Parties searched | Sent names that are no party |
+|---|---|---|
+| -0.2 | 90% | 13% |
+| **0.2** | 86% | 11% |
+| 0.8 | 80% | 8% |
+
+No threshold meets both targets. The one run on an unfitted set, `case_narratives_notes.txt`, gave 80% and 12%, against the table's 78% and 27%.
+The held-out notes that state their roles fell from 95% and 1% to 90% and 2%. What remains needs the story: a customer or employee who is the
+suspect, a victim who is a check's payee, and a business that was impersonated.
+
+### Short questions
+
+| Kind of error in the blind set | Count | Change |
+|---|---|---|
+| A quoted message was searched as one phrase, which gave an all-clear for its telephone or device | 2 | Its subjects are searched |
+| A namesake matched without the asked tax ID, passport, town or last digits | 5 | The name alone is a possible match |
+| A name was cut or missed | 3 | In the grammar |
+| A shortened company word, a short surname, or `b.` before a date | 7 | In the silo and the scanner |
+| A scheme in other words | 6 | Describing words and cues in the glossary mended three |
+| `since Thanksgiving` | 1 | Seasons and three holidays are filters |
+| An address without a street type, an initial after a surname, a partial plate, an event's date | 4 | None |
+
+The set then had 93 right. `investigator_questions_4.json` was written afterwards by the parser's author, and had 73 of 85 on its first run.
+The check also found that `more than a year ago` filtered on one day, and `more than 2000` on the year 2000.
+
+Of 42 wrong members for the public spellings of companies, 18 came from names that the parser split or cut. Keeping `No. 3 Ltd` and `S.a.s. di ...` whole
+raised listed precision from 70 to 71%. Reading `2004-1` as a word of a name would also join `W-2` to one, so it was dropped.
+
+A case narrative takes 5% more Python calls than before, and a name 2%. The machine was too busy to resolve that in CPU time.

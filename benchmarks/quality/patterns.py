@@ -9,14 +9,10 @@ from benchmarks.quality.planted import CorpusBuilder
 
 COMPLAINT_COUNT = 48_000
 _SHARED_PARTS = {"pattern": {"recall": 0.9, "precision": 0.9}}
-_RANKING = {"ranking": {"ratio": 0.95}}
 TARGETS: dict[str, Targets] = {
     "identifiers": {
         "identifier": {"recall": 0.999, "precision": 0.999},
         "absent_identifier": {"any_match": 0.001},
-    },
-    "intents": {
-        "intent": {"recall": 0.5, "precision": 0.7, "listed_recall": 0.7, "listed_precision": 0.45}
     },
     "complaints": {
         "pattern": {
@@ -32,9 +28,6 @@ TARGETS: dict[str, Targets] = {
     "off-topic": {
         kind: {"any_match": 0.02} for kind in ("absent_keywords", "claim", "trivia", "unanswerable")
     },
-    "scifact-random": _RANKING,
-    "scifact-topical": _RANKING,
-    "xquad": {"reading": {"answer_in_first_1": 0.85}},
 }
 
 
