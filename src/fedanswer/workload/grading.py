@@ -64,9 +64,9 @@ def _list_other_findings(answer: Answer) -> list[str]:
     return [
         match.silo
         for match in answer.matches
-        for item in match.subjects or ()
+        for item in getattr(match, "subjects", ()) or ()
         if not item.citations
-    ] + [citation.silo for citation in answer.citations for _ in (citation.subjects or ())[1:]]
+    ] + [each.silo for each in answer.citations for _ in (getattr(each, "subjects", ()) or ())[1:]]
 
 
 def _list_asserted_silos(answer: Answer) -> set[str]:
