@@ -9,7 +9,7 @@ Each part of 0.2.0 had been timed alone on a busy machine. Nothing had compared 
 We copied `benchmarks/{cluster_load,generated_cluster}.py` and `fedanswer/workload` into a checkout of `28f1b5c`, and removed `common.` and `member.`
 from their imports. The release kept its own `grading.py` and `operations.py`, since it has no second answer. Screening, link delay and
 the population setting were left out. It does not count its bytes, so the benchmark also reads the loopback interface's counter.
-[Performance](../docs/performance.md) has the final figures.
+[Another entry](second-release-performance.md) has the final figures.
 
 ## What it showed
 
@@ -43,4 +43,4 @@ In a trial with six silos every answer failed the harness's check for ten whole 
 There were three causes. Words such as `w00123` are identifiers. With letters for the digits they became unknown words, which the
 parser reads as names, at 8 CPU ms a silo and query; a typed `Query` avoids that. And an excerpt is one passage, while 100 words
 make two. With 70 words a document for both systems, the harness's own check passes, and
-[the ratio](../docs/performance.md#beside-opensearch) is 0.9x. Release 0.1.0 had 2.0 to 2.4x on 100 words.
+[the ratio](second-release-performance.md#beside-opensearch) is 0.9x. Release 0.1.0 had 2.0 to 2.4x on 100 words.
