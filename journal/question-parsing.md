@@ -300,4 +300,7 @@ The check also found that `more than a year ago` filtered on one day, and `more 
 Of 42 wrong members for the public spellings of companies, 18 came from names that the parser split or cut. Keeping `No. 3 Ltd` and `S.a.s. di ...` whole
 raised listed precision from 70 to 71%. Reading `2004-1` as a word of a name would also join `W-2` to one, so it was dropped.
 
+At 403M documents, a lower-case word of a description, as in `a chandelier browser on deniz`, became a subject that nearly every member held. Such a word is
+now only a pattern term. Applying that to questions without capitals, or with one other content word, lost the name in `a wire went to oyelaran`.
+
 A case narrative takes 5% more Python calls than before, and a name 2%. The machine was too busy to resolve that in CPU time.

@@ -28,6 +28,7 @@ TARGETS: dict[str, Targets] = {
     "off-topic": {
         kind: {"any_match": 0.02} for kind in ("absent_keywords", "claim", "trivia", "unanswerable")
     },
+    "xquad": {"reading": {"answer_in_first_1": 0.85}},
 }
 
 

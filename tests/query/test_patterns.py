@@ -27,6 +27,7 @@ from tests.query.support import NARRATIVE, parse_text
         ("Has anyone seen romance scams? Call me back at 415-555-0134.", "romance scams"),
         ("Überweisung gefälschte Rechnung", "uberweisung gefalschte rechnung"),
         ("Any alerts?", "alerts"),
+        ("Who has seen a piano lease on deniz and zagodav?", "piano lease deniz zagodav"),
     ],
 )
 def test_pattern_has_the_describing_words(question, expected):

@@ -66,6 +66,8 @@ def _grade_features(span: Span, features: set[str]) -> Confidence:
     is_object = features >= {"in_focus", "no_other_content"} and not features & _PLAIN_FEATURES
     if is_object and ("marked_by_case" in features or features >= {"business_head", "three_words"}):
         confidence = max(confidence, Confidence.LIKELY)  # It is all that is asked.
+    if features >= {"lower_case", "one_word", "in_description"} and "stated_party" not in features:
+        return min(confidence, Confidence.TENTATIVE)  # It remains a term of the pattern.
     may_be_jargon = "lower_case" in features and not features & {"no_other_content", "any_name"}
     return min(confidence, Confidence.LIKELY) if may_be_jargon else confidence
 
@@ -207,6 +209,7 @@ def _describe_context(question: Question, span: Span, content: set[Token]) -> di
     is_opening = content.isdisjoint(before) or first.gap.strip() in (":", "-")
     is_in_focus = is_opening and (first.is_request or not question.is_narrative)
     is_marked = before and first.word.is_capitalized and before[0].text.islower()
+    is_prose = question.text[0].isupper() and question.keys & {"a", "an"}
     # The nouns that the candidate modifies: "Norton renewal scam".
     modified = list(takewhile(_is_modified, span.after[: 3 * ("'s" not in span.tokens[-1].text)]))
     return {
@@ -219,6 +222,7 @@ def _describe_context(question: Question, span: Span, content: set[Token]) -> di
         "bank_of_account": follows_value and (key == "at" or first.gap == " ("),
         "modifies_label": modified[1:] and "label" in modified[0].tags and modified[1].is_consumed,
         "in_focus": is_in_focus,
+        "in_description": is_prose and len(content) > 1 and not is_in_focus,
         "marked_by_case": is_marked,
         "marked_in_focus": is_in_focus and is_marked,
         "opening_english": not before and first.word.is_english,
