@@ -1,3 +1,4 @@
+import gzip
 import io
 import json
 
@@ -21,6 +22,7 @@ SAR, RESTRICTED = Marking(is_sar=True), Marking(is_restricted=True)
 TEXT = "Funds went to account 71100050."
 ROWS = [["id", "text"], ["1", TEXT]]
 CSV = write_csv(ROWS)
+LONG_CSV = write_csv([*ROWS, ["2", "Wires. " * 30_000], ["Suspicious Activity Report data"]])
 
 
 def write_footer(text):
@@ -66,6 +68,14 @@ FILES = {
     "negated.csv": (lambda: f"text,Case Type,Class\n{TEXT},Non-SAR,Not restricted", UNMARKED),
     "product.csv": (lambda: f"text,Account Type\n{TEXT},Restricted savings", UNMARKED),
     "page.xlsx": (lambda: write_sheet_footer("Alder Bank, page &P"), UNMARKED),
+    "below.csv": (lambda: f"{CSV}\nPRIVILEGED AND CONFIDENTIAL,\n,\n", RESTRICTED),
+    "below.tsv": (lambda: f"text\n{TEXT}\nDo not share".encode("utf-16"), RESTRICTED),
+    "below.csv.gz": (lambda: gzip.compress(LONG_CSV.encode()), SAR),
+    "below.zip": (lambda: create_zip({"a.csv": LONG_CSV}), SAR),
+    "long.csv": (lambda: ("\ufeff" + LONG_CSV).encode("utf-16-be"), SAR),
+    "below.xlsx": (lambda: write_xlsx([*ROWS, [], ["Contains SAR information"]]), SAR),
+    "last-note.csv": (lambda: f"text\n{TEXT}\nSAR filed\nCard frozen - Restricted", UNMARKED),
+    "last-line.csv": (lambda: f'{CSV}2,"He wrote:\nDo not share\nthe code"', UNMARKED),
     "Privileged/a.csv": (lambda: CSV, RESTRICTED),
     "restricted=true/a.csv": (lambda: CSV, RESTRICTED),
     "title.csv": (lambda: f"Do not share\n{CSV}", RESTRICTED),
@@ -106,6 +116,33 @@ def test_container_marks_its_content(read_file, name):
     documents, rejections = read_file(name, create_content())
     assert [get_marking(each) for each in documents if TEXT in each.text] == [expected]
     assert rejections == []
+
+
+@pytest.mark.parametrize(
+    ("column", "marking", "marking_values", "other_values"),
+    [
+        ("SAR Flag", SAR, ["Y", "x", "1.0"], ["N", "", "0.0"]),
+        ("is_sar", SAR, ["true"], ["false"]),
+        ("SAR Filed?", SAR, ["Yes"], ["Not filed"]),
+        ("Source System", SAR, ["SAR", "FinCEN e-filing"], ["CRM", "Sarasota"]),
+        ("DOC_TYPE_CD", SAR, ["SAR"], ["CTR"]),
+        ("Currency Type", SAR, [], ["SAR"]),
+        ("Share", RESTRICTED, ["N", "0", "", "never"], ["Y", "00", "S10", "Regular Savings"]),
+        ("OK to Share", RESTRICTED, ["02"], ["1"]),
+    ],
+)
+def test_column_marks_its_row_despite_a_stated_type(
+    read_file, column, marking, marking_values, other_values
+):
+    rows = [[TEXT, "note", value] for value in marking_values + other_values]
+    documents, _ = read_file("a.csv", write_csv([["text", "type", column], *rows]))
+    expected = [marking] * len(marking_values) + [UNMARKED] * len(other_values)
+    assert list(map(get_marking, documents)) == expected
+
+
+def test_legend_between_rows_is_rejected(read_file):
+    _, [rejection] = read_file("a.csv", f"{CSV}Do not share\n2,{TEXT}")
+    assert (rejection.row, rejection.code) == (3, "ambiguous_layout")
 
 
 def test_marked_rows_of_an_attached_table_are_apart_from_the_others(read_file):

@@ -1,12 +1,17 @@
 import io
+import re
 import zipfile
 from datetime import UTC, date, datetime
+from pathlib import PurePath
 
 import openpyxl
 import pytest
 
 from fedanswer.common.protocol.document import Document
 from fedanswer.importers import ImportOptions, read_documents
+from fedanswer.importers.lists import ListFile
+from fedanswer.importers.source import InputError
+from tests.importers.writers import create_zip
 
 MARCH_14 = datetime(2026, 3, 14, tzinfo=UTC)
 EXPECTED = [Document("007", "José paid, twice.\nSee above.", "sar", None, MARCH_14)]
@@ -229,6 +234,25 @@ def test_hidden_rows_are_rejected_and_hidden_columns_still_identify_and_mark(rea
     documents, rejections = read_file("notes.xlsx", serialize_workbook(workbook))
     assert documents == [Document("2", "Shown", "sar")]
     assert {each.row: each.code for each in rejections} == {2: "hidden_cells", 4: "hidden_cells"}
+
+
+@pytest.mark.parametrize(
+    ("saved_result", "expected_texts", "rejected_rows"),
+    [("", ["C"], [2, 3]), ("0", ["C"], [2, 3]), ("7110", ["A\n\n7110", "7110", "C"], [])],
+)
+def test_row_that_lacks_a_formula_result_is_rejected(
+    read_file, saved_result, expected_texts, rejected_rows
+):
+    rows = [["text", "notes", "Total"], ["A", "=Z1"], ["=Z2"], ["C", None, "=Z3"]]
+    with zipfile.ZipFile(io.BytesIO(serialize_workbook(create_workbook(rows)))) as archive:
+        value = f"<v>{saved_result}</v>".encode()
+        parts = {n: re.sub(b"<v ?/>|<v></v>", value, archive.read(n)) for n in archive.namelist()}
+    documents, rejections = read_file("notes.xlsx", create_zip(parts))
+    assert [document.text for document in documents] == expected_texts
+    assert [each.row for each in rejections if "formula" in each.cause] == rejected_rows
+    if rejected_rows:
+        with pytest.raises(InputError, match="row 2, a formula"):
+            ListFile(PurePath("list.xlsx"), create_zip(parts))
 
 
 def test_hidden_text_column_is_imported_only_by_name(read_file):

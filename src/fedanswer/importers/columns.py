@@ -125,7 +125,7 @@ def find_layout(header: Sequence[object], column_map: ColumnMap) -> Layout:
         {} if "text" in indexes else _find_labels(header, {*chain(*indexes.values(), *markings)})
     )
     id_name = None if id_name == "id" else id_name
-    flag_indexes = markings.prohibitions + markings.permissions
+    flag_indexes = markings.sar_flags + markings.prohibitions + markings.permissions
     used_indexes = {*chain(*indexes.values(), flag_indexes, other_text_indexes, labels)}
     unused_names = [
         str(header[i]) for i, name in enumerate(names) if name and i not in used_indexes

@@ -17,6 +17,7 @@ _DEFLATE64 = 9
 _ENCRYPTED_FLAG = 1
 _MAX_PRECHECKED_BYTES = 2**21
 _CHUNK_BYTES = 2**16
+_MAX_CODE_UNIT_BYTES = 4
 
 
 class _ChunkStream(io.RawIOBase):
@@ -48,6 +49,23 @@ def open_gzip(stream: BinaryIO, budget: ExpansionBudget) -> BinaryIO:
             deque(read_chunks(copy.copy(budget)) if is_small else (), 0)
         stream.seek(start)
     return io.BufferedReader(_ChunkStream(read_chunks(budget)))
+
+
+def read_tail(stream: BinaryIO, is_gzip: bool, budget: ExpansionBudget) -> bytes:
+    """Return the content's byte-order mark and its last chunks, without moving `stream`."""
+    if not stream.seekable():
+        return b""
+    position, tail = stream.tell(), b""
+    with suppress(OSError, EOFError, zlib.error, zipfile.BadZipFile):  # The reader reports it.
+        stream.seek(0)
+        content = open_gzip(stream, copy.copy(budget)) if is_gzip else stream
+        head = content.read(_MAX_CODE_UNIT_BYTES)
+        if not is_gzip:
+            size = stream.seek(0, io.SEEK_END)
+            stream.seek(max(size - size % _MAX_CODE_UNIT_BYTES - _CHUNK_BYTES, len(head)))
+        tail = head + b"".join(deque(iter(partial(content.read, _CHUNK_BYTES), b""), 2))
+    stream.seek(position)
+    return tail
 
 
 def open_zip_member(archive: zipfile.ZipFile, member: zipfile.ZipInfo) -> BinaryIO:

@@ -3,7 +3,7 @@
 import csv
 import re
 from collections.abc import Iterable, Iterator
-from itertools import chain, islice
+from itertools import chain, islice, takewhile
 
 from fedanswer.importers.source import MAX_LINE_LENGTH, InputError, Rows, Source, check_line_length
 from fedanswer.importers.tables import MAX_HEADER_ROW, NumberedRow, find_header, read_table
@@ -31,7 +31,15 @@ def read_rows(source: Source) -> Rows:
     body = chain(first_lines[line_index + 1 :], lines)
     rows = _split_rows(body, delimiters[delimiter_index], header_line_number=line_index + 1)
     *preamble, header = readings[delimiter_index][: line_index + 1]
-    yield from read_table(source, header, rows, preamble)
+    last_rows = _read_last_rows(source, delimiters[delimiter_index])
+    yield from read_table(source, header, rows, preamble, last_rows)
+
+
+def _read_last_rows(source: Source, delimiter: str) -> Iterator[list[str]]:
+    """Yield rows from the last one backward, as far as one that spans several lines."""
+    lines = source.read_tail().decode(source.encoding, "replace").splitlines()
+    for line in takewhile(lambda line: line.count('"') % 2 == 0, reversed(lines[1:])):
+        yield split_line(line, delimiter)
 
 
 def split_line(line: str, delimiter: str) -> list[str]:

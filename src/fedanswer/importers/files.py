@@ -9,6 +9,7 @@ import zipfile
 import zlib
 from collections.abc import Callable, Collection, Iterable, Iterator
 from contextlib import ExitStack, closing, suppress
+from functools import partial
 from importlib import import_module
 from pathlib import Path, PurePath
 from typing import BinaryIO, get_args
@@ -17,7 +18,7 @@ from msgspec.structs import replace
 
 from fedanswer.common.errors import UsageError
 from fedanswer.common.protocol.document import Document
-from fedanswer.importers.compression import open_gzip, open_zip_member
+from fedanswer.importers.compression import open_gzip, open_zip_member, read_tail
 from fedanswer.importers.identity import IdRegistry
 from fedanswer.importers.markings import UNMARKED, Marking, read_name_marking, read_whole_marking
 from fedanswer.importers.options import DEFAULT_OPTIONS, FileFormat, ImportOptions
@@ -185,7 +186,9 @@ def _get_format(source: Source) -> FileFormat:
 
 
 def _read_source(source: Source) -> Rows:
-    if source.path.lower().endswith(".gz"):
+    is_gzip = source.path.lower().endswith(".gz")
+    source.read_tail = partial(read_tail, source.stream, is_gzip, copy.copy(source.budget))
+    if is_gzip:
         source.stream = open_gzip(source.stream, source.budget)
     file_format = source.options.file_format or _get_format(source)
     if file_format in source.skipped_formats:

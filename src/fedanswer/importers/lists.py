@@ -70,7 +70,8 @@ class ListFile:
         with workbook.open_worksheets(source) as worksheets:
             for worksheet in worksheets:
                 self._add_table(workbook.read_cells(worksheet))
-                hidden = workbook.read_sheet_view(worksheet).hidden_row_numbers
+                workbook.check_formulas(view := workbook.read_sheet_view(worksheet))
+                hidden = view.hidden_row_numbers
                 self.has_hidden_rows |= any(number in hidden for number, _ in self.tables[-1])
 
     def _add_table(self, rows: Iterable[tuple[int, Cells]]) -> None:

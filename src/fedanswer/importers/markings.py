@@ -19,13 +19,18 @@ MAX_LEGEND_LENGTH = 200
 
 _SEPARATORS = re.compile(r"[\W_]+")
 _CASE_BOUNDARY = re.compile(r"(?<=[a-z])(?=[A-Z])|(?<=[A-Z])(?=[A-Z][a-z]{2})")
+_SAR_NAME = r"(?:sar|bsa|fincen|suspiciousactivity(?:report)?)(?:report|filing)?"
 _SAR_FIELD = re.compile(
-    r"(?:is)?(?:sar|bsa|fincen|suspiciousactivity(?:report)?)(?:report|filing)?"
-    r"(?:id|identifier|no|num|number|ref|reference|narrative|text|)"
+    _SAR_NAME + r"(?:id|identifier|no|num|number|ref|reference|narrative|text|)"
+)
+_SAR_FLAG = re.compile(
+    r"(?:is|has|filed)?(?:sar|bsa(?:report|filing)|fincen|suspiciousactivityreport)"
+    r"(?:report|filing|filed|related|case|document|record)?(?:fla?g|ind|indicator|yn)?"
 )
 _CATEGORY = re.compile(
-    r"(?!acc(?:oun)?t|card).*(?:type|kind|form|category|class|classification|sensitivity|marking"
-    r"|confidentiality|visibility|handling|level|label|tag)s?"
+    r"(?!acc(?:oun)?t|card|.*currency).*(?:type|kind|form|category|class|classification|sensitivity"
+    r"|marking|confidentiality|visibility|handling|level|label|tag|source|system|module|queue)"
+    r"(?:s|name|code|cd|desc|description|file|table)?"
 )
 _PROHIBITION = re.compile(
     r"(?:is)?(?:restricted|confidential|(?:legal(?:ly)?|attorneyclient)?privileged?|internalonly"
@@ -33,6 +38,11 @@ _PROHIBITION = re.compile(
     r"(?:case|document|note|record)?(?:flag|ind|indicator|yn)?"
 )
 _PERMISSION = re.compile(r"(?:is|can|may|okto)?(?:share|share?able|sharingallowed)(?:flag|ind|yn)?")
+# At a credit union, a column named just `Share` holds an account's suffix or product.
+_SHARE = re.compile("share")
+_SHARE_ACCOUNT = re.compile(
+    r"(?!0$)[a-z]?\d+|.*(?:saving|checking|sharedraft|certificate|moneymarket|regular|primary).*"
+)
 _SAR_VALUE = re.compile(
     r"(?<![a-z])(?:sar[sx]?|s\.a\.r)(?=[^a-z]|$|data|export|filing|narrative|report)"
     r"|suspicious.?activity.?(?:report|filing|narrative)s?|fincen|(?<![a-z])fin cen(?![a-z])",
@@ -43,6 +53,7 @@ _RESTRICTED_VALUE = re.compile(
     r"|do.?not.?(?:share|disclose)|attorney.?client|work.?product)",
     re.I,
 )
+_MARKING_STEMS = ("sar", "suspicious", "fincen", "restricted", "privileged", "attorney", "not shar")
 _NEGATED_VALUE = re.compile(r"(?<![a-z])(?:no[nt]?|without).?(?:sar|restricted|privileged)", re.I)
 # The words that may accompany a marking in a name or a line that says nothing else.
 _QUALIFIERS = re.compile(
@@ -57,6 +68,7 @@ _STATUS_WORD = re.compile("[Rr]estricted")  # In a bank's text, this usually des
 _DISCLAIMER = re.compile(r"\b(?:may|might|if)\b(?!,? \d)", re.I)
 _NEGATIVE_VALUES = ("0", "n", "no", "f", "false")
 _FALSE_VALUES = (*_NEGATIVE_VALUES, "", "none", "null", "na")
+_UNFLAGGED_VALUES = (*_FALSE_VALUES, "nan", "nosar", "notfiled", "notrequired")
 _TRUE_VALUES = ("1", "y", "yes", "t", "true")
 
 
@@ -135,6 +147,27 @@ def read_legends(margins: Iterable[str], body: str = "") -> Marking:
     return UNMARKED.combine(*markings)
 
 
+def read_footer_marking(text: str, may_be_record: bool) -> Marking:
+    """Return the marking of a table's row that has only `text`, which may be an ID or a note."""
+    if len(text) > MAX_LEGEND_LENGTH:
+        return UNMARKED
+    if may_be_record or (" " not in text and any(map(str.isdigit, text))):
+        is_legend = _RESTRICTED_VALUE.search(_STATUS_WORD.sub("", text))
+        return read_whole_marking(text) if is_legend else UNMARKED
+    return read_legends([text])
+
+
+def has_marking_trace(document: Document, includes_sars: bool) -> bool:
+    """Return whether the fields of `document` suggest that its file marked it."""
+    fields = (document.id, document.title or "", document.text)
+    text = "\n".join(fields).lower()
+    if not any(word in text for word in _MARKING_STEMS):  # This is far faster than the patterns.
+        return False
+    if includes_sars and _SAR_VALUE.search(_NEGATED_VALUE.sub("", text)):
+        return True
+    return read_legends(fields[:2], document.text).is_restricted
+
+
 def read_nested_marking(value: object) -> Marking:
     """Return the marking of the fields of `value`, an object or a list, at any depth."""
     leaves = list(_list_leaves(value))
@@ -156,20 +189,26 @@ def _list_leaves(root: object) -> Iterator[tuple[object, object]]:
 
 
 class MarkingColumns(NamedTuple):
-    """Indexes of the columns that only a SAR has, that name a category, forbid or permit."""
+    """Indexes of the columns that only a SAR has, flag one, name a category, forbid or permit."""
 
     sar_fields: list[int]
+    sar_flags: list[int]
     categories: list[int]
     prohibitions: list[int]
     permissions: list[int]
+    shares: list[int]  # Those of `permissions` that may name an account instead.
 
     def read_markings(self, cells: Sequence[object], stated_type: object) -> dict[str, object]:
         """Return `is_restricted`, and `type` if the row is a SAR."""
         if not any(self):
             return {}
 
+        def get_value(index: int) -> str:
+            value = normalize_name(str(cells[index]).removesuffix(".0"))
+            return "yes" if index in self.shares and _SHARE_ACCOUNT.fullmatch(value) else value
+
         def has_other_value(indexes: list[int], values: tuple[str, ...]) -> bool:
-            return any(normalize_name(str(cells[index])) not in values for index in indexes)
+            return any(get_value(index) not in values for index in indexes)
 
         categories = " | ".join(str(cells[index]) for index in self.categories)
         categories = _NEGATED_VALUE.sub("", categories)
@@ -178,7 +217,7 @@ class MarkingColumns(NamedTuple):
             or has_other_value(self.permissions, _TRUE_VALUES)
             or bool(_RESTRICTED_VALUE.search(categories))
         }
-        if _SAR_VALUE.search(categories):
+        if _SAR_VALUE.search(categories) or has_other_value(self.sar_flags, _UNFLAGGED_VALUES):
             markings["type"] = "sar"
         elif not stated_type and has_other_value(self.sar_fields, _NEGATIVE_VALUES):
             is_filled = has_other_value(self.sar_fields, _FALSE_VALUES)
@@ -190,7 +229,7 @@ def find_marking_columns(names: list[str], column_map: ColumnMap) -> MarkingColu
     """Return the marking columns among the normalized `names`."""
     columns = MarkingColumns._make(
         [index for index, name in enumerate(names) if pattern.fullmatch(name)]
-        for pattern in (_SAR_FIELD, _CATEGORY, _PROHIBITION, _PERMISSION)
+        for pattern in (_SAR_FIELD, _SAR_FLAG, _CATEGORY, _PROHIBITION, _PERMISSION, _SHARE)
     )
     if (mapped := dict(column_map).get("is_restricted")) is None:
         return columns

@@ -91,6 +91,7 @@ class Source:
     is_attachment: bool = False
     skipped_formats: Collection[str] = ()
     report_notice: ReportNotice = lambda notice: None
+    read_tail: Callable[[], bytes] = bytes  # The end of the content, or nothing for a pipe.
     reported_columns: set[str] = field(default_factory=set)
 
     @cached_property

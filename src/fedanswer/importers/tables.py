@@ -1,16 +1,18 @@
 """Header detection and row conversion for delimited files and worksheets."""
 
-from collections.abc import Iterable, Sequence
-from itertools import zip_longest
+from collections.abc import Iterable, Iterator, Sequence
+from functools import partial
+from itertools import islice, takewhile, zip_longest
 
 from fedanswer.common.protocol.document import Document
 from fedanswer.importers.attached_tables import read_attached_table
 from fedanswer.importers.columns import Layout, check_layout, find_layout
 from fedanswer.importers.fields import build_document, is_blank, register_document
-from fedanswer.importers.markings import read_legends
+from fedanswer.importers.markings import UNMARKED, Marking, read_footer_marking, read_legends
 from fedanswer.importers.source import InputError, Rows, Source, mark_rows
 
 MAX_HEADER_ROW = 50
+MAX_FOOTER_ROWS = 10
 
 Cells = Sequence[object]
 NumberedRow = tuple[int, Cells | InputError]
@@ -64,20 +66,57 @@ def _find_widest_row(readings: Sequence[Sequence[Cells]]) -> tuple[int, int]:
 
 
 def read_table(
-    source: Source, header: Cells, rows: Iterable[NumberedRow], preamble: Iterable[Cells] = ()
+    source: Source,
+    header: Cells,
+    rows: Iterable[NumberedRow],
+    preamble: Iterable[Cells] = (),
+    last_rows: Iterable[Cells] = (),
 ) -> Rows:
-    """Convert the `rows` below `header`. The rows above it, `preamble`, can mark all of them."""
+    """Convert the `rows` below `header`, of which `last_rows` has the final ones in reverse order.
+
+    A legend among those, or in the `preamble` above the header, marks every record.
+    """
     titles = [" ".join(str(cell) for cell in cells if cell) for cells in preamble]
+    layout = find_layout(header, source.options.column_map)
+    footer = takewhile(lambda cells: not _is_record(layout, cells), last_rows)
+    legends = map(partial(_read_legend, layout), islice(filter(any, footer), MAX_FOOTER_ROWS))
+    marking = read_legends(titles).combine(*legends)
     if source.is_attachment:
-        documents = read_attached_table(source, titles, header, rows)
-    elif (
-        "text" in (layout := find_layout(header, source.options.column_map)).indexes
-        or layout.labels
-    ):
-        documents = _read_records(source, header, rows)
-    else:
-        documents = _read_transposed_records(source, header, rows)
-    return mark_rows(documents, read_legends(titles))
+        return mark_rows(read_attached_table(source, titles, header, rows), marking)
+    if marking.is_sar:
+        source.add_notice("marked_table", "a title or legend marks every record as a SAR")
+    is_transposed = not ("text" in layout.indexes or layout.labels)
+    read_records = _read_transposed_records if is_transposed else _read_records
+    rows = _remove_legends(layout, rows, marking.combine(source.marking))
+    return mark_rows(read_records(source, header, rows), marking)
+
+
+def _is_record(layout: Layout, cells: Cells) -> bool:
+    indexes = {index for index, cell in enumerate(cells) if not is_blank(cell)}
+    return len(indexes) > 1 and not indexes.isdisjoint(layout.list_text_indexes() or indexes)
+
+
+def _read_legend(layout: Layout, cells: Cells) -> Marking:
+    indexes = [index for index, cell in enumerate(cells) if cell]
+    if len(indexes) != 1:
+        return UNMARKED
+    text = str(cells[indexes[0]]).strip()
+    return read_footer_marking(text, may_be_record=indexes[0] in layout.indexes.get("text", ()))
+
+
+def _remove_legends(
+    layout: Layout, rows: Iterable[NumberedRow], marking: Marking
+) -> Iterator[NumberedRow]:
+    """Omit each row that is a legend, or reject it if the table's `marking` does not include it."""
+    cause = (
+        "this legend was read too late to mark the other rows, which are imported without it; "
+        "move it above the header, and import the file again"
+    )
+    for number, row in rows:
+        if isinstance(row, InputError) or (legend := _read_legend(layout, row)) == UNMARKED:
+            yield number, row
+        elif marking.combine(legend) != marking:
+            yield number, InputError("ambiguous_layout", cause)
 
 
 def _read_transposed_records(source: Source, first_row: Cells, rows: Iterable[NumberedRow]) -> Rows:

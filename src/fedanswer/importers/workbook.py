@@ -3,24 +3,32 @@
 import re
 import warnings
 import zipfile
+from collections import deque
 from collections.abc import Iterator
 from contextlib import closing, contextmanager
 from dataclasses import replace
 from datetime import date
 from itertools import chain, islice
+from string import digits
 from typing import Any, NamedTuple
 from xml.parsers import expat
 
 import openpyxl
-from openpyxl.utils import get_column_letter
+from openpyxl.utils import column_index_from_string, get_column_letter
 from openpyxl.utils.escape import unescape
-from openpyxl.xml.constants import SHEET_MAIN_NS
+from openpyxl.xml.constants import ARC_WORKBOOK, SHEET_MAIN_NS
 
 from fedanswer.importers.columns import find_layout
 from fedanswer.importers.fields import FormattedNumber
 from fedanswer.importers.markings import normalize_name, read_legends, read_name_marking
 from fedanswer.importers.source import InputError, Rows, Source, mark_rows, report_damage
-from fedanswer.importers.tables import MAX_HEADER_ROW, Cells, find_header, read_table
+from fedanswer.importers.tables import (
+    MAX_FOOTER_ROWS,
+    MAX_HEADER_ROW,
+    Cells,
+    find_header,
+    read_table,
+)
 
 # openpyxl streams worksheets, but keeps the other parts, such as shared strings, in memory.
 MAX_RESIDENT_BYTES = 2**30
@@ -28,16 +36,26 @@ MAX_RESIDENT_BYTES = 2**30
 _LITERAL_IN_FORMAT = re.compile(r"[^0#?,.@]")
 _MAX_EXACT_NUMBER = 10**15
 _ROW_TAG, _COLUMN_TAG = f"{SHEET_MAIN_NS} row", f"{SHEET_MAIN_NS} col"
+_CELL_TAG, _FORMULA_TAG, _VALUE_TAG, _INLINE_TAG = (
+    f"{SHEET_MAIN_NS} {name}" for name in ("c", "f", "v", "is")
+)
+_FORMULA_CAUSE = "a formula has no saved result; open and save the file in a spreadsheet program"
 _MARGINS_TAG, _EXTENSIONS_TAG = f"{SHEET_MAIN_NS} headerFooter", f"{SHEET_MAIN_NS} extLst"
 _MARGIN_CODE = re.compile(r'&(?:"[^"]*"|K.{6}|\d+|[A-Z])|_x000[AD]_')
 
 
 class SheetView(NamedTuple):
-    """A worksheet's hidden or filtered rows, its hidden columns, and its headers and footers."""
+    """What openpyxl omits from a worksheet's rows.
+
+    `formula_indexes` has the columns of each row whose formulas were saved without a result.
+    `last_widths` has the number of values in each of the last rows that have any.
+    """
 
     hidden_row_numbers: set[int]
     hidden_column_indexes: list[range]
     margin_texts: list[str]
+    formula_indexes: dict[int, list[int]]
+    last_widths: deque[int]
 
     def is_column_hidden(self, index: int) -> bool:
         return any(index in indexes for indexes in self.hidden_column_indexes)
@@ -84,11 +102,36 @@ def read_cells(worksheet: Any) -> Iterator[tuple[int, Cells]]:
 
 def read_sheet_view(worksheet: Any) -> SheetView:
     """Parse the worksheet again, because openpyxl discards these elements when it streams."""
-    view, row_number = SheetView(set(), [], []), 0
+    view = SheetView(set(), [], [], {}, deque(maxlen=MAX_FOOTER_ROWS))
+    row_number = column_number = width = 0
+    cell_type, has_formula, texts = "", False, list[str]()
+    # A library that cannot calculate saves no result, or 0 and a request to calculate.
+    is_uncalculated = b'fullCalcOnLoad="1"' in worksheet.parent._archive.read(ARC_WORKBOOK)
+
+    def handle_end(tag: str) -> None:
+        nonlocal width
+        if tag in (_VALUE_TAG, _INLINE_TAG):
+            parser.CharacterDataHandler = None
+        elif tag == _CELL_TAG:
+            width += bool(texts)
+            has_result = (texts != ["0"] or not is_uncalculated) if texts else cell_type == "str"
+            if has_formula and not has_result:
+                view.formula_indexes.setdefault(row_number, []).append(column_number - 1)
+        elif tag == _ROW_TAG and width:
+            view.last_widths.append(width)
 
     def handle_element(tag: str, attributes: dict[str, str]) -> None:
-        nonlocal row_number
-        if tag == _ROW_TAG:
+        nonlocal row_number, column_number, width, cell_type, has_formula, texts
+        if tag == _CELL_TAG:
+            letters = attributes.get("r", "").rstrip(digits)
+            column_number = column_index_from_string(letters) if letters else column_number + 1
+            cell_type, has_formula, texts = attributes.get("t", ""), False, []
+        elif tag in (_VALUE_TAG, _INLINE_TAG):
+            parser.CharacterDataHandler = texts.append
+        elif tag == _FORMULA_TAG:
+            has_formula = True
+        elif tag == _ROW_TAG:
+            column_number = width = 0
             row_number = int(float(attributes.get("r", row_number + 1)))
             if _is_hidden(attributes, "ht"):
                 view.hidden_row_numbers.add(row_number)
@@ -102,7 +145,7 @@ def read_sheet_view(worksheet: Any) -> SheetView:
             parser.CharacterDataHandler = None
 
     parser = expat.ParserCreate(namespace_separator=" ")
-    parser.StartElementHandler = handle_element
+    parser.StartElementHandler, parser.EndElementHandler = handle_element, handle_end
     with worksheet._get_source() as stream:
         parser.ParseFile(stream)
     return view
@@ -124,21 +167,48 @@ def _check_size(source: Source) -> None:
         )
 
 
+def check_formulas(view: SheetView) -> None:
+    if view.formula_indexes:
+        raise InputError("malformed_row", f"in row {min(view.formula_indexes)}, {_FORMULA_CAUSE}")
+
+
 def _read_worksheet(source: Source, worksheet: Any) -> Rows:
-    rows = read_cells(worksheet)
-    if first_rows := list(islice(rows, MAX_HEADER_ROW)):
-        _, index = find_header([[[*cells, None] for _, cells in first_rows]], source)
-        *preamble, header = (cells for _, cells in first_rows[: index + 1])
-        view = read_sheet_view(worksheet)
-        _check_hidden_columns(source, header, view)
-        error = InputError("hidden_cells", "the row is hidden or filtered; show it to import it")
-        body = (
-            (number, error if number in view.hidden_row_numbers else cells)
-            for number, cells in chain(first_rows[index + 1 :], rows)
-        )
-        margins = _MARGIN_CODE.split("".join(view.margin_texts))
-        marking = read_name_marking(worksheet.title).combine(read_legends(margins))
-        yield from mark_rows(read_table(source, header, body, preamble), marking)
+    rows, view = read_cells(worksheet), read_sheet_view(worksheet)
+    if not (first_rows := list(islice(rows, MAX_HEADER_ROW))):
+        check_formulas(view)
+        return
+    _, index = find_header([[[*cells, None] for _, cells in first_rows]], source)
+    *preamble, header = (cells for _, cells in first_rows[: index + 1])
+    _check_hidden_columns(source, header, view)
+    incomplete_numbers = _find_incomplete_rows(source, header, view, first_rows[index][0])
+    for number in sorted(incomplete_numbers):
+        yield source.reject_row(number, InputError("malformed_row", _FORMULA_CAUSE))
+    error = InputError("hidden_cells", "the row is hidden or filtered; show it to import it")
+    body = (
+        (number, error if number in view.hidden_row_numbers else cells)
+        for number, cells in chain(first_rows[index + 1 :], rows)
+        if number not in incomplete_numbers
+    )
+    # Only a row of one value can be a legend, so most sheets are not read again.
+    last_rows = deque(read_cells(worksheet) if 1 in view.last_widths else (), MAX_FOOTER_ROWS)
+    footer = (cells for _, cells in reversed(last_rows))
+    margins = _MARGIN_CODE.split("".join(view.margin_texts))
+    marking = read_name_marking(worksheet.title).combine(read_legends(margins))
+    yield from mark_rows(read_table(source, header, body, preamble, footer), marking)
+
+
+def _find_incomplete_rows(
+    source: Source, header: Cells, view: SheetView, header_number: int
+) -> set[int]:
+    """Return the rows that lack a formula's result in a column that is imported or marks them."""
+    layout = find_layout(header, source.options.column_map)
+    unused = {index for index, cell in enumerate(header) if str(cell) in layout.unused_names}
+    ignored = set() if source.is_attachment else unused.difference(*layout.markings)
+    return {
+        number
+        for number, indexes in view.formula_indexes.items()
+        if number >= header_number and not ignored.issuperset(indexes)
+    }
 
 
 def _check_hidden_columns(source: Source, header: Cells, view: SheetView) -> None:
