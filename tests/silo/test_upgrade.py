@@ -2,11 +2,13 @@
 
 import shutil
 import struct
+from collections import Counter
 from contextlib import contextmanager
 from functools import partial
 
 import msgspec
 import pytest
+from msgspec.structs import replace
 from xxhash import xxh3_64_intdigest
 
 from fedanswer.common.crypto.keys import PrivateKeys
@@ -16,7 +18,7 @@ from fedanswer.member.index.building import SegmentBuilder
 from fedanswer.member.index.collection import Collection
 from fedanswer.member.silo import imports, upgrade
 from fedanswer.member.silo.config import Disclosures, SiloConfig
-from tests.importers.writers import create_zip
+from tests.importers.writers import create_zip, write_csv
 from tests.index.support import create_plan, find_ids, search_plans
 
 
@@ -47,12 +49,12 @@ def mark_as_legacy(path):
 
 
 class Member:
-    def __init__(self, directory, monkeypatch):
+    def __init__(self, directory, monkeypatch, sar="exclude"):
         self.directory, self.entries = directory, []
         paths = ("key_file", "trust_directory", "data_directory", "admin_socket")
         self.config = SiloConfig(
             member="bank-a",
-            disclosure=Disclosures(sar="exclude"),
+            disclosure=Disclosures(sar=sar),
             **{name: directory / name for name in paths},
         )
         (keys := PrivateKeys.generate()).write(self.config.key_file)
@@ -167,6 +169,39 @@ def test_rows_of_a_file_removed_from_a_directory_are_outdated(member, note_count
     with member.open_upgraded() as collection:
         assert find_notes(collection) == list(range(1, note_count))
         assert collection.count_outdated_sources(9) == {str(member.directory / "export"): 1}
+
+
+@pytest.mark.parametrize(
+    ("sar", "fields", "marked_count", "expected_count"),
+    [
+        ("exclude", {"title": "Call with Sara"}, 1, 0),
+        ("exclude", {"title": "SAR 2026-114"}, 1, 1),
+        ("exclude", {"title": "SAR 2026-114"}, 3, 8),
+        ("exclude", {"text": "This suspicious activity report concerns wires."}, 1, 1),
+        ("excerpt", {"title": "SAR 2026-114"}, 3, 0),
+        ("excerpt", {"text": "Privileged and confidential\nWires were sent."}, 1, 1),
+    ],
+)
+@pytest.mark.parametrize("has_retraction", [False, True])
+def test_rows_of_a_deleted_table_are_outdated_by_their_own_fields(
+    tmp_path, monkeypatch, sar, fields, marked_count, expected_count, has_retraction
+):
+    member, notes = Member(tmp_path, monkeypatch, sar), list(map(create_note, range(8)))
+    notes[:marked_count] = [replace(note, **fields) for note in notes[:marked_count]]
+    member.import_documents("deleted.csv", notes + [create_note(8)] * has_retraction)
+    with member.open_legacy() as collection:
+        collection.retract_documents(["N8"])
+        collection.compact()
+    counts = upgrade.prepare_upgrade(member.config, 1).outdated_counts
+    assert counts == Counter({str(tmp_path / "deleted.csv"): expected_count})
+
+
+def test_surviving_table_decides_for_each_of_its_rows(member):
+    notes = [Document(f"N{number}", f"Review {number} led to a SAR.") for number in range(2500)]
+    rows = [[note.id, note.text, note is notes[-1]] for note in notes]
+    (member.directory / "a.csv").write_text(write_csv([["id", "text", "SAR Flag"], *rows]))
+    member.import_documents("a.csv", notes)
+    assert upgrade.prepare_upgrade(member.config, 1).outdated_counts.total() == 1
 
 
 def test_flattened_file_inside_an_archive_is_named(member):

@@ -118,7 +118,8 @@ def _review_documents(
     inventory = Inventory(views, reviewed, create_reference_function(reference_key))
     if len(inventory.content_keys):
         imports = [entry for entry in _read_imports(config) if entry.token not in review.tokens]
-        for index, source in find_outdated_documents(inventory, imports).items():
+        excludes_sars = "sar" in config.disclosure.excluded_types
+        for index, source in find_outdated_documents(inventory, imports, excludes_sars).items():
             review.outdated[int(inventory.content_keys[index])] = source
         review.content_keys += inventory.content_keys.tobytes()
         review.tokens |= tokens

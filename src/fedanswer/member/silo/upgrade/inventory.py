@@ -1,7 +1,7 @@
 """What is known about the origin of stored documents, which do not record their files."""
 
 import re
-from collections.abc import Callable, Sequence
+from collections.abc import Callable, Iterator, Sequence
 
 import msgspec
 import numpy as np
@@ -13,12 +13,14 @@ from fedanswer.importers.identity import derive_id
 from fedanswer.importers.markings import Marking
 from fedanswer.member.index.kernels.layout import Array
 from fedanswer.member.index.records import get_encoded_document
+from fedanswer.member.index.segment import Segment
 from fedanswer.member.index.snapshot import SegmentView
 from fedanswer.member.index.upgrade import KeySet, get_content_keys, get_reference_keys
 from fedanswer.member.silo.imports import compute_batch_digest
 from fedanswer.member.silo.ledger import Import
 
 _DERIVED_ID = re.compile(r"(.*)-[0-9a-f]{24}")
+_decode_document = msgspec.msgpack.Decoder(Document).decode
 
 
 class _SortedColumn:
@@ -47,13 +49,14 @@ class Inventory:
         self.file_prefixes: dict[int, str] = {}
         content_keys, reference_keys, fingerprints, markings = [], [], bytearray(), bytearray()
         text_keys = bytearray()
-        decode_document = msgspec.msgpack.Decoder(Document).decode
+        self._segments: list[tuple[Segment, Array]] = []
         for segment in (view.segment for view in views):
             indexes = np.flatnonzero(~reviewed.contains_keys(keys := get_content_keys(segment)))
             content_keys.append(keys[indexes])
+            self._segments.append((segment, indexes))
             reference_keys.append(get_reference_keys(segment)[indexes])
             for encoded in map(get_encoded_document, segment.read_records(indexes.tolist())):
-                document = decode_document(encoded)
+                document = _decode_document(encoded)
                 if prefix := _get_file_prefix(document):
                     self.file_prefixes[len(fingerprints) // FINGERPRINT_BYTES] = prefix
                 fingerprints += compute_digest(encoded)[:FINGERPRINT_BYTES]
@@ -70,6 +73,14 @@ class Inventory:
         """Return those of `indexes` that are disclosed more than `marking` allows."""
         lacks_marking = marking.is_restricted | (marking.is_sar & ~self._is_sar[indexes])
         return indexes[lacks_marking & ~self._is_restricted[indexes]]
+
+    def read_documents(self, sorted_indexes: Array) -> Iterator[Document]:
+        offset = 0
+        for segment, indexes in self._segments:
+            start, stop = np.searchsorted(sorted_indexes, [offset, offset + len(indexes)])
+            records = segment.read_records(indexes[sorted_indexes[start:stop] - offset].tolist())
+            yield from map(_decode_document, map(get_encoded_document, records))
+            offset += len(indexes)
 
     def find_by_id(self, documents: Sequence[Document]) -> Array:
         keys = b"".join(self._get_reference(document.id)[:8] for document in documents)

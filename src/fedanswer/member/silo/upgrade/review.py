@@ -1,13 +1,15 @@
 """Decide which documents of an earlier release may have lost their structure or markings.
 
 The ledger names the paths of each import. Where those still exist, this release's readers show what
-was lost. In doubt, a document is outdated.
+was lost. A container's other documents are outdated. Those of a single table or text file, which
+rarely lost anything, are outdated if their own fields show a trace of a marking.
 """
 
 import os
 import re
 from collections import defaultdict
 from collections.abc import Iterator
+from functools import cache, partial
 from itertools import islice
 from pathlib import Path
 
@@ -18,23 +20,26 @@ from fedanswer.common.protocol.document import Document
 from fedanswer.importers import FileFormat, RejectedRow
 from fedanswer.importers.content import get_id_prefix
 from fedanswer.importers.files import get_suffix_format, list_files, read_files, read_path_marking
-from fedanswer.importers.markings import UNMARKED, Marking, get_marking
+from fedanswer.importers.markings import UNMARKED, Marking, get_marking, has_marking_trace
 from fedanswer.member.index.kernels.layout import Array
 from fedanswer.member.silo.admin.messages import MAX_SOURCE_LENGTH
 from fedanswer.member.silo.ledger import Import
 from fedanswer.member.silo.upgrade.inventory import Inventory
 
 UNKNOWN_SOURCE = "a file that the local ledger does not name"
-SAMPLE_ROW_COUNT = 2000
+# If this share of an import's documents has a trace of a marking, it probably held for all of them.
+MIN_MARKED_SHARE = 0.25
+_BATCH_SIZE = 2000
 
 _FLATTENED_FORMATS: tuple[FileFormat, ...] = ("pdf", "docx", "html", "eml", "mbox")
 # Their inner names and nested fields were not read as markings. None stands for a directory.
 _CONTAINER_FORMATS = (None, "zip", "xlsx", "parquet")
 _ANY_MARKING = Marking(is_sar=True, is_restricted=True)
-_NESTED_OBJECT = re.compile(rb'":\s*\[?\s*\{')
 
 
-def find_outdated_documents(inventory: Inventory, imports: list[Import]) -> dict[int, str]:
+def find_outdated_documents(
+    inventory: Inventory, imports: list[Import], excludes_sars: bool
+) -> dict[int, str]:
     """Return the file to import again, by the index of each outdated document."""
     everything = np.arange(len(inventory.content_keys))
     if not imports:
@@ -44,23 +49,38 @@ def find_outdated_documents(inventory: Inventory, imports: list[Import]) -> dict
     has_origin = np.zeros(len(everything), np.bool_)
     for entry in {(e.source, e.digest): e for e in imports if e.document_count}.values():
         sources[entry.source].add_batch(entry, has_origin)
-    for source in sources.values():
-        source.review_files(has_origin, is_exhaustive=False)
-    is_uncertain = any(s.is_suspect and s.has_unlocated_batch for s in sources.values())
     is_verified = np.zeros_like(has_origin)
     for source in sources.values():
-        if is_uncertain or source.is_suspect:
-            source.review_files(is_verified, is_exhaustive=True)
+        source.review_files(is_verified)
     outdated: dict[int, str] = {}
-    for source in sources.values():
+    unlocated = everything[~has_origin & ~is_verified]
+    # Any import with an unlocated batch may be the origin of all these, so they are read once.
+    find_unlocated = cache(partial(_find_traces, inventory, unlocated, excludes_sars))
+    for source in sorted(sources.values(), key=lambda source: source.is_suspect):
+        indexes = np.unique(np.concatenate([everything[:0], *source.batches]))
+        indexes = indexes[~is_verified[indexes]]
         if source.is_suspect:
-            unlocated = everything[~has_origin & source.has_unlocated_batch]
-            indexes = np.concatenate([unlocated, *source.batches])
-            indexes = inventory.select_unmarked(indexes[~is_verified[indexes]], source.lost_marking)
+            others = unlocated if source.has_unlocated_batch else everything[:0]
+            indexes = inventory.select_unmarked(np.append(indexes, others), source.lost_marking)
             outdated |= dict.fromkeys(indexes.tolist(), source.name)
+        elif source.name.startswith("/"):
+            traced = _find_traces(inventory, indexes, excludes_sars)
+            traced += find_unlocated() if source.has_unlocated_batch else []
+            outdated |= dict.fromkeys(traced, source.name)
     for source in sources.values():
         outdated |= source.unmarked_documents
     return outdated | dict(_find_flattened_documents(inventory, list(sources.values())))
+
+
+def _find_traces(inventory: Inventory, indexes: Array, excludes_sars: bool) -> list[int]:
+    """Return those of `indexes` that may have lost a marking, judged without their file.
+
+    A SAR that is stored as another type leaks only if the silo `excludes_sars`.
+    """
+    indexes = inventory.select_unmarked(indexes, Marking(excludes_sars, not excludes_sars))
+    traces = [has_marking_trace(each, excludes_sars) for each in inventory.read_documents(indexes)]
+    is_all_marked = sum(traces) >= MIN_MARKED_SHARE * len(traces)
+    return list((indexes if is_all_marked else indexes[traces]).tolist())
 
 
 def _find_flattened_documents(
@@ -116,20 +136,19 @@ class _Source:
             self.batches.append(indexes)
             has_origin[indexes] = True
 
-    def review_files(self, is_verified: Array, is_exhaustive: bool) -> None:
+    def review_files(self, is_verified: Array) -> None:
         """Read the files again, and set `is_verified` for the documents that they still give."""
-        self._recognized_count = 0
         for root in self._list_roots():
             try:
                 if root.is_dir():  # A marked file may have been removed from it.
                     self._add_loss(_ANY_MARKING)
                 for _, path in list_files([root]):
-                    self._review_file(root, path, is_verified, is_exhaustive)
+                    self._review_file(root, path, is_verified)
             except (UsageError, OSError):
                 self._add_file(str(root))
                 is_container = get_suffix_format(root.name) in _CONTAINER_FORMATS
                 self._add_loss(_ANY_MARKING if is_container else read_path_marking(root, root))
-        if is_exhaustive and self._recognized_count == self._imported_count:
+        if self._recognized_count == self._imported_count:
             self.lost_marking = UNMARKED  # `unmarked_documents` is complete.
 
     def _list_roots(self) -> list[Path]:
@@ -152,7 +171,7 @@ class _Source:
         elif file_format in ("txt", "vtt", "json"):
             self.plain_prefixes.add(prefix)
 
-    def _review_file(self, root: Path, path: Path, is_verified: Array, is_exhaustive: bool) -> None:
+    def _review_file(self, root: Path, path: Path, is_verified: Array) -> None:
         name, file_format = (
             str(path).encode(errors="replace").decode(),
             get_suffix_format(path.name),
@@ -160,14 +179,11 @@ class _Source:
         self._add_file(name)
         if file_format in _FLATTENED_FORMATS:
             return
-        with path.open("rb") as file:  # Elsewhere, a marking that was lost is on every row.
-            is_exhaustive |= file_format in _CONTAINER_FORMATS
-            is_exhaustive |= bool(_NESTED_OBJECT.search(file.read(2**20)))
         rows = read_files([(root, path)], skipped_formats=_FLATTENED_FORMATS)
-        while sample := list(islice(rows, SAMPLE_ROW_COUNT)):
-            documents = [row for row in sample if isinstance(row, Document)]
+        while batch := list(islice(rows, _BATCH_SIZE)):
+            documents = [row for row in batch if isinstance(row, Document)]
             self._review_documents(name, documents, is_verified)
-            for row in sample:
+            for row in batch:
                 if (
                     isinstance(row, RejectedRow)
                     and get_suffix_format(row.path) in _FLATTENED_FORMATS
@@ -175,8 +191,6 @@ class _Source:
                     self._add_file(row.path)
                 elif isinstance(row, RejectedRow):  # The import may have had options.
                     self._add_loss(read_path_marking(root, path / row.path[len(name) + 1 :]))
-            if not is_exhaustive:
-                break
 
     def _review_documents(self, name: str, documents: list[Document], is_verified: Array) -> None:
         inventory = self._inventory
