@@ -111,14 +111,33 @@ def test_every_finding_is_charged_and_logged_against_its_record(cluster, same_ut
             for item in held:
                 expected[accounts[item.subject]] += max(len(item.citations), 1)
             assert usage.get(f"bank-a/{name}", 0) == expected.total(), (mode, name)
-            # A subject of an earlier page is free, but decides which records are on this one.
+            # The records of earlier pages are free, but decide which records are on this one.
             expected |= Counter(accounts * is_searched)
-            assert Counter(key.partition("-")[0] for key in logged_ids[name]) == expected, name
+            logged = Counter(key.partition("-")[0] for key in logged_ids[name])
+            paged_count = min(page * 3, RECORD_COUNT * len(expected)) * (not is_removing)
+            assert logged >= expected, name
+            assert logged.total() == max(expected.total(), paged_count), name
             if page == 1 or is_removing or not is_searched:
                 assert len(held) == len(accounts) * (is_searched and not is_removing), (mode, name)
             document_ids = admin.resolve_references([item.reference for item in held])
             assert set(document_ids) <= logged_ids[name]
             assert [key[:-2] for key in document_ids] == [accounts[item.subject] for item in held]
+
+
+@pytest.mark.parametrize("subject_count", [0, 1])
+def test_later_page_of_a_pattern_logs_the_earlier_pages(cluster, subject_count):
+    subjects = [Subject(identifiers=[Part("account", ACCOUNTS[0])])] * subject_count
+    query = Query(subjects=subjects, pattern="garden furniture memo")
+    with Client.from_profile(cluster.get_profile_path("bank-a")) as client:
+        for page in (1, 2, 3):
+            client.ask(query, investigator=f"dan-{subject_count}", page=page, wait_for_all=True)
+    config = read_config(cluster.get_silo_config_path("bank-a"), SiloConfig)
+    releases = report_releases(config, -math.inf, math.inf, None)
+    first, second, third = (
+        item for item in releases if item.investigator == f"dan-{subject_count}"
+    )
+    assert len(third.skipped) == 6
+    assert third.skipped == sorted(first.references + second.references)
 
 
 def test_commands_take_the_reference_of_a_finding_without_a_citation(cluster):

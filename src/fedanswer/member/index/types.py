@@ -19,7 +19,7 @@ class FindingFlag(IntFlag):
     CITED = 1
     BEST = 2  # The subject's cell describes it, and the finding reference resolves to it.
     REMOVED = 4  # Only an exclusion or a conflicting qualifier kept it out of the reply.
-    # Its subject is not on this later page, but can have moved other records onto it. It is free.
+    # It is on an earlier page, or the best of a subject that is not on this one. It is free.
     SKIPPED = 8
 
 

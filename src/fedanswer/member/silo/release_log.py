@@ -143,7 +143,7 @@ def _expand_record(record: ReleaseRecord) -> Iterator[Release]:
             measurement=record.measurement,
             policy_version=record.policy_version,
             findings=[f.reference.hex() for f in findings[index] if f.flags != _SKIPPED],
-            skipped=[f.reference.hex() for f in findings[index] if f.flags == _SKIPPED],
+            skipped=sorted({f.reference.hex() for f in findings[index] if f.flags == _SKIPPED}),
             is_waived=index in record.waived_indexes,
             query_id=create_query_id(record.batch_key, index).hex() if record.batch_key else "",
         )

@@ -80,6 +80,8 @@ COLUMNS: tuple[tuple[str, str, tuple[str | int, ...]], ...] = (
     ("passages", "i8", ("query", "slot")),  # Locations, best first, and then ABSENT.
     # The same for the pattern alone, from the first page to the asked one.
     ("rankings", "i8", ("query", MAX_PAGE, "slot")),
+    ("skipped_passages", "i8", ("query", MAX_PAGE, "slot")),  # Those of the earlier pages.
+    ("skipped_counts", "i8", ("query",)),
     ("best_sentences", "i4", ("query", "slot")),  # The centre of an excerpt without a main range.
     ("excerpt_ranges", "i4", ("query", "slot", 2 * EXCERPT_RANGE_COUNT)),
     # Locations or ABSENT: the record that a subject's cell describes, and its best record that only

@@ -82,7 +82,10 @@ def write_page(collector: Struct, batch: Array) -> None:
     """Select the results of the query's page, and mark the query as CONTRIBUTED."""
     fields, query_index = get_fields(batch), collector.query_index
     ranking = get_pointer(fields.rankings, query_index * MAX_PAGE * fields.top_k)
+    skipped = get_pointer(fields.skipped_passages, query_index * MAX_PAGE * fields.top_k)
     for rank in range(fields.pages[query_index] * fields.top_k):
         ranking[rank] = collector.results[rank].passage
         fields.passages[query_index * fields.top_k + rank % fields.top_k] = ranking[rank]
+        if rank < (fields.pages[query_index] - 1) * fields.top_k and ranking[rank] != ABSENT:
+            skipped[rank], fields.skipped_counts[query_index] = ranking[rank], rank + 1
     fields.outcomes[query_index] = _CONTRIBUTED

@@ -1,6 +1,7 @@
 """Lists what a reply reveals about each record, so that it is rechecked, charged and logged."""
 
 from fedanswer.common.protocol.grades import REFERENCE_BYTES
+from fedanswer.common.protocol.query import MAX_PAGE
 from fedanswer.member.index.kernels.compiler import subroutine
 from fedanswer.member.index.kernels.intrinsics import (
     copy_bytes,
@@ -30,6 +31,12 @@ def _add_finding(
 
 
 @subroutine
+def _get_document(segments: Array, passage: int) -> int:
+    documents = get_columns(segments[passage >> 32]).passage_documents
+    return int(passage & ~INDEX_MASK | documents[passage & INDEX_MASK])
+
+
+@subroutine
 def _list_query_findings(batch: Array, segments: Array, query_index: int) -> None:
     fields = get_fields(batch)
     start, subject_count = fields.subject_offsets[query_index], fields.subject_counts[query_index]
@@ -38,8 +45,7 @@ def _list_query_findings(batch: Array, segments: Array, query_index: int) -> Non
         passage = fields.passages[query_index * fields.top_k + slot]
         if passage == ABSENT:
             break
-        documents = get_columns(segments[passage >> 32]).passage_documents
-        document, has_subject = passage & ~INDEX_MASK | documents[passage & INDEX_MASK], False
+        document, has_subject = _get_document(segments, passage), False
         for index in range(subject_count):
             if fields.passage_grades[slot * fields.subject_count + start + index]:
                 is_best = document == fields.finding_documents[start + index]
@@ -56,6 +62,10 @@ def _list_query_findings(batch: Array, segments: Array, query_index: int) -> Non
         removed = fields.removed_documents[start + index]
         if removed != ABSENT:
             _add_finding(batch, segments, removed, query_index, index, _REMOVED)
+    skipped = get_pointer(fields.skipped_passages, query_index * MAX_PAGE * fields.top_k)
+    for rank in range(fields.skipped_counts[query_index]):
+        document = _get_document(segments, skipped[rank])
+        _add_finding(batch, segments, document, query_index, NO_SUBJECT, _SKIPPED)
 
 
 @subroutine

@@ -236,7 +236,7 @@ def unpack_plans(batch: Array, content: bytes, top_k: int) -> int:
         text_size, part_count = text_size + text, part_count + plan_part_count
         offset, query_count = stop, query_count + 1
     shape = query_count, term_count, subject_count, text_size, top_k
-    finding_capacity = query_count * top_k + subject_count * (top_k + 2)
+    finding_capacity = query_count * MAX_PAGE * top_k + subject_count * (top_k + 2)
     size = _lay_out_fields(batch, (*shape, part_count, len(content), finding_capacity))
     if not len(batch):
         return size

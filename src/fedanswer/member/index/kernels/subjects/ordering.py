@@ -154,14 +154,18 @@ def _count_records(workspace: Struct, document_count: int) -> int:
 def _write_pattern_slots(
     workspace: Struct, batch: Array, query_index: int, segments: Array, document_count: int
 ) -> None:
-    """Fill the slots after the subjects' `document_count` documents with the pattern's others."""
-    fields, results = get_fields(batch), workspace.results
+    """Fill the slots after the subjects' `document_count` documents with the pattern's others.
+
+    Also list the records of all earlier pages in `skipped_passages`.
+    """
+    fields, results, skipped_count = get_fields(batch), workspace.results, 0
     page, top_k = fields.page_numbers[query_index], fields.top_k
     slot, passages = (
         document_count - (page - 1) * top_k,
         get_pointer(fields.passages, query_index * top_k),
     )
     ranking = get_pointer(fields.rankings, query_index * MAX_PAGE * top_k)
+    skipped = get_pointer(fields.skipped_passages, query_index * MAX_PAGE * top_k)
     for rank in range(page * top_k if fields.pages[query_index] else 0):
         if slot >= top_k or ranking[rank] == ABSENT:
             break
@@ -173,9 +177,15 @@ def _write_pattern_slots(
             is_cited |= results.records[row].document == document
         if not is_cited and slot >= 0:
             passages[slot] = ranking[rank]
+        elif not is_cited:
+            skipped[skipped_count], skipped_count = ranking[rank], skipped_count + 1
         slot += not is_cited
     for empty_slot in range(max(slot, 0), top_k):
         passages[empty_slot] = ABSENT
+    for index in range(min(document_count, (page - 1) * top_k)):
+        record = results.records[workspace.heap[results.documents[index].start].value]
+        skipped[skipped_count], skipped_count = record.passage, skipped_count + 1
+    fields.skipped_counts[query_index] = skipped_count
 
 
 @subroutine

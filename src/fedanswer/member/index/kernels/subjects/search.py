@@ -151,7 +151,7 @@ def search_subjects(batch: Array, query_index: int, segments: Array, workspace: 
     subject.is_corrupt = workspace.results.record_count = 0
     for index in range(fields.subject_counts[query_index]):
         if is_expired(batch):
-            fields.outcomes[query_index] = _TRUNCATED
+            fields.outcomes[query_index], fields.skipped_counts[query_index] = _TRUNCATED, 0
             for slot in range(fields.top_k):
                 fields.passages[query_index * fields.top_k + slot] = ABSENT
             for column in range(first_column, first_column + index):
