@@ -44,3 +44,12 @@ def test_every_value_is_found_or_reported_or_secret(seed):
 def test_check_detects_a_hidden_account(monkeypatch):
     monkeypatch.setattr(pipeline, "list_possible_codes", lambda scan, masks: [()] * len(masks))
     assert {fault[0] for fault in list_faults("control", 100)} == {"missed with budget left"}
+
+
+@pytest.mark.parametrize("kind", ["account", "identifier", "phone"])
+@pytest.mark.parametrize("value", ["59283746", "5928374"])
+def test_masked_number_is_found_without_its_leading_zeros(kind, value):
+    text = f"Moved to {value:0>9} on Friday."
+    assert value not in analyze_text(text).text.decode()
+    assert is_match(kind, value, text)
+    assert not is_match(kind, value, text, NO_LOOKUP)

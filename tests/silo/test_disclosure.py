@@ -6,7 +6,7 @@ import tomllib
 import pytest
 import tomli_w
 
-from fedanswer import Client, RefusalError
+from fedanswer import Client, RefusalError, SiloAdmin
 from fedanswer.member.silo.config import Disclosures
 from tests.support import expect_error, run_command
 
@@ -122,6 +122,8 @@ def test_new_rule_applies_to_stored_documents_before_the_silo_answers(cluster, c
 
 @pytest.mark.usefixtures("same_utc_day")
 def test_guesses_stop_at_the_limit_across_a_crash(cluster, client):
+    earlier_usage = SiloAdmin.from_config(cluster.get_silo_config_path("bank-a")).get_lookup_usage()
+
     def ask_guesses(batch_index):
         numbers = range(1000 + 50 * batch_index, 1050 + 50 * batch_index)
         return client.ask(" or ".join(f"SSN 536-22-{n}" for n in numbers), investigator="mallory")
@@ -129,7 +131,8 @@ def test_guesses_stop_at_the_limit_across_a_crash(cluster, client):
     for batch_index in range(9):
         assert not ask_guesses(batch_index).matches
     command = ("silo", "usage", "--json", "--config", cluster.get_silo_config_path("bank-a"))
-    assert json.loads(run_command(*command, "--lookups").stdout) == {"bank-a/mallory": 450}
+    usage = json.loads(run_command(*command, "--lookups").stdout)
+    assert usage == earlier_usage | {"bank-a/mallory": 450}
     assert "bank-a/mallory" not in json.loads(run_command(*command).stdout)
     cluster.kill_node("bank-a")
     cluster.start_node("bank-a")

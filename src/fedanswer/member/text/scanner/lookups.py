@@ -69,17 +69,23 @@ def _has_masked_shape(scan: Workspace, start: int, end: int) -> bool:
     return _has_shape(code, start, end, _CODE_SHAPES)
 
 
+def _fits_tax_id(digit_count: int) -> bool:
+    """A tax ID starts with at most two zeros, which a question may omit."""
+    return TAX_ID_LENGTH - 2 <= digit_count <= TAX_ID_LENGTH
+
+
 def _may_be_masked_number(scan: Workspace, start: int, end: int, has_plus: bool) -> bool:
     """Return whether a record may mask the number, perhaps without its zeros or country code."""
     if not is_number(scan.readings, start, end):
         return False
     if end - start == TAX_ID_LENGTH or end - start >= MIN_CARD_LENGTH:
         return True
+    digit_count = end - skip_zeros(scan.readings, start, end)
     if has_plus or scan.part_kind == _PHONE:
         national_start = append_international(scan, start, end, has_plus)
-        if national_start and scan.reading_size - national_start == TAX_ID_LENGTH:
+        if national_start and _fits_tax_id(scan.reading_size - national_start):
             return True
-    return end - skip_zeros(scan.readings, start, end) == TAX_ID_LENGTH
+    return _fits_tax_id(digit_count)
 
 
 def _has_masked_field(scan: Workspace) -> bool:
