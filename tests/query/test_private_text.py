@@ -71,3 +71,17 @@ def test_victims_value_is_not_sent_in_another_layout(label, value):
     digits = value.replace("-", "")
     question = f"Victim {label} {value} (keyed as {digits}). Who has seen account 61720394?"
     assert [subject.label for subject in create_ask(question).query.subjects] == ["61720394"]
+
+
+@pytest.mark.parametrize(
+    "question",
+    [
+        "Name,SSN,PIN\nIda Brisk,412679035,8841\nWho has seen account 61720394?",
+        "Name\tPassport\nIda Brisk\tK4829035\nWho has seen account 61720394?",
+        "Who has seen account 61720394?\nName: Ida Brisk; SSN: 412-67-9035.",
+    ],
+)
+def test_pasted_record_is_not_sent_with_a_request_for_another_subject(question):
+    ask = create_ask(question)
+    assert [subject.label for subject in ask.query.subjects] == ["61720394"]
+    assert "9035" not in ask.query.question

@@ -184,6 +184,16 @@ def _list_referents(question: Question, reference: Token, spans: list[Span]) -> 
     return called or list(filter(_REFERENT_TESTS[kind], spans))
 
 
+def _has_record(spans: list[Span], requested: set[Span]) -> bool:
+    """Return whether a masked value precedes the request, or is a field of another subject."""
+    request_start = min(span.start for span in requested)
+    return any(
+        span.start < request_start or (span.owner is not None and span.owner not in requested)
+        for span in spans
+        if (span.is_masked or span.kind in MASKED_KINDS) and not span.tokens[0].is_request
+    )
+
+
 def _list_asked_spans(question: Question, selected: list[Span], requested: set[Span]) -> list[Span]:
     """Return those of `selected` that the request names or refers to, with their attributes."""
     if len(question.sentences) == 1 or question.request_keys & WORDS["scheme"]:
@@ -192,7 +202,7 @@ def _list_asked_spans(question: Question, selected: list[Span], requested: set[S
     references = _list_references(question)
     for token in references:
         asked.update(_list_referents(question, token, selected) or selected)
-    if not (references or (asked and question.is_narrative)):
+    if not (references or (asked and (question.is_narrative or _has_record(selected, asked)))):
         return []
     names = [span.keys for span in asked if span.is_name]
     asked.update(span for span in selected if any(map(span.keys.issuperset, names)))
