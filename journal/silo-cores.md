@@ -77,6 +77,9 @@ the variants alternating in one process, and equal rankings:
 | To 25% | 1.52 | 6.62 | 3.64 |
 | To 40% | 1.55 | 8.50 | 5.11 |
 
+Skipping a list that has no posting in a chunk, and prefetching a fixed four lines, then saved 5 to 10% in one series and 1 to 6% in
+another. The second search, with a typology's cues, is 55% of that query's cost.
+
 More slack lets more tiles survive the bitmaps. Six frequent words have 18 MB of first bitmaps and 4 MB of postings, which at an assumed
 10 GB/s is a roofline of 2.2 ms.
 
@@ -88,3 +91,5 @@ More slack lets more tiles survive the bitmaps. Six frequent words have 18 MB of
 | Merging after each single import, as before | Ten one-document segments add only 3 µs to a query |
 | Reading deferred lists once a chunk instead of once a tile; longer skips | No gain |
 | Chunks of half the size | Up to 9% slower |
+| Clearing scores with vector stores instead of `memset`; other sizes of bitmap groups; prefetching sparse tiles | Within 6%, either way |
+| A lower bound on a list's frequencies, as a stored maximum would give | At most 5% |

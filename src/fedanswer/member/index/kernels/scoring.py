@@ -100,6 +100,8 @@ def _open_terms(workspace: Struct, segment: Struct) -> None:
             entry = scorer.lists[slot]
             entry.cursor, entry.end, entry.priority = start, stop, priority
             entry.weight, entry.level = weight, level_count
+            prefetch_line(get_pointer(columns.postings, start))
+            prefetch_line(get_pointer(columns.postings, start + 16))
             scorer.list_count += 1
 
 
@@ -141,10 +143,13 @@ def _add_lists(
     for slot in range(first_list, last_list):
         entry = scorer.lists[slot]
         cursor, end, weight = entry.cursor, entry.end, entry.weight
-        while cursor + 16 < end and postings[cursor + 16] < start << FREQUENCY_BITS:
-            cursor += 16
-        while cursor < end and postings[cursor] < start << FREQUENCY_BITS:
-            cursor += 1
+        if cursor == end or postings[cursor] >= stop << FREQUENCY_BITS:
+            continue
+        if postings[cursor] < start << FREQUENCY_BITS:
+            while cursor + 16 < end and postings[cursor + 16] < start << FREQUENCY_BITS:
+                cursor += 16
+            while cursor < end and postings[cursor] < start << FREQUENCY_BITS:
+                cursor += 1
         impacts = saturations, weight, _compute_impact(weight, saturations[entry.level])
         # Each group's loads precede its stores, since a virtual machine may not reorder the two.
         while cursor + 3 < end and postings[cursor + 3] < stop << FREQUENCY_BITS:
@@ -165,8 +170,8 @@ def _add_lists(
             scores[index] = score
             tiles |= (score > cutoff) << (index - first >> _TILE_BITS)
             cursor += 1
-        for position in range(cursor, 2 * cursor - entry.cursor + 16, 16):
-            prefetch_line(get_pointer(postings, position + 16))
+        for position in (16, 32, 48, 64):
+            prefetch_line(get_pointer(postings, cursor + position))
         entry.cursor = cursor
     return tiles
 
