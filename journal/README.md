@@ -13,24 +13,24 @@ In each area, entries about replaced designs come last.
 | | [code-words](code-words.md) | When a rare word or a short code restricts a search (replaced) |
 | | [staff-phrasings](staff-phrasings.md) | Nine fresh sets: dictated numbers, chatty questions and names of ordinary words (replaced) |
 | Text | [value-scanner](value-scanner.md) | One scanner of values and labels, interpreted in commands and compiled in silos |
-| | [analyzer](analyzer.md) | Terms for values and words, and what they cost |
 | | [synonyms](synonyms.md) | Synonyms and irregular forms |
-| | [analyzer-speed](analyzer-speed.md) | Analyzing 10,000 documents a second on one core (replaced) |
 | | [import-cost](import-cost.md) | The cost of disclosure at import and at start-up |
+| | [analyzer](analyzer.md) | Terms for values and words, and what they cost (partly replaced) |
+| | [analyzer-speed](analyzer-speed.md) | Analyzing 10,000 documents a second on one core (replaced) |
 | | [identifier-matching](identifier-matching.md) | Matching identifiers and names across formats (replaced) |
 | | [independent-text-evaluation](independent-text-evaluation.md) | The analyzer on phrasings that it was not built from (replaced) |
 | Disclosure | [disclosure-topics](disclosure-topics.md) | Withholding by topic: the models, their first-run leak rates, and scammers' claims |
 | | [masked-values](masked-values.md) | Masking on the digit stream, a label's scope, false all-clears and the lookup budget |
 | Retrieval | [retrieval-engine](retrieval-engine.md) | 400 searches a second on 20 million documents |
 | | [document-store](document-store.md) | Storing documents in the index's segments |
-| | [subject-search](subject-search.md) | Name variants, conjunctions and rarity, up to 20 million documents |
 | | [name-dictionary](name-dictionary.md) | Looking names up without reading records, and when a typing error is another name |
-| | [search-cost](search-cost.md) | The term limit, and why a search costs more than in 0.1.0 |
+| | [search-cost](search-cost.md) | The term limit, and why a search costs more than in 0.1.0 (partly replaced) |
+| | [subject-search](subject-search.md) | Name variants, conjunctions and rarity, up to 20 million documents (replaced) |
 | | [hybrid-retrieval](hybrid-retrieval.md) | What embeddings gain and cost (replaced) |
-| Answers | [pattern-decision](pattern-decision.md) | One fitted model for patterns, word vectors, and names of typologies |
-| | [cue-weight](cue-weight.md) | The asker adds a typology's cues, and the enclave sums their IDF |
-| | [complete-answers](complete-answers.md) | Silent silos, second answers and the release tick |
+| Answers | [cue-weight](cue-weight.md) | The asker adds a typology's cues, and the enclave sums their IDF |
 | | [rescoring](rescoring.md) | One score scale for all silos, and the size of a record |
+| | [pattern-decision](pattern-decision.md) | One fitted model for patterns, word vectors, and names of typologies (partly replaced) |
+| | [complete-answers](complete-answers.md) | Silent silos, second answers and the release tick (partly replaced) |
 | | [match-decision](match-decision.md) | Deciding which members match a pattern (replaced) |
 | | [shared-parts](shared-parts.md) | Comparing a passage with the other silos' passages (replaced) |
 | | [monotone-matching](monotone-matching.md) | A match decision that no reply can reverse (replaced) |
@@ -47,8 +47,8 @@ In each area, entries about replaced designs come last.
 | | [ledger-rollback](ledger-rollback.md) | The high-water mark, and controls in the ledger |
 | | [release-log](release-log.md) | The cost of syncing each release before its reply |
 | | [release-path](release-path.md) | A small silo's CPU time for each batch |
-| | [silo-latency](silo-latency.md) | A large silo's tail latency, and what its reply time reveals |
 | | [silo-cores](silo-cores.md) | Threads against search processes, a batch's fixed cost, and deferred posting lists |
+| | [silo-latency](silo-latency.md) | A large silo's tail latency, and what its reply time reveals (partly replaced) |
 | Store | [store-recovery](store-recovery.md) | Recovery from empty, old and cloned disks, and silo fencing |
 | | [store-disk-format](store-disk-format.md) | A log whose index opens in constant time |
 | | [verified-disks](verified-disks.md) | Verifying a store before it votes, and a silo's files while it runs |

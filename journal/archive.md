@@ -23,9 +23,22 @@ Dropping superseded ledger entries first used a flag in the payload. That leaves
 which peers list again every second, and a store must copy a record to learn that it does not need it. Head entries now
 have their own range of indexes, so the dead ones are one range per stream, known from the checkpoint alone.
 
+## Replacing a store
+
+`python -m benchmarks.archive DIRECTORY` saves synthetic answers on three stores, and then replaces one three times
+under 400 saves/s of 25 KiB and 40 fetches/s of archived answers. One archive is a directory and the other SeaweedFS.
+All shared one disk and 32 cores with other jobs, at load averages of 20 to 53.
+
+| Answers | `max_log_bytes` | Peak disk | Replacement votes after | Fetch p99 | Save p99 |
+|---|---|---|---|---|---|
+| 10 million of 800 bytes | 2,048 MiB | 1,807 MiB | 37, 42, 20 s | 65, 317, 11,863 ms | 39, 310, 942 ms |
+| 170,000 of 25 KiB | 4,096 MiB | 3,282 MiB | 15, 13, 16 s | 1,225, 1,032, 119 ms | 1,082, 900, 47 ms |
+
+The median fetch took 15 to 29 ms. The tails have not been measured on an idle machine.
+
 ## Tail latency
 
-[The benchmark](../docs/archive.md#measurements) met its disk and replacement targets, but a fetch p99 of 200 ms in
+That benchmark met its disk and replacement targets, but a fetch p99 of 200 ms in
 only 2 of 6 runs. Its first row predates two changes: a store now drops a read that has queued for 2 s, and the proxy reads
 8 MiB at a time. Between the two, a run with 25 KiB answers refused a fetch.
 

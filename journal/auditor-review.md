@@ -96,11 +96,6 @@ A directory that was imported with `--column id=` or `text=` cannot be compared,
 
 ## Remaining
 
-- Not markings: `SAR Flag`, `Source System: SAR`, an `is_sar` column beside a stated type, and a legend below a CSV's rows (exit code 1).
-- A credit union's `Share` column, which holds an account suffix, restricts every row. The import now says so.
-- A question that is only a table and a request sends the table's name and SSN, although the request names an account.
-- Account `59283746` does not find an unlabelled `059283746`.
-- A formula with no saved value is an empty cell.
 - `The person who asked for her password was Oren Talwick` masks `Oren`, and a device ID in that position is masked too.
 - `Who has seen Ozempic scams?` searches only `scams`, and says so.
 - With a daily limit of 5, any question with two subjects is refused, because its worst case is 6 passages.
@@ -114,3 +109,21 @@ A directory that was imported with `--column id=` or `text=` cannot be compared,
 - P7: a name in withheld, restricted or retracted text did not change another name's grade, while a disclosed one did.
 - 3,000 malformed and oversized queries, of which 1,629 were valid, failed no silo.
 - Reading found no fault in the decoder of plans, the waiver or the archives' identities. Keys and policy were read only where they had changed.
+
+## The follow-up
+
+The findings that this review had left were fixed afterwards, each with a test.
+
+| Finding | Options | Choice |
+|---|---|---|
+| `SAR Flag`, `Source System: SAR` and `is_sar` beside a stated type marked nothing. | A flag may mean only that the note's case led to a SAR, but that cannot be told from its name. | A set flag makes a SAR. A SAR number beside a stated type is still a cross-reference. |
+| A legend below a table's rows marked nothing. | Rows stream to the silo. Buffering a table has no bound, and a spool would put plaintext on another disk. | The file's end is read first: a seek, or a second decompression. A sheet is read twice only if one of its last ten rows has a single value. A pipe cannot be, so its legend is rejected. |
+| A credit union's `Share` column restricted every row. | Ignoring the name would release rows that `Share: N` restricted in 0.2.0. | A suffix or product is no marking. `0` and an empty cell have both readings, and still restrict. |
+| A formula without a saved result was an empty cell. | Evaluating formulas needs a spreadsheet engine. | Its row is rejected, unless the column is unused. A `0` in a workbook that requests recalculation counts as no result. |
+| `59283746` missed a masked `059283746`. | Indexing it uncharged would let anyone guess SSNs that start with 0. | Numbers of 7 and 8 digits are optional lookups. In `benchmarks.disclosure.lookup_day`, the share that is reported as not searched stays 0% at 200 questions an investigator, and rises from 7.9% to 21.4% at 1,000 and from 31.7% to 46.1% at 3,840. |
+| A later page logged only each subject's best record. | Charging earlier pages again would make ten pages cost 55. | All records of earlier pages are logged as `skipped`, free. |
+| Old records of a deleted CSV or JSON file stayed searchable. | Outdating all of them empties ordinary silos. A lost SAR marking leaks only where SARs are excluded. | Those with a trace of a marking in their own fields are outdated, and all of an import if a quarter have one. That share is a judgement, not fitted. A marked record without a trace stays searchable. |
+
+Flag columns broke an assumption of the upgrade, that a flat file's lost marking is on its first 2,000 rows. It now reads every surviving file whole.
+
+A question that was only a table and a request also sent the table's SSN. A request that names its own subject now narrows such a text, as it does a narrative.

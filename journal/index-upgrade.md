@@ -33,6 +33,8 @@ An ID that equals the hash of its own text shows a file's stem.
 | Everything from a path with a marked file | One such file outdates a whole export |
 | Read the paths again, and compare | Chosen. In the run above, one row of an export of 70,002 was outdated. |
 
+Where a single table is gone, [its documents' own fields decide](auditor-review.md#the-follow-up).
+
 The comparison is saved with the prepared index, because a sandboxed silo may not be able to read the exports.
 
 ## What an outdated document may do

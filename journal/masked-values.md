@@ -54,4 +54,4 @@ documents of known values and asks for each by its true kind.
 
 In six of those documents, nearby numbers formed a valid card by chance. That stays, because exempting them could expose an interrupted
 card. One also released a password, which the card's mask kept as text between its groups; that is fixed. In the seventh, an unlabelled tax ID
-after `WIRE` had a routing number's checksum. [Three known cases](../docs/matching.md#masked-values) remain.
+after `WIRE` had a routing number's checksum. [Two known cases](../docs/matching.md#masked-values) remain.

@@ -62,3 +62,19 @@ The comparison for each posting costs narratives 8%, and the mix gains 1 to 14%.
 A match made the reply to one identifier later by 44, 61 and -2 µs at the median. The cheaper kernels left 34 µs, in one run. A batch of up
 to four queries now sleeps until 1 ms after its search began, which gave 10, -3 and -2 µs, for about 1 ms of latency. Larger batches
 are not padded: a bound that covered them would be the costliest plan's time. The stage histogram has no sum, and its first bucket is 2 ms.
+
+These are the figures of 0.2.0. The last column is the probability that a query with a match is slower than one without; 0.5 is chance.
+
+| Observed link | Queries | Median with a match minus median without, µs | Probability |
+|---|---|---|---|
+| Silo to aggregator | Identifier | 10, -3, -2 | 0.51, 0.49, 0.50 |
+| | Pattern | 3, -18, 9 | 0.51, 0.50, 0.48 |
+| Coordinator, 3 silos of 300 documents | 1,500 identifiers, one at a time | 30 | 0.52 |
+
+The silo rows list seeds 0 to 2. Each sends 500
+pairs of queries with equal term counts, one query per batch, over loopback to a silo of 5,000 documents on
+4 CPUs. The median round trip is 2.1 to 2.5 ms, and each probability has a standard error of 0.02. A pattern
+without a match is one whose fraud ring does not include the silo, which still returns its best passages.
+
+All figures are from a heavily loaded 32-CPU virtual machine, where contention hides small differences. An idle
+machine or a larger silo may reveal more; neither is measured.
