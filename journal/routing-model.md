@@ -78,6 +78,25 @@ A node is held to a fifth of its CPU use; 9 to 12 silos, 80 to 100 queries/s fro
 
 A throttled process is fast whenever it runs, and a light client has too few samples to see that. So a coordinator also reports the lateness of its own timer.
 
+## On an idle machine
+
+One run each at `04115c0`: 32 cores, 120 silos of 5,000 documents, 400 queries/s from 120 clients, for 20 s from the fault's onset, or 40 s with pauses. No question was refused.
+
+| Fault | First answer p50 / p99, ms | The same from 5 s after the onset | Right, with every running silo within 3 s |
+|---|---|---|---|
+| None | 53 / 81 | 52 / 80 | 100% |
+| A silo pauses, and replicas restart | 59 / 129 | 59 / 131 | 99.99% |
+| One coordinator has a fifth of its CPU time | 55 / 205 | 54 / 79 | 100% |
+| One replica has | 58 / 1,057 | 57 / 111 | 100% |
+| Five silos have | 72 / 419 | 76 / 422 | 98.7% |
+| Five silos have 1.2 times theirs, and 150 ms of jitter | 62 / 111 | 61 / 113 | 58% |
+
+**The last four rows miss the goal of 20%,** but for the coordinator after its onset. With starved silos, most seconds had a median near 70 ms, but in several they were awaited again, and 355 calls of
+`wait_for_missed` were `unavailable`. The jittery silos were in no first answer, and 42% of completed answers lacked at least one. Neither cause was traced.
+One client used 1.3 ms of CPU time for a short question, and pinged 0.25 times a second.
+
+Of 2,000 simulated runs with one scenario for each seed, one refuses one call: `lost_batches` with seed 318, in which 5 of 15 aggregators fail within a second.
+
 ## Full batches
 
 120 silos of 10,000 documents on 4 CPUs, with the peers' workload in a closed loop:

@@ -206,6 +206,17 @@ def test_call_waits_for_a_recovery_without_polling(harness):
     assert [attempt.route.aggregator for attempt in harness.attempts] == ["b"]
 
 
+def test_call_whose_time_an_outage_used_up_is_not_overloaded(harness):
+    harness.send_reports(**dict.fromkeys("abc", State.UNAVAILABLE))
+    harness.add_calls(1)
+    harness.refuse_attempts(UNAVAILABLE)
+    harness.advance_time(2.3)
+    harness.send_reports(**dict.fromkeys("abc", State.READY))
+    harness.advance_time(0.05)
+    assert harness.refuse_attempts(OVERLOADED)
+    assert [code for _, code, _ in harness.refused] == ["unavailable"]
+
+
 def test_refusal_by_every_aggregator_is_final(harness):
     harness.add_calls(1)
     assert sorted(harness.refuse_attempts(BELOW_QUORUM)) == [*"abc"]

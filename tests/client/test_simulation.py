@@ -17,6 +17,10 @@ def test_requirements_hold_in_runs_that_once_failed(scenario, seed):
     assert find_violations(scenario, seed) == []
 
 
+def choose_any_route(table, candidates, tried, now_s):
+    return candidates[int(now_s / routes.TURN_S) % len(candidates)], now_s
+
+
 @pytest.mark.parametrize(
     ("owner", "name", "value", "scenario", "expected_figure"),
     [
@@ -26,7 +30,7 @@ def test_requirements_hold_in_runs_that_once_failed(scenario, seed):
         (routes, "MIN_PING_INTERVAL_S", 0.1, "slow_silos", "pings_per_s"),
         (calls, "MAX_LOST_ATTEMPTS", 1, "faults", "wrongful_refusal_count"),
         (throttle, "FREE_CALL_COUNT", 10**9, "overload", "unused_percent"),
-        (routes.Route, "state", health.AggregatorState.READY, "starved", "p90_s"),
+        (routes.RouteTable, "choose_route", choose_any_route, "starved", "p90_s"),
         (health, "OUTAGE_BACKLOG_S", 0, "outage", "overloaded_count"),
         (admission, "MAX_SERVICE_COST", 8, "overload", "unused_percent"),
     ],

@@ -79,6 +79,7 @@ class Call:
     tried_at_s: dict[Route, float] = field(default_factory=dict)
     refusing_aggregators: dict[str, Cause] = field(default_factory=dict)  # Never asked again.
     lost_count: int = 0
+    has_met_outage: bool = False  # No aggregator served after half of its time had passed.
     cause: Cause = Cause.NONE
     refusal: Refusal = TIMED_OUT
 
@@ -217,6 +218,7 @@ class CallScheduler:
             self._has_refused = True
             self._throttle.record_refusal(call.throttle_key)
             is_serving = self._table.get_best_state() <= AggregatorState.SLOW
+            is_serving &= not call.has_met_outage or self._is_congested()
             # An outage fills every queue at any load.
             if not is_serving or self._table.get_newest_report().has_recent_outage:
                 refusal = self._outage_refusal
@@ -256,6 +258,8 @@ class CallScheduler:
         elif now_s >= call.deadline_s or not self._can_succeed(call, has_time):
             is_queued = call.cause <= Cause.LOST and self._is_congested()
             self._fail_call(call, OVERLOADED if is_queued else call.refusal)
+        elif not call.attempt and call.deadline_s - now_s < DEADLINE_S / 2:
+            call.has_met_outage |= self._table.get_best_state() > AggregatorState.SLOW
 
     def _is_lost(self, attempt: Attempt, now_s: float) -> bool:
         """A report can overtake a response through another coordinator, so both get a margin."""
