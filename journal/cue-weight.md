@@ -106,3 +106,6 @@ An entry now also has words that only recognize a description. Over all six sets
 Two words made `gift cards` a typology. The wider margin makes more answers right by a measure that ignores wrong possible matches, but it nearly doubles those.
 A steeper match threshold does not raise precision: with 2.4 instead of 1.2 for each factor of e, set `f` had 41/38 at 120 x 1,000 and 23/18 at 12 x 120,000.
 In a sample of wrong matches, some were complaints on the topic, and others shared only the question's everyday words, such as `buyer` and `seller`.
+
+Requiring every word of a short description cut the full matches of real robocalls from 89% to 60%, because a call's transcript lacks
+`calls saying`. Ignoring words that frequent restored 89%, and left the tuning figures within a point.

@@ -31,6 +31,7 @@ CUE_LOG_ODDS = 0.7  # What any cue adds to the log-odds of a match.
 # Most words of so short a description, with no cue of its typology, may be ordinary business.
 MAX_SHORT_PATTERN_TERMS = 6
 MIN_LABEL_RARITY = 7  # So may all its words, if they are as frequent in English as "structure".
+MIN_KEY_TERM_RARITY = 5  # It has them all even without more frequent words, such as "saying".
 GROUP_WIDTH_STEP = 8
 MIN_DISTINCTIVE_LOG_WEIGHT = 0  # That of a typical word, which one passage in 400 holds.
 # In a label such as "direct debit fraud", the other words alone may describe routine business.
@@ -135,7 +136,9 @@ def _grade_group(
     grades = (is_listed | is_cue_possible) * _POSSIBLE
     is_match &= is_cue_possible | (missing_terms & head_terms[:, None] == 0)
     is_short = has_typology & (is_term.sum(axis=1) <= MAX_SHORT_PATTERN_TERMS)
-    is_label = (missing_terms == 0) & (held_rarities.sum(axis=1) >= MIN_LABEL_RARITY)
+    is_key_term = is_term & (group.statistics.rarities[..., None] >= MIN_KEY_TERM_RARITY)
+    is_label = (is_held | ~is_key_term).all(axis=1)
+    is_label &= held_rarities.sum(axis=1) >= MIN_LABEL_RARITY
     is_match &= ~is_short | has_any_cue | is_label
     queries, passages = cells = (is_match & is_listed | is_cue_match).nonzero()
     is_contradicted = _find_contradictions(
