@@ -4,6 +4,7 @@
 
 Exits with 1 after a broken promise, or if a check accepts a falsified history. Exits with 3 if
 every result was right, but one was late, incomplete or unavailable, as on a busy machine.
+The `partitions` scenario needs root, iproute2 and nftables, and a private network namespace.
 """
 
 import argparse
@@ -24,10 +25,11 @@ from pathlib import Path
 
 import msgspec
 
+from benchmarks.faults.__main__ import enter_private_namespaces
 from benchmarks.independent.checker import CHECKS, TIMING_CHECKS
 from benchmarks.independent.cluster import Cluster
 from benchmarks.independent.corpus import generate_texts
-from benchmarks.independent.expectations import find_healthy_silos
+from benchmarks.independent.expectations import find_healthy_silos, find_repeats
 from benchmarks.independent.history import History
 from benchmarks.independent.mutations import MUTATIONS, count_mutated_violations
 from benchmarks.independent.recorder import Recorder
@@ -51,6 +53,7 @@ async def record_history(scenario: Scenario, seed: int, log_directory: Path) -> 
             await cluster.create_nodes(scenario.replica_count, scenario.has_archives)
             recorder = Recorder(cluster, history, seed)
             await recorder.open_clients(stack)
+            stack.callback(asyncio.create_task(recorder.record_stalls()).cancel)
             await run_scenario(scenario, recorder)
             await recorder.record_final_state()
     except Exception:
@@ -62,6 +65,8 @@ def check_history(encoded_history: bytes) -> tuple[Counter[str], list[str]]:
     """Return the counts of cases, and descriptions of the first violations of each check."""
     history = msgspec.json.decode(encoded_history, type=History)
     counts = Counter(ask.error_code or "answered" for ask in history.asks)
+    counts["repeated_calls"] = len(find_repeats(history))
+    counts["recorder_stall_ms"] = round(1000 * sum(end - start for start, end in history.stalls))
     counts["outages"] = len(history.outages)
     counts["second_answers"] = len(history.list_answered()) - counts["answered"]
     problems = [f"FAILURE {failure}" for failure in history.failures]
@@ -114,10 +119,12 @@ def main() -> int:
     arguments = parser.parse_args()
     if unknown := set(arguments.scenarios) - set(SCENARIOS):
         parser.error(f"scenarios={sorted(unknown)} are unknown")
+    names = arguments.scenarios or SCENARIOS
+    if "partitions" in names:
+        enter_private_namespaces()
     arguments.output_directory.mkdir(parents=True, exist_ok=True)
     start_s = time.monotonic()
     with ProcessPoolExecutor(arguments.cluster_count) as executor:
-        names = arguments.scenarios or SCENARIOS
         results = list(executor.map(partial(run_check, arguments), names))
     severities = {problem.split()[0] for _, problems in results for problem in problems}
     print(format_counts("total", sum((counts for counts, _ in results), Counter()), start_s))

@@ -4,15 +4,14 @@ import re
 from collections import Counter, defaultdict
 from collections.abc import Callable
 
-from benchmarks.independent import limits, timing
+from benchmarks.independent import limits, releases, timing
 from benchmarks.independent.corpus import (
-    ABSENT_ACCOUNT,
+    EQUIVALENT_QUESTIONS,
     HOT_ACCOUNT,
     PRIVATE_MARKER,
     PUBLIC_MARKER,
-    QUESTION,
+    RESTRICTED_SENTENCE,
     RESTRICTED_STATEMENT,
-    WITHHELD_ACCOUNT,
     WITHHELD_MARKER,
     get_account,
     get_canary,
@@ -23,9 +22,13 @@ from benchmarks.independent.expectations import (
     Cases,
     count_documents,
     describe_ask,
+    find_possibly_down,
+    find_repeats,
     list_cited,
 )
 from benchmarks.independent.history import NEVER_S, History
+
+MAX_PATTERN_TERMS = 32
 
 Check = Callable[[History], Cases]
 
@@ -107,9 +110,11 @@ def check_citations(history: History) -> Cases:
 def check_retractions(history: History) -> Cases:
     """P4. A case is one acknowledged retraction of a document that had been cited."""
     last_cited_s: dict[tuple[str, str], float] = defaultdict(float)
+    repeat_times = {answer_id: wait.called_s for answer_id, wait in find_repeats(history).items()}
     for ask in history.list_answered():
+        start_s = repeat_times.get(ask.answer["id"], ask.start_s)
         for key in list_cited(history, ask):
-            last_cited_s[key] = max(last_cited_s[key], ask.start_s)
+            last_cited_s[key] = max(last_cited_s[key], start_s)
     for retraction in history.retractions:
         if retraction.acknowledged_s < NEVER_S:
             cited_s = last_cited_s[retraction.silo, retraction.document_id]
@@ -117,9 +122,13 @@ def check_retractions(history: History) -> Cases:
 
 
 def check_withheld_text(history: History) -> Cases:
-    """P7: withheld text is not quoted or counted, and its account reads like an absent one."""
+    """P7: withheld text is not quoted or counted, and its values read like absent ones."""
     document_counts = count_documents(history)
-    questions = [QUESTION.format(account=each) for each in (WITHHELD_ACCOUNT, ABSENT_ACCOUNT)]
+    templates = {
+        template.format(account=value): template
+        for template, *values in EQUIVALENT_QUESTIONS
+        for value in values
+    }
     expected_contents: dict[str, str] = {}
     for ask in history.list_answered():
         content = repr(ask.answer | dict.fromkeys(["id", "audit", "previous_answer_id"]))
@@ -127,9 +136,9 @@ def check_withheld_text(history: History) -> Cases:
         if ask.account != HOT_ACCOUNT:
             for match in ask.answer["matches"]:
                 is_valid &= match["record_count"] == document_counts[match["silo"], ask.account]
-        if ask.question in questions:
+        if ask.question in templates:
             content = content.replace(ask.account, "")
-            key = f"{ask.member} {ask.answer['audit']['outcomes']}"
+            key = f"{templates[ask.question]} {ask.member} {ask.answer['audit']['outcomes']}"
             is_valid &= content == expected_contents.setdefault(key, content)
         yield is_valid, describe_ask(ask)
 
@@ -142,7 +151,13 @@ def check_previews(history: History) -> Cases:
     """
     for ask in history.list_answered():
         if preview := history.previews.get(ask.question):
-            is_private = PRIVATE_MARKER not in repr(preview["members_receive"])
+            received = preview["members_receive"]
+            word_lists = received["terms"], received["cues"]
+            is_private = (
+                PRIVATE_MARKER not in repr(received)
+                and sum(map(len, word_lists)) <= MAX_PATTERN_TERMS
+                and all(words == sorted(words) for words in word_lists)
+            )
             unsent_fields = dict.fromkeys(["question", "not_searched"])
             is_previewed = preview["query"] | unsent_fields == ask.answer["query"] | unsent_fields
             is_saved = RESTRICTED_STATEMENT in repr(ask.answer)
@@ -163,7 +178,11 @@ def check_subjects(history: History) -> Cases:
 
 
 def check_second_answers(history: History) -> Cases:
-    """All calls return one answer: the first, or one that names it and loses no valid reply."""
+    """All calls return one answer: the first, or one that names it and loses no valid reply.
+
+    Only after a fault of a replica or coordinator may it come from a new search.
+    """
+    repeats = find_repeats(history)
     first_answers = {ask.answer["id"]: ask.answer for ask in history.asks if ask.answer}
     results = {wait.first_id: wait.answer for wait in history.waits if wait.answer}
     for wait in filter(lambda wait: wait.answer, history.waits):
@@ -173,13 +192,18 @@ def check_second_answers(history: History) -> Cases:
         outcomes = second["audit"]["outcomes"]
         superseded = {silo for silo in restarted if outcomes.get(silo) == "superseded"}
         kept = {item["reference"] for item in first["citations"] if item["silo"] not in superseded}
+        if second["id"] in repeats:
+            down = find_possibly_down(history, repeats[second["id"]])
+            has_valid_replies = bool(down - set(history.texts))
+        else:
+            lost_silos = set(first["contributed"]) - superseded - set(second["contributed"])
+            lost_references = kept - {item["reference"] for item in second["citations"]}
+            has_valid_replies = not (lost_silos or lost_references)
         is_successor = (
             second["id"] != first["id"]
             and second["previous_answer_id"] == first["id"]
-            and second["audit"]["asked_at"] == first["audit"]["asked_at"]
             and second["query"] == first["query"]
-            and set(first["contributed"]) - superseded <= set(second["contributed"])
-            and kept <= {item["reference"] for item in second["citations"]}
+            and has_valid_replies
         )
         is_valid = second == results[wait.first_id] and (second == first or is_successor)
         yield is_valid, describe_ask(wait)
@@ -197,6 +221,12 @@ def check_refusals(history: History) -> Cases:
         yield is_valid, describe_ask(ask)
 
 
+def _list_saved_forms(question: str) -> list[str]:
+    """A restricted sentence is removed, and the next one may be, because it can refer to that."""
+    head, sentence, tail = question.partition(RESTRICTED_SENTENCE)
+    return [f"{head}[...]{tail}", f"{head}[...] [...]"] if sentence else [question]
+
+
 def check_interface(history: History) -> Cases:
     """Exit codes, and the consistency of an answer's fields."""
     for call in [*history.asks, *history.fetches]:
@@ -207,9 +237,8 @@ def check_interface(history: History) -> Cases:
         answer, citations = ask.answer, ask.answer["citations"]
         numbers = list(range(1, len(citations) + 1))
         matched = [(n, match["silo"]) for match in answer["matches"] for n in match["citations"]]
-        head, statement, _ = ask.question.partition(RESTRICTED_STATEMENT)
         is_valid = (
-            answer["question"].partition("[...]")[:2] == (head, statement and "[...]")
+            answer["question"] in _list_saved_forms(ask.question)
             and [citation["number"] for citation in citations] == numbers
             and sorted(matched) == [(item["number"], item["silo"]) for item in citations]
             and set(map(int, re.findall(r"\[(\d+)\]", answer["text"]))) == set(numbers)
@@ -231,13 +260,16 @@ CHECKS: dict[str, Check] = {
     "p3_lists": check_silo_lists,
     "p3_citations": check_citations,
     "p4_retractions": check_retractions,
-    "p5_findings": limits.check_findings,
+    "p5_findings": releases.check_findings,
+    "p5_logs": releases.check_logged_citations,
     "p5_limits": limits.check_release_limit,
+    "p6_recipients": releases.check_recipients,
     "p7_withheld": check_withheld_text,
     "p8_previews": check_previews,
     "subjects": check_subjects,
     "second_answers": check_second_answers,
     "charges": limits.check_charges,
+    "waivers": releases.check_waivers,
     "lookups": limits.check_lookup_budget,
     "refusals": check_refusals,
     "interface": check_interface,

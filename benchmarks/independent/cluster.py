@@ -6,12 +6,15 @@ import os
 import re
 import shutil
 import signal
+import subprocess
 import sys
 import time
-from collections.abc import AsyncIterator, Iterable, Iterator
+from collections.abc import AsyncIterator, Iterable, Iterator, Sequence
 from contextlib import asynccontextmanager, contextmanager, suppress
 from pathlib import Path
 from typing import Any
+
+import psutil
 
 from benchmarks.independent.corpus import MARKER_PATTERN, add_withheld_text
 from benchmarks.independent.history import NEVER_S, History, Outage, Scan
@@ -23,15 +26,19 @@ ARCHIVE_AFTER_S = 2
 FENCED_EXIT_CODE = 3
 POLL_INTERVAL_S = 0.05
 SIGNAL_DELIVERY_S = 0.05
+STARVED_PAUSE_S, STARVED_RUN_S = 0.19, 0.01
+FIRST_GROUP_ID = 61_000
+RETRANSMISSION_MARGIN_S = 1.0
 
 
-async def run_command(*arguments: object) -> tuple[int, str, str]:
+async def run_command(*arguments: object, group_id: int | None = None) -> tuple[int, str, str]:
     """Return the exit code, standard output and standard error of `fedanswer ARGUMENTS`."""
     process = await asyncio.create_subprocess_exec(
         EXECUTABLE,
         *map(str, arguments),
         stdout=asyncio.subprocess.PIPE,
         stderr=asyncio.subprocess.PIPE,
+        group=group_id,
     )
     try:
         output, errors = await asyncio.wait_for(process.communicate(), COMMAND_TIMEOUT_S)
@@ -41,8 +48,8 @@ async def run_command(*arguments: object) -> tuple[int, str, str]:
     return await process.wait(), output.decode(), errors.decode()
 
 
-async def run_checked_command(*arguments: object) -> str:
-    exit_code, output, errors = await run_command(*arguments)
+async def run_checked_command(*arguments: object, group_id: int | None = None) -> str:
+    exit_code, output, errors = await run_command(*arguments, group_id=group_id)
     if exit_code:
         raise RuntimeError(f"arguments={arguments} gave exit_code={exit_code}: {errors[-600:]}")
     return output
@@ -72,6 +79,8 @@ class Cluster:
             options += [f"--archive={archive}" for archive in self.archives]
             options += ["--archive-after-s", ARCHIVE_AFTER_S]
         await self._run_subcommand("up", "--corpus", self.corpus_directory, *options)
+        output = await run_checked_command("image", "measure", self.directory / "run/enclave.zip")
+        self._history.approved_measurement = output.split()[-1]
         await self.refresh_status()
 
     async def refresh_status(self) -> None:
@@ -93,6 +102,70 @@ class Cluster:
             outage.restart_s = min(outage.restart_s, time.monotonic())
             self._send_signal(outage.node, signal.SIGCONT)
             outage.end_s = time.monotonic()
+
+    async def starve_nodes(self, *names: str, duration_s: float) -> None:
+        """Let the nodes run for only a twentieth of `duration_s`, in short intervals."""
+        await self.refresh_status()
+        await self._begin_outages(names, "starve")
+        for _ in range(round(duration_s / (STARVED_PAUSE_S + STARVED_RUN_S))):
+            for number, interval_s in (
+                (signal.SIGSTOP, STARVED_PAUSE_S),
+                (signal.SIGCONT, STARVED_RUN_S),
+            ):
+                for name in names:
+                    self._send_signal(name, number)
+                await asyncio.sleep(interval_s)
+        self._set_time(names, "end_s")
+
+    async def restart_in_own_group(self, silo: str) -> None:
+        """Give `silo` a group ID, by which `drop_packets` tells it from the other silos."""
+        await self.stop_nodes(silo)
+        self._set_time([silo], "restart_s")
+        group_id = FIRST_GROUP_ID + list(self._nodes).index(silo)
+        await run_checked_command("cluster", "start", self.directory, silo, group_id=group_id)
+        self._set_time([silo], "end_s")
+        await self.refresh_status()
+
+    def list_ports(self, name: str) -> list[str]:
+        """A replica's first port is its store's."""
+        return [address.rpartition(":")[2] for address in self._nodes[name]["addresses"]]
+
+    @contextmanager
+    def drop_packets(self, *names: str, ports: Sequence[str] = ()) -> Iterator[None]:
+        """Drop what the nodes send to `ports`, or else all that they send and listen for.
+
+        Needs a private network namespace. The drop is on input, where the sender cannot notice it.
+        """
+        matches = []
+        for name in names:
+            for process in map(psutil.Process, self._nodes[name]["pids"]):
+                user_id, group_id = process.uids().real, process.gids().real
+                owner = f"meta skuid {user_id}" if user_id else f"meta skgid {group_id}"
+                matches += [f"{owner} tcp dport {port}" for port in ports] or [owner]
+            matches += [f"tcp dport {port}" for port in self.list_ports(name) if not ports]
+        marks = "; ".join(f"{match} meta mark set 1" for match in matches)
+        rules = f"""table inet partition {{
+            chain output {{ type filter hook output priority 0; {marks}; }}
+            chain input {{ type filter hook input priority 0; meta mark 1 drop; }}
+        }}"""
+        subprocess.run(["nft", "-f", "-"], input=rules, text=True, check=True)
+        try:
+            yield
+        finally:
+            subprocess.run(["nft", "delete", "table", "inet", "partition"], check=True)
+
+    async def partition_nodes(
+        self, *names: str, duration_s: float, ports: Sequence[str] = ()
+    ) -> None:
+        """The outage lasts twice `duration_s`, because TCP doubles its retransmission timeout."""
+        await self._begin_outages(names, "partition")
+        with self.drop_packets(*names, ports=ports):
+            if not ports:
+                self._set_time(names, "effective_s")
+            await asyncio.sleep(duration_s)
+            self._set_time(names, "restart_s")
+        await asyncio.sleep(duration_s + RETRANSMISSION_MARGIN_S)
+        self._set_time(names, "end_s")
 
     async def stop_nodes(self, *names: str) -> None:
         await self._begin_outages(names, "stop")
@@ -241,7 +314,9 @@ class Cluster:
                 os.kill(pid, signal_number)
 
     def _list_open_outages(self, names: Iterable[str]) -> list[Outage]:
-        outages = self._history.outages
+        outages = (
+            each for each in self._history.outages if each.kind != "veto"
+        )  # Outlasts a boot.
         return [outage for outage in outages if outage.node in names and outage.end_s == NEVER_S]
 
     def _record_data_loss(self, name: str) -> None:

@@ -10,6 +10,9 @@ WITHHELD_ACCOUNT = "770000000003"  # Every silo holds it, but only in withheld t
 ABSENT_ACCOUNT = "770000000004"
 SPARSE_ACCOUNTS = [str(481_500_000_000 + index) for index in range(40)]  # One digit apart.
 HOT_DOCUMENT_COUNT = 400
+HOT_NAME = "Tavira Okolanti"  # In exactly the documents of HOT_ACCOUNT.
+WITHHELD_NAME = "Ottoline Varnhagen"
+WITHHELD_WORD = "glimfrask"
 
 # Each of these markers is a word that the scans of disks, logs and memory look for.
 MARKER_PATTERN = rb"qx(?:canary[a-z]{12}|withheld|private|public)"
@@ -18,16 +21,25 @@ PRIVATE_MARKER = "qxprivate"  # In the parts of NARRATIVE that members must not 
 PUBLIC_MARKER = "qxpublic"  # In a subject of NARRATIVE.
 
 QUESTION = "Which other members have seen account {account}?"
+NAME_QUESTION = "Has anyone seen {account}?"
+# A template, a value that occurs only in withheld text, and one that occurs nowhere.
+EQUIVALENT_QUESTIONS = [
+    (QUESTION, WITHHELD_ACCOUNT, ABSENT_ACCOUNT),
+    (NAME_QUESTION, WITHHELD_NAME, "Isaura Drevenholt"),
+    ("who has seen {account} schemes", WITHHELD_WORD, "glomtrusk"),
+]
 RESTRICTED_STATEMENT = "We filed a SAR"
+RESTRICTED_SENTENCE = f"{RESTRICTED_STATEMENT} about z{PRIVATE_MARKER}."
 NARRATIVE = (
     f"Our customer Zelphine Z{PRIVATE_MARKER} was scammed by a caller who claimed to work for a "
     "software vendor, and who asked for two payments to reverse a refund. The caller wrote from "
     f"z{PUBLIC_MARKER}@example.net and had the money wired to account {{account}}. "
-    f"{RESTRICTED_STATEMENT} about z{PRIVATE_MARKER}. Has anyone seen these counterparties?"
+    f"{RESTRICTED_SENTENCE} Has anyone seen these counterparties?"
 )
 WITHHELD_SENTENCES = [
     f" We filed a SAR on account {WITHHELD_ACCOUNT} as z{WITHHELD_MARKER}.",
     f" A grand jury subpoena names z{WITHHELD_MARKER} and account {WITHHELD_ACCOUNT}.",
+    f" We filed a SAR on {WITHHELD_NAME} for {WITHHELD_WORD} schemes as z{WITHHELD_MARKER}.",
 ]
 
 
@@ -44,9 +56,10 @@ def generate_texts(silo: str, seed: int) -> dict[str, str]:
     generator = random.Random(f"{seed}/{silo}")
     counts = {account: generator.choice([0, 0, 0, 1, 2, 4]) for account in SPARSE_ACCOUNTS[4:]}
     counts |= {HOT_ACCOUNT: HOT_DOCUMENT_COUNT, SHARED_ACCOUNT: 4}
+    holders = {HOT_ACCOUNT: f" held by {HOT_NAME}"}
     return {
         f"{account}-{index}": f"Transfer {generator.randrange(10**10, 10**11)} to account "
-        f"{account} was flagged as z{get_canary(silo)}."
+        f"{account}{holders.get(account, '')} was flagged as z{get_canary(silo)}."
         for account, count in counts.items()
         for index in range(count)
     }

@@ -4,7 +4,7 @@ from collections import Counter
 from collections.abc import Iterator
 
 from benchmarks.independent.corpus import get_account
-from benchmarks.independent.history import Ask, Call, History
+from benchmarks.independent.history import Ask, Call, History, Wait
 
 TOP_K = 3
 # A silo that was paused for this long has lost its links. It needs RECONNECTION_S to dial again,
@@ -48,6 +48,18 @@ def find_healthy_silos(history: History, ask: Ask) -> set[str]:
         )
     }
     return set(history.texts) - find_possibly_down(history, ask) - reconnecting - {*ask.excluded}
+
+
+def find_repeats(history: History) -> dict[str, Wait]:
+    """Return, by ID, the earliest call for each second answer that came from a new search."""
+    first_times = {
+        ask.purpose: ask.answer["audit"]["asked_at"] for ask in history.asks if ask.answer
+    }
+    return {
+        wait.answer["id"]: wait
+        for wait in sorted(history.waits, key=lambda wait: -wait.called_s)
+        if wait.answer and wait.answer["audit"]["asked_at"] != first_times[wait.purpose]
+    }
 
 
 def count_documents(history: History) -> Counter[tuple[str, str]]:

@@ -12,6 +12,7 @@ class Call(msgspec.Struct, kw_only=True):
 
     asker: str
     start_s: float
+    purpose: str = ""  # Unique to a query, so it identifies all its attempts in a release log.
     end_s: float = NEVER_S
     answer: dict[str, Any] = {}
     error_code: str = ""
@@ -83,6 +84,15 @@ class Outage(msgspec.Struct):
         return self.effective_s <= call.start_s and call.end_s <= self.restart_s
 
 
+class Release(msgspec.Struct):
+    """One attempt in a silo's release log. `findings` are document IDs."""
+
+    asker: str
+    measurement: str
+    findings: list[str]
+    is_waived: bool
+
+
 class Scan(msgspec.Struct):
     """The markers that are in the data directory, log or memory of `node`."""
 
@@ -107,7 +117,9 @@ class History(msgspec.Struct):
     scans: list[Scan] = []
     references: dict[str, dict[str, str | None]] = {}
     usage: dict[str, dict[str, int]] = {}
-    logged_ids: dict[str, dict[str, list[str]]] = {}  # By silo and asker, of each logged finding.
+    releases: dict[str, dict[str, list[Release]]] = {}  # By silo and purpose.
+    approved_measurement: str = ""
+    stalls: list[tuple[float, float]] = []  # The start and end of each, in the recorder's own loop.
     lookup_usage: dict[str, dict[str, int]] = {}
     previews: dict[str, dict[str, Any]] = {}  # The output of `ask --dry-run`, by question.
     listed_ids: dict[str, list[str]] = {}  # The auditor's listing, by member.

@@ -3,9 +3,9 @@
 from collections import Counter, defaultdict
 from collections.abc import Iterable
 
-from benchmarks.independent.corpus import get_account
 from benchmarks.independent.expectations import TOP_K, Cases, count_documents
 from benchmarks.independent.history import NEVER_S, Ask, History, Wait
+from benchmarks.independent.releases import count_allowed_charges, count_restarts, has_complete_log
 
 INVESTIGATOR_LOOKUP_LIMIT = 500
 MEMBER_LOOKUP_LIMIT = 4000
@@ -66,25 +66,6 @@ def check_release_limit(history: History) -> Cases:
     return _check_usage(history, passages, history.usage, history.daily_limit)
 
 
-def check_findings(history: History) -> Cases:
-    """P5: each record that an answer reveals, or an exclusion removes, is charged and logged."""
-    document_counts = count_documents(history)
-    for probe in history.probes:
-        matches = {match["silo"]: match["subjects"] for match in probe.answer.get("matches", ())}
-        for silo in probe.answer.get("contributed", ()):
-            expected = Counter(
-                item
-                for item in probe.accounts
-                if probe.is_excluding and document_counts[silo, item]
-            )
-            for item in matches.get(silo, ()):
-                expected[probe.accounts[item["subject"]]] += max(len(item["citations"]), 1)
-            logged = Counter(map(get_account, history.logged_ids[silo][probe.asker]))
-            usage = history.usage[silo].get(probe.asker, 0)
-            is_valid = expected <= logged and logged.total() <= usage
-            yield is_valid, f"{silo=} page={probe.page} {expected=} {logged=} {usage=}"
-
-
 def check_lookup_budget(history: History) -> Cases:
     """The same for lookups, and each member's investigators together stay within its limit."""
     _, lookups = _count_received(history)
@@ -129,15 +110,19 @@ def _compute_max_charges(
     forfeits = {silo: count * forfeit for silo, count in _count_crashes(history, until_s).items()}
     charges: dict[str, Counter[str]] = defaultdict(lambda: Counter(forfeits))
     for ask in asks:
-        attempt_count = _count_attempts(history, ask)
         for silo in history.texts:
-            passage_count = min(TOP_K, document_counts[silo, ask.account])
-            charges[ask.asker][silo] += passage_count * attempt_count
+            if not (passage_count := min(TOP_K, document_counts[silo, ask.account])):
+                charge_count = 0
+            elif has_complete_log(history, silo, ask) and not count_restarts(history, silo, ask):
+                charge_count = count_allowed_charges(history.releases[silo].get(ask.purpose, []))
+            else:
+                charge_count = _count_attempts(history, ask)
+            charges[ask.asker][silo] += passage_count * charge_count
     return charges
 
 
 def check_charges(history: History) -> Cases:
-    """Usage has a cause, so neither a second answer nor withheld text is charged."""
+    """Usage has a cause, so no repeated attempt, second answer or withheld text is charged."""
     for asker, charges in _compute_max_charges(history, history.asks).items():
         for silo, max_charge in charges.items():
             usage = history.usage[silo].get(asker, 0)

@@ -1,6 +1,7 @@
 """Falsify a recorded history in one or more ways per check, to show that each check can fail."""
 
 import copy
+import itertools
 from collections.abc import Callable
 
 import msgspec
@@ -15,7 +16,8 @@ from benchmarks.independent.corpus import (
     WITHHELD_SENTENCES,
     get_canary,
 )
-from benchmarks.independent.history import Ask, History, Outage, Retraction, Scan, Wait
+from benchmarks.independent.expectations import list_cited
+from benchmarks.independent.history import Ask, History, Outage, Release, Retraction, Scan, Wait
 from benchmarks.independent.limits import INVESTIGATOR_LOOKUP_LIMIT, MEMBER_LOOKUP_LIMIT
 
 Mutation = Callable[[History], None]
@@ -64,8 +66,42 @@ def cite_retracted_document(history: History) -> None:
 
 
 def omit_logged_findings(history: History) -> None:
-    for logged in history.logged_ids.values():
-        logged.update({asker: document_ids[1:] for asker, document_ids in logged.items()})
+    for releases, probe in itertools.product(history.releases.values(), history.probes):
+        releases.pop(probe.purpose, None)
+
+
+def _get_first_attempts(history: History) -> list[Release]:
+    """Return the logged attempts of the first ask at one silo, whose log becomes complete."""
+    ask, silo = history.asks[0], next(iter(history.texts))
+    history.outages = [outage for outage in history.outages if outage.node != silo]
+    findings = [key for owner, key in list_cited(history, ask) if owner == silo]
+    attempts = [Release(ask.asker, history.approved_measurement, findings, is_waived=False)]
+    history.releases[silo][ask.purpose] = attempts
+    return attempts
+
+
+def omit_logged_citation(history: History) -> None:
+    _get_first_attempts(history)[0].findings.pop()
+
+
+def charge_repeated_attempt(history: History) -> None:
+    attempts = _get_first_attempts(history)
+    attempts *= 2
+
+
+def release_to_unapproved_code(history: History) -> None:
+    _get_first_attempts(history)[0].measurement = "0" * 96
+
+
+def release_to_vetoed_code(history: History) -> None:
+    _get_first_attempts(history)
+    end_s = history.asks[0].end_s
+    history.outages.append(Outage(next(iter(history.texts)), "veto", 0, 0, end_s, end_s))
+
+
+def move_replies_to_successor(history: History) -> None:
+    _get_first_attempts(history)
+    change_asked_at(history)
 
 
 def omit_finding_charges(history: History) -> None:
@@ -89,6 +125,16 @@ def miss_healthy_silo(history: History) -> None:
 def delay_answer(history: History) -> None:
     history.asks[0].exit_code = None
     history.asks[0].start_s -= 3
+
+
+def delay_fetch(history: History) -> None:
+    history.fetches.append(fetch := copy.copy(history.fetches[-1]))
+    fetch.exit_code, fetch.end_s = None, fetch.start_s + 3.01
+
+
+def delay_second_answer(history: History) -> None:
+    wait = _add_second_answer(history)
+    wait.exit_code, wait.end_s = None, wait.called_s + 3.01
 
 
 def change_exit_code(history: History) -> None:
@@ -202,28 +248,38 @@ MUTATIONS: dict[str, list[Mutation]] = {
     "p3_citations": [drop_citation],
     "p4_retractions": [cite_retracted_document, cite_retracted_document_in_second_answer],
     "p5_findings": [omit_logged_findings, omit_finding_charges],
+    "p5_logs": [omit_logged_citation],
     "p5_limits": [exceed_limit],
+    "p6_recipients": [
+        release_to_unapproved_code,
+        release_to_vetoed_code,
+        move_replies_to_successor,
+    ],
     "p7_withheld": [quote_withheld_sentence, count_restricted_record, mark_withheld_account],
     "p8_previews": [send_customer_name, omit_previewed_subject, save_restricted_statement],
     "subjects": [drop_subject],
     "second_answers": [return_two_second_answers, change_asked_at, lose_first_reply],
     "charges": [charge_without_cause],
+    "waivers": [charge_repeated_attempt],
     "lookups": [exceed_investigator_lookups, exceed_member_lookups],
     "refusals": [refuse_without_cause, refuse_free_lookup],
     "interface": [change_exit_code],
     "availability": [refuse_without_outage],
     "completeness": [miss_healthy_silo],
     "late_replies": [ignore_late_reply],
-    "deadline": [delay_answer],
+    "deadline": [delay_answer, delay_fetch, delay_second_answer],
 }
 
 
 def count_mutated_violations(history: History, mutate: Mutation, check: Check) -> int:
     """Of the recorded calls, `mutate` may change only the first ask and the last fetch."""
-    without_calls = msgspec.structs.replace(history, asks=[], waits=[], fetches=[])
+    without_calls = msgspec.structs.replace(
+        history, asks=[], waits=[], fetches=[], probes=[], releases={}
+    )
     mutated = msgspec.json.decode(msgspec.json.encode(without_calls), type=History)
     mutated.asks = [copy.deepcopy(history.asks[0]), *history.asks[1:]]
     mutated.fetches = [*history.fetches[:-1], copy.deepcopy(history.fetches[-1])]
-    mutated.waits = list(history.waits)
+    mutated.waits, mutated.probes = list(history.waits), history.probes
+    mutated.releases = {silo: dict(releases) for silo, releases in history.releases.items()}
     mutate(mutated)
     return sum(not is_valid for is_valid, _ in check(mutated))

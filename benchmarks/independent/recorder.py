@@ -4,6 +4,7 @@ import asyncio
 import itertools
 import json
 import random
+import string
 import time
 from collections.abc import AsyncIterator, Awaitable, Callable, Coroutine, Sequence
 from contextlib import AsyncExitStack, asynccontextmanager, suppress
@@ -15,16 +16,29 @@ import msgspec
 from benchmarks.independent.cluster import Cluster, run_checked_command, run_command
 from benchmarks.independent.corpus import (
     ABSENT_ACCOUNT,
+    EQUIVALENT_QUESTIONS,
     HOT_ACCOUNT,
+    HOT_NAME,
+    NAME_QUESTION,
     NARRATIVE,
+    PRIVATE_MARKER,
     QUESTION,
     SHARED_ACCOUNT,
     SPARSE_ACCOUNTS,
-    WITHHELD_ACCOUNT,
     generate_lookup_question,
     get_account,
 )
-from benchmarks.independent.history import Ask, Call, Fetch, History, Probe, Retraction, Wait
+from benchmarks.independent.history import (
+    Ask,
+    Call,
+    Fetch,
+    History,
+    Probe,
+    Release,
+    Retraction,
+    Wait,
+)
+from benchmarks.independent.releases import has_complete_log
 from fedanswer import (
     Answer,
     AsyncClient,
@@ -38,6 +52,8 @@ from fedanswer import (
 
 ASKING_MEMBER_COUNT = 3
 FETCH_CONCURRENCY = 64
+PROBED_PAGES = (1, 2, 10)
+MIN_STALL_S = 0.025
 
 
 class Recorder:
@@ -83,6 +99,7 @@ class Recorder:
         wait_for_all: bool = False,
         excluded: Sequence[str] = (),
         use_command: bool = False,
+        call_id: bytes | None = None,
     ) -> Ask:
         """Ask, and then wait for any missed silo, as the console does."""
         if lookup_count:
@@ -90,6 +107,7 @@ class Recorder:
         ask = Ask(
             asker=asker or self.create_asker(),
             start_s=time.monotonic(),
+            purpose=self._create_purpose(),
             phase=self.phase,
             account=account,
             question=template.format(account=account),
@@ -102,12 +120,17 @@ class Recorder:
         if use_command or excluded:
             options = [f"--exclude-silo={silo}" for silo in excluded]
             options += ["--wait-for-all"] * wait_for_all
-            await self._record_command(ask, "ask", *options, ask.question)
+            await self._record_command(ask, "ask", "--purpose", ask.purpose, *options, ask.question)
         else:
-            client = self._clients[member]
-            answer = await _record_result(
-                ask, client.ask(ask.question, investigator=investigator, wait_for_all=wait_for_all)
+            result = self._clients[member].ask(
+                ask.question,
+                investigator=investigator,
+                purpose=ask.purpose,
+                case_reference=PRIVATE_MARKER,
+                wait_for_all=wait_for_all,
+                call_id=call_id,
             )
+            answer = await _record_result(ask, result)
         self.history.asks.append(ask)
         if ask.answer:
             self._answered.append(ask)
@@ -163,12 +186,17 @@ class Recorder:
                 retraction.acknowledged_s = time.monotonic()
 
     async def ask_random_question(self) -> None:
-        accounts = HOT_ACCOUNT, self.random.choice(SPARSE_ACCOUNTS)
-        (account,) = self.random.choices(
-            [*accounts, WITHHELD_ACCOUNT, ABSENT_ACCOUNT], [9, 9, 1, 1]
-        )
+        template, *values = self.random.choice(EQUIVALENT_QUESTIONS)
+        weights = {
+            (QUESTION, HOT_ACCOUNT): 5,
+            (NAME_QUESTION.format(account=HOT_NAME), HOT_ACCOUNT): 4,
+            (QUESTION, self.random.choice(SPARSE_ACCOUNTS)): 8,
+            (template, self.random.choice(values)): 3,
+        }
+        [(template, account)] = self.random.choices(list(weights), list(weights.values()))
         member = self.random.choice(list(self._clients))
-        await self.ask_question(account, f"{member}/regular-{int(self.random.paretovariate(1))}")
+        asker = f"{member}/regular-{int(self.random.paretovariate(1))}"
+        await self.ask_question(account, asker, template=template)
 
     async def fetch_random_answer(self) -> None:
         if self._answered:
@@ -196,12 +224,20 @@ class Recorder:
     async def record_final_state(self) -> None:
         await self.cluster.refresh_status()
         await self.fetch_all_answers()
-        await self._probe_accounts()
+        for page, is_excluding in itertools.product(PROBED_PAGES, (False, True)):
+            await self.probe_accounts(page, is_excluding)  # No later fault deletes a release log.
         await self._ask_narratives()
         await asyncio.to_thread(self.cluster.scan_nodes)
         await self._list_answers(next(iter(self._clients)))
         answered = self.history.list_answered()
         citations = [citation for ask in answered for citation in ask.answer["citations"]]
+        citations += [
+            subject | {"silo": match["silo"]}
+            for probe in self.history.probes
+            for match in probe.answer.get("matches", ())
+            for subject in match["subjects"]
+        ]
+        await asyncio.gather(*map(self._record_releases, self._admins))
         for silo, admin in self._admins.items():
             references = list({item["reference"] for item in citations if item["silo"] == silo})
             document_ids = await admin.resolve_references(references)
@@ -209,33 +245,56 @@ class Recorder:
             self.history.usage[silo] = await admin.get_usage()
             self.history.lookup_usage[silo] = await admin.get_lookup_usage()
 
-    async def _probe_accounts(self) -> None:
-        """Ask after the last fault, which may have deleted a release log."""
+    async def probe_accounts(self, page: int = 0, is_excluding: bool | None = None) -> None:
+        """Ask for more subjects than a page cites. The defaults are random."""
         accounts = [HOT_ACCOUNT, SHARED_ACCOUNT]
         accounts += sorted(set(map(get_account, next(iter(self.history.texts.values())))))[:3]
         del accounts[1 + self.history.daily_limit // 15 :]  # Each must have its worst case left.
-        for page, is_excluding in itertools.product((1, 2, 10), (False, True)):
-            fields = {"accounts": accounts, "page": page, "is_excluding": is_excluding}
-            probe = Probe(asker=self.create_asker(), start_s=time.monotonic(), **fields)
-            exclusions = [Part("phrase", "was flagged")] * is_excluding
-            subjects = [Subject(identifiers=[item], exclusions=exclusions) for item in accounts]
-            member, name = probe.asker.split("/")
-            query = Query(subjects=subjects)
-            await _record_result(
-                probe,
-                self._clients[member].ask(query, investigator=name, page=page, wait_for_all=True),
-            )
-            self.history.probes.append(probe)
-        await asyncio.gather(*map(self._record_logged_findings, self._admins))
+        probe = Probe(
+            asker=self.create_asker(),
+            start_s=time.monotonic(),
+            purpose=self._create_purpose(),
+            accounts=accounts,
+            page=page or self.random.choice(PROBED_PAGES),
+            is_excluding=self.random.random() < 0.5 if is_excluding is None else is_excluding,
+        )
+        exclusions = [Part("phrase", "was flagged")] * probe.is_excluding
+        query = Query(
+            subjects=[Subject(identifiers=[each], exclusions=exclusions) for each in accounts]
+        )
+        member, name = probe.asker.split("/")
+        options = {"purpose": probe.purpose, "page": probe.page, "wait_for_all": True}
+        await _record_result(probe, self._clients[member].ask(query, investigator=name, **options))
+        self.history.probes.append(probe)
 
-    async def _record_logged_findings(self, silo: str) -> None:
+    async def record_stalls(self) -> None:
+        """Record, until cancelled, when this process did not run its event loop."""
+        while True:
+            expected_s = time.monotonic() + MIN_STALL_S
+            await asyncio.sleep(MIN_STALL_S)
+            if (now_s := time.monotonic()) > expected_s + MIN_STALL_S:
+                self.history.stalls.append((expected_s, now_s))
+
+    def _create_purpose(self) -> str:
+        return "review " + "".join(self.random.choices(string.ascii_lowercase, k=10))
+
+    async def _record_releases(self, silo: str) -> None:
+        """The command exits with 1 if a lost disk has made the log incomplete."""
         options = ["--config", self.cluster.get_member_file(silo, "silo.toml"), "--format", "jsonl"]
-        _, output, _ = await run_command("silo", "export-log", *options)
-        logged = self.history.logged_ids[silo] = {probe.asker: [] for probe in self.history.probes}
-        for row in map(json.loads, output.splitlines()):
-            if (asker := f"{row['member']}/{row['investigator']}") in logged:
-                references = row.get("findings", row["references"])
-                logged[asker] += await self._admins[silo].resolve_references(references)
+        exit_code, output, errors = await run_command("silo", "export-log", *options)
+        if exit_code and has_complete_log(self.history, silo, self.history.asks[0]):
+            self.history.failures.append(f"export-log of {silo=} gave {exit_code=}: {errors}")
+        rows = [json.loads(line) for line in output.splitlines()]
+        references = list({reference for row in rows for reference in row["findings"]})
+        document_ids = await self._admins[silo].resolve_references(references)
+        resolved = dict(zip(references, map(str, document_ids), strict=True))
+        releases = self.history.releases[silo] = {}
+        for row in rows:
+            if row["outcome"] == "contributed":
+                asker = f"{row['member']}/{row['investigator']}"
+                findings = [resolved[reference] for reference in row["findings"]]
+                release = Release(asker, row["measurement"], findings, row["is_waived"])
+                releases.setdefault(row["purpose"], []).append(release)
 
     async def _ask_narratives(self) -> None:
         """Ask just before the scan, while the silos' memory still holds what they received."""

@@ -7,13 +7,19 @@ from contextlib import AsyncExitStack
 from typing import NamedTuple
 
 from benchmarks.independent.cluster import POLL_INTERVAL_S, run_checked_command
-from benchmarks.independent.corpus import HOT_ACCOUNT, SHARED_ACCOUNT, SPARSE_ACCOUNTS
+from benchmarks.independent.corpus import (
+    ABSENT_ACCOUNT,
+    HOT_ACCOUNT,
+    SHARED_ACCOUNT,
+    SPARSE_ACCOUNTS,
+)
 from benchmarks.independent.limits import INVESTIGATOR_LOOKUP_LIMIT, MEMBER_LOOKUP_LIMIT
 from benchmarks.independent.recorder import Recorder
 
 QUERY_RATE = 50
 FETCH_RATE = 10
 RETRACTION_RATE = 5
+PROBE_RATE = 2
 HIGH_LIMIT = 10_000_000
 LOOKUPS_PER_QUESTION = 16
 DELETION_TIMEOUT_S = 60
@@ -37,6 +43,7 @@ async def run_scenario(scenario: Scenario, recorder: Recorder) -> None:
         recorder.generate_load(recorder.ask_random_question, QUERY_RATE),
         recorder.generate_load(recorder.fetch_random_answer, FETCH_RATE),
         recorder.generate_load(recorder.retract_cited_document, RETRACTION_RATE),
+        recorder.generate_load(recorder.probe_accounts, PROBE_RATE),
     ):
         await asyncio.sleep(1)
         await scenario.inject_faults(recorder)
@@ -294,6 +301,57 @@ async def delay_replies(recorder: Recorder) -> None:
         await asyncio.sleep(0.5)
         cluster.resume_nodes(silo)
         await _start_and_ask(recorder, name)
+    recorder.phase = "pause replica-1 while clients wait for a paused silo"
+    await cluster.pause_nodes(silo)
+    await asyncio.sleep(1)
+    await cluster.pause_nodes("replica-1")
+    await asyncio.sleep(1.5)
+    cluster.resume_nodes(silo, "replica-1")
+    await asyncio.sleep(2)
+
+
+async def starve_nodes(recorder: Recorder) -> None:
+    silos = recorder.history.list_nodes("silo")
+    spare_silos = silos[recorder.history.quorum :]
+    for names in (
+        spare_silos,
+        ["replica-0"],
+        ["coordinator-0"],
+        [silos[0], "replica-1", "coordinator-1"],
+    ):
+        recorder.phase = f"starve {names}"
+        await recorder.cluster.starve_nodes(*names, duration_s=6)
+        await asyncio.sleep(1)
+        await recorder.ask_question(HOT_ACCOUNT, wait_for_all=True)
+
+
+async def partition_nodes(recorder: Recorder) -> None:
+    cluster, history = recorder.cluster, recorder.history
+    silos = history.list_nodes("silo")[history.quorum - 1 :]
+    store_ports = [cluster.list_ports(name)[0] for name in history.list_nodes("replica")]
+    for silo in silos:
+        await cluster.restart_in_own_group(silo)
+    for name, ports in (
+        ("replica-0", []),
+        ("coordinator-0", []),
+        (silo, []),
+        ("replica-1", store_ports),
+    ):
+        recorder.phase = f"partition {name} from {ports=}"
+        await cluster.partition_nodes(name, duration_s=3, ports=ports)
+    recorder.phase = "one aggregator reaches fewer silos than a quorum"
+    with cluster.record_outage("replica-2", "partition"):
+        with cluster.drop_packets(*silos, ports=cluster.list_ports("replica-2")[1:]):
+            await asyncio.sleep(3)
+        await asyncio.sleep(4)
+    recorder.phase = f"a standby takes over while {silo} reaches the aggregators but no store"
+    standby_file = await cluster.prepare_standby(silo)
+    async with AsyncExitStack() as stack:
+        with cluster.drop_packets(silo, ports=store_ports):
+            await stack.enter_async_context(recorder.use_standby(silo, standby_file))
+            async with recorder.generate_load(lambda: recorder.retract_cited_document(silo), 5):
+                await asyncio.sleep(3)
+    await recorder.ask_question(HOT_ACCOUNT, wait_for_all=True)
 
 
 async def promote_standbys(recorder: Recorder) -> None:
@@ -373,6 +431,10 @@ async def run_edge_cases(recorder: Recorder) -> None:
         await run_checked_command(*command, "--remove")
         while silo not in (await recorder.ask_question()).answer.get("contributed", []):
             await asyncio.sleep(POLL_INTERVAL_S)
+    recorder.phase = "reuse one call ID for other questions and askers"
+    for asker in recorder.create_asker(), recorder.create_asker():
+        for account in ABSENT_ACCOUNT, SHARED_ACCOUNT, HOT_ACCOUNT:
+            await recorder.ask_question(account, asker, call_id=bytes(range(16)))
     recorder.phase = "ask for a name of 300 words"
     await recorder.ask_question("holders named " + "'".join(["Жанна"] * 300))
     await asyncio.sleep(2)
@@ -381,9 +443,11 @@ async def run_edge_cases(recorder: Recorder) -> None:
 SCENARIOS = {  # The longest start first.
     "replicas-5": Scenario(12, 5, HIGH_LIMIT, fail_replicas),
     "replicas-3": Scenario(6, 3, HIGH_LIMIT, fail_replicas),
+    "partitions": Scenario(4, 3, HIGH_LIMIT, partition_nodes),
     "silos": Scenario(6, 3, HIGH_LIMIT, fail_silos),
     "lookups": Scenario(3, 3, HIGH_LIMIT, exhaust_lookups),
     "archives": Scenario(4, 3, HIGH_LIMIT, fail_archives, has_archives=True),
+    "starvation": Scenario(6, 3, HIGH_LIMIT, starve_nodes),
     "standby": Scenario(4, 3, HIGH_LIMIT, promote_standbys),
     "late-replies": Scenario(6, 3, HIGH_LIMIT, delay_replies),
     "all-nodes-5": Scenario(6, 5, HIGH_LIMIT, fail_all_nodes),

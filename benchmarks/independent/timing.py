@@ -9,7 +9,7 @@ from benchmarks.independent.expectations import (
     find_possibly_down,
     is_service_running,
 )
-from benchmarks.independent.history import History
+from benchmarks.independent.history import History, Wait
 
 DEADLINE_S = 3.0
 RETENTION_S = 4.5  # An aggregator keeps a batch for 5 s.
@@ -73,7 +73,19 @@ def check_late_replies(history: History) -> Cases:
 
 
 def check_deadline(history: History) -> Cases:
-    """A command's duration includes the interpreter's start, so only SDK calls are cases."""
-    for ask in history.asks:
-        if ask.exit_code is None and is_service_running(history, ask):
-            yield ask.end_s - ask.start_s <= DEADLINE_S, describe_ask(ask)
+    """Every SDK call ends in time, whatever is down. A command also has to start its interpreter.
+
+    `stalled_s` is how long the recorder itself did not run. It excuses nothing.
+    """
+    for call in [*history.asks, *history.waits, *history.probes, *history.fetches]:
+        if call.exit_code is None:
+            start_s = call.called_s if isinstance(call, Wait) else call.start_s
+            if (duration_s := call.end_s - start_s) <= DEADLINE_S:
+                yield True, ""
+                continue
+            stalled_s = sum(
+                max(min(stall_end_s, call.end_s) - max(stall_start_s, start_s), 0)
+                for stall_start_s, stall_end_s in history.stalls
+            )
+            times = f"{start_s=:.3f} {duration_s=:.3f} {stalled_s=:.3f}"
+            yield False, f"{type(call).__name__} {times} {call.error_code or 'answered'}"
