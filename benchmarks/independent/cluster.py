@@ -138,7 +138,7 @@ class Cluster:
         """
         matches = []
         for name in names:
-            for process in map(psutil.Process, self._nodes[name]["pids"]):
+            for process in map(psutil.Process, self._get_pids(name)):
                 user_id, group_id = process.uids().real, process.gids().real
                 owner = f"meta skuid {user_id}" if user_id else f"meta skgid {group_id}"
                 matches += [f"{owner} tcp dport {port}" for port in ports] or [owner]
@@ -302,14 +302,19 @@ class Cluster:
             self._history.outages.append(Outage(name, kind, time.monotonic()))
             if signal_number:
                 self._send_signal(name, signal_number)
-            if signal_number != signal.SIGSTOP:
+            if kind in ("kill", "stop"):
                 self._nodes[name]["pids"] = []
         if signal_number:
             await asyncio.sleep(SIGNAL_DELIVERY_S)
             self._set_time(names, "effective_s")
 
+    def _get_pids(self, name: str) -> list[int]:
+        if not (pids := self._nodes[name]["pids"]):
+            raise RuntimeError(f"node={name} has no known process, so the fault would do nothing")
+        return list(pids)
+
     def _send_signal(self, name: str, signal_number: int) -> None:
-        for pid in self._nodes[name]["pids"]:
+        for pid in self._get_pids(name):
             with suppress(ProcessLookupError):  # A replica's enclaves exit together.
                 os.kill(pid, signal_number)
 

@@ -90,6 +90,7 @@ class Release(msgspec.Struct):
     asker: str
     measurement: str
     findings: list[str]
+    skipped_references: list[str]
     is_waived: bool
 
 

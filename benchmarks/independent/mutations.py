@@ -75,7 +75,7 @@ def _get_first_attempts(history: History) -> list[Release]:
     ask, silo = history.asks[0], next(iter(history.texts))
     history.outages = [outage for outage in history.outages if outage.node != silo]
     findings = [key for owner, key in list_cited(history, ask) if owner == silo]
-    attempts = [Release(ask.asker, history.approved_measurement, findings, is_waived=False)]
+    attempts = [Release(ask.asker, history.approved_measurement, findings, [], is_waived=False)]
     history.releases[silo][ask.purpose] = attempts
     return attempts
 

@@ -236,6 +236,7 @@ class Recorder:
             for probe in self.history.probes
             for match in probe.answer.get("matches", ())
             for subject in match["subjects"]
+            if has_complete_log(self.history, match["silo"], probe)
         ]
         await asyncio.gather(*map(self._record_releases, self._admins))
         for silo, admin in self._admins.items():
@@ -293,7 +294,9 @@ class Recorder:
             if row["outcome"] == "contributed":
                 asker = f"{row['member']}/{row['investigator']}"
                 findings = [resolved[reference] for reference in row["findings"]]
-                release = Release(asker, row["measurement"], findings, row["is_waived"])
+                release = Release(
+                    asker, row["measurement"], findings, row["skipped"], row["is_waived"]
+                )
                 releases.setdefault(row["purpose"], []).append(release)
 
     async def _ask_narratives(self) -> None:

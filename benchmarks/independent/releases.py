@@ -39,7 +39,7 @@ def count_restarts(history: History, silo: str, call: Call) -> int:
 
 def count_allowed_charges(attempts: list[Release]) -> int:
     """Return how often one boot may charge a call: once, and again if its findings change."""
-    runs = itertools.groupby(attempts, key=lambda attempt: attempt.findings)
+    runs = itertools.groupby(attempts, key=lambda each: (each.findings, each.skipped_references))
     return sum(math.ceil(len(list(run)) / ATTEMPTS_PER_CHARGE) for _, run in runs) or 1
 
 

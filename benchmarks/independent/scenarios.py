@@ -3,7 +3,7 @@
 import asyncio
 import time
 from collections.abc import Awaitable, Callable
-from contextlib import AsyncExitStack
+from contextlib import AsyncExitStack, ExitStack
 from typing import NamedTuple
 
 from benchmarks.independent.cluster import POLL_INTERVAL_S, run_checked_command
@@ -340,7 +340,9 @@ async def partition_nodes(recorder: Recorder) -> None:
         recorder.phase = f"partition {name} from {ports=}"
         await cluster.partition_nodes(name, duration_s=3, ports=ports)
     recorder.phase = "one aggregator reaches fewer silos than a quorum"
-    with cluster.record_outage("replica-2", "partition"):
+    with cluster.record_outage("replica-2", "partition"), ExitStack() as outages:
+        for silo in silos:  # Their replies are late, which justifies no refusal.
+            outages.enter_context(cluster.record_outage(silo, "short_pause"))
         with cluster.drop_packets(*silos, ports=cluster.list_ports("replica-2")[1:]):
             await asyncio.sleep(3)
         await asyncio.sleep(4)
