@@ -24,6 +24,7 @@ from fedanswer.common.errors import FedanswerError, UsageError
 from fedanswer.common.protocol.credentials import MAX_REVOCATIONS_PER_MEMBER, Revocation
 from fedanswer.common.protocol.document import Document
 from fedanswer.common.protocol.encoding import decode_message, encode_message
+from fedanswer.common.protocol.grades import REFERENCE_BYTES
 from fedanswer.common.protocol.policy import Measurement
 from fedanswer.common.protocol.signatures import Signed
 from fedanswer.member.index.types import ImportCounts
@@ -171,6 +172,8 @@ class SiloAdmin:
         if None in document_ids:
             reference = strings[document_ids.index(None)]
             message = f"reference={reference!r} is not a document of member={self.member!r}"
+            if len(reference) > 2 * REFERENCE_BYTES:
+                message += ", or the release log of its query is no longer in data/releases/"
             raise FedanswerError("not_found", message)
         return cast(list[str], document_ids)
 
