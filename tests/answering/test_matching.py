@@ -299,12 +299,15 @@ def test_typology_omits_records_with_one_cue_or_only_generic_words(ask):
     assert get_grades(ask(silos, "grandparent scam")) == {0: "possible"}
 
 
-def test_load_generator_accepts_other_words_only_in_a_possible_match(ask):
-    question = Question("pattern", "grandparent scam")
+@pytest.mark.parametrize("kind", ["pattern", "typology"])
+def test_load_generator_accepts_other_words_only_if_they_are_cues(ask, kind):
+    question = Question(kind, "grandparent scam")
     answer = ask([["Her nephew needed bail."]], question.text)
     assert answer.citations[0].is_partial and find_defect(question, answer) is None
-    filler = [replace(answer.citations[0], excerpt="Lorem ipsum.", is_partial=False)]
+    filler = [replace(answer.citations[0], excerpt="Lorem ipsum.")]
     assert find_defect(question, replace(answer, citations=filler)) == "irrelevant_excerpt"
+    assert find_defect(question, replace(answer, question="[...] scam")) is None
+    assert find_defect(question, replace(answer, question="scam [...]")) == "different_question"
 
 
 def test_detailed_pattern_asserts_no_other_variant_of_its_typology(ask):

@@ -1,12 +1,13 @@
 from collections import Counter, deque
 from random import Random
+from types import SimpleNamespace
 
 import pytest
 
 from fedanswer.common.protocol.relay import AggregatorReport, HealthReport, RelayResponse
 from fedanswer.common.protocol.relay import AggregatorState as State
 from fedanswer.common.protocol.requests import NOT_HELD, OVERLOADED, TURN_S, Refusal
-from fedanswer.member.client import calls
+from fedanswer.member.client import calls, transport
 from fedanswer.member.client.calls import Call, CallScheduler, Cause, classify_refusal
 from fedanswer.member.client.routes import RouteTable
 
@@ -221,6 +222,22 @@ def test_refusal_by_every_aggregator_is_final(harness):
     harness.add_calls(1)
     assert sorted(harness.refuse_attempts(BELOW_QUORUM)) == [*"abc"]
     assert harness.refused == [("alice", "quorum_not_met", 0)]
+
+
+def test_healthy_aggregators_overload_replaces_a_quorum_refusal(harness):
+    harness.add_calls(1)
+    assert harness.refuse_attempts(OVERLOADED, a=BELOW_QUORUM)[0] == "a"
+    assert harness.refused == [("alice", "overloaded", 0)]
+
+
+def test_only_an_isolated_stall_extends_a_deadline(monkeypatch):
+    now_s = 0
+    monkeypatch.setattr(transport, "time", SimpleNamespace(monotonic=lambda: now_s))
+    clock, times_s = transport.LoopClock(), []
+    for now_s in (0, 20, 40):  # noqa: B007
+        clock.record_tick(calls.TICK_INTERVAL_S)
+        times_s.append(clock.read_time())
+    assert times_s == pytest.approx([0, 0.3, 20.3])
 
 
 def test_local_refusal_does_not_end_the_wait_for_an_unavailable_aggregator(harness):

@@ -7,12 +7,22 @@ from verification.routing import SCENARIOS, find_violations
 
 
 @pytest.mark.parametrize("scenario", SCENARIOS)
-@pytest.mark.parametrize("seed", range(2))
+@pytest.mark.parametrize("seed", range(3))
 def test_requirements_hold(scenario, seed):
     assert find_violations(scenario, seed) == []
 
 
-@pytest.mark.parametrize(("scenario", "seed"), [("burst", 6), ("overload", 3), ("lost_batches", 6)])
+@pytest.mark.parametrize(
+    ("scenario", "seed"),
+    [
+        ("burst", 5),
+        ("burst", 6),
+        ("costly", 17),
+        ("overload", 3),
+        ("lost_batches", 6),
+        ("lost_batches", 9),
+    ],
+)
 def test_requirements_hold_in_runs_that_once_failed(scenario, seed):
     assert find_violations(scenario, seed) == []
 
@@ -26,6 +36,13 @@ def choose_any_route(table, candidates, tried, now_s):
     [
         (admission, "TURN_MARGIN_S", -0.02, "steady", "batches_per_s"),
         (routes.RouteTable, "is_overdue", lambda *_: False, "faults", "wrongful_refusal_count"),
+        (
+            routes.RouteTable,
+            "is_overdue",
+            lambda *_: False,
+            "lost_batches",
+            "wrongful_refusal_count",
+        ),
         (routes.RouteTable, "is_overdue", lambda *_: True, "slow_silos", "max_search_count"),
         (routes, "MIN_PING_INTERVAL_S", 0.1, "slow_silos", "pings_per_s"),
         (calls, "MAX_LOST_ATTEMPTS", 1, "faults", "wrongful_refusal_count"),

@@ -101,8 +101,7 @@ def test_dry_run_shows_what_is_withheld_apart_from_what_is_sent(cluster):
     local, _, sent = run_ask(cluster, "--dry-run", question).partition("Every member would receive")
     assert "2026-88412" in local
     assert "2026-88412" not in sent
-    assert "Terms: romance, scams\n" in sent
-    assert "Since: 2026-03-01" in sent
+    assert re.search(r"Terms: romance, scams\n  Typology cues: [^:]+\n  Since: 2026-03-01", sent)
 
 
 def test_next_page_cites_other_records(cluster):

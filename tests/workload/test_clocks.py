@@ -4,9 +4,9 @@ from random import Random
 
 import pytest
 
-from fedanswer import FedanswerError
 from fedanswer.workload import clocks
 from fedanswer.workload.clocks import ClockOffset, ClockSample
+from fedanswer.workload.errors import WorkloadUsageError
 from fedanswer.workload.history import AnswerSummary, Ask, Retraction, open_recorder, read_history
 from fedanswer.workload.promises import check_retractions
 
@@ -61,7 +61,7 @@ def test_different_reference_clocks_are_an_error(tmp_path):
     for url in ("http://first", "http://second"):
         with open_recorder(tmp_path) as record:
             record(ClockSample(url, 0, 0, 0))
-    with pytest.raises(FedanswerError, match="different reference clocks"):
+    with pytest.raises(WorkloadUsageError, match="different reference clocks"):
         read_history(tmp_path)
 
 

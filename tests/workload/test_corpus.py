@@ -4,8 +4,8 @@ from collections import Counter
 
 import pytest
 
-from fedanswer import FedanswerError
 from fedanswer.workload.corpus import CHUNK_DOCUMENT_COUNT, Consortium
+from fedanswer.workload.errors import WorkloadUsageError
 from fedanswer.workload.questions import generate_questions
 from fedanswer.workload.subjects import create_identifier, create_pattern
 from fedanswer.workload.vocabulary import DOMAIN_WORDS
@@ -83,5 +83,5 @@ def test_question_mix(is_skewed):
 
 
 def test_invalid_silo_count_is_named():
-    with pytest.raises(FedanswerError, match="silo_count=0"):
+    with pytest.raises(WorkloadUsageError, match="silo_count=0"):
         Consortium(0, 0)

@@ -3,7 +3,7 @@ import shutil
 
 import pytest
 
-from fedanswer import FedanswerError
+from fedanswer.workload.errors import WorkloadUsageError
 from fedanswer.workload.history import (
     AnswerSummary,
     Ask,
@@ -69,13 +69,13 @@ def test_histories_merge_without_duplicates(tmp_path):
 
 
 def test_missing_or_truncated_history_is_an_error(tmp_path):
-    with pytest.raises(FedanswerError, match="found no"):
+    with pytest.raises(WorkloadUsageError, match="found no"):
         read_history(tmp_path)
     with open_recorder(tmp_path) as record:
         record(create_ask(0))
     (path,) = tmp_path.iterdir()
     path.write_bytes(path.read_bytes()[:-12])
-    with pytest.raises(FedanswerError, match="truncated"):
+    with pytest.raises(WorkloadUsageError, match="truncated"):
         read_history(tmp_path)
 
 

@@ -15,8 +15,8 @@ from typing import TYPE_CHECKING, Any, Self
 import msgspec
 import numpy as np
 
-from fedanswer import FedanswerError
 from fedanswer.workload.background import generate_texts
+from fedanswer.workload.errors import WorkloadUsageError
 from fedanswer.workload.parties import NAME_COUNT, Party, PartyTable
 from fedanswer.workload.real_text import extend_texts
 from fedanswer.workload.subjects import create_identifier, create_pattern
@@ -59,14 +59,14 @@ class Consortium:
 
     def __post_init__(self) -> None:
         if self.seed < 0 or not 1 <= self.silo_count <= MAX_SILO_COUNT:
-            raise FedanswerError(
+            raise WorkloadUsageError(
                 "invalid_argument",
                 f"expected seed >= 0 and 1 <= silo_count <= {MAX_SILO_COUNT}, "
                 f"got seed={self.seed} and silo_count={self.silo_count}",
             )
         if max(self.document_counts, default=0) >= (limit := NAME_COUNT // self.silo_count):
             message = f"expected document_counts below {limit}, got {max(self.document_counts)}"
-            raise FedanswerError("invalid_argument", message)
+            raise WorkloadUsageError("invalid_argument", message)
 
     @cached_property
     def silo_names(self) -> list[str]:
@@ -130,10 +130,10 @@ class Consortium:
         return round(mean_count * float(weights[silo_index] / weights.mean()))
 
     def get_silo_index(self, silo_name: str) -> int:
-        """Return the index of `silo_name`, or raise FedanswerError."""
+        """Return the index of `silo_name`, or raise WorkloadUsageError."""
         if silo_name not in self.silo_names:
             expected = f"{self.silo_names[0]} to {self.silo_names[-1]}"
-            raise FedanswerError(
+            raise WorkloadUsageError(
                 "unknown_silo", f"expected a silo from {expected}, got {silo_name!r}"
             )
         return self.silo_names.index(silo_name)

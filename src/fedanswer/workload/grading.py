@@ -12,9 +12,7 @@ from fedanswer.workload.history import AnswerSummary
 from fedanswer.workload.questions import Question
 from fedanswer.workload.vocabulary import FUNCTION_WORDS
 
-# A record of a typology may use none of the question's words.
-_LITERAL_KINDS = ("pattern", "absent_pattern", "topic", "narrative")
-_DESCRIPTIVE_KINDS = (*_LITERAL_KINDS, "typology")
+_DESCRIPTIVE_KINDS = ("pattern", "absent_pattern", "topic", "narrative", "typology")
 _WORD = re.compile(r"\w+")
 _STEMMER = Stemmer.Stemmer("english")
 
@@ -79,17 +77,17 @@ def _list_asserted_silos(answer: Answer) -> set[str]:
 
 
 def _has_irrelevant_excerpt(question: Question, answer: Answer) -> bool:
-    """Return whether an excerpt has no word that was asked or sent.
+    """Return whether an excerpt has neither a word of the question nor a cue that was sent.
 
-    A possible match may instead hold the cues of a typology, which the generator does not know.
+    In release 0.2.0, silos chose a typology's cues themselves, so its answers do not list them.
     """
-    words = _collect_words(question.text).difference(FUNCTION_WORDS)
+    query = getattr(answer, "query", None)
+    has_unlisted_cues = bool(query) and not hasattr(query, "cues")
+    words = _collect_words([question.text, getattr(query, "cues", ())]).difference(FUNCTION_WORDS)
     return any(
-        not _has_any_word(excerpt, words)
-        and not _has_any_word(excerpt, _list_sent_words(answer).difference(FUNCTION_WORDS))
+        not _has_any_word(citation.excerpt.lower(), words)
         for citation in answer.citations
-        if (excerpt := (citation.excerpt or "").lower())
-        and not getattr(citation, "is_partial", False)
+        if citation.excerpt and not (has_unlisted_cues and citation.is_partial)
     )
 
 
@@ -97,7 +95,7 @@ def _is_same_question(saved: str, asked: str) -> bool:
     """Return whether `saved` is `asked`, apart from the private text that the client removes."""
     if "[...]" not in saved:
         return saved == asked
-    return _collect_words(saved) <= _collect_words(asked)
+    return bool(re.fullmatch(".+".join(map(re.escape, saved.split("[...]"))), asked, re.DOTALL))
 
 
 def find_defect(question: Question, answer: Answer) -> str | None:
@@ -114,7 +112,7 @@ def find_defect(question: Question, answer: Answer) -> str | None:
         return "inconsistent_citations"
     if not all(match.citations for match in answer.matches):
         return "uncited_match"
-    if question.kind in _LITERAL_KINDS and _has_irrelevant_excerpt(question, answer):
+    if question.kind in _DESCRIPTIVE_KINDS and _has_irrelevant_excerpt(question, answer):
         return "irrelevant_excerpt"
     return None
 

@@ -16,8 +16,8 @@ from typing import TypeVar
 import msgspec
 import zstandard
 
-from fedanswer import FedanswerError
 from fedanswer.workload.clocks import ClockOffset, ClockSample
+from fedanswer.workload.errors import WorkloadUsageError
 
 HEADER = b'{"format":"fedanswer-history","version":2}\n'
 FILE_SUFFIX = ".history"
@@ -185,13 +185,13 @@ def read_history(*history_directories: Path) -> list[Event]:
     }
     if not paths:
         names = ", ".join(map(str, history_directories))
-        raise FedanswerError("invalid_history", f"found no *{FILE_SUFFIX} file under {names}")
+        raise WorkloadUsageError("invalid_history", f"found no *{FILE_SUFFIX} file under {names}")
     files = [list(_read_events(path)) for path in paths.values()]
     history = [event for events in files for event in events]
     if samples := select_events(history, ClockSample):
         if len(urls := sorted({sample.url for sample in samples})) > 1:
             message = f"the histories have different reference clocks {urls}; use one --clock-url"
-            raise FedanswerError("invalid_history", message)
+            raise WorkloadUsageError("invalid_history", message)
         epoch_s = statistics.median(sample.sent_at - sample.reference_s for sample in samples)
         for events in files:
             _align_operations(events, epoch_s)
@@ -229,7 +229,9 @@ def _read_events(path: Path) -> Iterator[Event]:
     try:
         with path.open("rb") as file:
             if file.read(len(HEADER)) != HEADER:
-                raise FedanswerError("invalid_history", f"{path} does not start with {HEADER!r}")
+                raise WorkloadUsageError(
+                    "invalid_history", f"{path} does not start with {HEADER!r}"
+                )
             while chunk := file.read(2**16):
                 buffer += decompressor.decompress(chunk)
                 for body in _pop_frames(buffer):
@@ -240,6 +242,6 @@ def _read_events(path: Path) -> Iterator[Event]:
                         answer.cited_silos = list(map(sys.intern, answer.cited_silos))
                     yield event
     except (zstandard.ZstdError, msgspec.DecodeError) as error:
-        raise FedanswerError("invalid_history", f"{path} is malformed: {error}") from error
+        raise WorkloadUsageError("invalid_history", f"{path} is malformed: {error}") from error
     if not decompressor.eof:
-        raise FedanswerError("invalid_history", f"{path} is truncated")
+        raise WorkloadUsageError("invalid_history", f"{path} is truncated")

@@ -11,7 +11,7 @@ from pathlib import Path
 import numpy as np
 from numpy.typing import NDArray
 
-from fedanswer import FedanswerError
+from fedanswer.workload.errors import WorkloadUsageError
 
 PASTED_NARRATIVE_INTERVAL = 10  # Every tenth narrative is in no document.
 MAX_PASTED_COUNT = 2000
@@ -28,14 +28,14 @@ _SENTENCE_END = re.compile(r"(?<=[.?!])\s+")
 def _read_narratives(path: Path) -> Iterator[str]:
     """Yield the longest cell of each row of a CSV file with a header, which may be gzipped."""
     if not path.name.endswith((".csv", ".csv.gz")):
-        raise FedanswerError("invalid_argument", f"expected a .csv or .csv.gz file, got {path}")
+        raise WorkloadUsageError("invalid_argument", f"expected a .csv or .csv.gz file, got {path}")
     open_file = gzip.open if path.suffix == ".gz" else open
     try:
         with open_file(path, "rt", encoding="utf-8", newline="") as file:
             for row in islice(filter(None, csv.reader(file)), 1, None):
                 yield max(row, key=len)
     except (OSError, EOFError, UnicodeError, csv.Error) as error:
-        raise FedanswerError("invalid_argument", f"{path} is not UTF-8 CSV: {error}") from error
+        raise WorkloadUsageError("invalid_argument", f"{path} is not UTF-8 CSV: {error}") from error
 
 
 def split_sentences(text: str) -> list[str]:
@@ -68,7 +68,7 @@ def load_sentences(path: Path) -> list[str]:
 
 def _require_texts(texts: list[str], path: Path) -> list[str]:
     if not texts:
-        raise FedanswerError("invalid_argument", f"{path} holds too few readable narratives")
+        raise WorkloadUsageError("invalid_argument", f"{path} holds too few readable narratives")
     return texts
 
 
