@@ -188,6 +188,7 @@ def omit_previewed_subject(history: History) -> None:
 
 def save_restricted_statement(history: History) -> None:
     ask = next(ask for ask in history.list_answered() if ask.question in history.previews)
+    history.asks.append(ask := copy.deepcopy(ask))
     ask.answer["query"]["question"] = NARRATIVE
 
 
