@@ -3,13 +3,16 @@ import json
 import signal
 import subprocess
 from contextlib import ExitStack
+from types import SimpleNamespace
 
 import pytest
 
 from benchmarks.faults.injection import pause_nodes
-from fedanswer import AsyncClient, Client, SiloAdmin
+from fedanswer import AsyncClient, Client, RefusalError, SiloAdmin
+from fedanswer.common.protocol.requests import WaitForMissed
 from fedanswer.member.client.arguments import create_ask
 from fedanswer.member.client.calls import Call
+from fedanswer.member.client.late_replies import IncompleteCalls
 from tests.support import COMMAND, expect_error, open_process, run_command
 
 QUESTION = "Who has seen account 4471902238?"
@@ -149,6 +152,20 @@ def test_call_is_repeated_without_a_charge_if_its_aggregator_fails(cluster, clie
     finally:
         cluster.kill_node(replica)
         cluster.start_node(replica)
+
+
+@pytest.mark.parametrize("availability", [(False, True), (True, False)])
+async def test_aggregator_that_fails_or_resumes_between_two_calls_gives_one_result(availability):
+    async def request_answer(operation, call):
+        if call.is_follow_up and not next(states):
+            raise RefusalError("unavailable", "")
+        return object()
+
+    states, calls = iter(availability), IncompleteCalls(request_answer)
+    first = SimpleNamespace(id="first", audit=SimpleNamespace(investigator="joan"))
+    calls.add_call(first.id, create_ask(QUESTION), "aggregator")
+    arguments = first, WaitForMissed(first.id, None), "joan"
+    assert await calls.complete_answer(*arguments) is await calls.complete_answer(*arguments)
 
 
 async def test_repeat_cannot_claim_to_complete_another_call(cluster):

@@ -22,7 +22,7 @@ class _IncompleteCall:
     aggregator: str
     expires_at_s: float
     lock: asyncio.Lock = field(default_factory=asyncio.Lock)
-    repeat: Answer | None = None
+    result: Answer | None = None  # The earliest, although an aggregator may resume and add another.
 
 
 class IncompleteCalls:
@@ -44,19 +44,21 @@ class IncompleteCalls:
         self._remove_expired()
         call, started_at_s = self._calls.get(first.id), time.monotonic()
         aggregator = call.aggregator if call else None
-        try:
-            follow_up = Call(
-                investigator, waits_for_all=True, is_follow_up=True, aggregator=aggregator
-            )
+        follow_up = Call(investigator, waits_for_all=True, is_follow_up=True, aggregator=aggregator)
+        if not call or investigator != first.audit.investigator:
             return await self._request_answer(operation, follow_up)
+        try:
+            answer = await self._request_answer(operation, follow_up)
         except RefusalError as error:
-            if not call or error.code != "unavailable" or investigator != first.audit.investigator:
+            if error.code != "unavailable":
                 raise
-        async with call.lock:
-            ask = replace(call.ask, wait_for_all=True, previous_answer_id=first.id)
-            repeat = Call(investigator, waits_for_all=True, spent_s=time.monotonic() - started_at_s)
-            call.repeat = call.repeat or await self._request_answer(ask, repeat)
-        return call.repeat
+            async with call.lock:
+                ask = replace(call.ask, wait_for_all=True, previous_answer_id=first.id)
+                spent_s = time.monotonic() - started_at_s
+                repeat = Call(investigator, waits_for_all=True, spent_s=spent_s)
+                answer = call.result or await self._request_answer(ask, repeat)
+        call.result = call.result or answer
+        return call.result
 
     def _remove_expired(self) -> None:
         while self._calls and next(iter(self._calls.values())).expires_at_s < time.monotonic():
