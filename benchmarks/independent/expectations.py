@@ -51,7 +51,10 @@ def find_healthy_silos(history: History, ask: Ask) -> set[str]:
 
 
 def find_repeats(history: History) -> dict[str, Wait]:
-    """Return, by ID, the earliest call for each second answer that came from a new search."""
+    """Return, by ID, the earliest call for each second answer that came from a new search.
+
+    `asked_at` has whole seconds, so a repeat within the same second is judged as late replies are.
+    """
     first_times = {
         ask.purpose: ask.answer["audit"]["asked_at"] for ask in history.asks if ask.answer
     }

@@ -76,18 +76,24 @@ def _list_asserted_silos(answer: Answer) -> set[str]:
     }
 
 
+def _has_any_synonym(text: str, words: set[str]) -> bool:
+    """Uses the product's own table, so call it only for an answer of release 0.3.0 or later."""
+    from fedanswer.member.text.words import stem_word
+
+    return not set(map(stem_word, words)).isdisjoint(map(stem_word, _WORD.findall(text)))
+
+
 def _has_irrelevant_excerpt(question: Question, answer: Answer) -> bool:
     """Return whether an excerpt has neither a word of the question nor a cue that was sent.
 
-    In release 0.2.0, silos chose a typology's cues themselves, so its answers do not list them.
+    Earlier releases list no cues, so only their full matches can be checked.
     """
-    query = getattr(answer, "query", None)
-    has_unlisted_cues = bool(query) and not hasattr(query, "cues")
-    words = _collect_words([question.text, getattr(query, "cues", ())]).difference(FUNCTION_WORDS)
-    return any(
-        not _has_any_word(citation.excerpt.lower(), words)
+    cues = getattr(getattr(answer, "query", None), "cues", None)
+    words = _collect_words([question.text, cues]).difference(FUNCTION_WORDS)
+    return not all(
+        getattr(citation, "is_partial", False) if cues is None else _has_any_synonym(excerpt, words)
         for citation in answer.citations
-        if citation.excerpt and not (has_unlisted_cues and citation.is_partial)
+        if (excerpt := (citation.excerpt or "").lower()) and not _has_any_word(excerpt, words)
     )
 
 
