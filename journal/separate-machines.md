@@ -198,3 +198,6 @@ in full, because the name's rarity outweighed two differing letters.
 
 The machines' ephemeral ports were 16384 to 32767, inside the range that local clusters assumed to be free, so a test
 failed there when an outgoing connection took a node's port. The range is now read from the kernel.
+
+For sizing, with 20% narratives: a silo of 0.2.0 with 0.15M to 1.5M documents used 0.2 to 0.6 core and 2.6 KB of disk a document. Each of five aggregators used
+0.6 core and 125 MB, and each of two coordinators 0.2 core and 76 MB.
