@@ -63,6 +63,9 @@ The simulation passed while a real cluster still collapsed. `overload_service` w
 | A lost request keeps the aggregator's verification; status requests are shared; light investigators are throttled together; an overflowed queue follows its drain rate | About 410 in a 14 s run, and 205 in the scenario | 0; 12,733 |
 | A late timer proves no stall; slow saves and busy aggregators are no outage; the first overflow also follows the drain rate | About 520 and 290 in two 14 s runs | 0; 0 |
 
+**The scenario still fails on those 4 CPUs.** In its last run, the service sustained 538 queries/s and answered 296 of 1,614. All 32,731 refusals said `overloaded`, but the slowest took 8.3 s,
+and not every query was answered at 80% of the peak afterwards. The generator needed more than its 3 CPUs, and sent 1% of the queries over 1.5 s late.
+
 Throttling each investigator separately was the wrong guess: 3,000 investigators over a hundred clients are each too light to be throttled. The simulation had one heavy investigator a client.
 
 ## Starved coordinators and replicas
