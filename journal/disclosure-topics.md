@@ -114,3 +114,65 @@ another sense (`production order`, `work product`, `under seal`), 12 are withhel
 
 **Lists.** Items `1.` and `3.` showed that `2.` had been withheld (P7). Renumbering would have to imitate every style of marker and
 every author's mistakes, so all lists lose their markers.
+
+## Generalizing to other authors
+
+The fourth blind pair, on its first run at `1246621`: **6 of 300 restricted statements passed, and 7 of 342 ordinary sentences were
+withheld**, in 5 of 300 notes. Both goals of 1% were missed. Two of the statements were Spanish, two reported advice in plain words, one was
+shorthand (`NSAR`) and one a rare process (All Writs). The notes had `Hong Kong SAR`, a rescue team's `SAR` fund, a scam letter's
+`"subpoena"`, and ordinary uses of `filed` and `filing`.
+
+That pair and about 1,400 more model-labelled sentences joined the examples. The first batch aimed at the weak kinds, and showed that they were
+whole kinds: the earlier model passed 79 of its 345 statements, nearly all the Spanish ones among them, and withheld 81 of 328 ordinary sentences.
+
+Random folds flatter the model, because one author repeats phrasings. `experiments/withholding_folds.py` leaves out each of the four blind
+authors in turn, and scores the sentences that the regression decides: 568 restricted and about 260 ordinary ones. It is still optimistic,
+since the concepts and later examples were written with those sets in view, and the differences below are a few sentences.
+*Inverted* is the share of pairs in which the ordinary sentence scores higher. The counts are at a probability of 40%.
+
+| Change, each by itself | Inverted | Passed | Withheld |
+|---|---|---|---|
+| None, with the first batch | 0.41% | 7 | 18 |
+| Variance of word weights 6, not 2 | 0.41% | 5 | 16 |
+| Lower variances for concepts | 0.43% | 5 | 16 |
+| Dropout of 40% of word features | 0.36% | 7 | 18 |
+| A topical concept paired with each adjacent stem | 0.36% | 6 | 13 |
+| Each stem paired with each suggested topic | 0.35% | 6 | 19 |
+| Pairs of adjacent words' concepts | 0.37% | 7 | 18 |
+| Restricted examples joined to look-alikes | 0.40% | 7 | 17 |
+| No penalty for unfamiliar words (71 complaint sentences withheld, not 50) | 0.41% | 7 | 18 |
+
+| Changes, cumulative | Inverted | Passed | Withheld |
+|---|---|---|---|
+| Phrases for the weak kinds | 0.34% | 5 | 14 |
+| Adjacent stems | 0.30% | 3 | 12 |
+| Dropout and variance 6 | 0.17% | 3 | 7 |
+| The package's own fit, with a new dropout mask in each iteration | 0.19% | 4 | 10 |
+| The remaining examples, and variances 5, 1 and 0.3 | 0.13% | 5 | 7 |
+| A threshold of 30%, and a lone concept's penalty of 1.6, not 1 (chosen) | 0.16% | 4 | 9 |
+
+Dropout and the larger variance gain little alone and much together: new text has few of an example's words, so the concepts must learn to
+decide without them. Scaling the weights by the kept share afterwards, as is usual, was worse (0.32% against 0.19%). The last row trades lost
+sentences for leaks. AdaGrad needs 150 iterations where plain descent had 400, and fits in 2 s.
+
+| Sentences withheld | Before | After |
+|---|---|---|
+| Robocalls, whose errors the new examples paraphrase | 0.94% | 0.16% |
+| CFPB complaints | 0.74% | 0.75% |
+| SciFact | 1.20% | 1.32% |
+| Narratives from the English Web Treebank | 4.3% | 2.2% |
+| CLINC150's test requests | 0.31% | 0.49% |
+| The same after `Agent:` | 3.7% | 0.53% |
+
+Three later batches, difficult and by the author of these changes, were each run once before they joined: 3/107, 6/105 and 4/55 statements
+passed, and 7/190, 7/174 and 12/70 ordinary sentences were withheld. Indirect advice (`We ran the facts by the firm`) remains the weakest kind.
+
+Faults that this work exposed:
+
+- A transcript's `Agent:` label counted as an investigator, so every turn of a call was a candidate.
+- A question that was withheld on weak evidence left its reply, so `Caller: 482913` lost the label that masks it. A reply now always goes with its question.
+- `then` is a skipped word, so the phrase `then file` made every `file` a strong cue.
+
+**Homonyms** are a table of terms and contexts (`homonyms.py`), and not concepts, because all 63 bits are in use and only a sentence that names a
+topic needs them. A context never counts beside other evidence, so `The SAR team filed on the volunteer` stays withheld. That guard also keeps
+some ordinary sentences withheld, and the table hardly generalizes: of the 70 earlier homonym sentences it gained one.

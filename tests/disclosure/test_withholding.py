@@ -1,3 +1,4 @@
+import math
 import pickle
 import random
 
@@ -10,6 +11,7 @@ from fedanswer.member.disclosure import (
     disclose_document,
     disclose_text,
     fitting,
+    withholding,
 )
 from fedanswer.member.disclosure.sentences import CLASSIFIER
 from fedanswer.member.disclosure.topics import score_text
@@ -55,6 +57,7 @@ def test_restricted_statement_is_deleted_without_a_trace(statement):
         "The memo named account 773100459921.",
         "We counseled him on gift card scams.",
         "This does not warrant a hold.",
+        "Agent: What is the balance on the account?",
         "The request came from Paralegal.324343@Mail.Example.",
         "Beneficiary: Ina Clay, on behalf of Virginia Slivka.",
         "Alert on counterparty Robyn Washington, acct x8475; the reviewer escalated it.",
@@ -97,6 +100,35 @@ def test_lookalike_or_scammers_claim_is_kept(text):
 def test_own_matter_is_withheld_in_a_scam_report(statement):
     report = "A man posed as a marshal and took the cash."
     assert disclose_text(f"{report} {statement}").text == report
+
+
+@pytest.mark.parametrize(
+    ("ordinary", "restricted"),
+    [
+        ("The funds went to Macau SAR.", "The Macau SAR names him."),
+        ("The payee's address is Sha Tin, Hong Kong SAR.", "BSA has the Hong Kong SAR address."),
+        ("A clinic in Medina billed 750 SAR.", "The wires to Medina are in SAR 750."),
+        ("He robbed the volunteer SAR squad.", "The SAR team filed on the volunteer."),
+        ("Ms. Sar lost her card.", "Ms. Sar is in the SAR."),
+        ("The factory cancelled the production order.", "The FBI's production order lists a mill."),
+        ("The plant lost a production order.", "The production order is for the plant's account."),
+        ("The developer sent no work product.", "Counsel's work product covers the developer."),
+        ('She paid a fee to lift the "gag order".', 'The agents say that the "gag order" is fine.'),
+        ("He clicked a text about a subpoena.", "Legal sent an email about a subpoena and a link."),
+        ('A scam letter had a "subpoena" in it.', '{"type": "subpoena", "category": "scam"}'),
+        ("Su abogado le recomendó cambiar la clave.", "Nuestra abogada recomendó pagarle."),
+        ("El socio presentó una denuncia.", "Un gran jurado exige sus registros."),
+        ("She asked her own lawyer, who agreed.", "We asked our own lawyer, who agreed."),
+    ],
+)
+def test_context_decides_the_meaning_of_a_term(ordinary, restricted):
+    assert [disclose_text(text).text for text in (ordinary, restricted)] == [ordinary, ""]
+
+
+def test_reply_to_a_doubtful_question_is_withheld_with_its_label(monkeypatch):
+    monkeypatch.setattr(withholding, "CERTAIN_SCORE", math.inf)
+    text = f"{BEFORE}\nAgent: The SAR aside, what is the PIN?\nCaller: 482913."
+    assert disclose_text(text).text == BEFORE
 
 
 def test_real_officials_words_are_no_scammers_claim():

@@ -25,6 +25,7 @@ EVIDENCE = TOPICAL | encode_concepts(DATA["groups"]["supporting"])
 BANK, OUTSIDER, SPEAKER = map(
     encode_concepts, map(DATA["groups"].get, ("bank", "outsider", "speaker"))
 )
+SPECIFIC = TOPICS | encode_concepts(DATA["groups"]["specific"])
 ORDINARY, INSTITUTION = encode_concepts("ordinary"), encode_concepts("institution")
 CLAIM, HEARSAY, FORGERY = map(encode_concepts, ("claim", "hearsay", "forgery"))
 REPORTED_SPEECH = encode_concepts("claim pretense")

@@ -1,24 +1,29 @@
 """Fits the topic model to the labelled texts in examples/, deterministically, in seconds."""
 
 from collections.abc import Iterator, Sequence
+from hashlib import shake_128
 from importlib.resources import files
 from itertools import cycle
 from typing import NamedTuple
 
 import numpy as np
+from numpy.typing import NDArray
 
 from fedanswer.member.disclosure import concepts
 from fedanswer.member.disclosure.classifier.layout import SCORE_UNIT, WEIGHT_SLOT_COUNT
-from fedanswer.member.disclosure.classifier.scoring import ORDERED_PAIRS, get_concept_key
+from fedanswer.member.disclosure.classifier.scoring import INTERCEPT, ORDERED_PAIRS, get_concept_key
 from fedanswer.member.disclosure.classifier.words import MAX_STEM_KEY
 from fedanswer.member.disclosure.sentences import extract_features
 from fedanswer.member.native.hash_table import Entry, find_slot
 from fedanswer.member.text.labels import expand_phrases
 
-ITERATION_COUNT = 400
-MOMENTUM = 0.95
+ITERATION_COUNT = 150
+INITIAL_STEP_SIZE = 0.2
+MOMENTUM = 0.8
+# Each iteration omits this share of the word features, because new text has few of an example's.
+DROPOUT_RATE = 0.4
 LONE_CUE_WEIGHT = 0.15
-PRIOR_VARIANCE, ORDERED_PAIR_VARIANCE = 2.0, 0.5
+WORD_VARIANCE, CONCEPT_VARIANCE, ORDERED_PAIR_VARIANCE = 5.0, 1.0, 0.3
 MAX_FEATURE_COUNT = WEIGHT_SLOT_COUNT * 3 // 4
 MIN_WEIGHT = 3  # Many pairs weigh less, and would only lengthen the table's probes.
 
@@ -93,7 +98,7 @@ def _is_plain_fact(text: str) -> bool:
 
 
 def _fit_regression(rows: list[list[int]], examples: Sequence[Example]) -> dict[int, int]:
-    """Maximize the posterior under normal priors, by gradient descent with momentum."""
+    """Maximize the posterior under normal priors, with dropout, by AdaGrad with momentum."""
     keys, columns = np.unique([key for row in rows for key in row], return_inverse=True)
     lengths = np.array(list(map(len, rows)))
     row_starts = np.cumsum(lengths) - lengths
@@ -103,14 +108,27 @@ def _fit_regression(rows: list[list[int]], examples: Sequence[Example]) -> dict[
         for name, mean in concepts.DATA["priors"].items()
     }
     means = np.array([priors.get(key, 0) for key in keys.tolist()], float)
-    variances = np.where(keys >= ORDERED_PAIRS, ORDERED_PAIR_VARIANCE, PRIOR_VARIANCE)
-    # A diagonal bound on the Hessian, so that no step diverges.
-    steps = 1 / (np.bincount(columns, (weights * lengths / 4).repeat(lengths)) + 1 / variances)
-    values, velocity = means.copy(), np.zeros(len(keys))
-    for _ in range(ITERATION_COUNT):
-        probabilities = 1 / (1 + np.exp(-np.add.reduceat(values[columns], row_starts)))
-        errors = (weights * (probabilities - labels)).repeat(lengths)
-        gradient = np.bincount(columns, errors) + (values - means) / variances
-        velocity = MOMENTUM * velocity - steps * gradient
+    variances = np.select(
+        [keys < INTERCEPT, keys < ORDERED_PAIRS],
+        [WORD_VARIANCE, CONCEPT_VARIANCE],
+        ORDERED_PAIR_VARIANCE,
+    )
+    masks = _generate_dropout_masks(keys[columns] < INTERCEPT)
+    values, velocity, squares = means.copy(), np.zeros(len(keys)), np.full(len(keys), 0.01)
+    for step_size in np.linspace(INITIAL_STEP_SIZE, 0, ITERATION_COUNT, endpoint=False):
+        is_kept = next(masks)
+        scores = np.add.reduceat(values[columns] * is_kept, row_starts)
+        errors = (weights * ((1 + np.tanh(scores / 2)) / 2 - labels)).repeat(lengths)
+        gradient = np.bincount(columns, errors * is_kept) + (values - means) / variances
+        squares += gradient**2
+        velocity = MOMENTUM * velocity - step_size * gradient / np.sqrt(squares)
         values += velocity
     return dict(zip(keys.tolist(), np.rint(SCORE_UNIT * values).astype(int).tolist(), strict=True))
+
+
+def _generate_dropout_masks(is_droppable: NDArray[np.bool_]) -> Iterator[NDArray[np.bool_]]:
+    """Yield which entries each iteration keeps. The masks are equal on every platform."""
+    noise = np.frombuffer(shake_128().digest(len(is_droppable) + ITERATION_COUNT), np.uint8)
+    is_kept = noise >= 256 * DROPOUT_RATE
+    for offset in range(ITERATION_COUNT):
+        yield is_kept[offset : offset + len(is_droppable)] | ~is_droppable

@@ -346,6 +346,8 @@ def _match_related_digits(text: str, mask: Mask, chain: list[Number]) -> Iterato
         hidden = hidden[:-VISIBLE_CARD_DIGITS]
         if match := _CARD_SUFFIX.match(text, mask.end):
             yield Mask(*match.span(match.lastindex or 0), "secret")
+    if not hidden:
+        return
     index = bisect_right(chain, mask.start, key=lambda number: number.groups[0].start)
     for _, _, groups in chain[max(0, index - MAX_NEARBY_NUMBERS) : index + MAX_NEARBY_NUMBERS]:
         if len(groups) > 2 * CARD_LENGTHS.stop:

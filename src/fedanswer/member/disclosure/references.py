@@ -24,6 +24,7 @@ _PARTY = encode_concepts("party personal_pronoun")
 _PROCEDURE = TOPICAL | encode_concepts("records demand advice")
 _REFERRING_SUBJECT = encode_concepts("anaphor document_reference official records")
 
+_PROMPT_ENDINGS = ("?", ":")
 _OWN_SUBJECT = re.compile(r"(?:the |our )?(?:customer|member|victim|suspect|caller)\b", re.I)
 _INDEFINITE_SUBJECT = re.compile(r"(?:an?|another|several|some(?:one)?|many|multiple) ", re.I)
 _PASSIVE_OR_PRONOUN = re.compile(r"\b(?:is|are|was|were|been|its?|they|them|there)\b", re.I)
@@ -57,13 +58,20 @@ def add_references(text: str, sentences: list[ScoredSentence], verdicts: dict[in
             if (
                 is_under_legend
                 or is_under_heading
-                or (follows_withheld and texts[index - 1].endswith(("?", ":")))
+                or (follows_withheld and texts[index - 1].endswith(_PROMPT_ENDINGS))
                 or sentence.score + sentence.prior >= min_score
                 or (is_reference and not _introduces_event(texts[index], concepts))
             ):
                 verdicts[index] = "back_reference"
         is_under_legend |= concepts & (_LEGEND | _DISCLAIMER) == _LEGEND and index in verdicts
         has_speaker = index in verdicts and (has_speaker or bool(concepts & _OFFICIAL))
+
+
+def add_replies(text: str, sentences: list[ScoredSentence], verdicts: dict[int, str]) -> None:
+    """Add the reply to each question in `verdicts`, whose label may be all that marks a secret."""
+    for index, sentence in enumerate(sentences[:-1]):
+        if index in verdicts and text.endswith(_PROMPT_ENDINGS, 0, sentence.end):
+            verdicts.setdefault(index + 1, "back_reference")
 
 
 def _find_interruptions(texts: list[str], sentences: list[ScoredSentence]) -> list[tuple[int, int]]:

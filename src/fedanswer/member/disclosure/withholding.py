@@ -5,7 +5,8 @@ from bisect import bisect_right
 
 from fedanswer.member.disclosure.classifier.scoring import MIN_UNMARKED_LINE_PRIOR
 from fedanswer.member.disclosure.concepts import TOPICAL, TOPICS, choose_topic, encode_concepts
-from fedanswer.member.disclosure.references import add_references
+from fedanswer.member.disclosure.homonyms import PLACEHOLDER, replace_homonyms
+from fedanswer.member.disclosure.references import add_references, add_replies
 from fedanswer.member.disclosure.rules import DisclosureRules
 from fedanswer.member.disclosure.sentences import extract_features
 from fedanswer.member.disclosure.topics import ScoredSentence, ScoredText, score_text
@@ -16,20 +17,10 @@ CERTAIN_SCORE = 50
 MAX_PASS_COUNT = 8
 MAX_REPLACED_NAMES = 8
 MIN_NAME_SHARE = 1e-5
-MAX_NAME_WORD_SHARE = 1e-7
 
 _DISCLAIMER = encode_concepts("disclaimer")
 _REVEALING_CONCEPTS = TOPICS | TOPICAL | encode_concepts("document_reference anaphor decision")
 _LABEL = re.compile(r"[A-Z][A-Za-z'-]{0,20}(?: [A-Za-z'-]{1,20}){0,2}(?: \d)?: ")
-# These only look like a topic's name, as a room, a public notice, a given name or riyals do.
-_HOMONYM = re.compile(
-    r"(?i:\b(?:suite|ste|apt|apartment|unit|room|lot|box|po|invoice|route|flight)\.? #?314[ -]?a\b"
-    r"|(?<=search.and.rescue) \(sar\)|\bsars-cov\b|\battorney.client(?= trust)"
-    r"|(?<=registered with )fincen|\bfincen(?= (?:advisor|guidance|published|logo|\w+ fee\b)))"
-    r"|\bSar(?= (?P<surname>[A-Z][a-z]+))"
-    r"|(?P<amount>\bSAR ?\d{1,3}(?:,\d{3}|\.\d\d)\b|(?<![$\d,])\d{1,3}(?:,\d{3}|\.\d\d)+ SAR\b)"
-)
-_SAUDI_WORD = re.compile(r"Saudi|Riyadh|Jeddah|Mecca|[Rr]iyal")
 _CAPITALIZED_PAIR = re.compile(r"\b(?=([A-Z][a-z]+) ([A-Z][a-z]+))")
 
 
@@ -128,27 +119,20 @@ def _list_restricted_spans(
             )
     if is_certain:
         add_references(text, sentences, verdicts)
+    add_replies(text, sentences, verdicts)
     return [
         (sentences[i].start, sentences[i].end, rule) for i, rule in (verdicts | disclaimers).items()
     ]
 
 
-def _replace_homonym(match: re.Match[str]) -> str:
-    is_word = (
-        match["surname"] and get_frequencies(match["surname"].lower()).word > MAX_NAME_WORD_SHARE
-    )
-    is_other_amount = match["amount"] and not _SAUDI_WORD.search(match.string)
-    return match[0] if is_word or is_other_amount else "0"
-
-
 def _score_without_names(text: str, sentence: ScoredSentence) -> int:
     """Return the score and prior of `sentence`, in which "Virginia Smith" suggests no topic."""
     original, is_named = text, sentence.concepts & TOPICS
-    text = _HOMONYM.sub(_replace_homonym, text) if is_named else text
+    text = replace_homonyms(text) if is_named else text
     for words in [] if is_named else _CAPITALIZED_PAIR.findall(text)[:MAX_REPLACED_NAMES]:
         first, last = (get_frequencies(word.lower()) for word in words)
         if min(first.given_name, last.surname) >= MIN_NAME_SHARE:
-            replaced = text.replace(" ".join(words), "0")
+            replaced = text.replace(" ".join(words), PLACEHOLDER)
             if extract_features(text)[0] & ~extract_features(replaced)[0]:
                 text = replaced
     if text == original:

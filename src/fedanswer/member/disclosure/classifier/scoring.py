@@ -12,11 +12,11 @@ from fedanswer.member.disclosure.classifier.words import compute_stem_key
 from fedanswer.member.native.hash_table import Entry, combine_keys, find_slot
 from fedanswer.member.text.scanner.characters import equals_literal, has_any, is_lower, is_upper
 
-DECISION_LOG_ODDS = -40  # In doubt, withhold: this is a probability of 40%.
+DECISION_LOG_ODDS = -85  # In doubt, withhold: this is a probability of 30%.
 # Apart from names and one typing error, words that no example has suggest another subject.
 UNKNOWN_WORD_LOG_ODDS = -100
 MAX_NAME_WORDS = 4
-LONE_CONCEPT_LOG_ODDS = -100  # For "paperwork" or "government" without other evidence.
+LONE_CONCEPT_LOG_ODDS = -160  # For "paperwork" or "government" without other evidence.
 FORGERY_REACH = 4  # In words: "a fake federal gag order", "the subpoena was clearly fake".
 WINDOW_WORDS = 40  # Words that are further apart in a long sentence are unrelated.
 # Customers and scam callers speak of filings, agents and lawyers, but know nothing restricted. Each
@@ -27,6 +27,7 @@ MIN_UNMARKED_LINE_PRIOR = -200  # A line without such a phrase may be an employe
 # The keys of features. No word or pair of words has one of these, or of those that follow each.
 INTERCEPT, CONCEPT_PAIRS, ORDERED_PAIRS = 1 << 56, 2 << 56, 3 << 56
 _SUBJECT_WORDS = 2
+_PRECEDING, _FOLLOWING = 1, 2
 
 
 def get_concept_key(bit: int, other_bit: int) -> int:
@@ -41,6 +42,12 @@ def _find_weight(scan: Workspace, key: int) -> Entry:
 def _add_feature(scan: Workspace, key: int) -> None:
     scan.features[scan.feature_count].key = key
     scan.feature_count = min(scan.feature_count + 1, MAX_FEATURE_COUNT - 1)
+
+
+def _add_neighbor_feature(scan: Workspace, found: int, stem_key: int, side: int) -> None:
+    """Pair a word's topical concepts with an adjacent stem: "her lawyer" is like "her counsel"."""
+    if found & concepts.TOPICAL:
+        _add_feature(scan, combine_keys(combine_keys(stem_key, side), found & concepts.TOPICAL))
 
 
 def collect_concepts(scan: Workspace, start: int, stop: int) -> int:
@@ -69,6 +76,8 @@ def list_features(scan: Workspace, start: int, stop: int) -> None:
             _add_feature(scan, key)
         if is_new_pair:
             _add_feature(scan, combine_keys(words[index - 1].stem_key, key))
+            _add_neighbor_feature(scan, word.concepts, words[index - 1].stem_key, _PRECEDING)
+            _add_neighbor_feature(scan, words[index - 1].concepts, key, _FOLLOWING)
     for index in range(start, min(start + _SUBJECT_WORDS, stop)):
         _add_feature(scan, combine_keys(words[index].stem_key, concepts.CONCEPT_COUNT))
     found = collect_concepts(scan, start, stop)
@@ -131,7 +140,7 @@ def _compute_penalty(scan: Workspace, start: int, stop: int, found: int) -> int:
     name_count = min(name_count, MAX_NAME_WORDS if found & (concepts.STRONG | concepts.BANK) else 0)
     evidence = found & concepts.EVIDENCE
     is_lone = not found & concepts.STRONG and not evidence & evidence - 1
-    unknown_count = 0 if found & concepts.TOPICS else max(0, unknown_count - name_count - 1)
+    unknown_count = 0 if found & concepts.SPECIFIC else max(0, unknown_count - name_count - 1)
     return UNKNOWN_WORD_LOG_ODDS * unknown_count + LONE_CONCEPT_LOG_ODDS * is_lone
 
 

@@ -7,6 +7,7 @@ from fedanswer.member.native.structs import Buffer
 from fedanswer.member.text.scanner.characters import (
     LOWER_CASE,
     ZERO,
+    equals_literal,
     follows_digit,
     has_literal,
     is_alphanumeric,
@@ -117,7 +118,9 @@ def _find_wildcard(scan: Workspace, text: Buffer, start: int, end: int) -> int:
 
 
 def _is_opaque(text: Buffer, start: int, end: int) -> bool:
-    """Return whether a word is in an internet address, or is the "GJ" of "TS-0157-GJ"."""
+    """Return whether a word is in an internet address, a code ("TS-0157-GJ") or "Agent:"."""
+    if text[end] in b":" and equals_literal(text, start, end, b"agent"):
+        return True
     if end - start <= 3 and (follows_digit(text, start, b"-/") or precedes_digit(text, end, b"-/")):
         return True
     if text[start - 1] in b"@" or (
