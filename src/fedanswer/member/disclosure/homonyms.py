@@ -22,11 +22,13 @@ class _Sense(NamedTuple):
 
 # The adjacent words decide these.
 _UNAMBIGUOUS = (
-    r"(?i:\b(?:suite|ste|apt|apartment|unit|room|lot|box|po|invoice|route|flight|claim)\.? #?314[ -]?a\b"
+    r"(?i:\b(?:suite|ste|apt|apartment|unit|room|lot|box|po|invoice|route|flight|claim)"
+    r"\.? #?314[ -]?a\b"
     r"|(?<=search.and.rescue) \(sar\)|\bsars-cov\b|\battorney.client(?= trust)"
     r"|(?<=registered with )fincen|\bfincen(?= (?:advisor|guidance|published|logo|\w+ fee\b)))"
     r"|\b(?:in|to|from) (?:Hong Kong|Maca[ou]),? SAR\b|\b(?:Mrs?|Ms|Dr)\.? Sar\b"
-    r"|\bSar(?= (?P<surname>[A-Z][a-z]+))|\b314A(?= [A-Z][a-z]+ (?:St|Street|Ave|Avenue|Road)\b)"
+    r"|\bSar(?= (?P<surname>[A-Z][a-z]+))"
+    r"|\b314A(?= [A-Z][a-z]+ (?:St|Street|Ave|Avenue|Road)\b)"
 )
 _LEGAL_TERM = r"subpoena|(?:gag|sealing) order|(?:search|seizure) warrant|national security letter"
 _SENSES = (
