@@ -241,7 +241,7 @@ class Recorder:
         await asyncio.gather(*map(self._record_releases, self._admins))
         for silo, admin in self._admins.items():
             references = list({item["reference"] for item in citations if item["silo"] == silo})
-            document_ids = await admin.resolve_references(references)
+            document_ids = await _resolve_references(admin, references)
             self.history.references[silo] = dict(zip(references, document_ids, strict=True))
             self.history.usage[silo] = await admin.get_usage()
             self.history.lookup_usage[silo] = await admin.get_lookup_usage()
@@ -330,6 +330,18 @@ class Recorder:
                 call.answer = result
         except (ValueError, KeyError):
             call.error_code, call.error_message = "malformed_output", errors
+
+
+async def _resolve_references(admin: AsyncSiloAdmin, references: list[str]) -> list[str | None]:
+    """Return None for a reference that the silo does not know, which the checks then report."""
+    try:
+        return [*await admin.resolve_references(references)]
+    except FedanswerError as error:
+        if error.code != "not_found":
+            raise
+    if len(references) == 1:
+        return [None]
+    return [(await _resolve_references(admin, [reference]))[0] for reference in references]
 
 
 async def _record_result(call: Call, result: Awaitable[Answer]) -> Answer | None:
