@@ -19,7 +19,7 @@ try:
     from fedanswer.common.protocol.plans import create_plan
     from fedanswer.common.protocol.replies import PlanBatch
     from fedanswer.member.index.collection import Collection
-    from fedanswer.member.index.subjects import compiling
+    from fedanswer.member.index.subjects import compiling  # isort: skip
     from fedanswer.member.index.types import ImportBatch
     from fedanswer.member.query import parse_question
     from fedanswer.member.vectors.model import HUB_DIGEST
