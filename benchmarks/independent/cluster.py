@@ -10,7 +10,7 @@ import subprocess
 import sys
 import time
 from collections.abc import AsyncIterator, Iterable, Iterator, Sequence
-from contextlib import asynccontextmanager, contextmanager, suppress
+from contextlib import AbstractContextManager, asynccontextmanager, contextmanager, suppress
 from pathlib import Path
 from typing import Any
 
@@ -27,7 +27,7 @@ FENCED_EXIT_CODE = 3
 POLL_INTERVAL_S = 0.05
 SIGNAL_DELIVERY_S = 0.05
 STARVED_PAUSE_S, STARVED_RUN_S = 0.19, 0.01
-FIRST_GROUP_ID = 61_000
+STANDBY_GROUP_ID, FIRST_GROUP_ID = 61_000, 61_001
 RETRANSMISSION_MARGIN_S = 1.0
 
 
@@ -130,12 +130,11 @@ class Cluster:
         """A replica's first port is its store's."""
         return [address.rpartition(":")[2] for address in self._nodes[name]["addresses"]]
 
-    @contextmanager
-    def drop_packets(self, *names: str, ports: Sequence[str] = ()) -> Iterator[None]:
-        """Drop what the nodes send to `ports`, or else all that they send and listen for.
+    def drop_standby_packets(self, port: str) -> AbstractContextManager[None]:
+        return _drop_matching_packets([f"meta skgid {STANDBY_GROUP_ID} tcp dport {port}"])
 
-        Needs a private network namespace. The drop is on input, where the sender cannot notice it.
-        """
+    def drop_packets(self, *names: str, ports: Sequence[str] = ()) -> AbstractContextManager[None]:
+        """Drop what the nodes send to `ports`, or else all that they send and listen for."""
         matches = []
         for name in names:
             for process in map(psutil.Process, self._get_pids(name)):
@@ -143,16 +142,7 @@ class Cluster:
                 owner = f"meta skuid {user_id}" if user_id else f"meta skgid {group_id}"
                 matches += [f"{owner} tcp dport {port}" for port in ports] or [owner]
             matches += [f"tcp dport {port}" for port in self.list_ports(name) if not ports]
-        marks = "; ".join(f"{match} meta mark set 1" for match in matches)
-        rules = f"""table inet partition {{
-            chain output {{ type filter hook output priority 0; {marks}; }}
-            chain input {{ type filter hook input priority 0; meta mark 1 drop; }}
-        }}"""
-        subprocess.run(["nft", "-f", "-"], input=rules, text=True, check=True)
-        try:
-            yield
-        finally:
-            subprocess.run(["nft", "delete", "table", "inet", "partition"], check=True)
+        return _drop_matching_packets(matches)
 
     async def partition_nodes(
         self, *names: str, duration_s: float, ports: Sequence[str] = ()
@@ -255,7 +245,14 @@ class Cluster:
         """Let a standby take over from `silo`, and at the end let `silo` take over again."""
         with (self.directory / "logs" / f"{silo}-standby.log").open("ab") as log:
             process = await asyncio.create_subprocess_exec(
-                EXECUTABLE, "silo", "run", "--config", config_file, stdout=log, stderr=log
+                EXECUTABLE,
+                "silo",
+                "run",
+                "--config",
+                config_file,
+                stdout=log,
+                stderr=log,
+                group=STANDBY_GROUP_ID if os.geteuid() == 0 else None,
             )
         self._fenced_silos.add(silo)
         try:
@@ -331,6 +328,22 @@ class Cluster:
     def _set_time(self, names: Iterable[str], field: str) -> None:
         for outage in self._list_open_outages(names):
             setattr(outage, field, min(getattr(outage, field), time.monotonic()))
+
+
+@contextmanager
+def _drop_matching_packets(matches: list[str]) -> Iterator[None]:
+    """Needs a private network namespace. The drop is on input, where no sender can notice it."""
+    table = f"inet partition_{time.monotonic_ns()}"
+    marks = "; ".join(f"{match} meta mark set 1" for match in matches)
+    rules = f"""table {table} {{
+        chain output {{ type filter hook output priority 0; {marks}; }}
+        chain input {{ type filter hook input priority 0; meta mark 1 drop; }}
+    }}"""
+    subprocess.run(["nft", "-f", "-"], input=rules, text=True, check=True)
+    try:
+        yield
+    finally:
+        subprocess.run(["nft", f"delete table {table}"], check=True)
 
 
 async def _is_ready(admin: AsyncSiloAdmin) -> bool:

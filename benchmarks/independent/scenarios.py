@@ -346,10 +346,15 @@ async def partition_nodes(recorder: Recorder) -> None:
         with cluster.drop_packets(*silos, ports=cluster.list_ports("replica-2")[1:]):
             await asyncio.sleep(3)
         await asyncio.sleep(4)
-    recorder.phase = f"a standby takes over while {silo} reaches the aggregators but no store"
+    recorder.phase = (
+        f"a standby takes over while {silo} reaches no store, and still serves replica-2"
+    )
     standby_file = await cluster.prepare_standby(silo)
     async with AsyncExitStack() as stack:
-        with cluster.drop_packets(silo, ports=store_ports):
+        with (
+            cluster.drop_packets(silo, ports=store_ports),
+            cluster.drop_standby_packets(cluster.list_ports("replica-2")[1]),
+        ):
             await stack.enter_async_context(recorder.use_standby(silo, standby_file))
             async with recorder.generate_load(lambda: recorder.retract_cited_document(silo), 5):
                 await asyncio.sleep(3)
