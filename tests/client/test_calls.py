@@ -28,7 +28,7 @@ class Harness:
         self.send_reports()
 
     def record_refusal(self, call, refusal):
-        latency_s = self.now_s - call.deadline_s + calls.DEADLINE_S
+        latency_s = self.now_s + calls.DEADLINE_S + call.extension_s - call.deadline_s
         self.refused.append((call.investigator, refusal.code, latency_s))
 
     def create_response(self):
@@ -162,6 +162,17 @@ def test_lost_attempts_of_one_call_are_bounded(harness):
             harness.scheduler.handle_failure(attempt, Cause.LOST, calls.TIMED_OUT, harness.now_s)
         harness.advance_time(0.1)
     assert attempt_count == calls.MAX_LOST_ATTEMPTS
+
+
+@pytest.mark.parametrize("waited_s", [2.4, 2.5, 2.6])
+def test_call_is_retried_if_its_aggregator_dies_at_the_end_of_a_wait_for_all(harness, waited_s):
+    harness.scheduler.add_call(Call("alice", waits_for_all=True), 0)
+    harness.advance_time(waited_s)
+    harness.scheduler.handle_failure(harness.attempts.pop(), Cause.LOST, calls.TIMED_OUT, waited_s)
+    [retry] = harness.attempts
+    assert retry.get_timeout_s(waited_s) > 0.1
+    harness.advance_time(2.95 - waited_s)
+    assert len(harness.refused) == 1
 
 
 def test_budget_bounds_the_retries(harness):

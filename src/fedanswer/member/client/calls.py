@@ -15,6 +15,7 @@ from fedanswer.member.client.throttle import Throttle
 TICK_INTERVAL_S = 0.05
 DEADLINE_S = 2.8
 MIN_ATTEMPT_S = 0.35
+WAIT_EXTENSION_S = 0.1  # Leaves time for a retry after an aggregator's whole 2.5 s wait for silos.
 MAX_CALLS_IN_FLIGHT = 512
 LIGHT_COST = 3
 # Silos waive three repeats. A refusal after four would only make the user ask, and pay, again.
@@ -84,6 +85,10 @@ class Call:
     refusal: Refusal = TIMED_OUT
 
     @property
+    def extension_s(self) -> float:
+        return WAIT_EXTENSION_S * self.waits_for_all
+
+    @property
     def throttle_key(self) -> str:
         """Light investigators are judged together, because each has too few outcomes."""
         return "" if self.is_light else self.investigator
@@ -100,8 +105,9 @@ class Attempt:
 
     def get_timeout_s(self, now_s: float) -> float:
         """Return the aggregator's time, which leaves enough to save the answer and return it."""
-        return_s = MIN_ATTEMPT_S / 2 + self.route.coordinator.transit_s
-        return max(self.call.deadline_s - now_s - return_s, 0)
+        remaining_s = self.call.deadline_s - now_s
+        return_s = min(MIN_ATTEMPT_S, remaining_s) / 2 + self.route.coordinator.transit_s
+        return max(remaining_s - return_s, 0)
 
     def record_send(self, now_s: float) -> None:
         self.is_sent, self.sent_at_s, coordinator = True, now_s, self.route.coordinator
@@ -135,7 +141,7 @@ class CallScheduler:
         return next((call.deadline_s - DEADLINE_S for call in self._started), math.inf)
 
     def add_call(self, call: Call, now_s: float) -> None:
-        call.deadline_s = now_s + DEADLINE_S - call.spent_s
+        call.deadline_s = now_s + DEADLINE_S + call.extension_s - call.spent_s
         call.is_light = self._throttle.record_call(call.investigator, call.cost, now_s) < LIGHT_COST
         self._has_refused &= self._in_flight_count > 0
         is_full = self._in_flight_count >= MAX_CALLS_IN_FLIGHT
@@ -248,7 +254,7 @@ class CallScheduler:
         if (attempt := call.attempt) and self._is_lost(attempt, now_s):
             call.overdue_attempts.add(attempt)
             self._record_failure(attempt, Cause.LOST, call.refusal, now_s)
-        has_time = call.deadline_s - now_s > MIN_ATTEMPT_S
+        has_time = call.deadline_s - now_s > MIN_ATTEMPT_S - call.extension_s
         if not call.attempt and has_time and (routes := self._list_candidates(call, now_s)):
             self._retry_tokens -= bool(call.tried_at_s) and not call.is_follow_up
             route, turn_ends_at_s = self._table.choose_route(routes, call.tried_at_s, now_s)
