@@ -49,7 +49,6 @@ def list_matches(answer):
 
 async def test_burst_of_concurrent_calls_is_answered(client, monkeypatch):
     monkeypatch.setattr(calls, "DEADLINE_S", 60)
-    monkeypatch.setattr(calls, "MAX_CALLS_IN_FLIGHT", 64)  # So that no machine is too slow.
     answers = await asyncio.gather(*(client.ask(QUESTION, investigator="al") for _ in range(2000)))
     assert len({answer.id for answer in answers}) == 2000
     for answer in answers:
