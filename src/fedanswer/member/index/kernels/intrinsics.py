@@ -171,7 +171,8 @@ def prefetch_line(_: Any, pointer: Any) -> Any:
 
     def generate(context: Any, builder: Any, _: Any, arguments: Any) -> Any:
         address = builder.bitcast(arguments[0], _I8.as_pointer())
-        options = _I32(0), _I32(2), _I32(1)  # For reading, into the L2 cache, as data.
+        # A hint for the L2 cache loads no data on AMD Zen 5 (journal/subject-lookups.md).
+        options = _I32(0), _I32(3), _I32(1)  # For reading, into the L1 cache, as data.
         call_function(builder, "llvm.prefetch.p0", ir.VoidType(), address, *options)
         return context.get_dummy_value()
 
