@@ -2,7 +2,12 @@
 
 from fedanswer.member.index.kernels.compiler import subroutine
 from fedanswer.member.index.kernels.dictionary import get_first_slot
-from fedanswer.member.index.kernels.intrinsics import count_bits, find_lowest_bit, get_columns
+from fedanswer.member.index.kernels.intrinsics import (
+    count_bits,
+    find_lowest_bit,
+    get_columns,
+    get_pointer,
+)
 from fedanswer.member.index.kernels.names.alignment import MAX_JOINED_WORDS
 from fedanswer.member.index.kernels.names.dictionary import (
     KEY_BITS,
@@ -149,11 +154,17 @@ def create_probes(aligner: Struct, name: Struct) -> None:
 
 
 @subroutine
+def locate_bucket(segment: Struct, code: int) -> Array:
+    """Return a pointer to the element of `name_buckets` for the key of `code`."""
+    bucket = (code >> KEY_SHIFT) * segment.name_bucket_count >> KEY_BITS
+    return get_pointer(get_columns(segment).name_buckets, bucket)
+
+
+@subroutine
 def find_bucket(segment: Struct, code: int) -> tuple[int, int]:
     """Return a range of `name_codes` that includes all with the key of `code`."""
-    bucket = (code >> KEY_SHIFT) * segment.name_bucket_count >> KEY_BITS
-    buckets = get_columns(segment).name_buckets
-    return buckets[bucket], buckets[bucket + 1]
+    bounds = locate_bucket(segment, code)
+    return bounds[0], bounds[1]
 
 
 @subroutine

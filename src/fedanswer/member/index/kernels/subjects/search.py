@@ -23,6 +23,10 @@ from fedanswer.member.index.kernels.subjects.heap import sort_heap
 from fedanswer.member.index.kernels.subjects.ordering import write_page
 from fedanswer.member.index.kernels.subjects.phrases import add_phrases
 from fedanswer.member.index.kernels.subjects.pool import grade_candidates, is_listed
+from fedanswer.member.index.kernels.subjects.prefetching import (
+    PREFETCHED_SEGMENTS,
+    prefetch_segments,
+)
 from fedanswer.member.index.kernels.subjects.probing import add_mentions
 
 MAX_UNSHARED_SUBJECTS = 16  # More subjects share the limits of this many.
@@ -53,9 +57,11 @@ def _search_segment(workspace: Struct, segments: Array, segment: Struct) -> None
 def _search_segments(workspace: Struct, segments: Array) -> None:
     subject = workspace.subject
     subject.max_key = compute_bounds(subject, 0, subject.name_share)[1] | (1 << REFERENCE_BITS) - 1
-    for segment in segments:
+    for index, segment in enumerate(segments):
         if subject.remaining_work < 0 or (subject.is_sampled and subject.min_key >= 0):
             break
+        if not index % PREFETCHED_SEGMENTS:
+            prefetch_segments(workspace, segments, index)
         has_arrivals = segment.last_arrival_time >= workspace.query.imported_since
         if has_arrivals and is_competitive(subject, subject.max_key | encode_day(segment.last_day)):
             _search_segment(workspace, segments, segment)
