@@ -3,7 +3,7 @@
 import numpy as np
 
 from fedanswer.member.index.kernels.compiler import subroutine
-from fedanswer.member.index.kernels.intrinsics import cast_address, count_bits
+from fedanswer.member.index.kernels.intrinsics import cast_address, count_bits, prefetch_line
 from fedanswer.member.index.kernels.names.layout import MAX_TEXT_LETTERS, MAX_TEXT_WORDS
 from fedanswer.member.index.kernels.structs import Array, Struct
 from fedanswer.member.names import flags as flag
@@ -213,6 +213,15 @@ def read_words(text: Struct, source: Array, position: int, stop: int) -> int:
     for index in range(text.count):
         look_up_word(text.table, text.words[index])
     return position
+
+
+@subroutine
+def prefetch_words(text: Struct, source: Array, position: int, stop: int) -> None:
+    """Call `split_words`, and prefetch the rows that `read_words` will read."""
+    split_words(text, source, position, stop)
+    for index in range(text.count):
+        slot = hash_letters(text.words[index].address, text.words[index].length) >> flag.ROW_SHIFT
+        prefetch_line(cast_address(text.table + slot * flag.ROW_BYTES, np.uint8))
 
 
 @subroutine

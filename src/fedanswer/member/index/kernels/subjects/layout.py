@@ -11,6 +11,7 @@ MAX_RECORDS = 1 << 16  # Of all subjects of a query.
 MAX_FILTERS = 9
 MENTION_SLOTS = 1 << 9
 MAX_MATCHED_CODES = 1 << 14
+MAX_PREFETCHED_MENTIONS = 64
 
 # What it means that a record has a condition. The last two are qualifiers.
 REQUIRED, EXCLUDED, BIRTH_DATE, ROUTING_NUMBER = range(4)
@@ -107,6 +108,8 @@ SUBJECT_DTYPE = define_struct(
     matched_mentions=("i8", 64),  # A Bloom filter of the terms that mention the driver.
     graded_mentions=("i8", MENTION_SLOTS),  # Serials and terms, so that few are graded twice.
     matched_codes=(define_struct(probe="i4", row="i4"), MAX_MATCHED_CODES),
+    prefetched_count="i8",
+    prefetched_mentions=("i4", MAX_PREFETCHED_MENTIONS),  # Term indexes.
     conditions=(CONDITION_DTYPE, 2 * MAX_SUBJECT_PARTS),
 )
 

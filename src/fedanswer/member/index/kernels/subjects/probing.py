@@ -8,16 +8,13 @@ from fedanswer.member.index.kernels.intrinsics import (
     find_lowest_bit,
     get_columns,
     get_pointer,
-    prefetch_line,
 )
 from fedanswer.member.index.kernels.layout import FREQUENCY_BITS
 from fedanswer.member.index.kernels.names.dictionary import get_last_day
 from fedanswer.member.index.kernels.names.layout import NO_MATCH
 from fedanswer.member.index.kernels.names.probes import (
     BLOCK_SIZE,
-    find_bucket,
     find_initial,
-    match_codes,
     match_entries,
 )
 from fedanswer.member.index.kernels.names.words import INITIAL_MASK, SIGNATURE_BITS
@@ -29,22 +26,20 @@ from fedanswer.member.index.kernels.subjects.candidates import (
     get_bitmap,
     has_sample,
 )
+from fedanswer.member.index.kernels.subjects.codes import ENTRY_WORK, list_codes
 from fedanswer.member.index.kernels.subjects.grades import (
     encode_day,
     is_competitive,
 )
 from fedanswer.member.index.kernels.subjects.layout import (
-    MAX_MATCHED_CODES,
     MENTION_SLOTS,
 )
 from fedanswer.member.index.kernels.subjects.mentions import grade_mention
 from fedanswer.member.index.kernels.subjects.pool import grade_candidates
 
-_PREFETCHED_CODES = 64
 _MAX_REPEATED_ENTRIES = 32  # Reading these again costs less than finding out that they were read.
 # After this many mentions in a row without an anchor, a similar code is that of another word.
 _MAX_REJECTED_VARIANTS = 64
-_PROBE_WORK, _CODE_WORK, _ENTRY_WORK = 150, 20, 3
 
 
 @subroutine
@@ -101,7 +96,7 @@ def _add_entries(
         if not bits:
             bits = match_entries(name, probe, entries, start, stop)
             first, start = start, min(start + BLOCK_SIZE, stop)
-            subject.remaining_work -= _ENTRY_WORK * (start - first)
+            subject.remaining_work -= ENTRY_WORK * (start - first)
             continue
         position, bits = first + find_lowest_bit(bits), bits & bits - 1
         term = entries[position] >> SIGNATURE_BITS
@@ -133,32 +128,6 @@ def _add_entries(
 
 
 @subroutine
-def _list_codes(subject: Struct, segment: Struct, name: Struct) -> int:
-    """Fill `subject.matched_codes`, and count them. Each pass prefetches for the next."""
-    columns, count = get_columns(segment), 0
-    for number in range(name.probe_count):
-        start, stop = find_bucket(segment, name.probes[number].code)
-        for row in range(start, min(stop, start + _PREFETCHED_CODES), 8):
-            prefetch_line(get_pointer(columns.name_codes, row))
-    for number in range(name.probe_count):
-        probe = name.probes[number]
-        start, stop = find_bucket(segment, probe.code)
-        subject.remaining_work -= _PROBE_WORK + stop - start
-        for first in range(start, stop, BLOCK_SIZE):
-            bits = match_codes(probe.code, probe.tolerance, columns.name_codes, first, stop)
-            while bits and count < MAX_MATCHED_CODES:
-                row, bits = first + find_lowest_bit(bits), bits & bits - 1
-                subject.matched_codes[count].probe, subject.matched_codes[count].row = number, row
-                prefetch_line(get_pointer(columns.name_ranges, 2 * row))
-                count += 1
-    for index in range(count):
-        start = columns.name_ranges[2 * subject.matched_codes[index].row]
-        prefetch_line(get_pointer(columns.name_entries, start))
-    subject.remaining_work = -1 if count == MAX_MATCHED_CODES else subject.remaining_work
-    return count
-
-
-@subroutine
 def _is_repeated(subject: Struct, segment: Struct, name: Struct, index: int) -> bool:
     """Return whether another key of the same word has led to the entries of code `index`."""
     ranges, current = get_columns(segment).name_ranges, subject.matched_codes[index]
@@ -179,14 +148,14 @@ def add_mentions(workspace: Struct, segments: Array, segment: Struct, name: Stru
     subject.serial = subject.serial + 1 & (1 << 31) - 1
     for word in range(len(subject.matched_mentions)):
         subject.matched_mentions[word] = 0
-    for index in range(_list_codes(subject, segment, name)):
+    for index in range(list_codes(workspace, segment, name)):
         probe, row = (
             name.probes[subject.matched_codes[index].probe],
             subject.matched_codes[index].row,
         )
         start, stop = columns.name_ranges[2 * row], columns.name_ranges[2 * row + 1]
         is_long = stop - start > _MAX_REPEATED_ENTRIES
-        subject.remaining_work -= _CODE_WORK + index * is_long
+        subject.remaining_work -= index * is_long
         if is_long and _is_repeated(subject, segment, name, index):
             continue
         initials, is_exact = probe.initials, columns.name_codes[row] == probe.code

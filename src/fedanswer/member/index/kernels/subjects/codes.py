@@ -1,0 +1,123 @@
+"""Lists the codes of a segment's dictionary whose entries may lead to a mention of a name.
+
+A mention is six dependent loads away. Each pass makes one of them for all codes, and prefetches
+for the next pass, so that the cache misses overlap (journal/subject-lookups.md).
+"""
+
+from fedanswer.member.index.kernels.compiler import subroutine
+from fedanswer.member.index.kernels.intrinsics import (
+    find_lowest_bit,
+    get_columns,
+    get_pointer,
+    prefetch_line,
+)
+from fedanswer.member.index.kernels.names.probes import (
+    BLOCK_SIZE,
+    find_bucket,
+    match_codes,
+    match_entries,
+)
+from fedanswer.member.index.kernels.names.words import INITIAL_MASK, SIGNATURE_BITS, prefetch_words
+from fedanswer.member.index.kernels.structs import Array, Struct
+from fedanswer.member.index.kernels.subjects.layout import (
+    MAX_MATCHED_CODES,
+    MAX_PREFETCHED_MENTIONS,
+)
+
+ENTRY_WORK = 3
+
+_PROBE_WORK, _CODE_WORK = 150, 20
+_MAX_PREFETCHED_CODES = 1024
+_MAX_FILTERED_ENTRIES = 128  # A longer range is searched by initial, and only as far as needed.
+_VALUES_PER_LINE = 8
+
+
+@subroutine
+def _prefetch_range(values: Array, start: int, stop: int) -> None:
+    for position in range(start, stop - 1, _VALUES_PER_LINE):
+        prefetch_line(get_pointer(values, position))
+    prefetch_line(get_pointer(values, stop - 1))
+
+
+@subroutine
+def _match_probes(subject: Struct, segment: Struct, name: Struct) -> int:
+    """Fill `subject.matched_codes` with the codes that are similar to a probe's, and count them."""
+    columns, count = get_columns(segment), 0
+    for number in range(name.probe_count):
+        start, stop = find_bucket(segment, name.probes[number].code)
+        _prefetch_range(columns.name_codes, start, min(stop, start + _MAX_PREFETCHED_CODES))
+    for number in range(name.probe_count):
+        probe = name.probes[number]
+        start, stop = find_bucket(segment, probe.code)
+        subject.remaining_work -= _PROBE_WORK + stop - start
+        for first in range(start, stop, BLOCK_SIZE):
+            bits = match_codes(probe.code, probe.tolerance, columns.name_codes, first, stop)
+            while bits and count < MAX_MATCHED_CODES:
+                row, bits = first + find_lowest_bit(bits), bits & bits - 1
+                subject.matched_codes[count].probe, subject.matched_codes[count].row = number, row
+                prefetch_line(get_pointer(columns.name_ranges, 2 * row))
+                count += 1
+    subject.remaining_work -= _CODE_WORK * count
+    subject.remaining_work = -1 if count == MAX_MATCHED_CODES else subject.remaining_work
+    return count
+
+
+@subroutine
+def _list_mentions(
+    subject: Struct, segment: Struct, name: Struct, probe: Struct, start: int, stop: int
+) -> bool:
+    """Add a range of entries that match `probe` to `prefetched_mentions`. Return if any does."""
+    columns, has_match = get_columns(segment), False
+    for first in range(start, stop, BLOCK_SIZE):
+        bits = match_entries(name, probe, columns.name_entries, first, stop)
+        while bits:
+            entry, bits = columns.name_entries[first + find_lowest_bit(bits)], bits & bits - 1
+            if probe.initials >> (entry & INITIAL_MASK) & 1:
+                if subject.prefetched_count == MAX_PREFETCHED_MENTIONS:
+                    return True
+                term, has_match = entry >> SIGNATURE_BITS, True
+                subject.prefetched_mentions[subject.prefetched_count] = term
+                subject.prefetched_count += 1
+                prefetch_line(get_pointer(columns.mention_offsets, term))
+    subject.remaining_work -= 0 if has_match else ENTRY_WORK * (stop - start)
+    return has_match
+
+
+@subroutine
+def _filter_codes(subject: Struct, segment: Struct, name: Struct, code_count: int) -> int:
+    """Remove the `matched_codes` with a short range in which no entry matches. Count the others."""
+    columns, codes, count = get_columns(segment), subject.matched_codes, 0
+    for index in range(code_count):
+        bounds = get_pointer(columns.name_ranges, 2 * codes[index].row)
+        if bounds[1] - bounds[0] <= _MAX_FILTERED_ENTRIES:
+            _prefetch_range(columns.name_entries, bounds[0], bounds[1])
+    subject.prefetched_count = 0
+    for index in range(code_count):
+        bounds = get_pointer(columns.name_ranges, 2 * codes[index].row)
+        start, stop, probe = bounds[0], bounds[1], name.probes[codes[index].probe]
+        is_long = stop - start > _MAX_FILTERED_ENTRIES
+        if is_long or _list_mentions(subject, segment, name, probe, start, stop):
+            codes[count], count = codes[index], count + 1
+    return count
+
+
+@subroutine
+def _prefetch_mentions(workspace: Struct, segment: Struct) -> None:
+    """Prefetch the texts of `prefetched_mentions`, and then their words' rows in the name table."""
+    subject, columns = workspace.subject, get_columns(segment)
+    for index in range(subject.prefetched_count):
+        bounds = get_pointer(columns.mention_offsets, subject.prefetched_mentions[index])
+        prefetch_line(get_pointer(columns.mention_texts, bounds[0]))
+        prefetch_line(get_pointer(columns.mention_texts, bounds[1] - 1))
+    for index in range(subject.prefetched_count):
+        bounds = get_pointer(columns.mention_offsets, subject.prefetched_mentions[index])
+        prefetch_words(workspace.aligner.text, columns.mention_texts, bounds[0], bounds[1])
+
+
+@subroutine
+def list_codes(workspace: Struct, segment: Struct, name: Struct) -> int:
+    """Fill `subject.matched_codes`, and return their count. This overwrites `aligner.text`."""
+    subject = workspace.subject
+    count = _filter_codes(subject, segment, name, _match_probes(subject, segment, name))
+    _prefetch_mentions(workspace, segment)
+    return count
