@@ -9,7 +9,7 @@ from typing import NamedTuple
 import numpy as np
 
 from fedanswer.member.index.kernels.compiler import kernel, subroutine
-from fedanswer.member.index.kernels.intrinsics import get_columns, get_pointer
+from fedanswer.member.index.kernels.intrinsics import get_columns, get_pointer, prefetch_line
 from fedanswer.member.index.kernels.layout import Array, Struct
 
 
@@ -75,6 +75,8 @@ def decode_passage(passage: Struct, segment: Struct, index: int) -> None:
     """Read passage `index` of `segment` into `passage`."""
     columns = get_columns(segment)
     data = get_pointer(columns.forward, columns.forward_offsets[index])
+    for offset in range(0, columns.forward_offsets[index + 1] - columns.forward_offsets[index], 64):
+        prefetch_line(get_pointer(data, offset + 64))
     passage.text_offset, offset = _read_varint(data, 0)
     passage.sentence_count, offset = _read_varint(data, offset)
     for sentence in range(passage.sentence_count):

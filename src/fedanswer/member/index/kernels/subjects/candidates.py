@@ -7,6 +7,7 @@ from fedanswer.member.index.kernels.intrinsics import (
     get_address,
     get_columns,
     get_pointer,
+    prefetch_line,
 )
 from fedanswer.member.index.kernels.layout import ABSENT, FREQUENCY_BITS
 from fedanswer.member.index.kernels.query import find_term
@@ -120,6 +121,8 @@ def add_passage(workspace: Struct, segment: Struct, passage: int, bounds: Bounds
     if subject.candidate_count == MAX_CANDIDATES:
         subject.remaining_work = -1
         return
+    prefetch_line(get_pointer(get_columns(segment).next_passages, passage))
+    prefetch_line(get_pointer(get_columns(segment).forward_offsets, passage))
     key = strength | compute_recency(segment, passage)
     if (
         is_competitive(subject, key)

@@ -79,6 +79,7 @@ def _list_mentions(
                 subject.prefetched_mentions[subject.prefetched_count] = term
                 subject.prefetched_count += 1
                 prefetch_line(get_pointer(columns.mention_offsets, term))
+                prefetch_line(get_pointer(columns.posting_offsets, term))
     subject.remaining_work -= 0 if has_match else ENTRY_WORK * (stop - start)
     return has_match
 
@@ -103,12 +104,14 @@ def _filter_codes(subject: Struct, segment: Struct, name: Struct, code_count: in
 
 @subroutine
 def _prefetch_mentions(workspace: Struct, segment: Struct) -> None:
-    """Prefetch the texts of `prefetched_mentions`, and then their words' rows in the name table."""
+    """Prefetch the texts and postings of `prefetched_mentions`, and then their words' rows."""
     subject, columns = workspace.subject, get_columns(segment)
     for index in range(subject.prefetched_count):
         bounds = get_pointer(columns.mention_offsets, subject.prefetched_mentions[index])
         prefetch_line(get_pointer(columns.mention_texts, bounds[0]))
         prefetch_line(get_pointer(columns.mention_texts, bounds[1] - 1))
+        position = columns.posting_offsets[subject.prefetched_mentions[index]]
+        prefetch_line(get_pointer(columns.postings, position))
     for index in range(subject.prefetched_count):
         bounds = get_pointer(columns.mention_offsets, subject.prefetched_mentions[index])
         prefetch_words(workspace.aligner.text, columns.mention_texts, bounds[0], bounds[1])

@@ -8,6 +8,7 @@ from fedanswer.member.index.kernels.intrinsics import (
     find_lowest_bit,
     get_columns,
     get_pointer,
+    prefetch_line,
 )
 from fedanswer.member.index.kernels.layout import FREQUENCY_BITS
 from fedanswer.member.index.kernels.names.dictionary import get_last_day
@@ -61,6 +62,7 @@ def _add_mention(workspace: Struct, segment: Struct, term: int, bounds: Bounds) 
             word, bits = index, cast_address(get_bitmap(segment, term), np.int64)[index]
         else:
             passage = columns.postings[offsets[term] + index] >> FREQUENCY_BITS
+            prefetch_line(get_pointer(columns.passage_documents, passage))
             word, bits = passage >> 6, 1 << (passage & 63)
         covered[word] |= bits if is_whole else 0
         while bits:
