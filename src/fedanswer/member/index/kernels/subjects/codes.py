@@ -1,7 +1,8 @@
 """Lists the codes of a segment's dictionary whose entries may lead to a mention of a name.
 
 A mention is six dependent loads away. Each pass makes one of them for all codes, and prefetches
-for the next pass, so that the cache misses overlap (journal/subject-lookups.md).
+for the next pass, so that the cache misses overlap (journal/subject-lookups.md). A prefetch retires
+only after its page walk, so walks overlap only in a loop that does little else.
 """
 
 from fedanswer.member.index.kernels.compiler import subroutine
@@ -45,6 +46,12 @@ def _match_probes(subject: Struct, segment: Struct, name: Struct) -> int:
     columns, count = get_columns(segment), 0
     for number in range(name.probe_count):
         start, stop = find_bucket(segment, name.probes[number].code)
+        for half in range(3):
+            row = start + ((stop - 1 - start) * half >> 1)
+            prefetch_line(get_pointer(columns.name_codes, row * (start < stop)))
+            prefetch_line(get_pointer(columns.name_ranges, 2 * row * (stop - start > BLOCK_SIZE)))
+    for number in range(name.probe_count):
+        start, stop = find_bucket(segment, name.probes[number].code)
         _prefetch_range(columns.name_codes, start, min(stop, start + _MAX_PREFETCHED_CODES))
     for number in range(name.probe_count):
         probe = name.probes[number]
@@ -78,8 +85,6 @@ def _list_mentions(
                 term, has_match = entry >> SIGNATURE_BITS, True
                 subject.prefetched_mentions[subject.prefetched_count] = term
                 subject.prefetched_count += 1
-                prefetch_line(get_pointer(columns.mention_offsets, term))
-                prefetch_line(get_pointer(columns.posting_offsets, term))
     subject.remaining_work -= 0 if has_match else ENTRY_WORK * (stop - start)
     return has_match
 
@@ -106,6 +111,9 @@ def _filter_codes(subject: Struct, segment: Struct, name: Struct, code_count: in
 def _prefetch_mentions(workspace: Struct, segment: Struct) -> None:
     """Prefetch the texts and postings of `prefetched_mentions`, and then their words' rows."""
     subject, columns = workspace.subject, get_columns(segment)
+    for index in range(subject.prefetched_count):
+        prefetch_line(get_pointer(columns.mention_offsets, subject.prefetched_mentions[index]))
+        prefetch_line(get_pointer(columns.posting_offsets, subject.prefetched_mentions[index]))
     for index in range(subject.prefetched_count):
         bounds = get_pointer(columns.mention_offsets, subject.prefetched_mentions[index])
         prefetch_line(get_pointer(columns.mention_texts, bounds[0]))
