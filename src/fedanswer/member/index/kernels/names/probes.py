@@ -170,8 +170,11 @@ def find_bucket(segment: Struct, code: int) -> tuple[int, int]:
 @subroutine
 def match_codes(asked: int, tolerance: int, codes: Array, start: int, stop: int) -> int:
     """Return a bitmap of those of a block of `codes` that are within `tolerance` of `asked`."""
-    matches = 0
-    for index in range(min(stop - start, BLOCK_SIZE)):  # Without a branch, it is vectorized.
+    count, matches = min(stop - start, BLOCK_SIZE), 0
+    margin = tolerance + 1 << SIGNATURE_BITS if tolerance else 0
+    if codes[start] - margin > asked or codes[start + count - 1] < asked - margin:
+        return 0
+    for index in range(count):  # Without a branch, it is vectorized.
         code = codes[start + index]
         is_similar = abs((code >> SIGNATURE_BITS) - (asked >> SIGNATURE_BITS)) <= tolerance
         is_similar &= (estimate_distance(code, asked) <= tolerance) & (tolerance > 0)
