@@ -3,7 +3,7 @@
 import numpy as np
 
 from fedanswer.member.index.kernels.compiler import subroutine
-from fedanswer.member.index.kernels.intrinsics import cast_address, count_bits
+from fedanswer.member.index.kernels.intrinsics import cast_address, count_bits, find_in_range
 from fedanswer.member.index.kernels.names.layout import (
     CLOSE,
     DISTANT,
@@ -36,15 +36,14 @@ _SOFTENS_C, _SOUNDS_H, _TAKES_UMLAUT = (
 def measure_distance(left: int, left_length: int, right: int, right_length: int) -> int:
     """Return the insertions, deletions, changes and swaps between the letters at two addresses.
 
-    This is Hyyrö's bit-parallel form of the optimal string alignment distance.
+    This is Hyyrö's bit-parallel form of the optimal string alignment distance. It reads 64 bytes
+    at `left`, which must be in the workspace.
     """
     lefts, rights = cast_address(left, np.uint8), cast_address(right, np.uint8)
     mask, distance = (1 << left_length) - 1, left_length
     positive, negative, diagonal, previous = mask, 0, 0, 0
     for column in range(right_length):
-        equal = 0
-        for row in range(left_length):
-            equal |= (lefts[row] == rights[column]) << row
+        equal = find_in_range(lefts, rights[column], rights[column]) & mask
         swapped = (~diagonal & equal) << 1 & previous
         diagonal = ((equal & positive) + positive ^ positive | equal | negative | swapped) & mask
         rises = (negative | ~(diagonal | positive) & mask) << 1 | 1
