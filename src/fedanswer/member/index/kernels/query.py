@@ -86,12 +86,15 @@ def _look_up_terms(batch: Array, segment: Struct, depth: int) -> None:
             elif depth == 1:
                 prefetch_line(get_pointer(columns.term_hashes, columns.term_slots[slot]))
                 prefetch_line(get_pointer(columns.passage_frequencies, columns.term_slots[slot]))
-                prefetch_line(get_pointer(columns.posting_offsets, columns.term_slots[slot]))
+                if fields.pages[query_index]:
+                    prefetch_line(get_pointer(columns.posting_offsets, columns.term_slots[slot]))
             else:
                 term = find_term(segment, fields.terms[column])
                 if term == ABSENT:
                     continue
                 fields.passage_frequencies[column] += columns.passage_frequencies[term]
+                if not fields.pages[query_index]:
+                    continue
                 start, stop = columns.posting_offsets[term], columns.posting_offsets[term + 1]
                 for offset in range(0, min(stop - start + 15, _PREFETCHED_POSTINGS), 16):
                     prefetch_line(get_pointer(columns.postings, start + offset))
