@@ -21,6 +21,7 @@ from fedanswer.member.index.kernels.names.probes import (
 from fedanswer.member.index.kernels.names.words import INITIAL_MASK, SIGNATURE_BITS, prefetch_words
 from fedanswer.member.index.kernels.structs import Array, Struct
 from fedanswer.member.index.kernels.subjects.layout import (
+    MAX_FILTERED_ENTRIES,
     MAX_MATCHED_CODES,
     MAX_PREFETCHED_MENTIONS,
 )
@@ -29,7 +30,6 @@ ENTRY_WORK = 3
 
 _PROBE_WORK, _CODE_WORK = 150, 20
 _MAX_PREFETCHED_CODES = 1024
-_MAX_FILTERED_ENTRIES = 128  # A longer range is searched by initial, and only as far as needed.
 _VALUES_PER_LINE = 8
 
 
@@ -70,40 +70,46 @@ def _match_probes(subject: Struct, segment: Struct, name: Struct) -> int:
 
 
 @subroutine
-def _list_mentions(
-    subject: Struct, segment: Struct, name: Struct, probe: Struct, start: int, stop: int
-) -> bool:
-    """Add a range of entries that match `probe` to `prefetched_mentions`. Return if any does."""
-    columns, has_match = get_columns(segment), False
-    for first in range(start, stop, BLOCK_SIZE):
-        bits = match_entries(name, probe, columns.name_entries, first, stop)
+def _match_block(subject: Struct, name: Struct, probe: Struct, count: int) -> None:
+    """Keep the codes of those `block_entries` that match `probe`, and list their mentions."""
+    entries = get_pointer(subject.block_entries, 0)
+    subject.remaining_work -= count
+    for first in range(0, count, BLOCK_SIZE):
+        bits = match_entries(name, probe, entries, first, count)
         while bits:
-            entry, bits = columns.name_entries[first + find_lowest_bit(bits)], bits & bits - 1
-            if probe.initials >> (entry & INITIAL_MASK) & 1:
-                if subject.prefetched_count == MAX_PREFETCHED_MENTIONS:
-                    return True
-                term, has_match = entry >> SIGNATURE_BITS, True
-                subject.prefetched_mentions[subject.prefetched_count] = term
-                subject.prefetched_count += 1
-    subject.remaining_work -= 0 if has_match else ENTRY_WORK * (stop - start)
-    return has_match
+            position, bits = first + find_lowest_bit(bits), bits & bits - 1
+            if probe.initials >> (entries[position] & INITIAL_MASK) & 1:
+                subject.matched_codes[subject.block_codes[position]].is_kept = True
+                if subject.prefetched_count < MAX_PREFETCHED_MENTIONS:
+                    term = entries[position] >> SIGNATURE_BITS
+                    subject.prefetched_mentions[subject.prefetched_count] = term
+                    subject.prefetched_count += 1
 
 
 @subroutine
 def _filter_codes(subject: Struct, segment: Struct, name: Struct, code_count: int) -> int:
-    """Remove the `matched_codes` with a short range in which no entry matches. Count the others."""
-    columns, codes, count = get_columns(segment), subject.matched_codes, 0
+    """Remove the `matched_codes` with a short range in which no entry matches. Count the others.
+
+    Most ranges have one or two entries, so a probe's are joined for the vectorized filter.
+    """
+    columns, codes = get_columns(segment), subject.matched_codes
     for index in range(code_count):
-        bounds = get_pointer(columns.name_ranges, 2 * codes[index].row)
-        if bounds[1] - bounds[0] <= _MAX_FILTERED_ENTRIES:
-            _prefetch_range(columns.name_entries, bounds[0], bounds[1])
-    subject.prefetched_count = 0
+        start = columns.name_ranges[2 * codes[index].row]
+        prefetch_line(get_pointer(columns.name_entries, start))
+    size = count = subject.prefetched_count = 0
     for index in range(code_count):
-        bounds = get_pointer(columns.name_ranges, 2 * codes[index].row)
-        start, stop, probe = bounds[0], bounds[1], name.probes[codes[index].probe]
-        is_long = stop - start > _MAX_FILTERED_ENTRIES
-        if is_long or _list_mentions(subject, segment, name, probe, start, stop):
-            codes[count], count = codes[index], count + 1
+        code, bounds = codes[index], get_pointer(columns.name_ranges, 2 * codes[index].row)
+        code.is_kept = bounds[1] - bounds[0] > MAX_FILTERED_ENTRIES
+        for position in range(bounds[0], 0 if code.is_kept else bounds[1]):
+            subject.block_entries[size] = columns.name_entries[position]
+            subject.block_codes[size], size = index, size + 1
+        is_last = index + 1 == code_count or codes[index + 1].probe != code.probe
+        if is_last or size >= MAX_FILTERED_ENTRIES:
+            _match_block(subject, name, name.probes[code.probe], size)
+            size = 0
+    for index in range(code_count):
+        codes[count] = codes[index]
+        count += codes[index].is_kept
     return count
 
 

@@ -11,6 +11,7 @@ MAX_RECORDS = 1 << 16  # Of all subjects of a query.
 MAX_FILTERS = 9
 MENTION_SLOTS = 1 << 9
 MAX_MATCHED_CODES = 1 << 14
+MAX_FILTERED_ENTRIES = 128  # A longer range is searched by initial, and only as far as needed.
 MAX_PREFETCHED_MENTIONS = 64
 
 # What it means that a record has a condition. The last two are qualifiers.
@@ -107,7 +108,9 @@ SUBJECT_DTYPE = define_struct(
     filters=("i8", MAX_FILTERS),  # The addresses of bitmaps.
     matched_mentions=("i8", 64),  # A Bloom filter of the terms that mention the driver.
     graded_mentions=("i8", MENTION_SLOTS),  # Serials and terms, so that few are graded twice.
-    matched_codes=(define_struct(probe="i4", row="i4"), MAX_MATCHED_CODES),
+    matched_codes=(define_struct(probe="i4", row="i4", is_kept="i8"), MAX_MATCHED_CODES),
+    block_entries=("i8", 2 * MAX_FILTERED_ENTRIES),
+    block_codes=("i4", 2 * MAX_FILTERED_ENTRIES),  # Their indexes in `matched_codes`.
     prefetched_count="i8",
     prefetched_mentions=("i4", MAX_PREFETCHED_MENTIONS),  # Term indexes.
     conditions=(CONDITION_DTYPE, 2 * MAX_SUBJECT_PARTS),
