@@ -53,10 +53,13 @@ _zstd = _ThreadContext()
 
 
 def _write_paced(file: BinaryIO, content: memoryview) -> None:
-    for start in range(0, len(content), _SYNC_BYTES):
-        if start:
-            os.fdatasync(file.fileno())
-        file.write(content[start : start + _SYNC_BYTES])
+    """Aligned writes let the page cache use huge pages (journal/subject-lookups.md)."""
+    while len(content) >= (size := _SYNC_BYTES - file.tell() % _SYNC_BYTES):
+        file.write(content[:size])
+        file.flush()
+        os.fdatasync(file.fileno())
+        content = content[size:]
+    file.write(content)
 
 
 def _compute_range_checksum(descriptor: int, offset: int, size: int) -> int:
@@ -72,7 +75,7 @@ def write_segment(path: Path, columns: Mapping[str, Array], fingerprint: str) ->
     footer = _Footer(fingerprint, {}, is_legacy=False)
     path.touch(PRIVATE_MODE, exist_ok=False)
     offset = 0
-    with path.open("wb") as file:
+    with path.open("wb", buffering=_SYNC_BYTES) as file:
         for name, dtype in COLUMN_DTYPES.items():
             column = np.ascontiguousarray(columns[name], dtype).reshape(-1)
             footer.columns[name] = offset, len(column), compute_checksum(column.data)
