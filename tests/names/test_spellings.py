@@ -232,7 +232,7 @@ def measure_edits():
 @settings(deadline=None)
 @given(*[strategies.text("abz", min_size=1, max_size=MAX_WORD_LETTERS)] * 2)
 def test_distance_is_the_optimal_string_alignment(measure_edits, left, right):
-    letters = np.frombuffer((left + right).encode(), np.uint8)
+    letters = np.frombuffer((left + right).encode().ljust(64), np.uint8)
     address = letters.ctypes.data
     assert measure_edits(address, len(left), address + len(left), len(right)) == OSA.distance(
         left, right
