@@ -157,7 +157,8 @@ def create_probes(aligner: Struct, name: Struct) -> None:
 def locate_bucket(segment: Struct, code: int) -> Array:
     """Return a pointer to the element of `name_buckets` for the key of `code`."""
     bucket = (code >> KEY_SHIFT) * segment.name_bucket_count >> KEY_BITS
-    return get_pointer(get_columns(segment).name_buckets, bucket)
+    bounds: Array = get_pointer(get_columns(segment).name_buckets, bucket)
+    return bounds
 
 
 @subroutine

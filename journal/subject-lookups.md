@@ -1,0 +1,70 @@
+# The cache misses of a subject
+
+## Problem
+
+At `4ee7bb6` a silo of 20M documents took 12.5 to 13.4 CPU ms a query, where a p99 of 50 ms on four cores needs about 4. Narratives, each with two people,
+a company and three accounts, took half of that. They still took half at `1246621`, the baseline here.
+
+The collection has 2M generated documents in 8 segments, copied twice more in tmpfs: 24 segments that share no cache line, but add no new names.
+Equal code varied by 1.6x between the cores of the busy machine (AMD Zen 5, virtualized), which hid every gain. So all variants of a comparison
+**ran at once on one core**, and each counted its own CPU time. That was done on three cores. Each kind has 30 to 1,200 questions, which repeat.
+`perf` sampled the kernels, compiled with line tables but without numba's `noinline`.
+
+## Roofline
+
+A random line of the 17 GB of segments, in ns:
+
+| Before a chain of dependent loads | Groups of 8 | Groups of 64 |
+|---|---|---|
+| Nothing | 656 | 635 |
+| `prefetcht1`, which all kernels used | 230 | 214 |
+| **`prefetcht0`** | 152 | 94 |
+| Independent loads | 136 | 88 |
+
+Issuing `prefetcht1` twice gained nothing, and with huge pages it still left 205 ns. So on this CPU it appears to walk the page table and load no data.
+Huge pages took a serial miss from 544 to 377 ns, and an overlapped one from 60 to 33.
+
+In one segment, a person's lookup scans about 1,700 distinct codes, of which 80 are similar. Their 200 entries lead to 5 mentions. That is about 210 consecutive lines and an
+estimated 110 scattered ones: 12 µs at 10 GB/s and 94 ns. A person took 32 to 53 µs a segment, and now takes 23 to 32, including grading, records and excerpts.
+Nearly 40% of a narrative's samples are now in the loops that prefetch. The next gain needs fewer lines, and so fewer segments or one dictionary for all.
+
+## What each change gained
+
+Percent less CPU time than the row above, as the range of three runs. A blank is within 2%, or differs in sign.
+
+| Change | Narrative | Person | Company | Other |
+|---|---|---|---|---|
+| `prefetcht0` | 2 to 12 | 7 to 11 | | |
+| Prefetch terms and buckets in 8 segments at once | | | 1 to 5 | Account 15 to 17 |
+| Filter short ranges first, and prefetch the mentions and their words' rows | 3 to 6 | 3 to 4 | 6 to 11 | |
+| Prefetch a candidate's posting, document and tokens | 4 to 5 | 9 to 10 | | |
+| Move prefetches into loops that do nothing else | 8 to 13 | 9 to 15 | 8 to 15 | |
+| Skip a block of codes by its first and last | 2 to 4 | 1 to 6 | 1 to 7 | |
+| A vector comparison in the edit distance | 3 to 4 | | | |
+| Prefetch postings across segments, and only the first term of a name's phrase | 0 to 3 | 0 to 3 | | Reference 5 to 13; account 1 µs worse |
+| Prefetch no postings for terms that only rank | 1 to 3 | | | Reference 7 to 13 |
+| Join short ranges for the vectorized filter | | 1 to 4 | | |
+
+| All of them, mean µs | Before | After |
+|---|---|---|
+| Narrative | 2,934; 3,372; 4,069 | 1,980; 2,357; 2,373 |
+| Person | 952; 767; 1,279 | 577; 540; 774 |
+| Company | 1,109; 1,259; 1,550 | 748; 843; 921 |
+| Absent company of two words | 407; 459; 484 | 360; 396; 419 |
+| Payment reference | 63; 52; 79 | 52; 43; 66 |
+| Account | 20; 18; 23 | 17; 17; 20 |
+| Capitalized run of a real complaint, as a name | 9,183; 11,802; 14,471 | 9,204; 11,490; 14,213 |
+
+The replies and findings of 10,800 plans are equal byte for byte. Short ranges are charged differently, so another subject could reach its work limit at a different point.
+
+**Aligned writes.** ext4 caches a file in huge pages where one write covers an aligned 2 MiB. Writes started at each column's offset, and 48% of a new segment was
+so mapped; now 99.7% is. On four segments, after the first four changes, a narrative took 8 to 9% less, a pattern 3 to 4%, and the whole mix 5 to 8%.
+tmpfs had no huge pages, and was a further 7 to 8% slower than unaligned ext4. A segment that was read back from disk had 91% without any change.
+
+## Wrong guesses and failures
+
+- **A prefetch is not free.** Samples pile up behind it for about 250 ns, the time of a page walk. Prefetches far apart in a loop are therefore serial.
+- **The slow tail of identifier questions is no identifier.** Two in nine are names. `Tufivax Imports` searches the 62,000 entries of `Imports` in each segment, and scans
+  those of one initial. Prefetching that search and scan gained 1 to 4% for such a company and nothing for a narrative, and was dropped
+  ([the patch](experiments/frequent-word-prefetch.patch)). The scan's largest cost is its gather from the filter of partners.
+- **Python's share of parts does not matter.** `encode_lookups`, with its kernel, took 1.2% of the mix at 2M documents, or 7 µs a query under cProfile.
