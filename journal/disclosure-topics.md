@@ -176,3 +176,7 @@ Faults that this work exposed:
 **Homonyms** are a table of terms and contexts (`homonyms.py`), and not concepts, because all 63 bits are in use and only a sentence that names a
 topic needs them. A context never counts beside other evidence, so `The SAR team filed on the volunteer` stays withheld. That guard also keeps
 some ordinary sentences withheld, and the table hardly generalizes: of the 70 earlier homonym sentences it gained one.
+
+A fifth blind pair, on its first run after these changes (`5853180`): **4 of 300 restricted statements passed, and 3 of 374 ordinary
+sentences were withheld.** One passed text was a remainder, `Category: funnel account.`; the others were a form's boxes, `Nat'l security ltr`
+and an automated filing. Two of the withheld sentences report a fake officer. This pair has guided no fix.
