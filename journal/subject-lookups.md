@@ -26,7 +26,7 @@ Huge pages took a serial miss from 544 to 377 ns, and an overlapped one from 60 
 
 In one segment, a person's lookup scans about 1,700 distinct codes, of which 80 are similar. Their 200 entries lead to 5 mentions. That is about 210 consecutive lines and an
 estimated 110 scattered ones: 12 µs at 10 GB/s and 94 ns. A person took 32 to 53 µs a segment, and now takes 23 to 32, including grading, records and excerpts.
-Nearly 40% of a narrative's samples are now in the loops that prefetch. The next gain needs fewer lines, and so fewer segments or one dictionary for all.
+A third of a narrative's samples are now in the loops that prefetch. The next gain needs fewer lines, and so fewer segments or one dictionary for all.
 
 ## What each change gained
 
@@ -47,6 +47,7 @@ Percent less CPU time than the row above, as the range of three runs. A blank is
 
 | All of them, mean µs | Before | After |
 |---|---|---|
+| The whole mix, with 20% narratives | 1,153; 1,287; 1,250 | 898; 921; 917 |
 | Narrative | 2,934; 3,372; 4,069 | 1,980; 2,357; 2,373 |
 | Person | 952; 767; 1,279 | 577; 540; 774 |
 | Company | 1,109; 1,259; 1,550 | 748; 843; 921 |
@@ -54,6 +55,9 @@ Percent less CPU time than the row above, as the range of three runs. A blank is
 | Payment reference | 63; 52; 79 | 52; 43; 66 |
 | Account | 20; 18; 23 | 17; 17; 20 |
 | Capitalized run of a real complaint, as a name | 9,183; 11,802; 14,471 | 9,204; 11,490; 14,213 |
+
+The mix extrapolates linearly to 3.0 ms of search at 20M documents. The last row is not in the mix: 77 of its 400 subjects were reported as not fully searched, before and after.
+Its largest costs are the days and filter words of scattered candidates.
 
 The replies and findings of 10,800 plans are equal byte for byte. Short ranges are charged differently, so another subject could reach its work limit at a different point.
 
