@@ -331,3 +331,46 @@ def test_filing_statement_of_a_record_is_neither_searched_nor_quoted():
 )
 def test_value_that_a_record_masks_is_found(question, record, other_record):
     assert get_matching_silos(ask_records(question, record, other_record)) == {1}
+
+
+@pytest.mark.parametrize(
+    ("record", "expected"),
+    [
+        ("Mailing address 918 W. Kinzie, Unit 7, Chgo.", "match"),
+        ("lives at 918 kinzie apt 7", "match"),
+        ("Paid 12 Acme Suite 918 Kinzie St today.", "match"),
+        ("Mailing address 918 W. Kinzie, Unit 8.", None),
+        ("Mailing address 918 E. Kinzie, Unit 7.", None),
+        ("Mailing address 1918 W. Kinzie, Unit 7, or 5 Oak St.", None),
+        ("Mailing address 918 W. Kinzie Ave, Unit 7.", None),
+    ],
+)
+def test_address_matches_a_record_that_has_a_unit_and_no_street_type(record, expected):
+    assert list_grades("918 West Kinzie Street Apt 7", record) == [expected]
+
+
+@pytest.mark.parametrize(
+    ("question", "record"),
+    [
+        ('Anyone heard the alias "Agent Carla Brennecke"?', "Caller was Agt. Karla Brennecke."),
+        (
+            "Gulf Pearl Seafood Importers or its owner Tobias Vantongeren",
+            "Gulf Pearl Seafood Importers Inc pledged false invoices.",
+        ),
+    ],
+)
+def test_name_with_a_title_or_an_affiliate_is_listed(question, record):
+    assert list_grades(question, record) != [None]
+
+
+@pytest.mark.parametrize(
+    ("question", "record"),
+    [
+        ("100 North Street", "Mail goes to 100 North Street Apt 4."),
+        ("Tobias Vantongeren", "Ref 44172 Tobias Vantongeren Apt 4 called."),
+        ("Tobias Vantongeren", "REF 44172 VANTONGEREN TOBIAS, APT 4"),
+        ("account 441723", "Account 441723 Vantongeren Apt 4 called."),
+    ],
+)
+def test_unit_does_not_hide_the_preceding_subject(question, record):
+    assert list_grades(question, record) == ["match"]

@@ -129,3 +129,50 @@ def test_payment_reference_is_a_phrase(opening, template, reference):
 def test_labels_and_qualifiers_belong_to_their_own_values(question, expected):
     assert format_subjects(question) == expected
     assert parse_text(question).since is None
+
+
+def test_uncertain_name_that_only_ranks_is_reported():
+    query = parse_text("Gulf Pearl Seafood Importers or the owner Tobias Vantongeren")
+    assert [subject.name for subject in query.subjects] == ["Tobias Vantongeren"]
+    assert [notice.subject.name for notice in query.not_searched] == [
+        "Gulf Pearl Seafood Importers"
+    ]
+
+
+@pytest.mark.parametrize(
+    ("request_text", "is_sent"),
+    [
+        ("Does the nephew show up at other banks?", True),
+        ("Has anyone seen the nephew before?", True),
+        ("Anyone have that card or nephew on other claims?", True),
+        ("Has anyone seen the nephew's caller?", False),
+        ("Has anyone seen the number that the nephew found?", False),
+        ("Should we have the nephew sign an affidavit?", False),
+        ("Does the nephew appear to be honest?", False),
+    ],
+)
+def test_bystander_is_sent_only_if_the_request_asks_for_that_role(request_text, is_sent):
+    text = f"{NARRATIVE}Her nephew Osric Bellwether drove her to the branch. {request_text}"
+    assert ("Osric Bellwether" in format_subjects(text)) == is_sent
+
+
+@pytest.mark.parametrize(
+    "sentence",
+    [
+        "The refund was approved by Card Operations Director Ingrid Halvorsen.",
+        "Referred by Ingrid Halvorsen.",
+        "His bookkeeper, Ingrid Halvorsen, called us.",
+        "Hello this is Ingrid Halvorsen calling about that wire.",
+        "Who was affected: Ingrid Halvorsen and her mother.",
+        "Ingrid Halvorsen, a retired teacher in Duluth, believes that she is engaged.",
+    ],
+)
+def test_staff_reporter_or_victim_is_listed_and_not_sent(sentence):
+    query = parse_text(f"{PARTIES}{sentence} {NARRATIVE}")
+    assert "Ingrid Halvorsen" not in [subject.name for subject in query.subjects]
+    assert "Ingrid Halvorsen" in [notice.text for notice in query.not_searched]
+
+
+def test_request_can_limit_the_search():
+    question = f"{NARRATIVE}{PARTIES}The wire was returned, so limit the search to Thanh Nguyen."
+    assert format_subjects(question) == "Thanh Nguyen | 415-555-0134"

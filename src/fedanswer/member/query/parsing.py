@@ -114,15 +114,12 @@ def _reduce_pattern(query: Query) -> Query:
         if set(disclosed_terms).issuperset(query.pattern.split()):
             reduced = Query(pattern=" ".join(dict.fromkeys(query.pattern.split())))
     negated_terms = {*reduced.negated_terms, *query.negated_terms}
+    notices = [each for each in (*query.not_searched, *reduced.not_searched) if not each.silos]
     result = replace(
         query,
         pattern=reduced.pattern,
         negated_terms=[term for term in reduced.pattern.split() if term in negated_terms],
-        not_searched=[
-            notice
-            for notice in (*query.not_searched, *reduced.not_searched)
-            if notice.subject not in query.subjects and not notice.silos
-        ],
+        not_searched=[notice for notice in notices if notice.subject not in query.subjects],
     )
     if result.pattern != query.pattern:
         return _reduce_pattern(result)

@@ -3,6 +3,7 @@
 import re
 from datetime import date
 
+from fedanswer.common.protocol.query import Part
 from fedanswer.member.query.dates import find_dates
 from fedanswer.member.query.identifiers import find_identifiers
 from fedanswer.member.query.names import MAX_REFERENCE_WORDS, find_names, find_phrases
@@ -73,6 +74,9 @@ def _separate_quoted_names(
             quoted_names[whole] = phrase.confidence
         elif not (whole or (is_message and any(map(_may_be_subject, inner)))):
             phrases.append(phrase)
+            is_titled = phrase.confidence < Confidence.CERTAIN and "title" in phrase.tokens[0].tags
+            for span in [s for s in inner if is_titled and s in names and s.tokens == words[1:]]:
+                phrase.partial_reading = Part("name", span.value) if span.is_person else None
     return phrases, quoted_names
 
 

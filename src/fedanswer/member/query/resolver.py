@@ -45,7 +45,7 @@ class Resolver:
             content = [] if subjects else self._list_frame_tokens()
         is_ranking_only = bool(subjects) and not is_pattern_requested(question, selected, content)
         terms, negated_terms = self._create_pattern(content, is_ranking_only)
-        self._report_omissions(spans, selected, terms)
+        self._report_omissions(set(spans).difference(selected), terms, is_ranking_only)
         return Query(
             subjects=subjects,
             pattern=" ".join(terms),
@@ -104,14 +104,15 @@ class Resolver:
         first, last = (date.fromisoformat(day) if day else None for day in (since, until))
         return first, last
 
-    def _report_omissions(self, spans: list[Span], selected: list[Span], terms: list[str]) -> None:
-        """Give notice of the spans and conditions that neither `selected` nor `terms` express."""
+    def _report_omissions(self, spans: set[Span], terms: list[str], is_ranking_only: bool) -> None:
+        """Give notice of the unselected `spans` and the conditions that `terms` do not search."""
         question = self._question
-        for span in set(spans).difference(selected):
+        for span in spans:
             tokens = [token for token in span.tokens if not token.is_consumed]
             # A party that is not searched as one is reported, even if the pattern has its words.
-            is_proposed = span.is_name and (span.confidence or len(span.tokens) > 1)
-            is_proposed = is_proposed and question.is_narrative
+            evidence = (span.confidence, len(span.tokens) > 1) if span.is_name else (False,)
+            is_proposed = any(evidence) and question.is_narrative
+            is_proposed |= all(evidence) and is_ranking_only
             if (is_proposed and tokens) or not set(patterns.list_terms(tokens)).issubset(terms):
                 self._add_notice(span, Reason.SETTING)
         for token in question.request if question.is_narrative else question.tokens:

@@ -16,7 +16,7 @@ _CONTACT_REQUEST = re.compile(
     r"(?i)(?:(?:^|[.,?!(\n] ?|\b(?:please|pls|so|you (?:can|may)|feel free to) )"
     r"(?:call|(?<=[a-z] )ring|contact|reply|respond|questions|send results)"
     r"|\b(?:call|contact|reach|e-?mail|text) (?:me|us)|\b(?:i|we) can be reached"
-    r"|(?:^|[.,:?!\n] ?)(?:this is|i am|i'm|my name is)(?= \Z))"
+    r"|(?:^|[.,:?!\n] ?|\b(?:hi|hello) )(?:this is|i am|i'm|my name is)(?= \Z))"
     r"(?: (?:back|at|on|to|me|ext|directly|(?-i:[A-Z][a-z]+)))*\W{1,3}\Z"
 )
 _CONTACT_WORDS = set(re.findall("[a-z]+", _CONTACT_REQUEST.pattern)) - WORDS["link"] - {"to"}
@@ -141,7 +141,7 @@ def _find_governor_cue(before: list[Token]) -> Cue:
         if token.index and not word.noun and ("object", word.stem) in CUES:
             is_passive = any("auxiliary" in each.tags for each in before[index + 1 :][:1])
             return NO_CUE if is_passive and word.stem == "told" else CUES["object", word.stem]
-        if token.is_consumed or not word.is_nominal:
+        if token.is_consumed or not (word.is_nominal or (index and token.text.istitle())):
             break
     return NO_CUE
 
@@ -157,22 +157,19 @@ def _list_following_cues(span: Span, before: list[Token], after: list[Token]) ->
             is_apposition = after[0].gap in (", ", " (") and not (index and word.is_verb)
         if word.key in ("was", "were", "is", "are", "been", "as"):
             position, is_apposition = "passive", is_subject and index < 2
-        elif is_apposition and word.noun:
-            yield from () if _is_title(after[index:]) else _list_head_cues(span, after[index::-1])
+        elif is_apposition and word.noun and word.key != "called":
+            following = [each for each in after[index + 1 :][:1] if each.gap in (" ", ": ")]
+            is_title = any(each.word.is_capitalized for each in following)  # Of another name.
+            yield from () if is_title else _list_head_cues(span, after[index::-1])
         elif word.key in ("who", "which"):
             is_subject, is_apposition = True, False
         elif (position, word.stem) in CUES or not (
             "verb_prefix" in word.tags
-            or ((is_apposition or is_owner) and (word.is_nominal or word.key == "of"))
+            or ((is_apposition or is_owner) and (word.is_nominal or word.key in ("of", "in")))
         ):
             if is_subject:
                 yield _find_verb_cue(position, after[index : index + 5])
             return
-
-
-def _is_title(tokens: list[Token]) -> bool:
-    """Return whether the noun `tokens[0]` introduces another name."""
-    return any(token.gap in (" ", ": ") and token.word.is_capitalized for token in tokens[1:2])
 
 
 def _find_verb_cue(position: str, tokens: list[Token]) -> Cue:

@@ -14,16 +14,14 @@ from pathlib import Path
 
 from fedanswer.member.query.lexicon import Word, is_collocation, is_misspelling
 from fedanswer.member.query.names import extend_lone_name
-from fedanswer.member.query.spans import NO_CUE, Confidence, Cue, Role, Span
+from fedanswer.member.query.spans import BINDING_WEIGHT, NO_CUE, Confidence, Cue, Role, Span
 from fedanswer.member.query.tokens import Question, Token
 from fedanswer.member.query.vocabulary import CUES, WORDS
 
 # The least log odds of each Confidence after the first.
 _CONFIDENCE_BOUNDS = [math.log(probability / (1 - probability)) for probability in (0.25, 0.5, 0.8)]
 _MIN_LOG_ODDS = 0.2  # Of a party. The asker can select a missed one, but cannot recall a sent name.
-_BINDING_WEIGHT = 7  # No score outweighs such a cue as "our customer".
 _CONTEXT_WORDS = 6
-_LIST_GAPS = (" and ", " or ", ", and ")
 TERMS = {
     score: {term: float(value) for value, terms in rows.items() for term in terms.split()}
     for score, rows in tomllib.loads(Path(__file__).with_name("log_odds.toml").read_text()).items()
@@ -76,7 +74,7 @@ def _decide_role(question: Question, earlier: list[Span], span: Span) -> None:
     """Make `span` a party or not. A later mention has the role of the first."""
     if (first := span.first_mention) and first.start < span.start:
         is_party = first.cue.role is Role.PARTY
-    elif span.cue.weight >= _BINDING_WEIGHT and span.cue.position != "modifier":
+    elif span.cue.weight >= BINDING_WEIGHT and span.cue.position != "modifier":
         is_party = span.cue.role is Role.PARTY
     elif is_party := bool(span.confidence or span.tokens[1:]):
         features = _list_role_features(question, earlier, span)

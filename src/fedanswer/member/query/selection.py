@@ -7,10 +7,10 @@ from itertools import pairwise
 from fedanswer.common.protocol.query import MASKED_KINDS, QUALIFIER_KINDS
 from fedanswer.member.query.notices import Reason
 from fedanswer.member.query.patterns import list_content_tokens
-from fedanswer.member.query.spans import STATED_WEIGHT, Confidence, Role, Span
+from fedanswer.member.query.spans import BINDING_WEIGHT, STATED_WEIGHT, Confidence, Cue, Role, Span
 from fedanswer.member.query.subjects import NARROWING_KINDS
 from fedanswer.member.query.tokens import Question, Token
-from fedanswer.member.query.vocabulary import GENDERS, OFFENDERS, REFERENTS, WORDS
+from fedanswer.member.query.vocabulary import GENDERS, OFFENDERS, REFERENTS, WORDS, get_cue
 from fedanswer.member.text.words import compact_text
 
 # Among more content words than this, a round amount or a price is part of a description.
@@ -27,11 +27,18 @@ _REFERENT_TESTS: dict[str, Callable[[Span], object]] = {
     "everything": lambda span: True,
 }
 _LIST_SEPARATOR = re.compile(r"(?i)\W*(?:\b(?:or|and|aka|vs)\b\W*)+|\s*[,;/|\n][\W\d]*")
+_AFFILIATE = re.compile(r",? (?:or|and) (?:its|his|her) \w+,? ")  # "X or its owner Y"
+_ROLE_NOUNS = r"th(?:e|is|at) \w+(?: (?:or|and)(?: th(?:e|is|at))? \w+)?"
+_REQUESTED_ROLES = re.compile(
+    rf"(?:(?<=seen |know |have ){_ROLE_NOUNS}(?=$| (?:on|in|before|else\w*|any\w+)\b)"
+    rf"|(?<=does ){_ROLE_NOUNS}(?= (?:turn up|show up|appear(?! to))\b))"
+)
 
 
 def select_spans(question: Question, spans: list[Span]) -> tuple[list[Span], dict[Span, Reason]]:
     """Return the spans that are sent, in order, and the reason for each one that is withheld."""
     _limit_confidence(question, spans)
+    _assign_requested_roles(question, spans)
     requested = {span for span in spans if _is_requested(span, is_alone=len(spans) == 1)}
     reasons = ((span, _find_reason(question, span, span in requested)) for span in spans)
     withheld = {span: reason for span, reason in reasons if reason}
@@ -51,6 +58,16 @@ def select_spans(question: Question, spans: list[Span]) -> tuple[list[Span], dic
         if span.confidence == Confidence.CERTAIN or question.is_narrative:
             question.consume_range(span.start, span.end)
     return sorted(selected, key=lambda span: span.start), withheld
+
+
+def _assign_requested_roles(question: Question, spans: list[Span]) -> None:
+    """Make a party of each name whose role is requested: "Has anyone seen the neighbor?"."""
+    request = " ".join([token.text for token in question.request if question.sentences[1:]])
+    nouns = " ".join(_REQUESTED_ROLES.findall(request.lower())).split()
+    names = [s for s in spans if s.is_name and s.noun in nouns and s.cue.weight < BINDING_WEIGHT]
+    names = [span for span in names if get_cue("noun", span.noun).role <= Role.BYSTANDER]
+    for span in names:
+        span.cue = Cue(STATED_WEIGHT, Role.PARTY, "asked")
 
 
 def _find_repetitions(spans: list[Span], withheld: dict[Span, Reason]) -> dict[Span, Reason]:
@@ -76,7 +93,7 @@ def _is_requested(span: Span, is_alone: bool) -> bool:
     """Return whether `span` is the object of the request: "Has anyone seen customer Ann Lee?"."""
     is_detail = span.cue.position in ("form", "home") and not is_alone
     is_own = {"our", "my"}.intersection(span.list_keys_before(6))
-    return span.tokens[0].is_request and not (is_detail or is_own)
+    return span.cue.position == "asked" or (span.tokens[0].is_request and not (is_detail or is_own))
 
 
 def _find_reason(question: Question, span: Span, is_requested: bool) -> Reason | None:
@@ -153,7 +170,7 @@ def _is_list(question: Question, first: Span, second: Span) -> bool:
         return False
     between = question.get_tokens(first.end, second.start)
     if any(token.word.is_content and not token.text.isdigit() for token in between):
-        return False
+        return bool(_AFFILIATE.fullmatch(question.text, first.end, second.start))
     label_start = next((t.start for t in between if t.word.word_class == "request"), second.start)
     gap = question.text[first.end : label_start]
     is_mixed = first.kind == second.kind and first.value.islower() != second.value.islower()

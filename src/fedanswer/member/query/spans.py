@@ -16,6 +16,7 @@ SpanKind = PartKind | Literal["period", "date"]
 
 DATE_KINDS = ("period", "date")
 STATED_WEIGHT = 3  # A lighter cue only suggests its role.
+BINDING_WEIGHT = 7  # No score outweighs such a cue as "our customer".
 
 
 class Confidence(IntEnum):

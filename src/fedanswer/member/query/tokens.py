@@ -42,7 +42,7 @@ _REQUEST = re.compile(
     r"|any(?:one|body) (?:else|seen?|seeing|ha[dsv]e?|got|know)\b|(?:which|what) (?:other )?"
     r"(?:members?|banks?|institutions?)\b(?! with| at| here)|who (?:else|has seen)\b"
     r"|any (?:hits|matches|records|info|history)"
-    r"|(?:please|pls) (?:check|search|screen|run|look)"
+    r"|(?:please|pls) (?:check|search|screen|run|look)|(?:limit|restrict) (?:the|this) search to"
     r"|(?:we are|we're|i am|i'm) (?:only )?(?:looking (?:only )?for|interested)"
     r"|(?:i|we) only (?:need|want)|we(?: would|'d) like to know (?:if|whether))"
     r"|^(?:request(?=:)|search|find|screen|look ?up|looking (?:for|into)|show|any(?=.*\?))\b"

@@ -66,10 +66,8 @@ WORDS["title"] = {
 
 def get_noun(key: str) -> str:
     """Return the singular of `key` if it is a noun for a role, or else an empty string."""
-    for form in (key, key[:-1], key[:-2], key[:-3] + "y") if key[-1] == "s" else (key,):
-        if ("noun", form) in CUES:
-            return form
-    return ""
+    forms = (key, key[:-1], key[:-2], key[:-3] + "y") if key[-1] == "s" else (key,)
+    return next((form for form in forms if ("noun", form) in CUES), "")
 
 
 def get_cue(position: str, key: str) -> Cue:

@@ -9,6 +9,7 @@ from fedanswer.member.text.lexicon import (
     FUNCTION_WORDS,
     INNER_STREET_TYPES,
     STREET_TYPES,
+    UNIT_TYPES,
     parse_groups,
     parse_words,
 )
@@ -39,6 +40,7 @@ _NAME_WORD = (
     r"(?:[^\W\d_][\w'-]{0,24}\.?|\d{1,3}(?:st|nd|rd|th))"
 )
 _CONTINUATION = r"\.?,?\s{1,3}"
+_UNIT_TYPE = join_alternatives(UNIT_TYPES)
 _STREET_TYPE = (
     rf"(?:{join_alternatives(STREET_TYPES.keys() - INNER_STREET_TYPES)}"
     rf"|{join_alternatives(INNER_STREET_TYPES)}"
@@ -48,11 +50,13 @@ _ADDRESS = rf"""(?=[\dp])(?<![\w$.,/-])
     (?: (?P<number>\d{{1,6}}(?:-\d{{1,4}}|[a-z])?),?\s
         (?:(?P<direction>{_DIRECTION})\.?\s)?
         (?P<street>(?:\d{{1,3}}\s|(?:{_NAME_WORD}\s){{1,4}}?|(?=(?:highway|hwy|route|rte)\ \d))
-            {_STREET_TYPE})\b
+            {_STREET_TYPE}
+          | (?!{join_alternatives(STREET_TYPES)}\b)
+            (?P<untyped>{_NAME_WORD}(?:\s{_NAME_WORD})?)(?=,?\s{_UNIT_TYPE}\b))\b
         (?:(?:(?<=road|oute|hway)|(?<=\ rd|hwy|rte))\.?\ (?P<route>\d{{1,4}})\b(?![-/.,]\d))?
         (?:\.?\ (?P<suffix>{_DIRECTION})(?![-/']))?
       | (?:p\.?\ ?o\.?|post\ office)\ ?box\ \#?(?P<box>\d{{1,6}})\b)
-    (?:{_CONTINUATION}(?:(?:apt|apartment|suite|ste|unit|room|rm|pmb)\b\.?\ ?\#?|\#\ ?)
+    (?:{_CONTINUATION}(?:(?:{_UNIT_TYPE}|room|rm|pmb)\b\.?\ ?\#?|\#\ ?)
         (?P<unit>[a-z]?-?\d{{1,5}}(?:-?[a-z])?|[a-z])\b)?
     (?:{_CONTINUATION}(?P<city>(?-i:[A-Z][\w.'-]{{1,24}}(?:\ [A-Z][\w.'-]{{1,24}}){{0,2}}?))
         (?:,\ (?-i:[A-Z]{{2}})\b|\ (?-i:[A-Z]{{2}})(?=\ \d{{5}}\b|[.,;?]|$)))?
@@ -68,6 +72,7 @@ class Address(NamedTuple):
     start: int
     end: int
     is_ambiguous: bool  # It may be prose, like "3 fake court summonses".
+    has_type: bool  # False for "4417 N. Teutonia, Unit 12".
     street: str  # With its house number.
     direction: str
     route: str
@@ -107,13 +112,14 @@ def match_address(text: str, start: int, end: int) -> Address | None:
 def _parse_address(match: re.Match[str]) -> Address:
     fields = match.groupdict("")
     street = f"{fields['number']} {fields['street']}"
-    street_type = street.rpartition(" ")[2]
+    street_type, has_type = street.rpartition(" ")[2], not fields["untyped"]
     is_word = street_type in _AMBIGUOUS_TYPES or (
         street_type.lower() in _AMBIGUOUS_INNER_TYPES and not street_type.istitle()
     )
     return Address(
         *match.span(),
-        is_ambiguous=is_word and not (fields["unit"] or fields["postal_code"]),
+        is_ambiguous=not has_type or (is_word and not (fields["unit"] or fields["postal_code"])),
+        has_type=has_type,
         street=f"box {fields['box']}" if fields["box"] else _normalize_spelling(street),
         direction=_normalize_spelling(compact_text(fields["direction"] or fields["suffix"])),
         route=fields["route"],

@@ -14,6 +14,7 @@ from fedanswer.member.text.lexicon import (
     NUMBER_WORDS,
     STOP_WORDS,
     STREET_TYPES,
+    UNIT_TYPES,
     parse_numbers,
     parse_words,
 )
@@ -45,7 +46,7 @@ _WORDS: dict[int, Iterable[str]] = {
     layout.COMMON_DOMAIN: parse_words("com net org"),
     layout.SPELLED_PERIOD: parse_words("dot"),
     layout.MAIL_PROVIDER: MAIL_PROVIDERS,
-    layout.STREET_TYPE: STREET_TYPES,
+    layout.STREET_TYPE: {*STREET_TYPES, *UNIT_TYPES},
     layout.LABEL_LINK: parse_words(
         "number numbers num nbr no nr id date year digits is was are were es in on of with transit"
     ),

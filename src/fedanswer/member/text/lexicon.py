@@ -138,3 +138,5 @@ alter tamper, quick rapid, soldier military army, identical duplicate
 """
 # The words of a group share one term (journal/synonyms.md).
 WORD_GROUPS = parse_groups(f"{_WORD_FORMS},{_SYNONYMS}")
+# One of these ends an address that omits its street type: "4417 N. Teutonia, Unit 12".
+UNIT_TYPES = parse_words("apt apartment suite ste unit")

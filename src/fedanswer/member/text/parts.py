@@ -110,10 +110,12 @@ def _create_phrase_lookup(text: str) -> Lookup:
 
 def _create_address_lookup(text: str) -> Lookup:
     address = next(find_addresses(text), None)
-    if address is None:
+    if address is None or not address.has_type:
         return _create_phrase_lookup(text.partition(",")[0] if re.match(r"[^,]*\d", text) else text)
-    street, *fields = map(hash_key, address.list_keys())
-    return Lookup([(street,)], TextCheck.ADDRESS, array("Q", fields).tobytes())
+    street, *fields = address.list_keys()
+    untyped_street = street.rpartition(" ")[0]  # A record can omit the type of a named street.
+    phrases = _hash_keys([street, untyped_street] if " " in untyped_street else [street])
+    return Lookup(phrases, TextCheck.ADDRESS, array("Q", map(hash_key, fields)).tobytes())
 
 
 def _create_prefix_lookup(text: str) -> Lookup:

@@ -121,7 +121,8 @@ def read_hints(scan: Scan, is_strict: bool, url_depth: int = 0) -> Iterator[Valu
         elif kind == layout.ADDRESS_HINT and (
             address := match_address(scan.text, max(start, address_end), end)
         ):
-            address_end = address.end
+            # An address without a street type hides no other: "12 Acme Suite 200 Main St".
+            address_end = address.end if address.has_type else address.start + 1
             if not (is_strict and address.is_ambiguous):
                 terms = list(map(hash_key, address.list_keys()))
                 yield Value(address.start, address.end, "address", [address.street], terms)
