@@ -304,3 +304,60 @@ At 403M documents, a lower-case word of a description, as in `a chandelier brows
 now only a pattern term. Applying that to questions without capitals, or with one other content word, lost the name in `a wire went to oyelaran`.
 
 A case narrative takes 5% more Python calls than before, and a name 2%. The machine was too busy to resolve that in CPU time.
+
+## Errors of the last unseen sets
+
+The last unseen sets had holders that were missed without a notice, and victims and staff that were sent. The figures below are in process,
+at 12 silos, after the errors were read. They are no estimate for new data; the first runs in `docs/quality.md` are.
+
+| Set | Before | After |
+|---|---|---|
+| 100 questions: right answers; holders listed | 80; 90% | 85; 93% |
+| 50 narratives: sent names that are no party | 29 of 128 | 21 of 120 |
+| The same: parties searched | 100 of 110 | 100 of 110 |
+
+The four investigator sets and `identifier_formats --seed 5` give the same results as before, as do the parties and wrong names of the other narratives.
+
+| Kind of error | Change | Gain |
+|---|---|---|
+| A record omits the street type: `4417 N. Teutonia, Unit 12` | One or two words between a number and a unit are indexed as a street. An address also looks up its street without the type. | 1 silent miss |
+| A quoted name with a title was only an exact phrase | The name alone is a possible match | 1 silent miss |
+| An uncertain company before `or its owner X` only ranked | Such a link forms a list. Another uncertain name of several words that only ranks is listed as not searched. | 1 silent miss |
+| `Does the neighbor turn up ...?` withheld the neighbor | A role that is the request's whole object makes its names parties, except customers, victims and staff | 2 listed misses |
+| `limit the search to X` was no request | It is one | 4 names |
+| `approved by` before a long title; `Referred by`; `Hi this is`; `Who was affected:` | Each is a cue for staff or a victim | 4 names |
+
+### What failed
+
+- **Rules that override the party score.** Each lost more parties than it withheld wrong names, on the project's own narratives, most of which the score is fitted to.
+
+  | A name is no party if | Parties lost | Wrong names withheld |
+  |---|---|---|
+  | It has any cue for a bystander, customer, victim or staff, and no stated cue for a party | 32 | 3 |
+  | The same, for nouns only | 22 | 2 |
+  | Its heaviest cue is a bystander's noun, and none states a party | 12 | 1 |
+  | Its heaviest cue states a victim or staff | 2 | 0 |
+
+- **Reading `"Officer Dale Winterbottom"` as a name alone.** The title made him a bystander, so he was not sent, and a second holder was lost.
+  It also cut the reference `Rose Hill Fund` to `Rose Hill`.
+- **A second reading for a name that ends in a banking word**, as in `Nguyen Thi Bich Loan`. It found no more records, since the whole name does not
+  match `Bich Loan T. Nguyen` either.
+
+### What remains
+
+| Error | Notice |
+|---|---|
+| A name of four words that is reordered, with one of them abbreviated or omitted | None |
+| An address with neither a street type nor a unit | None |
+| `serial ending 0957` against the check number `#600410957` | None |
+| A scheme that the glossary lacks, `Felony Lane Gang`, is searched as a name | None |
+| A company of English words that scores as a description, beside another subject | None |
+| `him`, for a man whom the text calls a manager; the start of a name | Listed as not searched |
+| Victims and staff in Spanish text, or whose role only the story gives, are sent | Only the preview |
+
+### Refusals
+
+None of 50,000 distinct workload questions was refused, and each expected subject was searched. They had the consortium's mix, with 2,525 case narratives.
+
+`identifier_formats --seed 5` now finds 98.4% of its questions' values, and not 99.1%, with or without these changes. 43 of its 115 misses have the one
+template that opens with `Law enforcement is interested in`.
