@@ -271,3 +271,16 @@ def test_follow_up_ends_when_no_live_aggregator_holds_the_replies(harness):
     harness.scheduler.add_call(Call("alice", waits_for_all=True, is_follow_up=True), 0)
     assert sorted(harness.refuse_attempts(NOT_HELD)) == [*"ab"]
     assert harness.refused == [("alice", "unavailable", 0)]
+
+
+@pytest.mark.parametrize("responded_at_s", [0.0, 1.25])
+def test_request_that_spans_a_clock_stop_makes_no_later_request_overdue(responded_at_s):
+    """The event loop blocks from 0 to 1.25 s, and the client's clock then trails by 1 s."""
+    table = Harness().table
+    route, other = table.routes[0], table.coordinators[1]
+    table.record_clock_stop(1)
+    table.record_response(other, RelayResponse(0, responded_at_s, other.report, b""), 0, 0.25)
+    for settled_until_s, is_expected_overdue in ((2.9, False), (3.2, True)):
+        reports = dict.fromkeys("abc", AggregatorReport(State.READY, (settled_until_s,) * 2))
+        table.record_response(other, RelayResponse(4, 4, HealthReport(0, reports), b""), 3, 3)
+        assert table.is_overdue(route, 2, True, 3) == is_expected_overdue

@@ -35,6 +35,14 @@ class Coordinator:
     def is_silent(self, now_s: float) -> bool:
         return now_s - max(self.pinged_at_s, self.heard_at_s) > SILENCE_S
 
+    def add_clock_offset(self, offset_s: float, min_offset_s: float) -> None:
+        """Samples below `min_offset_s` are of requests that spanned a stop of the client clock."""
+        offsets_s = self.clock_offsets_s
+        offsets_s.append(offset_s)
+        if min(offsets_s) < min_offset_s:
+            valid_offsets_s = [each for each in offsets_s if each >= min_offset_s]
+            self.clock_offsets_s = deque(valid_offsets_s or [min_offset_s], offsets_s.maxlen)
+
 
 @dataclass(slots=True, eq=False)
 class Route:
@@ -69,7 +77,9 @@ class RouteTable:
         self, coordinator: Coordinator, response: RelayResponse, sent_at_s: float, now_s: float
     ) -> None:
         self.record_report(coordinator, response.report, now_s)
-        coordinator.clock_offsets_s.append(response.received_at_s - sent_at_s)
+        coordinator.add_clock_offset(
+            response.received_at_s - sent_at_s, min_offset_s=response.responded_at_s - now_s
+        )
         transit_s = max(now_s - sent_at_s - (response.responded_at_s - response.received_at_s), 0)
         weight = 1 / min(len(coordinator.clock_offsets_s), 4)
         coordinator.transit_s += weight * (transit_s - coordinator.transit_s)
