@@ -201,3 +201,36 @@ failed there when an outgoing connection took a node's port. The range is now re
 
 For sizing, with 20% narratives: a silo of 0.2.0 with 0.15M to 1.5M documents used 0.2 to 0.6 core and 2.6 KB of disk a document. Each of five aggregators used
 0.6 core and 125 MB, and each of two coordinators 0.2 core and 76 MB.
+
+## 0.3.0 at 403M documents
+
+All runs are at `9cb010c`, before the last work on name lookups, the parser and withholding. A rehearsal with four silos gave 3.1 KB a document
+and 23 GB of free disk a machine, so the largest silo has 5.7M documents and sizes differ 3.2-fold. No machine could hold 20M.
+The slowest import took 11 minutes.
+
+| Narratives | Faults | Client processes | Send lag p99, ms | p50 / p99, ms | Refused | Complete in 3 s | Silo cores |
+|---|---|---|---|---|---|---|---|
+| 5% | None | 4 | 19 | 135 / 226 | 0 | 99.99% | 51 |
+| 5% | A pausing silo, killed replicas | 4 | 81 | 134 / 334 | 0 | 99.99% | 51 |
+| 5% | The same | 12 | 11 | 140 / 265 | 0 | 99.99% | 51 |
+| 20% | The same | 4 | 623 | 176 / 2,072 | 21 | 98.5% | 66 |
+| 20% | The same | 12 | 25 | 155 / 327 | 0 | 99.99% | 62 |
+| 5% | Five starved silos | 4 | 156 | 162 / 503 | 0 | 99.92% | 55 |
+| 5% | The same | 12 | 16 | 146 / 363 | 0 | 99.99% | 53 |
+
+The guess was again that the silos would be the bottleneck, and again the clients were. No silo used more than 1.04 cores. A client process,
+with its checks, spends 7 ms on a question, against 4.3 in the rehearsal with four silos. When the paused silo resumes, the second answers
+of 2 s arrive together. The four-process runs were repeated with twelve because the send lag showed that; the cost itself was not profiled or reduced.
+
+One aggregator's stage histogram, over 207 batches after its restart, puts the median batch at 20 to 35 ms in the queue, 50 to 75 until
+the quorum, 20 to 35 for the remaining silos, 10 to 20 in composition and under 10 in the save. A p50 of 100 ms would need a shorter turn.
+
+One host was slow throughout the later runs. Its silo was left out of 15% of the first answers with 20% narratives, which is the whole miss
+of the healthy share.
+
+Patterns had 85% right full matches. In the two worst of 70 questions that were asked again, the parser took an unknown lower-case word,
+such as `deniz`, for a name, and up to 119 members held that word. Such words are pattern terms now, which was not measured again at this size.
+Nearly all wrong answers, 1 in 8,000, assert a member for an absent pattern, and were not examined. Nor were one account question that asserted
+other members, and three patterns that missed one.
+
+Not run: 20M silos, an archive outage, 2,700 members, and rates above 900 queries/s.
