@@ -95,7 +95,7 @@ One run each at `04115c0`: 32 cores, 120 silos of 5,000 documents, 400 queries/s
 | Five silos have 1.2 times theirs, and 150 ms of jitter | 62 / 111 | 61 / 113 | 58% |
 
 **The last four rows miss the goal of 20%,** but for the coordinator after its onset. With starved silos, most seconds had a median near 70 ms, but in several they were awaited again, and 355 calls of
-`wait_for_missed` were `unavailable`. The jittery silos were in no first answer, and 42% of completed answers lacked at least one. Neither cause was traced.
+`wait_for_missed` were `unavailable`. The jittery silos were in no first answer, and 42% of completed answers lacked at least one. [slow-silos](slow-silos.md) traces both in part.
 One client used 1.3 ms of CPU time for a short question, and pinged 0.25 times a second.
 
 Of 2,000 simulated runs with one scenario for each seed, one refuses one call: `lost_batches` with seed 318, in which 5 of 15 aggregators fail within a second.

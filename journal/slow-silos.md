@@ -34,3 +34,48 @@ Two details came from runs:
 
 If the aggregator has died, the client repeats the call with its ID. It names the first answer, and the new aggregator reads that record to check the asker and the query. Otherwise it would sign
 a link between two answers on the client's word. The repeat first had a deadline of its own, and `wait_for_missed` then took up to 4.5 s; it now shares one.
+
+## Tracing the two misses at 120 silos
+
+[routing-model](routing-model.md) has the misses. The runs here had 18 silos of 5,000 documents, 400 queries/s and 120 clients, on 8 CPUs of a busy machine. Each figure is one run of 12 to 60 s.
+Neither miss was run again at 120 silos, so both targets still count as missed.
+
+### Just enough CPU: a silo that falls behind costs more
+
+`InlineBudget` measures wall time, so a throttle's stop in the middle of a batch looks like a slow disk. The silo then hands its whole backlog to threads. Without a throttle, six silos forced onto
+threads used 0.26 to 0.29 ms a query, and six forced inline 0.21 to 0.26: 17% more on average, which is nearly all of a 20% margin. Such a silo ran up to 98% of its batches on threads for seconds.
+
+In each of these runs, six silos had 150 ms of jitter and a throttle, and two of them used each rule:
+
+| Rule for running a batch inline | Of about 1,000 batches, on threads at `--cpu-share 0.95` | The same at 0.85 | Of 10,109 completed answers, missed at 0.85 |
+|---|---|---|---|
+| Wall time (kept) | 439, 295 | 873, 977 | 1,107, 1,221 |
+| The thread's CPU time plus the log write's wall time | 93, 111 | 562, 992 | 0, 2,776 |
+| Always | 0, 0 | 0, 0 | 0, 0 |
+
+The thread counts include a few batches of the warm-up. The second rule probably fails because a stop can also fall within the write. The third lets a slow disk block the event loop on every batch.
+Ignoring one slow batch among fast ones was not built, because a disk with an IOPS cap has the same pattern and needs the threads' shared writes. **So this is not fixed.**
+A batch over `MAX_WORK` always runs on a thread, so a silo of millions of documents should rarely have this step in its cost.
+
+The 58% itself did not recur at 1.2, 1.05 or 0.95: every silo was in every completed answer. At 0.85, 62% of them were complete. The busy machine blurs the harness's measure of need: one silo's CPU use
+varied from 75 to 150 ms a second, and was highest in the warm-up. So the step is the likely cause at 120 silos, and not a proven one. The throttle does lose unused quota, but so does
+a control group, and a silo with a backlog leaves little unused. The harness is unchanged.
+
+### Starved silos: `wait_for_missed` was `unavailable`
+
+**A stale clock offset, fixed.** `LoopClock` stops while the caller blocks its event loop, and the stored offsets to each coordinator's clock are then corrected. A request that was in flight added
+an uncorrected sample afterwards. The client uses the minimum of 16, which lasts many seconds at a coordinator that it only pings. Requests then seemed up to 0.43 s older than they were,
+and were judged lost. With starved silos, a follow-up waits 2.5 s, so it was judged lost at about 2.45 s, too late for another attempt. All ten traced losses had such an offset.
+Each response also gives a lower bound on the offset, and samples below that are now discarded. Two runs had 10 and 5 refusals before, and two had none after.
+
+**A margin of 0.3 s, not fixed.** Two other runs after the fix had 306 and 44 refusals; those inspected came at the client's deadline. The 44 came together, just after the load and a throttle of 0.07 had ended.
+The 306 came in a run of 60 s whose first answers were slow throughout (p50 165 ms), for a reason that was not found; a repeat of 28 s had a p50 of 67 ms.
+A batch with a starved silo stays open for 2.5 s of the client's 2.8, so the likely cause is any further delay of 0.3 s. The caller still has the first answer. How the 355 divide between the two causes is unknown.
+
+### Starved silos: the first answer's p99
+
+At 18 silos, the onset usually sets the p99. Each of three aggregators must see three late batches, one every 75 ms, so 50 to 130 answers took 150 to 350 ms. That is about 1% of a run of 20 s.
+In a run of 38 s, only 10 of 1,228 batches waited over 100 ms beyond their quorum.
+
+That does not explain the run at 120 silos, whose p99 was 422 ms after the onset too. One guess was that a starved silo reconnects, and that its new `SiloMonitor` is awaited again.
+No session was reopened in about 20 s at a share of 0.07, so the guess is unconfirmed. The next run at 120 silos should record `silo_sessions_total` and the stages `remaining_silos` and `save`.
