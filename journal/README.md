@@ -75,6 +75,7 @@ In each area, entries about replaced designs come last.
 | | [baseline](baseline.md) | The commit that later speed is compared with |
 | | [throughput](throughput.md) | What each change gained on ten CPUs |
 | | [first-release-performance](first-release-performance.md) | Every figure of the first release |
+| | [idle-machine-runs](idle-machine-runs.md) | 0.3.0 beside both releases and OpenSearch, and a real silo of 20M documents |
 | | [second-release-performance](second-release-performance.md) | Every figure of release 0.2.0, on the easier load |
 | | [release-comparison](release-comparison.md) | 0.2.0 beside 0.1.0: fewer bytes and wrong answers, twice the silo CPU time |
 | | [start-up](start-up.md) | Start-up time and idle memory |

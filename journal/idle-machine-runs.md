@@ -1,0 +1,70 @@
+# 0.3.0 on an idle machine
+
+## Problem
+
+Each part had been tuned on a few CPUs of a busy machine, and a full-size silo had only been estimated from copies of a small one.
+[Performance](../docs/performance.md) has the commands and the medians. This entry has the single runs, and what went wrong.
+
+## A real silo of 20M documents
+
+At `4ee7bb6`, on tmpfs, with 20% narratives and no repeated question. The import took 1,077 s with 24 workers, although it began at 29,000 documents a second.
+
+| | Three runs |
+|---|---|
+| Closed loop on 4 cores (`benchmarks.silo_process --concurrency 8`), queries/s | 329, 324, 308 |
+| On one core | 86, 87, 76 |
+| At 400 queries/s: right answers with that silo within 3 s | 67%, 71%, 73% |
+| Its reply's p99 | Over 1 s |
+| CPU ms a query at 1M documents on disk, between those runs | 0.43, 0.77, 0.83 |
+
+**It did not keep up.** It used all four cores, but a query cost about 13 CPU ms, twenty times the cost at 1M. The last row also shows how far
+the host's speed varies. Two things differ from the later runs:
+
+- Name lookups then became at least twice as fast, and names in narratives had been half of the cost.
+- We chose tmpfs to save disk space, and assumed that it equals a warm page cache. It does not: this kernel (7.3) mapped 94% of a segment on disk
+  with huge pages, and has them off for tmpfs. The same 1M documents, side by side on a busy machine, cost 0.19 and 0.23 ms a query on disk, and 0.25 and 0.37 on tmpfs.
+
+The run was not repeated. At `499e2c5`, 5M documents on disk and one core took 1.48, 1.47 and 1.43 ms, which extrapolates to 5.9 ms at 20M.
+[Twenty copies](silo-cores.md#a-large-silo) of a small silo had suggested 3.2, without links and logs.
+
+## 5M documents on 4 cores
+
+| | `28f1b5c` | `499e2c5` |
+|---|---|---|
+| CPU ms a query, 5% narratives | 1.93, 1.92, 1.79 | 1.63, 1.46, 1.36 |
+| With 20% and no repeats | 2.58, 2.51, 2.38 | 1.89, 1.69, 1.69 |
+| First answer's p99 in ms, 5% | 46, 46, 46 | 88, 88, 78 |
+| With 20% | 58, 68, 49 | 104, 94, 87 |
+| Wrong answers in those six runs, of about 21,600 | 21 | 7 |
+
+The higher latency was not traced. The silo's reply is at most 35 ms of it.
+
+## 120 silos of 5,000 documents, with faults
+
+| | `5182248` | `df005ed` |
+|---|---|---|
+| Refusals, of about 10,000 | 3,497, 2,960, 3,602 | 0, 0, 0 |
+| CPU ms a query in all silos | 61.3, 62.8, 59.5 | 20.6, 19.5, 19.9 |
+| First answer's p99, ms | Infinite | 106, 110, 153 |
+| Right and complete within 3 s | 53%, 60%, 59% | 99.98%, 100%, 100% |
+| Violations that the history checker reported | 407, 372, 178, not examined | 0, 0, 0 |
+| Without faults: p99 outside a screening, ms | | 82, 262, 85 |
+| During it | | 112, 146, 106 |
+
+The two wrong answers of `df005ed` were typology questions with an excerpt that the grader found irrelevant.
+
+## OpenSearch
+
+| | OpenSearch 3.5 | `499e2c5` |
+|---|---|---|
+| Closed loop, queries/s | 548, 422, 439 | 477, 559, 543 |
+| Busy CPUs, of 10 | 9.9, 9.9, 9.9 | 6.5, 7.0, 7.2 |
+| p99 at 400 queries/s, ms | 32, 624, 264 | 290, 344, 197 |
+| Results among exhaustive BM25's ten best, in 50 answers | 88% | 98% |
+
+A query cost the silos 8.5 CPU ms, the replicas 2.8, the client 1.5 and the coordinators 0.3. Five times OpenSearch's rate allows 4.5 ms in all,
+and the estimated roofline is 3.6 ms. Even with every CPU busy, today's cost would give about 760 queries/s.
+A silo's 70 µs a query is the largest gap: its roofline is 20.
+
+Answers with fewer than ten excerpts follow from grading. In 13 such answers from 60 silos, every cited document held two of the four words,
+and at least three of the words were rare. The thousands of documents with one word were not cited, nor were all of those with two.
