@@ -6,7 +6,7 @@ listed the promises, added a second recorder and checker, and read the trusted c
     .venv/bin/python -m benchmarks.independent OUTPUT_DIRECTORY [SCENARIO]...
 
 Exit code 1 means a broken promise. Exit code 3 means that every result was right, but one was late, incomplete or
-unavailable, which a busy machine can cause. [The last section](#release-020) covers release 0.2.0, and the others 0.1.0.
+unavailable, which a busy machine can cause. The last two sections cover releases [0.2.0](#release-020) and [0.3.0](#release-030), and the others 0.1.0.
 
 ## Promises
 
@@ -308,3 +308,92 @@ The review also read the last changes to the fault tests. Both changes to this c
 
 At e837e12, `verification.routing` passes all 160 runs of seeds 0 to 19, and **fails 8 of 320** of seeds 20 to 59.
 Finding 31 is fixed only at light load: at 400 queries/s, 4 of 20 simulated outages still refuse 10 to 273 asks as `overloaded`.
+
+## Release 0.3.0
+
+A sixth independent, model-written review extended the check, and ran all of it once on the final source, d27f46f. **It passed, with no broken promise and no timing miss.**
+
+    sudo .venv/bin/python -m benchmarks.independent OUTPUT_DIRECTORY --cluster-count 3
+
+The 16 scenarios have 3 to 12 silos of about 500 documents, and 13 of them an open-loop load of 57 queries/s. They took 386 s on 12 cores of a shared machine,
+at load averages of 9 to 20. There were 529 node outages, 26,776 first answers and 2,075 second ones. All 624 falsified histories were detected.
+
+| Promise | Check | Cases |
+|---|---|---|
+| P1: no canary outside its silo | `p1_canaries` | 626 scans |
+| P2: every ID fetches the same content, and is listed for its auditor | `p2_fetches`, `p2_audit` | 34,752; 28,851 |
+| P3: exact lists, a quorum, and every contributing holder | `p3_lists`, `p3_citations` | 28,851 each |
+| P4: no citation after the acknowledgment, by account or by name | `p4_retractions` | 2,165 |
+| P5: received findings and lookups are within `usage`, and that within the limit | `p5_limits`, `lookups` | 23,699; 42 |
+| Uncited and excluded findings are charged and logged, and their references resolve | `p5_findings` | 5,719 |
+| Each contributor's log has exactly the cited documents | `p5_logs` | 153,233 |
+| A call is charged once, unless its findings change, the silo restarts, or it arrives over four times | `waivers`, `charges` | 2,003 calls that a silo logged repeatedly; 30,823 totals |
+| P6: releases go only to approved code that is not vetoed; a call that is repeated elsewhere is released again | `p6_recipients` | 414 |
+| P7: a withheld account, name or pattern word reads like an absent one | `p7_withheld` | 28,851 |
+| P8: at most 32 sorted words; no silo holds the customer, the restricted statement or the case reference | `p8_previews` | 962 |
+| One second answer, with the late replies | `second_answers`, `late_replies` | 18,687 each |
+| Every refusal has the cause that it names | `refusals`, `availability` | 50,684; 965 |
+| Every SDK call ends within 3 s, even while all nodes are down | `deadline` | 86,503; the longest took 2.95 s |
+
+Not checked: 120 silos, 400 queries/s, overload, traffic captures, `fsync`, clock skew, S3, the gateway, and an enclave that runs unapproved code.
+Archives are detached, corrupted and partly emptied, but their proxy is not paused or starved by itself. A release log is not checked for the time before its disk was lost
+or a standby served. After a silo's crash, its forfeit hides a double charge from `charges`, though not from `waivers`.
+
+### Gaps in the earlier check
+
+It allowed four charges for any call near a fault, read the logs of only six queries after the last fault, and timed only asks, while a majority ran.
+It neither starved nor partitioned a node. Each query now has a unique purpose, which finds all its attempts in every release log.
+
+One rule was relaxed to follow the design: after a fault of a replica or coordinator, a second answer may come from a new search, with its own `asked_at` and
+contributors. P4 then counts from that later call.
+
+Five faults were planted in the product, and run against `partitions` and `edge-cases`:
+
+| Fault | Violations |
+|---|---|
+| No repeat is waived | 470 `waivers`, 212 `charges` |
+| Some batches' last finding is not logged | 1,073 `p5_logs`, 66 `p5_findings` |
+| A silo ignores its veto | 115 `p6_recipients` |
+| A batch's padding holds the case reference | 10 `p8_previews` |
+| The aggregator ignores silos' fences | At first none. 6 `p4_retractions` once the standby was also partitioned from one aggregator |
+
+The last review guessed that a partition between the old silo and the stores would expose the last fault. It does not, because the standby's link replaces the old one at every aggregator that it reaches.
+
+### Findings
+
+Three earlier runs, of 16, 6 and 8 scenarios, had two or three clusters at once on 4 cores.
+
+| | Finding | State |
+|---|---|---|
+| 35 | If an aggregator paused and resumed, `wait_for_missed` returned two different second answers, for 21 first ones | Fixed: the client keeps the earliest |
+| 36 | Finding 7 returned with the new routing model: a `wait_for_all` call was refused if its replica died after 2.45 s | Fixed: such a call has 2.9 s, and can be retried until 2.65 s |
+| 37 | Two asks that had waited for a full restart were `overloaded`, at 57 queries/s | Fixed: they report the outage |
+| 38 | After a lost disk, `resolve` said that a finding's reference was not the member's document | The message names the log. The reference stays unresolvable, as the member guide says |
+
+In those runs 66 calls took over 3 s. In every one that was inspected, the recorder's own event loop had stalled for longer than the excess. Seven calls were wrongly `unavailable`
+in the same scenarios. With 12 cores the recorder stalled for 13 s in all, against 255 s on 4, and neither recurred.
+
+The check's own errors:
+
+- Its first starvation and silo partition reached no process, and `starvation` passed. A fault without a process ID now fails the run.
+- It reported a second charge for a call on page 2, during which that silo retracted a document. It had not compared the skipped records, which the waiver does.
+- It resolved findings whose log was lost, and counted silos that one aggregator could not reach as healthy.
+- One falsification changed the recorded history.
+
+### Changed tests
+
+| Change since 5182248 | Judgment |
+|---|---|
+| The grader checked no excerpt of a possible match or a typology | Loosened; restored with the query's cues. It shares the product's synonyms, as before. Without them, 6 of 1,200 right answers failed. |
+| The grader accepted any subset of a redacted question's words | Tightened to the remaining text, in order |
+| The generator's tests accepted any error | That hid a change of exit code from 2 to 1, which also means a broken promise. Both are restored. |
+| The exhaustive subject oracle became a comparison of split and merged segments | Weaker, since both sides share the lookup. `test_subject_model.py` adds a model without an index, for exact spellings only. |
+| The routing simulation ran two seeds instead of three, and dropped three that once failed, and the lost batches' mutation | Restored; all pass |
+| The tests of isolated stalls and of `overloaded` after a quorum refusal were deleted | Restored: both rules still hold |
+| The burst of 2,000 calls had a 60 s deadline and 64 calls in flight | The default bound is restored. The deadline stays, as no test may assert a duration; without it, the test passed once each on 2 and 4 cores. |
+| The simulated burst is 1.5 s of work instead of 5 | Accepted, since held calls share the deadline. It is near the real limit: 1.8 s has wrongful refusals in 4 of 60 seeds, and 2 s in 15. |
+| A call may lose eight attempts instead of four | Accepted and documented: one that reaches a silo over four times is charged again |
+| The dry run's test, and this check's `interface`, ignored part of the output | Tightened |
+| Typology tests have records with more cues, and allow another variant as a possible match | Accepted: they now require a full match |
+| The BM25 test takes lengths from the analyzer; three assertions on text checks, qualifier markers and a compiled constant are gone | Slightly weaker, and accepted with their mechanisms |
+| Admission, lag, work limit, finding, archive and format tests | They follow the new rules, and are as strict |
