@@ -4,6 +4,7 @@ import asyncio
 import contextlib
 import socket
 import time
+from collections import Counter
 from collections.abc import Awaitable, Callable, Mapping
 from dataclasses import dataclass, field
 from functools import partial
@@ -74,6 +75,7 @@ class _ListenerState:
     large: ConnectionPool = field(default_factory=partial(ConnectionPool, MAX_LARGE_CONNECTIONS))
     # The replays of each encrypted request in progress, by its tag.
     replays: dict[bytes, list[HostRequest]] = field(default_factory=dict)
+    link_counts: Counter[bytes] = field(default_factory=Counter)  # By the peer's signing key.
 
 
 class _InboundConnection(Link):
@@ -90,6 +92,7 @@ class _InboundConnection(Link):
         self._host_handlers = host_handlers
         self._state = state
         self._pending_count = 0
+        self._is_counted = False
 
     def connection_made(self, transport: asyncio.BaseTransport) -> None:
         super().connection_made(transport)
@@ -97,6 +100,11 @@ class _InboundConnection(Link):
 
     def connection_lost(self, exc: Exception | None) -> None:
         self._leave_pools()
+        if self._is_counted:
+            counts, key = self._state.link_counts, self.peer.signing_key
+            counts[key] -= 1
+            if not counts[key]:
+                del counts[key]
         super().connection_lost(exc)
 
     def data_received(self, data: bytes) -> None:
@@ -129,8 +137,9 @@ class _InboundConnection(Link):
 
     def _admit_peer(self) -> None:
         self._leave_pools()
-        peers = (link.peer for link in self._network.links if hasattr(link, "peer"))
-        if sum(peer.signing_key == self.peer.signing_key for peer in peers) > MAX_LINKS_PER_PEER:
+        self._state.link_counts[self.peer.signing_key] += 1
+        self._is_counted = True
+        if self._state.link_counts[self.peer.signing_key] > MAX_LINKS_PER_PEER:
             raise ProtocolError("too_many_links", "The peer exceeds MAX_LINKS_PER_PEER")
 
     def _leave_pools(self) -> None:
@@ -213,8 +222,12 @@ class Enclave:
         """Accept links from members and approved enclaves; `handler` must check `link.peer`."""
 
         def send_status(request: HostRequest) -> None:
+            status = get_status()
             status = msgspec.structs.replace(
-                get_status(), policy_version=self.chain.version, evidence=self.identity.evidence
+                status,
+                silo_metrics=status.silo_metrics if request.payload else {},
+                policy_version=self.chain.version,
+                evidence=self.identity.evidence,
             )
             request.send_response(encode_message(status))
 

@@ -8,6 +8,7 @@ from collections.abc import Iterable, Iterator
 from dataclasses import dataclass, replace
 from datetime import date, timedelta
 from functools import cached_property
+from itertools import accumulate
 from pathlib import Path
 from random import Random
 from typing import TYPE_CHECKING, Any, Self
@@ -84,6 +85,15 @@ class Consortium:
         return [frozenset(random.sample(self.silo_names, size)) for size in sizes]
 
     @cached_property
+    def ring_indexes_by_silo(self) -> dict[str, list[int]]:
+        """The rings that each silo is a member of."""
+        indexes: dict[str, list[int]] = {name: [] for name in self.silo_names}
+        for index, members in enumerate(self.rings):
+            for name in members:
+                indexes[name].append(index)
+        return indexes
+
+    @cached_property
     def ring_indexes_by_label(self) -> dict[str, list[int]]:
         """The rings that share each kind of identifier."""
         indexes: dict[str, list[int]] = {}
@@ -106,7 +116,7 @@ class Consortium:
     def sample_party(self, random: Random, interval: int = 1) -> tuple[Party, frozenset[str]]:
         """Return a party whose position is a multiple of `interval`, and its holders."""
         counts = self.document_counts
-        (silo_index,) = random.choices(range(self.silo_count), counts)
+        (silo_index,) = random.choices(range(self.silo_count), cum_weights=self._cumulative_counts)
         position = random.randrange(0, counts[silo_index], interval)
         holders = frozenset(
             self.silo_names[index]
@@ -209,6 +219,10 @@ class Consortium:
             write_documents(output_directory / f"{name}.jsonl", documents)
 
     @cached_property
+    def _cumulative_counts(self) -> list[int]:
+        return list(accumulate(self.document_counts))
+
+    @cached_property
     def _fixed_positions(self) -> list[set[int]]:
         """The positions of each silo's canary and retractable documents, which have no party."""
         silos = map(self._locate_planted_items, range(self.silo_count), self.document_counts)
@@ -216,8 +230,7 @@ class Consortium:
 
     def _locate_planted_items(self, silo_index: int, document_count: int) -> dict[int, int | Row]:
         """Return the ring index or the fixed document at each position that has one."""
-        name = self.silo_names[silo_index]
-        ring_indexes = [index for index, members in enumerate(self.rings) if name in members]
+        ring_indexes = self.ring_indexes_by_silo[self.silo_names[silo_index]]
         items: list[int | Row] = [*ring_indexes, *self._create_fixed_documents(silo_index)]
         document_count = max(document_count, len(items))
         return {index * document_count // len(items): item for index, item in enumerate(items)}

@@ -73,7 +73,8 @@ class Ask(Operation):
     """A question. Its latency counts from `scheduled_at`.
 
     The fields `second_*` describe the call of `wait_for_missed` that follows every answer.
-    `second_answer` is None if that returned the first answer.
+    `second_answer` is None if that returned the first answer. `expected_silos` is kept only if the
+    first answer has a defect or a wrong full match, so that it can be fetched and examined.
     """
 
     member: str
@@ -84,6 +85,7 @@ class Ask(Operation):
     second_answer: AnswerSummary | None = None
     second_error: str | None = None
     second_delay_s: float = 0  # After `finished_at`.
+    expected_silos: list[str] | None = None
 
 
 class Fetch(Operation):
@@ -223,7 +225,16 @@ def _pop_frames(buffer: bytearray) -> Iterator[bytearray]:
         del buffer[:end]
 
 
+def _share_silo_names(answer: AnswerSummary, name_lists: dict[str, list[str]]) -> None:
+    """Most answers have the same contributors, whose names would be most of a history's memory."""
+    if (key := "/".join(answer.contributed)) not in name_lists:
+        name_lists[key] = list(map(sys.intern, answer.contributed))
+    answer.contributed = name_lists[key]
+    answer.cited_silos = list(map(sys.intern, answer.cited_silos))
+
+
 def _read_events(path: Path) -> Iterator[Event]:
+    name_lists: dict[str, list[str]] = {}
     decoder, buffer = msgspec.msgpack.Decoder(Event), bytearray()
     decompressor = zstandard.ZstdDecompressor().decompressobj()
     try:
@@ -237,9 +248,9 @@ def _read_events(path: Path) -> Iterator[Event]:
                 for body in _pop_frames(buffer):
                     event = decoder.decode(body)
                     if isinstance(event, Ask) and (answer := event.answer):
-                        # Sharing silo names makes a history seven times smaller in memory.
-                        answer.contributed = list(map(sys.intern, answer.contributed))
-                        answer.cited_silos = list(map(sys.intern, answer.cited_silos))
+                        _share_silo_names(answer, name_lists)
+                        if event.second_answer:
+                            _share_silo_names(event.second_answer, name_lists)
                     yield event
     except (zstandard.ZstdError, msgspec.DecodeError) as error:
         raise WorkloadUsageError("invalid_history", f"{path} is malformed: {error}") from error

@@ -56,7 +56,9 @@ async def ask_question(
         )
     if ask.error:
         return ask
-    ask.answer = summarize_answer(question, answer)
+    summary = ask.answer = summarize_answer(question, answer)
+    if summary.defect or summary.right_full_match_count < summary.full_match_count:
+        ask.expected_silos = sorted(question.expected_silos)
     if answer.missed_deadline and hasattr(client, "wait_for_missed"):
         async with _observe_operation(wait := Operation()):
             second = await client.wait_for_missed(answer, investigator=investigator)

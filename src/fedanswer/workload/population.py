@@ -4,6 +4,7 @@ import itertools
 import multiprocessing
 from collections.abc import Sequence
 from concurrent.futures import ProcessPoolExecutor
+from functools import cache
 from pathlib import Path
 
 from fedanswer import SiloAdmin
@@ -24,9 +25,16 @@ def populate_silos(
             future.result()
 
 
+@cache
+def _intern_consortium(consortium: Consortium) -> Consortium:
+    """Return the first equal one that this process received, whose rings are already drawn."""
+    return consortium
+
+
 def _import_chunks(
     consortium: Consortium, config_path: Path, mean_count: int, first_chunk: int, chunk_step: int
 ) -> None:
+    consortium = _intern_consortium(consortium)
     with SiloAdmin.from_config(config_path) as admin:
         silo_index = consortium.get_silo_index(admin.member)
         document_count = consortium.count_documents(silo_index, mean_count)

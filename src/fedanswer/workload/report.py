@@ -113,7 +113,9 @@ def summarize_history(history: Sequence[Event], unhealthy_silos: Collection[str]
     for ask, latency_s in zip(asks, latencies_s, strict=True):
         windows[(ask.scheduled_at - started_at) // WINDOW_S].append(latency_s)
 
-    contributions = Counter(silo for answer in answers for silo in answer.contributed)
+    contributions = Counter[str]()
+    for silos, count in Counter(tuple(answer.contributed) for answer in answers).items():
+        contributions.update(dict.fromkeys(silos, count))
     misses = Counter(silo for answer in answers for silo in answer.missed)
     all_silos = {*contributions, *misses}
     outages = select_events(history, Outage)

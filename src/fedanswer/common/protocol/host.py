@@ -22,7 +22,7 @@ STAGE_BUCKETS_S = (0.01, 0.02, 0.035, 0.05, 0.075, 0.1, 0.15, 0.25, 0.5, 1.0)
 class HostKind(IntEnum):
     """Frame kinds, with the payloads of the request and of its response."""
 
-    STATUS = 224  # Empty; EnclaveStatus.
+    STATUS = 224  # Empty, or one byte to also get `silo_metrics`; EnclaveStatus.
     EXCHANGE_POLICIES = 225  # PolicyPage; PolicyPage.
     CREATE_STORAGE_KEY = 226  # The proposed Policy; AttestedManifest.
     PING = 227  # Empty, or one byte to also test the silos' links; Health.
@@ -73,7 +73,7 @@ class EnclaveStatus(msgspec.Struct, frozen=True, kw_only=True):
 
 
 class DirectoryEntry(msgspec.Struct, frozen=True):
-    """One enclave. `connected_silos` are the silos that can contribute through an aggregator."""
+    """One enclave. `evidence` is empty if it is unreachable, or if the request declined it."""
 
     role: EnclaveRole
     address: str
@@ -81,7 +81,6 @@ class DirectoryEntry(msgspec.Struct, frozen=True):
     waiting_for: str
     policy_version: int
     evidence: bytes
-    connected_silos: list[str]
 
 
 class Directory(msgspec.Struct, frozen=True):

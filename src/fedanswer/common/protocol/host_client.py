@@ -55,7 +55,7 @@ async def call_enclave(
 async def fetch_enclave_status(address: str, timeout_s: float = 2) -> EnclaveStatus:
     """Return the enclave's status, with the state `unreachable` if it does not respond."""
     try:
-        response = await call_enclave(address, HostKind.STATUS, timeout_s=timeout_s)
+        response = await call_enclave(address, HostKind.STATUS, b"\x01", timeout_s)
         return decode_message(response, EnclaveStatus)
     except FedanswerError:
         return EnclaveStatus(state="unreachable")

@@ -33,11 +33,12 @@ class CoordinatorApi:
         self._urls = urls
         self._proxy = https_proxy
 
-    def fetch_directory(self, policy_version: int = 0, timeout_s: float = 2) -> Directory:
+    def fetch_directory(
+        self, policy_version: int = 0, timeout_s: float = 2, has_evidence: bool = True
+    ) -> Directory:
         """Return all enclaves, reachable or not, and a page of policies after `policy_version`."""
-        return self._send_request(
-            f"directory?policy_version={policy_version}", None, Directory, timeout_s
-        )
+        path = f"directory?policy_version={policy_version}&evidence={has_evidence:d}"
+        return self._send_request(path, None, Directory, timeout_s)
 
     def update_chain(self, chain: PolicyChain) -> None:
         """Append the policies that the coordinator has and `chain` lacks."""

@@ -92,7 +92,9 @@ class Connections:
         chain = self._network.identity.chain
         for api in itertools.cycle(random.sample(self._apis, len(self._apis))):
             try:
-                directory = await asyncio.to_thread(api.fetch_directory, chain.version)
+                directory = await asyncio.to_thread(
+                    api.fetch_directory, chain.version, has_evidence=False
+                )
                 with suppress(FedanswerError):  # Invalid policies must not hide the addresses.
                     chain.extend(directory.policies)
                 await self._apply_directory(directory)

@@ -6,6 +6,7 @@ from collections.abc import Iterator
 from functools import partial
 from itertools import accumulate
 
+from msgspec.structs import replace
 from prometheus_client.core import (
     CounterMetricFamily,
     GaugeMetricFamily,
@@ -57,9 +58,13 @@ class Monitor(Collector):
         entries = self._list_entries("aggregator")
         return [entry.address for entry in sorted(entries, key=lambda e: e.state != "ready")]
 
-    def build_directory(self, policy_version: int) -> Directory:
+    def build_directory(self, policy_version: int, has_evidence: bool = True) -> Directory:
         policies = get_page(self.chain.signed_policies, policy_version) if self.chain else []
-        return Directory(self._list_entries("aggregator"), self._list_entries("store"), policies)
+        aggregators, stores = (
+            [each if has_evidence else replace(each, evidence=b"") for each in entries]
+            for entries in (self._list_entries("aggregator"), self._list_entries("store"))
+        )
+        return Directory(aggregators, stores, policies)
 
     async def apply_policies(self, signed_policies: list[SignedPolicy]) -> int:
         """Send `signed_policies` to every enclave. One that accepts them spreads them."""
@@ -107,7 +112,6 @@ class Monitor(Collector):
         return [entry for entry in self._entries.values() if entry.role == role]
 
     def _set_status(self, address: str, status: EnclaveStatus) -> None:
-        connections = status.silo_metrics.get("silo_connected", {})
         self._statuses[address] = status
         self._entries[address] = DirectoryEntry(
             role=self._roles[address],
@@ -116,7 +120,6 @@ class Monitor(Collector):
             waiting_for=status.waiting_for,
             policy_version=status.policy_version,
             evidence=status.evidence,
-            connected_silos=[silo for silo, is_connected in connections.items() if is_connected],
         )
 
     async def _exchange_with_all(self) -> PolicyChain:

@@ -167,7 +167,8 @@ class Coordinator:
             policy_version = max(0, int(request.query.get("policy_version", "0")))
         except ValueError:
             raise web.HTTPBadRequest(text="policy_version is not an integer") from None
-        return _respond_with_json(self._monitor.build_directory(policy_version))
+        has_evidence = request.query.get("evidence") != "0"
+        return _respond_with_json(self._monitor.build_directory(policy_version, has_evidence))
 
     async def _open_relay(self, request: web.Request) -> web.StreamResponse:
         self._check_connection_count()
