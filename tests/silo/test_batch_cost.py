@@ -33,6 +33,7 @@ def count_calls(harness, plans):  # noqa: F811
     sys.setprofile(count_call)
     try:
         harness.releaser.handle_batch(harness, MEASUREMENT, batch, Search(batch.plans, batch.top_k))
+        harness.releaser._run_inline_group()
     finally:
         sys.setprofile(None)
     assert harness.releaser.query_counts["searched"] == searched_count + len(plans)

@@ -7,14 +7,16 @@ TIMEOUT_S, DURATION_S = 2.5, 0.02
 
 def serve_jobs(arrival_times_s, start_s=0.0):
     """Return the latency of each job that one thread ran, and the number that it dropped."""
-    queue, latencies_s, dropped_count, now_s = BatchQueue(1000), [], 0, start_s
+    queue, latencies_s, dropped_count, now_s = BatchQueue(1000, 1), [], 0, start_s
     pending_s = sorted(arrival_times_s, reverse=True)
     while True:
         while pending_s and pending_s[-1] <= now_s:
-            assert queue.add_job(SimpleNamespace(deadline_s=pending_s.pop() + TIMEOUT_S)) is None
-        expired, job = queue.pop_jobs(now_s, DURATION_S)
+            job = SimpleNamespace(deadline_s=pending_s.pop() + TIMEOUT_S, work=1)
+            assert queue.add_job(job) is None
+        expired, group = queue.pop_jobs(now_s, DURATION_S)
         dropped_count += len(expired)
-        if job:
+        if group:
+            [job] = group
             now_s += DURATION_S
             latencies_s.append(now_s - job.deadline_s + TIMEOUT_S)
         elif pending_s:
@@ -34,3 +36,11 @@ def test_overload_wastes_no_work_and_serves_most_jobs_at_once():
     assert len(latencies_s) >= 3000
     assert max(latencies_s) < TIMEOUT_S
     assert sum(latency_s < 2 * DURATION_S for latency_s in latencies_s) > 0.9 * 3000
+
+
+def test_group_is_bounded_by_its_work_and_a_costly_job_runs_alone():
+    queue = BatchQueue(1000, 10)
+    for work in (4, 4, 4, 50, 5, 5):
+        queue.add_job(SimpleNamespace(deadline_s=TIMEOUT_S, work=work))
+    groups = [[job.work for job in queue.pop_jobs(0, 0)[1]] for _ in range(5)]
+    assert groups == [[4, 4], [4], [50], [5, 5], []]

@@ -368,6 +368,34 @@ async def test_full_disk_releases_nothing_and_needs_no_restart(harness):
     assert len(harness.read_releases()) == 1
 
 
+async def test_backlog_shares_one_log_write_on_the_event_loop(harness):
+    harness.releaser._inline_budget.admit_work = lambda *_: True
+    with mock.patch.object(harness.log, "append_records", wraps=harness.log.append_records) as spy:
+        replies = await asyncio.gather(*(harness.ask(HIT) for _ in range(MAX_QUEUED_BATCHES)))
+    assert all(reply["kinds"].all() for reply in replies)
+    assert spy.call_count == 1
+    assert len(harness.read_releases()) == MAX_QUEUED_BATCHES
+    assert harness.get_usage() == {ALICE: 3 * MAX_QUEUED_BATCHES}
+
+
+async def test_failed_write_of_a_group_releases_and_costs_nothing(harness):
+    harness.releaser._inline_budget.admit_work = lambda *_: True
+    with mock.patch("os.pwrite", side_effect=OSError(errno.ENOSPC, "No space")):
+        for reply in await asyncio.gather(harness.ask(HIT), harness.ask(HIT)):
+            assert_is_blank(reply, Outcome.FAILED)
+    assert harness.get_usage() == {}
+
+
+async def test_failed_search_does_not_fail_its_group(harness):
+    harness.releaser._inline_budget.admit_work = lambda *_: True
+    search = harness.collection.run_search
+    harness.collection.run_search = mock.Mock(wraps=search, side_effect=[ValueError, mock.DEFAULT])
+    failed, reply = await asyncio.gather(harness.ask(HIT), harness.ask(HIT))
+    assert_is_blank(failed, Outcome.FAILED)
+    assert reply["kinds"].all()
+    assert harness.get_usage() == {ALICE: 3}
+
+
 async def test_costly_batch_delays_no_other(harness):
     search = BlockedMethod(harness.collection, "run_search")
     costly = harness.ask(HIT)

@@ -2,29 +2,38 @@
 
 The hand-off to a thread and back is a large part of a small silo's cost per batch
 (journal/release-path.md). The event loop must stay responsive, though, and only threads can overlap
-slow disk writes.
+slow disk writes. A backlog is no reason for threads, which would make a silo costlier when it
+has the least CPU time (journal/slow-silos.md).
 """
 
-MAX_WORK = 10**8  # Passages times columns, which bounds the postings that a search can read.
+MAX_WORK = 10**8  # Of one group of batches: a few milliseconds.
+COLUMN_OVERHEAD = 25_000  # The work of a term or subject in an empty index.
 MAX_DURATION_S = 0.02
-MAX_UTILIZATION = 0.5
+
+
+def estimate_work(passage_count: int, column_count: int) -> int:
+    """Return a bound on the postings that a search reads, plus its cost for each column."""
+    return (passage_count + COLUMN_OVERHEAD) * column_count
 
 
 class InlineBudget:
-    """A leaky bucket of event loop time. `last_duration_s` is of the latest batch on any thread."""
+    """After a slow group, the event loop runs none for as long, nor until a thread ran a fast one.
+
+    `last_duration_s` is of the latest group on any thread.
+    """
 
     def __init__(self, is_enabled: bool) -> None:
         self.last_duration_s = 0.0
         self._is_enabled = is_enabled
-        self._admitted_at_s = self._drained_at_s = 0.0
+        self._suspended_until_s = 0.0
 
     def admit_work(self, work: int, monotonic_s: float) -> bool:
-        """Return whether to run a batch now. If so, call `charge_work` when it has finished."""
-        self._admitted_at_s = monotonic_s
-        debt_s = (self._drained_at_s - monotonic_s) * MAX_UTILIZATION
-        is_cheap = work <= MAX_WORK and self.last_duration_s <= MAX_DURATION_S
-        return self._is_enabled and is_cheap and debt_s <= MAX_DURATION_S
+        """Return whether the event loop may run `work` now."""
+        is_fast = self.last_duration_s <= MAX_DURATION_S and monotonic_s >= self._suspended_until_s
+        return self._is_enabled and is_fast and work <= MAX_WORK
 
-    def charge_work(self, monotonic_s: float) -> None:
-        drain_time_s = (monotonic_s - self._admitted_at_s) / MAX_UTILIZATION
-        self._drained_at_s = max(self._drained_at_s, self._admitted_at_s) + drain_time_s
+    def record_duration(self, duration_s: float, monotonic_s: float) -> None:
+        """Record the CPU time of a group's searches plus the wall time of its log write."""
+        self.last_duration_s = duration_s
+        if duration_s > MAX_DURATION_S:
+            self._suspended_until_s = monotonic_s + duration_s

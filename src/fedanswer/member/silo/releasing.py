@@ -6,7 +6,8 @@
     worker thread   write the release log
     event loop      recheck the policy, send
 
-A cheap batch runs entirely on the event loop (see `InlineBudget`). Every batch gets one reply of
+Cheap batches run entirely on the event loop (see `InlineBudget`). Those that wait together form a
+group with one log write, so a silo that is behind pays less for each. Every batch gets one reply of
 the same size, whatever happens to it.
 """
 
@@ -30,7 +31,7 @@ from fedanswer.member.silo.batch_queue import BatchQueue
 from fedanswer.member.silo.budgets import Budgets
 from fedanswer.member.silo.calls import Charge
 from fedanswer.member.silo.gate import Gate
-from fedanswer.member.silo.inline_budget import InlineBudget
+from fedanswer.member.silo.inline_budget import MAX_WORK, InlineBudget, estimate_work
 from fedanswer.member.silo.record_log import RecordLog
 from fedanswer.member.silo.release_log import ReleaseRecord
 
@@ -54,12 +55,14 @@ class _Job:
     batch: SearchBatch
     search: Search
     deadline_s: float
+    work: int
     charge: Charge
     received_at_s: float
     stage_start_s: float
     is_acknowledged: bool = False
     is_releasing: bool = False  # Set before the last check of retractions and of the pause flag.
     record: bytes = b""  # The ReleaseRecord, once the reply is charged.
+    outcome: Outcome | None = None  # None after its turn if it waits for a top-up.
 
 
 def _sleep_until(monotonic_s: float) -> None:
@@ -94,7 +97,8 @@ class Releaser:
         self._inline_budget = inline_budget
         self._jobs: set[_Job] = set()
         self._unreserved_jobs: deque[_Job] = deque()
-        self._queue = BatchQueue[_Job](max_queued_batches)
+        self._inline_queue = BatchQueue[_Job](max_queued_batches, MAX_WORK)
+        self._thread_queue = BatchQueue[_Job](max_queued_batches, MAX_WORK)
         self._error_logged_s = -ERROR_LOG_INTERVAL_S
 
     @property
@@ -115,7 +119,11 @@ class Releaser:
         charge = self.quota.admit_batch(batch, search, monotonic_s)
         if charge is None:
             return self._send_blank_reply(link, batch, search, Outcome.EXPIRED)
-        job = _Job(link, measurement, batch, search, deadline_s, charge, monotonic_s, monotonic_s)
+        column_count = search.get_parameter("term_count") + search.get_parameter("subject_count")
+        work = estimate_work(self._collection.passage_count, column_count)
+        job = _Job(
+            link, measurement, batch, search, deadline_s, work, charge, monotonic_s, monotonic_s
+        )
         self._jobs.add(job)
         return self._enqueue_job(job)
 
@@ -144,18 +152,32 @@ class Releaser:
         await asyncio.to_thread(self._workers.shutdown)
 
     def _enqueue_job(self, job: _Job) -> None:
-        search = job.search
-        column_count = search.get_parameter("term_count") + search.get_parameter("subject_count")
-        work = self._collection.passage_count * column_count
-        if self._inline_budget.admit_work(work, time.monotonic()):
-            self._finish_job(job, self._run_job(job))
-            self._inline_budget.charge_work(time.monotonic())
-            return
-        self._acknowledge_batch(job)
-        if shed_job := self._queue.add_job(job):
-            self._finish_job(shed_job, Outcome.OVERLOADED)
+        if self._inline_budget.admit_work(job.work, time.monotonic()):
+            if not self._inline_queue.jobs:  # The loop first reads the other links.
+                self._loop.call_soon(self._run_inline_group)
+            shed_job = self._inline_queue.add_job(job)
         else:
-            self._workers.submit(self._run_next_job)
+            self._acknowledge_batch(job)
+            if not (shed_job := self._thread_queue.add_job(job)):
+                self._workers.submit(self._run_threaded_group)
+        if shed_job:
+            self._finish_job(shed_job, Outcome.OVERLOADED)
+
+    def _run_inline_group(self) -> None:
+        queue = self._inline_queue
+        jobs = self._run_next_group(queue)
+        if not self._inline_budget.admit_work(0, time.monotonic()):
+            while queue.jobs:
+                self._enqueue_job(queue.jobs.popleft())
+        if queue.jobs:
+            self._loop.call_soon(self._run_inline_group)
+            for job in queue.jobs:
+                self._acknowledge_batch(job)
+        self._finish_jobs(jobs)
+
+    def _finish_jobs(self, jobs: list[_Job]) -> None:
+        for job in jobs:
+            self._finish_job(job, job.outcome)
 
     def _acknowledge_batch(self, job: _Job) -> None:
         if not job.is_acknowledged:
@@ -198,38 +220,55 @@ class Releaser:
 
     # The remaining methods may run on worker threads.
 
-    def _run_next_job(self) -> None:
-        expired, job = self._queue.pop_jobs(time.monotonic(), self._inline_budget.last_duration_s)
-        for expired_job in expired:
-            self._loop.call_soon_threadsafe(self._finish_job, expired_job, Outcome.EXPIRED)
-        if job:
-            self._loop.call_soon_threadsafe(self._finish_job, job, self._run_job(job))
+    def _run_threaded_group(self) -> None:
+        if jobs := self._run_next_group(self._thread_queue):
+            self._loop.call_soon_threadsafe(self._finish_jobs, jobs)
 
-    def _run_job(self, job: _Job) -> Outcome | None:
-        start_s = time.monotonic()
+    def _run_next_group(self, queue: BatchQueue[_Job]) -> list[_Job]:
+        """Return the jobs that left `queue`, each with its `outcome`."""
+        start_s, initial_cpu_s = time.monotonic(), time.thread_time()
+        expired, group = queue.pop_jobs(start_s, self._inline_budget.last_duration_s)
+        for job in expired:
+            job.outcome = Outcome.EXPIRED
+        if not group:
+            return expired
+        searched_count = 0
+        for job in group:
+            searched_count += 0 if job.record else len(job.batch.askers)
+            job.outcome = self._prepare_reply(job)
+        if 0 < searched_count <= MAX_PADDED_QUERIES:
+            _sleep_until(start_s + PADDED_SEARCH_S)
+        # A pause or a CPU quota must not look like costly work, so searches count as CPU time.
+        cpu_s, write_start_s = time.thread_time() - initial_cpu_s, time.monotonic()
+        self._release_replies([job for job in group if job.outcome is Outcome.CONTRIBUTED])
+        end_s = time.monotonic()
+        self._inline_budget.record_duration(cpu_s + end_s - write_start_s, end_s)
+        return expired + group
+
+    def _prepare_reply(self, job: _Job) -> Outcome | None:
+        """Search and charge `job`. Return CONTRIBUTED if it can be logged and sent."""
+        if job.record:
+            self._end_stage(job, "reservation")
+            return Outcome.CONTRIBUTED
+        self._end_stage(job, "queue")
+        if job.stage_start_s >= job.deadline_s:
+            return Outcome.EXPIRED
         try:
-            if not job.record:
-                self._end_stage(job, "queue")
-                if start_s >= job.deadline_s:
-                    return Outcome.EXPIRED
-                self._search_plans(job)
-                self._charge_reply(job)
-                if len(job.batch.askers) <= MAX_PADDED_QUERIES:
-                    _sleep_until(start_s + PADDED_SEARCH_S)
-                self._end_stage(job, "search")
-                if not self.quota.is_reserved(job.charge):
-                    return None if job.stage_start_s < job.deadline_s else Outcome.EXPIRED
-            else:
-                self._end_stage(job, "reservation")
-            return self._release_reply(job)
+            self._search_plans(job)
+            self._charge_reply(job)
         except Exception as error:
-            self.last_error = error
-            if start_s - self._error_logged_s > ERROR_LOG_INTERVAL_S:
-                self._error_logged_s = start_s
-                log_error("batch_failed", error)
-            return Outcome.FAILED
-        finally:
-            self._inline_budget.last_duration_s = time.monotonic() - start_s
+            return self._report_error(error)
+        self._end_stage(job, "search")
+        if self.quota.is_reserved(job.charge):
+            return Outcome.CONTRIBUTED
+        return None if job.stage_start_s < job.deadline_s else Outcome.EXPIRED
+
+    def _report_error(self, error: Exception) -> Outcome:
+        self.last_error = error
+        if (now_s := time.monotonic()) - self._error_logged_s > ERROR_LOG_INTERVAL_S:
+            self._error_logged_s = now_s
+            log_error("batch_failed", error)
+        return Outcome.FAILED
 
     def record_duration(self, stage: str, duration_s: float) -> None:
         self.duration_counts[stage][bisect_left(DURATION_BUCKETS_S, duration_s)] += 1
@@ -268,12 +307,24 @@ class Releaser:
         )
         job.record = encode_message(record)
 
-    def _release_reply(self, job: _Job) -> Outcome:
-        if job.link.closed.is_set():
-            return Outcome.EXPIRED
-        if self._gate.is_paused:
-            return Outcome.PAUSED
-        self._release_log.append_records([job.record])
-        self._end_stage(job, "release")
-        self.last_error = None
-        return Outcome.CONTRIBUTED
+    def _release_replies(self, jobs: list[_Job]) -> None:
+        """Log `jobs` with one write, or change their outcomes."""
+        logged_jobs = []
+        for job in jobs:
+            if job.link.closed.is_set():
+                job.outcome = Outcome.EXPIRED
+            elif self._gate.is_paused:
+                job.outcome = Outcome.PAUSED
+            else:
+                logged_jobs.append(job)
+        if not logged_jobs:
+            return
+        try:
+            self._release_log.append_records([job.record for job in logged_jobs])
+        except Exception as error:
+            for job in logged_jobs:
+                job.outcome = self._report_error(error)
+        else:
+            self.last_error = None
+            for job in logged_jobs:
+                self._end_stage(job, "release")
