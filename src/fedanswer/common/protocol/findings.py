@@ -1,19 +1,27 @@
 """The stored form of what the silos' replies established. Silos are roster indexes."""
 
+import struct
 import zlib
 
 import msgspec
 
 from fedanswer.common.protocol.encoding import decode_message, encode_message
+from fedanswer.common.protocol.grades import REFERENCE_BYTES, Grade
 
 MAX_EXCERPTS = 10
-# Compressed details get this many bytes, and more for each subject of the query's size class. That
+# Details get this many bytes, and more for each subject of the query's size class. That
 # holds one citation and every subject of 120 members (journal/query-formats.md).
 DETAILS_BYTES = 3840
 DETAILS_BYTES_PER_SUBJECT = 320
 MIN_SUBJECT_CAPACITY = 4
 
-_FRAMING_BYTES = 24
+# A packed citation is its silo, reference, month, flags and excerpt, and then a little-endian
+# bitmap: of its subjects if it has HAS_SUBJECT_FLAG, and otherwise of its missing terms.
+CITATION_HEADER = struct.Struct(f"<H{REFERENCE_BYTES}sHBB")
+KIND_MASK, IS_MATCH_FLAG, HAS_SUBJECT_FLAG, RECORD_COUNT_SHIFT = 3, 4, 8, 4
+NO_EXCERPT = 255
+
+_FRAMING_BYTES = 40
 
 
 class SubjectFinding(msgspec.Struct, frozen=True, array_like=True, gc=False):
@@ -57,24 +65,35 @@ class Details(msgspec.Struct, frozen=True, array_like=True, gc=False):
         return "Details(...)"
 
 
+class PackedCitations(msgspec.Struct, frozen=True, array_like=True, gc=False):
+    """Rows of CITATION_HEADER and `bitmap_size` more bytes. References would not compress."""
+
+    rows: bytes
+    bitmap_size: int
+    omitted_count: int
+
+
 class Findings(msgspec.Struct, frozen=True, array_like=True, gc=False):
     """`grades` has two bits for each cell [column, silo], starting at the low bits.
 
     The columns are the member's own `Grade`, each subject's `Grade`, and from record format 3 each
     subject's `Omission` and the silo's `has_outdated_records`. They are never compressed or
     omitted, so no silo's reply can remove another member from the answer.
+
+    In format 2, `compressed_details` is all of `Details`, and there are no `citations`.
     """
 
     grades: bytes
     compressed_details: bytes
     has_next_page: bool
+    citations: PackedCitations | None = None
 
     def __repr__(self) -> str:
         return "Findings(...)"
 
 
 def get_details_capacity(subject_capacity: int) -> int:
-    """Return the limit on the size of `Findings.compressed_details`."""
+    """Return the limit on the size of `Findings.compressed_details` and the citations' rows."""
     return DETAILS_BYTES + DETAILS_BYTES_PER_SUBJECT * max(subject_capacity, MIN_SUBJECT_CAPACITY)
 
 
@@ -84,11 +103,30 @@ def get_findings_capacity(silo_count: int, subject_capacity: int) -> int:
     return _FRAMING_BYTES + grades_size + get_details_capacity(subject_capacity)
 
 
-def compress_details(details: Details) -> bytes:
-    """Return `details` as a zlib stream. It is padded later, so its size reveals nothing."""
+def compress_details(subjects: list[SubjectFinding], excerpts: list[str]) -> bytes:
+    """Return `Details` without citations as a zlib stream. Padding later hides its size."""
     compressor = zlib.compressobj(1, wbits=13, memLevel=6)  # A quarter of the default's memory.
-    return compressor.compress(encode_message(details)) + compressor.flush()
+    return compressor.compress(encode_message(([], subjects, excerpts))) + compressor.flush()
 
 
 def decompress_details(findings: Findings) -> Details:
-    return decode_message(zlib.decompress(findings.compressed_details), Details)
+    details = decode_message(zlib.decompress(findings.compressed_details), Details)
+    if (packed := findings.citations) is None:
+        return details
+    rows = struct.iter_unpack(f"{CITATION_HEADER.format}{packed.bitmap_size}s", packed.rows)
+    excerpt_count, grades = len(details.excerpts), (Grade.POSSIBLE.value, Grade.MATCH.value)
+    citations = [
+        CitationFinding(
+            silo,
+            reference,
+            month,
+            flags & KIND_MASK,
+            grades[flags & IS_MATCH_FLAG > 0],
+            int.from_bytes(bitmap, "little") if flags & HAS_SUBJECT_FLAG else 0,
+            flags >> RECORD_COUNT_SHIFT,
+            0 if flags & HAS_SUBJECT_FLAG else int.from_bytes(bitmap, "little"),
+            excerpt if excerpt < excerpt_count else -1,
+        )
+        for silo, reference, month, flags, excerpt, bitmap in rows
+    ]
+    return Details(citations, details.subjects, details.excerpts, packed.omitted_count)

@@ -1,66 +1,48 @@
 """Reduction of an answer's details to the fixed size of its record."""
 
-from bisect import bisect_right
-from itertools import accumulate
+import numpy as np
+from numpy.typing import NDArray
 
-from msgspec.structs import replace
-
-from fedanswer.common.protocol.findings import Details, compress_details
+from fedanswer.common.protocol.findings import (
+    CITATION_HEADER,
+    PackedCitations,
+    SubjectFinding,
+    compress_details,
+)
 
 MIN_EXCERPTS = 3
-# Low estimates of compressed sizes. They only save attempts, because the result's size is checked.
-CITATION_BYTES = 19
-SUBJECT_BYTES = 4
-TEXT_RATIO = 0.5
+# A low estimate of a subject's compressed size, which only saves attempts.
+MIN_SUBJECT_BYTES = 4
 RETRY_FACTOR = 0.95
 
 
-def compress_to_capacity(details: Details, ranks: list[int], capacity: int) -> bytes:
-    """Return as much of `details` as compresses into `capacity` bytes.
+def fit_details(
+    rows: NDArray[np.uint8],
+    ranks: NDArray[np.intp],
+    subjects: list[SubjectFinding],
+    excerpts: list[str],
+    capacity: int,
+) -> tuple[bytes, PackedCitations]:
+    """Return as much of the details and the packed citations, `rows`, as fits `capacity` bytes.
 
-    `ranks` has the position of each citation among those of its own silo. Members' later citations
-    go first, then the worse excerpts, then the descriptions of subjects, and last the first
-    citations of the worst members.
+    `ranks` has the index of each citation among those of its own silo, or -1 if it is the source
+    of an excerpt. Members' later citations go first, then the worse excerpts, then the descriptions
+    of subjects, and last the first citations of the worst members.
     """
-    first_count = ranks.count(0)
-    excerpt_sizes = [TEXT_RATIO * len(text) for text in details.excerpts]
-    groups: tuple[list[float], ...] = (
-        excerpt_sizes[:MIN_EXCERPTS],
-        [CITATION_BYTES] * first_count,
-        [SUBJECT_BYTES] * len(details.subjects),
-        excerpt_sizes[MIN_EXCERPTS:],
-        [CITATION_BYTES] * (len(ranks) - first_count),
-    )
-    ends = list(accumulate(size for group in groups for size in group))
-    starts = list(accumulate(map(len, groups), initial=0))
-    order = sorted(range(len(ranks)), key=ranks.__getitem__)
-    budget = min([capacity, *ends[-1:]])
-    while True:
-        count = bisect_right(ends, budget)
-        best, firsts, subjects, others, laters = (
-            min(max(count - start, 0), len(group))
-            for start, group in zip(starts, groups, strict=False)
-        )
-        selected = details
-        if count < len(ends):
-            selected = _select_details(
-                details, sorted(order[: firsts + laters]), best + others, subjects
-            )
-        if len(compressed := compress_details(selected)) <= capacity:
-            return compressed
-        # The last group may be far above its estimate, so one step drops no more than that group.
-        kept_count = max(start for start in starts if start < count)
-        budget = max([budget * RETRY_FACTOR * capacity / len(compressed), *ends[:kept_count]])
-
-
-def _select_details(
-    details: Details, positions: list[int], excerpt_count: int, subject_count: int
-) -> Details:
-    citations = [
-        each if each.excerpt < excerpt_count else replace(each, excerpt=-1)
-        for each in map(details.citations.__getitem__, positions)
-    ]
-    quoted = {citation.excerpt for citation in citations}
-    excerpts = [text if index in quoted else "" for index, text in enumerate(details.excerpts)]
-    omitted_count = len(details.citations) - len(citations)
-    return Details(citations, details.subjects[:subject_count], excerpts, omitted_count)
+    total_count, row_size = rows.shape
+    first_count = int(np.count_nonzero(ranks <= 0)) if total_count else 0
+    budget = capacity - first_count * row_size
+    subjects = subjects[: max(budget, 0) // MIN_SUBJECT_BYTES]
+    excerpts = excerpts if budget > 0 else excerpts[:MIN_EXCERPTS]
+    while len(compressed := compress_details(subjects, excerpts)) > budget:
+        share = max(budget, 0) / len(compressed)
+        if len(excerpts) > MIN_EXCERPTS:
+            excerpts = excerpts[: max(int(share * len(excerpts)), MIN_EXCERPTS)]
+        elif subjects:
+            subjects = subjects[: int(RETRY_FACTOR * share * len(subjects))]
+        else:
+            break
+    if (count := (capacity - len(compressed)) // row_size) < total_count:
+        rows = rows[np.sort(ranks.argsort(kind="stable")[:count])]
+    bitmap_size = row_size - CITATION_HEADER.size
+    return compressed, PackedCitations(rows.tobytes(), bitmap_size, total_count - len(rows))

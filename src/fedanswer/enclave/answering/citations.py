@@ -1,0 +1,148 @@
+"""The cited passages of a batch, in order, and their excerpts."""
+
+from typing import NamedTuple
+
+import numpy as np
+from numpy.typing import NDArray
+
+from fedanswer.common.protocol.findings import (
+    HAS_SUBJECT_FLAG,
+    IS_MATCH_FLAG,
+    KIND_MASK,
+    MAX_EXCERPTS,
+    NO_EXCERPT,
+    RECORD_COUNT_SHIFT,
+)
+from fedanswer.common.protocol.grades import (
+    MAX_RECORD_COUNT,
+    REFERENCE_BYTES,
+    Grade,
+    PassageKind,
+)
+from fedanswer.common.protocol.query import MAX_PAGE
+from fedanswer.common.protocol.replies import (
+    MAX_EXCERPT_BYTES,
+    Records,
+)
+from fedanswer.enclave.answering.graded_batch import GradedBatch, Indexes, rank_in_groups
+
+MAX_COMPARED_EXCERPTS = 4 * MAX_EXCERPTS  # Later passages are not checked for duplicate text.
+
+# CITATION_HEADER, and the widest bitmap.
+CITATION_DTYPE = np.dtype(
+    [
+        ("silo", "<u2"),
+        ("reference", f"V{REFERENCE_BYTES}"),
+        ("month", "<u2"),
+        ("flags", "u1"),
+        ("excerpt", "u1"),
+        ("bitmap", "<u8"),
+    ]
+)
+
+
+class Citations(NamedTuple):
+    """The cited passages of a batch, by query and then best first."""
+
+    queries: Indexes
+    silos: Indexes
+    slots: Indexes
+    tiers: NDArray[np.uint8]  # The grade, and 1 more for a record of a subject.
+    ranks: Indexes  # Among the same silo's citations for the same query.
+    rows: Records  # Of CITATION_DTYPE.
+
+
+def list_citations(graded: GradedBatch) -> Citations:
+    """Order records of subjects before those of the pattern, and each kind by grade.
+
+    A silo has already ordered its records of subjects, so they share its best score. Without
+    terms to rank by, the newest is first. Ties are in roster order.
+    """
+    replies, shape = graded.replies, graded.grades.shape
+    passages, top_k = np.flatnonzero(graded.grades > 0), shape[2]
+    silos, queries, slots = np.unravel_index(passages, shape)
+    bitmaps, grades = graded.subject_bitmaps.take(passages), graded.grades.take(passages)
+    has_subject, months = bitmaps != 0, replies["months"].take(passages)
+    scores = graded.patterns.scores.take(passages)
+    best_scores = np.full(shape[0] * shape[1], -np.inf, np.float32)
+    replies_with_subject = passages[has_subject] // top_k
+    np.maximum.at(best_scores, replies_with_subject, scores[has_subject])
+    scores[has_subject] = best_scores[replies_with_subject]
+    has_terms = np.array([bool(plan.terms) for plan in graded.batch.plans])
+    scores = np.where(has_terms[queries], scores, months)
+    tiers = grades + has_subject
+
+    rows = np.empty(len(passages), CITATION_DTYPE)
+    rows["silo"], rows["month"], rows["excerpt"] = silos, months, NO_EXCERPT
+    rows["reference"] = replies["references"].view(rows["reference"].dtype)[
+        silos, queries, slots, 0
+    ]
+    record_counts = np.minimum(replies["record_counts"], MAX_RECORD_COUNT)[silos, queries]
+    rows["flags"] = (
+        graded.kinds.take(passages)
+        | (grades == Grade.MATCH.value) * IS_MATCH_FLAG
+        | has_subject * HAS_SUBJECT_FLAG
+        | record_counts << RECORD_COUNT_SHIFT
+    )
+    rows["bitmap"] = np.where(has_subject, bitmaps, graded.patterns.missing_terms.take(passages))
+
+    order = np.lexsort((-scores, ~tiers, queries.astype(np.uint16)))
+    # A reply's passages are adjacent, so comparing neighbors ranks them.
+    positions, ranks = np.empty_like(order), np.zeros_like(order)
+    positions[order] = np.arange(len(order))
+    reply_indexes = passages // top_k
+    for distance in range(1, top_k):
+        is_same_reply = reply_indexes[distance:] == reply_indexes[:-distance]
+        is_ordered = positions[:-distance] < positions[distance:]
+        ranks[distance:] += is_same_reply & is_ordered
+        ranks[:-distance] += is_same_reply & ~is_ordered
+    columns: list[Records] = [queries, silos, slots, tiers, ranks, rows]
+    return Citations(*(column.take(order) for column in columns))
+
+
+def select_excerpts(graded: GradedBatch, citations: Citations) -> list[list[str]]:
+    """Return at most MAX_EXCERPTS distinct texts of each query, best first.
+
+    Set the `excerpt` of their citations, and the rank of each text's first citation to -1.
+    """
+    replies, offsets = graded.replies, np.array(graded.batch.text_offsets)
+    # Within a tier, each member's first excerpt precedes any second one.
+    keys = (
+        citations.ranks.astype(np.uint8),
+        ~citations.tiers,
+        citations.queries.astype(np.uint16),
+    )
+    order = np.lexsort(keys)
+    kinds = citations.rows["flags"][order] & KIND_MASK
+    order = order[kinds == PassageKind.EXCERPT.value]
+    order = order[rank_in_groups(citations.queries[order]) < MAX_COMPARED_EXCERPTS]
+    queries, silos, slots = (column[order] for column in citations[:3])
+    starts = offsets[queries] + replies["text_ends"][silos, queries, slots - 1] * (slots > 0)
+    ends = offsets[queries] + replies["text_ends"][silos, queries, slots]
+    ends = np.minimum(ends, np.minimum(offsets[queries + 1], starts + MAX_EXCERPT_BYTES))
+    silo_starts = silos * replies.itemsize + dict(replies.dtype.fields or {})["texts"][1]
+    content = np.ascontiguousarray(replies).view(np.uint8).data
+    excerpts: list[dict[str, int]] = [{} for _ in graded.batch.plans]
+    numbers, sources = [], []
+    columns = order, queries, silo_starts + starts, silo_starts + ends
+    for position, query, start, end in zip(*(each.tolist() for each in columns), strict=True):
+        known, text = excerpts[query], str(content[start:end], "utf-8", "ignore").strip()
+        if text and len(known) < MAX_EXCERPTS and text not in known:
+            known[text] = len(known)
+            sources.append(position)
+        numbers.append(known.get(text, NO_EXCERPT))
+    citations.rows["excerpt"][order] = numbers
+    citations.ranks[sources] = -1
+    return list(map(list, excerpts))
+
+
+def find_next_pages(graded: GradedBatch, citations: Citations) -> list[bool]:
+    """Return whether some silo's last slot is cited and may not hold its last match."""
+    top_k, pages = graded.grades.shape[2], np.array([plan.page for plan in graded.batch.plans])
+    flags, min_counts = citations.rows["flags"], np.minimum(pages * top_k + 1, MAX_RECORD_COUNT)
+    has_more = flags >> RECORD_COUNT_SHIFT >= min_counts[citations.queries]
+    has_more |= flags & HAS_SUBJECT_FLAG == 0
+    counts = np.bincount(
+        citations.queries[has_more & (citations.slots == top_k - 1)], minlength=len(pages)
+    )
+    return list(map(bool, (counts > 0) & (pages < MAX_PAGE)))
