@@ -40,9 +40,9 @@ def run_scenario(scenario: str, seed: int) -> World:
     rate: float = random.choice([10, 45, 100, 400]) if scenario == "steady" else 400
     if scenario in OVERLOADS:
         rate = 3 * CAPACITY / cost
-    elif scenario == "burst":  # As much work at once as one deadline allows.
+    elif scenario == "burst":  # Five seconds of work at once.
         rate, world.capacity = 1, random.choice([100, 300, CAPACITY])
-        for _ in range(int(1.5 * world.capacity)):
+        for _ in range(5 * int(world.capacity)):
             world.schedule_event(WARM_UP_S, clients[0].ask_question, "heavy")
     elif scenario == "starved":
         node = random.choice(["aggregator-1", "coordinator-0"])
@@ -53,7 +53,7 @@ def run_scenario(scenario: str, seed: int) -> World:
     for at_s in (WARM_UP_S, WARM_UP_S + 5):
         for fault in _list_faults(world, scenario):
             world.schedule_event(at_s + random.random(), world.inject_fault, *fault)
-    world.run_until(END_S + 3.1)
+    world.run_until(END_S + (4 if scenario == "burst" else 3.1))
     return world
 
 
@@ -62,9 +62,10 @@ def measure_scenario(scenario: str, world: World) -> dict[str, tuple[float, floa
     questions, duration_s = world.questions, END_S - WARM_UP_S
     refused = [question for question in questions if question.result != "answered"]
     has_failovers = scenario in (*FAILOVERS, "outage")
+    bounded = refused if scenario == "burst" else questions
     figures: dict[str, tuple[float, float]] = {
         "unfinished_count": (sum(not question.result for question in questions), 0),
-        "max_latency_s": (max(question.latency_s for question in questions), 3),
+        "max_latency_s": (max((question.latency_s for question in bounded), default=0), 3),
         "max_search_count": (max(q.search_count for q in questions), 4 if has_failovers else 1),
         "pings_per_s": (1 / world.min_ping_interval_s, 1),
     }

@@ -222,13 +222,13 @@ class Aggregator(Node):
             world.silos_busy_until_s = started_at_s + BATCH_OVERHEAD_S + cost / world.capacity
             delay_s = world.silos_busy_until_s - now_s + SILO_ROUND_TRIP_S
             live = [request for request in batch if request.deadline_s > now_s]
-            self._schedule_task(delay_s, self._answer_batch, live, sent_at_s)
+            self._schedule_task(delay_s, self._answer_batch, live, sent_at_s, cost)
             for request in live:
                 if request.deadline_s < now_s + delay_s:
                     world.schedule_event(request.deadline_s - now_s, self._refuse_expired, request)
 
-    def _answer_batch(self, batch: list[Request], sent_at_s: float) -> None:
-        self._queue.record_duration(self._world.now_s - sent_at_s)
+    def _answer_batch(self, batch: list[Request], sent_at_s: float, cost: int) -> None:
+        self._queue.record_duration(self._world.now_s - sent_at_s, cost)
         for request in batch:
             self._outstanding_cost -= request.cost
             request.question.search_count += 1
@@ -272,11 +272,10 @@ class Coordinator(Node):
         self.run_task(0, self._send_pings, self._world.now_s)
 
     def _send_pings(self, due_at_s: float) -> None:
-        previous_report = self._tracker.report
-        self._tracker.update_report(due_at_s, self._world.now_s)
-        if health.has_new_failure(previous_report, self._tracker.report):
-            for client in self._world.clients:
-                if link := client.find_waiting_link(self._name):
+        if self._tracker.update_report(due_at_s, self._world.now_s):
+            for client, sent_report in list(self._sent_reports.items()):
+                link = client.find_used_link(self._name)
+                if link and health.has_new_failure(sent_report, self._tracker.report):
                     self.send_response(client, 0, client.handle_report, link)
         is_probe = self._tracker.needs_probe
         for name, history in self._tracker.histories.items():
@@ -305,9 +304,12 @@ class Client:
         self._world, self._member, random = world, member, world.random
         self.delay_s, self._clock_error_s = random.uniform(0, 0.02), random.uniform(0, 30)
         self._table = RouteTable(random.sample(list(world.coordinators), 2), world.aggregators)
-        self._scheduler = CallScheduler(self._table, random, self._send_attempt, self._finish_call)
+        self._scheduler = CallScheduler(
+            self._table, self._admit_call, self._send_attempt, self._finish_call
+        )
         self._questions: dict[Call, Question] = {}
         self._pending: dict[Attempt, None] = {}
+        self._used_links: set[Link] = set()  # Their last message was no ping.
         self._pinged_at_s = -math.inf
         self._is_ticking = False
         world.clients.append(self)
@@ -347,10 +349,9 @@ class Client:
             self._scheduler.handle_failure(attempt, cause, refusal, now_s)
         else:
             self._finish_call(attempt.call, None)
-            self._scheduler.remove_call(attempt.call, now_s)
 
-    def find_waiting_link(self, coordinator: str) -> Link | None:
-        links = (attempt.route.coordinator for attempt in self._pending)
+    def find_used_link(self, coordinator: str) -> Link | None:
+        links = (*self._used_links, *(attempt.route.coordinator for attempt in self._pending))
         return next((link for link in links if link.url == coordinator), None)
 
     def handle_report(self, response: RelayResponse, link: Link) -> None:
@@ -392,10 +393,20 @@ class Client:
             self._table.record_pong(link, response, self._now_s)
             self._scheduler.handle_tick(self._now_s)
 
+    def _admit_call(self, call: Call) -> None:
+        self._world.schedule_event(0, self._start_call, call)
+
+    def _start_call(self, call: Call) -> None:
+        if call in self._questions:
+            self._scheduler.start_call(call, self._now_s)
+
     def _send_attempt(self, attempt: Attempt) -> None:
-        question, now_s = self._questions[attempt.call], self._now_s
+        if not (question := self._questions.get(attempt.call)):
+            return
+        now_s = self._now_s
         attempt.record_send(now_s)
         self._pending[attempt] = None
+        self._used_links.add(attempt.route.coordinator)
         request = Request(
             member=self._member,
             investigator=question.investigator,
@@ -421,6 +432,7 @@ class Client:
         if question := self._questions.pop(call, None):
             question.result = refusal.code if refusal else "answered"
             question.latency_s = self._world.now_s - question.called_at_s
+            self._world.schedule_event(0, self._scheduler.remove_call, call, self._now_s)
 
     def _handle_tick(self) -> None:
         self._is_ticking = bool(self._questions)
@@ -438,4 +450,5 @@ class Client:
         if link := self._table.start_ping(self._scheduler.get_oldest_start_s(), now_s):
             world.min_ping_interval_s = min(world.min_ping_interval_s, now_s - self._pinged_at_s)
             self._pinged_at_s = now_s
+            self._used_links.discard(link)
             world.schedule_event(self._sample_delay_s(), self._deliver_ping, link)

@@ -32,12 +32,24 @@ def test_service_is_shared_by_cost_between_members_and_then_investigators():
 def test_full_queue_sheds_the_heaviest_investigator_of_the_heaviest_member():
     queue = AdmissionQueue(1)
     shed = [each for _ in range(MAX_QUEUED_COST + 5) for each in queue.add_entry(create_query())]
-    assert len(shed) == 1 + 2 * 4  # After its first overflow, the queue shrinks.
+    assert len(shed) == 5
     assert queue.add_entry(create_query(investigator="bob"))[0].investigator == "alice"
     for index in range(MAX_QUEUED_COST // 2):
         queue.add_entry(create_query(investigator=str(index)))
     for _ in range(100):
         assert queue.add_entry(create_query("bank-1"))[0].member == "bank-0"
+
+
+def test_standing_queue_is_cut_to_its_drain_rate_unless_silos_were_stalled():
+    for is_stalled, expected_count in ((False, 0.5 * 64), (True, 436)):
+        queue = AdmissionQueue(1)
+        for _ in range(500):
+            queue.add_entry(create_query())
+        queue.pop_batch(0, 0, 120)
+        queue.set_stalled(is_stalled, 0.7)
+        assert not queue.pop_expired(0.9)
+        queue.pop_expired(1.1)
+        assert len(queue.entries) == int(expected_count)
 
 
 def test_light_query_passes_a_backlog_of_all_members_and_a_false_claim_gains_little():
@@ -58,15 +70,15 @@ def test_queries_with_distinct_exclusions_cannot_starve_the_others():
     for _ in range(200):
         queue.add_entry(create_query(investigator="bob"))
     counts = Counter(query.investigator for query in queue.pop_batch(0, 0, 120))
-    assert [counts["alice"], counts["bob"]] == pytest.approx([16, 48], abs=1)
+    assert [counts["alice"], counts["bob"]] == pytest.approx([11, 32], abs=1)
 
 
 def test_query_expires_when_too_little_time_remains_for_a_batch():
     queue, queries = AdmissionQueue(1), [create_query(deadline_s=value) for value in (2.5, 0.4)]
     for query in queries:
         queue.add_entry(query)
-    queue.record_duration(0.2)
-    assert [queue.pop_expired(now_s) for now_s in (0.1, 0.2, 2.3)] == [[], queries[1:], queries[:1]]
+    queue.record_duration(0.2, 1)
+    assert [queue.pop_expired(now_s) for now_s in (0, 0.1, 2.3)] == [[], queries[1:], queries[:1]]
 
 
 def test_idle_aggregator_sends_at_once_and_a_busy_one_after_its_turn():
@@ -81,7 +93,7 @@ def test_idle_aggregator_sends_at_once_and_a_busy_one_after_its_turn():
 
 @pytest.mark.parametrize(
     ("silo_count", "subject_count", "expected_size"),
-    [(120, 1, 64), (3000, 1, 20), (120, MAX_SUBJECTS, 8)],
+    [(120, 1, 64), (3000, 1, 20), (120, MAX_SUBJECTS, 4)],
 )
 def test_large_roster_or_costly_queries_get_small_batches(silo_count, subject_count, expected_size):
     queue = AdmissionQueue(1)
@@ -92,8 +104,13 @@ def test_large_roster_or_costly_queries_get_small_batches(silo_count, subject_co
 
 def test_saturated_silos_get_a_partial_batch_only_when_none_is_outstanding():
     queue, sizes = AdmissionQueue(1), []
-    for duration_s in (0.02, 0.2, 0.2, 0.2):
-        queue.record_duration(duration_s)
+    for _ in range(100):  # A full window grows, and then has room for two batches.
+        queue.add_entry(create_query())
+    queue.pop_batch(0, 0, 120)
+    queue.record_duration(0.02, 64)
+    queue.pop_batch(0, 0, 120)
+    for _ in range(3):
+        queue.record_duration(0.2, 1)
     for count, outstanding_cost in ((30, 10), (40, 10), (0, 10), (0, 0)):
         for _ in range(count):
             queue.add_entry(create_query())
@@ -107,8 +124,8 @@ def test_window_follows_the_silos_speed():
         queue.add_entry(create_query())
     for duration_s in (0.05, 0.05, 2, 2, 2, 2, 2):
         sizes.append(len(queue.pop_batch(0, 0, 120)))
-        queue.record_duration(duration_s)
-    assert sizes == [32, 56, 64, 47, 28, 20, 17]  # A batch holds at most 64.
+        queue.record_duration(duration_s, sizes[-1])
+    assert sizes == [16, 28, 46, 24, 14, 10, 9]
 
 
 def test_plan_frame_size_hides_the_question_and_the_asker():

@@ -1,5 +1,4 @@
 from collections import Counter, deque
-from random import Random
 from types import SimpleNamespace
 
 import pytest
@@ -22,14 +21,21 @@ class Harness:
         self.now_s, self.attempts, self.refused, self.ping_count = 0.0, deque(), [], 0
         self.states, self.settled_until_s = dict.fromkeys("abc", State.READY), -1.0
         self.table = RouteTable(["first", "second"], "abc")
+        self.admitted, self.called_at_s, self.ended = deque(), {}, deque()
         self.scheduler = CallScheduler(
-            self.table, Random(0), self.attempts.append, self.record_refusal
+            self.table, self.admitted.append, self.attempts.append, self.record_refusal
         )
         self.send_reports()
 
     def record_refusal(self, call, refusal):
-        latency_s = self.now_s + calls.DEADLINE_S + call.extension_s - call.deadline_s
-        self.refused.append((call.investigator, refusal.code, latency_s))
+        self.refused.append((call.investigator, refusal.code, self.now_s - self.called_at_s[call]))
+        self.ended.append(call)
+
+    def run_callers(self):
+        while self.ended:
+            self.scheduler.remove_call(self.ended.popleft(), self.now_s)
+        while self.admitted:
+            self.scheduler.start_call(self.admitted.popleft(), self.now_s)
 
     def create_response(self):
         times_s = self.settled_until_s, self.settled_until_s
@@ -41,14 +47,17 @@ class Harness:
         for coordinator in self.table.coordinators:
             self.table.record_response(coordinator, self.create_response(), self.now_s, self.now_s)
 
-    def add_calls(self, count, investigator="alice"):
+    def add_calls(self, count, investigator="alice", **fields):
         for _ in range(count):
-            self.scheduler.add_call(Call(investigator), self.now_s)
+            self.called_at_s[call := Call(investigator, **fields)] = self.now_s
+            self.scheduler.add_call(call, self.now_s)
+            self.run_callers()
 
     def advance_time(self, duration_s):
         for _ in range(round(duration_s / calls.TICK_INTERVAL_S)):
             self.now_s += calls.TICK_INTERVAL_S
             self.scheduler.handle_tick(self.now_s)
+            self.run_callers()
             if pinged := self.table.start_ping(self.scheduler.get_oldest_start_s(), self.now_s):
                 self.ping_count += 1
                 self.table.record_pong(pinged, self.create_response(), self.now_s)
@@ -56,6 +65,7 @@ class Harness:
     def answer_attempts(self, count):
         for _ in range(min(count, len(self.attempts))):
             self.scheduler.remove_call(self.attempts.popleft().call, self.now_s)
+            self.run_callers()
 
     def refuse_attempts(self, refusal, **refusals):
         """Refuse until no attempt is left, and return the aggregators that were asked."""
@@ -64,6 +74,7 @@ class Harness:
             aggregators.append((attempt := self.attempts.pop()).route.aggregator)
             chosen = refusals.get(aggregators[-1], refusal)
             self.scheduler.handle_failure(attempt, classify_refusal(chosen), chosen, self.now_s)
+            self.run_callers()
         return aggregators
 
     def list_turns(self):
@@ -78,23 +89,59 @@ def harness():
     return Harness()
 
 
-def test_fixed_set_of_callers_within_the_deadline_is_never_refused(harness):
+@pytest.mark.parametrize("answers_per_tick", [20, 75])
+def test_fixed_set_of_callers_is_never_refused(harness, answers_per_tick):
     harness.add_calls(3000)
     for _ in range(200):
         assert len(harness.attempts) == calls.MAX_CALLS_IN_FLIGHT
         harness.advance_time(calls.TICK_INTERVAL_S)
-        harness.answer_attempts(75)
-        harness.add_calls(75)
+        harness.answer_attempts(answers_per_tick)
+        harness.add_calls(answers_per_tick)
     assert harness.refused == []
 
 
-def test_burst_is_held_although_an_earlier_one_was_too_large(harness):
+def answer_all(harness):
+    """Answer 400 calls a second, and return the number of answers."""
+    count = 0
+    while harness.attempts:
+        harness.advance_time(calls.TICK_INTERVAL_S)
+        count += min(len(harness.attempts), 20)
+        harness.answer_attempts(20)
+    return count
+
+
+def test_burst_waits_for_any_time_while_it_is_answered(harness):
+    harness.add_calls(10_000)
+    assert (answer_all(harness), harness.refused) == (10_000, [])
+
+
+def test_call_of_a_burst_is_held_again_after_overloaded(harness):
+    harness.send_reports(**dict.fromkeys("abc", State.CONGESTED))
     harness.add_calls(2000)
-    harness.advance_time(2.5)
-    harness.answer_attempts(2000)
-    refused_count = len(harness.refused)
+    for _ in range(400):
+        attempt = harness.attempts.pop()
+        harness.scheduler.handle_failure(attempt, Cause.OVERLOADED, OVERLOADED, harness.now_s)
+    harness.advance_time(calls.TICK_INTERVAL_S)
+    assert len(harness.attempts) == calls.MAX_CALLS_IN_FLIGHT - 400
+    assert (answer_all(harness), harness.refused) == (2000, [])
+
+
+def test_burst_is_held_although_an_earlier_one_got_no_answer(harness):
     harness.add_calls(2000)
-    assert len(harness.refused) == refused_count > 0
+    harness.advance_time(2.95)
+    assert len(harness.refused) == 2000
+    harness.attempts.clear()
+    harness.add_calls(2000)
+    assert (answer_all(harness), len(harness.refused)) == (2000, 2000)
+
+
+def test_call_that_is_shed_is_never_prepared(harness):
+    harness.send_reports(**dict.fromkeys("abc", State.CONGESTED))
+    harness.add_calls(20)
+    harness.refuse_attempts(OVERLOADED)
+    harness.add_calls(20)
+    harness.advance_time(0.6)
+    assert (len(harness.attempts), len(harness.refused)) == (1, 39)
 
 
 def test_overload_promptly_refuses_only_the_investigator_who_causes_it(harness):
@@ -166,7 +213,7 @@ def test_lost_attempts_of_one_call_are_bounded(harness):
 
 @pytest.mark.parametrize("waited_s", [2.4, 2.5, 2.6])
 def test_call_is_retried_if_its_aggregator_dies_at_the_end_of_a_wait_for_all(harness, waited_s):
-    harness.scheduler.add_call(Call("alice", waits_for_all=True), 0)
+    harness.add_calls(1, waits_for_all=True)
     harness.advance_time(waited_s)
     harness.scheduler.handle_failure(harness.attempts.pop(), Cause.LOST, calls.TIMED_OUT, waited_s)
     [retry] = harness.attempts
@@ -193,18 +240,17 @@ def test_overloaded_call_is_retried_once_and_only_where_the_queue_is_short(harne
     assert len(harness.refuse_attempts(OVERLOADED)) == 1
 
 
-def test_refused_investigator_is_throttled_only_while_the_service_is_congested(harness):
+def test_only_a_refused_investigator_is_throttled_and_only_for_a_while(harness):
     harness.send_reports(**dict.fromkeys("abc", State.CONGESTED))
-    harness.add_calls(400)
+    harness.add_calls(50)
     harness.refuse_attempts(OVERLOADED)
-    harness.add_calls(100)
-    harness.add_calls(100, "bob")
-    counts = Counter(attempt.call.investigator for attempt in harness.attempts)
-    assert (counts["alice"] < 10, counts["bob"]) == (True, 100)
-    harness.answer_attempts(200)
-    harness.send_reports(**dict.fromkeys("abc", State.READY))
-    harness.add_calls(100)
-    assert len(harness.attempts) == 100
+    harness.add_calls(10)
+    harness.add_calls(40, "bob")
+    assert Counter(each.call.investigator for each in harness.attempts) == {"alice": 1, "bob": 40}
+    answer_all(harness)
+    harness.advance_time(3)
+    harness.add_calls(50)
+    assert len(harness.attempts) == 50
 
 
 def test_call_waits_for_a_recovery_without_polling(harness):
@@ -268,7 +314,7 @@ def test_calls_that_an_outage_holds_back_report_its_cause(harness):
 
 def test_follow_up_ends_when_no_live_aggregator_holds_the_replies(harness):
     harness.send_reports(c=State.DOWN)
-    harness.scheduler.add_call(Call("alice", waits_for_all=True, is_follow_up=True), 0)
+    harness.add_calls(1, waits_for_all=True, is_follow_up=True)
     assert sorted(harness.refuse_attempts(NOT_HELD)) == [*"ab"]
     assert harness.refused == [("alice", "unavailable", 0)]
 

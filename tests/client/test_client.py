@@ -13,11 +13,12 @@ import pytest
 from benchmarks.faults.faulty_coordinator import FaultyCoordinator
 from benchmarks.faults.injection import pause_nodes
 from fedanswer import AsyncClient, Client, RefusalError
+from fedanswer.common.protocol import relay
 from fedanswer.common.protocol.encoding import decode_message
 from fedanswer.common.protocol.host import Health, HostKind
 from fedanswer.common.protocol.host_client import call_enclave, fetch_enclave_status
 from fedanswer.enclave.aggregator.metrics import STAGES
-from fedanswer.member.client import calls, routes, transport
+from fedanswer.member.client import calls, transport
 from tests.support import expect_error, run_command, wait_until
 
 QUESTION = "Who has seen account 4471902238?"
@@ -47,8 +48,7 @@ def list_matches(answer):
     return sorted(match.silo for match in answer.matches)
 
 
-async def test_burst_of_concurrent_calls_is_answered(client, monkeypatch):
-    monkeypatch.setattr(calls, "DEADLINE_S", 60)
+async def test_burst_of_concurrent_calls_is_answered(client):
     answers = await asyncio.gather(*(client.ask(QUESTION, investigator="al") for _ in range(2000)))
     assert len({answer.id for answer in answers}) == 2000
     for answer in answers:
@@ -110,7 +110,7 @@ async def test_paused_node_fails_no_query(cluster, client, node):
 @pytest.mark.parametrize("fault", ["drop", "alter"])
 def test_faulty_coordinator_is_bypassed(cluster, monkeypatch, fault):
     monkeypatch.setattr(transport.Random, "shuffle", lambda *_: None)
-    monkeypatch.setattr(routes, "SLOW_TRANSIT_EXCESS_S", 30)
+    monkeypatch.setattr(relay, "SLOW_EXCESS_S", 30)
     monkeypatch.setattr(calls, "DEADLINE_S", 30)
     coordinator = FaultyCoordinator(1, (fault,))
     other_url = cluster.topology.coordinator_urls[1]

@@ -4,9 +4,9 @@ import math
 
 import pytest
 
-from fedanswer.common.circuit_breaker import CircuitBreaker
 from fedanswer.common.protocol.host import Health
-from fedanswer.operator.coordinator.health import PING_INTERVAL_S, HealthTracker
+from fedanswer.member.client.circuit_breaker import CircuitBreaker
+from fedanswer.operator.coordinator.health import PING_INTERVAL_S, HealthTracker, has_new_failure
 
 
 def grade_aggregators(round_trips_s=(0, 0, 0), fields=({}, {}, {}), tick_count=20):
@@ -47,12 +47,26 @@ def test_few_broken_links_of_a_large_roster_change_no_grade(share, expected):
     assert grade_aggregators(fields=fields) == f"{expected} READY READY"
 
 
-@pytest.mark.parametrize(("delays_s", "expected"), [([0, 2, 0, 0], False), ([0.08] * 4, True)])
-def test_coordinator_reports_lasting_starvation_but_not_one_pause(delays_s, expected):
+def test_aggregator_that_was_slow_is_passed_over_until_it_is_needed():
+    tracker, states = HealthTracker("abc"), []
+    phases = [(3, 0.2, False), (200, 0, False), (1, 0, True), (400, 0, False)]
+    for tick_count, delay_s, is_saturated in phases:
+        for _ in range(tick_count):
+            for name, history in tracker.histories.items():
+                history.pinged_at_s = 0
+                health = Health(0, is_saturated=is_saturated and name == "c")
+                history.record_health(health, delay_s * (name == "b"))
+            tracker.update_report(0, 0)
+        states.append(tracker.report.get_state("b").name)
+    assert states == ["SLOW", "SLOW", "READY", "READY"]
+
+
+def test_coordinator_announces_its_first_stall_and_reports_it_for_long():
     tracker = HealthTracker("abc")
-    for now_s, delay_s in enumerate(delays_s):
-        tracker.update_report(now_s - delay_s, now_s)
-    assert tracker.report.is_coordinator_starved == expected
+    healthy_report = tracker.report
+    assert tracker.update_report(0, 0.08)
+    assert not any(tracker.update_report(0, 0) for _ in range(200))
+    assert has_new_failure(healthy_report, tracker.report)
 
 
 def test_breaker_stays_open_for_as_long_as_failures_have_lasted():

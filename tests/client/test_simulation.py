@@ -1,7 +1,7 @@
 import pytest
 
 from fedanswer.enclave.aggregator import admission
-from fedanswer.member.client import calls, routes, throttle
+from fedanswer.member.client import calls, routes, window
 from fedanswer.operator.coordinator import health
 from verification.routing import SCENARIOS, find_violations
 
@@ -19,8 +19,10 @@ def test_requirements_hold(scenario, seed):
         ("burst", 6),
         ("costly", 17),
         ("overload", 3),
+        ("lost_batches", 4),
         ("lost_batches", 6),
         ("lost_batches", 9),
+        ("lost_batches", 318),
     ],
 )
 def test_requirements_hold_in_runs_that_once_failed(scenario, seed):
@@ -46,7 +48,9 @@ def choose_any_route(table, candidates, tried, now_s):
         (routes.RouteTable, "is_overdue", lambda *_: True, "slow_silos", "max_search_count"),
         (routes, "MIN_PING_INTERVAL_S", 0.1, "slow_silos", "pings_per_s"),
         (calls, "MAX_LOST_ATTEMPTS", 1, "faults", "wrongful_refusal_count"),
-        (throttle, "FREE_CALL_COUNT", 10**9, "overload", "unused_percent"),
+        (window, "SLOTS_PER_ANSWER", 10**9, "overload", "unused_percent"),
+        (window, "MIN_BURST_SIZE", 10**9, "burst", "wrongful_refusal_count"),
+        (window, "MAX_BURST_GROWTH", 10**9, "overload", "max_latency_s"),
         (routes.RouteTable, "choose_route", choose_any_route, "starved", "p90_s"),
         (health, "OUTAGE_BACKLOG_S", 0, "outage", "overloaded_count"),
         (admission, "MAX_SERVICE_COST", 8, "overload", "unused_percent"),

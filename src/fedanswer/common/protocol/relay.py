@@ -14,6 +14,7 @@ from fedanswer.common.protocol.host import REQUEST_ID
 RELAY_HEADER_BYTES = 1 + REQUEST_ID.size
 PING_ID, UNSOLICITED_ID = 0, 1  # The request IDs of a ping, and of a report that was not requested.
 MAX_AGGREGATORS = 256
+SLOW_EXCESS_S = 0.01
 
 Seconds = Annotated[float, msgspec.Meta(ge=-1e13, le=1e13)]
 
@@ -45,12 +46,22 @@ class HealthReport(msgspec.Struct, frozen=True, array_like=True, gc=False):
     """`turn_offset_s` leads from the coordinator's clock to the one that clients rotate by.
 
     `has_recent_outage` means that most aggregators did not serve, and queues may hold that backlog.
+    `lag_s` is the recent peak of the delay of the coordinator's own timer.
     """
 
     turn_offset_s: Seconds
     aggregators: Annotated[dict[str, AggregatorReport], msgspec.Meta(max_length=MAX_AGGREGATORS)]
     has_recent_outage: bool = False
-    is_coordinator_starved: bool = False
+    lag_s: Seconds = 0
+
+    def get_state(self, aggregator: str) -> AggregatorState:
+        report = self.aggregators.get(aggregator)
+        return report.state if report else AggregatorState.DOWN
+
+
+def is_far_slower(delay_s: float, reference_s: float) -> bool:
+    """Whether a process with `delay_s` is passed over for one with `reference_s`."""
+    return delay_s > 2 * reference_s + SLOW_EXCESS_S
 
 
 class RelayRequest(msgspec.Struct, frozen=True, array_like=True, gc=False):

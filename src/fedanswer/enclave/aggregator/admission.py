@@ -10,12 +10,12 @@ from fedanswer.common.protocol.requests import TURN_S
 
 TURN_MARGIN_S = 0.004  # For requests that are in transit when their turn ends.
 IDLE_BURST_S = 1.0  # An idle service sends this many seconds' worth of batches without a wait.
-MIN_BURST_COST, MAX_QUEUED_COST = 2 * MAX_BATCH_QUERIES, 2048
-# The queue holds this much of the silos' time: a long burst, but little once it has overflowed.
-BURST_QUEUE_S, OVERLOAD_QUEUE_S = 2.0, 0.6
+MIN_QUEUED_COST, MIN_LIGHT_QUEUED_COST, MAX_QUEUED_COST = 32, 160, 2048
+# Once a query has waited for STANDING_QUEUE_S, the queue holds only OVERLOAD_QUEUE_S of work.
+STANDING_QUEUE_S, OVERLOAD_QUEUE_S = 1.0, 0.4
 # The window is the cost that awaits a quorum. These sizes are of all aggregators together.
-INITIAL_SERVICE_COST, MAX_SERVICE_COST = 128, 1024
-MIN_WINDOW = 16  # Of each aggregator, because a turn's load does not shrink with their number.
+INITIAL_SERVICE_COST, MAX_SERVICE_COST = 64, 1024
+MIN_WINDOW = 6
 TARGET_BATCH_DURATION_S = 0.35  # Until the quorum.
 # What each member may send as light, a second to all aggregators and at once to one.
 LIGHT_COST_PER_S, LIGHT_BURST_COST = 5, 6
@@ -67,25 +67,20 @@ class AdmissionQueue(Generic[E]):
         self._busy_until_s = now_s + min(debt_s + self._rotation_s, 2 * IDLE_BURST_S)
         due_at_s = now_s if debt_s < IDLE_BURST_S else entry.turn_ends_at_s + TURN_MARGIN_S
         self.due_at_s = min(self.due_at_s, due_at_s) if self.entries else due_at_s
-        class_name, entries = self._choose_class(entry), self.entries
-        entries.add_item(entry, (class_name, entry.member, entry.investigator), entry.cost)
-        capacity = self._get_capacity(now_s) + (MIN_BURST_COST if class_name == "light" else 0)
-        # A queue that is too long shrinks only as fast as queries arrive.
-        max_cost = max(capacity, entries.get_cost(class_name) - 2 * entry.cost)
+        path = self._choose_class(entry), entry.member, entry.investigator
+        self.entries.add_item(entry, path, entry.cost)
+        return self._pop_excess(now_s)
+
+    def _pop_excess(self, now_s: float) -> list[E]:
+        is_overloaded = now_s < self._overflowed_at_s + BACKLOG_S
+        capacity = OVERLOAD_QUEUE_S * self._sent_cost if is_overloaded else MAX_QUEUED_COST
         excess = []
-        while entries.get_cost(class_name) > max_cost:
-            excess.append(entries.pop_excess(class_name))
+        for class_name, min_cost in (("light", MIN_LIGHT_QUEUED_COST), ("other", MIN_QUEUED_COST)):
+            while self.entries.get_cost(class_name) > min(max(capacity, min_cost), MAX_QUEUED_COST):
+                excess.append(self.entries.pop_excess(class_name))
+        if excess and is_overloaded:
             self._overflowed_at_s = now_s
         return excess
-
-    def _get_capacity(self, now_s: float) -> float:
-        if now_s < self._overflowed_at_s + BACKLOG_S:
-            return min(max(OVERLOAD_QUEUE_S * self._sent_cost, 2 * MIN_WINDOW), MAX_QUEUED_COST)
-        if (wait_s := self.get_wait_s(now_s)) < TARGET_BATCH_DURATION_S:
-            return MAX_QUEUED_COST
-        cost_per_s = self._sent_cost / -math.expm1(-wait_s)  # If nothing was sent before that wait.
-        capacity = max(BURST_QUEUE_S * cost_per_s, self._max_window / 2, MIN_BURST_COST)
-        return min(capacity, MAX_QUEUED_COST)
 
     def _choose_class(self, entry: E) -> str:
         """With every member backlogged, one round over them takes longer than a query may wait."""
@@ -113,21 +108,17 @@ class AdmissionQueue(Generic[E]):
         return entry.received_at_s < self._stalled_at_s + BACKLOG_S
 
     def pop_expired(self, now_s: float) -> list[E]:
-        """Return the entries whose remaining time is too short for a batch."""
+        """Return the entries that lack the time for a batch, or overfill a standing queue."""
         if now_s < self._scanned_at_s + TURN_S:
             return []
         self._scanned_at_s = now_s
-        finished_at_s = now_s + self._last_duration_s + TARGET_BATCH_DURATION_S / 4
-        expired = [entry for entry in self.entries if entry.deadline_s < finished_at_s]
+        needed_s = TARGET_BATCH_DURATION_S / 4 + 1.5 * self._last_duration_s
+        expired = [entry for entry in self.entries if entry.deadline_s < now_s + needed_s]
         if len(expired) == len(self.entries):  # Otherwise no batch would correct the estimate.
             self._last_duration_s /= 2
-        elif (
-            expired
-            and self.get_wait_s(now_s) > BURST_QUEUE_S / 2
-            and not self.has_met_stall(expired[0])
-        ):
+        if self.get_wait_s(now_s) > STANDING_QUEUE_S and now_s > self._stalled_at_s + BACKLOG_S:
             self._overflowed_at_s = now_s
-        return [self.entries.remove_item(entry) for entry in expired]
+        return [*map(self.entries.remove_item, expired), *self._pop_excess(now_s)]
 
     def pop_batch(self, now_s: float, outstanding_cost: int, silo_count: int) -> list[E]:
         """Return the entries to send now, if any. `outstanding_cost` awaits a quorum."""
@@ -154,11 +145,12 @@ class AdmissionQueue(Generic[E]):
         self._is_window_full |= now_s >= self.due_at_s and bool(self.entries)
         return batch
 
-    def record_duration(self, duration_s: float) -> None:
+    def record_duration(self, duration_s: float, cost: int) -> None:
         """Resize the window by a batch's time to a quorum. Only a full window grows."""
         if self._is_stalled:
             return
-        self._last_duration_s = min(duration_s, 2 * TARGET_BATCH_DURATION_S)
+        has_met_stall = self._sent_at_s < self._stalled_at_s + BACKLOG_S
+        self._last_duration_s = min(duration_s, TARGET_BATCH_DURATION_S if has_met_stall else 60)
         # The minimum rises slowly, so that it follows a lasting change of the network.
         self._min_duration_s = min(self._min_duration_s * 1.001, duration_s)
         is_delayed = duration_s > self._min_duration_s + DELAYED_EXCESS_S
@@ -166,6 +158,8 @@ class AdmissionQueue(Generic[E]):
         max_factor = 1.5 if self._is_window_full else 1
         factor = min(math.sqrt(TARGET_BATCH_DURATION_S / max(duration_s, 0.001)), max_factor)
         # The additive term makes the windows of aggregators that share the silos converge.
-        window = self._window * factor + self._is_window_full * self._max_window / 32
+        step = self._window * (factor - 1) + self._is_window_full * self._max_window / 64
+        # One step for each window's worth of batches, however small they are.
+        window = self._window + step * min(cost / self._window, 1)
         self._window = max(min(window, self._max_window), MIN_WINDOW)
         self._is_window_full = False

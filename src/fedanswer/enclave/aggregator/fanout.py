@@ -55,7 +55,7 @@ class FanOut:
         freshness: FreshnessChecker,
         store: StoreClient,
         metrics: Metrics,
-        record_duration: Callable[[float], None],
+        record_duration: Callable[[float, int], None],
     ) -> None:
         self._revocations = revocations
         self._freshness = freshness
@@ -239,8 +239,9 @@ class FanOut:
         is_closed = now_s >= due_at_s or not collector.pending_silos
         if batch.outstanding_cost and (collector.has_quorum or is_closed):
             self.outstanding_cost -= batch.outstanding_cost
+            duration_s = time.monotonic() - batch.sent_at_s
+            self._record_duration(duration_s, batch.outstanding_cost)
             batch.outstanding_cost = 0
-            self._record_duration(duration_s := time.monotonic() - batch.sent_at_s)
             self._metrics.count_stage("quorum", duration_s)
         if not batch.is_answerable.is_set():
             review_at_s = collector.review_silos(now_s)

@@ -1,5 +1,6 @@
 """Validates a caller's arguments, and builds the operation that `ask` sends."""
 
+from collections.abc import Sized
 from datetime import date
 from functools import cache
 from typing import Any, TypeVar
@@ -9,9 +10,11 @@ import msgspec
 from fedanswer.common.errors import RefusalError
 from fedanswer.common.protocol.encoding import encode_message
 from fedanswer.common.protocol.query import Query
-from fedanswer.common.protocol.requests import DEFAULT_PURPOSE, Ask
+from fedanswer.common.protocol.requests import DEFAULT_PURPOSE, SUBJECTS_PER_COST_UNIT, Ask
 
 T = TypeVar("T")
+
+CHARACTERS_PER_COST_UNIT = 400
 
 
 def validate_argument(parameter: str, value: object, expected_type: type[T] | Any) -> T:
@@ -24,6 +27,13 @@ def validate_argument(parameter: str, value: object, expected_type: type[T] | An
     except (msgspec.ValidationError, TypeError, UnicodeError) as error:
         raise RefusalError("invalid_request", f"Invalid {parameter}: {error}") from None
     return converted
+
+
+def estimate_cost(question: object) -> int:
+    """Return the work of `question` in short questions, before it is validated or parsed."""
+    if isinstance(question, Query) and isinstance(question.subjects, Sized):
+        return max(len(question.subjects) // SUBJECTS_PER_COST_UNIT, 1)
+    return 1 + (len(question) // CHARACTERS_PER_COST_UNIT if isinstance(question, str) else 0)
 
 
 def create_ask(question: str | Query, **options: Any) -> Ask:

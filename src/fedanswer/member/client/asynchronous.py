@@ -3,7 +3,7 @@
 import asyncio
 import contextlib
 import os
-from collections.abc import Iterable
+from collections.abc import Callable, Iterable
 from datetime import date
 from functools import partial
 from pathlib import Path
@@ -21,7 +21,6 @@ from fedanswer.common.protocol.policy import Policy, PolicyChain, SignedPolicy
 from fedanswer.common.protocol.query import Query, Subject
 from fedanswer.common.protocol.requests import (
     DEFAULT_PURPOSE,
-    SUBJECTS_PER_COST_UNIT,
     AnswerList,
     Ask,
     Fetch,
@@ -31,7 +30,12 @@ from fedanswer.common.protocol.requests import (
     WaitForMissed,
 )
 from fedanswer.member.answers.expansion import expand_answer
-from fedanswer.member.client.arguments import create_ask, load_parser, validate_argument
+from fedanswer.member.client.arguments import (
+    create_ask,
+    estimate_cost,
+    load_parser,
+    validate_argument,
+)
 from fedanswer.member.client.calls import Call
 from fedanswer.member.client.directory import CoordinatorApi
 from fedanswer.member.client.late_replies import IncompleteCalls
@@ -133,22 +137,22 @@ class AsyncClient:
             call_id=os.urandom(CALL_ID_BYTES) if call_id is None else call_id,
             exclude_silos=exclude_silos if isinstance(exclude_silos, str) else [*exclude_silos],
         )
+        call = Call(self._validate_investigator(investigator), bool(wait_for_all))
+        call.cost = estimate_cost(question)
+        load_parser()
+        ask: Ask | None = None
         text = question.question if isinstance(question, Query) else question
         if isinstance(text, str) and len(text) > MAX_INLINE_PARSE_LENGTH:
             async with self._parser_lock:  # More threads would take the GIL from the event loop.
-                operation = await asyncio.to_thread(create_operation)
-        else:
-            operation = create_operation()
-        call = Call(self._validate_investigator(investigator), operation.wait_for_all)
-        call.cost = max(len(operation.query.subjects) // SUBJECTS_PER_COST_UNIT, 1)
+                ask = await asyncio.to_thread(create_operation)
         try:
-            return await self._request_answer(operation, call)
+            return await self._request_answer(ask or create_operation, call)
         except RefusalError as error:
             if error.code != "lookup_limit_exceeded":
                 raise
             from fedanswer.member.client.lookups import explain_lookup_refusal  # Loads the scanner.
 
-            raise explain_lookup_refusal(error, operation.query) from None
+            raise explain_lookup_refusal(error, (ask or create_operation()).query) from None
 
     async def wait_for_missed(
         self, answer: Answer, *, investigator: str | None = None, owner: str | None = None
@@ -237,22 +241,24 @@ class AsyncClient:
 
     def encode_receipt(self, answer: Answer) -> bytes:
         """Return the JSON receipt that came with `answer`, for `fedanswer verify`."""
-        saved, evidence, _ = vars(answer)["_result"]
+        saved, evidence = vars(answer)["_proof"]
         receipt = create_receipt(answer, saved, evidence, self._chain)
         return msgspec.json.format(msgspec.json.encode(receipt))
 
-    async def _request_answer(self, operation: Operation, call: Call) -> Answer:
-        result = await self._run_call(operation, call)
-        answer = expand_answer(cast(SavedAnswer, result.content), self._chain)
-        vars(answer)["_result"] = result
-        if isinstance(operation, Ask) and answer.audit.deadline_rule in EARLY_RULES:
-            self._incomplete_calls.add_call(answer.id, operation, result.aggregator)
+    async def _request_answer(
+        self, operation: Operation | Callable[[], Operation], call: Call
+    ) -> Answer:
+        sent, saved, evidence, aggregator = await self._run_call(operation, call)
+        answer = expand_answer(cast(SavedAnswer, saved), self._chain)
+        vars(answer)["_proof"] = saved, evidence
+        if isinstance(sent, Ask) and answer.audit.deadline_rule in EARLY_RULES:
+            self._incomplete_calls.add_call(answer.id, sent, aggregator)
         return answer
 
     def _validate_investigator(self, investigator: str | None) -> str:
         name = self.credential.investigator if investigator is None else investigator
         return validate_argument("investigator", name, InvestigatorName)
 
-    async def _run_call(self, operation: Operation, call: Call) -> Result:
+    async def _run_call(self, operation: Operation | Callable[[], Operation], call: Call) -> Result:
         self._transport = self._transport or Transport(self._profile, self._chain)
         return await self._transport.run_call(call, operation)

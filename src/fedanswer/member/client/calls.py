@@ -4,20 +4,22 @@ import math
 from collections.abc import Callable
 from dataclasses import dataclass, field
 from enum import IntEnum, auto
-from random import Random
+from itertools import islice
 
-from fedanswer.common.fair_queue import FairQueue
 from fedanswer.common.protocol.relay import AggregatorState
 from fedanswer.common.protocol.requests import NOT_HELD, OVERLOADED, Refusal
 from fedanswer.member.client.routes import TRANSIT_MARGIN_S, Route, RouteTable
-from fedanswer.member.client.throttle import Throttle
+from fedanswer.member.client.window import (
+    DEADLINE_S,
+    MAX_CALLS_IN_FLIGHT,
+    MIN_ATTEMPT_S,
+    CallWindow,
+    WindowEntry,
+)
 
 TICK_INTERVAL_S = 0.05
-DEADLINE_S = 2.8
-MIN_ATTEMPT_S = 0.35
 WAIT_EXTENSION_S = 0.1  # Leaves time for a retry after an aggregator's whole 2.5 s wait for silos.
-MAX_CALLS_IN_FLIGHT = 512
-LIGHT_COST = 3
+MAX_PREPARING_CALLS = 16  # Their parsing blocks the event loop, and so all calls in flight.
 # Silos waive three repeats. A refusal after four would only make the user ask, and pay, again.
 MAX_LOST_ATTEMPTS = 8
 BUSY_MARGIN_S = 0.6  # When every process is slow, a needless retry is likely and costs most.
@@ -60,21 +62,17 @@ def classify_refusal(refusal: Refusal) -> Cause:
 
 
 @dataclass(slots=True, eq=False)
-class Call:
+class Call(WindowEntry):
     """One request of a caller.
 
     A follow-up needs state that only one aggregator holds: `aggregator`, if known. It causes no
-    search, so the bound on calls in flight, the retry budget and throttling do not apply to it.
+    search, so neither the window nor the retry budget applies to it.
     """
 
-    investigator: str
     waits_for_all: bool = False
     is_follow_up: bool = False
     aggregator: str | None = None
-    cost: int = 1  # In short questions.
     spent_s: float = 0.0  # By the caller's earlier request for the same result.
-    deadline_s: float = 0.0
-    is_light: bool = False  # Its investigator has made few calls lately.
     attempt: "Attempt | None" = None  # The one that is expected to be answered.
     overdue_attempts: set["Attempt"] = field(default_factory=set)  # They still may be.
     tried_at_s: dict[Route, float] = field(default_factory=dict)
@@ -87,11 +85,6 @@ class Call:
     @property
     def extension_s(self) -> float:
         return WAIT_EXTENSION_S * self.waits_for_all
-
-    @property
-    def throttle_key(self) -> str:
-        """Light investigators are judged together, because each has too few outcomes."""
-        return "" if self.is_light else self.investigator
 
 
 @dataclass(slots=True, eq=False)
@@ -116,51 +109,51 @@ class Attempt:
 
 
 class CallScheduler:
-    """Calls `start_attempt` and `refuse_call`, which must not call back before they return."""
+    """Its callbacks must not call back before they return.
+
+    After `admit_call`, the caller prepares the request and passes the call to `start_call`.
+    """
 
     def __init__(
         self,
         table: RouteTable,
-        random: Random,
+        admit_call: Callable[[Call], None],
         start_attempt: Callable[[Attempt], None],
         refuse_call: Callable[[Call, Refusal], None],
     ) -> None:
         self._table = table
-        self._random = random
+        self._admit_call = admit_call
         self._start_attempt = start_attempt
         self._refuse_call = refuse_call
-        self._throttle = Throttle()
-        self._held: FairQueue[Call] = FairQueue()
+        self._window: CallWindow[Call] = CallWindow()
+        self._preparing: set[Call] = set()  # Admitted after a wait, and not yet started.
         self._started: dict[Call, None] = {}  # An ordered set, so the oldest retry first.
-        self._in_flight_count = 0
         self._retry_tokens: float = MAX_RETRY_TOKENS
         self._outage_refusal = TIMED_OUT
-        self._has_refused = False  # As `overloaded`, since the client was last idle.
 
     def get_oldest_start_s(self) -> float:
         return next((call.deadline_s - DEADLINE_S for call in self._started), math.inf)
 
     def add_call(self, call: Call, now_s: float) -> None:
         call.deadline_s = now_s + DEADLINE_S + call.extension_s - call.spent_s
-        call.is_light = self._throttle.record_call(call.investigator, call.cost, now_s) < LIGHT_COST
-        self._has_refused &= self._in_flight_count > 0
-        is_full = self._in_flight_count >= MAX_CALLS_IN_FLIGHT
-        if call.is_follow_up:
-            self._start_call(call, now_s)
-        elif self._is_throttled(call.throttle_key, is_full):
-            self._fail_call(call, OVERLOADED)
-        elif is_full:
-            call.refusal = OVERLOADED
-            self._held.add_item(call, (call.investigator,))
-        else:
-            self._start_call(call, now_s)
+        if call.is_follow_up or self._window.add_entry(call, now_s):
+            self._admit_call(call)
+
+    def start_call(self, call: Call, now_s: float) -> None:
+        self._started[call] = None
+        self._retry_tokens = min(self._retry_tokens + RETRY_TOKENS_PER_CALL, MAX_RETRY_TOKENS)
+        self._update_call(call, now_s)
+        self._preparing.discard(call)
+        self._admit_held_calls(now_s)
 
     def remove_call(self, call: Call, now_s: float) -> None:
-        """Forget a call that was answered or cancelled."""
-        if call in self._started:
-            self._throttle.record_answer(call.throttle_key)
-        self._forget_call(call)
-        self._start_held_calls(now_s)
+        """Forget a call that was answered, refused or cancelled."""
+        if not call.is_follow_up and (call in self._started or call.cause is Cause.FINAL):
+            self._window.record_answer(now_s)
+        self._stop_call(call)
+        self._preparing.discard(call)
+        self._window.remove_entry(call)
+        self._admit_held_calls(now_s)
 
     def handle_failure(
         self, attempt: Attempt, cause: Cause, refusal: Refusal, now_s: float
@@ -169,66 +162,43 @@ class CallScheduler:
             attempt.call.overdue_attempts.discard(attempt)
             self._record_failure(attempt, cause, refusal, now_s)
             self._update_call(attempt.call, now_s)
-            self._start_held_calls(now_s)
 
     def handle_tick(self, now_s: float) -> None:
         """Call it every TICK_INTERVAL_S while there are calls, and when a coordinator connects."""
         for call in list(self._started):
             if not call.attempt or now_s - call.attempt.sent_at_s > 2 * TRANSIT_MARGIN_S:
                 self._update_call(call, now_s)
-        self._start_held_calls(now_s)
-
-    def _is_throttled(self, key: str, is_full: bool) -> bool:
-        """Holding calls smooths a burst, but in overload it only uses up their time."""
-        if is_full:
-            return self._is_shedding(key)
-        probability = self._throttle.get_send_probability(key)
-        return self._random.random() > probability and self._is_congested()
-
-    def _is_shedding(self, key: str) -> bool:
-        return self._has_refused and self._throttle.was_refused(key)
+        for call in self._window.pop_expired(now_s):
+            self._fail_call(call, OVERLOADED, now_s)
+        self._admit_held_calls(now_s)
 
     def _is_congested(self) -> bool:
-        return bool(self._held) or self._table.get_best_state() is AggregatorState.CONGESTED
+        return bool(self._window.held) or self._table.get_best_state() is AggregatorState.CONGESTED
 
-    def _start_held_calls(self, now_s: float) -> None:
-        while self._held:
-            oldest = next(iter(self._held))
-            # In overload, a call that is sent with little time left only wastes a search.
-            reserved_share = 0.5 if self._is_shedding(oldest.throttle_key) else 0.15
-            if oldest.deadline_s - now_s < reserved_share * DEADLINE_S:
-                self._fail_call(oldest, OVERLOADED)
-            elif self._in_flight_count < MAX_CALLS_IN_FLIGHT:
-                self._start_call(self._held.pop_next(), now_s)
-            else:
-                break
+    def _admit_held_calls(self, now_s: float) -> None:
+        count = MAX_PREPARING_CALLS - len(self._preparing)
+        for call in islice(self._window.pop_admitted(now_s), count):
+            self._preparing.add(call)
+            call.tried_at_s, call.refusing_aggregators, call.overdue_attempts = {}, {}, set()
+            call.cause, call.refusal = Cause.NONE, OVERLOADED
+            self._admit_call(call)
 
-    def _start_call(self, call: Call, now_s: float) -> None:
-        self._started[call] = None
-        self._in_flight_count += not call.is_follow_up
-        self._retry_tokens = min(self._retry_tokens + RETRY_TOKENS_PER_CALL, MAX_RETRY_TOKENS)
-        self._update_call(call, now_s)
-
-    def _forget_call(self, call: Call) -> None:
-        if call in self._started:
-            del self._started[call]
-            self._in_flight_count -= not call.is_follow_up
-        elif call in self._held:
-            self._held.remove_item(call)
+    def _stop_call(self, call: Call) -> None:
+        self._started.pop(call, None)
         call.attempt = None
 
-    def _fail_call(self, call: Call, refusal: Refusal) -> None:
+    def _fail_call(self, call: Call, refusal: Refusal, now_s: float) -> None:
+        self._stop_call(call)
         if not self._table.routes and call.cause <= Cause.LOST:
             refusal = DISCONNECTED
         elif refusal.code == "overloaded":
-            self._has_refused = True
-            self._throttle.record_refusal(call.throttle_key)
+            if self._window.record_overload(call, now_s):
+                return
             is_serving = self._table.get_best_state() <= AggregatorState.SLOW
             is_serving &= not call.has_met_outage or self._is_congested()
             # An outage fills every queue at any load.
             if not is_serving or self._table.get_newest_report().has_recent_outage:
                 refusal = self._outage_refusal
-        self._forget_call(call)
         self._refuse_call(call, refusal)
 
     def _record_failure(
@@ -263,7 +233,7 @@ class CallScheduler:
             self._start_attempt(call.attempt)
         elif now_s >= call.deadline_s or not self._can_succeed(call, has_time):
             is_queued = call.cause <= Cause.LOST and self._is_congested()
-            self._fail_call(call, OVERLOADED if is_queued else call.refusal)
+            self._fail_call(call, OVERLOADED if is_queued else call.refusal, now_s)
         elif not call.attempt and call.deadline_s - now_s < DEADLINE_S / 2:
             call.has_met_outage |= self._table.get_best_state() > AggregatorState.SLOW
 

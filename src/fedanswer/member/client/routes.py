@@ -5,17 +5,21 @@ from collections import deque
 from collections.abc import Collection, Container, Iterable, Sequence
 from dataclasses import dataclass, field
 
-from fedanswer.common.circuit_breaker import CircuitBreaker
 from fedanswer.common.protocol.fanout import MAX_BATCH_QUERIES
-from fedanswer.common.protocol.relay import AggregatorState, HealthReport, RelayResponse
+from fedanswer.common.protocol.relay import (
+    AggregatorState,
+    HealthReport,
+    RelayResponse,
+    is_far_slower,
+)
 from fedanswer.common.protocol.requests import TURN_S
+from fedanswer.member.client.circuit_breaker import CircuitBreaker
 
 MIN_PING_INTERVAL_S = 1.0  # Over all coordinators.
 KEEPALIVE_INTERVAL_S = 5.0
 SILENCE_S = 0.4
 PING_DELAY_S = 0.6  # An earlier report could not yet show that a request is lost.
 TRANSIT_MARGIN_S = 0.1
-SLOW_TRANSIT_EXCESS_S = 0.01  # Beyond twice that of the fastest coordinator.
 
 
 @dataclass(slots=True, eq=False)
@@ -54,8 +58,7 @@ class Route:
 
     @property
     def state(self) -> AggregatorState:
-        report = self.coordinator.report.aggregators.get(self.aggregator)
-        return report.state if report else AggregatorState.DOWN
+        return self.coordinator.report.get_state(self.aggregator)
 
     def is_serving(self, now_s: float) -> bool:
         return self.state <= AggregatorState.SLOW and not self.coordinator.is_silent(now_s)
@@ -70,8 +73,6 @@ class RouteTable:
         self._verified = verified  # The aggregators that a request can be encrypted to.
         self._pinged_at_s = -math.inf
         self._turn = self._turn_call_count = 0
-        # A slow coordinator is fast again once clients have left it, so they do not return.
-        self._preferred = self.coordinators[0]
 
     def record_response(
         self, coordinator: Coordinator, response: RelayResponse, sent_at_s: float, now_s: float
@@ -137,7 +138,9 @@ class RouteTable:
         self, candidates: Sequence[Route], tried: Collection[Route], now_s: float
     ) -> tuple[Route, float]:
         """Return the route for a call that has already used `tried`, and the end of its turn."""
-        fastest_s = min(each.transit_s for each in self.coordinators if each.routes)
+        connected = [each for each in self.coordinators if each.routes]
+        min_lag_s = min(each.report.lag_s for each in connected)
+        min_transit_s = min(each.transit_s for each in connected)
         # Either end of a failed route may be at fault, so a retry avoids both.
         tried_aggregators = [route.aggregator for route in tried]
         penalties = {
@@ -145,26 +148,26 @@ class RouteTable:
                 each.is_silent(now_s),
                 now_s - each.silent_since_s > SILENCE_S,
                 sum(route.coordinator is each for route in tried),
-                each.report.is_coordinator_starved,
-                each.transit_s > 2 * fastest_s + SLOW_TRANSIT_EXCESS_S,
+                is_far_slower(each.report.lag_s, min_lag_s),
+                is_far_slower(each.transit_s, min_transit_s),
             )
-            for each in self.coordinators
+            for each in connected
         }
+        newest = self.get_newest_report()  # The route's own report may be seconds old.
         ranks = [
             (
                 max(state := route.state, AggregatorState.SLOW),
                 penalties[route.coordinator],
+                newest.get_state(route.aggregator) > AggregatorState.SLOW,
                 route.aggregator in tried_aggregators,
                 now_s < route.breaker.open_until_s,
                 state,
-                route.coordinator is not self._preferred,
+                connected.index(route.coordinator),
             )
             for route in candidates
         ]
         coordinator = candidates[ranks.index(best_rank := min(ranks))].coordinator
         best = [route for route, rank in zip(candidates, ranks, strict=True) if rank == best_rank]
-        if self._preferred.routes and any(penalties[self._preferred][-2:]):
-            self._preferred = coordinator
         offset_s = min(coordinator.clock_offsets_s) + coordinator.report.turn_offset_s
         turn = int((now_s + offset_s) // TURN_S)
         self._turn_call_count = self._turn_call_count + 1 if turn == self._turn else 0

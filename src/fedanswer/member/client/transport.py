@@ -5,7 +5,8 @@ import contextlib
 import math
 import os
 import time
-from collections.abc import Coroutine
+from collections.abc import Callable, Coroutine
+from dataclasses import dataclass, field
 from functools import partial
 from random import Random
 from typing import Any, NamedTuple, TypeVar
@@ -29,7 +30,6 @@ from fedanswer.common.protocol.requests import (
     SavedAnswer,
 )
 from fedanswer.member.client.calls import (
-    MIN_ATTEMPT_S,
     TICK_INTERVAL_S,
     TIMED_OUT,
     Attempt,
@@ -57,17 +57,22 @@ _HOST_ERRORS = {
 
 
 class Result(NamedTuple):
-    """A response, with the evidence and the address of the aggregator that sent it."""
+    """The response to `operation`, with the evidence and the address of its aggregator."""
 
+    operation: Operation
     content: SavedAnswer | AnswerList
     evidence: bytes
     aggregator: str
 
 
-class _Caller(NamedTuple):
-    operation: Operation
-    outcome: asyncio.Future[Result | Refusal | Exception]
-    tasks: list[asyncio.Task[None]]
+@dataclass(slots=True)
+class _Caller:
+    """`wakeup` is set whenever the call is admitted, and when it has its `outcome`."""
+
+    wakeup: asyncio.Future[None] = field(default_factory=asyncio.Future)
+    outcome: Result | Refusal | Exception | None = None
+    operation: Operation | None = None
+    tasks: list[asyncio.Task[None]] = field(default_factory=list)
 
 
 class LoopClock:
@@ -107,10 +112,12 @@ class Transport:
         self._verifications: dict[Route, asyncio.Task[FedanswerError | None]] = {}
         self._callers: dict[Call, _Caller] = {}
         self._tasks: set[asyncio.Task[Any]] = set()
-        urls, random = [url.rstrip("/") for url in profile.coordinators], Random()
-        random.shuffle(urls)
+        urls = [url.rstrip("/") for url in profile.coordinators]
+        Random().shuffle(urls)
         self._table = RouteTable(urls, self._verified)
-        self._scheduler = CallScheduler(self._table, random, self._start_attempt, self._set_outcome)
+        self._scheduler = CallScheduler(
+            self._table, self._notify_caller, self._start_attempt, self._notify_caller
+        )
         self._http_session = aiohttp.ClientSession(connector=create_connector(profile.https_proxy))
         self._clock = LoopClock()
         self._tick_interval_s = MIN_PING_INTERVAL_S
@@ -131,23 +138,29 @@ class Transport:
     async def close(self) -> None:
         self._timer.cancel()
         for call in self._callers:
-            self._set_outcome(call, CLOSED)
+            self._notify_caller(call, CLOSED)
         for task in self._tasks:
             task.cancel()
         await asyncio.gather(*self._tasks, return_exceptions=True)
         await self._http_session.close()
 
-    async def run_call(self, call: Call, operation: Operation) -> Result:
-        """Return the first answer that an attempt gets, or raise RefusalError."""
-        caller = self._callers[call] = _Caller(operation, asyncio.Future(), [])
+    async def run_call(self, call: Call, operation: Operation | Callable[[], Operation]) -> Result:
+        """Return the first answer that an attempt gets, or raise RefusalError.
+
+        A callable `operation` runs only if the call is admitted, so shedding costs no parsing.
+        """
+        caller = self._callers[call] = _Caller()
         if self._tick_interval_s > TICK_INTERVAL_S:
             self._timer.cancel()
             self._schedule_tick()
         try:
             self._scheduler.add_call(call, self._clock.read_time())
-            if caller.outcome.done():  # A caller that repeats a throttled call must still yield.
-                await asyncio.sleep(TICK_INTERVAL_S)
-            outcome = await caller.outcome
+            await caller.wakeup
+            while not (outcome := caller.outcome):
+                caller.wakeup = asyncio.Future()
+                caller.operation = operation = operation() if callable(operation) else operation
+                self._scheduler.start_call(call, self._clock.read_time())
+                await caller.wakeup
         finally:
             for task in self._callers.pop(call).tasks:
                 task.cancel()
@@ -181,13 +194,17 @@ class Transport:
         for address in self._verified.keys() - self._table.list_live_aggregators():
             del self._verified[address]  # Its next boot has other keys.
 
-    def _set_outcome(self, call: Call, outcome: Result | Refusal | Exception) -> None:
-        if (caller := self._callers.get(call)) and not caller.outcome.done():
-            caller.outcome.set_result(outcome)
+    def _notify_caller(
+        self, call: Call, outcome: Result | Refusal | Exception | None = None
+    ) -> None:
+        if caller := self._callers.get(call):
+            caller.outcome = caller.outcome or outcome
+            if not caller.wakeup.done():
+                caller.wakeup.set_result(None)
 
     def _start_attempt(self, attempt: Attempt) -> None:
         caller = self._callers[attempt.call]
-        if not caller.outcome.done():
+        if caller.operation and not caller.outcome:
             caller.tasks.append(asyncio.create_task(self._run_attempt(attempt, caller.operation)))
 
     async def _run_attempt(self, attempt: Attempt, operation: Operation) -> None:
@@ -203,10 +220,10 @@ class Transport:
             if error.code == "invalid_ciphertext":
                 self._verified.pop(attempt.route.aggregator, None)
         except Exception as error:
-            return self._set_outcome(attempt.call, error)
+            return self._notify_caller(attempt.call, error)
         else:
             if isinstance(outcome, Result):
-                return self._set_outcome(attempt.call, outcome)
+                return self._notify_caller(attempt.call, outcome)
             cause, refusal = classify_refusal(outcome), outcome
         return self._scheduler.handle_failure(attempt, cause, refusal, self._clock.read_time())
 
@@ -248,14 +265,13 @@ class Transport:
             session = RequestSession(self._keys, self._profile.credential, key, time_s)
             self._sessions[route.aggregator] = session
         now_s = self._clock.read_time()
-        return_s = MIN_ATTEMPT_S / 2 + route.coordinator.transit_s
         request = Request(
             operation=operation,
             investigator=attempt.call.investigator,
             response_key=os.urandom(KEY_BYTES),
             policy_version=self._chain.version,
             issued_at_s=time_s,
-            timeout_s=max(attempt.call.deadline_s - now_s - return_s, 0),
+            timeout_s=attempt.get_timeout_s(now_s),
             turn_remaining_s=min(max(attempt.turn_ends_at_s - now_s, 0), MAX_TURN_WAIT_S),
             is_light=attempt.call.is_light,
         )
@@ -278,4 +294,4 @@ class Transport:
         if isinstance(result, SavedAnswer) and result.policy_version > self._chain.version:
             await self._verify_aggregator(route, result.policy_version)
             aggregator.enclave.check_approval(self._chain.get_policy(result.policy_version))
-        return Result(result, aggregator.enclave.evidence, route.aggregator)
+        return Result(operation, result, aggregator.enclave.evidence, route.aggregator)

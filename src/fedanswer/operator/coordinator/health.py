@@ -4,17 +4,22 @@ import math
 from collections import deque
 from collections.abc import Collection, Iterable, Mapping
 from random import Random
-from statistics import median_low
+from statistics import median_high, median_low
 
-from fedanswer.common.circuit_breaker import CircuitBreaker
 from fedanswer.common.protocol.host import Health
-from fedanswer.common.protocol.relay import AggregatorReport, AggregatorState, HealthReport
+from fedanswer.common.protocol.relay import (
+    AggregatorReport,
+    AggregatorState,
+    HealthReport,
+    is_far_slower,
+)
 
 PING_INTERVAL_S = 0.1
 SAMPLE_COUNT = 32
 SHORT_WAIT_S = 0.3
-# Beyond three times the median round trip: of the mean for SLOW, and of a single ping for SUSPECT.
-SLOW_EXCESS_S, SUSPECT_EXCESS_S = 0.02, 0.15
+SUSPECT_EXCESS_S = 0.15  # Of one ping, beyond three times the median round trip.
+MIN_USUAL_LAG_S = 0.015  # A healthy aggregator's event loop blocks for so long to compose a batch.
+LAG_HALF_LIFE_S = 15.0
 DOWN_TIMEOUT_S = 0.75
 OUTAGE_BACKLOG_S = 5.0
 # On a large roster some link is always down, and that must not send all load to one aggregator.
@@ -37,10 +42,10 @@ def is_misdirected(aggregator: str, last_sent: HealthReport, current: HealthRepo
 
 
 def has_new_failure(last_sent: HealthReport, current: HealthReport) -> bool:
-    """Whether a client that waits for a response needs `current` before its next ping."""
-    return any(
-        last_sent.aggregators[address].state < each.state >= AggregatorState.SUSPECT
-        for address, each in current.aggregators.items()
+    """Whether a client that is asking questions needs `current` before its next response."""
+    return is_far_slower(current.lag_s, last_sent.lag_s) or any(
+        each.state < current.aggregators[address].state >= AggregatorState.SUSPECT
+        for address, each in last_sent.aggregators.items()
     )
 
 
@@ -48,9 +53,19 @@ def _is_congested(health: Health) -> bool:
     return health.is_saturated or health.queue_wait_s > SHORT_WAIT_S
 
 
-def _update_mean(mean_s: float, sample_s: float) -> float:
-    """A single pause must not raise the mean to that of a slow machine."""
-    return mean_s + min(sample_s - mean_s, PING_INTERVAL_S) / 8
+class LagMeter:
+    """A peak-weighted moving average, fed once every PING_INTERVAL_S.
+
+    `peak_s` rises within two samples, and falls slowly: a starved process is fast again as soon
+    as clients have left it.
+    """
+
+    def __init__(self) -> None:
+        self.mean_s = self.peak_s = 0.0
+
+    def add_sample(self, delay_s: float) -> None:
+        self.mean_s += (min(max(delay_s, 0), SHORT_WAIT_S) - self.mean_s) / 2
+        self.peak_s = max(self.peak_s * 0.5 ** (PING_INTERVAL_S / LAG_HALF_LIFE_S), self.mean_s)
 
 
 class PingHistory:
@@ -60,16 +75,18 @@ class PingHistory:
         self.health: Health | None = None  # None while disconnected.
         self.sampled_at_s = 0.0  # `health` is no older.
         self.pinged_at_s = math.inf  # Finite while a ping is outstanding.
-        self.round_trip_s = 0.0  # The mean.
         self.round_trips_s: deque[float] = deque(maxlen=SAMPLE_COUNT)
         self.clock_offsets_s: deque[float] = deque(maxlen=SAMPLE_COUNT)
-        self.breaker = CircuitBreaker()
+        self.isolated_count = 0  # Reports in a row in which only others heard from the silos.
+        self.lag = LagMeter()  # Of its round trip beyond the median of all aggregators.
 
     def record_health(self, health: Health, now_s: float) -> None:
         self.health, self.sampled_at_s, self.pinged_at_s = health, self.pinged_at_s, math.inf
         self.clock_offsets_s.append(health.time_s - self.sampled_at_s)
-        self.round_trips_s.append(sample_s := now_s - self.sampled_at_s)
-        self.round_trip_s = _update_mean(self.round_trip_s, sample_s)
+        self.round_trips_s.append(now_s - self.sampled_at_s)
+
+    def get_round_trip_s(self, now_s: float) -> float:
+        return max(self.round_trips_s[-1], now_s - self.pinged_at_s)
 
     def get_backlog_s(self) -> float:
         """Return how long a request may lately have waited in the connection, unseen."""
@@ -81,7 +98,7 @@ class PingHistory:
         return now_s - self.pinged_at_s < timeout_s
 
     def record_disconnection(self) -> None:
-        self.health, self.pinged_at_s = None, math.inf
+        self.health, self.pinged_at_s, self.lag = None, math.inf, LagMeter()
 
 
 class HealthTracker:
@@ -90,8 +107,7 @@ class HealthTracker:
     def __init__(self, addresses: Iterable[str]) -> None:
         self.histories = {address: PingHistory() for address in sorted(addresses)}
         self._has_served = False
-        self._timer_delay_s = 0.0  # The mean.
-        self._own_breaker = CircuitBreaker()
+        self._lag = LagMeter()
         self._outage_at_s = -math.inf
         self.report = HealthReport(0, {})
         self.update_report(0.0, 0.0)
@@ -101,11 +117,10 @@ class HealthTracker:
         """Whether idle aggregators should test their links, to tell slow silos from a partition."""
         return any(each.health and each.health.is_stalled for each in self.histories.values())
 
-    def update_report(self, due_at_s: float, now_s: float) -> None:
-        """Calls that keep coming long after `due_at_s` show that this process lacks CPU time."""
-        self._timer_delay_s = _update_mean(self._timer_delay_s, now_s - due_at_s)
-        if self._timer_delay_s > SLOW_EXCESS_S:
-            self._own_breaker.record_failure(now_s)
+    def update_report(self, due_at_s: float, now_s: float) -> bool:
+        """Return whether a client may need the new report. The caller's timer was `due_at_s`."""
+        previous = self.report
+        self._lag.add_sample(now_s - due_at_s)
         histories = self.histories.values()
         live = {each: each.health for each in histories if each.health and each.is_live(now_s)}
         states = _grade_aggregators(live, len(histories), now_s) if live else {}
@@ -127,8 +142,9 @@ class HealthTracker:
                 for address, each in self.histories.items()
             },
             has_recent_outage=now_s < self._outage_at_s + OUTAGE_BACKLOG_S,
-            is_coordinator_starved=now_s < self._own_breaker.open_until_s,
+            lag_s=self._lag.peak_s,
         )
+        return self.report.lag_s > previous.lag_s or has_new_failure(previous, self.report)
 
 
 def _is_overloaded(histories: Collection[PingHistory], now_s: float) -> bool:
@@ -149,14 +165,13 @@ def _create_report(
         or state is AggregatorState.DOWN
         or (is_suspect and health.is_stalled)
     ):
-        return AggregatorReport(state, (now_s, now_s))
+        # A request that crosses this report on its way is lost too.
+        return AggregatorReport(state, (now_s + 2 * PING_INTERVAL_S,) * 2)
     seen_until_s = history.sampled_at_s - history.get_backlog_s()
     ordinary_s, waiting_s = (seen_until_s - age_s for age_s in health.oldest_ages_s)
     # A slow or briefly silent one must not repeat every call that waits for a paused silo.
-    is_far_slower = (
-        history.round_trip_s > PING_INTERVAL_S or history.round_trips_s[-1] > SHORT_WAIT_S
-    )
-    if is_suspect or (state is AggregatorState.SLOW and is_far_slower and has_ready):
+    is_starved = state is AggregatorState.SLOW and history.get_round_trip_s(now_s) > SHORT_WAIT_S
+    if is_suspect or (is_starved and has_ready):
         ordinary_s = now_s
     return AggregatorReport(state, (ordinary_s, waiting_s))
 
@@ -164,34 +179,36 @@ def _create_report(
 def _grade_aggregators(
     live: Mapping[PingHistory, Health], aggregator_count: int, now_s: float
 ) -> dict[PingHistory, AggregatorState]:
-    usual_s = 3 * median_low(max(each.round_trip_s, now_s - each.pinged_at_s) for each in live)
+    usual_s = median_low(each.get_round_trip_s(now_s) for each in live)
     silent = {
         each
         for each, health in live.items()
-        if now_s - each.pinged_at_s > usual_s + SUSPECT_EXCESS_S + health.oldest_ages_s[0]
+        if now_s - each.pinged_at_s > 3 * usual_s + SUSPECT_EXCESS_S + health.oldest_ages_s[0]
     }
-    for each in live:
-        if each in silent or each.round_trip_s > usual_s + SLOW_EXCESS_S:
-            each.breaker.record_failure(now_s)
-    # Load makes any aggregator slower than an idle one, so only a minority can be passed over.
-    slowest = sorted(live, key=lambda each: -each.breaker.open_until_s)[: (len(live) - 1) // 2]
-    slow = {each for each in slowest if now_s < each.breaker.open_until_s}
+    for each, health in live.items():  # One that starts is busy with its handshakes.
+        each.lag.add_sample(each.get_round_trip_s(now_s) - usual_s if health.is_accepting else 0)
+    usual_lag_s = max(median_high(each.lag.peak_s for each in live), MIN_USUAL_LAG_S)
+    slow = {each for each in live if is_far_slower(each.lag.peak_s, usual_lag_s)}
     least_unreachable = min(health.unreachable_share for health in live.values())
     # A far older request than the others have is also the first sign of a partition.
     max_age_s = 3 * median_low(health.oldest_ages_s[0] for health in live.values()) + SHORT_WAIT_S
     congested = {
         each for each, h in live.items() if _is_congested(h) or h.oldest_ages_s[0] > max_age_s
     }
+    working = {each for each, h in live.items() if h.is_accepting and not h.is_stalled} - silent
+    if 2 * len(working - congested - slow) < aggregator_count:  # One that has recovered is needed.
+        slow = {each for each in slow if is_far_slower(each.lag.mean_s, usual_lag_s)}
     lacks_capacity = congested - slow and 2 * len(live.keys() - congested - slow) < aggregator_count
-    are_silos_responsive = any(
-        health.has_heard_quorum
-        and not (health.is_stalled or health.is_saturated)
-        and health.oldest_ages_s[0] < SHORT_WAIT_S
-        for health in live.values()
+    witnesses = [h for h in live.values() if h.has_heard_quorum and not h.is_stalled]
+    has_idle_witness = any(
+        not health.is_saturated and health.oldest_ages_s[0] < SHORT_WAIT_S for health in witnesses
     )
 
     def grade_aggregator(each: PingHistory, health: Health) -> AggregatorState:
-        if each in silent or (health.is_stalled and are_silos_responsive):
+        # Overloaded silos also acknowledge late, but all aggregators still hear from them.
+        is_alone = has_idle_witness or (witnesses and not health.has_heard_quorum)
+        each.isolated_count = each.isolated_count + 1 if health.is_stalled and is_alone else 0
+        if each in silent or each.isolated_count > 1:  # When silos resume, some hear it first.
             return AggregatorState.SUSPECT
         if not (health.is_accepting and health.can_finish):
             return AggregatorState.UNAVAILABLE

@@ -43,7 +43,7 @@ class Relay:
         self._vetoes = vetoes
         self._record_request = record_request
         self._sent_report = upstreams.health.report
-        self._is_draining = False
+        self._is_draining = self._is_in_use = False
         self._pending_count = self._request_bytes = self._response_bytes = 0
         self._responses: asyncio.Queue[bytes | None] = asyncio.Queue()
         self._tasks: set[asyncio.Task[None]] = set()
@@ -65,9 +65,8 @@ class Relay:
         self._responses.put_nowait(None)
 
     def announce_failure(self) -> None:
-        if self._pending_count and has_new_failure(
-            self._sent_report, self._upstreams.health.report
-        ):
+        is_affected = self._pending_count or self._is_in_use
+        if is_affected and has_new_failure(self._sent_report, self._upstreams.health.report):
             self._pending_count += 1
             self._queue_response(REQUEST_ID.pack(UNSOLICITED_ID), 0, 0.0, HostKind.RESPONSE, b"")
 
@@ -90,6 +89,7 @@ class Relay:
         upstream = self._upstreams.by_address.get(request.aggregator)
         self._pending_count += 1
         self._request_bytes += len(payload)
+        self._is_in_use = kind != HostKind.PING
         if kind == HostKind.PING:
             respond(HostKind.RESPONSE, b"")
         elif kind == HostKind.GET_VETOES:

@@ -18,7 +18,6 @@ from fedanswer.operator.coordinator.health import (
     PING_INTERVAL_S,
     HealthTracker,
     PingHistory,
-    has_new_failure,
     sample_ping_interval_s,
 )
 
@@ -120,9 +119,7 @@ class Upstreams:
             while True:
                 due_at_s = time.monotonic() + (delay_s := sample_ping_interval_s(random))
                 await asyncio.sleep(delay_s)
-                previous_report = self.health.report
-                self.health.update_report(due_at_s, now_s := time.monotonic())
-                if has_new_failure(previous_report, self.health.report):
+                if self.health.update_report(due_at_s, now_s := time.monotonic()):
                     announce_failure()
                 is_probe = self.health.needs_probe
                 for upstream in self.by_address.values():

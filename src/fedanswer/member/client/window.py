@@ -1,0 +1,129 @@
+"""Which of a client's calls may be in flight, and which wait or are shed. Sans-IO.
+
+A call that is shed here has not been parsed, encrypted or sent (journal/routing-model.md).
+"""
+
+import math
+from collections.abc import Iterator
+from dataclasses import KW_ONLY, dataclass
+from typing import Generic, TypeVar
+
+from fedanswer.common.fair_queue import FairQueue
+
+DEADLINE_S = 2.8
+MIN_ATTEMPT_S = 0.35
+MAX_CALLS_IN_FLIGHT = 512
+SLOTS_PER_ANSWER = 0.25  # In overload, also the number of the service's refusals for each answer.
+OVERLOAD_HOLD_S = 0.25
+# A burst at least doubles the backlog within BURST_ONSET_S, and then does not let it grow.
+MIN_BURST_SIZE, BURST_ONSET_S, MAX_BURST_GROWTH = 64, 0.5, 1.25
+LIGHT_COST, LIGHT_COST_PER_S = 3, 2  # The leaky bucket that a light investigator does not fill.
+
+
+@dataclass(slots=True, eq=False)
+class WindowEntry:
+    investigator: str
+    _: KW_ONLY
+    cost: int = 1  # In short questions.
+    deadline_s: float = 0.0
+    is_light: bool = False
+
+
+E = TypeVar("E", bound=WindowEntry)
+
+
+class CallWindow(Generic[E]):
+    """A congestion window: it shrinks with each `overloaded`, and grows with each answer.
+
+    Only flows that were lately refused are held to it. The others have MAX_CALLS_IN_FLIGHT.
+    """
+
+    def __init__(self) -> None:
+        self.held: FairQueue[E] = FairQueue()
+        self._admitted: set[E] = set()
+        self._size: float = MAX_CALLS_IN_FLIGHT
+        self._drained_at_s: dict[str, float] = {}  # Each investigator's leaky bucket.
+        self._throttled_until_s: dict[str, float] = {}  # By flow.
+        self._mean_backlog = self._sampled_at_s = 0.0
+        self._burst_size, self._burst_until_s = 0, -math.inf
+
+    def add_entry(self, entry: E, now_s: float) -> bool:
+        """Return whether `entry` is admitted at once. Otherwise it is held."""
+        name = entry.investigator
+        level = min(self._get_recent_cost(name, now_s) + entry.cost, 2 * LIGHT_COST)
+        self._drained_at_s[name] = now_s + level / LIGHT_COST_PER_S
+        entry.is_light = level < LIGHT_COST
+        self._update_burst(now_s)
+        is_throttled = self._get_flow(entry, now_s) in self._throttled_until_s
+        size = self._size if is_throttled or self.held.get_cost(name) else MAX_CALLS_IN_FLIGHT
+        if len(self._admitted) < size:
+            self._admitted.add(entry)
+        else:
+            self.held.add_item(entry, (name,))
+        return entry in self._admitted
+
+    def remove_entry(self, entry: E) -> None:
+        self._admitted.discard(entry)
+        if entry in self.held:
+            self.held.remove_item(entry)
+
+    def record_answer(self, now_s: float) -> None:
+        self._size = min(self._size + SLOTS_PER_ANSWER, MAX_CALLS_IN_FLIGHT)
+        if self.held and now_s < self._burst_until_s:
+            self._burst_until_s = now_s + DEADLINE_S
+
+    def record_overload(self, entry: E, now_s: float) -> bool:
+        """Record that `entry` met `overloaded`. Return whether it is held again, as in a burst."""
+        self._throttled_until_s[self._get_flow(entry, now_s)] = now_s + DEADLINE_S
+        if entry not in self._admitted:
+            return False
+        self._admitted.remove(entry)
+        self._size = max(min(self._size - 1, len(self._admitted)), 1)
+        if now_s < self._burst_until_s:
+            self.held.add_item(entry, (entry.investigator,))
+        return entry in self.held
+
+    def pop_admitted(self, now_s: float) -> Iterator[E]:
+        """Yield the held entries that now have a slot. In a burst, their deadline starts again."""
+        is_unanswered = 0 < self._burst_until_s - now_s < 2 * MIN_ATTEMPT_S  # The burst will end.
+        while self.held and len(self._admitted) < self._size and not is_unanswered:
+            self._admitted.add(entry := self.held.pop_next())
+            held_s = now_s + DEADLINE_S - entry.deadline_s
+            if now_s < self._burst_until_s and held_s > 2 * BURST_ONSET_S:
+                entry.deadline_s = now_s + DEADLINE_S
+            yield entry
+
+    def pop_expired(self, now_s: float) -> Iterator[E]:
+        """Yield the held entries to refuse. In overload, a long wait only wastes their time."""
+        while self.held and now_s >= self._burst_until_s:
+            oldest = next(iter(self.held))
+            is_throttled = self._get_flow(oldest, now_s) in self._throttled_until_s
+            needed_s = DEADLINE_S - OVERLOAD_HOLD_S if is_throttled else 2 * MIN_ATTEMPT_S
+            if oldest.deadline_s - now_s > needed_s:
+                break
+            yield self.held.remove_item(oldest)
+        for times_s in (self._drained_at_s, self._throttled_until_s):
+            for key in [key for key, time_s in times_s.items() if time_s < now_s]:
+                del times_s[key]
+        if not (self._throttled_until_s or self.held):
+            self._size = MAX_CALLS_IN_FLIGHT
+
+    def _get_recent_cost(self, investigator: str, now_s: float) -> float:
+        return max(self._drained_at_s.get(investigator, now_s) - now_s, 0) * LIGHT_COST_PER_S
+
+    def _get_flow(self, entry: E, now_s: float) -> str:
+        """Light investigators form one flow, because each has too few calls to be judged."""
+        is_light = entry.is_light and self._get_recent_cost(entry.investigator, now_s) < LIGHT_COST
+        return "" if is_light else entry.investigator
+
+    def _update_burst(self, now_s: float) -> None:
+        """Overload also starts as a burst, but outgrows it before any deadline has to restart."""
+        backlog = len(self._admitted) + len(self.held)
+        decay = math.exp(min(self._sampled_at_s - now_s, 0) / BURST_ONSET_S)
+        self._mean_backlog = backlog - decay * max(backlog - self._mean_backlog, 0)
+        self._sampled_at_s = now_s
+        if backlog > max(2 * self._mean_backlog, MIN_BURST_SIZE):
+            earlier_size = self._burst_size if now_s < self._burst_until_s else 0
+            self._burst_size, self._burst_until_s = max(backlog, earlier_size), now_s + DEADLINE_S
+        elif backlog > MAX_BURST_GROWTH * self._burst_size:
+            self._burst_until_s = -math.inf
