@@ -9,7 +9,7 @@ import socket
 import subprocess
 import tempfile
 from collections.abc import AsyncIterator, Awaitable, Callable, Iterator
-from contextlib import asynccontextmanager, contextmanager, suppress
+from contextlib import AbstractAsyncContextManager, asynccontextmanager, contextmanager, suppress
 from pathlib import Path
 from typing import Any, NamedTuple
 
@@ -36,23 +36,35 @@ class Result(NamedTuple):
     has_every_silo: bool
 
 
+SearchWords = Callable[[list[str]], Awaitable[Result]]
+
+
 class System(NamedTuple):
+    """`open_client` takes the index of a client process, and their number."""
+
     name: str
     nodes: list[Node]
     concurrencies: tuple[int, ...]  # The closed loop tries each, and the best counts.
-    search_words: Callable[[list[str]], Awaitable[Result]]
+    open_client: Callable[[int, int], AbstractAsyncContextManager[SearchWords]]
 
 
-@asynccontextmanager
-async def open_fedanswer(corpus: Corpus, cpus: list[int]) -> AsyncIterator[System]:
-    """A local cluster with default settings, and one client."""
-    investigators = itertools.cycle(range(INVESTIGATOR_COUNT))
+@contextmanager
+def open_fedanswer(corpus: Corpus, cpus: list[int]) -> Iterator[System]:
+    """A local cluster with default settings. Each client process belongs to another member."""
+    silos = list(corpus.texts_by_silo)
 
-    async def search_words(words: list[str]) -> Result:
-        query, investigator = Query(pattern=" ".join(words)), f"investigator-{next(investigators)}"
-        answer = await client.ask(query, investigator=investigator, wait_for_all=True)
-        texts = [citation.excerpt for citation in answer.citations if citation.excerpt]
-        return Result(texts, len(answer.contributed) == len(corpus.texts_by_silo))
+    @asynccontextmanager
+    async def open_client(index: int, process_count: int) -> AsyncIterator[SearchWords]:
+        async def search_words(words: list[str]) -> Result:
+            query, name = Query(pattern=" ".join(words)), f"investigator-{next(investigators)}"
+            answer = await client.ask(query, investigator=name, wait_for_all=True)
+            texts = [citation.excerpt for citation in answer.citations if citation.excerpt]
+            return Result(texts, len(answer.contributed) == len(silos))
+
+        investigators = itertools.cycle(range(index, INVESTIGATOR_COUNT, process_count))
+        profile_path = cluster.get_profile_path(silos[index % len(silos)])
+        async with AsyncClient.from_profile(profile_path) as client:
+            yield search_words
 
     with tempfile.TemporaryDirectory() as source, tempfile.TemporaryDirectory() as directory:
         for silo, texts in corpus.texts_by_silo.items():
@@ -61,8 +73,7 @@ async def open_fedanswer(corpus: Corpus, cpus: list[int]) -> AsyncIterator[Syste
         cluster = Cluster(Path(directory))
         try:
             cluster.run_command("up", "--no-gateway", "--corpus", source, cpus=cpus)
-            async with AsyncClient.from_profile(cluster.get_profile_path(silo)) as client:
-                yield System("fedanswer", cluster.get_status().nodes, (256, 512), search_words)
+            yield System("fedanswer", cluster.get_status().nodes, (512, 1024), open_client)
         finally:
             cluster.run_command("down")
 
@@ -124,25 +135,36 @@ async def create_indexes(session: aiohttp.ClientSession, silos: Iterator[tuple])
             raise RuntimeError(f"Index {silo} has {count} of {len(texts)} documents")
 
 
-@asynccontextmanager
-async def open_opensearch(corpus: Corpus, cpus: list[int], home: Path) -> AsyncIterator[System]:
+@contextmanager
+def open_opensearch(corpus: Corpus, cpus: list[int], home: Path) -> Iterator[System]:
     """One JVM without TLS or authentication, in which each silo is an index."""
 
-    async def search_words(words: list[str]) -> Result:
-        request = {"size": RESULT_COUNT, "track_total_hits": False}
-        request["query"] = {"match": {"text": " ".join(words)}}
-        reply = await send_request(session, "POST", "/silo-*/_search", request)
-        texts = [hit["_source"]["text"] for hit in reply["hits"]["hits"]]
-        return Result(texts, reply["_shards"]["successful"] == len(corpus.texts_by_silo))
+    def create_session() -> aiohttp.ClientSession:
+        headers = {"Content-Type": "application/json", "Accept-Encoding": "identity"}
+        return aiohttp.ClientSession(f"http://{HOST}:{port}", headers=headers)
 
-    with socket.create_server((HOST, 0)) as listener:
-        port = listener.getsockname()[1]
-    headers = {"Content-Type": "application/json", "Accept-Encoding": "identity"}
-    with run_opensearch(home, port, cpus) as process:
-        async with aiohttp.ClientSession(f"http://{HOST}:{port}", headers=headers) as session:
+    @asynccontextmanager
+    async def open_client(*_: int) -> AsyncIterator[SearchWords]:
+        async def search_words(words: list[str]) -> Result:
+            request = {"size": RESULT_COUNT, "track_total_hits": False}
+            request["query"] = {"match": {"text": " ".join(words)}}
+            reply = await send_request(session, "POST", "/silo-*/_search", request)
+            texts = [hit["_source"]["text"] for hit in reply["hits"]["hits"]]
+            return Result(texts, reply["_shards"]["successful"] == len(corpus.texts_by_silo))
+
+        async with create_session() as session:
+            yield search_words
+
+    async def import_corpus() -> None:
+        async with create_session() as session:
             await wait_until_ready(session, process)
             silos = iter(corpus.texts_by_silo.items())
             imports = (create_indexes(session, silos) for _ in range(IMPORT_CONCURRENCY))
             await asyncio.gather(*imports)
-            node = Node("opensearch", "jvm", [process.pid], "")
-            yield System("opensearch", [node], (16, 48), search_words)
+
+    with socket.create_server((HOST, 0)) as listener:
+        port = listener.getsockname()[1]
+    with run_opensearch(home, port, cpus) as process:
+        asyncio.run(import_corpus())
+        node = Node("opensearch", "jvm", [process.pid], "")
+        yield System("opensearch", [node], (16, 48), open_client)
