@@ -10,7 +10,12 @@ from fedanswer.member.index.arrays import (
 )
 from fedanswer.member.index.kernels import indexing as kernels
 from fedanswer.member.index.kernels.dictionary import fill_slots
-from fedanswer.member.index.kernels.forward import Passages, decode_segment, encode_passages
+from fedanswer.member.index.kernels.forward import (
+    FORWARD_PADDING_BYTES,
+    Passages,
+    decode_segment,
+    encode_passages,
+)
 from fedanswer.member.index.kernels.layout import (
     BITMAP_SPARSITY,
     LENGTH_CLASS_COUNT,
@@ -73,7 +78,7 @@ def build_index(
 
     token_count, sentence_count = lengths.sum(), np.diff(passages.sentence_offsets)[rows].sum()
     value_count = token_count + 2 * sentence_count + 2 * len(order)
-    forward = np.empty(_MAX_VARINT_BYTES * value_count, np.uint8)
+    forward = np.zeros(_MAX_VARINT_BYTES * value_count + FORWARD_PADDING_BYTES, np.uint8)
     forward_offsets = np.zeros(len(order) + 1, np.int32)
     encode_passages(passages, order, forward_offsets, forward)
     return columns | {
@@ -84,7 +89,7 @@ def build_index(
         "class_offsets": compute_offsets(np.bincount(classes, minlength=LENGTH_CLASS_COUNT)),
         "pair_bitmaps": _build_pair_filter(passages, order, int(token_count), len(days) // 64),
         "forward_offsets": forward_offsets,
-        "forward": forward[: forward_offsets[-1]],
+        "forward": forward[: forward_offsets[-1] + FORWARD_PADDING_BYTES],
         "next_passages": _link_passages(passages.documents[order], passages.text_offsets[order]),
     }
 

@@ -12,12 +12,15 @@ from fedanswer.member.index.kernels.layout import (
     LENGTH_CLASS_COUNT,
     MAX_FREQUENCY,
     MAX_SCORE,
+    MAX_TERM_WORDS,
     MIN_DAY,
     SEGMENT_DTYPE,
     Array,
 )
+from fedanswer.member.index.kernels.patterns import find_term_words
 from fedanswer.member.index.segment import Segment
 from fedanswer.member.index.types import OUTDATED_FLAG
+from fedanswer.member.vectors.table import load_word_table
 
 BM25_K1, BM25_B = 1.2, 0.75
 # Eight classes for each doubling, which is the resolution of Lucene's length norms.
@@ -28,7 +31,11 @@ class SegmentView:
     """A segment with its deletion masks. `deleted_at` is the Unix time of the oldest deletion."""
 
     def __init__(
-        self, segment: Segment, is_live: Array | None = None, deleted_at: float = math.inf
+        self,
+        segment: Segment,
+        is_live: Array | None = None,
+        deleted_at: float = math.inf,
+        term_words: Array | None = None,
     ) -> None:
         columns = segment.columns
         self.segment, self.deleted_at = segment, deleted_at
@@ -40,6 +47,7 @@ class SegmentView:
         self._live_passages = np.zeros(len(columns.passage_days) // 64, np.int64)
         documents = columns.passage_documents[: 0 if segment.fingerprint is None else None]
         self.passage_count = mark_live_passages(self.is_live, documents, self._live_passages)
+        self._term_words = _list_term_words(segment) if term_words is None else term_words
         self.table_row = (
             segment.column_addresses,
             0,
@@ -57,13 +65,14 @@ class SegmentView:
             self._live_passages.ctypes.data,
             segment.arrival_times.ctypes.data,
             segment.arrival_times.max(initial=0),
+            self._term_words.ctypes.data,
         )
 
     def delete_documents(self, documents: Array, deleted_at: float) -> Self:
         """Return a view without `documents`."""
         is_live = self.is_live.copy()
         is_live[documents] = False
-        return type(self)(self.segment, is_live, min(deleted_at, self.deleted_at))
+        return type(self)(self.segment, is_live, min(deleted_at, self.deleted_at), self._term_words)
 
 
 class Snapshot:
@@ -94,6 +103,14 @@ class Snapshot:
         locations, digests = np.full(len(references), ABSENT), np.zeros(len(references), np.uint64)
         find_documents(table, references, locations, digests)
         return locations, digests
+
+
+def _list_term_words(segment: Segment) -> Array:
+    """Return the word table's rows of the most frequent terms, which no model changes."""
+    terms = segment.columns.term_hashes[: 0 if segment.fingerprint is None else MAX_TERM_WORDS]
+    words = np.empty(len(terms), np.uint16)
+    find_term_words(load_word_table(), terms, words)
+    return words
 
 
 def _compute_saturations(mean_length: float) -> Array:

@@ -6,7 +6,7 @@
 from fedanswer.common.protocol.replies import SUBJECT_EXCERPT_BYTES
 from fedanswer.member.index.kernels.batch import EXCERPT_RANGE_COUNT
 from fedanswer.member.index.kernels.compiler import subroutine
-from fedanswer.member.index.kernels.forward import decode_passage
+from fedanswer.member.index.kernels.forward import decode_sentences
 from fedanswer.member.index.kernels.intrinsics import copy_bytes, get_columns, get_pointer
 from fedanswer.member.index.kernels.layout import Array, Struct
 
@@ -21,7 +21,7 @@ def _list_sentence_bounds(workspace: Struct, segment: Struct, index: int) -> int
     passage, bounds, count = workspace.passage, workspace.sentence_bounds, 0
     next_index = get_columns(segment).next_passages[index]
     for position in range(1 + (next_index != index)):
-        decode_passage(passage, segment, next_index if position else index)
+        decode_sentences(passage, segment, next_index if position else index)
         if position and passage.text_offset != bounds[count]:
             break
         for sentence in range(passage.sentence_count + 1):

@@ -9,8 +9,18 @@ from typing import NamedTuple
 import numpy as np
 
 from fedanswer.member.index.kernels.compiler import kernel, subroutine
-from fedanswer.member.index.kernels.intrinsics import get_columns, get_pointer, prefetch_line
+from fedanswer.member.index.kernels.intrinsics import (
+    cast_address,
+    find_in_range,
+    find_lowest_bit,
+    get_address,
+    get_columns,
+    get_pointer,
+    prefetch_line,
+)
 from fedanswer.member.index.kernels.layout import Array, Struct
+
+FORWARD_PADDING_BYTES = 64  # `decode_passage` reads this far ahead.
 
 
 class Passages(NamedTuple):
@@ -71,12 +81,19 @@ def encode_passages(passages: Passages, order: Array, offsets: Array, forward: A
 
 
 @subroutine
-def decode_passage(passage: Struct, segment: Struct, index: int) -> None:
-    """Read passage `index` of `segment` into `passage`."""
+def prefetch_passage(segment: Struct, index: int) -> None:
+    """Start loading what `decode_passage` reads."""
+    columns = get_columns(segment)
+    start, stop = columns.forward_offsets[index], columns.forward_offsets[index + 1]
+    for offset in range(start, stop + 63, 64):
+        prefetch_line(get_pointer(columns.forward, offset))
+
+
+@subroutine
+def decode_sentences(passage: Struct, segment: Struct, index: int) -> Array:
+    """Read all of passage `index` but its tokens into `passage`, and return a pointer to those."""
     columns = get_columns(segment)
     data = get_pointer(columns.forward, columns.forward_offsets[index])
-    for offset in range(0, columns.forward_offsets[index + 1] - columns.forward_offsets[index], 64):
-        prefetch_line(get_pointer(data, offset + 64))
     passage.text_offset, offset = _read_varint(data, 0)
     passage.sentence_count, offset = _read_varint(data, offset)
     for sentence in range(passage.sentence_count):
@@ -85,16 +102,27 @@ def decode_passage(passage: Struct, segment: Struct, index: int) -> None:
         passage.negations[sentence], offset = _read_varint(data, offset)
         passage.token_offsets[sentence + 1] = passage.token_offsets[sentence] + token_count
         passage.text_offsets[sentence + 1] = passage.text_offsets[sentence] + byte_count
-    # Token sizes are unpredictable, so this loop has no branch on them.
+    tokens: Array = get_pointer(data, offset)
+    return tokens
+
+
+@subroutine
+def decode_passage(passage: Struct, segment: Struct, index: int) -> None:
+    """Read passage `index` of `segment` into `passage`.
+
+    One comparison finds the ends of all tokens in 64 bytes, so no load waits for an earlier one.
+    """
+    prefetch_passage(segment, index)
+    data = decode_sentences(passage, segment, index)
     tokens, token_count = get_pointer(passage.tokens, 0), count_tokens(passage)
-    position, value, shift = 0, 0, 0
-    while position < token_count:
-        byte = data[offset]
-        value |= (byte & 0x7F) << shift
-        tokens[position] = value
-        continuation_mask = -(byte >> 7)
-        value, shift = value & continuation_mask, shift + 7 & continuation_mask
-        position, offset = position + 1 + continuation_mask, offset + 1
+    start = block = ends = 0
+    for position in range(token_count):
+        if not ends:
+            block, ends = start, find_in_range(get_pointer(data, start), 0, 0x7F)
+        stop, ends = block + find_lowest_bit(ends) + 1, ends & ends - 1
+        value = cast_address(get_address(data, start), np.int64)[0] & (1 << 8 * (stop - start)) - 1
+        low_bits = value & 0x7F | value >> 1 & 0x7F << 7 | value >> 2 & 0x7F << 14
+        tokens[position], start = low_bits | value >> 3 & 0x7F << 21 | value >> 4 & 7 << 28, stop
 
 
 @subroutine

@@ -22,6 +22,7 @@ MAX_SEGMENT_PASSAGES = 1 << 20
 MAX_PASSAGE_TOKENS = 1 << 13
 MAX_PASSAGE_SENTENCES = 63
 MAX_TOP_K = 64
+MAX_TERM_WORDS = 1 << 16
 # A pattern is ranked by its rarest terms. Each block of that ranking is then ordered by all terms.
 MAX_RANKING_TERMS = 16
 RESCORING_BLOCK = 16
@@ -119,6 +120,7 @@ SEGMENT_DTYPE = define_struct(
     live_passages_address="i8",  # A bitmap.
     arrival_times_address="i8",  # One uint32 for each document.
     last_arrival_time="i8",
+    term_words_address="i8",  # A uint16 word table row for each of the MAX_TERM_WORDS first terms.
 )
 
 _SEGMENT_WORDS = MAX_SEGMENT_PASSAGES // 64
@@ -150,9 +152,10 @@ WORKSPACE_DTYPE = define_struct(
         term_count="i8",
         word_count="i8",  # The terms that are not cues.
         position="i8",  # Of the next word of the passage.
-        term_indexes=("i4", 64),  # In the passage's segment, padded for `find_in_range`.
+        term_indexes=("i4", MAX_PATTERN_TERMS),  # In the passage's segment.
         words=("i4", MAX_PATTERN_TERMS),  # Rows of the word table.
         word_vectors=("u1", (MAX_PATTERN_TERMS + 1, DIMENSION_COUNT)),
+        token_terms=("u4", MAX_PASSAGE_TOKENS),  # A bitmap of the terms that equal each token.
         token_words=("i4", MAX_PASSAGE_TOKENS),
         vector=("i4", DIMENSION_COUNT),
         sentence_vector=("i4", DIMENSION_COUNT),

@@ -5,11 +5,15 @@ Sums of vectors are integers, so the features are the same on every CPU.
 
 import math
 
+import numpy as np
+
 from fedanswer.common.protocol.replies import MAX_PHRASE_DISTANCE
-from fedanswer.member.index.kernels.compiler import subroutine
-from fedanswer.member.index.kernels.dictionary import find_term_slot, get_first_slot
+from fedanswer.member.index.kernels.compiler import kernel, subroutine
+from fedanswer.member.index.kernels.dictionary import find_term_slot
 from fedanswer.member.index.kernels.forward import count_tokens, decode_passage
 from fedanswer.member.index.kernels.intrinsics import (
+    cast_address,
+    count_bits,
     find_in_range,
     find_lowest_bit,
     get_columns,
@@ -18,7 +22,7 @@ from fedanswer.member.index.kernels.intrinsics import (
     multiply_vectors,
     prefetch_line,
 )
-from fedanswer.member.index.kernels.layout import ABSENT, INDEX_MASK, Array, Struct
+from fedanswer.member.index.kernels.layout import ABSENT, INDEX_MASK, MAX_TERM_WORDS, Array, Struct
 from fedanswer.member.index.kernels.query import count_terms, count_words, find_term
 from fedanswer.member.vectors.table import DIMENSION_COUNT, SLOT_COUNT, UNLISTED_WORD, VECTOR_SCALE
 
@@ -38,6 +42,13 @@ def _find_word(table: Struct, term: int) -> int:
     slots = get_pointer(table.slots, 0)
     row = slots[find_term_slot(slots, SLOT_COUNT, get_pointer(table.terms, 0), term)]
     return UNLISTED_WORD if row == ABSENT else int(row)
+
+
+@kernel
+def find_term_words(tables: Array, terms: Array, words: Array) -> None:
+    """Write the word table's row of each of `terms` to `words`."""
+    for index in range(len(terms)):
+        words[index] = _find_word(tables[0], terms[index])
 
 
 @subroutine
@@ -87,13 +98,6 @@ def _load_pattern(pattern: Struct, table: Struct, terms: Array) -> None:
 
 
 @subroutine
-def _find_columns(pattern: Struct, token: int) -> int:
-    """Return the bitmap of the terms that equal `token`."""
-    columns = find_in_range(get_pointer(pattern.term_indexes, 0), token, token)
-    return int(columns & (1 << pattern.term_count) - 1)
-
-
-@subroutine
 def _sum_rarities(pattern: Struct, table: Struct, terms: int) -> int:
     total = 0
     while terms:
@@ -103,11 +107,21 @@ def _sum_rarities(pattern: Struct, table: Struct, terms: int) -> int:
 
 
 @subroutine
-def _count_terms(frequencies: Array, terms: int) -> None:
-    while terms:
-        column = find_lowest_bit(terms)
-        frequencies[column] += frequencies[column] < 255
-        terms &= terms - 1
+def _mark_terms(pattern: Struct, passage: Struct, frequencies: Array) -> None:
+    """Fill `token_terms` for the decoded `passage`, and write each term's frequency."""
+    token_count, token_terms = count_tokens(passage), get_pointer(pattern.token_terms, 0)
+    for position in range(token_count):
+        token_terms[position] = 0
+    for column in range(pattern.term_count):
+        term, frequency = pattern.term_indexes[column], 0
+        for first in range(0, token_count * (term != ABSENT), 64):
+            bits = find_in_range(get_pointer(passage.tokens, first), term, term)
+            bits &= ~(-2 << min(token_count - first, 64) - 1)
+            frequency += count_bits(bits)
+            while bits:
+                token_terms[first + find_lowest_bit(bits)] |= 1 << column
+                bits &= bits - 1
+        frequencies[column] = min(frequency, 255)
 
 
 @subroutine
@@ -115,13 +129,15 @@ def _find_terms(batch: Array, workspace: Struct, table: Struct, row: int, first_
     """Write the decoded passage's term frequencies, best sentence and strongest denial."""
     fields, pattern, passage = get_fields(batch), workspace.pattern, workspace.passage
     best_rarity, best_denied_rarity, words = -1, 0, (1 << pattern.word_count) - 1
+    _mark_terms(pattern, passage, get_pointer(fields.term_frequencies, first_cell))
     for sentence in range(passage.sentence_count):
-        held_terms, negated_terms, first_token = 0, 0, passage.token_offsets[sentence]
-        for offset in range(passage.token_offsets[sentence + 1] - first_token):
-            terms = _find_columns(pattern, passage.tokens[first_token + offset])
-            held_terms |= terms
-            negated_terms |= terms * (passage.negations[sentence] >> min(offset, 63) & 1)
-            _count_terms(get_pointer(fields.term_frequencies, first_cell), terms)
+        token_terms = get_pointer(pattern.token_terms, passage.token_offsets[sentence])
+        token_count = passage.token_offsets[sentence + 1] - passage.token_offsets[sentence]
+        held_terms, negated_terms, negations = 0, 0, passage.negations[sentence]
+        for offset in range(token_count):
+            held_terms |= token_terms[offset]
+        for offset in range(token_count if negations and held_terms else 0):
+            negated_terms |= token_terms[offset] * (negations >> min(offset, 63) & 1)
         rarity = _sum_rarities(pattern, table, held_terms)
         rarity += _COMPLETE_SENTENCE * (held_terms & words == words)
         if rarity > best_rarity:
@@ -138,7 +154,7 @@ def _match_sentence(workspace: Struct, table: Struct, sentence: int, is_best: bo
     covered_rarity, total_rarity, previous_column, previous_match = 0, 0, 0, 0
     first_token = passage.token_offsets[sentence]
     for offset in range(passage.token_offsets[sentence + 1] - first_token):
-        columns = _find_columns(pattern, passage.tokens[first_token + offset])
+        columns = np.int64(pattern.token_terms[first_token + offset])
         word = pattern.token_words[first_token + offset]
         # Function words, and the terms of names and identifiers, count only if they are asked for.
         if not (table.norms[word] or columns):
@@ -181,22 +197,26 @@ def _match_vectors(pattern: Struct, table: Struct, word: int, details: int) -> i
 
 @subroutine
 def _find_token_words(
-    workspace: Struct, table: Struct, term_hashes: Array, start: int, stop: int
+    workspace: Struct, table: Struct, segment: Struct, start: int, stop: int
 ) -> None:
-    """Find the words of tokens `start` to `stop`. Each pass overlaps one level's cache misses."""
-    tokens, words = workspace.passage.tokens, workspace.pattern.token_words
+    """Find the words of tokens `start` to `stop`, and start loading their vectors."""
+    tokens = get_pointer(workspace.passage.tokens, 0)
+    words = get_pointer(workspace.pattern.token_words, 0)
+    term_words = cast_address(segment.term_words_address, np.uint16)
     for position in range(start, stop):
-        slot = get_first_slot(term_hashes[tokens[position]], SLOT_COUNT)
-        prefetch_line(get_pointer(table.terms, table.slots[slot]))
-    for position in range(start, stop):
-        words[position] = word = _find_word(table, term_hashes[tokens[position]])
-        for offset in range(0, DIMENSION_COUNT * table.has_vectors, _CACHE_LINE_BYTES):
-            prefetch_line(get_pointer(table.vectors, word * DIMENSION_COUNT + offset))
+        if tokens[position] < MAX_TERM_WORDS:
+            words[position] = term_words[tokens[position]]
+        else:
+            words[position] = _find_word(table, get_columns(segment).term_hashes[tokens[position]])
+    for position in range(start, stop if table.has_vectors else start):
+        vector = get_pointer(table.vectors, words[position] * DIMENSION_COUNT)
+        for offset in range(0, DIMENSION_COUNT, _CACHE_LINE_BYTES):
+            prefetch_line(get_pointer(vector, offset))
 
 
 @subroutine
 def _describe_window(
-    batch: Array, workspace: Struct, table: Struct, term_hashes: Array, row: int, first_cell: int
+    batch: Array, workspace: Struct, table: Struct, segment: Struct, row: int, first_cell: int
 ) -> None:
     """Write the features of the best sentence, and each term's closest word near it."""
     fields, pattern = get_fields(batch), workspace.pattern
@@ -204,7 +224,7 @@ def _describe_window(
     best, offsets = fields.best_sentences[row], workspace.passage.token_offsets
     start = max(best - WINDOW_RADIUS, 0)
     stop = min(best + WINDOW_RADIUS + 1, workspace.passage.sentence_count)
-    _find_token_words(workspace, table, term_hashes, offsets[start], offsets[stop])
+    _find_token_words(workspace, table, segment, offsets[start], offsets[stop])
     for sentence in range(start, stop):
         coverage = _match_sentence(workspace, table, sentence, sentence == best)
         fields.sentence_coverages[row] += coverage * (sentence == best)
@@ -239,9 +259,9 @@ def fill_pattern_features(
         segment = segments[fields.passages[row] >> 32]
         decode_passage(workspace.passage, segment, fields.passages[row] & INDEX_MASK)
         fields.lengths[row] = count_tokens(workspace.passage)
-        for column in range(pattern.term_count):
-            pattern.term_indexes[column] = find_term(segment, fields.terms[start + column])
+        if not slot or fields.passages[row] >> 32 != fields.passages[row - 1] >> 32:
+            for column in range(pattern.term_count):
+                pattern.term_indexes[column] = find_term(segment, fields.terms[start + column])
         _find_terms(batch, workspace, table, row, first_cell)
         if not fields.kinds[row]:  # A subject's record is only ranked by the pattern.
-            term_hashes = get_columns(segment).term_hashes
-            _describe_window(batch, workspace, table, term_hashes, row, first_cell)
+            _describe_window(batch, workspace, table, segment, row, first_cell)

@@ -5,11 +5,13 @@ from fedanswer.common.protocol.replies import MAX_EXCERPT_BYTES
 from fedanswer.member.index.kernels.batch import EXCERPT_RANGE_COUNT
 from fedanswer.member.index.kernels.compiler import subroutine
 from fedanswer.member.index.kernels.excerpts import choose_ranges, copy_ranges
+from fedanswer.member.index.kernels.forward import prefetch_passage
 from fedanswer.member.index.kernels.intrinsics import (
     copy_bytes,
     get_columns,
     get_fields,
     get_pointer,
+    prefetch_line,
 )
 from fedanswer.member.index.kernels.layout import ABSENT, INDEX_MASK, MIN_DAY, Array, Struct
 from fedanswer.member.index.kernels.texts import load_record
@@ -28,6 +30,32 @@ def _get_month(day: int) -> int:
     year, remainder = divmod(remainder | 3, _DAYS_PER_4_YEARS)
     month = 12 * (100 * century + year) + (5 * (remainder // 4) + 2) // 153 + 2
     return month if month < 1 << 16 else 0
+
+
+@subroutine
+def prefetch_passages(batch: Array, query_index: int, segments: Array, depth: int) -> None:
+    """Follow a query's selected passages through `depth` dependent loads, and prefetch the next."""
+    fields = get_fields(batch)
+    for row in range(query_index * fields.top_k, (query_index + 1) * fields.top_k):
+        if fields.passages[row] == ABSENT:
+            break
+        segment, index = segments[fields.passages[row] >> 32], fields.passages[row] & INDEX_MASK
+        columns = get_columns(segment)
+        if depth == 0:
+            prefetch_line(get_pointer(columns.forward_offsets, index))
+            prefetch_line(get_pointer(columns.passage_documents, index))
+            prefetch_line(get_pointer(columns.passage_days, index))
+            prefetch_line(get_pointer(columns.next_passages, index))
+            continue
+        document = columns.passage_documents[index]
+        if depth == 1:
+            prefetch_passage(segment, index)
+            prefetch_line(get_pointer(columns.references, 3 * document))
+            prefetch_line(get_pointer(columns.record_offsets, document))
+        elif not segment.is_compressed:
+            start = columns.record_offsets[document]
+            for offset in range(0, MAX_EXCERPT_BYTES * (row % fields.top_k == 0), 64):
+                prefetch_line(get_pointer(columns.records, start + offset))
 
 
 @subroutine
