@@ -18,6 +18,7 @@ from fedanswer.common.protocol.fanout import REPLY_HEADER, FanoutKind
 from fedanswer.common.protocol.replies import get_reply_dtype
 from fedanswer.member.index.search import Search
 from fedanswer.member.silo import calls
+from fedanswer.member.silo.batch_queue import BatchQueue
 from fedanswer.member.silo.budgets import Budgets
 from fedanswer.member.silo.gate import Gate
 from fedanswer.member.silo.inline_budget import InlineBudget
@@ -376,6 +377,14 @@ async def test_backlog_shares_one_log_write_on_the_event_loop(harness):
     assert spy.call_count == 1
     assert len(harness.read_releases()) == MAX_QUEUED_BATCHES
     assert harness.get_usage() == {ALICE: 3 * MAX_QUEUED_BATCHES}
+
+
+async def test_backlog_moves_to_threads_even_if_the_inline_budget_returns_meanwhile(harness):
+    harness.releaser._inline_queue = BatchQueue(MAX_QUEUED_BATCHES, max_group_work=0)
+    verdicts = iter([True, True, True, False])
+    harness.releaser._inline_budget.admit_work = lambda *_: next(verdicts, True)
+    replies = await asyncio.gather(*(harness.ask(HIT) for _ in range(3)))
+    assert all(reply["kinds"].all() for reply in replies)
 
 
 async def test_failed_write_of_a_group_releases_and_costs_nothing(harness):

@@ -152,27 +152,31 @@ class Releaser:
         await asyncio.to_thread(self._workers.shutdown)
 
     def _enqueue_job(self, job: _Job) -> None:
-        if self._inline_budget.admit_work(job.work, time.monotonic()):
-            if not self._inline_queue.jobs:  # The loop first reads the other links.
-                self._loop.call_soon(self._run_inline_group)
-            shed_job = self._inline_queue.add_job(job)
-        else:
-            self._acknowledge_batch(job)
-            if not (shed_job := self._thread_queue.add_job(job)):
-                self._workers.submit(self._run_threaded_group)
-        if shed_job:
+        if not self._inline_budget.admit_work(job.work, time.monotonic()):
+            self._submit_job(job)
+            return
+        if not self._inline_queue.jobs:  # The loop first reads the other links.
+            self._loop.call_soon(self._run_inline_group)
+        if shed_job := self._inline_queue.add_job(job):
             self._finish_job(shed_job, Outcome.OVERLOADED)
+
+    def _submit_job(self, job: _Job) -> None:
+        self._acknowledge_batch(job)
+        if shed_job := self._thread_queue.add_job(job):
+            self._finish_job(shed_job, Outcome.OVERLOADED)
+        else:
+            self._workers.submit(self._run_threaded_group)
 
     def _run_inline_group(self) -> None:
         queue = self._inline_queue
         jobs = self._run_next_group(queue)
-        if not self._inline_budget.admit_work(0, time.monotonic()):
-            while queue.jobs:
-                self._enqueue_job(queue.jobs.popleft())
-        if queue.jobs:
+        if queue.jobs and self._inline_budget.admit_work(0, time.monotonic()):
             self._loop.call_soon(self._run_inline_group)
             for job in queue.jobs:
                 self._acknowledge_batch(job)
+        else:
+            for job in [queue.jobs.popleft() for _ in range(len(queue.jobs))]:
+                self._submit_job(job)
         self._finish_jobs(jobs)
 
     def _finish_jobs(self, jobs: list[_Job]) -> None:
