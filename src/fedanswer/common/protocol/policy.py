@@ -144,8 +144,11 @@ class PolicyChain(PolicyHistory):
             else compute_digest(body).hex() == self.service_id,
             f"policy_version={policy.version} is not chained from service_id={self.service_id}",
         )
-        check_policy(self, policy)
+        self._check_rules(policy)
         return policy
+
+    def _check_rules(self, policy: Policy) -> None:
+        check_policy(self, policy)
 
     def _verify_signatures(self, signed: SignedPolicy, authority: Policy) -> None:
         verify_signatures(signed, authority)

@@ -1,12 +1,15 @@
 """The coverage and audit fields of an answer, which all record formats share."""
 
+import re
 from datetime import UTC, date, datetime
 
+from fedanswer.common.errors import ProtocolError
 from fedanswer.common.protocol.answer import Answer, Audit, Outcome
 from fedanswer.common.protocol.policy import PolicyChain
 from fedanswer.common.protocol.requests import AuditRecord, SavedAnswer
 
 _OUTCOME_NAMES = {outcome.value: outcome.name.lower() for outcome in Outcome}
+_ABSENCE = re.compile(b"[^%c]" % Outcome.CONTRIBUTED)
 
 
 def create_answer(
@@ -19,16 +22,22 @@ def create_answer(
 ) -> Answer:
     """Return the answer without its findings, with the roster that `record` was asked under."""
     policy = chain.get_policy(record.policy_version)
-    outcome_names = map(_OUTCOME_NAMES.__getitem__, record.outcomes)
-    outcomes = dict(zip(policy.member_names, outcome_names, strict=True))
-    absent = [name for name, outcome in outcomes.items() if outcome != "contributed"]
+    names = policy.member_names
+    if len(record.outcomes) != len(names):
+        raise ProtocolError("malformed_message", f"The record lacks {len(names)} outcomes")
+    # Python code runs only for absent members, which are few even on a roster of thousands.
+    outcomes, contributed = dict.fromkeys(policy.member_indexes, "contributed"), list(names)
+    absent_silos = [match.start() for match in _ABSENCE.finditer(record.outcomes)]
+    for silo in reversed(absent_silos):
+        outcomes[contributed.pop(silo)] = _OUTCOME_NAMES[record.outcomes[silo]]
+    absent = [names[silo] for silo in absent_silos]
     return Answer(
         id=saved.answer_id,
         question=question,
         text="",
         matches=[],
         citations=[],
-        contributed=[name for name, outcome in outcomes.items() if outcome == "contributed"],
+        contributed=contributed,
         missed_deadline=[name for name in absent if outcomes[name] != "excluded"],
         excluded=[name for name in absent if outcomes[name] == "excluded"],
         audit=Audit(

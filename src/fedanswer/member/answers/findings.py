@@ -1,6 +1,8 @@
 """Records of formats 2 and 3. A change to what they expand to needs a new format version (P2)."""
 
+import re
 from collections.abc import Sequence
+from functools import cache
 from typing import TypeVar
 
 from msgspec import UNSET, UnsetType
@@ -24,6 +26,8 @@ from fedanswer.member.answers.wording import write_text
 T = TypeVar("T")
 Grades = list[dict[int, int]]  # For each column of `Findings.grades`, the non-zero grades by silo.
 
+_POSSIBLE, _MATCH = Grade.POSSIBLE.value, Grade.MATCH.value  # An enum's lookup is slow in a loop.
+_NON_ZERO_BYTE = re.compile(b"[^\0]")
 _NO_EXCERPT_REASONS: dict[int, NoExcerptReason] = {
     PassageKind.EXCERPT: "excerpt_limit",
     PassageKind.MATCH_ONLY: "match_only",
@@ -65,8 +69,9 @@ def expand_record(saved: SavedAnswer, chain: PolicyChain) -> Answer:
 
 def _unpack_grades(packed: bytes, column_count: int, silo_count: int) -> Grades:
     grades: Grades = [{} for _ in range(column_count)]
-    for index, byte in enumerate(packed):
-        for offset in range((byte.bit_length() + 1) // 2):
+    for match in _NON_ZERO_BYTE.finditer(packed):
+        byte = packed[index := match.start()]
+        for offset in range(4):
             if grade := byte >> 2 * offset & 3:
                 column, silo = divmod(4 * index + offset, silo_count)
                 grades[column][silo] = grade
@@ -77,8 +82,14 @@ def _select_items(items: Sequence[T], bitmap: int) -> list[T]:
     return [item for index, item in enumerate(items) if bitmap >> index & 1] if bitmap else []
 
 
+@cache
+def _format_month(month_count: int) -> str | None:
+    year, month = divmod(month_count, 12)
+    return f"{year:04}-{month + 1:02}" if month_count else None
+
+
 def _list_citations(details: Details, policy: Policy) -> list[Citation]:
-    citations = []
+    citations, names = [], policy.member_names
     numbers_by_excerpt: dict[int, int] = {}
     for number, finding in enumerate(details.citations, 1):
         excerpt, reason, duplicate_of = None, None, None
@@ -88,17 +99,17 @@ def _list_citations(details: Details, policy: Policy) -> list[Citation]:
             excerpt = details.excerpts[finding.excerpt]
         else:
             reason, duplicate_of = "duplicate", numbers_by_excerpt[finding.excerpt]
-        year, month = divmod(finding.month, 12)
+        subjects = finding.subjects
         citation = Citation(
             number=number,
-            silo=policy.member_names[finding.silo],
+            silo=names[finding.silo],
             reference=finding.reference.hex(),
             excerpt=excerpt,
             no_excerpt_reason=reason,
             duplicate_of=duplicate_of,
-            month=f"{year:04}-{month + 1:02}" if finding.month else None,
-            is_partial=finding.grade != Grade.MATCH,
-            subjects=_select_items(range(finding.subjects.bit_length()), finding.subjects),
+            month=_format_month(finding.month),
+            is_partial=finding.grade != _MATCH,
+            subjects=_select_items(range(subjects.bit_length()), subjects) if subjects else [],
         )
         citations.append(citation)
     return citations
@@ -115,23 +126,22 @@ def _list_matches(
         numbers_by_silo.setdefault(silo, [])
     subjects_by_silo = _list_subject_matches(record, grades, details, numbers_by_silo)
     terms = sorted(record.query.pattern.split())
-    matches = []
+    names, contacts, member_grades = policy.member_names, policy.member_contacts, grades[0]
+    full: list[Match] = []
+    possible: list[Match] = []
     for silo, numbers in numbers_by_silo.items():
-        is_partial = grades[0][silo] != Grade.MATCH
-        subjects = subjects_by_silo.get(silo, [])
-        best = details.citations[numbers[0] - 1] if numbers else None
-        match = Match(
-            silo=policy.member_names[silo],
-            citations=numbers,
-            contact=policy.member_contacts[silo],
-            identifiers=[each.label for each in subjects if each.is_partial == is_partial],
-            is_partial=is_partial,
-            record_count=best.record_count if best and subjects else None,
-            subjects=subjects,
-            missing_terms=_select_items(terms, best.missing_terms) if best else [],
-        )
-        matches.append(match)
-    return sorted(matches, key=lambda match: match.is_partial)
+        is_partial, subjects = member_grades[silo] != _MATCH, subjects_by_silo.get(silo, [])
+        labels, record_count, missing = [], None, []
+        if subjects:
+            labels = [each.label for each in subjects if each.is_partial == is_partial]
+        if numbers:
+            best = details.citations[numbers[0] - 1]
+            record_count = best.record_count if subjects else None
+            missing = _select_items(terms, best.missing_terms)
+        name, contact = names[silo], contacts[silo]
+        match = Match(name, numbers, contact, labels, is_partial, record_count, subjects, missing)
+        (possible if is_partial else full).append(match)
+    return full + possible
 
 
 def _list_subject_matches(
@@ -142,7 +152,7 @@ def _list_subject_matches(
     for index, subject in enumerate(record.query.subjects):
         label, values = subject.label, [part.label for part in subject.list_parts()]
         for silo, grade in grades[1 + index].items():
-            if grade < Grade.POSSIBLE:
+            if grade < _POSSIBLE:
                 continue
             # A finding that did not fit in the record leaves only the grade.
             finding = findings.get((silo, index)) or SubjectFinding(silo, index, 0, 0, 0, "")
@@ -154,7 +164,7 @@ def _list_subject_matches(
             match = SubjectMatch(
                 subject=index,
                 label=label,
-                is_partial=grade != Grade.MATCH,
+                is_partial=grade != _MATCH,
                 reasons=_select_items(_REASON_NAMES, finding.reasons),
                 found=_select_items(values, finding.parts),
                 not_found=_select_items(values, ~finding.parts) if finding.parts else [],

@@ -85,6 +85,10 @@ class CachedChain(PolicyChain):
         if self.version:
             PolicyProof(PolicyChain(service_id), select_policies(self, frozenset([self.version])))
 
+    def _check_rules(self, policy: Policy) -> None:
+        if self._is_loaded:
+            super()._check_rules(policy)
+
     def _verify_signatures(self, signed: SignedPolicy, authority: Policy) -> None:
         if self._is_loaded:
             super()._verify_signatures(signed, authority)

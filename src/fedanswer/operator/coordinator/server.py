@@ -4,7 +4,7 @@ import asyncio
 import contextlib
 import sys
 import time
-from functools import partial
+from functools import cache, partial
 from typing import cast
 
 import msgspec
@@ -77,6 +77,9 @@ class Coordinator:
         self._tunnel_count = 0
         self._request_counter = Counter(
             "fedanswer_coordinator_requests", "Clients' messages", ["kind"], registry=None
+        )
+        self._get_request_counter = cache(
+            lambda kind: self._request_counter.labels(HostKind(kind).name.lower())
         )
         self._post_slots = asyncio.Semaphore(MAX_CONCURRENT_POSTS)
         # A tunnel has a second descriptor, for its connection to the enclave.
@@ -179,7 +182,7 @@ class Coordinator:
 
         def record_request(kind: int) -> None:
             self._pool.mark_active(request.transport)
-            self._request_counter.labels(HostKind(kind).name.lower()).inc()
+            self._get_request_counter(kind).inc()
 
         relay = Relay(
             websocket,
