@@ -27,7 +27,7 @@ def grade_aggregators(round_trips_s=(0, 0, 0), fields=({}, {}, {}), tick_count=2
     [
         ((0.002, 0.06, 0.005), 20, "READY SLOW READY"),
         ((0.06, 0.06, 0.05), 20, "READY READY READY"),
-        ((0, math.inf, 0), 3, "READY SUSPECT READY"),
+        ((0, math.inf, 0), 6, "READY SUSPECT READY"),
         ((math.inf, math.inf, 0), 20, "DOWN DOWN READY"),
     ],
 )
@@ -49,7 +49,7 @@ def test_few_broken_links_of_a_large_roster_change_no_grade(share, expected):
 
 def test_aggregator_that_was_slow_is_passed_over_until_it_is_needed():
     tracker, states = HealthTracker("abc"), []
-    phases = [(3, 0.2, False), (200, 0, False), (1, 0, True), (400, 0, False)]
+    phases = [(3, 0.2, False), (400, 0, False), (1, 0, True), (800, 0, False)]
     for tick_count, delay_s, is_saturated in phases:
         for _ in range(tick_count):
             for name, history in tracker.histories.items():

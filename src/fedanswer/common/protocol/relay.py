@@ -46,7 +46,7 @@ class HealthReport(msgspec.Struct, frozen=True, array_like=True, gc=False):
     """`turn_offset_s` leads from the coordinator's clock to the one that clients rotate by.
 
     `has_recent_outage` means that most aggregators did not serve, and queues may hold that backlog.
-    `lag_s` is the recent peak of the delay of the coordinator's own timer.
+    `lag_s` is the recent peak of the summed delays of the coordinator's own timer.
     """
 
     turn_offset_s: Seconds

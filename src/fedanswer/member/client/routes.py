@@ -150,6 +150,7 @@ class RouteTable:
                 sum(route.coordinator is each for route in tried),
                 is_far_slower(each.report.lag_s, min_lag_s),
                 is_far_slower(each.transit_s, min_transit_s),
+                now_s - each.silent_since_s > TRANSIT_MARGIN_S,
             )
             for each in connected
         }

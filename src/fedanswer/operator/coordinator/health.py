@@ -14,12 +14,12 @@ from fedanswer.common.protocol.relay import (
     is_far_slower,
 )
 
-PING_INTERVAL_S = 0.1
-SAMPLE_COUNT = 32
+PING_INTERVAL_S = 0.05
+SAMPLE_COUNT = 64
 SHORT_WAIT_S = 0.3
 SUSPECT_EXCESS_S = 0.15  # Of one ping, beyond three times the median round trip.
-MIN_USUAL_LAG_S = 0.015  # A healthy aggregator's event loop blocks for so long to compose a batch.
-LAG_HALF_LIFE_S = 15.0
+MIN_USUAL_LAG_S = 0.03  # A healthy aggregator's event loop also blocks, to compose a batch.
+LAG_DECAY, PEAK_LAG_DECAY = 0.9, 0.9977  # For each sample: half-lives of 0.3 s and 15 s.
 DOWN_TIMEOUT_S = 0.75
 OUTAGE_BACKLOG_S = 5.0
 # On a large roster some link is always down, and that must not send all load to one aggregator.
@@ -54,18 +54,17 @@ def _is_congested(health: Health) -> bool:
 
 
 class LagMeter:
-    """A peak-weighted moving average, fed once every PING_INTERVAL_S.
+    """The sum of a process's recent delays, which are sampled once every PING_INTERVAL_S.
 
-    `peak_s` rises within two samples, and falls slowly: a starved process is fast again as soon
-    as clients have left it.
+    `peak_s` falls slowly, because a starved process is fast again once clients have left it.
     """
 
     def __init__(self) -> None:
-        self.mean_s = self.peak_s = 0.0
+        self.recent_s = self.peak_s = 0.0
 
     def add_sample(self, delay_s: float) -> None:
-        self.mean_s += (min(max(delay_s, 0), SHORT_WAIT_S) - self.mean_s) / 2
-        self.peak_s = max(self.peak_s * 0.5 ** (PING_INTERVAL_S / LAG_HALF_LIFE_S), self.mean_s)
+        self.recent_s = LAG_DECAY * self.recent_s + min(max(delay_s, 0), 2 * PING_INTERVAL_S)
+        self.peak_s = max(PEAK_LAG_DECAY * self.peak_s, self.recent_s)
 
 
 class PingHistory:
@@ -90,7 +89,7 @@ class PingHistory:
 
     def get_backlog_s(self) -> float:
         """Return how long a request may lately have waited in the connection, unseen."""
-        return min(max(self.round_trips_s), 2 * DOWN_TIMEOUT_S) + PING_INTERVAL_S / 2
+        return min(max(self.round_trips_s), 2 * DOWN_TIMEOUT_S) + PING_INTERVAL_S
 
     def is_live(self, now_s: float) -> bool:
         """An overloaded aggregator is given twice as long."""
@@ -106,7 +105,7 @@ class HealthTracker:
 
     def __init__(self, addresses: Iterable[str]) -> None:
         self.histories = {address: PingHistory() for address in sorted(addresses)}
-        self._has_served = False
+        self._has_served = self._is_probe_due = False
         self._lag = LagMeter()
         self._outage_at_s = -math.inf
         self.report = HealthReport(0, {})
@@ -115,11 +114,13 @@ class HealthTracker:
     @property
     def needs_probe(self) -> bool:
         """Whether idle aggregators should test their links, to tell slow silos from a partition."""
-        return any(each.health and each.health.is_stalled for each in self.histories.values())
+        histories = self.histories.values()
+        return self._is_probe_due and any(h.health and h.health.is_stalled for h in histories)
 
     def update_report(self, due_at_s: float, now_s: float) -> bool:
         """Return whether a client may need the new report. The caller's timer was `due_at_s`."""
         previous = self.report
+        self._is_probe_due ^= True  # A probe reaches every silo, so only every other ping is one.
         self._lag.add_sample(now_s - due_at_s)
         histories = self.histories.values()
         live = {each: each.health for each in histories if each.health and each.is_live(now_s)}
@@ -166,7 +167,7 @@ def _create_report(
         or (is_suspect and health.is_stalled)
     ):
         # A request that crosses this report on its way is lost too.
-        return AggregatorReport(state, (now_s + 2 * PING_INTERVAL_S,) * 2)
+        return AggregatorReport(state, (now_s + 4 * PING_INTERVAL_S,) * 2)
     seen_until_s = history.sampled_at_s - history.get_backlog_s()
     ordinary_s, waiting_s = (seen_until_s - age_s for age_s in health.oldest_ages_s)
     # A slow or briefly silent one must not repeat every call that waits for a paused silo.
@@ -197,7 +198,7 @@ def _grade_aggregators(
     }
     working = {each for each, h in live.items() if h.is_accepting and not h.is_stalled} - silent
     if 2 * len(working - congested - slow) < aggregator_count:  # One that has recovered is needed.
-        slow = {each for each in slow if is_far_slower(each.lag.mean_s, usual_lag_s)}
+        slow = {each for each in slow if is_far_slower(each.lag.recent_s, usual_lag_s)}
     lacks_capacity = congested - slow and 2 * len(live.keys() - congested - slow) < aggregator_count
     witnesses = [h for h in live.values() if h.has_heard_quorum and not h.is_stalled]
     has_idle_witness = any(
@@ -208,7 +209,7 @@ def _grade_aggregators(
         # Overloaded silos also acknowledge late, but all aggregators still hear from them.
         is_alone = has_idle_witness or (witnesses and not health.has_heard_quorum)
         each.isolated_count = each.isolated_count + 1 if health.is_stalled and is_alone else 0
-        if each in silent or each.isolated_count > 1:  # When silos resume, some hear it first.
+        if each in silent or each.isolated_count > 2:  # When silos resume, some hear it first.
             return AggregatorState.SUSPECT
         if not (health.is_accepting and health.can_finish):
             return AggregatorState.UNAVAILABLE
