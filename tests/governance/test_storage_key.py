@@ -1,4 +1,8 @@
+import os
+import random
+
 import pytest
+from Cryptodome.Protocol.SecretSharing import Shamir
 from msgspec.structs import replace
 
 from fedanswer.common.crypto.keys import PrivateKeys
@@ -7,10 +11,10 @@ from fedanswer.common.crypto.symmetric import decrypt_record
 from fedanswer.common.protocol.policy_rules import find_key_exposure
 from fedanswer.enclave.aggregator.keyring import (
     Keyring,
-    combine_shares,
     compute_key_digest,
     create_manifest,
 )
+from fedanswer.enclave.aggregator.shamir import combine_shares, split_key
 from tests.consortium import MEASUREMENT, OTHER_MEASUREMENT, MemoryConsortium
 from tests.support import expect_error
 
@@ -41,6 +45,22 @@ def test_majority_recovers_every_epoch_and_minority_none(consortium):
     assert first_key == old_key != second_key
     assert can_rebuild_key(consortium, ["bank-0", "bank-1", "bank-4"])
     assert not can_rebuild_key(consortium, ["bank-0", "bank-1"])
+
+
+@pytest.mark.parametrize("key", [bytes(32), b"\xff" * 32, bytes(range(32))])
+@pytest.mark.parametrize(("threshold", "count"), [(1, 1), (2, 3), (151, 300)])
+def test_shares_of_one_size_encode_the_key_only_from_the_threshold(key, threshold, count):
+    shares = random.Random(count).sample(split_key(key, threshold, count), threshold)
+    assert {len(share) for share in shares} == {35}
+    assert combine_shares(shares) == key
+    assert threshold == 1 or combine_shares(shares[1:]) != key
+
+
+def test_shares_of_release_2_still_encode_their_key():
+    key = os.urandom(32)
+    halves = Shamir.split(3, 5, key[:16]), Shamir.split(3, 5, key[16:])
+    shares = [a + b + number.to_bytes(2) for (number, a), (_, b) in zip(*halves, strict=True)]
+    assert combine_shares(shares[2:]) == key
 
 
 def test_members_do_not_sign_a_key_that_the_operator_made(consortium):

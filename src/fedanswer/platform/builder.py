@@ -22,7 +22,7 @@ from fedanswer.platform import bootstrap, image
 # Members approve everything that is listed here, so keep both lists short.
 ENCLAVE_SOURCES = ("__init__.py", "common", "enclave")
 ENCLAVE_DEPENDENCIES = (
-    *("cbor2", "cryptography", "_cffi_backend", "Cryptodome", "msgspec", "numpy"),
+    *("cbor2", "cryptography", "_cffi_backend", "Cryptodome", "mpyc", "msgspec", "numpy"),
     *("Stemmer", "uvloop", "xxhash"),
 )
 

@@ -4,8 +4,6 @@ import os
 from collections.abc import Callable, Collection, Sequence
 from functools import partial
 
-from Cryptodome.Protocol.SecretSharing import Shamir
-
 from fedanswer.common.crypto.keys import encrypt_to_key
 from fedanswer.common.crypto.symmetric import KEY_BYTES, decrypt_record, derive_key, encrypt_record
 from fedanswer.common.errors import FedanswerError
@@ -19,25 +17,19 @@ from fedanswer.common.protocol.policy import (
     is_valid_share,
 )
 from fedanswer.common.protocol.policy_rules import compute_holders_digest, is_valid_encryption_key
-
-SHAMIR_BLOCK_BYTES = 16
-_BLOCKS = [
-    slice(start, start + SHAMIR_BLOCK_BYTES) for start in range(0, KEY_BYTES, SHAMIR_BLOCK_BYTES)
-]
+from fedanswer.enclave.aggregator.shamir import combine_shares, split_key
 
 
 def compute_key_digest(key: bytes) -> bytes:
     return derive_key(key, "key digest")
 
 
-def _split_key(
+def _encrypt_shares(
     key: bytes, context: str, members: Sequence[Member], threshold: int
 ) -> dict[str, KeyShare]:
-    splits = [dict(Shamir.split(threshold, len(members), key[block], False)) for block in _BLOCKS]
     shares = {}
-    for number, member in enumerate(members, 1):
+    for member, share in zip(members, split_key(key, threshold, len(members)), strict=True):
         if is_valid_encryption_key(member.encryption_key):  # Format 1 admitted any key.
-            share = b"".join(split[number] for split in splits) + number.to_bytes(2)
             ciphertext = encrypt_to_key(member.encryption_key, context, share)
             shares[member.name] = KeyShare(ciphertext, compute_digest(share))
     return shares
@@ -55,28 +47,19 @@ def create_manifest(
     if previous_keys:
         approval_key = os.urandom(KEY_BYTES)
         wrapped_keys = encrypt_record(approval_key, "approved keys", wrapped_keys)
-        approval_shares = _split_key(
+        approval_shares = _encrypt_shares(
             approval_key, "approval share", policy.members, policy.signature_threshold
         )
     return KeyManifest(
         epoch=len(previous_keys),
         threshold=threshold,
-        shares=_split_key(key, "share", holders, threshold),
+        shares=_encrypt_shares(key, "share", holders, threshold),
         key_digest=compute_key_digest(key),
         previous_keys=encrypt_record(key, "previous keys", wrapped_keys),
         policy_digest=policy_digest,
         previous_key_digest=compute_key_digest(previous_keys[-1]) if previous_keys else b"",
         holders_digest=compute_holders_digest(holders),
         approval_shares=approval_shares,
-    )
-
-
-def combine_shares(shares: Collection[bytes]) -> bytes:
-    """Return the key that exactly `threshold` verified shares encode."""
-    by_number = {int.from_bytes(share[KEY_BYTES:]): share for share in shares}
-    return b"".join(
-        Shamir.combine([(number, share[block]) for number, share in by_number.items()], False)
-        for block in _BLOCKS
     )
 
 
