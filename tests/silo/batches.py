@@ -1,12 +1,19 @@
 import secrets
 import time
 
+from fedanswer.common.protocol.encoding import encode_message
 from fedanswer.common.protocol.fanout import SearchBatch, create_batch_key
 from fedanswer.common.protocol.grades import CALL_ID_BYTES
 from fedanswer.common.protocol.plans import create_plan, encode_plans
 from fedanswer.member.query import parse_question
+from fedanswer.member.silo.batches import decode_batch
 
 ALICE = "bank-1/alice"
+
+
+def receive_batch(batch):
+    """Return the ReceivedBatch and the Search that a silo decodes from `batch`."""
+    return decode_batch(encode_message(batch))
 
 
 def create_batch(*questions, **fields):
@@ -17,13 +24,13 @@ def create_batch(*questions, **fields):
         "timeout_s": 60.0,
         "top_k": 3,
         "plans": [create_plan(parse_question(question)) for question in questions],
-        "askers": [ALICE] * len(questions),
-        "purposes": ["fraud"] * len(questions),
         "batch_key": create_batch_key(time.time()),
         "padding": b"",
     }
     plans = (defaults | fields)["plans"]
-    call_ids = secrets.token_bytes(CALL_ID_BYTES * len(plans))
-    return SearchBatch(
-        **defaults | {"call_ids": call_ids} | fields | {"plans": encode_plans(plans)}
-    )
+    defaults |= {
+        "askers": [ALICE] * len(plans),
+        "purposes": ["fraud"] * len(plans),
+        "call_ids": secrets.token_bytes(CALL_ID_BYTES * len(plans)),
+    }
+    return SearchBatch(**defaults | fields | {"plans": encode_plans(plans)})

@@ -6,10 +6,9 @@ from random import Random
 
 from fedanswer.common.protocol.document import Document
 from fedanswer.member.index import importing, merging
-from fedanswer.member.index.search import Search
 from tests.consortium import MEASUREMENT
 from tests.index.support import create_plan
-from tests.silo.batches import create_batch
+from tests.silo.batches import create_batch, receive_batch
 from tests.silo.test_releasing import harness  # noqa: F401
 
 PLANS = [
@@ -32,7 +31,7 @@ def count_calls(harness, plans):  # noqa: F811
     searched_count = harness.releaser.query_counts["searched"]
     sys.setprofile(count_call)
     try:
-        harness.releaser.handle_batch(harness, MEASUREMENT, batch, Search(batch.plans, batch.top_k))
+        harness.releaser.handle_batch(harness, MEASUREMENT, *receive_batch(batch))
         harness.releaser._run_inline_group()
     finally:
         sys.setprofile(None)

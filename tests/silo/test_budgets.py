@@ -5,12 +5,11 @@ import random
 import pytest
 
 from fedanswer.common.protocol.answer import Outcome
-from fedanswer.member.index.search import Search
 from fedanswer.member.silo.budgets import Budgets
 from fedanswer.member.silo.ledger import LedgerState, Reservation, decode_entry, encode_entry
 from tests.consortium import MemoryConsortium
 from tests.index.support import create_plan
-from tests.silo.batches import ALICE, create_batch
+from tests.silo.batches import ALICE, create_batch, receive_batch
 
 NOW_S = 1_800_000_000.0
 GUESS = "tax_id:536-22-8174"
@@ -46,7 +45,8 @@ class Silo:
         """Return the refusal of a query without hits. Append only if the reply must wait."""
         plans = [create_plan(subjects=subjects, **options)]
         batch = create_batch(plans=plans, askers=[asker], timestamp_s=timestamp_s)
-        self.search = search = Search(batch.plans, batch.top_k)
+        batch, search = receive_batch(batch)
+        self.search = search
         charge = self.budgets.admit_batch(batch, search, 0)
         refusals = self.budgets.charge_findings(charge, search, 0)
         if not self.budgets.is_reserved(charge):

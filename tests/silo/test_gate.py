@@ -4,6 +4,7 @@ from contextlib import suppress
 import pytest
 from hypothesis import given, settings
 from hypothesis import strategies as st
+from msgspec import Raw
 from msgspec.structs import replace
 
 from fedanswer.common.errors import ProtocolError
@@ -11,11 +12,12 @@ from fedanswer.common.protocol.answer import Outcome
 from fedanswer.common.protocol.encoding import encode_message
 from fedanswer.common.protocol.plans import Plan, SubjectPlan, encode_plan
 from fedanswer.common.protocol.query import Part
-from fedanswer.member.silo.gate import POLICY_PROPAGATION_S, Gate, decode_batch
+from fedanswer.member.silo.batches import decode_batch
+from fedanswer.member.silo.gate import POLICY_PROPAGATION_S, Gate
 from tests.consortium import MemoryConsortium
-from tests.silo.batches import create_batch
+from tests.silo.batches import create_batch, receive_batch
 
-BATCH = create_batch("mule account", timeout_s=2.5, timestamp_s=1000.0)
+BATCH, _ = receive_batch(create_batch("mule account", timeout_s=2.5, timestamp_s=1000.0))
 
 
 @pytest.fixture
@@ -61,7 +63,7 @@ def test_older_policy_is_accepted_only_in_flight_and_never_for_a_suspended_membe
     consortium.chain.extend([consortium.sign_successor(overrides={"members": members})])
     gate.handle_policy_change(10)
     assert gate.find_rejection(BATCH, 1000, 10.1) is None
-    suspended = replace(BATCH, askers=[f"{last.name}/carol"])
+    suspended, _ = receive_batch(replace(BATCH, askers=[f"{last.name}/carol"]))
     assert gate.find_rejection(suspended, 1000, 10.1) == Outcome.POLICY_MISMATCH
     assert gate.find_rejection(BATCH, 1000, 10 + POLICY_PROPAGATION_S) == Outcome.POLICY_MISMATCH
 
@@ -77,7 +79,14 @@ def test_batch_in_flight_is_rejected_once_a_policy_lowers_top_k(consortium):
     "fields",
     [
         {"askers": ["bank-1"]},
+        {"askers": ["bänk-1"]},
+        {"askers": [b"bank-1/alice"]},
+        {"askers": "bank-1/alice"},
+        {"askers": [["bank-1/alice"]]},
+        {"askers": ["bank-1/alice"] * 16},
         {"purposes": []},
+        {"purposes": [7]},
+        {"purposes": Raw(b"\x91\xa2\xc0\x80")},
         {"plans": BATCH.plans * 2},
         {"plans": b"", "call_ids": b"", "askers": [], "purposes": []},
         {"plans": encode_plan(Plan(terms=("mule",) * 33))},
@@ -105,7 +114,7 @@ def test_damaged_batch_raises_only_protocol_error(offset, noise):
     payload[offset : offset + len(noise)] = noise
     with suppress(ProtocolError):
         batch, search = decode_batch(bytes(payload))
-        assert len(batch.askers) == search.get_parameter("query_count")
+        assert len(batch.list_askers()) == search.get_parameter("query_count")
 
 
 def test_unknown_kind_of_part_is_never_searched_without_it():

@@ -16,7 +16,6 @@ from fedanswer.common.protocol.answer import Outcome
 from fedanswer.common.protocol.document import Document
 from fedanswer.common.protocol.fanout import REPLY_HEADER, FanoutKind
 from fedanswer.common.protocol.replies import get_reply_dtype
-from fedanswer.member.index.search import Search
 from fedanswer.member.silo import calls
 from fedanswer.member.silo.batch_queue import BatchQueue
 from fedanswer.member.silo.budgets import Budgets
@@ -27,7 +26,7 @@ from fedanswer.member.silo.release_log import read_releases
 from fedanswer.member.silo.releasing import WORKER_THREAD_COUNT, Releaser
 from tests.consortium import MEASUREMENT, MemoryConsortium
 from tests.index.support import create_plan, get_document_ids, open_collection
-from tests.silo.batches import ALICE, create_batch
+from tests.silo.batches import ALICE, create_batch, receive_batch
 from tests.support import wait_until
 
 HIT, MISS = "4155550134", "2125550199"
@@ -73,8 +72,7 @@ class Harness:
             self.releaser.resume_reserved_jobs()
 
     def submit_batch(self, batch):
-        batch = replace(batch, batch_id=len(self._pending))
-        search = Search(batch.plans, batch.top_k)
+        batch, search = receive_batch(replace(batch, batch_id=len(self._pending)))
         future = asyncio.get_running_loop().create_future()
         self._pending[batch.batch_id] = (
             future,
@@ -149,6 +147,15 @@ async def test_real_passages_are_charged_and_logged_before_the_reply(harness):
     assert hit.references == [row.tobytes().hex() for row in reply["references"][0]]
     assert (hit.investigator, hit.purpose, hit.measurement) == ("alice", "case 7", MEASUREMENT)
     assert (miss.purpose, miss.references) == ("case 8", [])
+
+
+@pytest.mark.parametrize("text", ["Zoë", "x" * 31, "x" * 32, "é" * 200])
+async def test_askers_and_purposes_of_any_encoding_are_charged_and_logged(harness, text):
+    askers = [f"bank-1/{text}{index}" for index in range(17)]
+    await harness.ask(*[HIT] * 17, askers=askers, purposes=[text] * 17)
+    assert harness.get_usage() == dict.fromkeys(askers, 3)
+    releases = [(f"{r.member}/{r.investigator}", r.purpose) for r in harness.read_releases()]
+    assert releases == [(asker, text) for asker in askers]
 
 
 async def test_query_that_loses_the_race_for_the_limit_reveals_nothing(harness):

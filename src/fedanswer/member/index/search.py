@@ -59,10 +59,11 @@ class Search:
         self._is_started = False
         self.batch: Array = np.ndarray(size, _BYTE, self._content)
         unpack_plans(self.batch, encoded_plans, top_k)
-        if other_count := self._get_scalar("other_word_count"):
+        self.query_count = self._header[HEADER_INDEXES["query_count"]]
+        if other_count := self.get_scalar("other_word_count"):
             for column in self.get_field("other_words")[:other_count].tolist():
                 self.get_field("terms")[column] = hash_word(self._decode_string("word", column))
-        if self._get_scalar("unclassified_count"):
+        if self.get_scalar("unclassified_count"):
             lookups = self.get_field("part_lookups")
             for index in np.flatnonzero(lookups == UNCLASSIFIED).tolist():
                 lookups[index] = classify_lookup(self.decode_part(index))
@@ -109,13 +110,13 @@ class Search:
 
     def copy_counts(self, name: str) -> Array:
         """Return a copy of a field that has an int64 for each query."""
-        start, count = self._header[HEADER_INDEXES[name]], self.get_parameter("query_count")
+        start, count = self._header[HEADER_INDEXES[name]], self.query_count
         return np.ndarray(count, _COUNT, self._content[start : start + _COUNT.itemsize * count])
 
     def copy_findings(self) -> bytearray:
         """Return the findings of the active queries, in the format of `decode_findings`."""
         start = self._header[HEADER_INDEXES["findings"]]
-        return self._content[start : start + self._get_scalar("findings_size")]
+        return self._content[start : start + self.get_scalar("findings_size")]
 
     def copy_bytes(self, name: str, size_name: str) -> bytearray:
         """Return a copy of a field whose size is the parameter `size_name`."""
@@ -139,7 +140,7 @@ class Search:
                     self.get_field(name)[index] = 0
             self.get_field("is_active")[query_index] = False
             self.get_field("outcomes")[query_index] = outcome
-        rows = self.get_field("findings")[: self._get_scalar("findings_size") // FINDING_BYTES]
+        rows = self.get_field("findings")[: self.get_scalar("findings_size") // FINDING_BYTES]
         kept = rows[self.get_field("is_active").view(np.bool_)[rows[:, 0]]]
         rows[: len(kept)], self.get_field("findings_size")[()] = kept, kept.size
 
@@ -159,10 +160,11 @@ class Search:
         start = self._header[HEADER_INDEXES["batch_id"]]
         outcomes_offset = self._header[HEADER_INDEXES["outcomes"]] - start
         head = REPLY_HEADER.pack(batch_id).ljust(outcomes_offset, b"\0")
-        outcomes = bytes([outcome]) * self.get_parameter("query_count")
+        outcomes = bytes([outcome]) * self.query_count
         return (head + outcomes).ljust(len(self._content) - start, b"\0")
 
-    def _get_scalar(self, name: str) -> int:
+    def get_scalar(self, name: str) -> int:
+        """Return the value of an int64 field without axes."""
         return self._header[self._header[HEADER_INDEXES[name]] // _COUNT.itemsize]
 
     def _decode_string(self, axis: str, index: int) -> str:

@@ -37,7 +37,7 @@ class Searcher:
         """Fill the reply and the findings of the active queries of `search`."""
         search.start(snapshot, deadline, self.population, self._is_quoting)
         lookups = encode_lookups(search) if search.get_parameter("part_count") else None
-        query_count = search.get_parameter("query_count")
+        query_count = search.query_count
         work = query_count * snapshot.passage_count
         helper_count = min(work // PASSAGES_PER_THREAD, query_count - 1, self._helper_count)
         if helper_count <= 0:

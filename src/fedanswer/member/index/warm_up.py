@@ -12,16 +12,19 @@ from fedanswer.common.protocol.grades import REFERENCE_BYTES
 from fedanswer.common.protocol.plans import Plan, SubjectPlan, encode_plan
 from fedanswer.common.protocol.query import Part
 from fedanswer.member.disclosure.topics import map_topic_model
-from fedanswer.member.index.arrays import get_workspace
+from fedanswer.member.index.arrays import create_slots, get_workspace
 from fedanswer.member.index.building import SegmentBuilder
 from fedanswer.member.index.kernels.accounts import (
     ACCOUNT_DTYPE,
     charge_accounts,
-    find_exhausted_queries,
+    find_accounts,
 )
+from fedanswer.member.index.kernels.calls import CALL_TABLE_DTYPE, add_call_ids
 from fedanswer.member.index.kernels.compiler import fill_cache
+from fedanswer.member.index.kernels.dictionary import fill_slots
 from fedanswer.member.index.kernels.plans import count_lookups
 from fedanswer.member.index.kernels.search import search_batch
+from fedanswer.member.index.kernels.strings import are_columns_ascii
 from fedanswer.member.index.lookups import encode_lookups
 from fedanswer.member.index.search import Search
 from fedanswer.member.index.snapshot import SegmentView, Snapshot
@@ -62,8 +65,12 @@ def _load_lookup_kernels() -> None:
 
 def _load_admission_kernels() -> None:
     Snapshot([]).find_documents(_REFERENCES)
-    accounts, counts = np.zeros(0, ACCOUNT_DTYPE), np.zeros(0, np.int64)
-    find_exhausted_queries(accounts, counts, counts)
+    accounts, counts = np.zeros(1, ACCOUNT_DTYPE), np.zeros(0, np.int64)
+    slots, askers = create_slots(0), msgspec.msgpack.encode([])
+    fill_slots(np.zeros(0, np.uint64), slots)
+    are_columns_ascii(askers, askers, 0)
+    add_call_ids(np.zeros(1, CALL_TABLE_DTYPE), b"", 1, 1)
+    find_accounts(accounts, slots, np.zeros(0, np.uint8), 1, askers, counts, counts)
     charge_accounts(accounts, counts, counts, counts, counts)
 
 

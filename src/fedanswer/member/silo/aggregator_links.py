@@ -19,11 +19,10 @@ from fedanswer.common.protocol.fanout import (
     Confirmation,
     FanoutKind,
     KnownAskers,
-    SearchBatch,
     SiloHello,
 )
 from fedanswer.common.protocol.signatures import Signed, verify_signature
-from fedanswer.member.silo.gate import decode_batch
+from fedanswer.member.silo.batches import ReceivedBatch, decode_batch
 from fedanswer.member.silo.releasing import Releaser
 
 MAX_CLOCK_DRIFT_PER_BATCH_S = 50e-6
@@ -107,7 +106,7 @@ class AggregatorLinks:
         self._share_requesters.discard(link)
         self._min_batch_ages_s.pop(link, None)
 
-    def _record_arrival(self, link: Link, batch: SearchBatch) -> None:
+    def _record_arrival(self, link: Link, batch: ReceivedBatch) -> None:
         """The clocks differ, so only the delay above the link's recent minimum is known."""
         age_s = time.time() - batch.timestamp_s
         previous_s = self._min_batch_ages_s.get(link, math.inf)

@@ -8,10 +8,10 @@ from typing import NamedTuple
 import numpy as np
 
 from fedanswer.common.protocol.answer import Outcome
-from fedanswer.common.protocol.fanout import SearchBatch
 from fedanswer.common.protocol.policy import PolicyChain
 from fedanswer.member.index.kernels.layout import Array
 from fedanswer.member.index.search import Search
+from fedanswer.member.silo.batches import ReceivedBatch
 from fedanswer.member.silo.calls import Call, Charge, Payment, RecentCalls
 from fedanswer.member.silo.ledger import Reservation
 from fedanswer.member.silo.quota import Quota, TopUp
@@ -58,6 +58,7 @@ class Budgets:
         self._unwritten_entries: list[Reservation] = []
         self._open_lookup_quota(now_s)
         self.add_askers = self._passages.add_askers
+        # Appending a name to the lookups' ledger would reveal its first lookup.
         self.pop_new_accounts = self._passages.pop_new_accounts
         self.get_usage = self._passages.get_usage
 
@@ -73,7 +74,9 @@ class Budgets:
         """Return the lookups that count against each investigator's limit today."""
         return self._lookups.get_usage(now_s)
 
-    def admit_batch(self, batch: SearchBatch, search: Search, monotonic_s: float) -> Charge | None:
+    def admit_batch(
+        self, batch: ReceivedBatch, search: Search, monotonic_s: float
+    ) -> Charge | None:
         """Charge the lookups of `batch`, hit or miss, and limit `search` to what the budgets allow.
 
         A query is refused unless its plan's worst case remains. A repeated call is checked only
@@ -92,7 +95,7 @@ class Budgets:
             if passages is None:
                 return None
             charge.admissions = [(self._passages, passages)]
-            if not search.get_parameter("part_count"):
+            if not search.get_scalar("total_lookup_count"):
                 # Every batch opens the day, so that the day's first lookup causes no append.
                 self._lookups.request_days(batch.timestamp_s)
             elif not self._charge_lookups(charge, lookup_counts):
@@ -132,7 +135,7 @@ class Budgets:
         """Return the charges of a reply that will never be sent, unless a repeat relies on them."""
         with self._lock:
             charge.charged_at_s = None
-            indexes = range(len(charge.batch.askers))
+            indexes = range(len(charge.shape_counts))
             charge.refund_queries([index for index in indexes if index not in charge.payments])
             for payment in charge.payments.values():
                 payment.remove_attempt()
@@ -145,7 +148,6 @@ class Budgets:
             if top_up := quota.create_top_up():
                 combined.entries.extend(top_up.entries)
                 combined.top_ups.append((quota, top_up))
-        self._lookups.pop_new_accounts()  # Appending a name would reveal its first lookup.
         return combined if combined.entries else None
 
     def commit_top_up(self, combined: CombinedTopUp) -> None:
@@ -181,7 +183,7 @@ class Budgets:
             charge.payments[index] = call.payment
             charge.waived_indexes += bytes([index])
             return None
-        payment = Payment([], 0, result, monotonic_s)
+        payment, askers = Payment([], 0, result, monotonic_s), [batch.list_askers()[index]]
         lookup_count = search.get_field("lookup_counts")[index] + charge.shape_counts[index]
         max_count = search.get_field("max_finding_counts")[index]
         for quota, counts, renamed_refusals in (
@@ -189,7 +191,7 @@ class Budgets:
             (self._passages, (max_count, search.get_field("finding_counts")[index]), {}),
         ):
             columns = np.array(counts, np.int64)
-            admission = quota.admit_batch(batch.timestamp_s, [batch.askers[index]], columns[:1])
+            admission = quota.admit_batch(batch.timestamp_s, askers, columns[:1])
             refusals = quota.charge_batch(admission, columns[1:]) if admission else {}
             if admission is None or refusals:
                 payment.remove_attempt()

@@ -1,28 +1,30 @@
 """Recognizes the attempts of one call, so that it is charged once. Sans-IO, and not thread-safe.
 
-A batch costs one dictionary update. Only a query whose call ID is already there gets objects of its
+A batch costs one kernel call. Only a query whose call ID is already known gets objects of its
 own, and is compared with the earlier attempt byte for byte.
 """
 
+import secrets
+from bisect import bisect_right
 from collections import deque
 from collections.abc import Sequence
 from dataclasses import dataclass
-from itertools import repeat
+from operator import attrgetter
+
+import numpy as np
 
 from fedanswer.common.protocol.answer import Outcome
-from fedanswer.common.protocol.fanout import SearchBatch
 from fedanswer.common.protocol.grades import CALL_ID_BYTES
 from fedanswer.common.protocol.plans import decode_plans
 from fedanswer.common.protocol.replies import PlanBatch
+from fedanswer.member.index.kernels.calls import CALL_TABLE_DTYPE, RING_SIZE, add_call_ids
 from fedanswer.member.index.kernels.layout import Array
 from fedanswer.member.index.types import decode_findings
-from fedanswer.member.silo.quota import Admission, Quota, get_day
+from fedanswer.member.silo.batches import ReceivedBatch
+from fedanswer.member.silo.quota import Admission, Quota, get_day, list_query_indexes
 
 MAX_WAIVER_COUNT = 3
 WAIVER_INTERVAL_S = 10.0
-MAX_RECENT_CALLS = 16_384  # Bounds the memory. A call that is forgotten is only charged again.
-
-_KEY_BYTES = 8
 
 Result = tuple[list[tuple[int, int, bytes]], bytes]  # A query's findings and excerpts.
 
@@ -82,9 +84,9 @@ class Charge:
     texts: bytes | bytearray = b""
     _plans: PlanBatch | None = None
 
-    def __init__(self, batch: SearchBatch, monotonic_s: float, shape_counts: Array) -> None:
+    def __init__(self, batch: ReceivedBatch, monotonic_s: float, shape_counts: Array) -> None:
         self.batch, self.admitted_at_s, self.shape_counts = batch, monotonic_s, shape_counts
-        self.keys = memoryview(batch.call_ids).cast("q")[:: CALL_ID_BYTES // _KEY_BYTES].tolist()
+        self.first_number = 0  # Of its first query, among all attempts.
         self.calls: dict[int, Call] = {}
         self.payments: dict[int, Payment] = {}
 
@@ -98,7 +100,7 @@ class Charge:
         batch = self.batch
         call_id = batch.call_ids[index * CALL_ID_BYTES : (index + 1) * CALL_ID_BYTES]
         plan = self._get_plans().plans[index]
-        return call_id, batch.askers[index], plan, get_day(batch.timestamp_s)
+        return call_id, batch.list_askers()[index], plan, get_day(batch.timestamp_s)
 
     def get_result(self, index: int) -> Result:
         """Return what query `index` reveals about records."""
@@ -127,36 +129,39 @@ class Charge:
 
 
 class RecentCalls:
-    """The charges of the last WAIVER_INTERVAL_S, by the first bytes of their call IDs."""
+    """The charges of the last WAIVER_INTERVAL_S, by the first bytes of their call IDs.
+
+    It holds at most RING_SIZE calls. One that is forgotten is only charged again.
+    """
 
     def __init__(self) -> None:
         self._charges: deque[Charge] = deque()
-        self._latest_charges: dict[int, Charge] = {}
-        self._query_count = 0
+        self._table = np.zeros(1, CALL_TABLE_DTYPE)
+        self._table["multiplier"] = secrets.randbits(63) | 1
+        self._next_number = 1
 
     def add_attempts(self, charge: Charge) -> None:
         """Remember `charge`, and fill its `repeat_indexes` and `calls`."""
-        latest, keys = self._latest_charges, charge.keys
-        while self._charges and (
-            self._query_count > MAX_RECENT_CALLS
-            or charge.admitted_at_s - self._charges[0].admitted_at_s > WAIVER_INTERVAL_S
+        charges, charge.first_number = self._charges, self._next_number
+        self._next_number += len(charge.shape_counts)
+        charges.append(charge)
+        while (
+            self._next_number - charges[0].first_number > RING_SIZE
+            or charge.admitted_at_s - charges[0].admitted_at_s > WAIVER_INTERVAL_S
         ):
-            expired_keys = self._charges.popleft().keys
-            self._query_count -= len(list(map(latest.pop, expired_keys, repeat(None))))
-        added = dict.fromkeys(keys, charge)
-        if len(added) < len(keys) or not latest.keys().isdisjoint(keys):
-            self._link_repeats(charge)
-        latest.update(added)
-        self._charges.append(charge)
-        self._query_count += len(keys)
+            charges.popleft()
+        numbers = charges[0].first_number, charge.first_number
+        if repeats := add_call_ids(self._table, charge.batch.call_ids, *numbers):
+            self._link_repeats(charge, list_query_indexes(repeats))
 
-    def _link_repeats(self, charge: Charge) -> None:
+    def _link_repeats(self, charge: Charge, indexes: list[int]) -> None:
         repeat_indexes = []
-        for index, key in enumerate(charge.keys):
-            earlier = self._latest_charges.get(key, charge)
-            earlier_index = earlier.keys.index(key)
-            is_other_query = earlier is not charge or earlier_index < index
-            if is_other_query and earlier.get_identity(earlier_index) == charge.get_identity(index):
+        for index in indexes:
+            number = self._table["repeated_numbers"].item(0, index)
+            position = bisect_right(self._charges, number, key=attrgetter("first_number"))
+            earlier = self._charges[position - 1]
+            earlier_index = number - earlier.first_number
+            if earlier.get_identity(earlier_index) == charge.get_identity(index):
                 charge.calls[index] = earlier.get_call(earlier_index)
                 repeat_indexes.append(index)
         charge.repeat_indexes = repeat_indexes

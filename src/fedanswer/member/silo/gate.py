@@ -1,38 +1,15 @@
 """The checks that a batch must pass before it is admitted. Sans-IO."""
 
 import math
-from itertools import repeat
-from operator import contains
 
-from fedanswer.common.errors import ProtocolError
 from fedanswer.common.protocol.answer import Outcome
-from fedanswer.common.protocol.encoding import decode_message
-from fedanswer.common.protocol.fanout import MAX_BATCH_QUERIES, MAX_CLOCK_DIFFERENCE_S, SearchBatch
-from fedanswer.common.protocol.grades import BATCH_KEY_BYTES, CALL_ID_BYTES
-from fedanswer.common.protocol.policy import MAX_TOP_K, PolicyChain
-from fedanswer.member.index.search import Search
+from fedanswer.common.protocol.fanout import MAX_CLOCK_DIFFERENCE_S
+from fedanswer.common.protocol.policy import PolicyChain
+from fedanswer.member.silo.batches import ReceivedBatch
 
 POLICY_PROPAGATION_S = 3.0
 TICK_INTERVAL_S = 1.0
 MIN_STALL_S = 1.25 * TICK_INTERVAL_S
-
-
-def decode_batch(payload: bytes) -> tuple[SearchBatch, Search]:
-    """Return a batch whose fields agree with each other and its plans, or raise ProtocolError."""
-    batch = decode_message(payload, SearchBatch)
-    search = Search(batch.plans, batch.top_k)
-    query_count = search.get_parameter("query_count")
-    if not (
-        batch.top_k <= MAX_TOP_K
-        and 0 < query_count <= MAX_BATCH_QUERIES
-        and query_count == len(batch.askers) == len(batch.purposes)
-        and len(batch.call_ids) == CALL_ID_BYTES * query_count
-        and len(batch.batch_key) == BATCH_KEY_BYTES
-        and all(map(contains, batch.askers, repeat("/")))
-    ):
-        message = f"The batch with query_count={query_count} and top_k={batch.top_k} is malformed"
-        raise ProtocolError("malformed_plan", message)
-    return batch, search
 
 
 class Gate:
@@ -68,7 +45,7 @@ class Gate:
     def handle_policy_change(self, monotonic_s: float) -> None:
         self._superseded_s += [monotonic_s] * (self._chain.version - len(self._superseded_s))
 
-    def get_deadline(self, batch: SearchBatch, now_s: float, monotonic_s: float) -> float:
+    def get_deadline(self, batch: ReceivedBatch, now_s: float, monotonic_s: float) -> float:
         """Return the monotonic time after which the aggregator cannot use a reply to `batch`.
 
         A batch's apparent age may be clock skew, so it counts only up to the length of a pause.
@@ -77,7 +54,7 @@ class Gate:
         return monotonic_s + batch.timeout_s - min(max(now_s - batch.timestamp_s, 0), stall_s)
 
     def find_rejection(
-        self, batch: SearchBatch, now_s: float, monotonic_s: float
+        self, batch: ReceivedBatch, now_s: float, monotonic_s: float
     ) -> Outcome | None:
         """Return the outcome of all queries of a batch that must not be searched."""
         if self.is_paused:
@@ -91,7 +68,7 @@ class Gate:
             return Outcome.LIMIT_BELOW_MINIMUM
         return None if self.is_authorized(batch, now_s, monotonic_s) else Outcome.POLICY_MISMATCH
 
-    def is_authorized(self, batch: SearchBatch, now_s: float, monotonic_s: float) -> bool:
+    def is_authorized(self, batch: ReceivedBatch, now_s: float, monotonic_s: float) -> bool:
         """Return whether `batch` has the newest policy, or crossed one that revokes none of it.
 
         Refusing every older batch would cost the queries in flight their quorum at each change.
@@ -109,7 +86,7 @@ class Gate:
         names = {
             member.name for member in old.members if allowed.get(member.signing_key) == member.name
         }
-        askers = {asker.partition("/")[0] for asker in batch.askers}
+        askers = {asker.partition("/")[0] for asker in batch.list_askers()}
         return batch.top_k <= new.top_k and askers <= names
 
     def _measure_stall(self, monotonic_s: float) -> float:

@@ -57,9 +57,12 @@ class Reservation(msgspec.Struct, array_like=True, tag=1):
     budget: Budget = "passages"
 
     def get_record(self, account: str) -> AccountRecord:
+        return self.accounts.get(account) or self.get_default_record(account)
+
+    def get_default_record(self, account: str) -> AccountRecord:
+        """Return the record that `account` has if `accounts` does not list it."""
         block = self.investigator_block if "/" in account else self.member_block
-        is_final = len(self.accounts) == self.final_account_count
-        return self.accounts.get(account) or AccountRecord(0, 0, 0 if is_final else block)
+        return AccountRecord(0, 0, 0 if len(self.accounts) == self.final_account_count else block)
 
 
 class Retraction(msgspec.Struct, frozen=True, array_like=True, tag=2):

@@ -12,21 +12,23 @@ left under an earlier one, and a successor uses the last that it sees.
 """
 
 import threading
-from collections import Counter
-from collections.abc import Iterable, Sequence
-from dataclasses import dataclass, field
+from collections.abc import Collection, Iterable, Sequence
+from dataclasses import dataclass
 from typing import NamedTuple
 
-import numpy as np
+import msgspec
 
 from fedanswer.common.protocol.answer import Outcome
+from fedanswer.common.protocol.encoding import encode_message
 from fedanswer.common.protocol.fanout import MAX_BATCH_QUERIES, SECONDS_PER_DAY
 from fedanswer.member.index.kernels.accounts import (
-    ACCOUNT_DTYPE,
+    INVESTIGATOR_TEMPLATE,
+    MEMBER_TEMPLATE,
+    OVERFLOW_TEMPLATE,
     charge_accounts,
-    find_exhausted_queries,
 )
 from fedanswer.member.index.kernels.layout import Array
+from fedanswer.member.silo.account_table import NO_COUNTS, AccountTable
 from fedanswer.member.silo.ledger import AccountRecord, Budget, Reservation
 
 BLOCKS_PER_LIMIT = 20  # A crash forfeits at most one block: 5% of the limit.
@@ -35,8 +37,6 @@ RETAINED_DAY_COUNT = 8
 MAX_INVESTIGATORS_PER_MEMBER = 50_000  # Per day. It bounds the memory that one member can claim.
 
 _MAX_LIMIT = 2**60  # No count reaches it, and twice as much fits an int64.
-_COUNT = np.dtype(np.int64)
-_NO_COUNTS = np.empty(0, _COUNT)
 
 
 def get_day(timestamp_s: float) -> int:
@@ -44,56 +44,57 @@ def get_day(timestamp_s: float) -> int:
     return int(timestamp_s // SECONDS_PER_DAY)
 
 
-class _Account(NamedTuple):
-    """What is constant about one investigator or member on one day."""
+class _Day(AccountTable):
+    """The accounts of one day."""
 
-    name: str
-    limit: int
-    block: int
-    allowance: int
-    inherited_count: int
+    def __init__(self) -> None:
+        super().__init__()
+        self.history: list[Reservation] = []  # Of earlier boots.
+        self.overstated_rows: set[int] = set()  # The ledger may hold a refunded charge.
+        self.unnamed_row = self.row_count  # The ledger has the names of all before it.
+        self.is_requested = False  # This boot's opening block may be in the ledger.
+        self.is_open = False  # It is in the ledger.
 
+    def set_template(self, row: int, name: str, limit: int, block: int) -> None:
+        """`name` is any account of that kind that `history` does not list."""
+        template = self.counts[row]
+        template["limit"], template["free_count"] = limit, MAX_INVESTIGATORS_PER_MEMBER
+        template["block"] = block
+        self.extend_cover(row, 0)
+        self._inherit_records(row, [entry.get_default_record(name) for entry in self.history])
 
-@dataclass(slots=True)
-class _Day:
-    """The accounts of one day. `accounts` and `counts` have the same rows."""
+    def restore_accounts(self) -> None:
+        """Create the accounts that `history` lists, which differ from their templates."""
+        names = sorted(set[str]().union(*(entry.accounts for entry in self.history)))
+        self.find_rows(encode_message(names), len(names), NO_COUNTS)
+        for row, name in self.list_accounts():
+            self._inherit_records(row, [entry.get_record(name) for entry in self.history])
+        self.unnamed_row = self.row_count
 
-    history: list[Reservation] = field(default_factory=list)  # Of earlier boots.
-    rows: dict[str, int] = field(default_factory=dict)
-    accounts: list[_Account] = field(default_factory=list)
-    counts: Array = field(default_factory=lambda: np.zeros(2, ACCOUNT_DTYPE))
-    overstated_rows: set[int] = field(default_factory=set)  # The ledger may hold a refunded charge.
-    investigator_counts: Counter[str] = field(default_factory=Counter)
-    is_requested: bool = False  # This boot's opening block may be in the ledger.
-    is_open: bool = False  # It is in the ledger.
+    def _inherit_records(self, row: int, records: list[AccountRecord]) -> None:
+        account = self.counts[row]
+        allowance = int(account["limit"]) - sum(record.reserved_count for record in records)
+        account["allowance"] = account["remaining_count"] = max(allowance, -_MAX_LIMIT)
+        inherited_count = sum(record.charged_count for record in records)
+        account["inherited_count"] = min(inherited_count, _MAX_LIMIT)
 
-    def add_account(self, name: str, limit: int, block: int, parent_row: int | None = None) -> int:
-        """Return the row of the account `name`, which is created if it is new."""
-        if name not in self.rows:
-            row = self.rows[name] = len(self.accounts)
-            records = [reservation.get_record(name) for reservation in self.history]
-            allowance = limit - sum(record.reserved_count for record in records)
-            inherited_count = sum(record.charged_count for record in records)
-            self.accounts.append(_Account(name, limit, block, allowance, inherited_count))
-            if row == len(self.counts):
-                self.counts = np.frombuffer(bytearray(self.counts.data) * 2, ACCOUNT_DTYPE)
-            parent_row = row if parent_row is None else parent_row
-            self.counts[row] = parent_row, limit, allowance, 0, _halve_block(block), block
-        return self.rows[name]
+    def count_charges(self) -> dict[str, int]:
+        counts = (self.counts["allowance"] - self.counts["remaining_count"]).tolist()
+        return {name: counts[row] for row, name in self.list_accounts()}
 
     def list_levels(self, row: int) -> tuple[int, int]:
         """Return the rows of an investigator and of its member."""
         return int(row), self.counts["parent_row"].item(row)
 
     def get_charged_count(self, row: int) -> int:
-        return self.accounts[row].allowance - int(self.counts["remaining_count"][row])
+        return int(self.counts["allowance"][row] - self.counts["remaining_count"][row])
 
     def is_due(self, row: int) -> bool:
         return bool(self.counts["planned_count"][row] >= self.counts["due_count"][row])
 
     def extend_cover(self, row: int, planned_count: int) -> None:
         """Record that the ledger holds a block beyond the first `planned_count`."""
-        block = self.accounts[row].block
+        block = self.counts["block"].item(row)
         self.counts["covered_count"][row] = planned_count + block
         self.counts["due_count"][row] = planned_count + _halve_block(block)
 
@@ -104,11 +105,11 @@ class _Day:
         to crashes is therefore reported as QUOTA_FORFEITED, which only marks this silo as missed.
         """
         for level in self.list_levels(row):
-            account, charged_count = self.accounts[level], self.get_charged_count(level)
-            spent_count = account.inherited_count + charged_count
-            if account.allowance - charged_count < max_count and (
-                account.limit < max_count
-                or (spent_count and 2 * (spent_count + max_count) > account.limit)
+            account = self.counts[level]
+            spent_count = int(account["inherited_count"]) + self.get_charged_count(level)
+            limit = int(account["limit"])
+            if account["remaining_count"] < max_count and (
+                limit < max_count or (spent_count and 2 * (spent_count + max_count) > limit)
             ):
                 return Outcome.LIMIT_EXCEEDED
         return Outcome.QUOTA_FORFEITED
@@ -118,7 +119,7 @@ def _halve_block(block: int) -> int:
     return (block + 1) // 2
 
 
-def _list_query_indexes(bitmap: int) -> list[int]:
+def list_query_indexes(bitmap: int) -> list[int]:
     return [index for index in range(MAX_BATCH_QUERIES) if bitmap >> index & 1]
 
 
@@ -171,7 +172,7 @@ class Quota:
         self._days: dict[int, _Day] = {}
         self._last_forgotten_day = -1
         self._due: dict[int, set[int]] = {}  # Rows, by day number.
-        self._new_accounts: dict[int, dict[str, AccountRecord]] = {}
+        self._unnamed_days: dict[int, _Day] = {}
         self._sequence = self._committed_sequence = 0
         self._is_closed = False
         for reservation in history:
@@ -185,7 +186,7 @@ class Quota:
 
     @property
     def has_new_accounts(self) -> bool:
-        return bool(self._new_accounts)
+        return bool(self._unnamed_days)
 
     def request_days(self, timestamp_s: float) -> None:
         """Open the days that `admit_batch` would, for a batch that costs this budget nothing."""
@@ -193,7 +194,7 @@ class Quota:
             self._request_days(timestamp_s)
 
     def admit_batch(
-        self, timestamp_s: float, askers: Sequence[str], max_counts: Array
+        self, timestamp_s: float, askers: Sequence[str] | msgspec.Raw, max_counts: Array
     ) -> Admission | None:
         """Find the accounts of `askers`, each MEMBER/INVESTIGATOR, and refuse the exhausted ones.
 
@@ -203,17 +204,16 @@ class Quota:
         with self._lock:
             if (day := self._request_days(timestamp_s)) is None:
                 return None
-            try:
-                rows = np.fromiter(map(day.rows.__getitem__, askers), _COUNT, len(askers))
-            except KeyError:
-                rows = np.array([self._add_account(day_number, name) for name in askers], _COUNT)
+            rows, exhausted = day.find_rows(encode_message(askers), len(max_counts), max_counts)
+            if day.row_count > day.unnamed_row:
+                self._unnamed_days[day_number] = day
             admission = Admission(day_number, day, rows, max_counts, {}, {})
-            if exhausted := find_exhausted_queries(day.counts, rows, max_counts):
+            if exhausted:
                 _refuse_queries(admission, exhausted)
         return admission
 
     def charge_batch(
-        self, admission: Admission, counts: Array, optional_counts: Array = _NO_COUNTS
+        self, admission: Admission, counts: Array, optional_counts: Array = NO_COUNTS
     ) -> dict[int, Outcome]:
         """Apply `charge_accounts`, and return the queries that must release nothing.
 
@@ -233,7 +233,7 @@ class Quota:
             )
             if exhausted:
                 _refuse_queries(admission, exhausted)
-            for index in _list_query_indexes(due) if due else ():
+            for index in list_query_indexes(due) if due else ():
                 for row in filter(day.is_due, day.list_levels(rows[index])):
                     self._due.setdefault(admission.day_number, set()).add(row)
                     admission.required_counts[row] = day.counts["planned_count"].item(row)
@@ -268,8 +268,9 @@ class Quota:
             self._sequence += 1
             top_up = TopUp(self._sequence, [], [])
             for day_number in self._due.keys() & self._days.keys():
-                day, rows = self._days[day_number], self._due[day_number]
-                records = {day.accounts[row].name: _reserve_block(day, row, top_up) for row in rows}
+                day, rows = self._days[day_number], list(self._due[day_number])
+                blocks = [_reserve_block(day, row, top_up) for row in rows]
+                records = dict(zip(day.get_names(rows), blocks, strict=True))
                 top_up.entries.append(self._create_entry(day_number, records))
             self._due = {}
             return top_up
@@ -287,23 +288,29 @@ class Quota:
                     if row in day.overstated_rows or day.is_due(row):
                         self._due.setdefault(day_number, set()).add(row)
 
-    def add_askers(self, timestamp_s: float, askers: Iterable[str]) -> None:
+    def add_askers(self, timestamp_s: float, askers: Collection[str]) -> None:
         """Have `get_usage` list `askers`, whom an earlier boot served but may not have named."""
         day_number = get_day(timestamp_s)
         with self._lock:
             if (day := self._days.get(day_number)) and day.is_requested and day.history:
-                named = (entry.accounts for entry in day.history)
-                for name in set(askers).difference(day.rows, *named):
-                    self._add_account(day_number, name)
+                day.find_rows(encode_message(askers), len(askers), NO_COUNTS)
+                if day.row_count > day.unnamed_row:
+                    self._unnamed_days[day_number] = day
 
     def pop_new_accounts(self) -> list[Reservation]:
         """Return entries that name new investigators, so that `get_usage` lists them after a crash.
 
         They only repeat the opening block, so no limit depends on their durability.
         """
+        record, entries = AccountRecord(0, 0, self._investigator_block), []
         with self._lock:
-            new_accounts, self._new_accounts = self._new_accounts, {}
-        return [self._create_entry(day, records) for day, records in new_accounts.items()]
+            while self._unnamed_days:
+                day_number, day = self._unnamed_days.popitem()
+                names = [name for _, name in day.list_accounts(day.unnamed_row)]
+                day.unnamed_row = day.row_count
+                if records := {name: record for name in names if name.partition("/")[2]}:
+                    entries.append(self._create_entry(day_number, records))
+        return entries
 
     def close(self) -> list[Reservation]:
         """End all charging, and return the exact counts, which free the unspent reservations."""
@@ -314,7 +321,7 @@ class Quota:
             entries = []
             for day_number, day in self._days.items():
                 if day.is_requested:
-                    counts = {name: day.get_charged_count(row) for name, row in day.rows.items()}
+                    counts = day.count_charges()
                     records = {name: AccountRecord(sequence, n, n) for name, n in counts.items()}
                     entries.append(self._create_entry(day_number, records, len(records)))
             return entries
@@ -323,7 +330,7 @@ class Quota:
         """Return what counts against each investigator's limit today, forfeits included."""
         with self._lock:
             day = self._days.get(get_day(now_s), _Day())
-            charged = {name: day.get_charged_count(row) for name, row in day.rows.items()}
+            charged = day.count_charges()
         usage = {}
         for name in sorted(set(charged).union(*(entry.accounts for entry in day.history))):
             records = [entry.get_record(name) for entry in day.history]
@@ -345,6 +352,11 @@ class Quota:
     def _request_day(self, day_number: int) -> _Day:
         day = self._days.get(day_number) or self._days.setdefault(day_number, _Day())
         if not day.is_requested:
+            limit, block = self._investigator_limit, self._investigator_block
+            day.set_template(INVESTIGATOR_TEMPLATE, "/", limit, block)
+            day.set_template(OVERFLOW_TEMPLATE, "/", 0, block)
+            day.set_template(MEMBER_TEMPLATE, "", self._member_limit, self._member_block)
+            day.restore_accounts()
             day.is_requested = True
             self._due.setdefault(day_number, set())
             earlier_days = sorted(number for number in self._days if number < day_number)
@@ -352,20 +364,6 @@ class Quota:
                 del self._days[number]
                 self._last_forgotten_day = number
         return day
-
-    def _add_account(self, day_number: int, name: str) -> int:
-        day = self._days[day_number]
-        if name in day.rows:
-            return day.rows[name]
-        member = name[: name.index("/")]
-        parent_row = day.add_account(member, self._member_limit, self._member_block)
-        limit, block = self._investigator_limit, self._investigator_block
-        day.investigator_counts[member] += 1
-        if day.investigator_counts[member] > MAX_INVESTIGATORS_PER_MEMBER:
-            name, limit = f"{member}/", 0  # The others share an account that refuses everything.
-        else:
-            self._new_accounts.setdefault(day_number, {})[name] = AccountRecord(0, 0, block)
-        return day.add_account(name, limit, block, parent_row)
 
     def _create_entry(
         self, day_number: int, records: dict[str, AccountRecord], final_count: int | None = None
@@ -375,14 +373,14 @@ class Quota:
 
 
 def _refuse_queries(admission: Admission, bitmap: int) -> None:
-    for index in _list_query_indexes(bitmap):
+    for index in list_query_indexes(bitmap):
         max_count = admission.max_counts.item(index)
         admission.refusals[index] = admission.day.get_refusal(admission.rows[index], max_count)
 
 
 def _reserve_block(day: _Day, row: int, top_up: TopUp) -> AccountRecord:
-    account, charged_count = day.accounts[row], day.get_charged_count(row)
+    account, charged_count = day.counts[row], day.get_charged_count(row)
     top_up.planned_counts.append((day, row, day.counts["planned_count"].item(row)))
     day.overstated_rows.discard(row)
-    reserved_count = min(charged_count + account.block, max(account.allowance, 0))
+    reserved_count = min(charged_count + int(account["block"]), max(int(account["allowance"]), 0))
     return AccountRecord(top_up.sequence, charged_count, reserved_count)

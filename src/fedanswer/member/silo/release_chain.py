@@ -5,7 +5,11 @@ A file alone cannot show that its last records, or other files, are gone. An anc
 
 import hashlib
 import math
+import threading
+from collections import deque
 from collections.abc import Iterable
+from itertools import chain, groupby
+from operator import itemgetter
 from pathlib import Path
 
 import msgspec
@@ -35,12 +39,17 @@ def extend_anchor(anchor: LogAnchor, payloads: Iterable[bytes]) -> LogAnchor:
 
 
 class ChainedLog(RecordLog):
-    """A RecordLog of release records that tracks the anchor of each file."""
+    """A RecordLog of release records that tracks the anchor of each file.
+
+    `get_anchors` hashes the records since its last call, which costs less than one at a time.
+    """
 
     def __init__(self, directory: Path) -> None:
         super().__init__(directory)
         self._earlier_files = {p: create_empty_anchor(p.name) for p in list_log_files(directory)}
         self._anchors: dict[str, LogAnchor] = {}
+        self._unhashed: deque[tuple[str, list[bytes]]] = deque()  # With the file's name.
+        self._anchor_lock = threading.Lock()
 
     @property
     def has_earlier_files(self) -> bool:
@@ -49,7 +58,13 @@ class ChainedLog(RecordLog):
 
     def get_anchors(self) -> set[LogAnchor]:
         """Return the current anchors of the files that this boot has written or read."""
-        return set(self._anchors.copy().values())
+        with self._anchor_lock:
+            writes = [self._unhashed.popleft() for _ in range(len(self._unhashed))]
+            for name, group in groupby(writes, itemgetter(0)):
+                anchor = self._anchors.get(name) or create_empty_anchor(name)
+                payloads = chain.from_iterable(map(itemgetter(1), group))
+                self._anchors[name] = extend_anchor(anchor, payloads)
+            return set(self._anchors.copy().values())
 
     def skip_anchored_files(self, anchors: Iterable[LogAnchor]) -> None:
         """A crash, or version 0.1, leaves records beyond the newest of the ledger's `anchors`."""
@@ -72,5 +87,4 @@ class ChainedLog(RecordLog):
 
     def _write_payloads(self, payloads: list[bytes]) -> None:
         super()._write_payloads(payloads)
-        anchor = self._anchors.get(self._file_name) or create_empty_anchor(self._file_name)
-        self._anchors[self._file_name] = extend_anchor(anchor, payloads)
+        self._unhashed.append((self._file_name, payloads))

@@ -24,10 +24,11 @@ from fedanswer.common.logs import log_error
 from fedanswer.common.network.links import Link
 from fedanswer.common.protocol.answer import Outcome
 from fedanswer.common.protocol.encoding import encode_message
-from fedanswer.common.protocol.fanout import REPLY_HEADER, FanoutKind, SearchBatch
+from fedanswer.common.protocol.fanout import REPLY_HEADER, FanoutKind
 from fedanswer.member.index.collection import Collection
 from fedanswer.member.index.search import Search
 from fedanswer.member.silo.batch_queue import BatchQueue
+from fedanswer.member.silo.batches import ReceivedBatch
 from fedanswer.member.silo.budgets import Budgets
 from fedanswer.member.silo.calls import Charge
 from fedanswer.member.silo.gate import Gate
@@ -52,7 +53,7 @@ DURATION_BUCKETS_S = (0.002, 0.005, 0.01, 0.02, 0.035, 0.05, 0.075, 0.1, 0.15, 0
 class _Job:
     link: Link
     measurement: str
-    batch: SearchBatch
+    batch: ReceivedBatch
     search: Search
     deadline_s: float
     work: int
@@ -106,7 +107,7 @@ class Releaser:
         return len(self._jobs)
 
     def handle_batch(
-        self, link: Link, measurement: str, batch: SearchBatch, search: Search
+        self, link: Link, measurement: str, batch: ReceivedBatch, search: Search
     ) -> None:
         now_s, monotonic_s = time.time(), time.monotonic()
         if rejection := self._gate.find_rejection(batch, now_s, monotonic_s):
@@ -208,7 +209,7 @@ class Releaser:
                 result = Outcome.POLICY_MISMATCH
             self._jobs.discard(job)
             if result is Outcome.CONTRIBUTED:
-                self.query_counts["searched"] += len(job.batch.askers)
+                self.query_counts["searched"] += job.search.query_count
                 job.link.send(FanoutKind.REPLY, job.search.encode_reply(job.batch.batch_id))
             else:
                 self.quota.refund_batch(job.charge)
@@ -217,9 +218,9 @@ class Releaser:
         self._handle_quota_change()
 
     def _send_blank_reply(
-        self, link: Link, batch: SearchBatch, search: Search, outcome: Outcome
+        self, link: Link, batch: ReceivedBatch, search: Search, outcome: Outcome
     ) -> None:
-        self.query_counts[outcome.name.lower()] += len(batch.askers)
+        self.query_counts[outcome.name.lower()] += search.query_count
         link.send(FanoutKind.REPLY, search.encode_blank_reply(batch.batch_id, outcome))
 
     # The remaining methods may run on worker threads.
@@ -238,7 +239,7 @@ class Releaser:
             return expired
         searched_count = 0
         for job in group:
-            searched_count += 0 if job.record else len(job.batch.askers)
+            searched_count += 0 if job.record else job.search.query_count
             job.outcome = self._prepare_reply(job)
         if 0 < searched_count <= MAX_PADDED_QUERIES:
             _sleep_until(start_s + PADDED_SEARCH_S)
@@ -287,7 +288,8 @@ class Releaser:
         retraction_version = collection.retraction_version
         collection.run_search(job.search, job.deadline_s)
         job.is_releasing = True
-        for query_index, asker in enumerate(batch.askers if self._gate.blocked_members else ()):
+        askers = batch.list_askers() if self._gate.blocked_members else ()
+        for query_index, asker in enumerate(askers):
             if asker.partition("/")[0] in self._gate.blocked_members:
                 job.charge.refusals[query_index] = Outcome.BLOCKED
         if collection.retraction_version != retraction_version:
@@ -302,8 +304,8 @@ class Releaser:
             timestamp_s=batch.timestamp_s,
             policy_version=batch.policy_version,
             measurement=job.measurement,
-            askers=batch.askers,
-            purposes=batch.purposes,
+            askers=batch.askers,  # type: ignore[arg-type]
+            purposes=batch.purposes,  # type: ignore[arg-type]
             outcomes=bytes(search.copy_bytes("outcomes", "query_count")),
             batch_key=batch.batch_key,
             findings=bytes(search.copy_findings()),

@@ -1,4 +1,4 @@
-"""Checks and charges a whole batch against one day's accounts (`member.silo.quota`).
+"""Finds, checks and charges a whole batch in one day's accounts (`member.silo.quota`).
 
 `rows` has the account of each query's investigator. Results are bitmaps of queries.
 """
@@ -6,18 +6,34 @@
 import numpy as np
 
 from fedanswer.member.index.kernels.compiler import short_kernel, subroutine
-from fedanswer.member.index.kernels.layout import Array, Struct
+from fedanswer.member.index.kernels.dictionary import get_first_slot
+from fedanswer.member.index.kernels.intrinsics import get_pointer, prefetch_line
+from fedanswer.member.index.kernels.layout import ABSENT, Array, Struct
+from fedanswer.member.index.kernels.strings import SLASH, locate_string, open_array
+
+# The first rows are the initial values of each kind of account. A member's investigators beyond its
+# `free_count` share the account `MEMBER/`, which refuses everything.
+INVESTIGATOR_TEMPLATE, MEMBER_TEMPLATE, OVERFLOW_TEMPLATE, TEMPLATE_COUNT = range(4)
 
 ACCOUNT_DTYPE = np.dtype(
     [
+        ("key", "i8"),  # The name's hash. In a template, its odd and secret multiplier.
+        ("name_start", "i8"),
+        ("name_stop", "i8"),
         ("parent_row", "i8"),  # Of an investigator's member.
         ("limit", "i8"),
         ("remaining_count", "i8"),
         ("planned_count", "i8"),
         ("due_count", "i8"),  # The `planned_count` at which a top-up is sent.
         ("covered_count", "i8"),
+        ("block", "i8"),
+        ("allowance", "i8"),  # The limit, less the reservations of earlier boots.
+        ("inherited_count", "i8"),  # What those certainly charged.
+        ("free_count", "i8"),  # Of a member's investigator accounts.
     ]
 )
+
+Table = tuple[Array, Array, Array]  # The accounts, their hash table, and the bytes of their names.
 
 
 @subroutine
@@ -32,13 +48,108 @@ def _keeps_half(account: Struct, count: int) -> bool:
     return bool(2 * (account.remaining_count - count + 1) > account.limit)
 
 
+@subroutine
+def _hash_name(accounts: Array, content: bytes, start: int, stop: int) -> int:
+    key, multiplier = stop - start, accounts[0].key
+    for first in range(start, stop, 8):
+        for index in range(first, min(first + 8, stop)):
+            key ^= int(np.int64(content[np.uint64(index)])) << 8 * (index - first)
+        key *= multiplier
+        key = (key ^ key >> 32 & 0xFFFFFFFF) * multiplier
+    return int(key)
+
+
+@subroutine
+def _find_slot(table: Table, content: bytes, start: int, stop: int, key: int) -> int:
+    """Return the slot that holds the row of a name, or else an empty slot."""
+    accounts, slots, names = table
+    slot = get_first_slot(key, len(slots))
+    while slots[slot] != ABSENT:
+        account = accounts[slots[slot]]
+        is_candidate = account.key == key and slots[slot] >= TEMPLATE_COUNT
+        if is_candidate and account.name_stop - account.name_start == stop - start:
+            name, differences = get_pointer(names, account.name_start - start), 0
+            for index in range(start, stop):
+                differences |= name[index] ^ content[np.uint64(index)]
+            if not differences:
+                break
+        slot = slot + 1 if slot + 1 < len(slots) else 0
+    return slot
+
+
+@subroutine
+def _open_account(
+    table: Table, row_count: int, content: bytes, name: tuple[int, int], template: int
+) -> int:
+    """Return the row of the range `name` of `content`. A new account gets row `row_count`."""
+    (accounts, slots, names), (start, stop) = table, name
+    key = _hash_name(accounts, content, start, stop)
+    slot = _find_slot(table, content, start, stop, key)
+    if slots[slot] == ABSENT:
+        accounts[row_count] = accounts[template]
+        account, slots[slot] = accounts[row_count], row_count
+        account.key, account.parent_row = key, row_count
+        account.name_start = accounts[row_count - 1].name_stop
+        account.name_stop = account.name_start + stop - start
+        for index in range(stop - start):
+            names[account.name_start + index] = content[start + index]
+    return int(slots[slot])
+
+
+@subroutine
+def _add_account(
+    table: Table, row_count: int, content: bytes, start: int, stop: int
+) -> tuple[int, int]:
+    """Return the row of a name that has no account yet, and the new number of rows."""
+    accounts, slash = table[0], start
+    while slash < stop and content[slash] != SLASH:
+        slash += 1
+    parent_row = _open_account(table, row_count, content, (start, slash), MEMBER_TEMPLATE)
+    row_count = max(row_count, parent_row + 1)
+    if slash == stop:
+        return parent_row, row_count
+    if accounts[parent_row].free_count and slash + 1 < stop:
+        accounts[parent_row].free_count -= 1
+        row = _open_account(table, row_count, content, (start, stop), INVESTIGATOR_TEMPLATE)
+    else:
+        row = _open_account(table, row_count, content, (start, slash + 1), OVERFLOW_TEMPLATE)
+    accounts[row].parent_row = parent_row
+    return row, max(row_count, row + 1)
+
+
 @short_kernel
-def find_exhausted_queries(accounts: Array, rows: Array, max_counts: Array) -> int:
-    """Return the queries whose investigator or member has less than their `max_counts` left."""
-    exhausted = 0
+def find_accounts(
+    accounts: Array,
+    slots: Array,
+    names: Array,
+    row_count: int,
+    askers: bytes,
+    rows: Array,
+    max_counts: Array,
+) -> tuple[int, int, int]:
+    """Fill `rows` for a MessagePack array of names, and create the missing accounts.
+
+    Return the new numbers of rows and of name bytes, and the queries whose investigator or member
+    has less than their `max_counts` left. The first two passes overlap the batch's cache misses.
+    """
+    table, exhausted = (accounts, slots, names), 0
+    stop = first_offset = open_array(askers)[0]
     for index in range(len(rows)):
+        start, stop = locate_string(askers, stop)
+        rows[index] = _hash_name(accounts, askers, start, stop)
+        prefetch_line(get_pointer(slots, get_first_slot(rows[index], len(slots))))
+    for key in rows:
+        account = accounts[max(slots[get_first_slot(key, len(slots))], 0)]
+        prefetch_line(get_pointer(names, account.name_start))
+    stop = first_offset
+    for index in range(len(rows)):
+        start, stop = locate_string(askers, stop)
+        rows[index] = slots[_find_slot(table, askers, start, stop, rows[index])]
+        if rows[index] == ABSENT:
+            rows[index], row_count = _add_account(table, row_count, askers, start, stop)
+    for index in range(len(max_counts)):
         exhausted |= _is_exhausted(accounts, rows[index], max_counts[index]) << index
-    return exhausted
+    return row_count, accounts[row_count - 1].name_stop, exhausted
 
 
 @short_kernel

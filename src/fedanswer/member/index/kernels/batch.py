@@ -69,6 +69,7 @@ COLUMNS: tuple[tuple[str, str, tuple[str | int, ...]], ...] = (
     ("max_finding_counts", "i8", ("query",)),
     ("lookup_counts", "i8", ("query",)),
     ("shape_lookup_counts", "i8", ("query",)),  # Of values that are masked only for their shape.
+    ("total_lookup_count", "i8", ()),  # Of both kinds.
     # What the budgets allow.
     ("is_active", "u1", ("query",)),
     ("searches_masked_values", "u1", ("query",)),

@@ -22,7 +22,7 @@ from numba.core.codegen import JITCodeLibrary
 from numba.core.compiler import Compiler
 
 from fedanswer.common.errors import FedanswerError
-from fedanswer.common.protocol import grades, plans, query, replies
+from fedanswer.common.protocol import fanout, grades, plans, query, replies
 from fedanswer.member.cache import find_cache_root
 from fedanswer.member.index import types as index_types
 from fedanswer.member.names import flags
@@ -41,7 +41,7 @@ def _find_cache_directory() -> Path:
         Path(str(module.__file__))
         for module in (checks, chunks, layout, grades, flags, query, replies, table)
     ]
-    paths += [Path(str(module.__file__)) for module in (index_types, lexicon, plans, words)]
+    paths += [Path(str(module.__file__)) for module in (fanout, index_types, lexicon, plans, words)]
     identity = (
         [(str(path), path.stat().st_mtime_ns, path.read_bytes()) for path in paths],
         (sys.version, numba.__version__, os.environ.get("NUMBA_CPU_NAME")),

@@ -213,6 +213,7 @@ def _count_max_findings(batch: Array, query_index: int) -> int:
 @subroutine
 def _sum_lookups(batch: Array) -> None:
     fields = get_fields(batch)
+    fields.total_lookup_count[0] = 0
     for index in range(fields.query_count):
         required_count = optional_count = 0
         first_part = fields.part_offsets[fields.subject_offsets[index]]
@@ -221,6 +222,7 @@ def _sum_lookups(batch: Array) -> None:
             optional_count += fields.part_lookups[part] == OPTIONAL_LOOKUP
         fields.lookup_counts[index] = required_count
         fields.shape_lookup_counts[index] = optional_count * fields.searches_masked_values[index]
+        fields.total_lookup_count[0] += required_count + fields.shape_lookup_counts[index]
 
 
 @short_kernel

@@ -1,0 +1,49 @@
+"""The compiled tables of accounts and of call IDs, against dictionaries."""
+
+from random import Random
+
+import numpy as np
+import pytest
+
+from fedanswer.common.protocol.encoding import encode_message
+from fedanswer.common.protocol.grades import CALL_ID_BYTES
+from fedanswer.member.index.kernels.accounts import MEMBER_TEMPLATE
+from fedanswer.member.index.kernels.calls import CALL_TABLE_DTYPE, RING_SIZE, add_call_ids
+from fedanswer.member.silo.account_table import NO_COUNTS, AccountTable
+from fedanswer.member.silo.quota import list_query_indexes
+
+
+@pytest.mark.parametrize("multiplier", [0, 0x9E3779B97F4A7C1], ids=["colliding", "random"])
+def test_each_name_keeps_one_row_under_its_member_while_the_table_grows(multiplier):
+    random, table, expected_rows = Random(0), AccountTable(), {}
+    table.counts["key"], table.counts["free_count"][MEMBER_TEMPLATE] = multiplier, 10**6
+    for _ in range(150):
+        names = [
+            f"bank-{random.randrange(30)}/{'é' * random.choice([0, 20, 200])}{random.randrange(99)}"
+            for _ in range(random.randint(1, 64))
+        ]
+        rows, _ = table.find_rows(encode_message(names), len(names), NO_COUNTS)
+        assert [expected_rows.setdefault(*pair) for pair in zip(names, rows, strict=True)] == [
+            *rows
+        ]
+        assert list(table.get_names(rows)) == names
+        members = table.get_names(table.counts["parent_row"][rows])
+        assert list(members) == [name.partition("/")[0] for name in names]
+    assert len(list(table.list_accounts())) == len(expected_rows) + 30
+
+
+@pytest.mark.parametrize("multiplier", [1, 0x9E3779B97F4A7C1], ids=["colliding", "random"])
+def test_call_is_linked_to_its_latest_attempt_that_has_not_expired(multiplier):
+    random, table, latest_numbers, number = Random(0), np.zeros(1, CALL_TABLE_DTYPE), {}, 1
+    table["multiplier"] = multiplier
+    while number < 2 * RING_SIZE:
+        keys = [random.randrange(RING_SIZE) for _ in range(random.randint(1, 64))]
+        oldest_number, expected = max(number + len(keys) - RING_SIZE, 1), {}
+        for index, key in enumerate(keys):
+            if latest_numbers.get(key, 0) >= oldest_number:
+                expected[index] = latest_numbers[key]
+            latest_numbers[key] = number + index
+        call_ids = b"".join(key.to_bytes(8).ljust(CALL_ID_BYTES) for key in keys)
+        indexes = list_query_indexes(add_call_ids(table, call_ids, oldest_number, number))
+        assert {index: table["repeated_numbers"][0, index] for index in indexes} == expected
+        number += len(keys)
