@@ -22,6 +22,7 @@ RESTART_INTERVAL_S = 10
 THROTTLE_PERIOD_S = 0.1  # As in a control group's `cpu.max`.
 THROTTLE_POLL_INTERVAL_S = 0.001
 LINK_MBIT_S = 10_000
+SILOS_PER_PROXY = 10
 
 
 @contextmanager
@@ -94,12 +95,17 @@ def override_silo_config(cluster: Cluster, silo: str, **values: object) -> Itera
 
 
 @contextmanager
-def add_jitter(cluster: Cluster, silos: Sequence[str], jitter_s: float) -> Iterator[None]:
-    """Stop `silos`. If the body starts them, their round trips take up to `jitter_s` longer."""
+def delay_links(
+    cluster: Cluster, silos: Sequence[str], round_trip_s: float, jitter_s: float
+) -> Iterator[None]:
+    """Stop the cluster. If the body starts it, the round trips of `silos` take so much longer."""
     addresses = {address for node in cluster.get_nodes().values() for address in node.addresses}
-    with open_shaped_link(addresses, LINK_MBIT_S, 0, jitter_s) as link, ExitStack() as stack:
-        for silo in silos:
-            cluster.run_command("stop", silo)
-            stack.callback(cluster.run_command, "stop", silo)
-            stack.enter_context(override_silo_config(cluster, silo, https_proxy=link.url))
+    cluster.run_command("down")
+    with ExitStack() as stack:
+        for start in range(0, len(silos), SILOS_PER_PROXY):
+            proxy = open_shaped_link(addresses, LINK_MBIT_S, round_trip_s, jitter_s)
+            url = stack.enter_context(proxy).url
+            for silo in silos[start : start + SILOS_PER_PROXY]:
+                stack.enter_context(override_silo_config(cluster, silo, https_proxy=url))
+        stack.callback(cluster.run_command, "down")
         yield

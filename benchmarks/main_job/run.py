@@ -12,7 +12,7 @@ from contextlib import ExitStack
 from pathlib import Path
 
 from benchmarks.main_job.cluster import Cluster
-from benchmarks.main_job.faults import add_jitter
+from benchmarks.main_job.faults import delay_links
 from benchmarks.main_job.measurement import create_load, measure_load, print_figures
 from benchmarks.main_job.preparation import MANIFEST_NAME, prepare_cluster, start_cluster
 from benchmarks.main_job.screening import HEADERS
@@ -45,6 +45,7 @@ def parse_options() -> argparse.Namespace:
     add("--client-count", type=int, default=120, help="separate clients")
     add("--stream-seed", type=int, default=secrets.randbits(32), help="of the new questions")
     add("--cores-per-silo", type=int, default=0, help="pin each silo to its own CPUs")
+    add("--round-trip-ms", type=float, default=0, help="added to every silo's links")
     add("--history-directory", type=Path, help="keep the history here")
     add("--screen", choices=HEADERS, help="screen such a list after a third of --duration-s")
     add("--screen-row-count", type=int, default=10_000, help="of that list")
@@ -57,6 +58,8 @@ def parse_options() -> argparse.Namespace:
     options = parser.parse_args()
     if not options.directory and (options.prepare_only or options.keep_running):
         parser.error("--prepare-only and --keep-running need --directory")
+    if options.jitter and options.round_trip_ms:
+        parser.error("--jitter and --round-trip-ms exclude each other")
     is_prepared = options.directory and (options.directory / MANIFEST_NAME).exists()
     if not is_prepared and not (options.text_file and options.text_file.is_file()):
         parser.error("a new cluster needs an existing --text-file")
@@ -75,7 +78,9 @@ def main() -> None:
         if options.prepare_only:
             return
         if options.jitter:
-            stack.enter_context(add_jitter(cluster, options.jitter, options.jitter_ms / 1000))
+            stack.enter_context(delay_links(cluster, options.jitter, 0, options.jitter_ms / 1000))
+        elif round_trip_s := options.round_trip_ms / 1000:
+            stack.enter_context(delay_links(cluster, consortium.silo_names, round_trip_s, 0))
         nodes = start_cluster(cluster, options.cores_per_silo)
         load = create_load(cluster, consortium, options)
         measurement = measure_load(cluster, nodes, load, options)

@@ -5,7 +5,12 @@ from types import SimpleNamespace
 import pytest
 
 from fedanswer.common.protocol.answer import Outcome
-from fedanswer.enclave.aggregator.deadline import LAGGING_GRACE_S, Collector, SiloMonitor
+from fedanswer.enclave.aggregator.deadline import (
+    LAGGING_GRACE_S,
+    REPORT_LIFETIME_S,
+    Collector,
+    SiloMonitor,
+)
 
 CONTRIBUTED = bytes([Outcome.CONTRIBUTED] * 2)
 POLICY = SimpleNamespace(members="abc", quorum=2, grace_period_ms=250, silence_margin_ms=60)
@@ -74,9 +79,39 @@ def test_open_batches_stop_waiting_once_a_silo_has_trailed_three():
         collector.record_acknowledgment(2, 0)
     for collector in collectors:
         assert collectors[0].get_wait_limit()[1] == "grace_period"
-        collector.review_silos(0.1)
-        collectors[0].review_silos(0.1)
+        collector.review_silos(0.1, 0.1)
+        collectors[0].review_silos(0.1, -math.inf)
     assert collectors[0].get_wait_limit()[1] == "responsive_replied"
+
+
+@pytest.mark.parametrize(
+    ("reports", "expected_rule"),
+    [
+        ([(1, 0.02)], "grace_period"),
+        ([(1, 0.01), (1, 0.02)], "grace_period"),
+        ([(1, 0.02 - REPORT_LIFETIME_S), (2, 0.02)], "grace_period"),
+        ([(1, 0.01), (2, 0.02)], "responsive_replied"),
+    ],
+)
+def test_silo_is_not_awaited_once_two_replicas_have_lately_found_it_late(reports, expected_rule):
+    collector = create_collector(monitor := create_monitor(0.04))
+    collector.record_acknowledgment(2, 0)
+    for slot, now_s in reports:
+        monitor.record_late_report(slot, now_s)
+    collector.review_silos(0.03, -math.inf)
+    assert collector.get_wait_limit()[1] == expected_rule
+    collector.record_reply(2, CONTRIBUTED, 0.04)
+    assert monitor.is_keeping_up(0.04)
+
+
+def test_silo_that_is_not_awaited_is_judged_before_it_replies():
+    monitor = create_monitor(0.04)
+    create_collector(monitor).record_first_answer(0.1)
+    for _ in range(2):
+        (collector := create_collector(monitor)).review_silos(0.1, 0.1)
+        assert (collector.pop_late_silos(), collector.pop_late_silos()) == ([2], [])
+    monitor.record_acknowledgment(2, 0.2)
+    assert not monitor.is_keeping_up(0.2)
 
 
 def list_waits(delays_s, interval_s=0.1):
@@ -93,6 +128,7 @@ def list_waits(delays_s, interval_s=0.1):
         waits_s.append(min(collector.get_wait_limit()[0] - sent_at_s, delay_s))
         if waits_s[-1] < delay_s:
             collector.record_first_answer(sent_at_s + waits_s[-1])
+        collector.review_silos(sent_at_s + delay_s, sent_at_s + delay_s)
         collector.record_reply(2, CONTRIBUTED, sent_at_s + delay_s)
     return waits_s
 

@@ -2,6 +2,7 @@
 
 import asyncio
 import math
+import sys
 import time
 from types import SimpleNamespace
 from unittest import mock
@@ -20,25 +21,34 @@ from fedanswer.common.protocol.query import Query
 from fedanswer.common.protocol.requests import Ask, AuditRecord, SavedAnswer
 from fedanswer.enclave.aggregator.completion import Completer, Completion
 from fedanswer.enclave.aggregator.fanout import FanOut
+from fedanswer.enclave.aggregator.key_manager import PeerKind
 from fedanswer.enclave.aggregator.metrics import Metrics
 from fedanswer.enclave.aggregator.query import AdmittedQuery
 from tests.consortium import MemoryConsortium
 
 
 class Harness:
-    def __init__(self):
+    def __init__(self, member_count=3):
         policy = MemoryConsortium().chain.current
-        policy = replace(policy, members=policy.members[:3], quorum=2, grace_period_ms=60_000)
+        members = [replace(policy.members[0], name=f"bank-{n}") for n in range(member_count)]
+        quorum = 2 * member_count // 3
+        policy = replace(policy, members=tuple(members), quorum=quorum, grace_period_ms=60_000)
         self.chain = SimpleNamespace(current=policy, listeners=[])
-        self.fan_out = FanOut(
-            self.chain, mock.Mock(), RevocationSet(), *(mock.Mock() for _ in range(4))
-        )
-        peers = [VerifiedMember(member.name, b"") for member in policy.members]
-        self.links = [mock.Mock(peer=peer, queued_bytes=0) for peer in peers]
-        for link in self.links:
-            self.fan_out.handle_open(link)
-            hello = encode_message(SiloHello(Boot(1, bytes(32)), []))
-            self.fan_out.handle_message(link, FanoutKind.SILO_HELLO, hello)
+        self.peers = mock.Mock(slot=0)
+        dependencies = mock.Mock(), mock.Mock(), mock.Mock(), self.peers, mock.Mock()
+        self.fan_out = FanOut(self.chain, mock.Mock(), RevocationSet(), *dependencies)
+        self.links = [self.open_link(member.name) for member in policy.members]
+
+    def open_link(self, member, boot_counter=1):
+        link = mock.Mock(peer=VerifiedMember(member, b""), queued_bytes=0)
+        self.fan_out.handle_open(link)
+        hello = encode_message(SiloHello(Boot(boot_counter, bytes(32)), []))
+        self.fan_out.handle_message(link, FanoutKind.SILO_HELLO, hello)
+        return link
+
+    def send_late_report(self, slot, member):
+        link = mock.Mock(peer=SimpleNamespace(role="aggregator", slot=slot))
+        self.fan_out.handle_message(link, PeerKind.LATE_SILOS, encode_message([member]))
 
     def send_batch(self, timeout_s=120):
         deadline_s, ask = time.monotonic() + timeout_s, Ask(Query(pattern="mule"))
@@ -92,6 +102,49 @@ async def test_batches_that_never_got_a_reply_do_not_stall_a_silo_forever(harnes
     harness.send_acknowledgment(batch := harness.send_batch(), 2)
     harness.send_replies(batch, 0, 1)
     assert batch.collector.get_wait_limit()[1] == "grace_period"
+
+
+async def test_late_silo_is_reported_and_a_second_replicas_report_ends_the_wait(harness):
+    is_reported = asyncio.Event()
+    harness.peers.report_late_silos.side_effect = lambda _: is_reported.set()
+    harness.send_acknowledgment(batch := harness.send_batch(), 2)
+    harness.send_replies(batch, 0, 1)
+    await is_reported.wait()
+    harness.peers.report_late_silos.assert_called_once_with(["bank-2"])
+    assert batch.collector.get_wait_limit()[1] == "grace_period"
+    harness.send_late_report(1, "bank-2")
+    assert await batch.wait_for_replies(batch.expires_at_s, False) == "responsive_replied"
+
+
+@pytest.mark.parametrize(("boot_counter", "is_lagging"), [(1, True), (2, False)])
+async def test_lag_survives_a_reconnection_but_not_a_restart(harness, boot_counter, is_lagging):
+    for batch in (batches := [harness.send_batch(timeout_s=0.1) for _ in range(3)]):
+        harness.send_replies(batch, 0, 1)
+    await asyncio.gather(*(batch.is_closed.wait() for batch in batches))
+    harness.fan_out.handle_close(harness.links[2])
+    harness.open_link("bank-2", boot_counter)
+    monitor = harness.fan_out.active_sessions["bank-2"].monitor
+    assert monitor.is_lagging(time.monotonic()) is is_lagging
+
+
+async def test_lines_run_for_each_reply_do_not_grow_with_the_roster(monkeypatch):
+    def count_lines(member_count):
+        def trace_lines(_frame, event, _argument):
+            events.append(event)
+            return trace_lines
+
+        batch, events = (harness := Harness(member_count)).send_batch(), []
+        previous_trace = sys.gettrace()
+        sys.settrace(trace_lines)
+        try:
+            harness.send_replies(batch, *range(member_count))
+        finally:
+            sys.settrace(previous_trace)
+        assert batch.is_closed.is_set()
+        return len(events) / member_count
+
+    monkeypatch.setattr(time, "monotonic", lambda: 1000.0)
+    assert count_lines(900) <= count_lines(90)
 
 
 async def test_window_is_freed_at_the_quorum_and_a_silent_quorum_is_a_stall(harness):

@@ -36,9 +36,9 @@ from fedanswer.enclave.runtime import Enclave
 Outcomes = NDArray[np.uint8]
 
 AUDIT_BYTES = 512  # An AnswerRecord's field names and fixed-size fields.
-# Results leave a whole number of ticks after their batch did (journal/complete-answers.md).
-# The duration of a small batch is that of few queries, so it needs the longer tick.
-RELEASE_TICK_S, SMALL_BATCH_TICK_S, MAX_SMALL_BATCH_QUERIES = 0.005, 0.025, 4
+# The duration of a small batch is that of few queries, so it is padded: its composition to a
+# multiple of a tick, and the whole to a minimum (journal/complete-answers.md).
+MAX_SMALL_BATCH_QUERIES, COMPOSITION_TICK_S, MIN_SMALL_BATCH_DURATION_S = 4, 0.005, 0.025
 
 # Outcomes that may be caused by this aggregator's own links.
 _LINK_OUTCOMES = [
@@ -171,9 +171,8 @@ class Completer:
                 if completion.result is INTERNAL_ERROR:
                     completion.result = refusal
         self._save_times_s.remove(started_at_s)
-        is_small = len(batch.queries) <= MAX_SMALL_BATCH_QUERIES
-        tick_s = SMALL_BATCH_TICK_S if is_small else RELEASE_TICK_S
-        await asyncio.sleep((batch.sent_at_s - time.monotonic()) % tick_s)
+        if len(batch.queries) <= MAX_SMALL_BATCH_QUERIES:
+            await asyncio.sleep(batch.sent_at_s + MIN_SMALL_BATCH_DURATION_S - time.monotonic())
 
     def _get_valid_outcomes(self, batch: Batch) -> Outcomes:
         """Return the outcomes, without the replies that a fence or the current policy rejects."""
@@ -222,6 +221,8 @@ class Completer:
             records.append(record)
             padded.append(add_padding(record, compute_record_capacity(policy, completion.query)))
         members, keys = [each.query.member for each in group.values()], self._key_manager.keys
+        if len(batch.queries) <= MAX_SMALL_BATCH_QUERIES:
+            await asyncio.sleep((started_at_s - time.monotonic()) % COMPOSITION_TICK_S)
         self._metrics.count_stage("composition", (composed_at_s := time.monotonic()) - started_at_s)
         answer_ids = await save_records(self._store, keys, padded, members, batch.timestamp_s)
         self._metrics.count_stage("save", time.monotonic() - composed_at_s)

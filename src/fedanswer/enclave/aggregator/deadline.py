@@ -13,10 +13,14 @@ MAX_SAMPLE_EXCESS_S = 0.1  # Over the estimate, so that a pause is not taken for
 LAGGING_SCORE, MAX_LAG_SCORE = 3, 6
 TIMELY_CREDIT = 0.25  # For a timely batch, or 1 for each second since the last if that is more.
 LAGGING_GRACE_S = 0.01  # So a silo that has caught up is rarely missed while its score falls.
+REVIEW_INTERVAL_S = 0.005
+# A silo also lags while so many replicas have lately found it late, with no timely batch since.
+MIN_REPORTING_REPLICAS, REPORT_LIFETIME_S = 2, 1.0
 
 _REPORTABLE_OUTCOMES = bytes(
     [Outcome.CONTRIBUTED, *(outcome for outcome in Outcome if outcome >= Outcome.LIMIT_EXCEEDED)]
 )
+_SHED_OUTCOMES = bytes([Outcome.OVERLOADED, Outcome.EXPIRED])
 
 
 class SiloMonitor:
@@ -26,11 +30,23 @@ class SiloMonitor:
         self.round_trip_s = INITIAL_ROUND_TRIP_S  # The mean plus four deviations.
         self.silent_since_s = math.inf  # Finite while an acknowledgment is outstanding.
         self.heard_at_s = -math.inf
-        self.is_keeping_up = True
-        self.is_lagging = False
+        self._is_lagging = False
+        self._reported_at_s: dict[int, float] = {}  # By replica slot.
+        self._suspect_until_s = -math.inf
         self._mean_s = self._deviation_s = self._timed_at_s = 0.0
         self._lag_score = self._judged_at_s = 0.0
         self._sent_id = self._acknowledged_id = self._timed_id = self._late_id = 0
+
+    def is_lagging(self, now_s: float) -> bool:
+        return self._is_lagging or now_s < self._suspect_until_s
+
+    def is_keeping_up(self, now_s: float) -> bool:
+        return self._late_id <= self._acknowledged_id and not self.is_lagging(now_s)
+
+    def inherit_lag(self, previous: "SiloMonitor") -> None:
+        """A starved process loses its links, and is no faster on new ones."""
+        self._is_lagging, self._lag_score = previous._is_lagging, previous._lag_score
+        self._judged_at_s = previous._judged_at_s
 
     @property
     def is_recovering(self) -> bool:
@@ -47,7 +63,6 @@ class SiloMonitor:
         if batch_id <= self._acknowledged_id:
             return
         self._acknowledged_id = batch_id
-        self.is_keeping_up = not self.is_lagging and self._late_id <= batch_id
         self.silent_since_s = now_s if batch_id < self._sent_id else math.inf
         if 0 < self._timed_id <= batch_id:
             sample_s = min(now_s - self._timed_at_s, self.round_trip_s + MAX_SAMPLE_EXCESS_S)
@@ -58,23 +73,30 @@ class SiloMonitor:
 
     def record_late_batch(self, batch_id: int, now_s: float) -> None:
         self._lag_score, self._judged_at_s = min(self._lag_score + 1, MAX_LAG_SCORE), now_s
-        self.is_lagging |= self._lag_score >= LAGGING_SCORE
+        self._is_lagging |= self._lag_score >= LAGGING_SCORE
         self._late_id = max(self._late_id, batch_id)
-        self.is_keeping_up = not self.is_lagging and self._late_id <= self._acknowledged_id
+
+    def record_late_report(self, slot: int, now_s: float) -> None:
+        """One replica's word is not enough, because its own link or process may be the cause."""
+        self._reported_at_s[slot] = now_s
+        if len(times_s := sorted(self._reported_at_s.values())) >= MIN_REPORTING_REPLICAS:
+            self._suspect_until_s = times_s[-MIN_REPORTING_REPLICAS] + REPORT_LIFETIME_S
 
     def record_timely_batch(self, now_s: float) -> None:
+        if self._reported_at_s:
+            self._reported_at_s, self._suspect_until_s = {}, -math.inf
         if self._lag_score:
             credit = max(TIMELY_CREDIT, now_s - self._judged_at_s)
             self._lag_score, self._judged_at_s = max(self._lag_score - credit, 0), now_s
-            if not self._lag_score:
-                self.is_lagging, self.is_keeping_up = False, self._late_id <= self._acknowledged_id
+            self._is_lagging &= self._lag_score > 0
 
 
 class Collector:
     """Each silo's outcomes for one batch, which was sent at `sent_at_s` to `monitors`' silos.
 
     Each silo is judged once. It is late if the first answer gave it up, or if it trails the
-    quorum by more than both the silence margin and the quorum's own time.
+    quorum by more than both the silence margin and the quorum's own time. The work for one frame
+    does not grow with the roster.
     """
 
     def __init__(
@@ -88,11 +110,15 @@ class Collector:
         self.pending_silos = set(monitors)
         self.acknowledged_silos: set[int] = set()
         self.has_quorum = False
-        self.quorum_at_s = self._late_from_s = math.inf
+        self.quorum_at_s = self.late_from_s = math.inf  # The latter until the silos are judged.
+        self._is_quorum_reviewed = False
         self._batch_id = batch_id
         self._monitors = monitors
-        self._awaited_silos = {silo for silo, each in monitors.items() if each.is_keeping_up}
+        self._awaited_silos = {
+            silo for silo, each in monitors.items() if each.is_keeping_up(sent_at_s)
+        }
         self._late_silos: set[int] = set()
+        self._unreported_silos: list[int] = []
         self._policy, self._quorum = policy, policy.quorum
         self._margin_s = policy.silence_margin_ms / 1000
         self._sent_at_s = self._progress_at_s = sent_at_s
@@ -109,7 +135,7 @@ class Collector:
         if silo not in self.acknowledged_silos and len(self.acknowledged_silos) < self._quorum:
             self._progress_at_s = now_s
         self.acknowledged_silos.add(silo)
-        if self._monitors[silo].is_keeping_up:
+        if silo not in self._awaited_silos and self._monitors[silo].is_keeping_up(now_s):
             self._awaited_silos.add(silo)
 
     def record_absence(self, silo: int, outcome: Outcome) -> None:
@@ -117,9 +143,7 @@ class Collector:
 
     def record_reply(self, silo: int, outcomes: bytes, now_s: float) -> None:
         """Record the untrusted per-query `outcomes` of a silo in `pending_silos`."""
-        if now_s > self._late_from_s or silo in self._late_silos:
-            self._record_late_silos({silo}, now_s)
-        elif outcomes[0] not in (Outcome.OVERLOADED, Outcome.EXPIRED):
+        if silo not in self._late_silos and outcomes[0] not in _SHED_OUTCOMES:
             self._monitors[silo].record_timely_batch(now_s)
         if outcomes == self._all_contributed:
             self._full_count += 1
@@ -136,7 +160,17 @@ class Collector:
         self._record_row(silo, outcomes)
         if not self.has_quorum and self._full_count + self._min_partial_count >= self._quorum:
             self.has_quorum, self.quorum_at_s = True, now_s
-            self._late_from_s = now_s + max(self._margin_s, now_s - self._sent_at_s)
+            self.late_from_s = now_s + max(self._margin_s, now_s - self._sent_at_s)
+
+    @property
+    def needs_review(self) -> bool:
+        """Whether the latest reply needs `review_silos` at once. Others leave it to the timer."""
+        return self.has_quorum > self._is_quorum_reviewed or not self._awaited_silos
+
+    def get_review_time_s(self, now_s: float) -> float:
+        """Return when further replies could next have lowered `get_wait_limit` to the present."""
+        earliest_s = max(self._progress_at_s + self._margin_s, now_s + REVIEW_INTERVAL_S)
+        return earliest_s if self.has_quorum else math.inf
 
     def get_wait_limit(self) -> tuple[float, DeadlineRule]:
         """Return when and why the first answer stops waiting, unless a frame arrives before."""
@@ -155,13 +189,20 @@ class Collector:
             return limit_s, "responsive_replied"
         return grace_ends_at_s, "grace_period"
 
-    def review_silos(self, now_s: float) -> float:
-        """Stop waiting for silos that have begun to lag, and return when to review them again."""
-        if now_s < self._late_from_s:
-            return self._late_from_s
-        self._record_late_silos(self._awaited_silos, now_s)
-        self._awaited_silos -= {s for s in self._awaited_silos if self._monitors[s].is_lagging}
-        return now_s + self._margin_s / 2
+    def review_silos(self, now_s: float, read_until_s: float) -> None:
+        """Stop waiting for silos that lag. Every frame before `read_until_s` is recorded."""
+        if read_until_s >= self.late_from_s:
+            self.late_from_s = math.inf
+            self._record_late_silos(self.pending_silos, now_s)
+        if self.has_quorum:
+            self._is_quorum_reviewed = True
+            lagging = [s for s in self._awaited_silos if self._monitors[s].is_lagging(now_s)]
+            self._awaited_silos.difference_update(lagging)
+
+    def pop_late_silos(self) -> list[int]:
+        """Return the silos that were judged late since the last call."""
+        silos, self._unreported_silos = self._unreported_silos, []
+        return silos
 
     def record_first_answer(self, now_s: float) -> None:
         if self.has_quorum:
@@ -179,6 +220,7 @@ class Collector:
     def _record_late_silos(self, silos: set[int], now_s: float) -> None:
         for silo in silos - self._late_silos:
             self._monitors[silo].record_late_batch(self._batch_id, now_s)
+            self._unreported_silos.append(silo)
         self._late_silos |= silos
 
     def _record_row(self, silo: int, outcomes: bytes) -> None:

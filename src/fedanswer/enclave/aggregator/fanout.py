@@ -27,8 +27,9 @@ from fedanswer.enclave.aggregator.askers import AskerHistory, encode_askers
 from fedanswer.enclave.aggregator.batch import Batch
 from fedanswer.enclave.aggregator.deadline import SiloMonitor
 from fedanswer.enclave.aggregator.freshness import FreshnessChecker
-from fedanswer.enclave.aggregator.key_manager import KeyManager
+from fedanswer.enclave.aggregator.key_manager import KeyManager, PeerKind
 from fedanswer.enclave.aggregator.metrics import Metrics
+from fedanswer.enclave.aggregator.peers import PeerLinks
 from fedanswer.enclave.aggregator.query import AdmittedQuery
 
 MAX_SESSIONS_PER_MEMBER = 4
@@ -55,12 +56,14 @@ class FanOut:
         freshness: FreshnessChecker,
         store: StoreClient,
         metrics: Metrics,
+        peers: PeerLinks,
         record_duration: Callable[[float, int], None],
     ) -> None:
         self._revocations = revocations
         self._freshness = freshness
         self._store = store
         self._metrics = metrics
+        self._peers = peers
         self._record_duration = record_duration
         self.batch_count = self.byte_count = 0
         self.outstanding_cost = 0  # Of the batches that have yet to reach a quorum.
@@ -72,6 +75,7 @@ class FanOut:
         self._key_manager = key_manager
         self._sessions: dict[Link, SiloSession] = {}
         self._sessions_by_member: dict[str, list[SiloSession]] = {}
+        self._last_sessions: dict[str, SiloSession] = {}  # The latest with a boot, open or not.
         self._askers = AskerHistory()
         chain.listeners.append(self._request_shares)
 
@@ -152,7 +156,7 @@ class FanOut:
     def handle_message(self, link: Link, kind: int, payload: bytes) -> None:
         session = self._sessions.get(link)
         if session is None:
-            self._key_manager.handle_message(link, kind, payload)
+            self._handle_peer_message(link, kind, payload)
         elif kind in _BATCH_RESPONSE_KINDS and len(payload) >= REPLY_HEADER.size:
             self._handle_batch_response(session, kind, payload)
         elif kind == FanoutKind.SILO_HELLO:
@@ -180,9 +184,26 @@ class FanOut:
                 batch.collector.record_absence(silo, Outcome.DISCONNECTED)
                 self._update_batch(batch)
 
+    def _handle_peer_message(self, link: Link, kind: int, payload: bytes) -> None:
+        if kind == PeerKind.LATE_SILOS and not isinstance(link.peer, VerifiedMember):
+            self._add_late_report(link.peer.slot, decode_message(payload, list[str]))
+        else:
+            self._key_manager.handle_message(link, kind, payload)
+
+    def _add_late_report(self, slot: int, members: list[str]) -> None:
+        now_s = time.monotonic()
+        for session in filter(None, map(self.active_sessions.get, members)):
+            session.monitor.record_late_report(slot, now_s)
+        for batch in [each for each in self.batches.values() if not each.is_answerable.is_set()]:
+            self._update_batch(batch)
+
     def _handle_hello(self, session: SiloSession, hello: SiloHello) -> None:
         if hello.boot and not session.boot:
             self._send_askers(session)
+            previous = self._last_sessions.get(session.member)
+            if previous and previous.boot == hello.boot:
+                session.monitor.inherit_lag(previous.monitor)
+            self._last_sessions[session.member] = session
         session.boot = hello.boot
         self._select_session(session.member)
         if missing := self._revocations.signed_revocations.difference(hello.revocations):
@@ -226,42 +247,46 @@ class FanOut:
         batch.collector.record_acknowledgment(silo, now_s)
         if kind == FanoutKind.REPLY:
             batch.record_reply(silo, memoryview(payload)[REPLY_HEADER.size :], now_s)
-            self._update_batch(batch)
+            if batch.collector.needs_review:
+                self._update_batch(batch)
 
     def _handle_timeout(self, batch_id: int) -> None:
         if batch := self.batches.get(batch_id):
             due_at_s, batch.timer_due_at_s = batch.timer_due_at_s, math.inf
             self._update_batch(batch, min(due_at_s, time.monotonic()))
 
-    def _update_batch(self, batch: Batch, now_s: float = -math.inf) -> None:
-        """Only the timer passes `now_s`, so frames that are already received are never late."""
-        collector, due_at_s = batch.collector, batch.expires_at_s
-        is_closed = now_s >= due_at_s or not collector.pending_silos
+    def _update_batch(self, batch: Batch, read_until_s: float = -math.inf) -> None:
+        """Only the timer passes `read_until_s`, so frames already received are never late."""
+        collector, now_s = batch.collector, time.monotonic()
+        is_closed = read_until_s >= batch.expires_at_s or not collector.pending_silos
         if batch.outstanding_cost and (collector.has_quorum or is_closed):
             self.outstanding_cost -= batch.outstanding_cost
-            duration_s = time.monotonic() - batch.sent_at_s
-            self._record_duration(duration_s, batch.outstanding_cost)
+            self._record_duration(now_s - batch.sent_at_s, batch.outstanding_cost)
             batch.outstanding_cost = 0
-            self._metrics.count_stage("quorum", duration_s)
+            self._metrics.count_stage("quorum", now_s - batch.sent_at_s)
+        collector.review_silos(now_s, read_until_s)
+        due_at_s = min(batch.expires_at_s, collector.late_from_s)
         if not batch.is_answerable.is_set():
-            review_at_s = collector.review_silos(now_s)
             limit_s, rule = collector.get_wait_limit()
-            if now_s < limit_s and not is_closed:
-                due_at_s = min(due_at_s, limit_s, review_at_s)
+            if read_until_s < limit_s and not is_closed:
+                due_at_s = min(due_at_s, limit_s, collector.get_review_time_s(now_s))
             else:
-                batch.rule = "maximum" if now_s >= due_at_s else rule
-                collector.record_first_answer(answered_at_s := time.monotonic())
-                self._metrics.count_stage("remaining_silos", answered_at_s - collector.quorum_at_s)
+                batch.rule = "maximum" if read_until_s >= batch.expires_at_s else rule
+                collector.record_first_answer(now_s)
+                self._metrics.count_stage("remaining_silos", now_s - collector.quorum_at_s)
                 batch.is_answerable.set()
         if batch.timer and (is_closed or due_at_s < batch.timer_due_at_s):
             batch.timer.cancel()
         if is_closed:
             del self.batches[batch.id]
-            collector.record_close(time.monotonic())
+            collector.record_close(now_s)
             batch.is_closed.set()
         elif due_at_s < batch.timer_due_at_s:
             # After a pause of this process, the extra millisecond lets it read the frames that
             # arrived in time before it declares their silos late.
-            call_later, delay_s = asyncio.get_running_loop().call_later, due_at_s - time.monotonic()
+            call_later, delay_s = asyncio.get_running_loop().call_later, due_at_s - now_s
             batch.timer = call_later(delay_s, call_later, 0.001, self._handle_timeout, batch.id)
             batch.timer_due_at_s = due_at_s
+        if members := [batch.policy.member_names[silo] for silo in collector.pop_late_silos()]:
+            self._peers.report_late_silos(members)
+            self._add_late_report(self._peers.slot, members)

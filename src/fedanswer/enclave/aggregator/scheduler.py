@@ -5,12 +5,23 @@ import time
 from collections import defaultdict
 from collections.abc import Callable
 
-from fedanswer.enclave.aggregator.admission import AdmissionQueue
+from fedanswer.common.protocol.requests import TURN_S
+from fedanswer.enclave.aggregator.admission import TURN_MARGIN_S, AdmissionQueue
 from fedanswer.enclave.aggregator.batch import Batch
 from fedanswer.enclave.aggregator.fanout import FanOut
 from fedanswer.enclave.aggregator.query import AdmittedQuery
 
 POLL_INTERVAL_S = 0.005
+
+
+def shorten_turn(remaining_s: float, batches_per_turn: int) -> float:
+    """Return the time until the end of a request's part of its turn, which is `remaining_s` away.
+
+    The queue adds TURN_MARGIN_S, which only the last part needs: a next batch follows the others.
+    """
+    part_s = TURN_S / max(batches_per_turn, 1)
+    later_count = min(remaining_s // part_s, batches_per_turn - 1)
+    return remaining_s - later_count * part_s - TURN_MARGIN_S if later_count > 0 else remaining_s
 
 
 class BatchScheduler:

@@ -46,8 +46,9 @@ from fedanswer.enclave.aggregator.freshness import FreshnessChecker
 from fedanswer.enclave.aggregator.key_manager import KeyManager
 from fedanswer.enclave.aggregator.late_replies import LateReplies
 from fedanswer.enclave.aggregator.metrics import Metrics
+from fedanswer.enclave.aggregator.peers import PeerLinks
 from fedanswer.enclave.aggregator.query import AdmittedQuery, Responder, compute_cost
-from fedanswer.enclave.aggregator.scheduler import BatchScheduler
+from fedanswer.enclave.aggregator.scheduler import BatchScheduler, shorten_turn
 from fedanswer.enclave.runtime import Enclave, HostRequest
 
 TICK_INTERVAL_S = 0.1
@@ -85,6 +86,7 @@ class Aggregator:
         self._store = StoreClient(self._chain.current.store_slot_count, enclave.keys.signing_key)
         aggregator_count = len(enclave.config.aggregator_addresses) or 1
         queue = AdmissionQueue[AdmittedQuery](aggregator_count)
+        self._peers = PeerLinks(enclave.config.slot)
         self._fan_out = FanOut(
             self._chain,
             self._key_manager,
@@ -92,6 +94,7 @@ class Aggregator:
             self._freshness,
             self._store,
             self._metrics,
+            self._peers,
             queue.record_duration,
         )
         self._completer = Completer(enclave, self._store, self._key_manager, self._metrics)
@@ -109,6 +112,8 @@ class Aggregator:
         enclave = self._enclave
         for address in enclave.config.store_addresses:
             enclave.network.dial(address, "store", self._store)
+        for address in enclave.config.aggregator_addresses:
+            enclave.network.dial(address, "aggregator", self._peers)
         await enclave.listen(
             self._fan_out,
             self._get_status,
@@ -160,8 +165,8 @@ class Aggregator:
         dependency = self._find_missing_dependency()
         is_stopping = self._enclave.stop.is_set()
         names = self._chain.current.member_names
-        sessions = self._fan_out.active_sessions
-        lagging = {name for name, each in sessions.items() if not each.monitor.is_keeping_up}
+        sessions, now_s = self._fan_out.active_sessions, time.monotonic()
+        lagging = {name for name, each in sessions.items() if not each.monitor.is_keeping_up(now_s)}
         return EnclaveStatus(
             state="stopping" if is_stopping else "recovering" if dependency else "ready",
             waiting_for=dependency,
@@ -273,12 +278,13 @@ class Aggregator:
             return create_quorum_refusal(policy, absent, is_retryable), 0
         self._check_dependencies()
         previous = await self._fetch_previous_answer(credential.member, request.investigator, ask)
+        batches_per_turn = self._enclave.config.batches_per_turn
         query = AdmittedQuery(
             member=credential.member,
             investigator=request.investigator,
             cost=compute_cost(ask, len(responder.host_request.payload)),
             received_at_s=now_s,
-            turn_ends_at_s=now_s + request.turn_remaining_s,
+            turn_ends_at_s=now_s + shorten_turn(request.turn_remaining_s, batches_per_turn),
             deadline_s=now_s + min(request.timeout_s, policy.max_deadline_ms / 1000),
             is_light=request.is_light,
             responder=responder,
