@@ -32,8 +32,8 @@ MODULE_BY_ROLE = {"store": "fedanswer.enclave.store", "aggregator": "fedanswer.e
 ENVIRONMENT = {
     "OPENBLAS_NUM_THREADS": "1",
     # glibc keeps freed reply buffers, instead of faulting megabytes in again for every batch.
-    "MALLOC_MMAP_THRESHOLD_": str(32 << 20),
-    "MALLOC_TRIM_THRESHOLD_": str(128 << 20),
+    "MALLOC_MMAP_MAX_": "0",
+    "MALLOC_TRIM_THRESHOLD_": str(256 << 20),
 }
 
 _MEASUREMENT_PREFIX = b"fedanswer image 1\0"

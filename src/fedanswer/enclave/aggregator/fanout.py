@@ -76,6 +76,7 @@ class FanOut:
         self._sessions: dict[Link, SiloSession] = {}
         self._sessions_by_member: dict[str, list[SiloSession]] = {}
         self._last_sessions: dict[str, SiloSession] = {}  # The latest with a boot, open or not.
+        self._quorum_heard_at_s = -math.inf
         self._askers = AskerHistory()
         chain.listeners.append(self._request_shares)
 
@@ -123,8 +124,16 @@ class FanOut:
         return [n for n in self.connected_members if sessions[n].monitor.silent_since_s > since_s]
 
     def has_heard_quorum(self, since_s: float) -> bool:
-        count = sum(each.monitor.heard_at_s > since_s for each in self.active_sessions.values())
-        return count >= self._chain.current.quorum
+        """Scan the sessions only if the last scan is too old to prove it."""
+        quorum, sessions = self._chain.current.quorum, self.active_sessions.values()
+        if self._quorum_heard_at_s <= since_s and len(sessions) >= quorum:
+            self._quorum_heard_at_s = sorted([each.monitor.heard_at_s for each in sessions])[
+                -quorum
+            ]
+        return self._quorum_heard_at_s > since_s and len(sessions) >= quorum
+
+    def count_silent_silos(self, since_s: float) -> int:
+        return len(self.connected_members) - len(self.list_reachable_silos(since_s))
 
     def is_stalled(self, since_s: float) -> bool:
         """Whether a quorum is connected, and has owed an acknowledgment since `since_s`."""

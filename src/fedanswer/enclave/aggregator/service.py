@@ -107,6 +107,7 @@ class Aggregator:
         self._requests: list[dict[asyncio.Task[None], float]] = [{}, {}]
         self._is_stalled, self._stall_refusal = False, OVERLOADED
         self._joined_at_s = math.inf
+        self._silent_count = 0  # Of connected silos, at the last tick.
 
     async def serve(self) -> None:
         enclave = self._enclave
@@ -188,6 +189,7 @@ class Aggregator:
     def _update_stall(self, now_s: float) -> None:
         fan_out, policy, since_s = self._fan_out, self._chain.current, now_s - STALL_TIMEOUT_S
         self._is_stalled = fan_out.is_stalled(since_s)
+        self._silent_count = fan_out.count_silent_silos(now_s - SILENT_LINK_S)
         if is_silent := self._is_stalled and not fan_out.has_heard_quorum(since_s):
             reachable = fan_out.list_reachable_silos(since_s)
             absent = [name for name in policy.member_names if name not in reachable]
@@ -198,7 +200,7 @@ class Aggregator:
         if request.payload:
             self._freshness.probe_links()
         now_s, fan_out = time.monotonic(), self._fan_out
-        reachable_count = len(fan_out.list_reachable_silos(now_s - SILENT_LINK_S))
+        reachable_count = max(len(fan_out.connected_members) - self._silent_count, 0)
         ordinary_s, waiting_s = (next(iter(each.values()), now_s) for each in self._requests)
         health = Health(
             time_s=time.time(),
