@@ -27,6 +27,7 @@ from tests.enclave.store.store_group import StoreGroup
 SLOTS = range(3)
 FILL_BATCH_SIZE = 64
 QUERY_RATE, FETCH_RATE = 400, 40
+READER_COUNTS = (4, 32, 128, 512)
 ANSWER_BYTES = 25 * 1024
 
 
@@ -62,6 +63,22 @@ async def sample_disk_bytes(group, samples):
         samples.append(max(map(group.count_disk_bytes, SLOTS)))
 
 
+async def measure_readers(history, reader_count, duration_s):
+    """Fetch in a closed loop, as an audit does."""
+    started_s, initial_refusal_count, fetch_count = time.monotonic(), history.refusal_count, 0
+
+    async def fetch_repeatedly():
+        nonlocal fetch_count
+        while time.monotonic() < started_s + duration_s:
+            await history.fetch_old_answer()
+            fetch_count += 1
+
+    await asyncio.gather(*(fetch_repeatedly() for _ in range(reader_count)))
+    refusal_count = history.refusal_count - initial_refusal_count
+    rate = round((fetch_count - refusal_count) / (time.monotonic() - started_s))
+    return {"reader_count": reader_count, "fetches_per_s": rate, "refusal_count": refusal_count}
+
+
 async def run_benchmark(directory, archives, arguments):
     max_log_bytes, duration_s = arguments.max_log_mib * 2**20, arguments.duration_s
     if arguments.answer_count * arguments.record_bytes < max_log_bytes:
@@ -95,10 +112,13 @@ async def run_benchmark(directory, archives, arguments):
                 saves=saves,
                 fetches=fetches,
             )
+        refusal_count = history.refusal_count
+        for reader_count in READER_COUNTS:
+            print_result("readers", **await measure_readers(history, reader_count, duration_s / 4))
         archived_files = list(Path(archives[0]).glob("*/*.answers.v1"))
         print_result(
             "end",
-            refused_fetch_count=history.refusal_count,
+            refused_fetch_count=refusal_count,
             peak_disk_mib=max(disk_bytes) >> 20,
             restart_s=round(await restart_store(group, is_wiped=False), 1),
             segment_count=len(archived_files),

@@ -161,7 +161,7 @@ def print_wrong_answers(directory: Path, history_directory: Path, count: int = 5
             with Client.from_profile(Layout(directory).get_profile_file(ask.member)) as client:
                 answer = client.fetch(answer_id, investigator=ask.investigator)
             fields = {"defect": defect, "expected_silos": ask.expected_silos}
-            print(json.dumps(fields | {"answer": json.loads(answer.to_json())}))
+            print(json.dumps(fields | {"answer": json.loads(answer.to_json())}), flush=True)
 
 
 @app.command("stop")

@@ -50,6 +50,17 @@ async def test_quorum_replaces_a_silent_own_silo(checker):
     assert links[0].challenge_count == 1
 
 
+async def test_large_roster_is_not_challenged_for_a_briefly_late_own_silo(checker, monkeypatch):
+    monkeypatch.setattr(freshness, "MAX_CHALLENGES_PER_S", 0.01)
+    links = [MockLink(checker, f"bank-{index}") for index in range(3)]
+    links[0].is_withheld = True
+    waiter = asyncio.create_task(checker.wait_for_confirmation("bank-0"))
+    await asyncio.sleep(3 * freshness.BROADCAST_INTERVAL_S)
+    checker.add_confirmation("bank-0", links[0], Confirmation(1, 1, time.time()))
+    assert await waiter
+    assert [link.challenge_count for link in links] == [1, 0, 0]
+
+
 @pytest.mark.parametrize("state", [{"policy_version": 2}, {"clock_offset_s": 3600}])
 async def test_withheld_policy_or_wrong_clock_is_not_confirmed(checker, state):
     for index in range(3):

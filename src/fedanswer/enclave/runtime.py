@@ -109,7 +109,8 @@ class _InboundConnection(Link):
 
     def data_received(self, data: bytes) -> None:
         super().data_received(data)
-        self._limit_buffers()
+        if not self._is_established:
+            self._limit_buffers()
 
     def complete_request(self, request: HostRequest, kind: HostKind, payload: bytes) -> None:
         self._pending_count -= 1
@@ -121,7 +122,8 @@ class _InboundConnection(Link):
         if self._pending_count:  # A host that waits for a slow response is not idle.
             self._ticks_since_receive = 0
             self._state.unauthenticated.mark_active(self.transport)
-        self._limit_buffers()
+        if not self._is_established:
+            self._limit_buffers()
         super().handle_tick()
 
     def handle_frame(self, kind: int, body: memoryview) -> None:
@@ -147,8 +149,6 @@ class _InboundConnection(Link):
         self._state.large.discard(self.transport)
 
     def _limit_buffers(self) -> None:
-        if self._is_established:
-            return
         size = self._parser.incomplete_frame_bytes + self.queued_bytes
         if size > MAX_BUFFER_BYTES:
             self.close(ProtocolError("buffer_full", f"size={size} exceeds MAX_BUFFER_BYTES"))

@@ -10,6 +10,8 @@ from fedanswer.common.protocol.policy_types import KeyManifest, Member, Policy, 
 
 Holder = tuple[str, bytes]  # A member's name and encryption key.
 
+_PROBE_KEY = X25519PrivateKey.generate()  # Its shared secrets are discarded.
+
 
 def check_rule(condition: bool, message: str) -> None:
     if not condition:
@@ -19,7 +21,7 @@ def check_rule(condition: bool, message: str) -> None:
 def is_valid_encryption_key(key: bytes) -> bool:
     """Return False for a point of low order, to which nothing can be encrypted."""
     try:
-        X25519PrivateKey.generate().exchange(X25519PublicKey.from_public_bytes(key))
+        _PROBE_KEY.exchange(X25519PublicKey.from_public_bytes(key))
     except ValueError:
         return False
     return True

@@ -1,6 +1,7 @@
 """The asyncio client of the store, for aggregators and silos."""
 
 import asyncio
+import random
 import time
 from collections.abc import Callable, Sequence
 
@@ -93,7 +94,7 @@ class StoreClient:
         """Return once `is_valid` has accepted the payloads of a prefix of `extent`."""
         fields = encode_locator(extent.stream, extent.start), b"", extent.end - extent.start
         request = messages.ReadAnswer(self.writer.create_request_id(), *fields)
-        read = AnswerRead(request, self.writer.slot_count, is_valid)
+        read = AnswerRead(request, self._shuffle_slots(), is_valid)
         await self.run_operation(read, time.monotonic() + TIMEOUT_S)
 
     async def read_record(
@@ -102,11 +103,16 @@ class StoreClient:
         """Return the first copy of a record whose digest starts with `digest`."""
         read = AnswerRead(
             messages.ReadAnswer(self.writer.create_request_id(), locator, digest),
-            self.writer.slot_count,
+            self._shuffle_slots(),
             lambda payloads: compute_digest(payloads[0]).startswith(digest),
         )
         await self.run_operation(read, time.monotonic() + timeout_s)
         return read.payloads[0]
+
+    def _shuffle_slots(self) -> list[int]:
+        """Return all slots in random order, but the connected ones first."""
+        count, connected_slots = self.writer.slot_count, self.connected_slots
+        return sorted(random.sample(range(count), count), key=lambda s: s not in connected_slots)
 
     def close(self) -> None:
         """Fail every pending call. The links belong to their dialers."""

@@ -32,7 +32,7 @@ NO_BOOT = Boot(0, b"")
 
 # The greatest known incarnation of each slot. A store's own entry is always its own incarnation.
 Vector = tuple[Boot, ...]
-RefusalReason = Literal["recovering", "disk_failed", "overloaded"]
+RefusalReason = Literal["recovering", "disk_failed", "overloaded", "archived"]
 
 
 class Sender(NamedTuple):
@@ -87,11 +87,15 @@ class AppendLedger(_Append, frozen=True, tag=2):
 
 
 class ReadAnswer(_Message, frozen=True, tag=3):
-    """Reads the answer whose digest starts with `digest`, or up to `record_count` summaries."""
+    """Reads the answer whose digest starts with `digest`, or up to `record_count` summaries.
+
+    Unless `may_read_archive`, a store refuses with `archived` what only the archives hold.
+    """
 
     locator: bytes
     digest: bytes
     record_count: Annotated[int, msgspec.Meta(le=MAX_BATCH_RECORDS)] = 1
+    may_read_archive: bool = True
 
 
 class ListSummaries(_Message, frozen=True, tag=15):

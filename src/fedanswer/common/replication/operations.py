@@ -1,8 +1,11 @@
 """A client's operations on the stores, as sans-IO state machines."""
 
 import hmac
-from collections.abc import Callable
+import math
+from collections.abc import Callable, Sequence
 from functools import reduce
+
+from msgspec.structs import replace
 
 from fedanswer.common.errors import FedanswerError, RefusalError, VerificationError
 from fedanswer.common.protocol.boot import Boot
@@ -17,6 +20,7 @@ from fedanswer.common.replication.streams import (
 
 RETRANSMIT_INTERVAL_S = 1.0
 REFUSAL_RETRY_DELAY_S = 0.1
+ARCHIVE_HEDGE_DELAY_S = 1.0
 
 _IMMEDIATELY = float("-inf")
 
@@ -58,7 +62,7 @@ class Operation:
         self.refusals.pop(slot, None)
         if isinstance(reply, messages.Refused):
             self.refusals[slot] = reply.reason
-            self._send_at_s[slot] = now_s + REFUSAL_RETRY_DELAY_S
+            self._send_at_s[slot] = now_s + self._get_retry_delay_s(reply)
         self._process_reply(slot, reply)
 
     def fail_as_unavailable(self) -> None:
@@ -73,19 +77,49 @@ class Operation:
     def _get_request(self, slot: int) -> Request:
         return self.request
 
+    def _get_retry_delay_s(self, refusal: messages.Refused) -> float:
+        return REFUSAL_RETRY_DELAY_S
+
     def _process_reply(self, slot: int, reply: Reply) -> None:
         raise NotImplementedError
 
 
 class AnswerRead(Operation):
-    """Completes with the first payloads that `is_valid` accepts."""
+    """Completes with the first payloads that `is_valid` accepts.
+
+    Every store looks on its disk, but only the first of `slots` that can reads the archives. One
+    more joins it after each ARCHIVE_HEDGE_DELAY_S.
+    """
 
     def __init__(
-        self, request: messages.ReadAnswer, slot_count: int, is_valid: Callable[[list[bytes]], bool]
+        self,
+        request: messages.ReadAnswer,
+        slots: Sequence[int],
+        is_valid: Callable[[list[bytes]], bool],
     ) -> None:
-        super().__init__(request, slot_count)
+        super().__init__(request, len(slots))
         self.payloads: list[bytes] = []
         self._is_valid = is_valid
+        self._slots = slots
+        self._archive_slots: list[int] = []
+        self._disk_request = replace(request, may_read_archive=False)
+        self._started_at_s = math.inf
+
+    def create_requests(self, now_s: float) -> list[tuple[int, Request]]:
+        self._started_at_s = min(self._started_at_s, now_s)
+        count = 1 + int((now_s - self._started_at_s) / ARCHIVE_HEDGE_DELAY_S)
+        self._archive_slots = [slot for slot in self._slots if slot in self._send_at_s][:count]
+        for slot in self._archive_slots:
+            if self.refusals.get(slot) == "archived":
+                del self.refusals[slot]
+                self._send_at_s[slot] = _IMMEDIATELY
+        return super().create_requests(now_s)
+
+    def _get_request(self, slot: int) -> Request:
+        return self.request if slot in self._archive_slots else self._disk_request
+
+    def _get_retry_delay_s(self, refusal: messages.Refused) -> float:
+        return math.inf if refusal.reason == "archived" else REFUSAL_RETRY_DELAY_S
 
     def _process_reply(self, slot: int, reply: Reply) -> None:
         if not isinstance(reply, messages.Payloads):
@@ -158,7 +192,7 @@ class LedgerRead(QuorumOperation):
         self._page_ends: list[RecordKey] = []
         self._entries: dict[RecordKey, bytes] = {}
         self._ledger_key = ledger_key
-        self._rejected_slot_count = 0
+        self._rejected_slot_count = self._refusal_count = 0
 
     def get_records(self) -> list[tuple[RecordKey, bytes]]:
         """Return the payloads before `get_next_start`, which include every acknowledged one."""
@@ -184,6 +218,12 @@ class LedgerRead(QuorumOperation):
             if reply.next_start:
                 self._page_ends.append(reply.next_start)
             self._count_vote(slot, reply.vector)
+
+    def _get_retry_delay_s(self, refusal: messages.Refused) -> float:
+        """At a cold start, thousands of silos ask the stores that are verifying their disks."""
+        self._refusal_count += 1
+        round_count = math.ceil(self._refusal_count / self._slot_count)
+        return min(REFUSAL_RETRY_DELAY_S * round_count, RETRANSMIT_INTERVAL_S)
 
     def _is_authentic(self, page: messages.LedgerPage) -> bool:
         claims: list[tuple[RecordKey, bytes | None, bytes]] = [

@@ -19,6 +19,8 @@ from fedanswer.common.protocol.requests import MAX_CLOCK_SKEW_S
 
 BROADCAST_INTERVAL_S = 0.1
 MAX_BROADCASTS = 20
+# A broadcast costs about as much as a batch, so on a large roster they are further apart.
+MAX_CHALLENGES_PER_S = 4000
 
 
 @dataclass(slots=True)
@@ -43,7 +45,7 @@ class FreshnessChecker:
     def __init__(self, chain: PolicyChain) -> None:
         self._chain = chain
         self._silos: dict[str, _Silo] = {}
-        self._challenge = 0
+        self._challenge = self._last_broadcast_challenge = 0
         self._broadcast_at_s = 0.0
 
     def set_link(self, member: str, link: Link | None) -> None:
@@ -72,6 +74,7 @@ class FreshnessChecker:
         For access to the answers of `member` alone, that member's own silo suffices.
         """
         challenge = self._challenge = self._challenge + 1
+        own_silo_until_s = time.monotonic() + len(self._silos) / MAX_CHALLENGES_PER_S
         for _ in range(MAX_BROADCASTS):
             if own_silo := self._silos.get(member):
                 own_silo.send_challenge(self._challenge)
@@ -80,12 +83,16 @@ class FreshnessChecker:
                         while not self._has_confirmed(own_silo, challenge, now_s := time.time()):
                             await own_silo.changed.wait()
                         return now_s
+                if time.monotonic() < own_silo_until_s:
+                    continue
                 self._broadcast_challenge()
             elif len(self._silos) >= self._chain.current.quorum:
                 self._broadcast_challenge()
                 await asyncio.sleep(BROADCAST_INTERVAL_S)
             else:
                 break
+            if self._last_broadcast_challenge < challenge:
+                continue
             now_s = time.time()
             count = sum(
                 self._has_confirmed(silo, challenge, now_s) for silo in self._silos.values()
@@ -107,7 +114,8 @@ class FreshnessChecker:
         )
 
     def _broadcast_challenge(self) -> None:
-        if (now_s := time.monotonic()) - self._broadcast_at_s >= BROADCAST_INTERVAL_S:
-            self._broadcast_at_s = now_s
+        interval_s = max(BROADCAST_INTERVAL_S, len(self._silos) / MAX_CHALLENGES_PER_S)
+        if (now_s := time.monotonic()) - self._broadcast_at_s >= interval_s:
+            self._broadcast_at_s, self._last_broadcast_challenge = now_s, self._challenge
             for silo in self._silos.values():
                 silo.send_challenge(self._challenge)

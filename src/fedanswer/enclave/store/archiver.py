@@ -18,7 +18,7 @@ from typing import Any
 from urllib.error import HTTPError
 from urllib.request import ProxyHandler, Request, build_opener
 
-from fedanswer.common.errors import ProtocolError
+from fedanswer.common.errors import ProtocolError, RefusalError
 from fedanswer.common.logs import log_event
 from fedanswer.common.protocol.encoding import decode_message, encode_message
 from fedanswer.common.protocol.launch import ARCHIVE_COUNT, ArchiveSettings
@@ -38,7 +38,9 @@ MAX_CHECK_INTERVAL_S = 5.0
 TRANSFER_TIMEOUT_S, CHECK_TIMEOUT_S, READ_TIMEOUT_S = 600.0, 20.0, 2.0
 SAMPLED_DIGEST_COUNT = 64
 MAX_CAUSE_BYTES = 512
-READ_THREAD_COUNT = 32
+READ_THREAD_COUNT = 16
+# A read that started later would end after its reader's timeout, and so would all behind it.
+MAX_READ_WAIT_S = 1.0
 MAX_FILE_BYTES = 256 * 2**20
 
 
@@ -61,10 +63,20 @@ class Archiver:
         self._readers = ThreadPoolExecutor(READ_THREAD_COUNT)
         log.segment_bytes = min(settings.max_log_bytes // 16, MAX_FILE_BYTES)
 
+    def has_record(self, locator: bytes) -> bool:
+        stream, index = streams.decode_locator(locator)
+        return bool(self._manifests.find_ranges(stream, index, index + 1))
+
     async def read_payloads(self, request: ReadAnswer) -> list[bytes]:
-        """Return the first requested payloads that one segment holds. Readers verify them."""
+        """Return the first requested payloads that one segment holds. Readers verify them.
+
+        Raises RefusalError if the read could not start within MAX_READ_WAIT_S.
+        """
+        expires_at_s = time.monotonic() + MAX_READ_WAIT_S
 
         def fetch_payloads(path: str) -> list[bytes]:
+            if time.monotonic() > expires_at_s:
+                raise RefusalError("overloaded", f"An archive read waited {MAX_READ_WAIT_S=}")
             content = self._send_request("GET", path, timeout_s=READ_TIMEOUT_S)
             return decode_message(content, list[bytes])
 

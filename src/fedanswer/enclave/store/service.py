@@ -12,6 +12,7 @@ from collections.abc import Iterator
 from contextlib import closing
 from pathlib import Path
 
+from fedanswer.common.errors import RefusalError
 from fedanswer.common.logs import log_event
 from fedanswer.common.network.links import Link
 from fedanswer.common.network.session import Peer, VerifiedMember
@@ -65,7 +66,7 @@ class StoreService:
     def __init__(self, replica: Replica, data_directory: Path, archiver: Archiver | None) -> None:
         self._replica = replica
         self._archiver = archiver
-        self._archive_reads: set[asyncio.Task[None]] = set()
+        self._archive_reads: dict[tuple[Link, int], asyncio.Task[None]] = {}  # By request ID.
         self._data_directory = data_directory
         self._aggregator_links: set[Link] = set()
         self._heartbeat_at_s = 0.0
@@ -177,17 +178,29 @@ class StoreService:
     def _send_output(self, queue: list[tuple[Link, Sender, Message]], output: BatchOutput) -> None:
         for (link, _, message), reply in zip(queue, output.replies, strict=True):
             is_miss = isinstance(reply, messages.Payloads) and not reply.payloads
-            if is_miss and self._archiver and isinstance(message, messages.ReadAnswer):
-                if len(self._archive_reads) < MAX_ARCHIVE_READS:  # Or else it is retransmitted.
-                    task = asyncio.create_task(_send_archived(link, self._archiver, message))
-                    self._archive_reads.add(task)
-                    task.add_done_callback(self._archive_reads.discard)
+            if (
+                is_miss
+                and isinstance(message, messages.ReadAnswer)
+                and self._archiver
+                and self._archiver.has_record(message.locator)
+            ):
+                self._start_archive_read(link, self._archiver, message)
             elif reply:
                 _send_message(link, reply)
         for slot, request in output.requests:
             for link, dialed_slot in self._dialed_slots.items():
                 if dialed_slot == slot:
                     _send_message(link, request)
+
+    def _start_archive_read(
+        self, link: Link, archiver: Archiver, request: messages.ReadAnswer
+    ) -> None:
+        reads, key = self._archive_reads, (link, request.request_id)
+        if not request.may_read_archive:
+            _send_message(link, messages.Refused(request.request_id, "archived"))
+        elif key not in reads and len(reads) < MAX_ARCHIVE_READS:  # Or else it is retransmitted.
+            reads[key] = asyncio.create_task(_send_archived(link, archiver, request))
+            reads[key].add_done_callback(lambda _: reads.pop(key))
 
     def _list_causes(self) -> tuple[str, str]:
         return self._describe_wait(), self._archiver.describe_wait() if self._archiver else ""
@@ -218,9 +231,12 @@ def _send_message(link: Link, message: Message) -> None:
 
 
 async def _send_archived(link: Link, archiver: Archiver, request: messages.ReadAnswer) -> None:
-    _send_message(
-        link, messages.Payloads(request.request_id, await archiver.read_payloads(request))
-    )
+    try:
+        payloads = await archiver.read_payloads(request)
+    except RefusalError:
+        _send_message(link, messages.Refused(request.request_id, "overloaded"))
+    else:
+        _send_message(link, messages.Payloads(request.request_id, payloads))
 
 
 async def serve_store(enclave: Enclave) -> None:
