@@ -106,6 +106,13 @@ def generate_plan(random: Random) -> Plan:
     )
 
 
+def generate_pattern_plan(random: Random) -> Plan:
+    words, term_count = random.sample(WORDS[:7], 7), random.randint(1, 7)
+    terms, cues = tuple(sorted(words[:term_count])), tuple(sorted(words[term_count:5]))
+    changes = {"subjects": (), "terms": terms, "cues": cues, "is_ranking_only": False}
+    return msgspec.structs.replace(generate_plan(random), **changes)
+
+
 def depends_on_driver(subject: SubjectPlan) -> bool:
     """Beside a rarer part, a name also matches in spellings that its own lookup does not reach."""
     names = {part for part in subject.parts if part.kind in NAME_KINDS}
@@ -165,6 +172,9 @@ def compare_segmentations(directory: Path, seed: int, batch_count: int) -> int:
             for name in split:
                 if name.startswith("subject_") or name in ("references", "passage_grades", "texts"):
                     np.testing.assert_array_equal(split[name], merged[name], f"{name} of {plan}")
+    for snapshot in snapshots * batch_count:  # Deleted passages count in a pattern's weights.
+        plans = [generate_pattern_plan(random) for _ in range(10)]
+        searcher.search_batch(snapshot, Search(encode_plans(plans), top_k), math.inf)
     return finding_count
 
 

@@ -2,6 +2,7 @@
 
 import numba
 
+from fedanswer.member.index.kernels.candidates import find_eligible_passages
 from fedanswer.member.index.kernels.collector import (
     offer_passage,
     start_cue_search,
@@ -10,7 +11,6 @@ from fedanswer.member.index.kernels.collector import (
 )
 from fedanswer.member.index.kernels.query import bind_query, prepare_batch
 from fedanswer.member.index.kernels.scoring import (
-    find_eligible_passages,
     rescore_results,
     score_passage,
 )

@@ -94,6 +94,18 @@ def test_pruned_rankings_equal_exhaustive_rankings(
                 np.testing.assert_array_equal(values, search.get_field(name), name)
 
 
+def test_ties_of_a_template_are_ranked_by_location(tmp_path):
+    """Thousands of passages have the score of the last result, in bitmaps and in lists."""
+    texts = ["zbbb zccc zfff"] * 70_000
+    texts[::150] = ["zbbb zfff zfff"] * len(texts[::150])
+    texts[1::2] = ["zbbb zhhh zkkk"] * len(texts[1::2])
+    texts[60_000], texts[69_000] = "zccc zccc zbbb", "zccc zbbb zccc"
+    with open_collection(tmp_path) as collection:
+        collection.add_documents([Document(f"{i}", text) for i, text in enumerate(texts)])
+        assert find_ids(collection, "zccc zbbb")[:4] == ["60000", "69000", "2", "4"]
+        assert find_ids(collection, "zccc zfff")[:4] == ["2", "4", "6", "8"]
+
+
 def test_ranking_is_within_quantization_error_of_bm25(tmp_path):
     generator = np.random.default_rng(1)
     documents = [item for item in generate_documents(generator, 3000) if len(item.text) < 500]

@@ -1,6 +1,6 @@
 """Keeps the best passages of distinct documents for a pattern, up to the end of the asked page.
 
-`results` is ordered by descending score. Of equal scores, the first offered wins. A pattern with
+`results` is ordered by descending score. Of equal scores, the lower location wins. A pattern with
 cues is searched twice: the best passage for its own words precedes the ranking with the cues.
 """
 
@@ -57,10 +57,15 @@ def get_threshold(collector: Struct) -> int:
 
 
 @subroutine
+def _is_better(score: int, passage: int, result: Struct) -> bool:
+    return bool(score > result.score or (score == result.score and passage < result.passage))
+
+
+@subroutine
 def raise_result(collector: Struct, rank: int, min_rank: int, values: tuple[int, int, int]) -> None:
     """Replace result `rank` by `values`, and move it before lower scores, as far as `min_rank`."""
     results = collector.results
-    while rank > min_rank and values[0] > results[rank - 1].score:
+    while rank > min_rank and _is_better(values[0], values[1], results[rank - 1]):
         results[rank] = results[rank - 1]
         rank -= 1
     results[rank].score, results[rank].passage, results[rank].document = values
@@ -73,7 +78,7 @@ def offer_passage(collector: Struct, segment: Struct, index: int, score: int) ->
     rank = 0  # The result to replace: that of the same document, or else the last.
     while rank < collector.capacity - 1 and collector.results[rank].document != document:
         rank += 1
-    if score > collector.results[rank].score:
+    if _is_better(score, segment.location | index, collector.results[rank]):
         raise_result(collector, rank, 0, (score, segment.location | index, document))
 
 

@@ -1,9 +1,5 @@
 # mypy: allow-untyped-calls
-"""Pointer, bit and vector operations that numba lacks, as target-independent LLVM IR.
-
-LLVM lowers the vector operations to the widest instructions of the machine: one masked addition
-for 32 passages with AVX-512, and a short sequence with AVX2 or NEON.
-"""
+"""Pointer, bit and vector operations that numba lacks, as target-independent LLVM IR."""
 
 from collections.abc import Callable
 from typing import Any
@@ -15,30 +11,17 @@ from numba.core import cgutils
 from zstandard import backend_cffi
 
 from fedanswer.member.index.kernels.batch import FIELD_DTYPES, PARAMETER_NAMES, Fields
-from fedanswer.member.index.kernels.layout import COLUMN_DTYPES, TILE_PASSAGES, Columns
+from fedanswer.member.index.kernels.layout import COLUMN_DTYPES, Columns
 from fedanswer.member.vectors.table import DIMENSION_COUNT
 
 types: Any = numba.types
 intrinsic: Callable[[Any], Any] = extending.intrinsic
 
-_LANE_COUNT = 32
-_I1, _I8, _I16, _I32, _I64 = (ir.IntType(bit_count) for bit_count in (1, 8, 16, 32, 64))
-_VECTOR = ir.VectorType(_I16, _LANE_COUNT)
-_TILE = ir.ArrayType(_VECTOR, TILE_PASSAGES // _LANE_COUNT)
+_I1, _I8, _I32, _I64 = (ir.IntType(bit_count) for bit_count in (1, 8, 32, 64))
 
 _zstd: Any = backend_cffi
 for _name in ("ZSTD_initStaticDCtx", "ZSTD_decompressDCtx"):
     binding.add_symbol(_name, int(_zstd.ffi.cast("size_t", _zstd.ffi.addressof(_zstd.lib, _name))))
-
-
-class _TileType(types.Type):  # type: ignore[misc]
-    """TILE_PASSAGES uint16 scores, held in vector registers."""
-
-
-tile_type = _TileType("Tile")
-extending.register_model(_TileType)(
-    lambda manager, numba_type: extending.models.PrimitiveModel(manager, numba_type, _TILE)
-)
 
 
 def call_function(builder: Any, name: str, return_type: Any, *arguments: Any) -> Any:
@@ -46,13 +29,13 @@ def call_function(builder: Any, name: str, return_type: Any, *arguments: Any) ->
     return builder.call(cgutils.get_or_insert_function(builder.module, signature, name), arguments)
 
 
-def _broadcast_scalar(builder: Any, value: Any, vector_type: Any) -> Any:
+def broadcast_scalar(builder: Any, value: Any, vector_type: Any) -> Any:
     element = builder.trunc(value, vector_type.element)
     vector = builder.insert_element(vector_type(None), element, _I32(0))
     return builder.shuffle_vector(vector, vector, ir.VectorType(_I32, vector_type.count)(None))
 
 
-def _index_pointer(builder: Any, pointer: Any, element_type: Any, index: int) -> Any:
+def index_pointer(builder: Any, pointer: Any, element_type: Any, index: int) -> Any:
     return builder.gep(builder.bitcast(pointer, element_type.as_pointer()), [_I64(index)])
 
 
@@ -63,7 +46,7 @@ def get_columns(_: Any, segment: Any) -> Any:
 
     def generate(context: Any, builder: Any, signature: Any, arguments: Any) -> Any:
         pointers = [
-            builder.load(_index_pointer(builder, arguments[0], context.get_value_type(type_), i))
+            builder.load(index_pointer(builder, arguments[0], context.get_value_type(type_), i))
             for i, type_ in enumerate(pointer_types)
         ]
         return context.make_tuple(builder, signature.return_type, pointers)
@@ -80,7 +63,7 @@ def get_fields(_: Any, batch: Any) -> Any:
     def generate(context: Any, builder: Any, signature: Any, arguments: Any) -> Any:
         base, values = context.make_array(batch)(context, builder, arguments[0]).data, []
         for index, type_ in enumerate(field_types):
-            value = builder.load(_index_pointer(builder, base, _I64, index))
+            value = builder.load(index_pointer(builder, base, _I64, index))
             if type_ != types.int64:
                 value = builder.bitcast(builder.gep(base, [value]), context.get_value_type(type_))
             values.append(value)
@@ -206,9 +189,9 @@ def find_in_range(_: Any, pointer: Any, minimum: Any, maximum: Any) -> Any:
     def generate(_: Any, builder: Any, __: Any, arguments: Any) -> Any:
         address, low, high = arguments
         vector_type = ir.VectorType(ir.IntType(pointer.dtype.bitwidth), 64)
-        values = builder.load(_index_pointer(builder, address, vector_type, 0), align=1)
-        distances = builder.sub(values, _broadcast_scalar(builder, low, vector_type))
-        width = _broadcast_scalar(builder, builder.sub(high, low), vector_type)
+        values = builder.load(index_pointer(builder, address, vector_type, 0), align=1)
+        distances = builder.sub(values, broadcast_scalar(builder, low, vector_type))
+        width = broadcast_scalar(builder, builder.sub(high, low), vector_type)
         return builder.bitcast(builder.icmp_unsigned("<=", distances, width), _I64)
 
     return types.int64(pointer, types.int64, types.int64), generate
@@ -221,67 +204,13 @@ def multiply_vectors(_: Any, unsigned: Any, signed: Any) -> Any:
     def generate(_: Any, builder: Any, __: Any, arguments: Any) -> Any:
         narrow, wide = (ir.VectorType(element, DIMENSION_COUNT) for element in (_I8, _I32))
         left, right = (
-            builder.load(_index_pointer(builder, each, narrow, 0), align=1) for each in arguments
+            builder.load(index_pointer(builder, each, narrow, 0), align=1) for each in arguments
         )
         products = builder.mul(builder.zext(left, wide), builder.sext(right, wide))
         name = f"llvm.vector.reduce.add.v{DIMENSION_COUNT}i32"
         return builder.sext(call_function(builder, name, _I32, products), _I64)
 
     return types.int64(unsigned, signed), generate
-
-
-@intrinsic
-def load_tile(_: Any, scores: Any) -> Any:
-    """Return the tile at the pointer `scores`."""
-
-    def generate(_: Any, builder: Any, __: Any, arguments: Any) -> Any:
-        return builder.load(_index_pointer(builder, arguments[0], _TILE, 0), align=2)
-
-    return tile_type(scores), generate
-
-
-@intrinsic
-def store_tile(_: Any, scores: Any, tile: Any) -> Any:
-    """Write `tile` to the pointer `scores`."""
-
-    def generate(context: Any, builder: Any, _: Any, arguments: Any) -> Any:
-        builder.store(arguments[1], _index_pointer(builder, arguments[0], _TILE, 0), align=2)
-        return context.get_dummy_value()
-
-    return types.none(scores, tile), generate
-
-
-@intrinsic
-def add_masked(_: Any, tile: Any, bitmap: Any, increment: Any) -> Any:
-    """Return `tile` with `increment` added to each score whose bit at `bitmap` is set."""
-
-    def generate(_: Any, builder: Any, __: Any, arguments: Any) -> Any:
-        result = arguments[0]
-        increments = _broadcast_scalar(builder, arguments[2], _VECTOR)
-        for index in range(_TILE.count):
-            bits = builder.load(_index_pointer(builder, arguments[1], _I32, index))
-            mask = builder.bitcast(bits, ir.VectorType(_I1, _LANE_COUNT))
-            vector = builder.extract_value(result, index)
-            vector = builder.select(mask, builder.add(vector, increments), vector)
-            result = builder.insert_value(result, vector, index)
-        return result
-
-    return tile_type(tile, bitmap, types.int64), generate
-
-
-@intrinsic
-def find_maximum(_: Any, tile: Any) -> Any:
-    """Return the highest score in `tile`."""
-
-    def generate(_: Any, builder: Any, __: Any, arguments: Any) -> Any:
-        vectors = [builder.extract_value(arguments[0], index) for index in range(_TILE.count)]
-        while len(vectors) > 1:
-            maxima = call_function(builder, "llvm.umax.v32i16", _VECTOR, *vectors[:2])
-            vectors = [*vectors[2:], maxima]
-        maximum = call_function(builder, "llvm.vector.reduce.umax.v32i16", _I16, vectors[0])
-        return builder.zext(maximum, _I64)
-
-    return types.int64(tile), generate
 
 
 @intrinsic

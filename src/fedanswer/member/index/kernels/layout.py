@@ -39,7 +39,9 @@ MAX_SCORE = (1 << SCORE_BITS) - 1
 
 TILE_WORDS = 8  # One cache line of a bitmap.
 TILE_PASSAGES = 64 * TILE_WORDS
-CHUNK_TILES = 32  # 32 KiB of scores, which stay in the L1 cache.
+CHUNK_PASSAGES = 48 * TILE_PASSAGES  # Their scores take 48 KiB, about an L1 cache.
+POSTING_GROUP_SIZE = 16  # One vector.
+CANDIDATE_GROUP_SIZE = 128  # Their cache misses overlap, while the threshold stays as it is.
 
 ABSENT = -1
 # A document or passage of the whole collection is located by `segment_index << 32 | index`.
@@ -127,7 +129,8 @@ _SEGMENT_WORDS = MAX_SEGMENT_PASSAGES // 64
 _QUERY_BITMAPS = MAX_PATTERN_TERMS * MAX_TERM_BITMAPS
 
 WORKSPACE_DTYPE = define_struct(
-    scores=("u2", CHUNK_TILES * TILE_PASSAGES),  # First, so that vector loads are aligned.
+    scores=("u2", CHUNK_PASSAGES),  # First, so that vector loads are aligned.
+    tile_scores=("u2", TILE_PASSAGES),
     query=define_struct(
         term_count="i8",
         is_rescored="i8",
@@ -172,17 +175,47 @@ WORKSPACE_DTYPE = define_struct(
     scorer=define_struct(
         list_count="i8",
         bitmap_count="i8",
+        candidate_count="i8",
+        saturation_offset="i8",  # Of the current length class.
+        deferred_lists="i8",  # A bitmap of the `lists` that the scan does not read.
+        deferral_threshold="i8",  # At which they were chosen.
+        deferral_credit="i8",  # The postings that they saved, less the cost of searches in them.
+        columns=("u1", MAX_PATTERN_TERMS),  # Those of the query, by descending weight.
         lists=(
             define_struct(
-                cursor="i8", end="i8", weight="i4", level="i4", priority="i4", bound="i4"
+                start="i4",
+                cursor="i4",
+                stop="i4",
+                weight="i4",
+                level="i8",  # The number of the term's bitmaps.
+                bitmap_offset="i8",  # Of the last, which includes the list's passages.
             ),
             MAX_PATTERN_TERMS,
         ),
         bitmaps=(
-            define_struct(offset="i8", weight="i4", level="i4", increment="i4", bound="i4"),
+            define_struct(
+                offset="i8",
+                list_bit="u4",  # Of the term's list, if this is its last bitmap.
+                weight="i4",
+                low="i4",  # It stands for the rise from frequency `low` to `high`.
+                high="i4",
+                increment="i4",
+                bound="i4",  # Of its increment and those of all later bitmaps.
+            ),
             _QUERY_BITMAPS + 1,
         ),
+        # For each number of scanned bitmaps: any lower cutoff has left too many candidates. It is
+        # relative to the saturation of a frequency of 1, and so applies to every length class.
+        min_cutoffs=("i4", _QUERY_BITMAPS + 1),
+        candidates=(
+            define_struct(passage="i4", bound="i4", slot="i4", saturation_offset="i4"),
+            2 * CANDIDATE_GROUP_SIZE + TILE_PASSAGES,
+        ),
     ),
+    gains=(
+        "i4",
+        MAX_PATTERN_TERMS * CHUNK_PASSAGES + POSTING_GROUP_SIZE,
+    ),  # See `convert_postings`.
     subject=SUBJECT_DTYPE,
     aligner=ALIGNER_DTYPE,
     results=RESULTS_DTYPE,

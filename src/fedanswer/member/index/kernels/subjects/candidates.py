@@ -2,6 +2,7 @@
 
 import numpy as np
 
+from fedanswer.member.index.kernels.candidates import find_eligible_passages
 from fedanswer.member.index.kernels.compiler import subroutine
 from fedanswer.member.index.kernels.intrinsics import (
     get_address,
@@ -11,7 +12,6 @@ from fedanswer.member.index.kernels.intrinsics import (
 )
 from fedanswer.member.index.kernels.layout import ABSENT, FREQUENCY_BITS
 from fedanswer.member.index.kernels.query import find_term
-from fedanswer.member.index.kernels.scoring import find_eligible_passages
 from fedanswer.member.index.kernels.structs import Array, Struct
 from fedanswer.member.index.kernels.subjects.conditions import NAME_CHECK
 from fedanswer.member.index.kernels.subjects.grades import (
