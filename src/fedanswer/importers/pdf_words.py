@@ -8,8 +8,7 @@ import ctypes
 import math
 import threading
 from collections import Counter
-from collections.abc import Iterator
-from itertools import pairwise, starmap
+from itertools import compress, pairwise, starmap
 from typing import Any, NamedTuple
 
 import numpy as np
@@ -17,10 +16,10 @@ import pypdfium2.raw as pdfium  # type: ignore[import-untyped]
 from numpy.typing import NDArray
 
 from fedanswer.importers.colors import MIN_CONTRAST
+from fedanswer.importers.pdf_glyphs import Boxes, Glyphs, Indexes, read_glyphs, rotate_boxes
 from fedanswer.importers.source import InputError
 
 PDFIUM_LOCK = threading.Lock()  # PDFium is not thread-safe, even across documents.
-MAX_PAGE_CHARACTERS = 100_000
 MAX_PAGE_PIXELS = 8_000_000
 PIXELS_PER_POINT = 2
 MAX_LOGO_SHARE = 1 / 8  # Of a page's area.
@@ -28,6 +27,8 @@ MAX_STAMP_WORDS = 25  # An image under more words than this is a background.
 MAX_UNMAPPED_SHARE = 0.1
 
 Box = tuple[float, float, float, float]  # Left, bottom, right and top, in points.
+Pixels = NDArray[np.uint8]
+Flags = NDArray[np.bool_]
 
 
 class Word(NamedTuple):
@@ -63,18 +64,14 @@ class PageText(NamedTuple):
 
 
 def rotate_box(box: Box, angle: int) -> Box:
-    """Return the bounds of `box` after a counterclockwise rotation about the origin."""
-    if not angle:
-        return box
-    cosine, sine = math.cos(math.radians(angle)), math.sin(math.radians(angle))
-    xs = [x * cosine - y * sine for x in box[::2] for y in box[1::2]]
-    ys = [x * sine + y * cosine for x in box[::2] for y in box[1::2]]
-    return min(xs), min(ys), max(xs), max(ys)
+    left, bottom, right, top = rotate_boxes(np.array(box), angle).tolist()
+    return left, bottom, right, top
 
 
-def contains_center(outer: Box, box: Box) -> bool:
+def contains_center(outer: Box, box: Box | Boxes) -> Any:
+    """Return whether `outer` has the center of `box`, or an array if that is several boxes."""
     x, y = (box[0] + box[2]) / 2, (box[1] + box[3]) / 2
-    return outer[0] <= x <= outer[2] and outer[1] <= y <= outer[3]
+    return (outer[0] <= x) & (x <= outer[2]) & (outer[1] <= y) & (y <= outer[3])
 
 
 def _get_bounds(item: Any) -> Box:
@@ -118,63 +115,111 @@ class _Rendering:
                 self.images.append(_get_bounds(item))
             elif item.type == pdfium.FPDF_PAGEOBJ_PATH and _is_opaque_box(item):
                 cover = item
-        self._is_text = np.abs(self._pixels - self._render_page(page)) >= MIN_CONTRAST
+        self._text_offsets = _find_contrasts(self._pixels, self._render_page(page))
 
-    def _render_page(self, page: Any) -> NDArray[np.int16]:
+    def _render_page(self, page: Any) -> Pixels:
         bitmap = page.render(self._scale, grayscale=True)
-        pixels = np.array(bitmap.to_numpy(), np.int16).reshape(bitmap.height, bitmap.width)
-        bitmap.close()
+        pixels: Pixels = bitmap.to_numpy().reshape(bitmap.height, bitmap.width)
+        bitmap.close()  # The array keeps the buffer, which Python allocated.
         return pixels
 
-    def _locate_box(self, box: Box) -> tuple[slice, slice]:
-        left, right = (box[0] - self._left) * self._scale, (box[2] - self._left) * self._scale
-        top, bottom = (self._top - box[3]) * self._scale, (self._top - box[1]) * self._scale
-        rows = slice(max(int(top), 0), max(math.ceil(bottom), 0))
-        return rows, slice(max(int(left), 0), max(math.ceil(right), 0))
+    def _locate_boxes(self, boxes: Boxes) -> Indexes:
+        """Return the first and stop rows of `boxes`, and their first and stop columns."""
+        top, bottom = (self._top - boxes[[3, 1]]) * self._scale
+        left, right = (boxes[[0, 2]] - self._left) * self._scale
+        height, width = self._pixels.shape
+        bounds = np.nan_to_num([top, np.ceil(bottom), left, np.ceil(right)])
+        return np.asarray(bounds.clip(0, [[height], [height], [width], [width]]), np.intp)
 
-    def list_covers(self, text_address: int) -> list[Box]:
-        """Return the boxes over a text object whose captions would pass for its own pixels."""
-        text_order = self._orders.get(text_address, math.inf)
-        return [box for order, box in self._captioned_boxes if order > text_order]
+    def find_covered(self, glyphs: Glyphs) -> Flags:
+        """Flag the `glyphs` under a box whose caption would pass for their own pixels."""
+        is_covered = np.zeros(len(glyphs.characters), np.bool_)
+        if self._captioned_boxes:
+            firsts = np.searchsorted(glyphs.word_indexes, glyphs.word_indexes)
+            addresses = glyphs.addresses[firsts].tolist()
+            orders = np.array([self._orders.get(address, math.inf) for address in addresses])
+            for order, box in self._captioned_boxes:
+                is_covered |= (orders < order) & contains_center(box, glyphs.ink_boxes)
+        return is_covered
 
-    def shows_glyph(self, box: Box) -> bool:
-        """A box that is drawn by hand often leaves the tips of the tall letters uncovered."""
-        rows = self._is_text[self._locate_box(box)].any(axis=1)
-        indexes = rows.nonzero()[0]
-        return bool(len(indexes)) and 2 * int(indexes[-1] - indexes[0] + 2) > len(rows)
+    def find_shown(self, boxes: Boxes) -> Flags:
+        """Flag the `boxes` in which text spans about half of the height.
 
-    def shows_ink(self, box: Box) -> bool:
-        """Return whether the middle half of `box` is not of one color."""
-        margin = (box[3] - box[1]) / 4
-        pixels = self._pixels[self._locate_box((box[0], box[1] + margin, box[2], box[3] - margin))]
-        return bool(pixels.size and np.ptp(pixels, axis=0).max() >= MIN_CONTRAST)
+        A box that is drawn by hand often leaves the tips of the tall letters uncovered.
+        """
+        tops, bottoms, lefts, rights = self._locate_boxes(boxes)
+        text_offsets, width = self._text_offsets, self._pixels.shape[1]
+
+        def find_text_rows(rows: Indexes, step: int) -> Indexes:
+            """Advance each of `rows` by `step` until it has text, or leaves its box."""
+            pending = np.arange(len(rows))
+            while len(pending := pending[((tops <= rows) & (rows < bottoms))[pending]]):
+                first, stop = (
+                    text_offsets.searchsorted(rows[pending] * width + columns[pending])
+                    for columns in (lefts, rights)
+                )
+                rows[pending := pending[first >= stop]] += step
+            return rows
+
+        firsts, lasts = find_text_rows(tops.copy(), 1), find_text_rows(bottoms - 1, -1)
+        return np.asarray((firsts < bottoms) & (2 * (lasts - firsts + 2) > bottoms - tops))
+
+    def count_inked(self, boxes: Boxes) -> int:
+        """Return the number of `boxes` whose middle half is not of one color."""
+        margins = np.outer([0, 1, 0, -1], (boxes[3] - boxes[1]) / 4)
+        areas = (self._pixels[a:b, c:d] for a, b, c, d in self._locate_boxes(boxes + margins).T)
+        return sum(bool(area.size and np.ptp(area, axis=0).max() >= MIN_CONTRAST) for area in areas)
 
     def has_drawing(self) -> bool:
         """Return whether some row of pixels has as many edges as a line of text."""
-        edge_counts = (np.abs(np.diff(self._pixels)) >= MIN_CONTRAST).sum(axis=1)
-        return bool(edge_counts.max() > 100)
+        lefts, rights = self._pixels[:, :-1], self._pixels[:, 1:]
+        edge_counts = np.bincount(_find_contrasts(lefts, rights) // max(lefts.shape[1], 1))
+        return bool(edge_counts.max(initial=0) > 100)
+
+
+def _find_contrasts(left: Pixels, right: Pixels) -> Indexes:
+    """Return the flat offsets at which the two images differ by MIN_CONTRAST or more."""
+    offsets = np.flatnonzero(left != right)
+    differences = left.take(offsets).astype(np.int16) - right.take(offsets)
+    return np.asarray(offsets[np.abs(differences) >= MIN_CONTRAST])
+
+
+def _join_glyphs(glyphs: Glyphs, is_selected: Flags) -> dict[int, Word]:
+    """Return the words that the selected `glyphs` form, by their indexes."""
+    word_indexes, starts = np.unique(glyphs.word_indexes[is_selected], return_index=True)
+    text, boxes = "".join(compress(glyphs.characters, is_selected)), glyphs.boxes[:, is_selected]
+    words = map(
+        Word,
+        [text[start:end] for start, end in pairwise([*starts.tolist(), len(text)])],
+        *np.minimum.reduceat(boxes[:2], starts, axis=1).tolist(),
+        *np.maximum.reduceat(boxes[2:], starts, axis=1).tolist(),
+        glyphs.angles[is_selected][starts].tolist(),
+    )
+    return dict(zip(word_indexes.tolist(), words, strict=True))
 
 
 def read_page_text(page: Any, redactions: list[Box]) -> PageText:
     """Return the visible text of `page` outside `redactions`. The caller holds PDFIUM_LOCK."""
-    words = list(_read_glyphs(page.get_textpage()))
+    glyphs = read_glyphs(page.get_textpage())
     rendering = _Rendering(page)
     image_area = sum((box[2] - box[0]) * (box[3] - box[1]) for box in rendering.images)
     has_large_image = image_area > MAX_LOGO_SHARE * rendering.area
+    is_kept, is_on_image = ~rendering.find_covered(glyphs), np.zeros_like(glyphs.angles, np.bool_)
+    for box in redactions:
+        is_kept &= ~contains_center(box, glyphs.ink_boxes)
+    for box in rendering.images if has_large_image else ():
+        is_on_image |= contains_center(box, glyphs.ink_boxes)
+    is_shown = is_kept & rendering.find_shown(glyphs.ink_boxes)
+    shown_words, hidden_words = (_join_glyphs(glyphs, f) for f in (is_shown, is_kept & ~is_shown))
+    ink_boxes, is_on_image = glyphs.ink_boxes[:, is_kept], is_on_image[is_kept]
+    word_indexes, starts = np.unique(glyphs.word_indexes[is_kept], return_index=True)
+    spans = pairwise([*starts.tolist(), len(is_on_image)])
     visible: list[Word] = []
     recognized: list[Word] = []  # What OCR has placed invisibly on the words of a scan.
     concealed: list[Word] = []  # Since the last visible word.
     overprinted_count = 0
-    for glyphs, text_address in words:
-        covers = redactions + rendering.list_covers(text_address)
-        glyphs = [(g, box) for g, box in glyphs if not any(contains_center(r, box) for r in covers)]
-        if not glyphs:
-            continue
-        is_on_image = has_large_image and any(
-            contains_center(image, glyphs[0][1]) for image in rendering.images
-        )
-        if shown := [glyph for glyph, box in glyphs if rendering.shows_glyph(box)]:
-            word = join_words(shown, "")
+    for index, (start, end) in zip(word_indexes.tolist(), spans, strict=True):
+        if word := shown_words.get(index):
             if (
                 concealed
                 and visible
@@ -185,11 +230,13 @@ def read_page_text(page: Any, redactions: list[Box]) -> PageText:
                 )  # It is no column gap.
             visible.append(word)
             concealed = []
-            overprinted_count += is_on_image
-        elif is_on_image and 2 * sum(rendering.shows_ink(box) for _, box in glyphs) > len(glyphs):
-            recognized.append(join_words([glyph for glyph, _ in glyphs], ""))
+            overprinted_count += bool(is_on_image[start])
+        elif (
+            is_on_image[start] and 2 * rendering.count_inked(ink_boxes[:, start:end]) > end - start
+        ):
+            recognized.append(hidden_words[index])
         else:
-            concealed.append(join_words([glyph for glyph, _ in glyphs], ""))
+            concealed.append(hidden_words[index])
     # A picture that is pasted over a part of a typed page is a cover, and no scan of that text.
     if len(recognized) <= len(visible) and image_area < rendering.area / 2:
         recognized = []
@@ -225,50 +272,3 @@ def _is_next_word(previous: Word, word: Word) -> bool:
 def _check_characters(text: str) -> None:
     if text.count("\ufffd") > MAX_UNMAPPED_SHARE * len(text):
         raise InputError("no_text_layer", "the page's fonts do not map to text; run OCR on it")
-
-
-def _read_glyphs(text_page: Any) -> Iterator[tuple[list[tuple[Word, Box]], int]]:
-    """Yield each word's characters with the bounds of their ink, and its text object's address.
-
-    A character is one em high on its baseline.
-    """
-    handle, matrix, advance = text_page.raw, pdfium.FS_MATRIX(), pdfium.FS_RECTF()
-    x, y = ctypes.c_double(), ctypes.c_double()
-    if (count := text_page.count_chars()) > MAX_PAGE_CHARACTERS:
-        raise InputError("too_large", f"the page exceeds {MAX_PAGE_CHARACTERS} characters")
-    glyphs: list[tuple[Word, Box]] = []
-    address = 0
-    for index in range(count):
-        character = chr(pdfium.FPDFText_GetUnicode(handle, index))
-        if character.isspace():
-            if pdfium.FPDFText_IsGenerated(handle, index) != 1:
-                yield glyphs, address
-                glyphs = []
-            continue
-        if not character.isprintable():
-            is_hyphen = character == "\xad" or pdfium.FPDFText_IsHyphen(handle, index) == 1
-            character = "-" if is_hyphen else "\ufffd"
-        pdfium.FPDFText_GetMatrix(handle, index, matrix)
-        pdfium.FPDFText_GetLooseCharBox(handle, index, advance)
-        pdfium.FPDFText_GetCharOrigin(handle, index, x, y)
-        # Rounding absorbs the skew of a scan.
-        angle = 15 * round(math.degrees(math.atan2(-matrix.b, matrix.a)) / 15) % 360
-        size = abs(pdfium.FPDFText_GetFontSize(handle, index)) * math.hypot(matrix.c, matrix.d)
-        bounds = rotate_box((advance.left, advance.bottom, advance.right, advance.top), angle)
-        bottom = rotate_box((x.value, y.value, x.value, y.value), angle)[1] - size / 5
-        glyph = Word(character, bounds[0], bottom, bounds[2], bottom + size, angle)
-        if glyphs and not _continues_word(glyphs[-1][0], glyph):
-            yield glyphs, address
-            glyphs = []
-        if not glyphs and (text_object := pdfium.FPDFText_GetTextObject(handle, index)):
-            address = ctypes.addressof(text_object.contents)
-        glyphs.append((glyph, text_page.get_charbox(index)))
-    yield glyphs, address
-
-
-def _continues_word(previous: Word, glyph: Word) -> bool:
-    return (
-        previous.angle == glyph.angle
-        and abs(previous.bottom - glyph.bottom) < glyph.height / 4
-        and previous.left - glyph.height / 4 <= glyph.left < previous.right + glyph.height / 6
-    )
