@@ -1,6 +1,7 @@
 import gzip
 import io
 import json
+import os
 
 import openpyxl
 import pytest
@@ -140,9 +141,40 @@ def test_column_marks_its_row_despite_a_stated_type(
     assert list(map(get_marking, documents)) == expected
 
 
-def test_legend_between_rows_is_rejected(read_file):
-    _, [rejection] = read_file("a.csv", f"{CSV}Do not share\n2,{TEXT}")
-    assert (rejection.row, rejection.code) == (3, "ambiguous_layout")
+ROWS_WITH_LEGEND = [*ROWS, ["Do not share"], *[[str(number), TEXT] for number in range(2, 5000)]]
+
+
+@pytest.mark.parametrize(
+    ("name", "write_content"),
+    [
+        ("a.csv", lambda rows: write_csv(rows).encode()),
+        ("a.csv", lambda rows: write_csv(rows).encode("utf-16")),
+        ("a.csv.gz", lambda rows: gzip.compress(write_csv(rows).encode())),
+        ("a.zip", lambda rows: create_zip({"a.csv": write_csv(rows)})),
+        ("a.xlsx", write_xlsx),
+    ],
+)
+def test_legend_between_rows_marks_every_record(tmp_path, name, write_content):
+    (path := tmp_path / name).write_bytes(write_content(ROWS_WITH_LEGEND))
+    notices = []
+    documents = read_documents([path], report_notice=notices.append)
+    assert list(map(get_marking, documents)) == [RESTRICTED] * (len(ROWS_WITH_LEGEND) - 2)
+    assert (notices[0].code, "row 3" in notices[0].cause) == ("marked_table", True)
+
+
+def test_line_of_a_quoted_cell_is_no_legend(read_file):
+    documents, _ = read_file("a.csv", write_csv([*ROWS, ["2", f"{TEXT}\nSAR\n{TEXT}"]]))
+    assert list(map(get_marking, documents)) == [UNMARKED, UNMARKED]
+
+
+def test_legend_in_a_pipe_stops_the_import():
+    read_descriptor, write_descriptor = os.pipe()
+    with os.fdopen(read_descriptor):
+        with os.fdopen(write_descriptor, "w") as writer:
+            writer.write(write_csv(ROWS_WITH_LEGEND[:5]))
+        options = ImportOptions(file_format="csv")
+        document, rejection = read_documents([f"/dev/fd/{read_descriptor}"], options)
+    assert (document.id, rejection.row, rejection.code) == ("1", None, "ambiguous_layout")
 
 
 def test_marked_rows_of_an_attached_table_are_apart_from_the_others(read_file):

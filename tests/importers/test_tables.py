@@ -280,6 +280,22 @@ def test_unused_columns_are_reported_once(tmp_path, name, content):
         assert ["['Payee', 'Acct']" in each.cause for each in notices] == [True] * expected_count
 
 
+@pytest.mark.parametrize(
+    ("name", "content", "expected_names"),
+    [
+        ("a.csv", "id,,text,\n1,,Paid.,\n2,Bo,Paid.,\n3,Cy,Paid.,\n", ["unnamed column 2"]),
+        ("a.csv", "id,text,#\n1,Paid.,7110\n", ["unnamed column 3"]),
+        ("a.csv", "id,text,,\n1,Paid.,,\n", []),
+        ("a.jsonl", '{"id": "1", "text": "Paid.", "#": "7110"}\n', ["#"]),
+    ],
+)
+def test_unnamed_column_with_a_value_is_reported(tmp_path, name, content, expected_names):
+    (path := tmp_path / name).write_text(content)
+    notices = []
+    list(read_documents([path], report_notice=notices.append))
+    assert [each.cause.split("'")[1] for each in notices] == expected_names
+
+
 def test_workbook_rejects_ids_that_differ_from_their_display_or_repeat_across_sheets(read_file):
     workbook = openpyxl.Workbook()
     for row in (

@@ -72,6 +72,11 @@ class Layout(NamedTuple):
         groups = (self.indexes.get(field, ()) for field in ("text", "title", *PARTY_FIELDS))
         return [*chain(*groups, self.other_text_indexes, self.labels)]
 
+    def list_unnamed_indexes(self) -> list[int]:
+        """Return the indexes of the unused columns that `unused_names` cannot name."""
+        used_indexes = {*chain(*self.indexes.values(), self.labels)}
+        return [i for i, name in enumerate(self.names) if not name and i not in used_indexes]
+
     def select_fields(self, cells: Sequence[object]) -> dict[str, object]:
         """Return one row's values by field. Several text columns become paragraphs."""
         fields = {field: cells[indexes[0]] for field, indexes in self.indexes.items()}

@@ -17,7 +17,6 @@ _DEFLATE64 = 9
 _ENCRYPTED_FLAG = 1
 _MAX_PRECHECKED_BYTES = 2**21
 _CHUNK_BYTES = 2**16
-_MAX_CODE_UNIT_BYTES = 4
 
 
 class _ChunkStream(io.RawIOBase):
@@ -51,21 +50,21 @@ def open_gzip(stream: BinaryIO, budget: ExpansionBudget) -> BinaryIO:
     return io.BufferedReader(_ChunkStream(read_chunks(budget)))
 
 
-def read_tail(stream: BinaryIO, is_gzip: bool, budget: ExpansionBudget) -> bytes:
-    """Return the content's byte-order mark and its last chunks, without moving `stream`."""
-    if not stream.seekable():
-        return b""
-    position, tail = stream.tell(), b""
-    with suppress(OSError, EOFError, zlib.error, zipfile.BadZipFile):  # The reader reports it.
-        stream.seek(0)
-        content = open_gzip(stream, copy.copy(budget)) if is_gzip else stream
-        head = content.read(_MAX_CODE_UNIT_BYTES)
-        if not is_gzip:
-            size = stream.seek(0, io.SEEK_END)
-            stream.seek(max(size - size % _MAX_CODE_UNIT_BYTES - _CHUNK_BYTES, len(head)))
-        tail = head + b"".join(deque(iter(partial(content.read, _CHUNK_BYTES), b""), 2))
-    stream.seek(position)
-    return tail
+def reread_content(stream: BinaryIO, is_gzip: bool, budget: ExpansionBudget) -> BinaryIO:
+    """Return the content from its start, as far as any damage. It is empty for a pipe.
+
+    Reading it to its end restores the position of `stream`.
+    """
+
+    def read_chunks() -> Iterator[bytes]:
+        position = stream.tell()
+        with suppress(OSError, EOFError, zlib.error, zipfile.BadZipFile):  # The reader reports it.
+            stream.seek(0)
+            content = open_gzip(stream, copy.copy(budget)) if is_gzip else stream
+            yield from iter(partial(content.read1, _CHUNK_BYTES), b"")  # type: ignore[attr-defined]
+        stream.seek(position)
+
+    return io.BufferedReader(_ChunkStream(read_chunks())) if stream.seekable() else io.BytesIO()
 
 
 def open_zip_member(archive: zipfile.ZipFile, member: zipfile.ZipInfo) -> BinaryIO:

@@ -1,9 +1,11 @@
 """CSV and TSV. The delimiter is the one that splits a line into the best header."""
 
 import csv
+import io
 import re
 from collections.abc import Iterable, Iterator
-from itertools import chain, islice, takewhile
+from dataclasses import replace
+from itertools import chain, islice
 
 from fedanswer.importers.source import MAX_LINE_LENGTH, InputError, Rows, Source, check_line_length
 from fedanswer.importers.tables import MAX_HEADER_ROW, NumberedRow, find_header, read_table
@@ -28,18 +30,21 @@ def read_rows(source: Source) -> Rows:
     ):
         cause = "the sentences above the table's header are not read; set --format txt"
         yield source.reject_row(1, InputError("ambiguous_layout", cause))
-    body = chain(first_lines[line_index + 1 :], lines)
-    rows = _split_rows(body, delimiters[delimiter_index], header_line_number=line_index + 1)
-    *preamble, header = readings[delimiter_index][: line_index + 1]
-    last_rows = _read_last_rows(source, delimiters[delimiter_index])
-    yield from read_table(source, header, rows, preamble, last_rows)
+    delimiter, header_line_number = delimiters[delimiter_index], line_index + 1
+    body = chain(first_lines[header_line_number:], lines)
+    *preamble, header = readings[delimiter_index][:header_line_number]
+    reread_body = islice(_reread_lines(source), header_line_number, None)
+    rows, reread_rows = (
+        _split_rows(each, delimiter, header_line_number) for each in (body, reread_body)
+    )
+    yield from read_table(source, header, rows, preamble, reread_rows)
 
 
-def _read_last_rows(source: Source, delimiter: str) -> Iterator[list[str]]:
-    """Yield rows from the last one backward, as far as one that spans several lines."""
-    lines = source.read_tail().decode(source.encoding, "replace").splitlines()
-    for line in takewhile(lambda line: line.count('"') % 2 == 0, reversed(lines[1:])):
-        yield split_line(line, delimiter)
+def _reread_lines(source: Source) -> Iterator[str]:
+    """An undecodable byte does not end this reading. The other reading reports it."""
+    copy = replace(source)
+    copy.text_stream = io.TextIOWrapper(source.reread_content(), source.encoding, "replace")
+    return copy.read_lines()
 
 
 def split_line(line: str, delimiter: str) -> list[str]:

@@ -18,7 +18,7 @@ from msgspec.structs import replace
 
 from fedanswer.common.errors import UsageError
 from fedanswer.common.protocol.document import Document
-from fedanswer.importers.compression import open_gzip, open_zip_member, read_tail
+from fedanswer.importers.compression import open_gzip, open_zip_member, reread_content
 from fedanswer.importers.identity import IdRegistry
 from fedanswer.importers.markings import UNMARKED, Marking, read_name_marking, read_whole_marking
 from fedanswer.importers.options import DEFAULT_OPTIONS, FileFormat, ImportOptions
@@ -187,7 +187,9 @@ def _get_format(source: Source) -> FileFormat:
 
 def _read_source(source: Source) -> Rows:
     is_gzip = source.path.lower().endswith(".gz")
-    source.read_tail = partial(read_tail, source.stream, is_gzip, copy.copy(source.budget))
+    source.reread_content = partial(
+        reread_content, source.stream, is_gzip, copy.copy(source.budget)
+    )
     if is_gzip:
         source.stream = open_gzip(source.stream, source.budget)
     file_format = source.options.file_format or _get_format(source)

@@ -41,6 +41,8 @@ def convert_object(source: Source, record: Any) -> Document:
     document = parse_document(record, source.options)
     layout = get_layout(tuple(record), source.options.column_map)
     source.report_unused_columns(layout.unused_names)
+    if "" in layout.names:  # A key such as "#".
+        source.report_unused_columns([*record][index] for index in layout.list_unnamed_indexes())
     return register_document(source, layout, document) if layout.inferred_id_name else document
 
 

@@ -91,7 +91,7 @@ class Source:
     is_attachment: bool = False
     skipped_formats: Collection[str] = ()
     report_notice: ReportNotice = lambda notice: None
-    read_tail: Callable[[], bytes] = bytes  # The end of the content, or nothing for a pipe.
+    reread_content: Callable[[], BinaryIO] = io.BytesIO  # A pipe has no second reading.
     reported_columns: set[str] = field(default_factory=set)
 
     @cached_property
@@ -147,6 +147,8 @@ class Source:
             cause = (
                 f"columns {new_names} are not imported; to search one, set --column FIELD=COLUMN"
             )
+            if len(self.reported_columns) >= MAX_REPORTED_COLUMNS:
+                cause += "; further unused columns of this file are not named"
             self.add_notice("unused_column", cause)
 
 

@@ -1,8 +1,7 @@
 """Header detection and row conversion for delimited files and worksheets."""
 
 from collections.abc import Iterable, Iterator, Sequence
-from functools import partial
-from itertools import islice, takewhile, zip_longest
+from itertools import zip_longest
 
 from fedanswer.common.protocol.document import Document
 from fedanswer.importers.attached_tables import read_attached_table
@@ -12,7 +11,6 @@ from fedanswer.importers.markings import UNMARKED, Marking, read_footer_marking,
 from fedanswer.importers.source import InputError, Rows, Source, mark_rows
 
 MAX_HEADER_ROW = 50
-MAX_FOOTER_ROWS = 10
 
 Cells = Sequence[object]
 NumberedRow = tuple[int, Cells | InputError]
@@ -70,53 +68,53 @@ def read_table(
     header: Cells,
     rows: Iterable[NumberedRow],
     preamble: Iterable[Cells] = (),
-    last_rows: Iterable[Cells] = (),
+    reread_rows: Iterable[NumberedRow] = (),
 ) -> Rows:
-    """Convert the `rows` below `header`, of which `last_rows` has the final ones in reverse order.
+    """Convert the `rows` below `header`. `reread_rows` repeats them, unless they are from a pipe.
 
     A legend among those, or in the `preamble` above the header, marks every record.
     """
     titles = [" ".join(str(cell) for cell in cells if cell) for cells in preamble]
     layout = find_layout(header, source.options.column_map)
-    footer = takewhile(lambda cells: not _is_record(layout, cells), last_rows)
-    legends = map(partial(_read_legend, layout), islice(filter(any, footer), MAX_FOOTER_ROWS))
-    marking = read_legends(titles).combine(*legends)
+    legend_numbers = {_read_legend(layout, row): number for number, row in reread_rows}
+    legend_numbers.pop(UNMARKED, None)
+    title_marking = read_legends(titles)
+    marking = title_marking.combine(*legend_numbers)
     if source.is_attachment:
         return mark_rows(read_attached_table(source, titles, header, rows), marking)
-    if marking.is_sar:
-        source.add_notice("marked_table", "a title or legend marks every record as a SAR")
+    if title_marking.is_sar:
+        source.add_notice("marked_table", "a title marks every record as a SAR")
+    for legend, number in legend_numbers.items():
+        name = "restricted" if legend.is_restricted else "a SAR"
+        source.add_notice(
+            "marked_table", f"the legend in row {number} marks every record as {name}"
+        )
     is_transposed = not ("text" in layout.indexes or layout.labels)
     read_records = _read_transposed_records if is_transposed else _read_records
     rows = _remove_legends(layout, rows, marking.combine(source.marking))
     return mark_rows(read_records(source, header, rows), marking)
 
 
-def _is_record(layout: Layout, cells: Cells) -> bool:
-    indexes = {index for index, cell in enumerate(cells) if not is_blank(cell)}
-    return len(indexes) > 1 and not indexes.isdisjoint(layout.list_text_indexes() or indexes)
-
-
-def _read_legend(layout: Layout, cells: Cells) -> Marking:
-    indexes = [index for index, cell in enumerate(cells) if cell]
-    if len(indexes) != 1:
+def _read_legend(layout: Layout, row: Cells | InputError) -> Marking:
+    if isinstance(row, InputError) or len(values := [*filter(None, row)]) != 1:
         return UNMARKED
-    text = str(cells[indexes[0]]).strip()
-    return read_footer_marking(text, may_be_record=indexes[0] in layout.indexes.get("text", ()))
+    is_text = row.index(values[0]) in layout.indexes.get("text", ())
+    return read_footer_marking(str(values[0]).strip(), may_be_record=is_text)
 
 
 def _remove_legends(
     layout: Layout, rows: Iterable[NumberedRow], marking: Marking
 ) -> Iterator[NumberedRow]:
-    """Omit each row that is a legend, or reject it if the table's `marking` does not include it."""
-    cause = (
-        "this legend was read too late to mark the other rows, which are imported without it; "
-        "move it above the header, and import the file again"
-    )
+    """Omit each row that is a legend, and stop at one that the table's `marking` lacks."""
     for number, row in rows:
-        if isinstance(row, InputError) or (legend := _read_legend(layout, row)) == UNMARKED:
+        if (legend := _read_legend(layout, row)) == UNMARKED:
             yield number, row
         elif marking.combine(legend) != marking:
-            yield number, InputError("ambiguous_layout", cause)
+            raise InputError(
+                "ambiguous_layout",
+                f"the legend in row {number} was read too late to mark the rows above it, and the "
+                "rows below it are not imported; move it above the header, and import them again",
+            )
 
 
 def _read_transposed_records(source: Source, first_row: Cells, rows: Iterable[NumberedRow]) -> Rows:
@@ -141,15 +139,27 @@ def _read_records(source: Source, header: Cells, rows: Iterable[NumberedRow]) ->
     layout = check_layout(find_layout(header, options.column_map), options.column_map)
     source.report_unused_columns(layout.unused_names)
     header = _trim_cells(header)
+    unnamed_indexes = layout.list_unnamed_indexes()
     for row_number, row in rows:
         try:
             if isinstance(row, InputError):
                 raise row
             cells = _trim_cells(row)
             if cells and cells != header:
+                if unnamed_indexes:
+                    _report_unnamed_columns(source, unnamed_indexes, cells)
                 yield _convert_row(source, layout, cells)
         except InputError as error:
             yield source.reject_row(row_number, error)
+
+
+def _report_unnamed_columns(source: Source, indexes: list[int], cells: Cells) -> None:
+    """Report them by position, and only with a value, since exports often have empty columns."""
+    source.report_unused_columns(
+        f"unnamed column {index + 1}"
+        for index in indexes
+        if index < len(cells) and not is_blank(cells[index])
+    )
 
 
 def _trim_cells(row: Cells) -> list[object]:

@@ -3,7 +3,6 @@
 import re
 import warnings
 import zipfile
-from collections import deque
 from collections.abc import Iterator
 from contextlib import closing, contextmanager
 from dataclasses import replace
@@ -23,7 +22,6 @@ from fedanswer.importers.fields import FormattedNumber
 from fedanswer.importers.markings import normalize_name, read_legends, read_name_marking
 from fedanswer.importers.source import InputError, Rows, Source, mark_rows, report_damage
 from fedanswer.importers.tables import (
-    MAX_FOOTER_ROWS,
     MAX_HEADER_ROW,
     Cells,
     find_header,
@@ -48,14 +46,14 @@ class SheetView(NamedTuple):
     """What openpyxl omits from a worksheet's rows.
 
     `formula_indexes` has the columns of each row whose formulas were saved without a result.
-    `last_widths` has the number of values in each of the last rows that have any.
+    `single_value_row_numbers` are the rows that have one value, as a legend does.
     """
 
     hidden_row_numbers: set[int]
     hidden_column_indexes: list[range]
     margin_texts: list[str]
     formula_indexes: dict[int, list[int]]
-    last_widths: deque[int]
+    single_value_row_numbers: set[int]
 
     def is_column_hidden(self, index: int) -> bool:
         return any(index in indexes for indexes in self.hidden_column_indexes)
@@ -102,7 +100,7 @@ def read_cells(worksheet: Any) -> Iterator[tuple[int, Cells]]:
 
 def read_sheet_view(worksheet: Any) -> SheetView:
     """Parse the worksheet again, because openpyxl discards these elements when it streams."""
-    view = SheetView(set(), [], [], {}, deque(maxlen=MAX_FOOTER_ROWS))
+    view = SheetView(set(), [], [], {}, set())
     row_number = column_number = width = 0
     cell_type, has_formula, texts = "", False, list[str]()
     # A library that cannot calculate saves no result, or 0 and a request to calculate.
@@ -117,8 +115,8 @@ def read_sheet_view(worksheet: Any) -> SheetView:
             has_result = (texts != ["0"] or not is_uncalculated) if texts else cell_type == "str"
             if has_formula and not has_result:
                 view.formula_indexes.setdefault(row_number, []).append(column_number - 1)
-        elif tag == _ROW_TAG and width:
-            view.last_widths.append(width)
+        elif tag == _ROW_TAG and width == 1:
+            view.single_value_row_numbers.add(row_number)
 
     def handle_element(tag: str, attributes: dict[str, str]) -> None:
         nonlocal row_number, column_number, width, cell_type, has_formula, texts
@@ -189,12 +187,11 @@ def _read_worksheet(source: Source, worksheet: Any) -> Rows:
         for number, cells in chain(first_rows[index + 1 :], rows)
         if number not in incomplete_numbers
     )
-    # Only a row of one value can be a legend, so most sheets are not read again.
-    last_rows = deque(read_cells(worksheet) if 1 in view.last_widths else (), MAX_FOOTER_ROWS)
-    footer = (cells for _, cells in reversed(last_rows))
+    may_have_legend = max(view.single_value_row_numbers, default=0) > first_rows[index][0]
+    reread_rows = islice(read_cells(worksheet), index + 1, None) if may_have_legend else ()
     margins = _MARGIN_CODE.split("".join(view.margin_texts))
     marking = read_name_marking(worksheet.title).combine(read_legends(margins))
-    yield from mark_rows(read_table(source, header, body, preamble, footer), marking)
+    yield from mark_rows(read_table(source, header, body, preamble, reread_rows), marking)
 
 
 def _find_incomplete_rows(
