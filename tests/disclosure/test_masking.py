@@ -30,6 +30,11 @@ CARD, SSN = "4539148803436467", "536228174"
         (f"SSN{SSN}", "SSN*********", SSN),
         ("SSN \uff15\uff13\uff16-22-8174", "SSN ***-**-****", SSN),
         ("it's five three six, double two, eighty-one seventy four", "it's * * *, **, ** **", SSN),
+        ("She said 53622-8174 was stolen.", "She said *****-**** was stolen.", SSN),
+        ("Ann Lee XY 53622-8174", "Ann Lee XY *****-****", SSN),
+        ("WIRE OUT He is 249505502.", "WIRE OUT He is *********.", "249505502"),
+        ("The bank verified 249505502.", "The bank verified *********.", "249505502"),
+        (f"Saw DD-3444-RT and {SSN}", "Saw DD-3444-RT and *********", SSN),
         ("see 536228174.pdf", "see *********.pdf", SSN),
         ("EIN 12-3456789 14:32", "EIN **-******* 14:32", "123456789"),
         ("holder 123.456.789-09", "holder ****", "12345678909"),
@@ -56,6 +61,7 @@ def test_identity_value_is_masked_and_searchable(text, expected_text, expected_v
         ("The PIN for the account is {}.", "7316"),
         ("Agent: What is your PIN?\nCaller: {}.", "seven three one six"),
         ("{} is her PIN.", "7316"),
+        ("THE PIN SHE USED WAS {} AT MAIN ST BRANCH.", "7316"),
         ("He read out the one-time code, {}, to them.", "482 913"),
         ("The three digits on the back are {}.", "7 3 1"),
         ("Her password is {} and was reused.", "sunshine"),
@@ -98,6 +104,10 @@ def test_secret_or_condition_is_masked_and_not_searchable(template, secret):
         "Device 12345678-1234-4321-8765-a56642661417 is new.",
         "Card ending 6467 was charged $1,250.00 on 03/14/2026 at store 1182.",
         "The ZIP code is 33602-1182.",
+        "He lives in Tampa, FL 33602-1182.",
+        "Mail went to 12 Main St, Tampa 33602-1182.",
+        "Mail went to PO Box 12, tampa fl 33602-1182.",
+        "The wire was sent to 249505502.",
         "Her password was reset and the PIN was changed on 3/14.",
         "cancer charity scams",
         "The password was reset by jroe1984 from device ab12cd34ef.",
@@ -125,6 +135,24 @@ def test_ordinary_number_stays_readable(text):
 )
 def test_second_value_after_one_label_is_masked(text, expected):
     assert disclose_text(text).text == expected
+
+
+def test_card_in_irregular_groups_is_masked_despite_many_interruptions():
+    text = ", the dog is barking, ".join(["45", "39", "14", "8803", "43", "64", "67"])
+    assert {each.value for each in disclose_text(text).masked_values} == {CARD}
+    assert "".join(filter(str.isdigit, disclose_text(text).text)) == CARD[-4:]
+
+
+@pytest.mark.parametrize(
+    ("text", "secret"),
+    [
+        ("We saw 4019 2551 2928, password Cmvkb!1904 too.", "Cmvkb"),
+        ("We saw 4019 2551 2928. Her password is 1904.", "1904"),
+        ("We saw 4019 2551 [password: sunshine] 2928 1904.", "sunshine"),
+    ],
+)
+def test_secret_inside_a_card_is_masked(text, secret):
+    assert secret not in disclose_text(text).text
 
 
 def test_table_of_small_numbers_holds_a_card_only_in_a_cards_layout():

@@ -47,6 +47,12 @@ CASES = [
     ("identifier", "di.lee+x@mail.example", ["Di.Lee+x@mail.example"], ["Di.Lee+y@mail.example"]),
     ("phone", "415-555-0134", ["cuatro uno cinco, triple cinco, cero uno treinta y cuatro"], []),
     ("address", "PO Box 4471", ["Post Office Box 4471", "P.O. Box 4471"], ["PO Box 44711"]),
+    (
+        "address",
+        "PO Box 4419 Sandy UT",
+        ["PO Box 4419 Sandy UT confirmed", "PO BOX 4419 RESULTED IN a return"],
+        ["PO Box 4419 Salem OR confirmed"],
+    ),
     ("address", "100 Broadway, New York", ["100 Broadway"], ["1100 Broadway, New York"]),
     (
         "address",

@@ -4,13 +4,14 @@ import re
 from bisect import bisect_left
 from collections.abc import Iterator
 
+from fedanswer.common.protocol.query import Part
 from fedanswer.member.disclosure.health import find_health_masks
 from fedanswer.member.disclosure.labelled import (
     LABEL_KINDS,
     find_labelled_masks,
     find_url_passwords,
 )
-from fedanswer.member.disclosure.numbers import find_number_masks
+from fedanswer.member.disclosure.numbers import TURN, VISIBLE_CARD_DIGITS, find_number_masks
 from fedanswer.member.disclosure.related import find_related_masks
 from fedanswer.member.disclosure.rules import DisclosureRules
 from fedanswer.member.disclosure.shapes import (
@@ -20,17 +21,21 @@ from fedanswer.member.disclosure.shapes import (
     canonicalize_value,
 )
 from fedanswer.member.text import layout
+from fedanswer.member.text.lookups import NO_LOOKUP, classify_lookup
 from fedanswer.member.text.scanning import Scan, unpack_rows
 
 _MAX_DOCUMENT_NUMBER_LENGTH = 20
 _SUFFIX = re.compile(r"[ /](\d{1,6})\b")  # That of a member's account: "483920174 01".
-_INTERRUPTION = re.compile(r"\w\W*\*")  # Text that a mask keeps between two groups of digits.
+_LETTER = re.compile(r"[^\W\d_]")
+_DIGIT = re.compile(r"\d")
+
+Identifier = tuple[int, ...]  # Its start and end in the text, and in the scan's readings.
 
 
 def find_masks(scan: Scan, rules: DisclosureRules) -> list[Mask]:
     """Return the disjoint masks of `scan`, in order."""
     text = scan.text
-    masks = find_number_masks(scan) if scan.links else []
+    masks = _divide_masks(scan, find_number_masks(scan)) if scan.links else []
     if scan.label_kinds & LABEL_KINDS:
         masks += find_labelled_masks(scan)
     if scan.hints:
@@ -48,15 +53,53 @@ def find_masks(scan: Scan, rules: DisclosureRules) -> list[Mask]:
     return _merge_masks(masks + related) if (related := find_related_masks(scan, masks)) else masks
 
 
+def _list_identifiers(scan: Scan) -> list[Identifier]:
+    rows = unpack_rows(layout.ValueRow, scan.values)
+    return sorted((*row[1:3], *row[5:7]) for row in rows if row[0] <= layout.PHONE)
+
+
+def _divide_masks(scan: Scan, masks: list[Mask]) -> list[Mask]:
+    """Replace each interrupted mask with its segments, so that the text between them is ordinary.
+
+    Several accounts can pass a card's checks by chance. Unless a label or a dictation shows that
+    they are a card, each gets its `codes`, and no digit is shown that would shorten a guess.
+    """
+    identifiers = None
+    result: list[Mask] = []
+    for mask in masks:
+        segments = list(mask.segments or [mask])
+        if mask.rule == "card" and mask.value and not mask.is_certain:
+            identifiers = _list_identifiers(scan) if identifiers is None else identifiers
+            codes = [_list_joined_numbers(scan, identifiers, mask, each) for each in segments]
+            if any(codes) and not TURN.search(scan.text, mask.start, mask.end):
+                segments = [
+                    each._replace(replacement=_DIGIT.sub("*", each.replacement), codes=own_codes)
+                    for each, own_codes in zip(segments, codes, strict=True)
+                ]
+        result += segments
+    return result
+
+
+def _list_joined_numbers(
+    scan: Scan, identifiers: list[Identifier], card: Mask, segment: Mask
+) -> tuple[str, ...]:
+    """Return the numbers in `segment` that hold only a part of `card`, and cost a lookup."""
+    first, stop = (bisect_left(identifiers, (offset,)) for offset in (segment.start, segment.end))
+    codes = [
+        scan.readings[reading_start:reading_end].decode()
+        for start, end, reading_start, reading_end in identifiers[max(0, first - 2) : stop]
+        if end > segment.start and (start > card.start or end < card.end)
+    ]
+    return tuple(code for code in codes if classify_lookup(Part("phone", code)) != NO_LOOKUP)
+
+
 def list_possible_codes(scan: Scan, masks: list[Mask]) -> list[tuple[str, ...]]:
     """Return, for each of `masks`, the accounts or telephones that it may hide.
 
-    They are its value and any identifier that contains it. A part of it could be guessed.
+    They are its `codes`, its value and any identifier that contains it. Any other part of it could
+    be guessed.
     """
-    rows = (
-        [] if all(mask.is_certain for mask in masks) else unpack_rows(layout.ValueRow, scan.values)
-    )
-    identifiers = sorted((*row[1:3], *row[5:7]) for row in rows if row[0] <= layout.PHONE)
+    identifiers = [] if all(mask.is_certain for mask in masks) else _list_identifiers(scan)
     result = []
     for mask in masks:
         index = bisect_left(identifiers, (mask.start + 1,))
@@ -67,7 +110,7 @@ def list_possible_codes(scan: Scan, masks: list[Mask]) -> list[tuple[str, ...]]:
         ]
         if suffix := _SUFFIX.match(scan.text, mask.end):
             enclosing.append(mask.value and mask.value + suffix[1])
-        codes = set() if mask.is_certain else {mask.value, *enclosing}
+        codes = {*mask.codes} if mask.is_certain else {*mask.codes, mask.value, *enclosing}
         # A question takes the letters of "DE 211 341 948" for a label.
         if (
             (letters := scan.text[mask.start : mask.end].partition(" ")[0]).isupper()
@@ -100,6 +143,14 @@ def _merge_masks(masks: list[Mask]) -> list[Mask]:
         elif mask.end > merged[-1].end:
             merged[-1] = merged[-1]._replace(replacement="****")
             merged.append(mask._replace(start=merged[-1].end, replacement=" ****"))
-        elif mask.replacement == "****" and _INTERRUPTION.search(merged[-1].replacement):
+        elif _may_show_part(merged[-1], mask):
             merged[-1] = merged[-1]._replace(replacement="****")
     return merged
+
+
+def _may_show_part(outer: Mask, inner: Mask) -> bool:
+    """Return whether the replacement of `outer` keeps a word or digits that `inner` hides."""
+    if inner.replacement == "****" and _LETTER.search(outer.replacement):
+        return True
+    is_at_end = inner.end > outer.end - VISIBLE_CARD_DIGITS
+    return is_at_end and outer.replacement[-1].isdigit() and inner.replacement.endswith("*")

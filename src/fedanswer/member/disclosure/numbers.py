@@ -14,7 +14,9 @@ from fedanswer.member.disclosure.shapes import (
     has_card_checksum,
     is_issued_card,
 )
+from fedanswer.member.text.addresses import is_postal_code, match_address
 from fedanswer.member.text.layout import MAX_CARD_LENGTH, TAX_ID_LENGTH
+from fedanswer.member.text.scanner.codes import MIN_WHOLE_LENGTH
 from fedanswer.member.text.scanning import Scan
 
 VISIBLE_CARD_DIGITS = 4
@@ -22,7 +24,6 @@ MAX_CARD_GROUP_DIGITS = 6
 MIN_REPEATED_DIGITS = 3
 MAX_NEARBY_NUMBERS = 20
 MAX_INTERRUPTIONS = 3
-MIN_ITEM_DIGITS = 7
 MAX_ITEM_GROUPS = 3
 MIN_TABLE_GROUPS = 60
 
@@ -48,7 +49,9 @@ _FILLER = re.compile(
 _SENTENCE_END = re.compile(r"[.!?]\s|\n")
 _STREET_NAME = re.compile(r"(?: [A-Z][a-z]*){2}(?![\w:])")
 _WORD_OR_DATE = re.compile(r"[^\W\d_]|\d/\d")
-_TURN = re.compile(r"\w: ")
+TURN = re.compile(r"\w: ")
+_STATEMENT = re.compile(r"(?:\b(?:is|was|are|were|as)|[:=?])\W{0,3}\Z", re.IGNORECASE)
+_WORD_BEFORE = re.compile(r"[^\W\d_][!#$%&*@_-]?\Z")
 _SSN = re.compile(r"(?<![\w-])\d{3}(?:([-.])\d\d\1\d{4}| \d\d \d{4}(?! \d{3}))(?!-?\w)")
 _CODE_BEFORE = re.compile(r"(?:[A-Za-z]-?|\d[-.:])\Z")
 _CODE_AFTER = re.compile(r"-?[A-Za-z]|[-:]\d|\.\d\d|@")
@@ -56,7 +59,11 @@ _CODE_AFTER = re.compile(r"-?[A-Za-z]|[-:]\d|\.\d\d|@")
 _OTHER_IDENTIFIER = re.compile(r"(?<=[A-Z])\d|(?<=[A-Z]-)\d|(?<=\+)(?<!\w\+)\d")
 _LAST_FOUR_LABEL = re.compile(r"\b(?:last|end)|(?:[x*]-? ?|ssn\W*)\Z", re.IGNORECASE)
 _ROUTING_PREFIX = re.compile("0[1-9]|1[0-2]|2[1-9]|3[0-2]")
-_PAYMENT_WORD = re.compile(r"\b(?:ach|bank|transfer|(?:fed)?wire)[^.\n]*\Z", re.IGNORECASE)
+_PAYMENT_PHRASE = re.compile(
+    r"\b(?:ach|bank|transfer|(?:fed)?wire)\w*"
+    r"(?:(?: [^\s.]+){0,2} (?:to|from|via|through|at))?[ :#(]{1,3}\Z",
+    re.IGNORECASE,
+)
 # Track data, or an expiry date and a security code, directly after a card.
 _CARD_SUFFIX = re.compile(
     r"(?:[=D]|\^[^^]{0,30}\^)(\d{7,})"
@@ -80,7 +87,7 @@ def _is_certain(mask: Mask, adjacent_label: str | None) -> bool:
     """The number of "ACH debit 7731004599218802" is no network's, so it may be an account."""
     if mask.rule == "card" and mask.value and not is_issued_card(mask.value):
         return False
-    return mask.rule in ("secret", adjacent_label)
+    return mask.is_certain if mask.rule == "secret" else mask.rule == adjacent_label
 
 
 class Gap(IntEnum):
@@ -94,7 +101,7 @@ class Gap(IntEnum):
 def _classify_gap(text: str, start: int, end: int) -> Gap:
     if end - start <= 1 or not any(match.lastgroup for match in _FILLER.finditer(text, start, end)):
         return Gap.PAUSE
-    is_separate = _SENTENCE_END.search(text, start, end) and not _TURN.search(text, start, end)
+    is_separate = _SENTENCE_END.search(text, start, end) and not TURN.search(text, start, end)
     return Gap.SENTENCE if is_separate else Gap.INTERRUPTION
 
 
@@ -141,12 +148,57 @@ def _create_mask(text: str, groups: Sequence[DigitGroup], rule: MaskRule, value:
     digits = join_digits(groups)
     visible = value[-VISIBLE_CARD_DIGITS:] if rule == "card" else ""
     masked = (visible if digits.endswith(visible) else "").rjust(len(digits), "*")
-    pieces: list[str] = []
-    end, digit_offset = groups[0].start, 0
+    segments: list[Mask] = []
+    start = end = groups[0].start
+    replacement, segment_offset, digit_offset = "", 0, 0
     for group in groups:
-        pieces += text[end : group.start], masked[digit_offset : digit_offset + len(group.digits)]
+        if _may_hold_other_value(text, end, group.start):
+            segments.append(Mask(start, end, rule, replacement[segment_offset:], value))
+            start, segment_offset = group.start, len(replacement) + group.start - end
+        replacement += text[end : group.start]
+        replacement += masked[digit_offset : digit_offset + len(group.digits)]
         end, digit_offset = group.end, digit_offset + len(group.digits)
-    return Mask(groups[0].start, end, rule, "".join(pieces), value)
+    if segments:
+        segments.append(Mask(start, end, rule, replacement[segment_offset:], value))
+    return Mask(groups[0].start, end, rule, replacement, value, segments=tuple(segments))
+
+
+def _may_hold_other_value(text: str, start: int, end: int) -> bool:
+    """Return whether the gap between two groups has prose, or enough digits for a telephone."""
+    return end - start > 1 and (
+        _classify_gap(text, start, end) != Gap.PAUSE
+        or sum(map(str.isdigit, text[start:end])) >= MIN_WHOLE_LENGTH
+    )
+
+
+def _match_secret(text: str, number: Number, lengths: range) -> Iterator[Mask]:
+    """Yield `number` or its first group. Unless the label is adjacent, it may be an account."""
+    groups, digit_count = number.groups, len(join_digits(number.groups))
+    start = groups[0].start
+    if not number.is_certain and _is_house_number(text, groups[0]):
+        return
+    if digit_count in lengths:
+        is_certain = number.is_certain or digit_count < MIN_WHOLE_LENGTH
+        yield Mask(start, groups[-1].end, "secret", is_certain=is_certain)
+    if len(groups) > 1 and len(groups[0].digits) in lengths:
+        is_stated = number.is_certain or _STATEMENT.search(text, max(0, start - 8), start)
+        if is_stated or not _starts_grouped_number(text, groups):
+            yield Mask(start, groups[0].end, "secret")
+
+
+def _is_house_number(text: str, group: DigitGroup) -> bool:
+    """In capitals, "7316 AT MAIN ST" also parses as an address, so title case is required."""
+    if not _STREET_NAME.match(text, group.end):
+        return False
+    address = match_address(text, group.start, group.start + 1)
+    return address is not None and not address.is_ambiguous
+
+
+def _starts_grouped_number(text: str, groups: list[DigitGroup]) -> bool:
+    """Return whether `groups` start like "415 555 0134" or "4839-2017-5512"."""
+    return all(_divides_number(text, groups, index) for index in (1, 2)) and all(
+        len(group.digits) <= VISIBLE_CARD_DIGITS for group in groups[:3]
+    )
 
 
 def _match_number(text: str, number: Number) -> Iterator[Mask]:
@@ -154,9 +206,7 @@ def _match_number(text: str, number: Number) -> Iterator[Mask]:
     label, _, groups = number
     digits, start, end = join_digits(groups), groups[0].start, groups[-1].end
     if label in _SECRET_LENGTHS and not (label == "code" and _is_part_of_code(text, start, end)):
-        for secret in (groups, groups[:1]):
-            if len(join_digits(secret)) in _SECRET_LENGTHS[label]:
-                yield Mask(start, secret[-1].end, "secret")
+        yield from _match_secret(text, number, _SECRET_LENGTHS[label])
     if label == "tax_id" and len(digits) == 4:
         if _LAST_FOUR_LABEL.search(text, max(0, start - 60), start):
             yield _create_mask(text, groups, "tax_id", "")
@@ -233,15 +283,27 @@ def _is_card(
         return False
     if _extends_complete_value(text, groups, first, stop):
         return False
+    is_regular = lengths in _CARD_LAYOUTS or len(set(lengths)) == 1
+    has_other_value = (first == 0 and head.is_certain and head.label in _SECRET_LENGTHS) or any(
+        _OTHER_IDENTIFIER.match(text, group.start) for group in own_groups
+    )
+    has_words = any(_WORD_OR_DATE.search(text, a.end, b.start) for a, b in pairwise(own_groups))
+    if has_other_value and has_words and not is_regular:
+        return False
+    if gaps[-1] and _is_house_number(text, own_groups[-1]):
+        return False
     if not any(gaps):
         return True
     if _divides_number(text, groups, first) or _divides_number(text, groups, stop):
         return False
-    if lengths in _CARD_LAYOUTS or Gap.SENTENCE in gaps:
-        return lengths in _CARD_LAYOUTS
-    has_other_identifier = any(_OTHER_IDENTIFIER.match(text, group.start) for group in own_groups)
-    is_scattered = has_other_identifier or sum(map(bool, gaps)) > MAX_INTERRUPTIONS
-    return len(set(lengths)) == 1 or not is_scattered
+    if Gap.SENTENCE in gaps:
+        return lengths in _CARD_LAYOUTS and not any(
+            _WORD_BEFORE.search(text, max(0, group.start - 2), group.start)
+            for gap, group in zip(gaps, own_groups[1:], strict=True)
+            if gap == Gap.SENTENCE
+        )
+    is_whole_chain = len(own_groups) == len(groups)  # Its checksum is not the best of many.
+    return is_regular or is_whole_chain or sum(map(bool, gaps)) <= MAX_INTERRUPTIONS
 
 
 def _extends_complete_value(text: str, groups: list[DigitGroup], first: int, stop: int) -> bool:
@@ -275,8 +337,10 @@ def _is_tax_id(text: str, head: Number, groups: list[DigitGroup], first: int, st
         return is_evident and (not gap or max(lengths) <= MAX_CARD_GROUP_DIGITS)
     if lengths not in _SSN_LAYOUTS:
         return len(lengths) == TAX_ID_LENGTH and _is_whole_dictation(text, groups, first, stop)
-    is_alone = len(groups) == 2 and not _ZIP_CODE.match(text, start)
-    return (len(lengths) == 3 or is_alone) and not any(_list_gaps(text, own_groups))
+    if any(_list_gaps(text, own_groups)) or not (len(lengths) == 3 or len(groups) == 2):
+        return False
+    end = own_groups[-1].end
+    return not (_ZIP_CODE.fullmatch(text, start, end) and is_postal_code(text, start, end))
 
 
 def _is_whole_dictation(text: str, groups: list[DigitGroup], first: int, stop: int) -> bool:
@@ -293,6 +357,7 @@ def _divides_number(text: str, groups: list[DigitGroup], index: int) -> bool:
         return False
     left, right = groups[index - 1 : index + 1]
     is_count = len(right.digits) <= 2 < len(left.digits)  # "6467 3 times"
+    is_count = is_count and not _SSN.match(text, left.start)
     return text[left.end : right.start] in (" ", "-") and not is_count
 
 
@@ -317,7 +382,7 @@ def _joins_list_items(text: str, groups: list[DigitGroup], first: int, stop: int
     ]
     # Two groups of four can be half of a card.
     return len(layouts) > 1 and all(
-        sum(layout) >= MIN_ITEM_DIGITS and len(layout) <= MAX_ITEM_GROUPS and layout != [4, 4]
+        sum(layout) >= MIN_WHOLE_LENGTH and len(layout) <= MAX_ITEM_GROUPS and layout != [4, 4]
         for layout in layouts
     )
 
@@ -333,7 +398,7 @@ def _match_misheard_value(text: str, chain: list[Number]) -> Iterator[Mask]:
     min_length = CARD_LENGTHS.start if rule == "card" else TAX_ID_LENGTH
     is_dictated = max([len(group.digits) for group in groups]) <= MAX_CARD_GROUP_DIGITS
     is_connected = chain[0].is_certain
-    is_connected |= _TURN.search(text, max(0, groups[0].start - 16), groups[-1].end) is not None
+    is_connected |= TURN.search(text, max(0, groups[0].start - 16), groups[-1].end) is not None
     is_long = len(join_digits(chain[0].groups)) >= 3 and len(join_digits(groups)) >= min_length
     if is_dictated and is_connected and is_long:
         yield _create_mask(text, groups, rule, "")
@@ -356,8 +421,11 @@ def _match_related_digits(text: str, mask: Mask, chain: list[Number]) -> Iterato
         for repeated in [[group] for group in outside] if outside != groups else [groups]:
             digits = join_digits(repeated)
             is_address = _STREET_NAME.match(text, repeated[-1].end)
+            is_code = len(digits) <= VISIBLE_CARD_DIGITS and _OTHER_IDENTIFIER.match(
+                text, repeated[0].start
+            )
             is_hidden = 0 <= mask.value.find(digits) < len(hidden)
-            if len(digits) >= MIN_REPEATED_DIGITS and is_hidden and not is_address:
+            if len(digits) >= MIN_REPEATED_DIGITS and is_hidden and not (is_address or is_code):
                 yield _create_mask(text, repeated, mask.rule, "")
 
 
@@ -368,11 +436,11 @@ def _is_part_of_code(text: str, start: int, end: int) -> bool:
 def _is_routing_number(text: str, start: int, digits: str) -> bool:
     """About 4% of SSNs have a routing number's prefix and checksum, so those are not enough.
 
-    The text must be about a payment, or `digits` must have a field of zeros, which no SSN has.
+    `digits` must be a payment's origin or destination, or have a field of zeros, which no SSN has.
     """
     from stdnum.us import rtn  # Few questions need it, and its import is slow.
 
     if not (_ROUTING_PREFIX.match(digits) and rtn.is_valid(digits)):
         return False
     has_zero_field = digits[3:5] == "00" or digits[5:] == "0000"
-    return has_zero_field or _PAYMENT_WORD.search(text, max(0, start - 32), start) is not None
+    return has_zero_field or _PAYMENT_PHRASE.search(text, max(0, start - 32), start) is not None

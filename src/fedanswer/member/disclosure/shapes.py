@@ -30,6 +30,7 @@ class Mask(NamedTuple):
     """`replacement` stands for text[start:end]. An empty `value` is not searchable.
 
     Unless `is_certain`, no adjacent label gives the rule, and it may be an account or a telephone.
+    `segments` are the masks of its uninterrupted parts, if it has several.
     """
 
     start: int
@@ -38,6 +39,8 @@ class Mask(NamedTuple):
     replacement: str = "****"
     value: str = ""
     is_certain: bool = True
+    segments: tuple["Mask", ...] = ()
+    codes: tuple[str, ...] = ()  # The complete numbers that may have formed a card by chance.
 
 
 def canonicalize_value(value: str) -> str:

@@ -34,6 +34,10 @@ _SPELLINGS = {
         ft fort, st saint, co county cty, jr junior"""
     ),
 }
+_STATE_CODES = parse_words(
+    """AK AL AR AZ CA CO CT DC DE FL GA GU HI IA ID IL IN KS KY LA MA MD ME MI MN MO MS MT NC ND NE
+    NH NJ NM NV NY OH OK OR PA PR RI SC SD TN TX UT VA VI VT WA WI WV WY"""
+)
 _DIRECTION = rf"(?:[ns]\.[ew]|{join_alternatives(_DIRECTIONS)})\b"
 _NAME_WORD = (
     rf"(?!(?-i:{join_alternatives(FUNCTION_WORDS)})\b)"
@@ -59,10 +63,12 @@ _ADDRESS = rf"""(?=[\dp])(?<![\w$.,/-])
     (?:{_CONTINUATION}(?:(?:{_UNIT_TYPE}|room|rm|pmb)\b\.?\ ?\#?|\#\ ?)
         (?P<unit>[a-z]?-?\d{{1,5}}(?:-?[a-z])?|[a-z])\b)?
     (?:{_CONTINUATION}(?P<city>(?-i:[A-Z][\w.'-]{{1,24}}(?:\ [A-Z][\w.'-]{{1,24}}){{0,2}}?))
-        (?:,\ (?-i:[A-Z]{{2}})\b|\ (?-i:[A-Z]{{2}})(?=\ \d{{5}}\b|[.,;?]|$)))?
+        (?:,\ (?-i:[A-Z]{{2}})\b|\ (?-i:[A-Z]{{2}})(?=\ \d{{5}}\b|[.,;?]|$)
+          | (?-i:(?<=[a-z])\ {join_alternatives(_STATE_CODES)}(?=\ [a-z]|[)\n]))))?
     (?:{_CONTINUATION}(?:(?:[a-z]{{2,20}},?\ ){{1,3}}(?<=\ [a-z]{{2}}\ )(?<!\ (?:to|of|on|is)\ ))?
         (?P<postal_code>\d{{5}})(?:-\d{{4}})?\b(?![-.,]?\d))?"""
 _MAX_ADDRESS_LENGTH = 200
+_CITY_AND_STATE = re.compile(r"(?:\w,|[A-Z][\w.]+|[Ss]tate:)\s([A-Z]{2})\W{1,3}\Z")
 _ORDINAL_SUFFIX = re.compile(r"(?<=\d)(?:st|nd|rd|th)\b")
 
 
@@ -107,6 +113,15 @@ def match_address(text: str, start: int, end: int) -> Address | None:
     """Return the first address that starts within `text[start:end]`, if there is one."""
     match = _compile_pattern().search(text, start, end + _MAX_ADDRESS_LENGTH)
     return _parse_address(match) if match and match.start() < end else None
+
+
+def is_postal_code(text: str, start: int, end: int) -> bool:
+    """Return whether `text[start:end]` follows a city and its state, or ends a street address."""
+    window_start = max(0, start - _MAX_ADDRESS_LENGTH)
+    if (match := _CITY_AND_STATE.search(text, window_start, start)) and match[1] in _STATE_CODES:
+        return True
+    addresses = _compile_pattern().finditer(text, window_start, end)
+    return any(address.start("postal_code") == start for address in addresses)
 
 
 def _parse_address(match: re.Match[str]) -> Address:

@@ -33,6 +33,7 @@ LABEL_KINDS = (
 )
 ACCOUNT_LABEL, ROUTING_LABEL, PHONE_LABEL, BIRTH_LABEL, LAST_FOUR_LABEL = (1 << i for i in range(5))
 REFERENCE_LABEL, CARD_LABEL, TAX_ID_LABEL, PIN_LABEL, CODE_LABEL = (1 << i for i in range(5, 10))
+PUBLIC_LABELS = ACCOUNT_LABEL | ROUTING_LABEL | PHONE_LABEL | REFERENCE_LABEL
 ANY_LABEL = (1 << len(LABEL_KINDS)) - 1
 PHRASE_PREFIX = 1 << 24  # A longer entry starts with it.
 LABEL_LINK = 1 << 25  # It may stand between a label and its value.
@@ -78,6 +79,7 @@ class Word(Struct):
     end: int
     flags: int
     number: int
+    label_count: int  # Of the labels that end before it.
 
 
 @define_fields

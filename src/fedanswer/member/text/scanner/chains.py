@@ -119,7 +119,7 @@ def _label_number(scan: Workspace, first: int, stop: int, previous_end: int) -> 
         label.is_used |= is_fitting or (link.is_certain != 0 and size >= 4)
     if not (is_fitting or link.is_certain):
         kinds = clauses.find_trailing_label(scan, scan.links[stop - 1].end)
-        is_relevant = kinds & (clauses.SENSITIVE_LABELS | clauses.PUBLIC_LABELS) != 0
+        is_relevant = kinds & (clauses.SENSITIVE_LABELS | layout.PUBLIC_LABELS) != 0
         if clauses.fits_label(kinds, total) or (is_relevant and link.label == 0):
             link.label = _get_category(kinds)
 

@@ -10,6 +10,7 @@ from fedanswer.member.text.layout import (
     CARD_LABEL,
     CODE_LABEL,
     PIN_LABEL,
+    PUBLIC_LABELS,
     REFERENCE_LABEL,
     TAX_ID_LABEL,
     Label,
@@ -30,12 +31,11 @@ from fedanswer.member.text.scanner.characters import (
     skip_any,
 )
 from fedanswer.member.text.scanner.codes import MIN_WHOLE_LENGTH
-from fedanswer.member.text.scanner.formats import find_word
 from fedanswer.member.text.scanner.tokens import skip_links
+from fedanswer.member.text.scanner.words import count_labels, find_word
 
 SECRET_LABELS = PIN_LABEL | CODE_LABEL
 SENSITIVE_LABELS = CARD_LABEL | TAX_ID_LABEL | SECRET_LABELS
-PUBLIC_LABELS = layout.ACCOUNT_LABEL | layout.ROUTING_LABEL | layout.PHONE_LABEL | REFERENCE_LABEL
 MAX_CLAUSE_LENGTH = 160
 
 _MAX_HEADING_LENGTH = 40
@@ -115,18 +115,6 @@ def has_boundary(scan: Workspace, start: int, end: int, separators: bytes) -> bo
 def _is_in_clause(scan: Workspace, label: Label, start: int) -> bool:
     is_near = start - label.end <= MAX_CLAUSE_LENGTH
     return is_near and not has_boundary(scan, label.end, start, b";|\n")
-
-
-def count_labels(scan: Workspace, offset: int) -> int:
-    """Return the number of labels that end at or before `offset`."""
-    low, high = 0, scan.label_count
-    while low < high:
-        middle = (low + high) >> 1
-        if scan.labels[middle].end <= offset:
-            low = middle + 1
-        else:
-            high = middle
-    return low
 
 
 def collect_labels(scan: Workspace, start: int) -> int:

@@ -26,23 +26,11 @@ from fedanswer.member.text.scanner.characters import (
     skip_digits,
     skip_letters,
 )
-from fedanswer.member.text.scanner.words import match_word
+from fedanswer.member.text.scanner.words import find_word, match_word
 
 _MAX_CODE_LENGTH = 130
 _MIN_HEXADECIMAL_LENGTH = 12
 _MIN_IBAN_LENGTH, _MAX_IBAN_LENGTH = 15, 34
-
-
-def find_word(scan: Workspace, offset: int) -> int:
-    """Return the index of the first word that ends after `offset`."""
-    low, high = 0, scan.word_count
-    while low < high:
-        middle = (low + high) >> 1
-        if scan.words[middle].end <= offset:
-            low = middle + 1
-        else:
-            high = middle
-    return low
 
 
 def _mark_words(scan: Workspace, start: int, end: int, flags: int) -> None:

@@ -34,6 +34,23 @@ def match_word(scan: Workspace, start: int, flags: int) -> int:
     return end if end > start and find_word_entry(scan, start, end).flags & flags else 0
 
 
+def find_word(scan: Workspace, offset: int) -> int:
+    """Return the index of the first word that ends after `offset`."""
+    low, high = 0, scan.word_count
+    while low < high:
+        middle = (low + high) >> 1
+        if scan.words[middle].end <= offset:
+            low = middle + 1
+        else:
+            high = middle
+    return low
+
+
+def count_labels(scan: Workspace, offset: int) -> int:
+    """Return the number of labels that end at or before `offset`."""
+    return scan.words[find_word(scan, offset)].label_count
+
+
 def split_words(scan: Workspace) -> None:
     """Fill `scan.words`, and append an empty word at the end of the text."""
     text, length, count, end = scan.text, scan.length, 0, 0
@@ -59,16 +76,23 @@ def split_words(scan: Workspace) -> None:
 
 
 def find_labels(scan: Workspace) -> None:
-    """Fill `scan.labels` with the labels that no longer one contains: "zip code", not "code"."""
-    previous_end = 0
-    for index in range(scan.word_count):
+    """Fill `scan.labels` with the labels that no longer one contains: "zip code", not "code".
+
+    The end of a code, as in "DD-3444-RT", is no label that could keep the next number readable.
+    """
+    previous_end = ended_count = 0
+    for index in range(scan.word_count + 1):
         word = scan.words[index]
+        if ended_count < scan.label_count and scan.labels[ended_count].end <= word.start:
+            ended_count += 1  # At most one label ends with each word.
+        word.label_count = ended_count
         if not word.flags & (layout.ANY_LABEL | layout.PHRASE_PREFIX):
             continue
         if not is_alphanumeric(scan.text[word.start - 1]):
             _read_label(scan, index)
             label = scan.labels[scan.label_count]
-            if label.end > previous_end:
+            is_suffix = scan.text[word.start - 1] in b"-" and is_digit(scan.text[word.start - 2])
+            if label.end > previous_end and not (is_suffix and label.kinds & layout.PUBLIC_LABELS):
                 previous_end = label.end
                 scan.label_kinds |= label.kinds
                 scan.label_count += 1
