@@ -1,11 +1,13 @@
 """A batch's calls, which include all its system calls, do not grow with the work in its kernel."""
 
+import math
 import sys
 from collections import Counter
 from random import Random
 
 from fedanswer.common.protocol.document import Document
 from fedanswer.member.index import importing, merging
+from fedanswer.member.silo import releasing
 from tests.consortium import MEASUREMENT
 from tests.index.support import create_plan
 from tests.silo.batches import create_batch, receive_batch
@@ -42,6 +44,7 @@ def count_calls(harness, plans):  # noqa: F811
 async def test_calls_do_not_grow_with_segments_candidates_or_queries(harness, monkeypatch):  # noqa: F811
     monkeypatch.setattr(importing, "COMPRESSION_THRESHOLD_BYTES", 0)
     monkeypatch.setattr(merging, "choose_merge", lambda sizes, is_idle: [])
+    monkeypatch.setattr(releasing, "MAX_DURATION_S", math.inf)
     harness.releaser._inline_budget.admit_work = lambda *_: True
     harness.send, random = lambda *_: None, Random(0)
 

@@ -16,7 +16,7 @@ from fedanswer.common.protocol.answer import Outcome
 from fedanswer.common.protocol.document import Document
 from fedanswer.common.protocol.fanout import REPLY_HEADER, FanoutKind
 from fedanswer.common.protocol.replies import get_reply_dtype
-from fedanswer.member.silo import calls
+from fedanswer.member.silo import calls, releasing
 from fedanswer.member.silo.batch_queue import BatchQueue
 from fedanswer.member.silo.budgets import Budgets
 from fedanswer.member.silo.gate import Gate
@@ -392,6 +392,25 @@ async def test_backlog_moves_to_threads_even_if_the_inline_budget_returns_meanwh
     harness.releaser._inline_budget.admit_work = lambda *_: next(verdicts, True)
     replies = await asyncio.gather(*(harness.ask(HIT) for _ in range(3)))
     assert all(reply["kinds"].all() for reply in replies)
+
+
+@pytest.mark.parametrize("major_fault_count", [0, 1])
+async def test_slow_search_counts_against_the_event_loop_only_if_it_read_the_disk(
+    harness, major_fault_count
+):
+    search, clock = harness.collection.run_search, mock.Mock(return_value=time.monotonic())
+
+    def run_slow_search(*arguments):
+        search(*arguments)
+        clock.return_value += 10
+
+    harness.collection.run_search = run_slow_search
+    with (
+        mock.patch.object(releasing, "time", mock.Mock(wraps=time, monotonic=clock)),
+        mock.patch("resource.getrusage", return_value=mock.Mock(ru_majflt=major_fault_count)),
+    ):
+        await harness.ask(HIT)
+    assert (harness.releaser._inline_budget.last_duration_s > 9) == bool(major_fault_count)
 
 
 async def test_failed_write_of_a_group_releases_and_costs_nothing(harness):

@@ -2,12 +2,12 @@
 
 The hand-off to a thread and back is a large part of a small silo's cost per batch
 (journal/release-path.md). The event loop must stay responsive, though, and only threads can overlap
-slow disk writes. A backlog is no reason for threads, which would make a silo costlier when it
-has the least CPU time (journal/slow-silos.md).
+slow disk accesses or use several cores. A small silo's backlog is no reason for threads, which
+would make it costlier when it has the least CPU time (journal/slow-silos.md).
 """
 
-MAX_WORK = 10**8  # Of one group of batches: a few milliseconds.
-COLUMN_OVERHEAD = 25_000  # The work of a term or subject in an empty index.
+MAX_WORK = 10**9  # Of one group of batches: a few milliseconds.
+COLUMN_OVERHEAD = 200_000  # The work of a term or subject in an empty index.
 MAX_DURATION_S = 0.02
 
 
@@ -33,7 +33,7 @@ class InlineBudget:
         return self._is_enabled and is_fast and work <= MAX_WORK
 
     def record_duration(self, duration_s: float, monotonic_s: float) -> None:
-        """Record the CPU time of a group's searches plus the wall time of its log write."""
+        """Record a group's CPU time plus its waits for the disk."""
         self.last_duration_s = duration_s
         if duration_s > MAX_DURATION_S:
             self._suspended_until_s = monotonic_s + duration_s

@@ -13,6 +13,7 @@ the same size, whatever happens to it.
 
 import asyncio
 import os
+import resource
 import time
 from bisect import bisect_left
 from collections import Counter, deque
@@ -32,7 +33,12 @@ from fedanswer.member.silo.batches import ReceivedBatch
 from fedanswer.member.silo.budgets import Budgets
 from fedanswer.member.silo.calls import Charge
 from fedanswer.member.silo.gate import Gate
-from fedanswer.member.silo.inline_budget import MAX_WORK, InlineBudget, estimate_work
+from fedanswer.member.silo.inline_budget import (
+    MAX_DURATION_S,
+    MAX_WORK,
+    InlineBudget,
+    estimate_work,
+)
 from fedanswer.member.silo.record_log import RecordLog
 from fedanswer.member.silo.release_log import ReleaseRecord
 
@@ -56,13 +62,14 @@ class _Job:
     batch: ReceivedBatch
     search: Search
     deadline_s: float
-    work: int
+    column_count: int
     charge: Charge
     received_at_s: float
     stage_start_s: float
     is_acknowledged: bool = False
     is_releasing: bool = False  # Set before the last check of retractions and of the pause flag.
     record: bytes = b""  # The ReleaseRecord, once the reply is charged.
+    work: int = 0
     outcome: Outcome | None = None  # None after its turn if it waits for a top-up.
 
 
@@ -100,6 +107,7 @@ class Releaser:
         self._unreserved_jobs: deque[_Job] = deque()
         self._inline_queue = BatchQueue[_Job](max_queued_batches, MAX_WORK)
         self._thread_queue = BatchQueue[_Job](max_queued_batches, MAX_WORK)
+        self._major_fault_count = 0
         self._error_logged_s = -ERROR_LOG_INTERVAL_S
 
     @property
@@ -121,9 +129,16 @@ class Releaser:
         if charge is None:
             return self._send_blank_reply(link, batch, search, Outcome.EXPIRED)
         column_count = search.get_parameter("term_count") + search.get_parameter("subject_count")
-        work = estimate_work(self._collection.passage_count, column_count)
         job = _Job(
-            link, measurement, batch, search, deadline_s, work, charge, monotonic_s, monotonic_s
+            link,
+            measurement,
+            batch,
+            search,
+            deadline_s,
+            column_count,
+            charge,
+            monotonic_s,
+            monotonic_s,
         )
         self._jobs.add(job)
         return self._enqueue_job(job)
@@ -153,7 +168,11 @@ class Releaser:
         await asyncio.to_thread(self._workers.shutdown)
 
     def _enqueue_job(self, job: _Job) -> None:
-        if not self._inline_budget.admit_work(job.work, time.monotonic()):
+        passage_count = self._collection.passage_count
+        job.work = estimate_work(passage_count, job.column_count)
+        # A large index's backlog needs several cores.
+        backlog_work = len(self._inline_queue.jobs) * passage_count * job.column_count
+        if not self._inline_budget.admit_work(job.work + backlog_work, time.monotonic()):
             self._submit_job(job)
             return
         if not self._inline_queue.jobs:  # The loop first reads the other links.
@@ -243,12 +262,19 @@ class Releaser:
             job.outcome = self._prepare_reply(job)
         if 0 < searched_count <= MAX_PADDED_QUERIES:
             _sleep_until(start_s + PADDED_SEARCH_S)
-        # A pause or a CPU quota must not look like costly work, so searches count as CPU time.
         cpu_s, write_start_s = time.thread_time() - initial_cpu_s, time.monotonic()
         self._release_replies([job for job in group if job.outcome is Outcome.CONTRIBUTED])
         end_s = time.monotonic()
-        self._inline_budget.record_duration(cpu_s + end_s - write_start_s, end_s)
+        # A pause or a CPU quota must not look like costly work, but reads from the disk must.
+        is_disk_bound = write_start_s - start_s > MAX_DURATION_S and self._has_new_major_faults()
+        search_s = write_start_s - start_s if is_disk_bound else cpu_s
+        self._inline_budget.record_duration(search_s + end_s - write_start_s, end_s)
         return expired + group
+
+    def _has_new_major_faults(self) -> bool:
+        count = resource.getrusage(resource.RUSAGE_SELF).ru_majflt
+        previous_count, self._major_fault_count = self._major_fault_count, count
+        return count > previous_count
 
     def _prepare_reply(self, job: _Job) -> Outcome | None:
         """Search and charge `job`. Return CONTRIBUTED if it can be logged and sent."""
