@@ -23,7 +23,7 @@ from fedanswer import AsyncSiloAdmin, FedanswerError, SiloAdmin
 from fedanswer.cluster.processes import Supervisor
 from fedanswer.cluster.settings import Node
 from fedanswer.common.protocol.host_client import fetch_enclave_status
-from fedanswer.workload.history import read_history, select_answers
+from fedanswer.workload.history import Ask, read_history, select_answers, select_events
 from fedanswer.workload.operations import retract_documents
 from fedanswer.workload.report import format_figures, get_latency_s
 
@@ -294,14 +294,26 @@ def _read_private_memory_mb(trial: Trial) -> float:
 @register_scenario
 def overload_service(trial: Trial) -> None:
     """The load is three times the sustainable rate. The service gets a third of the CPUs."""
+    _overload_service(trial)
+
+
+@register_scenario
+def overload_with_costly_questions(trial: Trial) -> None:
+    """The same, with only lists of accounts and narratives."""
+    _overload_service(trial, rate=50, mix={"identifier_list": 1, "narrative": 1})
+
+
+def _overload_service(trial: Trial, rate: int = 100, **fields: object) -> None:
     cpus = sorted(os.sched_getaffinity(0))
     trial.callback(os.sched_setaffinity, 0, cpus)
     os.sched_setaffinity(0, cpus[: len(cpus) // 3 or 1])
     trial.start_cluster()
     os.sched_setaffinity(0, cpus[len(cpus) // 3 :])
-    rate, peak_rate = 100, 0
+    *heavy_profiles, light_profile = map(trial.cluster.get_profile_path, trial.silos)
+    fields |= {"profile_paths": heavy_profiles[:ASKING_MEMBER_COUNT], "silo_config_paths": ()}
+    peak_rate = 0
     while True:
-        with trial.run_phase(f"ramp_{rate}", queries_per_s=rate, silo_config_paths=()):
+        with trial.run_phase(f"ramp_{rate}", queries_per_s=rate, **fields):
             time.sleep(4)
         if trial.summarize_phase(f"ramp_{rate}").p99_ms > DEADLINE_MS:
             break
@@ -309,13 +321,21 @@ def overload_service(trial: Trial) -> None:
     if not peak_rate:
         raise RuntimeError(f"The service does not sustain {rate=}")
     initial_memory_mb = _read_private_memory_mb(trial)
-    with trial.run_phase("overloaded", queries_per_s=3 * peak_rate, silo_config_paths=()):
+    light_fields = {"profile_paths": [light_profile], "silo_config_paths": ()}
+    with (
+        trial.run_phase("light_member", queries_per_s=4, **light_fields),
+        trial.run_phase("overloaded", queries_per_s=3 * peak_rate, **fields),
+    ):
         time.sleep(20)
         memory_mb = _read_private_memory_mb(trial)
     report = trial.require_refusals("overloaded", "overloaded")
-    trial.require_at_least("right_answers_per_s", report.right_answers_per_s, 0.8 * peak_rate)
+    trial.require_at_least("right_answers_per_s", report.right_answers_per_s, 0.9 * peak_rate)
+    asks = select_events(read_history(trial.history_directory / "overloaded"), Ask)
+    longest_s = max(ask.finished_at - ask.sent_at for ask in asks)
+    trial.require_at_most("overloaded.longest_call_ms", 1000 * longest_s, DEADLINE_MS)
+    trial.require_answers("light_member")
     trial.require_at_most("private_memory_mb", memory_mb, 1.25 * initial_memory_mb)
-    with trial.run_phase("relieved", queries_per_s=0.8 * peak_rate, silo_config_paths=()):
+    with trial.run_phase("relieved", queries_per_s=0.8 * peak_rate, **fields):
         time.sleep(4)
     trial.require_answers("relieved")
     for process in _list_processes(trial):  # The standard load, which follows, needs all the CPUs.

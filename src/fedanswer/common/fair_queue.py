@@ -82,8 +82,8 @@ class FairQueue(Generic[T]):
         return flow.cost if (flow := self._root.children.get(key)) else 0
 
     def pop_excess(self, key: str) -> T:
-        """Remove the newest item of the costliest path that starts with `key`."""
+        """Remove the oldest item of the costliest path that starts with `key`."""
         flow = self._root.children[key]
         while flow.children:
             flow = max(flow.children.values(), key=lambda child: child.cost)
-        return self.remove_item(next(reversed(flow.items)))
+        return self.remove_item(next(iter(flow.items)))
