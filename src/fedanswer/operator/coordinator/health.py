@@ -177,39 +177,55 @@ def _create_report(
     return AggregatorReport(state, (ordinary_s, waiting_s))
 
 
-def _grade_aggregators(
-    live: Mapping[PingHistory, Health], aggregator_count: int, now_s: float
-) -> dict[PingHistory, AggregatorState]:
+def _find_suspects(live: Mapping[PingHistory, Health], now_s: float) -> set[PingHistory]:
+    """Return those that have fallen silent, or that alone do not hear from the silos."""
     usual_s = median_low(each.get_round_trip_s(now_s) for each in live)
-    silent = {
+    witnesses = [h for h in live.values() if h.has_heard_quorum and not h.is_stalled]
+    has_idle_witness = any(
+        not health.is_saturated and health.oldest_ages_s[0] < SHORT_WAIT_S for health in witnesses
+    )
+    for each, health in live.items():
+        # Overloaded silos also acknowledge late, but all aggregators still hear from them.
+        is_alone = has_idle_witness or (witnesses and not health.has_heard_quorum)
+        each.isolated_count = each.isolated_count + 1 if health.is_stalled and is_alone else 0
+    return {
         each
         for each, health in live.items()
         if now_s - each.pinged_at_s > 3 * usual_s + SUSPECT_EXCESS_S + health.oldest_ages_s[0]
+        or each.isolated_count > 2  # When silos resume, some aggregators hear it first.
     }
+
+
+def _find_slow(
+    live: Mapping[PingHistory, Health], usable: set[PingHistory], count: int, now_s: float
+) -> set[PingHistory]:
+    """Return the outliers by lag. Those that have recovered return if too few are `usable`."""
+    usual_s = median_low(each.get_round_trip_s(now_s) for each in live)
     for each, health in live.items():  # One that starts is busy with its handshakes.
         each.lag.add_sample(each.get_round_trip_s(now_s) - usual_s if health.is_accepting else 0)
     usual_lag_s = max(median_high(each.lag.peak_s for each in live), MIN_USUAL_LAG_S)
     slow = {each for each in live if is_far_slower(each.lag.peak_s, usual_lag_s)}
-    least_unreachable = min(health.unreachable_share for health in live.values())
+    if 2 * len(usable - slow) >= count:
+        return slow
+    return {each for each in slow if is_far_slower(each.lag.recent_s, usual_lag_s)}
+
+
+def _grade_aggregators(
+    live: Mapping[PingHistory, Health], count: int, now_s: float
+) -> dict[PingHistory, AggregatorState]:
     # A far older request than the others have is also the first sign of a partition.
     max_age_s = 3 * median_low(health.oldest_ages_s[0] for health in live.values()) + SHORT_WAIT_S
     congested = {
         each for each, h in live.items() if _is_congested(h) or h.oldest_ages_s[0] > max_age_s
     }
-    working = {each for each, h in live.items() if h.is_accepting and not h.is_stalled} - silent
-    if 2 * len(working - congested - slow) < aggregator_count:  # One that has recovered is needed.
-        slow = {each for each in slow if is_far_slower(each.lag.recent_s, usual_lag_s)}
-    lacks_capacity = congested - slow and 2 * len(live.keys() - congested - slow) < aggregator_count
-    witnesses = [h for h in live.values() if h.has_heard_quorum and not h.is_stalled]
-    has_idle_witness = any(
-        not health.is_saturated and health.oldest_ages_s[0] < SHORT_WAIT_S for health in witnesses
-    )
+    suspects = _find_suspects(live, now_s)
+    working = {each for each, h in live.items() if h.is_accepting and not h.is_stalled}
+    slow = _find_slow(live, working - suspects - congested, count, now_s)
+    lacks_capacity = congested - slow and 2 * len(live.keys() - congested - slow) < count
+    least_unreachable = min(health.unreachable_share for health in live.values())
 
     def grade_aggregator(each: PingHistory, health: Health) -> AggregatorState:
-        # Overloaded silos also acknowledge late, but all aggregators still hear from them.
-        is_alone = has_idle_witness or (witnesses and not health.has_heard_quorum)
-        each.isolated_count = each.isolated_count + 1 if health.is_stalled and is_alone else 0
-        if each in silent or each.isolated_count > 2:  # When silos resume, some hear it first.
+        if each in suspects:
             return AggregatorState.SUSPECT
         if not (health.is_accepting and health.can_finish):
             return AggregatorState.UNAVAILABLE
