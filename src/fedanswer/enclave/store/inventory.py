@@ -39,6 +39,11 @@ class Inventory:
     def __contains__(self, key: RecordKey) -> bool:
         return bisect_right(self._boundaries.get(key.stream, ()), key.record_index) % 2 == 1
 
+    def has_extent(self, extent: Extent) -> bool:
+        boundaries = self._boundaries.get(extent.stream, ())
+        index = bisect_right(boundaries, extent.start)
+        return index % 2 == 1 and extent.end <= boundaries[index]
+
     def add_extent(self, extent: Extent) -> None:
         stream, start, end = extent
         boundaries = self._boundaries.get(stream)

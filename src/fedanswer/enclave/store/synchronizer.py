@@ -7,7 +7,7 @@ the current incarnation vector.
 
 from collections import defaultdict, deque
 from dataclasses import dataclass, field
-from itertools import count
+from itertools import count, filterfalse
 
 from fedanswer.common.replication.messages import (
     Changes,
@@ -90,7 +90,7 @@ class Synchronizer:
                 if extent.stream.startswith(MANIFEST_PREFIX):
                     self._listed_manifests[changes.cursor.boot_key].add_extent(extent)
             peer.listing = changes
-            peer.backlog = deque(changes.extents)
+            peer.backlog = deque(filterfalse(self._storage.inventory.has_extent, changes.extents))
 
     def handle_records(self, slot: int, reply: Records) -> None:
         """Complete a copy. The caller commits `reply.records` before `create_requests`."""
