@@ -18,4 +18,5 @@ from fedanswer.enclave.aggregator.scheduler import shorten_turn
 def test_request_waits_for_the_end_of_its_part_of_the_turn(
     remaining_s, batches_per_turn, expected_s
 ):
-    assert shorten_turn(remaining_s, batches_per_turn) == pytest.approx(expected_s)
+    assert shorten_turn(remaining_s, batches_per_turn, 120) == pytest.approx(expected_s)
+    assert shorten_turn(remaining_s, batches_per_turn, 2700) == remaining_s

@@ -25,6 +25,7 @@ def test_inventory_behaves_as_a_set_of_keys(changes, query):
     expected_missing = sorted(set(list_keys(query)) - expected)
     assert list_keys(*inventory.list_missing(query)) == expected_missing
     assert [key for key in list_keys(query) if key not in inventory] == expected_missing
+    assert query.start >= query.end or inventory.has_extent(query) == (not expected_missing)
     start = RecordKey(query.stream, query.start)
     expected_range = sorted(key for key in expected if key >= start and key.stream[:1] == b"b")
     assert list_keys(*inventory.iterate_extents(b"b", start)) == expected_range

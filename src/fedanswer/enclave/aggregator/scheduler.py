@@ -12,15 +12,19 @@ from fedanswer.enclave.aggregator.fanout import FanOut
 from fedanswer.enclave.aggregator.query import AdmittedQuery
 
 POLL_INTERVAL_S = 0.005
+MAX_REPLIES_PER_TURN = (
+    512  # With more silos, their frames cost more time than a shorter wait saves.
+)
 
 
-def shorten_turn(remaining_s: float, batches_per_turn: int) -> float:
+def shorten_turn(remaining_s: float, batches_per_turn: int, silo_count: int) -> float:
     """Return the time until the end of a request's part of its turn, which is `remaining_s` away.
 
     The queue adds TURN_MARGIN_S, which only the last part needs: a next batch follows the others.
     """
-    part_s = TURN_S / max(batches_per_turn, 1)
-    later_count = min(remaining_s // part_s, batches_per_turn - 1)
+    part_count = max(min(batches_per_turn, MAX_REPLIES_PER_TURN // silo_count), 1)
+    part_s = TURN_S / part_count
+    later_count = min(remaining_s // part_s, part_count - 1)
     return remaining_s - later_count * part_s - TURN_MARGIN_S if later_count > 0 else remaining_s
 
 

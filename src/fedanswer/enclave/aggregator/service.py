@@ -281,12 +281,13 @@ class Aggregator:
         self._check_dependencies()
         previous = await self._fetch_previous_answer(credential.member, request.investigator, ask)
         batches_per_turn = self._enclave.config.batches_per_turn
+        wait_s = shorten_turn(request.turn_remaining_s, batches_per_turn, len(policy.members))
         query = AdmittedQuery(
             member=credential.member,
             investigator=request.investigator,
             cost=compute_cost(ask, len(responder.host_request.payload)),
             received_at_s=now_s,
-            turn_ends_at_s=now_s + shorten_turn(request.turn_remaining_s, batches_per_turn),
+            turn_ends_at_s=now_s + wait_s,
             deadline_s=now_s + min(request.timeout_s, policy.max_deadline_ms / 1000),
             is_light=request.is_light,
             responder=responder,
