@@ -141,6 +141,7 @@ def test_digits_of_a_password_do_not_complete_a_card():
         ("OTP: 358906.\ncontact: 203.0.193.117", "identifier", "203.0.193.117"),
         ("Paid 656610390732 and wrote to 2411 N Alder Avenue.", "account", "656610390732"),
         ("Paid 656610390732 and wrote to 2411 N Alder Avenue.", "address", "2411 N Alder Avenue"),
+        ("At 3684 N Alder Avenue he was reached on 393 471 9304.", "phone", "393 471 9304"),
         ("She mailed the PIN to 4702 N Alder Avenue.", "address", "4702 N Alder Avenue"),
         ("We saw 5246456710950970 and JG-2464-PD.", "identifier", "JG-2464-PD"),
     ],

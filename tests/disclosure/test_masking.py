@@ -148,6 +148,7 @@ def test_card_in_irregular_groups_is_masked_despite_many_interruptions():
     [
         ("We saw 4019 2551 2928, password Cmvkb!1904 too.", "Cmvkb"),
         ("We saw 4019 2551 2928. Her password is 1904.", "1904"),
+        ("Card 12, 60, 11, 86, 58, 05, 19, 85, the dog is barking, 04.", "19"),
         ("We saw 4019 2551 [password: sunshine] 2928 1904.", "sunshine"),
     ],
 )

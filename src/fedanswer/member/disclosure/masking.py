@@ -152,5 +152,6 @@ def _may_show_part(outer: Mask, inner: Mask) -> bool:
     """Return whether the replacement of `outer` keeps a word or digits that `inner` hides."""
     if inner.replacement == "****" and _LETTER.search(outer.replacement):
         return True
-    is_at_end = inner.end > outer.end - VISIBLE_CARD_DIGITS
-    return is_at_end and outer.replacement[-1].isdigit() and inner.replacement.endswith("*")
+    is_at_end = outer.replacement[-1].isdigit() and inner.end > outer.end - VISIBLE_CARD_DIGITS
+    inner_count, outer_count = (len(_DIGIT.findall(each.replacement)) for each in (inner, outer))
+    return is_at_end and inner_count < outer_count

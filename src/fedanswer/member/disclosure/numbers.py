@@ -290,7 +290,7 @@ def _is_card(
     has_words = any(_WORD_OR_DATE.search(text, a.end, b.start) for a, b in pairwise(own_groups))
     if has_other_value and has_words and not is_regular:
         return False
-    if gaps[-1] and _is_house_number(text, own_groups[-1]):
+    if any(gaps[i] and _is_house_number(text, own_groups[i]) for i in (0, -1)):
         return False
     if not any(gaps):
         return True
@@ -302,7 +302,8 @@ def _is_card(
             for gap, group in zip(gaps, own_groups[1:], strict=True)
             if gap == Gap.SENTENCE
         )
-    is_whole_chain = len(own_groups) == len(groups)  # Its checksum is not the best of many.
+    # A whole chain is one window, so its checksum is not the best of many. A digit may be a count.
+    is_whole_chain = len(own_groups) == len(groups) and min(lengths) > 1
     return is_regular or is_whole_chain or sum(map(bool, gaps)) <= MAX_INTERRUPTIONS
 
 
