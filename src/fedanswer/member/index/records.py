@@ -12,7 +12,7 @@ from fedanswer.member.index.kernels.layout import Array
 from fedanswer.member.index.segment import Segment
 
 SIZE_BYTES = 4
-BLOCK_BYTES = 16 << 10
+BLOCK_BYTES = 2 << 10  # An excerpt decompresses a whole block (journal/subject-lookups.md).
 # A collection below this size is not compressed, because decompression would dominate its queries.
 COMPRESSION_THRESHOLD_BYTES = 128 << 20
 

@@ -6,15 +6,25 @@ from fedanswer.member.index.kernels.intrinsics import (
     decompress_block,
     get_columns,
     get_pointer,
+    prefetch_line,
 )
 from fedanswer.member.index.kernels.layout import Array, Struct
+
+_MAX_INTERPOLATIONS = 10
+_MAX_PREFETCHED_BYTES = 4096
 
 
 @subroutine
 def _find_block(segment: Struct, document: int) -> int:
+    """Interpolate, which reads few cache lines, and then bisect in case that has not sufficed."""
     first_documents, low, high = get_columns(segment).block_document_offsets, 0, segment.block_count
+    step_count = 0
     while high - low > 1:
-        middle = (low + high) // 2
+        middle, step_count = (low + high) // 2, step_count + 1
+        if step_count <= _MAX_INTERPOLATIONS:
+            document_count = first_documents[high] - first_documents[low]
+            offset = (document - first_documents[low]) * (high - low) // document_count
+            middle = low + max(offset, 1)
         low, high = (middle, high) if first_documents[middle] <= document else (low, middle)
     return low
 
@@ -27,6 +37,8 @@ def _load_block(workspace: Struct, segment: Struct, block: int) -> bool:
     columns, target = get_columns(segment), get_pointer(workspace.block, 0)
     source = get_pointer(columns.records, columns.block_offsets[block])
     size = columns.block_offsets[block + 1] - columns.block_offsets[block]
+    for offset in range(0, min(size, _MAX_PREFETCHED_BYTES), 64):
+        prefetch_line(get_pointer(source, offset))
     result = decompress_block(workspace.zstd_context, target, len(workspace.block), source, size)
     return bool(result >= 0)
 

@@ -4,6 +4,7 @@ from fedanswer.member.index.kernels.structs import define_struct
 
 MAX_NAME_WORDS = 16
 MAX_WORD_LETTERS = 62  # Of a word that can match in another spelling.
+MAX_EDITED_LENGTH = 20  # Of a word whose neighbours in the census are counted.
 MAX_TEXT_WORDS = 1024
 MAX_TEXT_LETTERS = 1 << 14
 MAX_SYNONYMS = 256
@@ -91,5 +92,6 @@ ALIGNER_DTYPE = define_struct(
     mention=MENTION_DTYPE,  # That of `links`.
     best=MENTION_DTYPE,
     joined=WORD_DTYPE,  # Several words as one, or a part of a word.
+    edit_hashes=("i8", (MAX_EDITED_LENGTH + 1) * (2 * 26 + 2)),
     text=TEXT_DTYPE,
 )

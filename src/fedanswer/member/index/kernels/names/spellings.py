@@ -3,25 +3,34 @@
 import numpy as np
 
 from fedanswer.member.index.kernels.compiler import subroutine
-from fedanswer.member.index.kernels.intrinsics import cast_address, count_bits, find_in_range
+from fedanswer.member.index.kernels.intrinsics import (
+    cast_address,
+    count_bits,
+    find_in_range,
+    get_pointer,
+    prefetch_line,
+)
 from fedanswer.member.index.kernels.names.layout import (
     CLOSE,
     DISTANT,
     LOOSE,
+    MAX_EDITED_LENGTH,
     MAX_WORD_LETTERS,
     NO_MATCH,
 )
 from fedanswer.member.index.kernels.names.words import (
     INITIAL_MASK,
     estimate_distance,
+    extend_hash,
     find_row,
-    hash_letters,
+    finish_hash,
     have_same_letters,
+    prefetch_row,
 )
-from fedanswer.member.index.kernels.structs import Struct
+from fedanswer.member.index.kernels.structs import Array, Struct
 from fedanswer.member.names import flags as flag
 
-_MIN_EDITED_LENGTH, _MAX_EDITED_LENGTH = 3, 20
+_MIN_EDITED_LENGTH = 3
 _MIN_TRUNCATED_LENGTH = 5
 _SOUND_PREFIX_LENGTH = 4
 _A, _C, _D, _E, _F, _H, _J, _K, _L, _P, _R, _S, _T, _X, _Z = b"acdefhjklprstxz"
@@ -149,28 +158,46 @@ def compare_spellings(asked: Struct, found: Struct) -> int:
 
 
 @subroutine
-def sum_neighbour_shares(aligner: Struct, word: Struct, column: int) -> float:
-    """Return the sum of the table's `column` over the words that are one edit from `word`."""
-    letters, length, total = cast_address(word.address, np.uint8), word.length, 0.0
-    address = aligner.joined.plain_letters.ctypes.data
-    edited = cast_address(address, np.uint8)
-    census = cast_address(aligner.text.table + flag.CENSUS_FILTER_OFFSET, np.uint8)
-    for index in range(length + 1 if _MIN_EDITED_LENGTH <= length <= _MAX_EDITED_LENGTH else 0):
+def _hash_edits(word: Struct, hashes: Array) -> int:
+    """Write the hashes of the words that are one edit from `word`, and return their count.
+
+    A hash is a polynomial, in which the last letter's factor is HASH_MULTIPLIER.
+    """
+    letters, length, count = cast_address(word.address, np.int8), word.length, 0
+    for index in range(length + 1):
+        head = extend_hash(0, word.address, index)
         # An insertion, a change, a deletion and a swap.
         for removed, added in ((0, 1), (1, 1), (1, 0), (2, 2)):
             if index + removed > length:
                 break
-            size = length - removed + added
-            for position in range(size):
-                source = position if position < index else max(position + removed - added, 0)
-                edited[position] = letters[source]
-            if added == 2:
-                edited[index], edited[index + 1] = letters[index + 1], letters[index]
-            for letter in range(_A, _Z + 1 if added == 1 else _A + 1):
-                if added == 1:
-                    edited[index] = letter
-                digest = hash_letters(address, size)
-                bit = digest >> flag.CENSUS_FILTER_SHIFT
-                if census[bit >> 3] >> (bit & 7) & 1 and digest != word.hash:
-                    total += cast_address(find_row(aligner.text.table, digest), np.float32)[column]
+            state, size = head, length - index - removed
+            for position in range(added):
+                letter = _A if added == 1 else letters[index + 1 - position]
+                state = (state + letter) * flag.HASH_MULTIPLIER
+            state, factor = extend_hash(state, word.address + index + removed, size), 1
+            for _ in range(size + 1):
+                factor *= flag.HASH_MULTIPLIER
+            for offset in range(_Z + 1 - _A if added == 1 else 1):
+                hashes[count], count = finish_hash(state + offset * factor), count + 1
+    return count
+
+
+@subroutine
+def sum_neighbour_shares(aligner: Struct, word: Struct, column: int) -> float:
+    """Return the sum of the table's `column` over the words that are one edit from `word`."""
+    if not _MIN_EDITED_LENGTH <= word.length <= MAX_EDITED_LENGTH:
+        return 0.0
+    table, hashes = aligner.text.table, get_pointer(aligner.edit_hashes, 0)
+    census = cast_address(table + flag.CENSUS_FILTER_OFFSET, np.uint8)
+    edit_count, count, total = _hash_edits(word, hashes), 0, 0.0
+    for index in range(edit_count):  # Each loop overlaps the cache misses of the next.
+        prefetch_line(get_pointer(census, hashes[index] >> flag.CENSUS_FILTER_SHIFT + 3))
+    for index in range(edit_count):
+        hashes[count] = digest = hashes[index]
+        bit = digest >> flag.CENSUS_FILTER_SHIFT
+        count += census[bit >> 3] >> (bit & 7) & (digest != word.hash)
+    for index in range(count):
+        prefetch_row(table, hashes[index])
+    for index in range(count):
+        total += cast_address(find_row(table, hashes[index]), np.float32)[column]
     return total

@@ -43,12 +43,30 @@ _SHOWN_CARD_DIGITS = 4
 
 
 @subroutine
+def extend_hash(state: int, address: int, length: int) -> int:
+    """Return the `state` of a hash after the `length` bytes at `address`."""
+    letters, value = cast_address(address, np.uint8), np.uint64(state)
+    for index in range(length):
+        value = (value + np.uint64(letters[index])) * np.uint64(flag.HASH_MULTIPLIER)
+    return int(np.int64(value))
+
+
+@subroutine
+def finish_hash(state: int) -> int:
+    """Return the positive hash of `state`."""
+    return int(np.int64(np.uint64(state) >> np.uint64(1)) | 1)
+
+
+@subroutine
 def hash_letters(address: int, length: int) -> int:
     """Return a positive hash of the `length` bytes at `address`."""
-    letters, state = cast_address(address, np.uint8), np.uint64(0)
-    for index in range(length):
-        state = (state + np.uint64(letters[index])) * np.uint64(flag.HASH_MULTIPLIER)
-    return int(np.int64(state >> np.uint64(1)) | 1)
+    return finish_hash(extend_hash(0, address, length))
+
+
+@subroutine
+def prefetch_row(table: int, digest: int) -> None:
+    """Prefetch the first row that `find_row` reads."""
+    prefetch_line(cast_address(table + (digest >> flag.ROW_SHIFT) * flag.ROW_BYTES, np.uint8))
 
 
 @subroutine
@@ -220,8 +238,7 @@ def prefetch_words(text: Struct, source: Array, position: int, stop: int) -> Non
     """Call `split_words`, and prefetch the rows that `read_words` will read."""
     split_words(text, source, position, stop)
     for index in range(text.count):
-        slot = hash_letters(text.words[index].address, text.words[index].length) >> flag.ROW_SHIFT
-        prefetch_line(cast_address(text.table + slot * flag.ROW_BYTES, np.uint8))
+        prefetch_row(text.table, hash_letters(text.words[index].address, text.words[index].length))
 
 
 @subroutine

@@ -5,6 +5,7 @@ import numpy as np
 from fedanswer.member.index.kernels.candidates import find_eligible_passages
 from fedanswer.member.index.kernels.compiler import subroutine
 from fedanswer.member.index.kernels.intrinsics import (
+    find_lowest_bit,
     get_address,
     get_columns,
     get_pointer,
@@ -107,7 +108,7 @@ def _mark_hints(workspace: Struct, segment: Struct) -> None:
 
 
 @subroutine
-def add_passage(workspace: Struct, segment: Struct, passage: int, bounds: Bounds) -> None:
+def _add_passage(workspace: Struct, segment: Struct, passage: int, bounds: Bounds) -> None:
     """Add `passage` to `workspace.heap` if it is eligible and can improve the records."""
     subject, word, bit = workspace.subject, passage >> 6, 1 << (passage & 63)
     needs_hints = subject.qualifier_parts and subject.candidate_count >= _MAX_UNHINTED_CANDIDATES
@@ -115,14 +116,14 @@ def add_passage(workspace: Struct, segment: Struct, passage: int, bounds: Bounds
         _mark_hints(workspace, segment)
     strength = bounds[0] if subject.has_hints and not workspace.hints[word] & bit else bounds[1]
     day_bits = encode_day(get_columns(segment).passage_days[passage])
-    subject.remaining_work -= _CANDIDATE_WORK
     if not is_competitive(subject, strength | day_bits | (1 << REFERENCE_BITS) - 1):
         return
     if subject.candidate_count == MAX_CANDIDATES:
         subject.remaining_work = -1
         return
-    prefetch_line(get_pointer(get_columns(segment).next_passages, passage))
-    prefetch_line(get_pointer(get_columns(segment).forward_offsets, passage))
+    if subject.candidate_count < subject.capacity:  # Of many candidates, few are graded.
+        prefetch_line(get_pointer(get_columns(segment).next_passages, passage))
+        prefetch_line(get_pointer(get_columns(segment).forward_offsets, passage))
     key = strength | compute_recency(segment, passage)
     if (
         is_competitive(subject, key)
@@ -134,6 +135,40 @@ def add_passage(workspace: Struct, segment: Struct, passage: int, bounds: Bounds
         candidate = workspace.heap[subject.candidate_count]
         candidate.key, candidate.value = key, passage
         subject.candidate_count += 1
+
+
+@subroutine
+def add_queued_passages(
+    workspace: Struct, segment: Struct, bounds: Bounds, is_sampled: bool
+) -> None:
+    """Empty `subject.queue` into the candidates. Each loop prefetches for the next."""
+    subject, columns, count = workspace.subject, get_columns(segment), 0
+    queue, max_key = get_pointer(subject.queue, 0), max(bounds) | (1 << REFERENCE_BITS) - 1
+    for index in range(subject.queue_length):
+        prefetch_line(get_pointer(columns.passage_days, queue[index]))
+    prefetch_line(get_pointer(columns.passage_documents, queue[0]))  # Most mentions have one.
+    for index in range(subject.queue_length):
+        queue[count] = passage = queue[index]
+        count += is_competitive(subject, max_key | encode_day(columns.passage_days[passage]))
+    for index in range(count):
+        prefetch_line(get_pointer(columns.passage_documents, queue[index]))
+    for index in range(count):
+        prefetch_line(get_pointer(columns.references, 3 * columns.passage_documents[queue[index]]))
+    for index in range(count):
+        if not (is_sampled and has_sample(subject)):
+            _add_passage(workspace, segment, queue[index], bounds)
+    subject.remaining_work -= _CANDIDATE_WORK * subject.queue_length
+    subject.queue_length = 0
+
+
+@subroutine
+def queue_passages(subject: Struct, word: int, bits: int) -> bool:
+    """Queue the passages `bits` of `word`. Return whether the queue must now be emptied."""
+    queue, length = get_pointer(subject.queue, 0), subject.queue_length
+    while bits:
+        queue[length], length, bits = word * 64 + find_lowest_bit(bits), length + 1, bits & bits - 1
+    subject.queue_length = length
+    return bool(length > len(subject.queue) - 64)
 
 
 @subroutine

@@ -9,6 +9,7 @@ MAX_CONDITION_TERMS = 1 << 12
 MAX_CANDIDATES = 1 << 20  # Of one subject in one segment.
 MAX_RECORDS = 1 << 16  # Of all subjects of a query.
 MAX_FILTERS = 9
+FILTERED_WORD_COUNT = 256
 MENTION_SLOTS = 1 << 9
 MAX_MATCHED_CODES = 1 << 14
 MAX_FILTERED_ENTRIES = 128  # A longer range is searched by initial, and only as far as needed.
@@ -106,6 +107,9 @@ SUBJECT_DTYPE = define_struct(
     mention_marker="i8",
     qualifier_marker="i8",
     filters=("i8", MAX_FILTERS),  # The addresses of bitmaps.
+    filtered_words=("i8", FILTERED_WORD_COUNT),  # A part of their intersection.
+    queue_length="i8",
+    queue=("i4", 128),  # Passages that may become candidates.
     matched_mentions=("i8", 64),  # A Bloom filter of the terms that mention the driver.
     graded_mentions=("i8", MENTION_SLOTS),  # Serials and terms, so that few are graded twice.
     matched_codes=(define_struct(probe="i4", row="i4", is_kept="i8"), MAX_MATCHED_CODES),

@@ -5,9 +5,12 @@ import numpy as np
 from fedanswer.member.index.kernels.compiler import subroutine
 from fedanswer.member.index.kernels.intrinsics import (
     cast_address,
+    find_in_range,
     find_lowest_bit,
     get_address,
     get_columns,
+    get_pointer,
+    prefetch_line,
 )
 from fedanswer.member.index.kernels.layout import ABSENT, FREQUENCY_BITS
 from fedanswer.member.index.kernels.pairs import (
@@ -18,16 +21,19 @@ from fedanswer.member.index.kernels.pairs import (
 from fedanswer.member.index.kernels.structs import Array, Struct
 from fedanswer.member.index.kernels.subjects.candidates import (
     Bounds,
-    add_passage,
+    add_queued_passages,
     compute_bounds,
     get_bitmap,
     has_sample,
+    queue_passages,
 )
 from fedanswer.member.index.kernels.subjects.layout import (
+    FILTERED_WORD_COUNT,
     MAX_FILTERS,
 )
 
 _POSTING_WORK = 4
+_PREFETCH_DISTANCE = 16  # Postings.
 
 
 @subroutine
@@ -47,41 +53,79 @@ def _list_filters(subject: Struct, segment: Struct, terms: Array, start: int, st
 
 
 @subroutine
+def _queue_word(workspace: Struct, segment: Struct, word: int, bits: int, bounds: Bounds) -> bool:
+    """Queue those of the passages `bits` that no mention covers. Return whether to continue."""
+    subject = workspace.subject
+    bits &= ~workspace.whole_mentions[word] if subject.has_whole_mentions else -1
+    if queue_passages(subject, word, bits):
+        add_queued_passages(workspace, segment, bounds, True)
+    return bool(subject.remaining_work >= 0 and not has_sample(subject))
+
+
+@subroutine
+def _intersect_filters(workspace: Struct, segment: Struct, count: int, bounds: Bounds) -> None:
+    """Queue the passages that are in all `count` filters."""
+    subject, words = workspace.subject, get_pointer(workspace.subject.filtered_words, 0)
+    subject.remaining_work -= _POSTING_WORK * segment.word_count
+    for first in range(0, segment.word_count, FILTERED_WORD_COUNT):
+        size = min(FILTERED_WORD_COUNT, segment.word_count - first)
+        for number in range(count):
+            source = get_pointer(cast_address(subject.filters[number], np.int64), first)
+            for index in range(size):
+                words[index] = source[index] & (words[index] if number else -1)
+        for start in range(0, size, 64):
+            indexes = ~find_in_range(get_pointer(words, start), 0, 0)
+            indexes &= ~(-2 << min(size - start, 64) - 1)
+            while indexes:
+                index, indexes = start + find_lowest_bit(indexes), indexes & indexes - 1
+                if not _queue_word(workspace, segment, first + index, words[index], bounds):
+                    return
+
+
+@subroutine
+def _filter_postings(
+    workspace: Struct, segment: Struct, rarest: int, second: int, count: int, bounds: Bounds
+) -> None:
+    """Queue the passages of the term `rarest` that have `second`, and are in `count` filters."""
+    subject, postings = workspace.subject, get_columns(segment).postings
+    offsets, has_second = (
+        get_columns(segment).posting_offsets,
+        second >= segment.frequent_term_count,
+    )
+    cursor, last = (offsets[second], offsets[second + 1] - 1) if has_second else (0, 0)
+    start, stop = offsets[rarest], offsets[rarest + 1]
+    subject.remaining_work -= _POSTING_WORK * (stop - start) + last - cursor
+    for position in range(start, stop):
+        passage = postings[position] >> FREQUENCY_BITS
+        if count:
+            ahead = postings[min(position + _PREFETCH_DISTANCE, stop - 1)] >> FREQUENCY_BITS
+            prefetch_line(get_pointer(cast_address(subject.filters[0], np.int64), ahead >> 6))
+        while cursor < last and postings[cursor] >> FREQUENCY_BITS < passage:
+            cursor += 1
+        if has_second and postings[cursor] >> FREQUENCY_BITS != passage:
+            continue
+        bits, number = 1 << (passage & 63), 0
+        while bits and number < count:
+            bits &= cast_address(subject.filters[number], np.int64)[passage >> 6]
+            number += 1
+        if bits and not _queue_word(workspace, segment, passage >> 6, bits, bounds):
+            return
+
+
+@subroutine
 def _add_phrase(workspace: Struct, segment: Struct, start: int, stop: int, bounds: Bounds) -> None:
     """Add the passages that may have the driver's terms from `start` to `stop` in a row."""
-    subject, columns = workspace.subject, get_columns(segment)
+    subject = workspace.subject
     terms, rarest, second = subject.conditions[subject.driver].terms, ABSENT, ABSENT
     for position in range(start, stop):  # Terms are numbered by descending frequency.
         term = terms[position].index
         rarest, second = max(rarest, term), max(second, min(rarest, term))
-    filter_count, offsets = (
-        _list_filters(subject, segment, terms, start, stop),
-        columns.posting_offsets,
-    )
-    is_frequent, has_second = (
-        rarest < segment.frequent_term_count,
-        second >= segment.frequent_term_count,
-    )
-    count = segment.word_count if is_frequent else offsets[rarest + 1] - offsets[rarest]
-    cursor, last = (offsets[second], offsets[second + 1] - 1) if has_second else (0, 0)
-    subject.remaining_work -= _POSTING_WORK * count + last - cursor
-    for index in range(count):
-        word, bits = index, -1
-        if not is_frequent:
-            passage = columns.postings[offsets[rarest] + index] >> FREQUENCY_BITS
-            while cursor < last and columns.postings[cursor] >> FREQUENCY_BITS < passage:
-                cursor += 1
-            if has_second and columns.postings[cursor] >> FREQUENCY_BITS != passage:
-                continue
-            word, bits = passage >> 6, 1 << (passage & 63)
-        for number in range(filter_count):
-            bits &= cast_address(subject.filters[number], np.int64)[word]
-            if not bits and not is_frequent:
-                break
-        bits &= ~workspace.whole_mentions[word] if subject.has_whole_mentions else -1
-        while bits and subject.remaining_work >= 0 and not has_sample(subject):
-            add_passage(workspace, segment, word * 64 + find_lowest_bit(bits), bounds)
-            bits &= bits - 1
+    filter_count = _list_filters(subject, segment, terms, start, stop)
+    if rarest < segment.frequent_term_count:
+        _intersect_filters(workspace, segment, filter_count, bounds)
+    else:
+        _filter_postings(workspace, segment, rarest, second, filter_count, bounds)
+    add_queued_passages(workspace, segment, bounds, True)
 
 
 @subroutine

@@ -8,7 +8,6 @@ from fedanswer.member.index.kernels.intrinsics import (
     find_lowest_bit,
     get_columns,
     get_pointer,
-    prefetch_line,
 )
 from fedanswer.member.index.kernels.layout import FREQUENCY_BITS
 from fedanswer.member.index.kernels.names.dictionary import get_last_day
@@ -22,10 +21,11 @@ from fedanswer.member.index.kernels.names.words import INITIAL_MASK, SIGNATURE_B
 from fedanswer.member.index.kernels.structs import Array, Struct
 from fedanswer.member.index.kernels.subjects.candidates import (
     Bounds,
-    add_passage,
+    add_queued_passages,
     compute_bounds,
     get_bitmap,
     has_sample,
+    queue_passages,
 )
 from fedanswer.member.index.kernels.subjects.codes import ENTRY_WORK, list_codes
 from fedanswer.member.index.kernels.subjects.grades import (
@@ -62,12 +62,11 @@ def _add_mention(workspace: Struct, segment: Struct, term: int, bounds: Bounds) 
             word, bits = index, cast_address(get_bitmap(segment, term), np.int64)[index]
         else:
             passage = columns.postings[offsets[term] + index] >> FREQUENCY_BITS
-            prefetch_line(get_pointer(columns.passage_documents, passage))
             word, bits = passage >> 6, 1 << (passage & 63)
         covered[word] |= bits if is_whole else 0
-        while bits:
-            add_passage(workspace, segment, word * 64 + find_lowest_bit(bits), bounds)
-            bits &= bits - 1
+        if queue_passages(subject, word, bits):
+            add_queued_passages(workspace, segment, bounds, False)
+    add_queued_passages(workspace, segment, bounds, False)
 
 
 @subroutine
