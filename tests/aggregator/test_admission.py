@@ -4,8 +4,13 @@ import pytest
 
 from fedanswer.common.fair_queue import FairQueue
 from fedanswer.common.protocol.query import MAX_SUBJECTS, Query, Subject
-from fedanswer.common.protocol.requests import TURN_S, Ask
-from fedanswer.enclave.aggregator.admission import MAX_QUEUED_COST, MAX_SERVICE_COST, AdmissionQueue
+from fedanswer.common.protocol.requests import TURN_S, Ask, get_turn_s
+from fedanswer.enclave.aggregator.admission import (
+    MAX_QUEUED_COST,
+    MAX_SERVICE_COST,
+    AdmissionQueue,
+    QueueEntry,
+)
 from fedanswer.enclave.aggregator.batch import Batch
 from fedanswer.enclave.aggregator.query import AdmittedQuery, compute_cost
 from tests.consortium import MemoryConsortium
@@ -93,7 +98,7 @@ def test_idle_aggregator_sends_at_once_and_a_busy_one_after_its_turn():
 
 @pytest.mark.parametrize(
     ("silo_count", "subject_count", "expected_size"),
-    [(120, 1, 64), (3000, 1, 20), (120, MAX_SUBJECTS, 4)],
+    [(120, 1, 64), (3000, 1, 34), (120, MAX_SUBJECTS, 4)],
 )
 def test_large_roster_or_costly_queries_get_small_batches(silo_count, subject_count, expected_size):
     queue = AdmissionQueue(1)
@@ -137,3 +142,17 @@ def test_plan_frame_size_hides_the_question_and_the_asker():
         ),
     ]
     assert len({len(Batch(1, [query], policy, {}).encode_plans()) for query in queries}) == 1
+
+
+def test_large_roster_sends_each_turn_as_one_batch_however_long_batches_take():
+    queue, sizes = AdmissionQueue(26), []
+    queue.set_member_count(2700)
+    for rotation in range(10):
+        now_s = 26 * get_turn_s(2700) * rotation
+        for _ in range(30):
+            queue.add_entry(QueueEntry("bank", "asker", 1, now_s, now_s + TURN_S, now_s + 2.5))
+        assert not rotation or not queue.pop_batch(now_s, 0, 2700)
+        sizes.append(len(queue.pop_batch(now_s + 2 * TURN_S, 0, 2700)))
+        queue.record_duration(0.3 + 0.2 * bool(rotation), 30)
+    assert sizes == [30] * 10
+    assert not queue.is_saturated(now_s)

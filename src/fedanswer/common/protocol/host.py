@@ -57,6 +57,7 @@ class Health(msgspec.Struct, frozen=True, array_like=True):
     is_saturated: bool = False  # Its queue has just overflowed, or its batches queue at the silos.
     # Of its oldest ordinary request, and of its oldest that waits for every silo.
     oldest_ages_s: tuple[float, float] = (0, 0)
+    fan_out_s: float = 0  # What any batch takes for the size of the roster alone.
 
 
 class EnclaveStatus(msgspec.Struct, frozen=True, kw_only=True):

@@ -23,6 +23,7 @@ SESSION_LIFETIME_S = 600.0
 MAX_CLOCK_SKEW_S = 60.0
 TURN_S = 0.025  # All clients send to one aggregator for this long, and then to the next.
 MAX_TURN_WAIT_S = 0.25
+MEMBERS_PER_TURN_STEP = 1500
 SUBJECTS_PER_COST_UNIT = 4  # A short question costs one unit.
 LATE_REPLY_RETENTION_S = 5.0
 DEFAULT_PURPOSE = "fraud investigation"
@@ -162,3 +163,8 @@ class AnswerRecord(AuditRecord, frozen=True, kw_only=True):
 def encode_receipt_statement(answer_id: str, record: bytes) -> bytes:
     """Return the bytes that `SavedAnswer.signature` covers."""
     return compute_digest(record) + answer_id.encode()
+
+
+def get_turn_s(member_count: int) -> float:
+    """Every batch costs two frames for each member, so a large roster gets fewer batches."""
+    return TURN_S * (1 + member_count // MEMBERS_PER_TURN_STEP)

@@ -6,7 +6,7 @@ from typing import Generic, TypeVar
 
 from fedanswer.common.fair_queue import FairQueue
 from fedanswer.common.protocol.fanout import MAX_BATCH_QUERIES
-from fedanswer.common.protocol.requests import TURN_S
+from fedanswer.common.protocol.requests import TURN_S, get_turn_s
 
 TURN_MARGIN_S = 0.004  # For requests that are in transit when their turn ends.
 IDLE_BURST_S = 1.0  # An idle service sends this many seconds' worth of batches without a wait.
@@ -22,7 +22,10 @@ LIGHT_COST_PER_S, LIGHT_BURST_COST = 5, 6
 DELAYED_EXCESS_S = 0.06  # A batch is delayed if it takes this much longer than the fastest.
 STALL_TIMEOUT_S = 0.6
 BACKLOG_S = 2.5  # For so long after an overflow or a stall, the queue holds its backlog.
-MAX_BATCH_REPLY_COST = 60_000  # A batch's cost times the number of silos: about 100 MB.
+MAX_BATCH_REPLY_COST = 100_000  # A batch's cost times the number of silos: about 140 MB.
+# An aggregator's own time for each silo of a batch, of any size (journal/large-rosters.md).
+FAN_OUT_S_PER_MEMBER = 1e-4
+MIN_WINDOW_PER_MEMBER = 0.014
 
 
 @dataclass(slots=True, repr=False, eq=False)
@@ -57,14 +60,23 @@ class AdmissionQueue(Generic[E]):
         self._sent_cost = self._sent_at_s = 0.0  # The cost decays to that of about one second.
         self._last_duration_s, self._min_duration_s = 0.0, math.inf
         self._delayed_batch_count = 0  # In a row.
-        self._rotation_s = TURN_S * aggregator_count
+        self._aggregator_count = aggregator_count
         self._busy_until_s = -math.inf  # A leaky bucket that drains one query per rotation.
+        self.set_member_count(1)
+
+    def set_member_count(self, member_count: int) -> None:
+        """With thousands of members even one query takes long, which is no sign of load."""
+        self.fan_out_s = FAN_OUT_S_PER_MEMBER * member_count
+        self._rotation_s = get_turn_s(member_count) * self._aggregator_count
+        self._min_window = max(MIN_WINDOW, MIN_WINDOW_PER_MEMBER * member_count)
+        self._window = max(self._window, self._min_window)
 
     def add_entry(self, entry: E) -> list[E]:
         """Queue `entry`, and return the entries that no longer fit."""
         now_s = entry.received_at_s
         debt_s = max(self._busy_until_s - now_s, 0)
-        self._busy_until_s = now_s + min(debt_s + self._rotation_s, 2 * IDLE_BURST_S)
+        max_debt_s = IDLE_BURST_S + max(IDLE_BURST_S, 2 * self._rotation_s)
+        self._busy_until_s = now_s + min(debt_s + self._rotation_s, max_debt_s)
         due_at_s = now_s if debt_s < IDLE_BURST_S else entry.turn_ends_at_s + TURN_MARGIN_S
         self.due_at_s = min(self.due_at_s, due_at_s) if self.entries else due_at_s
         path = self._choose_class(entry), entry.member, entry.investigator
@@ -153,7 +165,7 @@ class AdmissionQueue(Generic[E]):
         self._last_duration_s = min(duration_s, TARGET_BATCH_DURATION_S if has_met_stall else 60)
         # The minimum rises slowly, so that it follows a lasting change of the network.
         self._min_duration_s = min(self._min_duration_s * 1.001, duration_s)
-        is_delayed = duration_s > self._min_duration_s + DELAYED_EXCESS_S
+        is_delayed = duration_s > self._min_duration_s + max(DELAYED_EXCESS_S, self.fan_out_s)
         self._delayed_batch_count = self._delayed_batch_count + 1 if is_delayed else 0
         max_factor = 1.5 if self._is_window_full else 1
         factor = min(math.sqrt(TARGET_BATCH_DURATION_S / max(duration_s, 0.001)), max_factor)
@@ -161,5 +173,5 @@ class AdmissionQueue(Generic[E]):
         step = self._window * (factor - 1) + self._is_window_full * self._max_window / 64
         # One step for each window's worth of batches, however small they are.
         window = self._window + step * min(cost / self._window, 1)
-        self._window = max(min(window, self._max_window), MIN_WINDOW)
+        self._window = max(min(window, self._max_window), self._min_window)
         self._is_window_full = False

@@ -86,6 +86,10 @@ class Aggregator:
         self._store = StoreClient(self._chain.current.store_slot_count, enclave.keys.signing_key)
         aggregator_count = len(enclave.config.aggregator_addresses) or 1
         queue = AdmissionQueue[AdmittedQuery](aggregator_count)
+        queue.set_member_count(len(self._chain.current.members))
+        self._chain.listeners.append(
+            lambda: queue.set_member_count(len(self._chain.current.members))
+        )
         self._peers = PeerLinks(enclave.config.slot)
         self._fan_out = FanOut(
             self._chain,
@@ -187,7 +191,8 @@ class Aggregator:
         )
 
     def _update_stall(self, now_s: float) -> None:
-        fan_out, policy, since_s = self._fan_out, self._chain.current, now_s - STALL_TIMEOUT_S
+        fan_out, policy = self._fan_out, self._chain.current
+        since_s = now_s - max(STALL_TIMEOUT_S, 4 * self._scheduler.queue.fan_out_s)
         self._is_stalled = fan_out.is_stalled(since_s)
         self._silent_count = fan_out.count_silent_silos(now_s - SILENT_LINK_S)
         if is_silent := self._is_stalled and not fan_out.has_heard_quorum(since_s):
@@ -212,6 +217,7 @@ class Aggregator:
             queue_wait_s=self._scheduler.queue.get_wait_s(now_s),
             is_saturated=self._scheduler.queue.is_saturated(now_s),
             oldest_ages_s=(now_s - ordinary_s, now_s - waiting_s),
+            fan_out_s=self._scheduler.queue.fan_out_s,
         )
         request.send_response(encode_message(health))
 

@@ -70,6 +70,7 @@ class RouteTable:
     def __init__(self, coordinator_urls: Iterable[str], verified: Container[str]) -> None:
         self.coordinators = list(map(Coordinator, coordinator_urls))
         self.routes: list[Route] = []
+        self.turn_s = TURN_S
         self._verified = verified  # The aggregators that a request can be encrypted to.
         self._pinged_at_s = -math.inf
         self._turn = self._turn_call_count = 0
@@ -170,16 +171,16 @@ class RouteTable:
         coordinator = candidates[ranks.index(best_rank := min(ranks))].coordinator
         best = [route for route, rank in zip(candidates, ranks, strict=True) if rank == best_rank]
         offset_s = min(coordinator.clock_offsets_s) + coordinator.report.turn_offset_s
-        turn = int((now_s + offset_s) // TURN_S)
+        turn = int((now_s + offset_s) // self.turn_s)
         self._turn_call_count = self._turn_call_count + 1 if turn == self._turn else 0
         self._turn = turn
         # The rest of a large burst goes to the next aggregators.
         chosen = _get_scheduled_route(best, turn + self._turn_call_count // MAX_BATCH_QUERIES)
         if chosen.aggregator not in self._verified and self._turn_call_count < MAX_BATCH_QUERIES:
             # Verifying takes a round trip, and a request that misses its turn costs a whole batch.
-            turn = int((now_s + offset_s + coordinator.transit_s) / TURN_S + 0.5)
+            turn = int((now_s + offset_s + coordinator.transit_s) / self.turn_s + 0.5)
             chosen = _get_scheduled_route(best, turn)
-        return chosen, (turn + 1) * TURN_S - offset_s
+        return chosen, (turn + 1) * self.turn_s - offset_s
 
     def record_report(self, coordinator: Coordinator, report: HealthReport, now_s: float) -> None:
         if report.aggregators.keys() != coordinator.report.aggregators.keys():

@@ -28,6 +28,7 @@ from fedanswer.common.protocol.requests import (
     Request,
     Response,
     SavedAnswer,
+    get_turn_s,
 )
 from fedanswer.member.client.calls import (
     TICK_INTERVAL_S,
@@ -246,6 +247,7 @@ class Transport:
             send = partial(self._connections[route.coordinator].send_request, route.aggregator)
             try:
                 self._verified[route.aggregator] = await self._verifier.verify_aggregator(send)
+                self._table.turn_s = get_turn_s(len(self._chain.current.members))
             except FedanswerError as error:
                 return error
             finally:

@@ -39,6 +39,8 @@ from fedanswer.member.silo.retraction_replay import RetractionReplayer
 from fedanswer.member.silo.trust import TrustDirectory
 
 MAINTENANCE_INTERVAL_S = 3.0
+# Every silo's upkeep reaches every store, so a larger roster stretches its intervals.
+MAX_UNSTRETCHED_MEMBERS = 600
 SCRUB_INTERVAL_S = 6 * 3600.0
 TOP_UP_RETRY_DELAY_S = 1.0
 NEW_ACCOUNT_INTERVAL_S = 3.0
@@ -247,7 +249,8 @@ class Silo:
                 entries = self.releaser.quota.pop_new_accounts()
                 await self.ledger.append_entries(entries, NEW_ACCOUNT_INTERVAL_S)
             earliest_s = time.monotonic() - NEW_ACCOUNT_BURST_COUNT * NEW_ACCOUNT_INTERVAL_S
-            next_append_s = max(next_append_s, earliest_s) + NEW_ACCOUNT_INTERVAL_S
+            interval_s = self._stretch_interval(NEW_ACCOUNT_INTERVAL_S)
+            next_append_s = max(next_append_s, earliest_s) + interval_s
             await asyncio.sleep(next_append_s - time.monotonic())
 
     def _handle_policy_change(self) -> None:
@@ -282,7 +285,11 @@ class Silo:
                 raise
             except (FedanswerError, OSError) as error:
                 log_error("maintenance_failed", error, task=run_task.__name__)
-            await asyncio.sleep(interval_s)
+            await asyncio.sleep(max(interval_s, self._stretch_interval(MAINTENANCE_INTERVAL_S)))
+
+    def _stretch_interval(self, interval_s: float) -> float:
+        member_count = len(self.identity.chain.current.members)
+        return interval_s * max(1, member_count / MAX_UNSTRETCHED_MEMBERS)
 
     async def _maintain_release_log(self) -> None:
         """Anchor new records, and find out whether a log that failed can be written again."""

@@ -214,7 +214,8 @@ def _grade_aggregators(
     live: Mapping[PingHistory, Health], count: int, now_s: float
 ) -> dict[PingHistory, AggregatorState]:
     # A far older request than the others have is also the first sign of a partition.
-    max_age_s = 3 * median_low(health.oldest_ages_s[0] for health in live.values()) + SHORT_WAIT_S
+    usual_age_s = median_low(max(h.oldest_ages_s[0], h.fan_out_s) for h in live.values())
+    max_age_s = 3 * usual_age_s + SHORT_WAIT_S
     congested = {
         each for each, h in live.items() if _is_congested(h) or h.oldest_ages_s[0] > max_age_s
     }
