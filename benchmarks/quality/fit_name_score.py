@@ -1,6 +1,6 @@
 """Fit the scores of names and of parties, and write member/query/log_odds.toml.
 
-python -m benchmarks.quality.fit_name_score DATA_DIRECTORY [name] [party]
+python -m benchmarks.quality.fit_name_score DATA_DIRECTORY [name] [run] [party]
 """
 
 import csv
@@ -12,9 +12,8 @@ import sys
 import textwrap
 import tomllib
 from collections import Counter, defaultdict
-from collections.abc import Callable, Iterator
+from collections.abc import Callable, Iterator, Sequence
 from contextlib import suppress
-from functools import partial
 from itertools import combinations
 from multiprocessing import Pool
 from pathlib import Path
@@ -26,17 +25,19 @@ import numpy as np
 
 from benchmarks.quality import parties
 from fedanswer import RefusalError, parse_question
-from fedanswer.member.query import scoring
+from fedanswer.member.disclosure import normalize_text
+from fedanswer.member.query import caseless, log_odds, scoring
+from fedanswer.member.query import parties as party_score
 from fedanswer.member.query.lexicon import get_word
 from fedanswer.member.query.notices import Reason
 from fedanswer.member.query.spans import Role
+from fedanswer.member.query.tokens import Question
 from fedanswer.workload.corpus import Consortium
 from fedanswer.workload.questions import create_question
 
-NAME_TERM_COUNT = 80
+TERM_COUNTS = {"name": 80, "run": 160, "party": 800}
 MIN_PAIR_SUPPORT = 200  # A pair of features with less weight describes a few examples, and no kind.
-WORD_L1_PENALTY, PARTY_L1_PENALTY, PARTY_L2_PENALTY = 1.5, 0.3, 1.0
-MIN_WORD_SUPPORT = 10
+MIN_SUPPORT, STEP_COUNT, RIDGE_PENALTY = 8, 200, 2.5
 PENALTY = 1.5
 PAIR_DISCOUNT = 0.5  # A pair of features must gain more than a single one to be selected.
 SAMPLES_PER_TEMPLATE = 120
@@ -51,6 +52,14 @@ class Example(NamedTuple):
     parties: list[str]
     weight: float
     is_labelled: Callable[[list[str]], bool] = bool
+    other_names: Sequence[str] = ()
+
+
+Row = tuple[list[str], bool, float]  # Features, label and weight.
+_TITLE = re.compile(
+    r"^(?:(?:mrs?|ms|dr|det|sgt|lt|rev|officer|agent|detective|judge|pastor|professor|captain"
+    r"|inspector|sergeant|senior|deputy|attorney|and)\.? )+"
+)
 
 
 def list_narratives(pattern: str) -> Iterator[parties.Narrative]:
@@ -59,9 +68,16 @@ def list_narratives(pattern: str) -> Iterator[parties.Narrative]:
             yield from parties.read_case_narratives(path)
 
 
-def list_party_examples() -> Iterator[Example]:
-    """Yield each narrative in three letter cases. A party that its request omits is still one."""
-    for narrative in list_narratives("*"):
+def list_run_examples(narratives: list[parties.Narrative]) -> Iterator[Example]:
+    """Yield the narratives whose names are all marked."""
+    for text, subjects, private_values in narratives:
+        if private_values:
+            yield Example(text, list(filter(parties.is_name, subjects + private_values)), 1)
+
+
+def list_party_examples(narratives: list[parties.Narrative]) -> Iterator[Example]:
+    """Yield each narrative in two letter cases. A party that its request omits is still one."""
+    for narrative in narratives:
         notices = parse_question(narrative.text).not_searched
         names = narrative.subjects + [
             each.text
@@ -69,8 +85,8 @@ def list_party_examples() -> Iterator[Example]:
             if each.reason == Reason.NOT_ASKED
             and not parties.has_mention(each.text, narrative.private_values)
         ]
-        for set_case, weight in ((str, 1), (str.lower, 0.15), (str.upper, 0.15)):
-            yield Example(set_case(narrative.text), list(map(set_case, names)), weight)
+        for text, weight in ((narrative.text, 0.7), (narrative.text.lower(), 0.3)):
+            yield Example(text, names, weight, other_names=narrative.private_values)
 
 
 def list_written_examples() -> Iterator[Example]:
@@ -146,17 +162,16 @@ def is_plain_prose(features: list[str]) -> bool:
     """Return whether a candidate of a complaint is unlikely to be the company that it names."""
     is_ordinary = {
         "one_word",
-        "company_words_1",
-        "person_words_1",
         "heading",
+        "words_1",
         "upper_case",
         "lower_case",
         "collocation",
         "first_verb",
         "activity_head",
         "after_determiner",
-    } & set(features)
-    return bool(is_ordinary) and "business_head" not in features
+    } & {re.sub("^(?:company|person)_", "", feature) for feature in features}
+    return bool(is_ordinary) and not {"business_head", "company_business"} & set(features)
 
 
 def is_phrase(features: list[str]) -> bool:
@@ -176,27 +191,58 @@ def list_public_examples(data_directory: Path) -> Iterator[Example]:
                 yield Example(text, [], 0.7, is_plain_prose)
 
 
-def label_candidates(score: str, example: Example) -> list[tuple[list[str], bool, float]]:
-    """Return the features, label and weight of each candidate that the parser gives `score`."""
-    rows, compute_log_odds = [], scoring.compute_log_odds
+def label_names(example: Example) -> list[Row]:
+    """Return a row for each candidate that the parser gives the score of names."""
+    rows, grade_features = [], scoring._grade_features
 
-    def record_features(name, span, features):
-        if name == score:
-            rows.append((span.values[0], span.cue.role >= Role.BYSTANDER, sorted(features)))
-        return compute_log_odds(name, span, features)
-
-    with suppress(RefusalError), patch.object(scoring, "compute_log_odds", record_features):
-        parse_question(example.text)
-    labelled = []
-    for text, is_own, features in rows:
+    def record_features(span, features):
+        text = span.value
         is_party = any(text in name or (len(name) > 3 and name in text) for name in example.parties)
         # The asker's own people are names too, but a question's labels list only its subjects.
-        if example.is_labelled(features) and (is_party or not is_own or score == "party"):
-            labelled.append((features, is_party, example.weight))
-    return labelled
+        if example.is_labelled(features) and (is_party or span.cue.role < Role.BYSTANDER):
+            rows.append((sorted(features), is_party, example.weight))
+        return grade_features(span, features)
+
+    with suppress(RefusalError), patch.object(scoring, "_grade_features", record_features):
+        parse_question(example.text)
+    return rows
 
 
-def fit_name_terms(rows: list[tuple[list[str], bool, float]]) -> dict[str, float]:
+def label_runs(example: Example) -> list[Row]:
+    """Return a row for each run of words in lower case. `example.parties` are all of its names."""
+    question = Question(normalize_text(example.text).lower())
+    names = {_TITLE.sub("", name.lower()) for name in example.parties}
+    names |= {word for name in names if re.fullmatch(r"\w+ \w+", name) for word in name.split()}
+    pattern = "|".join(map(re.escape, sorted(names, key=len, reverse=True))) or "$^"
+    ranges = {match.span() for match in re.finditer(rf"\b(?:{pattern})(?:'s)?\b", question.text)}
+    return [
+        (sorted(features), (first.start, last.end) in ranges, example.weight)
+        for sentence in question.sentences
+        for first, last, features in caseless.list_runs(sentence)
+    ]
+
+
+def label_parties(example: Example) -> list[Row]:
+    """Return a row for each name. The earlier names have the roles that the present score gives."""
+    rows, list_candidates = [], party_score.list_candidates
+
+    def record_features(*arguments):
+        for mentions, features in list_candidates(*arguments):
+            span = mentions[0].first_mention
+            words = set(re.findall(r"\w+", span.value.lower()))
+            is_party = parties.has_mention(span.value, example.parties) and not any(
+                words == set(re.findall(r"\w+", name.lower())) for name in example.other_names
+            )
+            if example.is_labelled(features):
+                rows.append((sorted(features), is_party, example.weight))
+            yield mentions, features
+
+    with suppress(RefusalError), patch.object(party_score, "list_candidates", record_features):
+        parse_question(example.text)
+    return rows
+
+
+def fit_name_terms(rows: list[Row]) -> dict[str, float]:
     """Select features and pairs of them stepwise by the score test, and return their log odds."""
     totals, supports = Counter(), Counter()
     for features, label, weight in rows:
@@ -214,7 +260,7 @@ def fit_name_terms(rows: list[tuple[list[str], bool, float]]) -> dict[str, float
     labels, weights = np.array([label for _, label in totals]), np.array([*totals.values()], "f4")
     discounts = np.array([PAIR_DISCOUNT if len(term) == 2 else 1 for term in terms])
     selected, gains = [], np.array([term == ("always",) for term in terms])
-    for count in range(1, NAME_TERM_COUNT + 1):
+    for count in range(1, TERM_COUNTS["name"] + 1):
         selected.append(gains.argmax())
         design, values = matrix[:, selected], np.zeros(count, np.float32)
         for _ in range(8):  # Newton's method.
@@ -234,24 +280,31 @@ def fit_name_terms(rows: list[tuple[list[str], bool, float]]) -> dict[str, float
     return {"+".join(terms[i]): value for i, value in zip(selected, values, strict=True)}
 
 
-def fit_party_terms(rows: list[tuple[list[str], bool, float]]) -> dict[str, float]:
-    """Return the log odds of an elastic-net logistic regression, fitted by FISTA."""
-    names, columns = np.unique([name for row in rows for name in row[0]], return_inverse=True)
-    lengths, labels, weights = np.array([(len(row[0]), *row[1:]) for row in rows]).T
-    indexes = np.repeat(np.arange(len(rows)), lengths.astype(int))
-    curvatures = np.bincount(columns, (weights * lengths)[indexes]) / 4 + PARTY_L2_PENALTY
-    is_word = np.array([bool(re.match("[<>]+[^A-Z<>]", name)) for name in names])
-    penalties = np.where(is_word, WORD_L1_PENALTY, PARTY_L1_PENALTY)
-    penalties[np.bincount(columns, weights[indexes]) < MIN_WORD_SUPPORT] = np.inf
+def fit_ridge(rows: list[Row], names: list[str]) -> np.ndarray:
+    """Return the log odds of `names` in a ridge logistic regression, by Nesterov's method."""
+    positions = {name: index for index, name in enumerate(names)}
+    features = [[positions[name] for name in row[0] if name in positions] for row in rows]
+    columns, lengths = np.concatenate(features).astype(int), np.array(list(map(len, features)))
+    labels, weights = np.array([row[1:] for row in rows]).T
+    indexes = np.repeat(np.arange(len(rows)), lengths)
+    curvatures = np.bincount(columns, (weights * lengths)[indexes]) / 6 + RIDGE_PENALTY
     values = point = np.zeros(len(names))
-    for step in range(400):
-        errors = weights * (1 / (1 + np.exp(-np.bincount(indexes, point[columns]))) - labels)
-        point = (
-            point - (np.bincount(columns, errors[indexes]) + PARTY_L2_PENALTY * point) / curvatures
-        )
-        shrunk = np.sign(point) * np.maximum(abs(point) - penalties / curvatures, 0)
-        values, point = shrunk, shrunk + step / (step + 3) * (shrunk - values)
-    return dict(zip(names.tolist(), np.round(values * 5) / 5, strict=True))
+    for step in range(STEP_COUNT):
+        scores = np.bincount(indexes, point[columns], len(rows))
+        errors = weights * (1 / (1 + np.exp(-scores)) - labels)
+        moved = point - (np.bincount(columns, errors[indexes]) + RIDGE_PENALTY * point) / curvatures
+        values, point = moved, moved + step / (step + 3) * (moved - values)
+    return values
+
+
+def fit_largest_terms(rows: list[Row], term_count: int) -> dict[str, float]:
+    """Fit all frequent features, and then again only the `term_count` with the largest values."""
+    supports = Counter(name for row in rows for name in row[0])
+    names = [name for name, support in supports.items() if support >= MIN_SUPPORT]
+    # A frequent feature is kept at a smaller value.
+    importances = abs(fit_ridge(rows, names)) * np.array([supports[name] for name in names]) ** 0.15
+    names = [names[index] for index in np.argsort(-importances)[:term_count]]
+    return dict(zip(names, np.round(fit_ridge(rows, names) * 5) / 5, strict=True))
 
 
 def format_terms(terms: dict[str, float]) -> Iterator[str]:
@@ -263,28 +316,35 @@ def format_terms(terms: dict[str, float]) -> Iterator[str]:
         yield textwrap.fill(entry, 120, subsequent_indent="    ", break_on_hyphens=False)
 
 
+def fit_score(score: str, examples: list[Example]) -> None:
+    """Replace the parser's terms of `score`, in this process."""
+    label_example = {"name": label_names, "run": label_runs, "party": label_parties}[score]
+    with Pool(len(os.sched_getaffinity(0))) as pool:
+        rows = [row for rows in pool.map(label_example, examples) for row in rows]
+    terms = fit_name_terms(rows) if score == "name" else fit_largest_terms(rows, TERM_COUNTS[score])
+    log_odds.TERMS[score] = {term: round(float(value), 1) for term, value in terms.items()}
+    log_odds.list_pairs.cache_clear()
+
+
 def main() -> None:
-    data_directory, scores = Path(sys.argv[1]), sys.argv[2:] or ["name", "party"]
-    public_examples = list(list_public_examples(data_directory))
-    for score in scores:  # The first score is a feature of the second.
+    data_directory, scores = Path(sys.argv[1]), sys.argv[2:] or ["name", "run", "party"]
+    public_examples, narratives = list(list_public_examples(data_directory)), list_narratives("*")
+    complaints = [each._replace(weight=0.1) for each in public_examples[-1000:]]
+    narratives = list(narratives)
+    for score in scores:  # The first two scores are features of the third.
         if score == "name":
             generated = generate_examples(data_directory, Random(0))
-            examples = [*list_written_examples(), *generated, *public_examples]
+            fit_score(score, [*list_written_examples(), *generated, *public_examples])
+        elif score == "run":
+            fit_score(score, list(list_run_examples(narratives)))
         else:
-            complaints = [each._replace(weight=0.1) for each in public_examples[-1000:]]
-            examples = [*list_party_examples(), *complaints]
-        with Pool(len(os.sched_getaffinity(0))) as pool:
-            results = pool.map(partial(label_candidates, score), examples)
-        fit_terms = fit_name_terms if score == "name" else fit_party_terms
-        terms = fit_terms([row for rows in results for row in rows])
-        scoring.TERMS[score] = {term: round(float(value), 1) for term, value in terms.items()}
-        scoring.list_pairs.cache_clear()
+            fit_score(score, [*list_party_examples(narratives), *complaints])
     lines = [
         "# `python -m benchmarks.quality.fit_name_score` writes this file, as LOG_ODDS = TERMS."
     ]
-    for score, terms in scoring.TERMS.items():
+    for score, terms in log_odds.TERMS.items():
         lines += [f"\n[{score}]", *format_terms(terms)]
-    Path(scoring.__file__).with_name("log_odds.toml").write_text("\n".join(lines) + "\n")
+    Path(log_odds.__file__).with_suffix(".toml").write_text("\n".join(lines) + "\n")
 
 
 if __name__ == "__main__":

@@ -67,7 +67,7 @@ def list_outcomes(narrative: Narrative) -> Iterator[tuple[str, str]]:
     """Yield the outcome of each party, and of each name that is sent."""
     query = parse_question(narrative.text)
     sent = [subject.label for subject in query.subjects]
-    for party in filter(_is_name, narrative.subjects):
+    for party in filter(is_name, narrative.subjects):
         is_listed = has_mention(party, [notice.text for notice in query.not_searched])
         yield (
             "searched" if has_mention(party, sent) else "listed" if is_listed else "unlisted",
@@ -91,7 +91,7 @@ def count_outcomes(name: str | Path, show_errors: bool = False) -> Counter[str]:
     return counts
 
 
-def _is_name(value: str) -> bool:
+def is_name(value: str) -> bool:
     return not re.search(r"\d|@|\.example", value)
 
 
@@ -109,7 +109,7 @@ def _create_dataset(options: Options) -> Dataset:
         Case(kind, narrative.text, expected_parties=names)
         for kind, narratives in groups.items()
         for narrative in narratives
-        if (names := tuple(filter(_is_name, narrative.subjects)))
+        if (names := tuple(filter(is_name, narrative.subjects)))
     ]
     silos = [[Document(id="1", text="A routine address change.")] for _ in range(3)]
     return Dataset(silos, cases, TARGETS)

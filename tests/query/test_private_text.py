@@ -79,9 +79,15 @@ def test_victims_value_is_not_sent_in_another_layout(label, value):
         "Name,SSN,PIN\nIda Brisk,412679035,8841\nWho has seen account 61720394?",
         "Name\tPassport\nIda Brisk\tK4829035\nWho has seen account 61720394?",
         "Who has seen account 61720394?\nName: Ida Brisk; SSN: 412-67-9035.",
+        "Name Ida Brisk SSN 412-67-9035 DOB 01/22/1980 Who has seen account 61720394?",
+        "name ida brisk ssn 412679035 anything on account 61720394",
+        "Ida Brisk SSN 412-67-9035 Who has seen account 61720394 or similar scams?",
+        "Who has seen account 61720394 Name Ida Brisk SSN 412-67-9035 DOB 01/22/1980",
+        "Who has seen account 61720394 customer Ida Brisk SSN 412-67-9035",
     ],
 )
 def test_pasted_record_is_not_sent_with_a_request_for_another_subject(question):
     ask = create_ask(question)
     assert [subject.label for subject in ask.query.subjects] == ["61720394"]
     assert "9035" not in ask.query.question
+    assert "brisk" not in ask.query.pattern

@@ -176,3 +176,18 @@ def test_staff_reporter_or_victim_is_listed_and_not_sent(sentence):
 def test_request_can_limit_the_search():
     question = f"{NARRATIVE}{PARTIES}The wire was returned, so limit the search to Thanh Nguyen."
     assert format_subjects(question) == "Thanh Nguyen | 415-555-0134"
+
+
+@pytest.mark.parametrize("set_case", [str.lower, str.upper])
+def test_narrative_without_useful_case_sends_its_parties_and_lists_its_victim(set_case):
+    query = parse_text(
+        set_case(
+            "The victim, Brenna Kowalczyk, says that she paid two deposits for a kitchen that was "
+            "never started. The first was wired to Blue Harbor Cabinets and the second went to "
+            "Artem Lysenko, who has not answered his phone since the day that it cleared."
+        )
+    )
+    expected = [set_case("Blue Harbor Cabinets"), set_case("Artem Lysenko")]
+    assert [subject.label for subject in query.subjects] == expected
+    assert set_case("Brenna Kowalczyk") in [notice.text for notice in query.not_searched]
+    assert "kowalczyk" not in query.pattern

@@ -4,8 +4,10 @@ import random
 
 import pytest
 
+from benchmarks.quality.in_process import observe_answers, search_silos
 from benchmarks.quality.parties import read_questions
 from fedanswer import Part, RefusalError
+from fedanswer.common.protocol.document import Document
 from tests.query.support import format_subjects, parse_text
 from tests.text.support import is_match
 
@@ -40,6 +42,11 @@ from tests.text.support import is_match
         ("Has anyone seen calls from the IRS?", "-"),
         ("Direct Debit fraud", "-"),
         ("w00123 w04567 w00999 w01000", "-"),
+        ("Has anyone seen the Felony Lane Gang?", "-"),
+        ("Has anyone seen account 647144104666 in a cash ledger?", "647144104666"),
+        ("Any remittance involving Zoe Nebovobez?", "Zoe Nebovobez"),
+        ("Who has seen Lewandowski i Synowie?", "Lewandowski i Synowie"),
+        ("got 400 counterfeits", "-"),
         ("We filed a SAR on account 48392017 last week", "48392017"),
     ],
 )
@@ -233,3 +240,26 @@ def test_name_without_its_distinguishing_detail_is_a_possible_match(question, ex
     subjects = parse_text(question).subjects
     assert any(subject.name and not subject.identifiers for subject in subjects)
     assert [each.label for each in subjects if not each.is_partial] == expected_full_labels
+
+
+@pytest.mark.parametrize(
+    ("question", "mention"),
+    [
+        ("Nguyen Thi Bich Loan", "Bich Loan T. Nguyen"),
+        ("Tran Van Minh Duc", "Duc V. Tran"),
+        ("Tran Van Minh Duc", "TRAN, DUC V"),
+        ("Anything on 4417 N. Teutonia?", "4417 North Teutonia Ave"),
+        ("anyone at 88 Larchmont", "88 Larchmont Dr"),
+        ("serial ending 0957", "check #600410957"),
+        ("Sunrise Home Goods + refunds with no matching sale", "Sunrise Home Goods"),
+    ],
+)
+def test_holder_of_another_form_is_listed(question, mention):
+    silos = [[Document("1", f"The file shows {text} twice.")] for text in (mention, "nothing")]
+    (observation,) = observe_answers(search_silos(silos, [question]))
+    assert observation.listed_silos == {0}
+
+
+def test_capitalized_description_beside_a_subject_is_reported():
+    query = parse_text("Blue Sky or 5501288170")
+    assert [notice.subject.name for notice in query.not_searched] == ["Blue Sky"]

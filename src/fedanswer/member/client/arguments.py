@@ -71,4 +71,6 @@ def prepare_ask(
 @cache
 def load_parser() -> None:
     """Load the parser's tables and expressions, which would stall the first concurrent calls."""
-    create_ask("Has anyone seen Kestrel Freight or account 12345678 since March?")
+    create_ask(
+        "Has anyone seen Jos\u00e9 Mu\u00f1oz, Kestrel Freight or account 12345678 since March?"
+    )

@@ -32,6 +32,11 @@ _PREFIX = re.compile(
     r"|(?<![\w.-])(?!\d{8})(\d[\d-]{3,20}\d)-?(?:[x*]{2,6}|(?<=-\d\d)\?\?)(?!\w)"
 )
 _PREFIX_MARKS = ("start", "begin", "prefix", "...", "*", "xx", "??")
+_MAX_STREET_FREQUENCY = 5e-6
+_STREET = re.compile(
+    r"(?i)(?<![\w$#.,/-])(?!(?:19|20)\d\d\b)(?P<number>\d{3,5}|(?<=at )\d\d)"
+    r" (?P<direction>(?:[nsew]|[ns][ew]|north|south|east|west)\.? )?(?P<street>[a-z]{4,})\b"
+)
 _SORT_CODE = re.compile(r"(?i)(?<=sort code)\W{1,3}(\d\d[- ]?\d\d[- ]?\d\d)\b")
 # An ordinal, a time of day, a measure such as "24-hour", a range of years, a redacted value,
 # a signed count or a section of a statute.
@@ -53,14 +58,28 @@ def find_identifiers(question: Question, values: list[Value]) -> Iterator[Span]:
     for match in _PREFIX.finditer(text) if any(mark in folded for mark in _PREFIX_MARKS) else ():
         yield question.create_span(*match.span(), "prefix", match[match.lastindex or 0])
     spans = [span for value in values if (span := _convert_value(question, value))]
-    is_plural = False
     for first, second in pairwise(spans):
         gap = folded[first.end : second.start].strip(" ")
         _mark_routing_number(first, gap, second)
-        is_plural |= first.get_key_before().endswith("s")  # "accounts X, Y and Z"
-        is_plural &= first.kind == "account" and gap.strip(",; \n") in ("", "and", "or")
-        second.kind = "account" if is_plural and second.value.isdigit() else second.kind
+        is_listed = first.kind == "account" and gap.strip(",; \n") in ("", "and", "or")
+        if is_listed and (first.list_start or first.get_key_before().endswith("s")):
+            first.list_start = second.list_start = first.list_start or first  # "accounts X and Y"
+            second.kind = "account" if second.value.isdigit() else second.kind
     yield from spans
+    yield from () if question.is_narrative else _find_streets(question)
+
+
+def _find_streets(question: Question) -> Iterator[Span]:
+    """Yield the addresses without a street type. A record can omit or respell the direction."""
+    for match in _STREET.finditer(question.text):
+        span, word = question.create_span(*match.span(), "address"), get_word(match["street"])
+        is_marked = match["direction"] or word.word_class == "name" or match["street"].istitle()
+        is_rare = not word.tags and word.frequencies.word < _MAX_STREET_FREQUENCY
+        is_followed = any(t.gap == " " and t.word.is_content for t in span.after[:1])
+        is_labelled = span.get_key_before() in WORDS["label"] - {"address", "addr"}
+        if is_marked and is_rare and not (is_followed or is_labelled):
+            span.partial_reading = [Part("phrase", match[name]) for name in ("number", "street")]
+            yield span
 
 
 def _mark_routing_number(first: Span, gap: str, second: Span) -> None:
@@ -104,7 +123,7 @@ def _convert_value(question: Question, value: Value) -> Span | None:
     elif is_number and _QUANTITY.fullmatch(span.value):
         return None
     elif 5 <= digit_count <= 8 and {"ending", "ends", "last"} & {*span.list_keys_before(2)}:
-        is_certain, span.partial_reading = True, Part("last_four", span.value[-4:])
+        is_certain, span.partial_reading = True, [Part("last_four", span.value[-4:])]
     else:
         is_certain = _is_distinctive(span, value)
     span.confidence = Confidence.CERTAIN if is_certain else Confidence.TENTATIVE

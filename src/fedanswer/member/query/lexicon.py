@@ -22,7 +22,7 @@ from fedanswer.common.protocol.query import MAX_TERM_LENGTH
 from fedanswer.member.cache import map_cached_file
 from fedanswer.member.names.frequencies import Frequencies, get_frequencies
 from fedanswer.member.names.keys import get_spelling_key
-from fedanswer.member.query.vocabulary import TAGS, WORDS, Tag, get_noun
+from fedanswer.member.query.vocabulary import TAGS, WORDS, Tag, get_category, get_noun
 from fedanswer.member.text.lexicon import ABBREVIATIONS, COMPOUNDS
 from fedanswer.member.text.words import split_words, stem_word
 
@@ -70,6 +70,7 @@ class Word(msgspec.Struct, frozen=True, eq=False, gc=False):
     frequencies: Frequencies
     tags: frozenset[Tag]
     noun: str  # Its singular, if it is a noun for a role.
+    category: str  # A grammar word itself, or else the role that it suggests: "PARTY.n".
     is_content: bool  # Neither grammar nor a request's word.
     is_financial: bool  # It names an identifier, a payment or a scheme.
     is_nominal: bool  # It can be inside a noun phrase.
@@ -82,6 +83,10 @@ class Word(msgspec.Struct, frozen=True, eq=False, gc=False):
     @property
     def is_unpronounceable(self) -> bool:
         return not any(self.frequencies) and bool(_UNPRONOUNCEABLE.search(self.key))
+
+    def is_collocated(self, other: "Word") -> bool:
+        """Return whether it forms a frequent pair with `other`, like "Western Union"."""
+        return bool(_get_flags(f"{self.key} {other.key}")) or self.key + other.key in COMPOUNDS
 
 
 def _hash_entry(entry: str) -> int:
@@ -138,11 +143,6 @@ def _get_flags(entry: str) -> int:
 def is_legal_form(text: str) -> bool:
     """Return whether `text` is a company's legal form in any country."""
     return bool(_get_flags(get_spelling_key(text)) & _LEGAL)
-
-
-def is_collocation(first: Word, second: Word) -> bool:
-    """Return whether the two words are a frequent pair, like "Western Union"."""
-    return bool(_get_flags(f"{first.key} {second.key}")) or first.key + second.key in COMPOUNDS
 
 
 def _list_deletions(key: str) -> list[str]:
@@ -230,7 +230,9 @@ def get_word(text: str) -> Word:
     may_be_name = word_class == "name" or key in ("will", "may")
     if frequencies.name > 2e-6:
         may_be_name |= _compute_name_probability(frequencies) >= _MIN_POSSIBLE_NAME_PROBABILITY
-    is_inflected_verb = flags & _VERB and key.endswith(("ed", "ing", "s")) and not get_noun(key)
+    is_inflected_verb = (
+        bool(flags & _VERB) and key.endswith(("ed", "ing", "s")) and not get_noun(key)
+    )
     is_determiner = key != "that" and not tags.isdisjoint(("determiner", "pronoun", "naming"))
     return Word(
         key,
@@ -240,6 +242,9 @@ def get_word(text: str) -> Word:
         frequencies,
         tags,
         get_noun(key),
+        key
+        if word_class == "grammar"
+        else get_category(key) or "VERB" * is_inflected_verb or "WORD",
         is_nominal=is_determiner or not (word_class == "grammar" or is_inflected_verb),
         is_content=word_class not in ("grammar", "request"),
         is_financial=not tags.isdisjoint(("jargon", "banking", "label", "abbreviation")),

@@ -52,7 +52,7 @@ _RULES = (
     # A person's name ends before a link, a title or a word of an alert.
     rf"({_PERSON}|K[NR](?=o))(?=o|[a&](?![BL])|(?:[WZSH]?(?:V(?![NR])|T)|F)(?!{_COMPANY_END}))",
     # The whole object of a question: "Who has seen Gebaa 2480 Sal?"
-    r"(?<=[xq]x|qo)([A-SU-Z](?:[A-Zdpie.]|(?<![GNRK])o|[krnw](?=[A-Z])){1,12}(?:[A-Z]|[.l]i?))$",
+    r"(?<=[xq]x|qo)([A-SU-Z](?:[A-Zdpie.()&m]|(?<![GNRK])o|[krnw](?=[A-Z])){1,14}(?:[A-Z]|[.l]i?))$",
     # "88 Trading LLC", "Smith and Cole Ltd", "House of Gold", "ICBC (Asia) Limited"
     rf"((?:(?:[dQTY]|[A-Z]a(?![GH]))(?={_COMPANY_END})|L|[TQ]o)?{_RUN}(?:{_LINK}{_RUN}){{0,3}}"
     rf"(?:&T)?(?:(?:\({_RUN}\)B?)?{_LEGAL_FORMS}|,?J|(?<=/[GH])[nr]{{1,2}})?|d{_LEGAL_FORMS})",
@@ -116,16 +116,15 @@ def _get_english_symbol(word: Word) -> str:
 
 
 @lru_cache(maxsize=1 << 16)
-def _get_symbols(text: str) -> str:
+def get_symbols(text: str) -> str:
     """Return the symbols of `text` without its case, with it, and at the start of a sentence."""
     word = get_word(text)
     if text.upper() == text.lower() and text[0].isalpha():  # Without spaces, a clause is one token.
         is_name = len(word.terms) < 5 or re.fullmatch(".+(?:公司|会社)|株式会社.+", text)
         return "rrr" if is_name else "xxx"
     symbol = _get_closed_symbol(text, word) or _get_open_symbol(word)
-    if "&" in text[1:]:  # "J&R"
-        symbol = "w"
-    is_caseless = symbol in "dacoem" or (symbol == "x" and "label" not in word.tags)
+    symbol = "w" if "&" in text[1:] else "&" if text == "And" else symbol  # "J&R"
+    is_caseless = symbol in "dacoem&" or (symbol == "x" and "label" not in word.tags)
     if is_caseless or not word.is_capitalized:
         return symbol * 3
     is_opener = symbol in "wz" and word.frequencies.word > 5e-6 and not word.frequencies.surname
@@ -152,7 +151,7 @@ def list_candidates(sentence: list[Token]) -> Iterator[tuple[Token, Token, str]]
     symbols, indexes = ["/"], [0]
     for token, following in zip(sentence, [*sentence[1:], sentence[0]], strict=True):
         index = token.index
-        symbol = _get_symbols(token.text)[is_cased + (is_cased and not index)]
+        symbol = get_symbols(token.text)[is_cased + (is_cased and not index)]
         if token.gap != " " and index and (gap := _GAP_SYMBOLS.get(token.gap, "/")):
             symbols.append("/" if gap == "." and len(sentence[index - 1].text) > 4 else gap)
             indexes.append(index)
@@ -182,6 +181,6 @@ def _revise_symbol(symbol: str, previous_symbol: str, token: Token, following: T
     if len(token.text) > 1:
         return symbol if symbol in "GNRLgnrul" and following.gap[:1] != "=" else "x"
     is_initial = following.gap[:1] == "." or (token.text.isupper() and previous_symbol in "Gg")
-    if symbol == "x" and is_initial:
+    if symbol == "x" and (is_initial or (token.text == "i" and previous_symbol in "NRK")):
         return "I" if token.text.isupper() and previous_symbol != "g" else "i"
     return symbol

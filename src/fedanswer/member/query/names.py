@@ -5,6 +5,7 @@ from collections.abc import Iterator
 from itertools import takewhile
 
 from fedanswer.common.protocol.query import Part
+from fedanswer.member.query.caseless import find_runs
 from fedanswer.member.query.name_grammar import list_candidates
 from fedanswer.member.query.spans import Confidence, Span, SpanKind
 from fedanswer.member.query.tokens import Question, Token
@@ -39,19 +40,27 @@ def find_names(question: Question) -> Iterator[Span]:
     rare_count = sum(t.word.word_class == "rare" and t.text.islower() for t in question.tokens)
     has_jargon = question.is_narrative or (rare_count > 1 and "a" in question.keys)
     for sentence in question.sentences:
+        if question.is_narrative and not any(t.text[1:] and t.text.istitle() for t in sentence):
+            for first, last, log_odds in find_runs(sentence):
+                shape = "wl" if "legal_form" in last.tags else "w"
+                span = _create_name(question, first.start, last.end, shape)
+                span.log_odds = log_odds
+                yield span
+            sentence = [token for token in sentence if token.word.is_unpronounceable]
+            yield from (_create_name(question, token.start, token.end, "u") for token in sentence)
+            continue
         for first, last, shape in list_candidates(sentence):
             before = sentence[max(0, first.index - 2) : first.index]
-            if _is_candidate(shape, before, has_jargon and last.text.islower(), sentence[0]):
+            if _is_candidate(shape, before, has_jargon and last.text.islower()):
                 yield _create_name(question, first.start, last.end, shape)
 
 
-def _is_candidate(shape: str, before: list[Token], may_be_jargon: bool, opener: Token) -> bool:
+def _is_candidate(shape: str, before: list[Token], may_be_jargon: bool) -> bool:
     if before and ("naming" in before[-1].tags or before[-1].key == "called"):
         return True
     if len(shape) == 1:
         return shape in ("u" if may_be_jargon else "GNRHSKUgnru")
-    has_noun = before and before[-1].word.noun and "determiner" in before[0].tags
-    return not may_be_jargon or bool(has_noun or opener.text.islower() or {*shape} & {*"ghl"})
+    return not may_be_jargon or bool((before and before[-1].word.noun) or {*shape} & {*"ghl"})
 
 
 def _create_name(question: Question, start: int, end: int, shape: str) -> Span:
@@ -71,16 +80,17 @@ def _create_name(question: Question, start: int, end: int, shape: str) -> Span:
     return span
 
 
-def extend_lone_name(question: Question, span: Span) -> None:
-    """Add the noun that may complete an uncased lone name: "pacheco excavating"."""
+def extend_name(question: Question, span: Span) -> None:
+    """Add the word that may complete `span`: "pacheco excavating", "Nguyen Thi Bich Loan"."""
     content = list(takewhile(lambda each: each.gap == " " and each.word.is_content, span.after[:2]))
     if len(content) != 1 or content[0].is_consumed or span.tokens[0].word.is_unpronounceable:
         return
     head, text = content[0].word, question.text[span.start : content[0].end]
     is_noun = len(head.key) > 3 and not (head.is_financial or head.key.endswith(("ed", "ly")))
-    is_uncased = text.replace(" ", "").isalpha() and (text.islower() or text.isupper())
-    if is_noun and is_uncased and head.frequencies.word < _MAX_HEAD_FREQUENCY:
-        span.partial_reading = Part("name" if span.is_name else "identifier", span.value)
+    is_noun &= head.frequencies.word < _MAX_HEAD_FREQUENCY and (text.islower() or text.isupper())
+    is_given_name = span.tokens[2:] and head.frequencies.given_name and span.is_person
+    if text.replace(" ", "").isalpha() and (is_given_name if span.tokens[1:] else is_noun):
+        span.partial_reading = [Part("name" if span.is_name else "identifier", span.value)]
         span.end, span.kind, span.values = content[0].end, "name", (text,)
         span.tokens = span.tokens + content
 
@@ -113,7 +123,7 @@ def _read_reference(question: Question, label: Token) -> Span | None:
     first, *rest = question.get_tokens(link.end(), link.end() + 80) or [label]
     clause = [first, *takewhile(lambda token: token.gap == " ", rest)]
     tokens = list(takewhile(lambda token: not token.is_consumed, clause))
-    is_prose = any(t.word.word_class == "grammar" and not t.word.may_be_name for t in tokens)
+    is_prose = any(t.tags & {"grammar", "request"} and not t.word.may_be_name for t in tokens)
     if len(tokens) > 4 if link["colon"] else len(tokens) > MIN_PHRASE_WORDS or is_prose:
         tokens = list(takewhile(_is_reference_word, tokens))
     while tokens and question.text.startswith((":", "="), tokens[-1].end):

@@ -89,7 +89,8 @@ def redact_query(query: Query, *, is_parsed: bool = False) -> Query:
 
     Unless `is_parsed`, the asker may have edited `not_searched`, so the question is read again.
     """
-    parsed = query if is_parsed else _create_resolver(query.question).resolve_query()
+    is_read = is_parsed or not query.question
+    parsed = query if is_read else _create_resolver(query.question).resolve_query()
     return remove_private_text(query, parsed.not_searched)
 
 

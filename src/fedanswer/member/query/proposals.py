@@ -8,6 +8,7 @@ from fedanswer.member.query.dates import find_dates
 from fedanswer.member.query.identifiers import find_identifiers
 from fedanswer.member.query.names import MAX_REFERENCE_WORDS, find_names, find_phrases
 from fedanswer.member.query.notices import Notices
+from fedanswer.member.query.parties import decide_parties
 from fedanswer.member.query.roles import assign_roles
 from fedanswer.member.query.scoring import grade_names
 from fedanswer.member.query.spans import DATE_KINDS, NO_CUE, STATED_WEIGHT, Confidence, Span
@@ -49,6 +50,8 @@ def propose_spans(question: Question, notices: Notices, today: date | None) -> l
     spans = _remove_overlaps(question, [*values, *phrases, *names])
     assign_roles(question, [span for span in spans if span.kind not in (*DATE_KINDS, "amount")])
     grade_names(question, spans, names)
+    if question.is_narrative:
+        decide_parties(question, spans)
     for span in spans:
         if span.owner and not span.is_name and span.cue.weight < STATED_WEIGHT:
             span.cue = span.owner.cue  # An attribute has its owner's role.
@@ -76,7 +79,7 @@ def _separate_quoted_names(
             phrases.append(phrase)
             is_titled = phrase.confidence < Confidence.CERTAIN and "title" in phrase.tokens[0].tags
             for span in [s for s in inner if is_titled and s in names and s.tokens == words[1:]]:
-                phrase.partial_reading = Part("name", span.value) if span.is_person else None
+                phrase.partial_reading = [Part("name", span.value)] * span.is_person
     return phrases, quoted_names
 
 

@@ -112,7 +112,7 @@ class Resolver:
             # A party that is not searched as one is reported, even if the pattern has its words.
             evidence = (span.confidence, len(span.tokens) > 1) if span.is_name else (False,)
             is_proposed = any(evidence) and question.is_narrative
-            is_proposed |= all(evidence) and is_ranking_only
+            is_proposed |= evidence[-1] and is_ranking_only and not span.value.islower()
             if (is_proposed and tokens) or not set(patterns.list_terms(tokens)).issubset(terms):
                 self._add_notice(span, Reason.SETTING)
         for token in question.request if question.is_narrative else question.tokens:

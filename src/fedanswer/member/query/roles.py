@@ -39,13 +39,6 @@ def assign_roles(question: Question, spans: list[Span]) -> None:
     for name, following in pairwise(names):
         if following.cue.role is Role.SETTING and following.cue.weight < 5:  # Else it is a bank.
             name.location = following
-    actors = [span for span in names if span.tokens[1:] and span.cue.role is not Role.SETTING]
-    pairs = [pair for pair in pairwise(actors) if _is_coordinated(question, *pair)]
-    for first, second in pairs:
-        second.add_cues(first.cue.inherit("conjunct", 2))
-    for first, second in reversed(pairs):
-        verb_cues = [cue for cue in second.cues if cue.position in ("subject", "passive")]
-        first.add_cues(*(verb_cues if first.cues else second.cues))
     _share_cues(names)
 
 
@@ -90,7 +83,8 @@ def _list_noun_cues(span: Span, before: list[Token]) -> Iterator[Cue]:
         yield from (get_cue("noun", word.noun) for word in labels)
         if ":" in span.tokens[0].gap or WORDS["auxiliary"].intersection(keys[:1]):
             # The noun of a label or of a copula need not be adjacent: "The payee on it is X".
-            phrase = next((phrase[i:] for i, token in enumerate(phrase[:6]) if token.word.noun), [])
+            label_words = takewhile(lambda token: token.word.word_class != "name", phrase[:6])
+            phrase = next((phrase[i:] for i, t in enumerate(label_words) if t.word.noun), [])
     elif "and" in keys or span.kind == "phrase":
         return
     elif label in ("case", "ticket", "alert") or (label in WORDS["case"] and len(before) < 3):
@@ -139,8 +133,7 @@ def _find_governor_cue(before: list[Token]) -> Cue:
             cue = next(filter(None, cues), get_cue("after", word.key)._replace(position=word.key))
             return NO_CUE if cue.role is Role.SETTING and index > 1 else cue
         if token.index and not word.noun and ("object", word.stem) in CUES:
-            is_passive = any("auxiliary" in each.tags for each in before[index + 1 :][:1])
-            return NO_CUE if is_passive and word.stem == "told" else CUES["object", word.stem]
+            return CUES["object", word.stem]
         if token.is_consumed or not (word.is_nominal or (index and token.text.istitle())):
             break
     return NO_CUE
@@ -175,20 +168,9 @@ def _list_following_cues(span: Span, before: list[Token], after: list[Token]) ->
 def _find_verb_cue(position: str, tokens: list[Token]) -> Cue:
     """Return the cue of the verb `tokens[0]` with one of the other `tokens`, or else alone."""
     verb = tokens[0].word
-    if "label" in verb.tags:  # "X emails" is a noun phrase.
-        return NO_CUE
     cues = (CUES.get(("subject", f"{verb.stem}_{token.word.stem}")) for token in tokens[1:])
     position = "subject" if verb.key.endswith("ing") else position
     return next(filter(None, cues), get_cue(position, verb.stem))
-
-
-def _is_coordinated(question: Question, first: Span, second: Span) -> bool:
-    """Return whether two names share a verb: "X, 29, of Memphis, and his partner Y"."""
-    if first.tokens[0].sentence_index != second.tokens[0].sentence_index:
-        return False
-    words = [token.word for token in question.get_tokens(first.end, second.start)]
-    links = {word.key for word in words if not word.is_nominal} - {"of", "in"}
-    return not words or (len(words) < 9 and links in ({"and"}, {"or"}))
 
 
 def _link_spans(question: Question, previous: Span, span: Span) -> None:
@@ -208,8 +190,6 @@ def _link_names(head: Span, gap: str, keys: list[str], span: Span) -> None:
         span.owner, span.is_alias, head.is_alias = head, True, True
         span.add_cues(*head.cues)
         head.add_cues(span.cue)
-    elif head.cue.role is Role.SETTING and span.is_person:
-        return
     elif _LIST_GAP.fullmatch(gap) and (span.tokens[1:] or keys or not head.tokens[1:]):
         span.noun = span.noun or head.noun
         span.add_cues(head.cue.inherit("list", 2 if span.noun != head.noun else 5))
@@ -239,7 +219,8 @@ def _find_possessor(question: Question, span: Span, names: list[Span]) -> None:
         span.add_cues(_resolve_pronouns(question, span, names).get(GENDERS[pronoun], NO_CUE))
         if "home" in keys[:3]:  # Where a suspect visits.
             span.add_cues(*(name.cue for name in names if name.cue.role is Role.VICTIM))
-    if names and names[-1].cue.role is Role.PARTY and span.cue.role <= Role.PARTY:
+    is_open = span.cue.role <= Role.PARTY and not span.tokens[0].is_request
+    if names and names[-1].cue.role is Role.PARTY and is_open:
         is_near = names[-1].tokens[0].sentence_index == span.tokens[0].sentence_index
         span.owner = names[-1] if is_near or WORDS["pronoun"].intersection(keys) else None
 

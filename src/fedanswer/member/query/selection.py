@@ -10,7 +10,7 @@ from fedanswer.member.query.patterns import list_content_tokens
 from fedanswer.member.query.spans import BINDING_WEIGHT, STATED_WEIGHT, Confidence, Cue, Role, Span
 from fedanswer.member.query.subjects import NARROWING_KINDS
 from fedanswer.member.query.tokens import Question, Token
-from fedanswer.member.query.vocabulary import GENDERS, OFFENDERS, REFERENTS, WORDS, get_cue
+from fedanswer.member.query.vocabulary import GENDERS, REFERENTS, WORDS, get_cue
 from fedanswer.member.text.words import compact_text
 
 # Among more content words than this, a round amount or a price is part of a description.
@@ -48,7 +48,7 @@ def select_spans(question: Question, spans: list[Span]) -> tuple[list[Span], dic
             question.consume_range(span.start, span.end)
     selected = _select_confident_spans(question, [span for span in spans if span not in withheld])
     if all(span.kind in QUALIFIER_KINDS for span in selected):
-        selected += _select_withheld_spans(question, withheld)
+        selected += [] if question.is_narrative else _select_withheld_spans(question, withheld)
     elif asked := _list_asked_spans(question, selected, requested):
         withheld |= {span: Reason.NOT_ASKED for span in selected if span not in asked}
         selected = asked
@@ -173,8 +173,7 @@ def _is_list(question: Question, first: Span, second: Span) -> bool:
         return bool(_AFFILIATE.fullmatch(question.text, first.end, second.start))
     label_start = next((t.start for t in between if t.word.word_class == "request"), second.start)
     gap = question.text[first.end : label_start]
-    is_mixed = first.kind == second.kind and first.value.islower() != second.value.islower()
-    if is_mixed or "amount" in (first.kind, second.kind) or question.is_narrative:
+    if "amount" in (first.kind, second.kind) or question.is_narrative:
         return gap.strip(" ,") == "or"
     return bool(_LIST_SEPARATOR.fullmatch(gap))
 
@@ -201,25 +200,31 @@ def _list_referents(question: Question, reference: Token, spans: list[Span]) -> 
     return called or list(filter(_REFERENT_TESTS[kind], spans))
 
 
-def _has_record(spans: list[Span], requested: set[Span]) -> bool:
-    """Return whether a masked value precedes the request, or is a field of another subject."""
-    request_start = min(span.start for span in requested)
-    return any(
-        span.start < request_start or (span.owner is not None and span.owner not in requested)
-        for span in spans
-        if (span.is_masked or span.kind in MASKED_KINDS) and not span.tokens[0].is_request
-    )
+def _list_pasted_fields(spans: list[Span], requested: set[Span]) -> set[Span]:
+    """Return the fields of each record that holds a masked value, and that is not what is asked.
+
+    Without punctuation the request's clause runs on into a record, which opens with its label.
+    """
+    start, records = min([span.start for span in requested], default=0), set()
+    for span in (span for span in spans if span.is_masked or span.kind in MASKED_KINDS):
+        owner = span.owner or span
+        is_outside = owner not in requested and (span.start < start or owner is not span)
+        follows_value = owner.noun and any(token.key.isdigit() for token in owner.before[1:2])
+        if is_outside or follows_value or owner.get_key_before() == "name":
+            records.add(owner)
+    return {span for span in spans if (span.owner or span) in records}
 
 
 def _list_asked_spans(question: Question, selected: list[Span], requested: set[Span]) -> list[Span]:
     """Return those of `selected` that the request names or refers to, with their attributes."""
+    fields = _list_pasted_fields(selected, requested)
+    asked = requested.intersection(selected) - fields
     if len(question.sentences) == 1 or question.request_keys & WORDS["scheme"]:
-        return []
-    asked = requested.intersection(selected)
+        return [span for span in selected if asked and span not in fields]
     references = _list_references(question)
     for token in references:
         asked.update(_list_referents(question, token, selected) or selected)
-    if not (references or (asked and (question.is_narrative or _has_record(selected, asked)))):
+    if not (references or (asked and (question.is_narrative or fields))):
         return []
     names = [span.keys for span in asked if span.is_name]
     asked.update(span for span in selected if any(map(span.keys.issuperset, names)))
@@ -227,43 +232,21 @@ def _list_asked_spans(question: Question, selected: list[Span], requested: set[S
 
 
 def _select_withheld_spans(question: Question, withheld: dict[Span, Reason]) -> list[Span]:
-    """Return the `withheld` spans that a question without any other subject is about."""
+    """Return the `withheld` spans that a short question without any other subject is about."""
     spans = [span for span in withheld if span.confidence >= Confidence.LIKELY]
     customers = [span for span in spans if withheld[span] in (Reason.CUSTOMER, Reason.UNSTATED)]
     names = [span for span in customers if span.is_name or span.kind == "birth_date"] or customers
-    if question.is_narrative:
-        return _select_sole_party(question, names)
-    if spans and _is_about_spans(question, spans):
+    content = list_content_tokens(question.sentences)
+    # A bare "Anyone else?" asks about whomever the text names without a stated role.
+    is_bare = question.request and question.request_keys.isdisjoint({"this", *WORDS["scheme"]})
+    is_bare = is_bare and not any(token.is_request for token in content)
+    is_open = is_bare and all(span.cue.weight < STATED_WEIGHT for span in spans)
+    # With two genders, the requested person can be one whom the question does not name.
+    has_genders = len({GENDERS[key] for key in question.keys.intersection(GENDERS)}) > 1
+    if is_open or not content or (_is_subject_requested(question) and not has_genders):
         return names or [span for span in spans if withheld[span] is not Reason.STAFF] or spans
     is_lookup = len(question.sentences) == 1 and "our" not in question.keys  # "cust Ann Lee kiting"
     return [span for span in names if is_lookup or span.tokens[0].is_request]
-
-
-def _is_about_spans(question: Question, spans: list[Span]) -> bool:
-    """A bare "Anyone else?" asks about whomever the text names without a stated role."""
-    content = list_content_tokens(question.sentences)
-    has_topic = question.request_keys & {"this", *WORDS["scheme"]}
-    is_bare = question.request and not (has_topic or any(token.is_request for token in content))
-    is_open = is_bare and all(span.cue.weight < STATED_WEIGHT for span in spans)
-    return bool(is_open) or not content or _is_named_subject_requested(question)
-
-
-def _is_named_subject_requested(question: Question) -> bool:
-    """With two genders, the requested person can be one whom the question does not name."""
-    genders = {GENDERS[key] for key in question.keys.intersection(GENDERS)}
-    return len(genders) < 2 and _is_subject_requested(question)
-
-
-def _select_sole_party(question: Question, spans: list[Span]) -> list[Span]:
-    """Return the first of `spans` that "him" or "this company" can mean, with its attributes."""
-    has_suspect = question.keys & {"suspect", *OFFENDERS}
-    if has_suspect or not (spans and _is_named_subject_requested(question)):
-        return []
-    for token in _list_references(question):
-        if REFERENTS.get(token.key) in ("organization", "person", "customer"):
-            asked = _list_referents(question, token, spans)[:1]
-            return asked + [span for span in spans if span.owner in asked and not span.is_name]
-    return []
 
 
 def _is_subject_requested(question: Question) -> bool:

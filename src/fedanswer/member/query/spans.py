@@ -2,8 +2,10 @@
 
 from __future__ import annotations
 
+from collections.abc import Sequence
 from dataclasses import dataclass, field
 from enum import IntEnum
+from itertools import pairwise
 from typing import TYPE_CHECKING, Literal, NamedTuple
 
 from fedanswer.common.protocol.query import NAME_KINDS, Part, PartKind
@@ -66,13 +68,15 @@ class Span:
     before: list[Token]  # The context in its sentence, nearest first.
     after: list[Token]
     confidence: Confidence = Confidence.CERTAIN
+    log_odds: float | None = None  # That it is a name, if `caseless` has delimited it.
     is_masked: bool = False
-    partial_reading: Part | None = None  # A part of the value, whose holders are possible matches.
+    partial_reading: Sequence[Part] = ()  # Parts of the value, whose holders are possible matches.
     cues: set[Cue] = field(default_factory=set)
     cue: Cue = NO_CUE  # The heaviest.
     noun: str = ""  # What the text calls it, or its list: "payee".
     owner: Span | None = None  # The span of which this one is an attribute or an alias.
     first_mention: Span | None = None  # Of its full name.
+    list_start: Span | None = None  # Of several accounts with one label.
     location: Span | None = None  # The town or employer that follows a name.
     is_alias: bool = False  # It is one of several names of a party.
 
@@ -107,6 +111,11 @@ class Span:
         first, last = self.tokens[0].word, self.tokens[-1].word
         is_personal = first.is_given_name or "rare" in (first.word_class, last.word_class)
         return is_personal and first is not last and len(last.key) > 2 and not self.is_organization
+
+    @property
+    def is_collocation(self) -> bool:
+        words = [token.word for token in self.tokens]
+        return len(words) > 1 and all(a.is_collocated(b) for a, b in pairwise(words))
 
     @property
     def keys(self) -> frozenset[str]:

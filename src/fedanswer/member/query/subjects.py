@@ -161,7 +161,7 @@ def _attach_qualifiers(question: Question, notices: Notices, spans: list[Span]) 
     for kind in NARROWING_KINDS:
         for span in [span for span in spans if span.kind == kind]:
             if host := _find_host(question, spans, span, groups):
-                for each in _list_sharing_hosts(question, spans, host, span):
+                for each in _list_sharing_hosts(spans, host, span):
                     groups[each].append(span)
                 groups[span] = groups[host]
             elif all(s.kind == "routing_number" for s in spans) and not question.is_narrative:
@@ -195,23 +195,13 @@ def _find_host(
     return hosts[0] if is_near else None
 
 
-def _list_sharing_hosts(
-    question: Question, spans: list[Span], host: Span, span: Span
-) -> list[Span]:
+def _list_sharing_hosts(spans: list[Span], host: Span, span: Span) -> list[Span]:
     """Return `host` with its aliases, or with the other items of its list: "accounts X and Y"."""
-    if span.kind != "routing_number":
-        party = [s for s in spans if (s.owner or s) is (host.owner or host)]
-        is_shared = sum(each.kind == span.kind for each in party) < 2
-        return [s for s in party if s is host or (is_shared and s.is_alias and host.is_alias)]
-    hosts = [host]
-    for previous, account in pairwise([span, *spans]):
-        gap = question.text[previous.end : account.start].strip(" ,;\n")
-        if account.kind != "account" or previous.kind != "account" or gap not in ("", "and", "or"):
-            if account.start > host.start:
-                break
-            hosts = []
-        hosts.append(account)
-    return hosts if hosts[0].get_key_before().endswith("s") else [host]
+    party = [each for each in spans if (each.owner or each) is (host.owner or host)]
+    if host.list_start:
+        return [each for each in spans if each.list_start is host.list_start]
+    is_shared = host.is_alias and sum(each.kind == span.kind for each in party) < 2
+    return [each for each in party if each is host or (is_shared and each.is_alias)]
 
 
 def _join_conjunctions(question: Question, groups: list[list[Span]]) -> list[list[Span]]:
@@ -242,8 +232,8 @@ def _list_readings(question: Question, groups: list[list[Span]]) -> list[tuple[l
     if len(groups) == 1 and not question.is_narrative:
         # The record may say it in other words, so the subject alone is a possible match.
         phrases = _list_conditions(question, spans)
-        if 0 < len(phrases) < MAX_RELATED_SUBJECTS:
-            return [(spans + phrases, False), (spans, True)]
+        if phrases:
+            return [(spans + phrases[:MAX_RELATED_SUBJECTS], False), (spans, True)]
     readings = []
     for head, *rest in groups:
         is_partial = head.confidence < Confidence.LIKELY
@@ -253,9 +243,9 @@ def _list_readings(question: Question, groups: list[list[Span]]) -> list[tuple[l
     if link and all(is_partial for _, is_partial in readings):
         readings.insert(0, (spans, False))
     return readings + [
-        ([replace(head, kind=part.kind, values=(part.value,)), *rest], True)
+        ([replace(head, kind=p.kind, values=(p.value,)) for p in head.partial_reading] + rest, True)
         for head, *rest in groups
-        if (part := head.partial_reading)
+        if head.partial_reading
     ]
 
 

@@ -14,7 +14,7 @@ from fedanswer.member.query.vocabulary import WORDS, Tag
 from fedanswer.member.text.lexicon import parse_words
 
 CONTEXT_WORDS = 14
-MIN_NARRATIVE_WORDS = 45
+MIN_NARRATIVE_WORDS = 35
 MAX_SIGNATURE_WORDS = 40
 MAX_FRAME_SENTENCES = 3  # At each end of a narrative: a request, and a greeting or signature.
 
@@ -41,7 +41,7 @@ _REQUEST = re.compile(
     r"(?:any\w*|others?|members|(?P<you>you))\b"
     r"|any(?:one|body) (?:else|seen?|seeing|ha[dsv]e?|got|know)\b|(?:which|what) (?:other )?"
     r"(?:members?|banks?|institutions?)\b(?! with| at| here)|who (?:else|has seen)\b"
-    r"|any (?:hits|matches|records|info|history)"
+    r"|any (?:hits|matches|records|info|history)|(?:^|(?<=\d ))anything (?:on|for|about)\b"
     r"|(?:please|pls) (?:check|search|screen|run|look)|(?:limit|restrict) (?:the|this) search to"
     r"|(?:we are|we're|i am|i'm) (?:only )?(?:looking (?:only )?for|interested)"
     r"|(?:i|we) only (?:need|want)|we(?: would|'d) like to know (?:if|whether))"

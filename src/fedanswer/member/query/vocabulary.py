@@ -70,6 +70,13 @@ def get_noun(key: str) -> str:
     return next((form for form in forms if ("noun", form) in CUES), "")
 
 
+def get_category(key: str) -> str:
+    """Return the role and position of the first cue that `key` is, or an empty string."""
+    entries = ("noun", get_noun(key)), ("modifier", key), ("subject", stem_word(key))
+    cue = next(filter(None, map(CUES.get, entries)), None)
+    return f"{cue.role.name}.{cue.position[0]}" if cue else ""
+
+
 def get_cue(position: str, key: str) -> Cue:
     return CUES.get((position, key), NO_CUE)
 

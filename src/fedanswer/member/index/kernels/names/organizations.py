@@ -159,6 +159,10 @@ def evaluate_organization(aligner: Struct, name: Struct) -> bool:
     is_continued = extra_count > 0 or (not legal_count and _is_continued(text, last.stop))
     if missing_count and is_continued and linked_count < MIN_SUFFICIENT_WORDS + missing_count:
         return False
+    # A name with another word in place of one, or with only its two ends, is another name.
+    lacks_inner = name.core & ~linked & (last.asked - first.asked) != 0 and not is_reordered
+    if (missing_count and inner) or (lacks_inner and linked_count < MIN_SUFFICIENT_WORDS):
+        return False
     mention.reasons = (_VARIANT if cost else 0) | (
         _INCOMPLETE if missing_count + extra_count else 0
     )

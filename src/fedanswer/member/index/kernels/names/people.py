@@ -44,7 +44,8 @@ def is_transliteration(asked: Struct, found: Struct) -> bool:
 def compare_personal_word(name: Struct, index: int, found: Struct) -> int:
     """Return the cost of the different word `found` in the role of word `index`."""
     asked = name.words[index]
-    if not name.core >> index & 1 or found.flags & flag.HONORIFIC:
+    is_inner_initial = found.length == 1 and name.first < index < name.last  # "V." for "Van"
+    if not (name.core >> index & 1 or is_inner_initial) or found.flags & flag.HONORIFIC:
         return NO_MATCH
     if asked.length == 1 or (found.length == 1 and index != name.last):
         if found.flags & flag.NON_NAME or not have_same_letters(asked.address, found.address, 1):
@@ -277,7 +278,7 @@ def evaluate_person(aligner: Struct, name: Struct) -> bool:
     """Fill `aligner.mention` from the links, unless the words around them contradict it."""
     text, mention, links = aligner.text, aligner.mention, aligner.links
     first, last = links[0], links[aligner.link_count - 1]
-    linked = initials = variants = inner = cost = mention.reasons = 0
+    linked = initials = variants = inner = cost = order_cost = mention.reasons = 0
     for number in range(aligner.link_count):
         link = links[number]
         linked, cost = linked | link.asked & name.core, cost + link.cost
@@ -288,7 +289,9 @@ def evaluate_person(aligner: Struct, name: Struct) -> bool:
             mention.reasons, variants = _VARIANT, variants | link.asked * (link.cost >= CLOSE)
         if number:
             inner += _count_inner_names(text, links[number - 1], link)
-            cost += _get_order_cost(name, text, links[number - 1], link)
+            # A name with its family name first has several orders, so only the worst step counts.
+            order_cost = max(order_cost, _get_order_cost(name, text, links[number - 1], link))
+    cost += order_cost
     if count_bits(linked) < min(name.count, 2) or not linked & name.anchors:
         return False
     if max(inner, cost) >= NO_MATCH or _is_prose(aligner, first, last):

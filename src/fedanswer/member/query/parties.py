@@ -1,0 +1,130 @@
+"""Decides which names of a narrative are parties, by a fitted score of their cues and context.
+
+The names are decided in order, so the score of one can use the roles of those before it.
+"""
+
+from collections.abc import Iterator
+from itertools import takewhile
+
+from fedanswer.member.query.log_odds import compute_log_odds
+from fedanswer.member.query.spans import BINDING_WEIGHT, NO_CUE, Confidence, Cue, Role, Span
+from fedanswer.member.query.tokens import Question, Token
+
+MIN_LOG_ODDS = 0.2  # The asker can select a missed party, but cannot recall a sent name.
+_CONTEXT_WORDS = 6
+
+Item = tuple[str, str]  # A word's stem and `Word.category`. Other text has one symbol for both.
+_NAME, _VALUE, _END = ("NAME", "name"), ("#", "#"), (".", ".")
+_PADDING = [_END] * (_CONTEXT_WORDS + 1)
+
+
+def decide_parties(question: Question, spans: list[Span]) -> None:
+    """Make each name among `spans` a party or not, in all of its mentions."""
+    for mentions, features in list_candidates(question, spans):
+        weight, role, position = mentions[0].cue
+        if weight < BINDING_WEIGHT or position == "modifier":
+            role = Role(compute_log_odds("party", features) > MIN_LOG_ODDS)
+        for span in mentions:
+            span.cue = max([cue for cue in span.cues if cue.role is not Role.PARTY], default=NO_CUE)
+            if role is Role.PARTY:
+                is_full = span.tokens[1:] and span.confidence
+                least = Confidence.CERTAIN if is_full else Confidence.LIKELY
+                span.confidence, span.cue = max(span.confidence, least), Cue(3, role, "score")
+
+
+def list_candidates(question: Question, spans: list[Span]) -> Iterator[tuple[list[Span], set[str]]]:
+    """Yield the mentions and the features of each name."""
+    names: dict[Span, list[Span]] = {}
+    for span in spans:
+        if (first := span.first_mention) and (first.confidence or first.tokens[1:]):
+            names.setdefault(first, []).append(span)
+    spans = [span for span in spans if not span.is_name or span.first_mention in names]
+    items, indexes = _list_items(question, spans) if names else ([], {})
+    earlier: list[Span] = []
+    for span, mentions in names.items():
+        form = "company" if span.is_organization else "person"
+        features = _describe_name(question, span, form)
+        for mention in mentions[:8]:
+            features.update(_describe_context(items, indexes[mention], form))
+        features.update(_describe_story(span, form, earlier, items[indexes[span] - 1][1]))
+        if not earlier:  # Whether a text opens with its victim or its suspect shows in all cues.
+            features.update([f"*{c.role.name}_{c.position}" for s in [*names][1:] for c in s.cues])
+        yield mentions, features
+        earlier.append(span)
+
+
+def _list_items(question: Question, spans: list[Span]) -> tuple[list[Item], dict[Span, int]]:
+    """Return one item for each word, span and punctuation mark, and the index of each span."""
+    items, indexes, end = _PADDING.copy(), {}, 0
+    starts = {span.tokens[0]: span for span in spans}
+    for token in (token for token in question.tokens if token.start >= end):
+        if token.gap[0] == ":" or question.text.endswith(":\n", 0, token.start):
+            items.append((":", ":"))
+        elif token.gap.strip(" \"'$"):
+            items.append(_END if "\n" in token.gap else (",", ","))
+        if span := starts.get(token):
+            indexes[span], end = len(items), span.end
+            items.append(_NAME if span.is_name else _VALUE)
+            items += [("its", "its")] * span.tokens[-1].text.lower().endswith("'s")
+        else:
+            is_number = token.word.word_class == "number"
+            items.append(_VALUE if is_number else (token.word.stem, token.word.category))
+    return items + _PADDING, indexes
+
+
+def _describe_context(items: list[Item], index: int, form: str) -> Iterator[str]:
+    """Yield the words on each side of a name, or of its list, up to the next name or sentence."""
+    for side, step in (("<", -1), (">", 1)):
+        edge = index + step
+        while items[edge][0] in (",", "and", "or") and items[edge + step] is _NAME:
+            edge += 2 * step
+        (word, category), second = items[edge], items[edge + step][1]
+        yield from (side * 2 + word, f"{side}{category}_{second}", f"{side}{category}_{form}")
+        context = items[edge : edge + step * _CONTEXT_WORDS : step]
+        context = list(takewhile(lambda item: item is not _NAME and item is not _END, context))
+        yield from [side + each for item in context for each in item]
+        for head in [item for item in context if item[1][0].isupper()][:1]:  # "paid $900 to"
+            yield from (f"{side}{each}_{category}" for each in head)
+
+
+def _list_words(prefix: str, tokens: list[Token]) -> list[str]:
+    return [prefix + t.word.stem for t in tokens if t.word.is_english and "grammar" not in t.tags]
+
+
+def _describe_name(question: Question, span: Span, form: str) -> set[str]:
+    """Return the form, position and cues of `span`, and the words of its sentence."""
+    first, last = span.tokens[0], span.tokens[-1]
+    is_frequent = min([token.word.frequencies.word for token in span.tokens]) > 1e-6
+    is_closing = question.get_sentence(first) is question.sentences[-1]
+    properties = (
+        *(f"words_{min(len(span.tokens), 3)}", f"confidence_{span.confidence:d}"),
+        *(f"first_{first.word.word_class}", f"last_{last.word.word_class}"),
+        *(f"quarter_{4 * span.start // len(question.text)}", "frequent" * is_frequent),
+        *("collocation" * span.is_collocation, "heading" * (not (span.before or span.after))),
+        *(
+            "business" * ("business" in last.tags),
+            "closing" * is_closing + "_opener" * (not span.before),
+        ),
+        *(span.kind, "lower_case" * (span.value.islower() and span.log_odds is None)),
+    )
+    features = {"always", *(f"{form}_{each}" for each in properties)}
+    features.update(_list_words("~", span.before + span.after))
+    features.update(_list_words("=", span.tokens if form == "company" else []))
+    for weight, role, position in span.cues:  # A weight implies each lower one.
+        kind = "party" if role is Role.PARTY else "setting" if role is Role.SETTING else "other"
+        features.update([role.name, *(f"{kind}_{each}" for each in (position, *"12345"[:weight]))])
+    return features
+
+
+def _describe_story(span: Span, form: str, earlier: list[Span], link: str) -> Iterator[str]:
+    """Yield how `span` relates to the `earlier` names. `link` is the category before it."""
+    roles = ["party" if name.cue.role is Role.PARTY else "other" for name in earlier[-16:]]
+    # Money comes "from" a victim in a text about a mule, and a call "from" a suspect in a victim's.
+    topic, words = roles[0] if roles else "none", {t.key for t in span.tokens if not t.tags}
+    yield from (f"after_{min(roles.count('party'), 3)}_parties", f"about_{topic}_{form}_{link}")
+    yield from (f"about_{topic}_{cue.role.name}_{cue.position}" for cue in span.cues)
+    for name, role in zip(earlier[-16:], roles, strict=True):
+        if not words.isdisjoint(name.keys):
+            yield f"{form}_named_like_{role}"
+        if name.tokens[-1] in span.before[:4]:
+            yield f"after_{role}_{link}"
