@@ -1,8 +1,6 @@
-"""Fit the scores of names and of parties, and write member/query/log_odds.toml.
+"""Fit the scores of names, runs and parties, and write member/query/log_odds.toml."""
 
-python -m benchmarks.quality.fit_name_score DATA_DIRECTORY [name] [run] [party]
-"""
-
+import argparse
 import csv
 import gzip
 import json
@@ -14,7 +12,7 @@ import tomllib
 from collections import Counter, defaultdict
 from collections.abc import Callable, Iterator, Sequence
 from contextlib import suppress
-from itertools import combinations
+from itertools import combinations, product
 from multiprocessing import Pool
 from pathlib import Path
 from random import Random
@@ -38,6 +36,7 @@ from fedanswer.workload.questions import create_question
 TERM_COUNTS = {"name": 80, "run": 160, "party": 800}
 MIN_PAIR_SUPPORT = 200  # A pair of features with less weight describes a few examples, and no kind.
 MIN_SUPPORT, STEP_COUNT, RIDGE_PENALTY = 8, 200, 2.5
+FOLD_COUNT, THRESHOLDS = 5, (-0.2, 0.1, 0.4, 0.7, 1.0)
 PENALTY = 1.5
 PAIR_DISCOUNT = 0.5  # A pair of features must gain more than a single one to be selected.
 SAMPLES_PER_TEMPLATE = 120
@@ -62,10 +61,14 @@ _TITLE = re.compile(
 )
 
 
+def list_paths(pattern: str) -> list[Path]:
+    paths = parties.DATA_DIRECTORY.glob(f"case_narratives{pattern}")
+    return sorted(path for path in paths if "held_out" not in path.name)
+
+
 def list_narratives(pattern: str) -> Iterator[parties.Narrative]:
-    for path in sorted(parties.DATA_DIRECTORY.glob(f"case_narratives{pattern}")):
-        if "held_out" not in path.name:
-            yield from parties.read_case_narratives(path)
+    for path in list_paths(pattern):
+        yield from parties.read_case_narratives(path)
 
 
 def list_run_examples(narratives: list[parties.Narrative]) -> Iterator[Example]:
@@ -326,19 +329,46 @@ def fit_score(score: str, examples: list[Example]) -> None:
     log_odds.list_pairs.cache_clear()
 
 
+def fit_narrative_scores(narratives: list[parties.Narrative], complaints: list[Example]) -> None:
+    """Fit the score of parties twice, since the roles of earlier names are among its features."""
+    fit_score("run", list(list_run_examples(narratives)))
+    log_odds.TERMS["party"] = {"party_2": 2, "always": -1}
+    for _ in range(2):
+        fit_score("party", [*list_party_examples(narratives), *complaints])
+
+
+def cross_validate(narratives: list[parties.Narrative], complaints: list[Example]) -> None:
+    """Print the outcomes of each file at several thresholds, from fits without that narrative."""
+    counts = defaultdict(Counter)
+    for fold in range(FOLD_COUNT):
+        tested = narratives[fold::FOLD_COUNT]
+        fit_narrative_scores([each for each in narratives if each not in tested], complaints)
+        for path, threshold in product(list_paths("*"), THRESHOLDS):
+            with patch.object(party_score, "MIN_LOG_ODDS", threshold):
+                for narrative in filter(tested.__contains__, parties.read_case_narratives(path)):
+                    outcomes = [outcome for outcome, _ in parties.list_outcomes(narrative)]
+                    counts[path.name, threshold].update(outcomes)
+                    counts["all", threshold].update(outcomes)
+    for (name, threshold), outcomes in sorted(counts.items()):
+        print(name, f"{threshold=}", parties.format_outcomes(outcomes))
+
+
 def main() -> None:
-    data_directory, scores = Path(sys.argv[1]), sys.argv[2:] or ["name", "run", "party"]
-    public_examples, narratives = list(list_public_examples(data_directory)), list_narratives("*")
+    parser = argparse.ArgumentParser(description=__doc__)
+    parser.add_argument("data_directory", type=Path)
+    parser.add_argument("--keep-name-score", action="store_true", help="fit only for narratives")
+    parser.add_argument("--cross-validate", action="store_true", help="print, and write nothing")
+    arguments = parser.parse_args()
+    public_examples = list(list_public_examples(arguments.data_directory))
+    narratives = list(list_narratives("*"))
     complaints = [each._replace(weight=0.1) for each in public_examples[-1000:]]
-    narratives = list(narratives)
-    for score in scores:  # The first two scores are features of the third.
-        if score == "name":
-            generated = generate_examples(data_directory, Random(0))
-            fit_score(score, [*list_written_examples(), *generated, *public_examples])
-        elif score == "run":
-            fit_score(score, list(list_run_examples(narratives)))
-        else:
-            fit_score(score, [*list_party_examples(narratives), *complaints])
+    if arguments.cross_validate:
+        cross_validate(narratives, complaints)
+        return
+    if not arguments.keep_name_score:  # It is a feature of the score of parties.
+        generated = generate_examples(arguments.data_directory, Random(0))
+        fit_score("name", [*list_written_examples(), *generated, *public_examples])
+    fit_narrative_scores(narratives, complaints)
     lines = [
         "# `python -m benchmarks.quality.fit_name_score` writes this file, as LOG_ODDS = TERMS."
     ]

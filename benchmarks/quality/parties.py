@@ -91,6 +91,14 @@ def count_outcomes(name: str | Path, show_errors: bool = False) -> Counter[str]:
     return counts
 
 
+def format_outcomes(counts: Counter[str]) -> str:
+    party_count = counts["searched"] + counts["listed"] + counts["unlisted"]
+    return (
+        f"searched={counts['searched']}/{party_count} unlisted={counts['unlisted']} "
+        f"sent_wrongly={counts['sent_wrongly']}/{counts['sent']}"
+    )
+
+
 def is_name(value: str) -> bool:
     return not re.search(r"\d|@|\.example", value)
 
@@ -125,7 +133,7 @@ def main() -> None:
     parser.add_argument("--show-errors", action="store_true", help="print each misread name")
     arguments = parser.parse_args()
     for path in arguments.files or sorted(DATA_DIRECTORY.glob("case_narratives*")):
-        print(path.name, dict(count_outcomes(path.resolve(), arguments.show_errors)))
+        print(path.name, format_outcomes(count_outcomes(path.resolve(), arguments.show_errors)))
 
 
 if __name__ == "__main__":

@@ -15,6 +15,12 @@ MAX_RUN_WORDS = 6
 MIN_LOG_ODDS = -2
 
 
+def is_caseless(sentence: list[Token]) -> bool:
+    if sentence[0].word.is_capitalized:
+        return all(token.text == token.text.upper() for token in sentence)
+    return not any(token.text[1:] and token.text.istitle() for token in sentence)
+
+
 def _get_symbol(token: Token) -> str:
     """Return the grammar's symbol, with the inflection of a verb: "w", "ws", "wing"."""
     symbol = "x" if token.is_consumed else get_symbols(token.text.lower())[0]

@@ -72,7 +72,7 @@ _SEARCH_WORDS = parse_words("any anyone anything seen hits records cases members
 _FACTUAL_WORDS = parse_words("who what which when where why how i my")
 _NARRATION_WORDS = WORDS["pronoun"] | {"was", "were", "sent"}
 _TRIGGERS = _UNIT_WORDS.union(MONTHS, WEEKDAYS, _SEASONS, _HOLIDAYS)
-_TRIGGERS |= {"easter", "holidays", "today", "yesterday"}
+_TRIGGERS |= {"easter", "holidays", "today", "yesterday", *(f"mid{month}" for month in MONTHS)}
 _FIRST_RECORD_YEAR = "2009"
 _PERIOD_RELATIONS = ("", "in", "during", "over", "for", "from")
 _LOWER_BOUNDS = ("since", "on or after", "starting")
@@ -112,8 +112,7 @@ def _find_expressions(question: Question, text: str) -> Iterator[re.Match[str]]:
     triggers = [
         token
         for token in question.tokens
-        if token.key.removeprefix("mid") in _TRIGGERS
-        or (token.word.word_class == "number" and len(token.key) < 10)
+        if token.key in _TRIGGERS or (token.word.word_class == "number" and len(token.key) < 10)
     ]
     for index, group in groupby(triggers, lambda token: token.sentence_index):
         tokens, sentence = list(group), question.sentences[index]

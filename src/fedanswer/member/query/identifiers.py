@@ -31,7 +31,7 @@ _PREFIX = re.compile(
     r"|(?<![\w.-])(?!\d{8,}\b)((?=\w{0,12}\d)\w{5,100})(?:\.\.\.(?:\w{3,8}\b)?|\*(?![\w*]))"
     r"|(?<![\w.-])(?!\d{8})(\d[\d-]{3,20}\d)-?(?:[x*]{2,6}|(?<=-\d\d)\?\?)(?!\w)"
 )
-_PREFIX_MARKS = ("start", "begin", "prefix", "...", "*", "xx", "??")
+_PREFIX_MARKS = re.compile(r"start|begin|prefix|\.\.\.|\*|\d-?xx|\?\?")
 _MAX_STREET_FREQUENCY = 5e-6
 _STREET = re.compile(
     r"(?i)(?<![\w$#.,/-])(?!(?:19|20)\d\d\b)(?P<number>\d{3,5}|(?<=at )\d\d)"
@@ -55,7 +55,7 @@ def find_identifiers(question: Question, values: list[Value]) -> Iterator[Span]:
             yield question.create_span(*match.span(), "ip_range", *_list_networks(match))
     for match in _SORT_CODE.finditer(text) if "sort" in question.keys else ():
         yield question.create_span(*match.span(), "routing_number", match[1])
-    for match in _PREFIX.finditer(text) if any(mark in folded for mark in _PREFIX_MARKS) else ():
+    for match in _PREFIX.finditer(text) if _PREFIX_MARKS.search(folded) else ():
         yield question.create_span(*match.span(), "prefix", match[match.lastindex or 0])
     spans = [span for value in values if (span := _convert_value(question, value))]
     for first, second in pairwise(spans):

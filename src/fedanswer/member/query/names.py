@@ -5,7 +5,7 @@ from collections.abc import Iterator
 from itertools import takewhile
 
 from fedanswer.common.protocol.query import Part
-from fedanswer.member.query.caseless import find_runs
+from fedanswer.member.query.caseless import find_runs, is_caseless
 from fedanswer.member.query.name_grammar import list_candidates
 from fedanswer.member.query.spans import Confidence, Span, SpanKind
 from fedanswer.member.query.tokens import Question, Token
@@ -40,7 +40,7 @@ def find_names(question: Question) -> Iterator[Span]:
     rare_count = sum(t.word.word_class == "rare" and t.text.islower() for t in question.tokens)
     has_jargon = question.is_narrative or (rare_count > 1 and "a" in question.keys)
     for sentence in question.sentences:
-        if question.is_narrative and not any(t.text[1:] and t.text.istitle() for t in sentence):
+        if question.is_narrative and is_caseless(sentence):
             for first, last, log_odds in find_runs(sentence):
                 shape = "wl" if "legal_form" in last.tags else "w"
                 span = _create_name(question, first.start, last.end, shape)

@@ -10,7 +10,7 @@ from fedanswer.member.query.log_odds import compute_log_odds
 from fedanswer.member.query.spans import BINDING_WEIGHT, NO_CUE, Confidence, Cue, Role, Span
 from fedanswer.member.query.tokens import Question, Token
 
-MIN_LOG_ODDS = 0.2  # The asker can select a missed party, but cannot recall a sent name.
+MIN_LOG_ODDS = 0.1  # The asker can select a missed party, but cannot recall a sent name.
 _CONTEXT_WORDS = 6
 
 Item = tuple[str, str]  # A word's stem and `Word.category`. Other text has one symbol for both.

@@ -34,7 +34,8 @@ class Resolver:
         """Return the query. It is not validated, and its `question` is empty."""
         question = self._question
         spans = propose_spans(question, self._notices, self._today)
-        since, until = self._resolve_dates([span for span in spans if span.kind in DATE_KINDS])
+        dates = [span for span in spans if span.kind in DATE_KINDS]
+        since, until = self._resolve_dates(dates) if dates else (None, None)
         spans = [span for span in spans if span.kind not in DATE_KINDS]
         selected, withheld = select_spans(question, spans) if spans else ([], {})
         for span, reason in withheld.items():

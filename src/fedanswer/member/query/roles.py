@@ -53,7 +53,9 @@ def _list_cues(question: Question, span: Span) -> Iterator[Cue]:
     if not before and text.endswith((":\n", ":\n- ", ":\n1. "), 0, span.start):
         heading = question.get_tokens(span.start - 40, span.start)
         before = [token for token in reversed(heading) if token.text != "1"]
-    yield from _list_noun_cues(span, before)
+    # A label that opens several lines is a transcript's speaker, and not the role of what they say.
+    is_spoken = before and not before[1:] and f"\n{text}".count(f"\n{before[0].text}:") > 1
+    yield from () if is_spoken and "field" not in before[0].tags else _list_noun_cues(span, before)
     if span.is_name:
         yield _find_governor_cue(before)
         yield from _list_following_cues(span, before, span.after)
@@ -102,6 +104,8 @@ def _list_head_cues(span: Span, phrase: list[Token]) -> Iterator[Cue]:
     is_object = not span.is_name and modifiers[1:] and modifiers[0] == "the"
     is_addressee = head.key == "members" and not {"our", "new"}.intersection(modifiers)
     is_addressee |= head.noun == "bank" and span.tokens[0].gap == " "  # "Does anyone bank X?"
+    if span.is_name and head.is_content and not head.noun and modifiers:  # "the fake store X"
+        yield get_cue("modifier", modifiers[0]).inherit("modifier", 4)
     if not head.noun or is_addressee or "your" in modifiers[:1]:
         return
     if not is_object or "'" in phrase[0].text:
@@ -147,7 +151,8 @@ def _list_following_cues(span: Span, before: list[Token], after: list[Token]) ->
     for index, token in enumerate(after):
         word = token.word
         if token.gap != " ":  # A parenthesis continues after an age, and over "of Memphis".
-            is_apposition = after[0].gap in (", ", " (") and not (index and word.is_verb)
+            is_clause = word.is_verb and (index or any("determiner" in t.tags for t in after[1:2]))
+            is_apposition = after[0].gap in (", ", " (") and not is_clause
         if word.key in ("was", "were", "is", "are", "been", "as"):
             position, is_apposition = "passive", is_subject and index < 2
         elif is_apposition and word.noun and word.key != "called":

@@ -36,8 +36,11 @@ def _grade_features(span: Span, features: set[str]) -> Confidence:
     is_object = features >= {"in_focus", "no_other_content"} and not features & _PLAIN_FEATURES
     if is_object and ("marked_by_case" in features or features >= {"business_head", "three_words"}):
         confidence = max(confidence, Confidence.LIKELY)  # It is all that is asked.
-    is_described = features >= {"lower_case", "in_description"} and "stated_party" not in features
-    if is_described and (features & {"one_word", "after_a"} or "any_name" not in features):
+    is_described = features >= {"lower_case", "in_description"}
+    is_described &= (
+        "stated_party" not in features or "after_on" in features
+    )  # "a merchant on gomez"
+    if is_described and (features & {"one_word", "after_determiner"} or "any_name" not in features):
         return min(confidence, Confidence.TENTATIVE)  # Its words remain terms of the pattern.
     may_be_jargon = "lower_case" in features and not features & {"no_other_content", "any_name"}
     return min(confidence, Confidence.LIKELY) if may_be_jargon else confidence
@@ -133,7 +136,8 @@ def _describe_context(question: Question, span: Span, content: set[Token]) -> di
         "bank_of_account": follows_value and (key == "at" or first.gap == " ("),
         "modifies_label": modified[1:] and "label" in modified[0].tags and modified[1].is_consumed,
         "in_focus": is_in_focus,
-        "in_description": is_prose and not is_in_focus and (len(content) > 1 or key in ("a", "an")),
+        "in_description": is_prose
+        and (key in ("a", "an") or (len(content) > (key != "on") and not is_in_focus)),
         "marked_by_case": is_marked,
         "marked_in_focus": is_in_focus and is_marked,
         "opening_english": not before and first.word.is_english,

@@ -62,12 +62,15 @@ def select_spans(question: Question, spans: list[Span]) -> tuple[list[Span], dic
 
 def _assign_requested_roles(question: Question, spans: list[Span]) -> None:
     """Make a party of each name whose role is requested: "Has anyone seen the neighbor?"."""
-    request = " ".join([token.text for token in question.request if question.sentences[1:]])
-    nouns = " ".join(_REQUESTED_ROLES.findall(request.lower())).split()
-    names = [s for s in spans if s.is_name and s.noun in nouns and s.cue.weight < BINDING_WEIGHT]
-    names = [span for span in names if get_cue("noun", span.noun).role <= Role.BYSTANDER]
-    for span in names:
-        span.cue = Cue(STATED_WEIGHT, Role.PARTY, "asked")
+    for span in (span for span in spans if span.is_name and span.noun in question.request_keys):
+        roles = _REQUESTED_ROLES.findall(
+            " ".join([token.text for token in question.request]).lower()
+        )
+        is_open = (
+            span.cue.weight < BINDING_WEIGHT and get_cue("noun", span.noun).role <= Role.BYSTANDER
+        )
+        if is_open and question.sentences[1:] and span.noun in " ".join(roles).split():
+            span.cue = Cue(STATED_WEIGHT, Role.PARTY, "asked")
 
 
 def _find_repetitions(spans: list[Span], withheld: dict[Span, Reason]) -> dict[Span, Reason]:

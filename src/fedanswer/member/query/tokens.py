@@ -19,6 +19,7 @@ MAX_SIGNATURE_WORDS = 40
 MAX_FRAME_SENTENCES = 3  # At each end of a narrative: a request, and a greeting or signature.
 
 _CASE_WORDS = WORDS["field"] | parse_words("anyone anything seen case cash money bank customer")
+_OWN_PARTIES = parse_words("victim customer member complainant claimant originator sender")
 _COMPLAINT_WORDS = frozenset(["i", "my", "why", "how", "what", "where", "when"])
 _LETTER = r"[\w\u0300-\u036f\u0591-\u05c7\u064b-\u065f\u0900-\u0963\u0970-\u109f\u1780-\u17d3]"
 _TOKEN = re.compile(
@@ -86,9 +87,9 @@ class Question:
         self.tokens = [token for sentence in self.sentences for token in sentence]
         self.keys = {token.key for token in self.tokens}
         self._starts = [token.start for token in self.tokens]
-        # A long list of names or numbers has few grammar words, and is no narrative.
-        is_prose = len(self.keys & WORDS["grammar"]) > 3
-        self.is_narrative = is_prose and len(self.tokens) >= MIN_NARRATIVE_WORDS
+        # A long list of names or numbers is no narrative, unlike a form that names a victim.
+        is_prose = len(self.keys & WORDS["grammar"]) > 3 or self.keys & _OWN_PARTIES
+        self.is_narrative = bool(is_prose) and len(self.tokens) >= MIN_NARRATIVE_WORDS
         if self.is_narrative:
             self._unmark_quoted_questions()
         self.request = [token for token in self.tokens if token.is_request]
