@@ -6,7 +6,7 @@ from contextlib import suppress
 from hypothesis import given, settings
 from hypothesis import strategies as st
 
-from benchmarks.quality.parties import read_questions
+from benchmarks.quality.parties import read_case_narratives, read_questions
 from fedanswer import RefusalError
 from fedanswer.member.query import prepare_query
 from tests.query.support import NARRATIVE, parse_text
@@ -80,3 +80,20 @@ def test_any_text_is_refused_or_gives_a_query_that_is_sent_unchanged(text):
     with suppress(RefusalError):
         query = parse_text(text)
     assert query is None or prepare_query(query) == query
+
+
+NARRATIVES = [each.text for each in read_case_narratives("case_narratives_stories.txt")]
+INSERTIONS = st.sampled_from(["&", "-", "'s", ":", "\n", "(", "/", ", ", ".", '"', "7", "@", " + "])
+
+
+@settings(max_examples=1000, deadline=None, derandomize=True)
+@given(
+    st.sampled_from(NARRATIVES),
+    st.sampled_from([str, str.lower, str.upper]),
+    st.lists(st.tuples(st.integers(0, 400), INSERTIONS), max_size=12),
+)
+def test_narrative_with_stray_punctuation_is_answered(text, set_case, insertions):
+    for offset, insertion in insertions:
+        text = text[:offset] + insertion + text[offset:]
+    query = parse_text(set_case(text))
+    assert prepare_query(query) == query

@@ -10,11 +10,12 @@ from fedanswer.member.query.log_odds import compute_log_odds
 from fedanswer.member.query.spans import BINDING_WEIGHT, NO_CUE, Confidence, Cue, Role, Span
 from fedanswer.member.query.tokens import Question, Token
 
-MIN_LOG_ODDS = 0.1  # The asker can select a missed party, but cannot recall a sent name.
+MIN_LOG_ODDS = 0.5  # The asker can select a missed party, but cannot recall a sent name.
 _CONTEXT_WORDS = 6
 
 Item = tuple[str, str]  # A word's stem and `Word.category`. Other text has one symbol for both.
-_NAME, _VALUE, _END = ("NAME", "name"), ("#", "#"), (".", ".")
+_NAME, _VALUE, _END, _COMMA = ("NAME", "name"), ("#", "#"), (".", "."), (",", ",")
+_MARKS = {"": [], "\n": [_END], ":": [(":", ":")]}
 _PADDING = [_END] * (_CONTEXT_WORDS + 1)
 
 
@@ -45,30 +46,28 @@ def list_candidates(question: Question, spans: list[Span]) -> Iterator[tuple[lis
         form = "company" if span.is_organization else "person"
         features = _describe_name(question, span, form)
         for mention in mentions[:8]:
-            features.update(_describe_context(items, indexes[mention], form))
-        features.update(_describe_story(span, form, earlier, items[indexes[span] - 1][1]))
+            features.update(_describe_context(items, indexes[mention.tokens[0]], form))
+        features.update(_describe_story(span, form, earlier, items[indexes[span.tokens[0]] - 1][1]))
         if not earlier:  # Whether a text opens with its victim or its suspect shows in all cues.
             features.update([f"*{c.role.name}_{c.position}" for s in [*names][1:] for c in s.cues])
         yield mentions, features
         earlier.append(span)
 
 
-def _list_items(question: Question, spans: list[Span]) -> tuple[list[Item], dict[Span, int]]:
-    """Return one item for each word, span and punctuation mark, and the index of each span."""
+def _list_items(question: Question, spans: list[Span]) -> tuple[list[Item], dict[Token, int]]:
+    """Return one item for each word, span and punctuation mark, and the index of each token's."""
     items, indexes, end = _PADDING.copy(), {}, 0
     starts = {span.tokens[0]: span for span in spans}
-    for token in (token for token in question.tokens if token.start >= end):
-        if token.gap[0] == ":" or question.text.endswith(":\n", 0, token.start):
-            items.append((":", ":"))
-        elif token.gap.strip(" \"'$"):
-            items.append(_END if "\n" in token.gap else (",", ","))
-        if span := starts.get(token):
-            indexes[span], end = len(items), span.end
-            items.append(_NAME if span.is_name else _VALUE)
-            items += [("its", "its")] * span.tokens[-1].text.lower().endswith("'s")
-        else:
-            is_number = token.word.word_class == "number"
-            items.append(_VALUE if is_number else (token.word.stem, token.word.category))
+    for token in question.tokens:
+        if token.start >= end:
+            if token.gap != " ":
+                is_label = question.text.endswith((": ", ":\n"), 0, token.start)
+                items += _MARKS.get(":" if is_label else token.gap.strip(" \"'$")[-1:], [_COMMA])
+            span = starts.get(token)
+            end, word = span.end if span else 0, token.word
+            item = _VALUE if span or word.word_class == "number" else (word.stem, word.category)
+            items.append(_NAME if span and span.is_name else item)
+        indexes[token] = len(items) - 1
     return items + _PADDING, indexes
 
 
@@ -105,7 +104,11 @@ def _describe_name(question: Question, span: Span, form: str) -> set[str]:
             "business" * ("business" in last.tags),
             "closing" * is_closing + "_opener" * (not span.before),
         ),
-        *(span.kind, "lower_case" * (span.value.islower() and span.log_odds is None)),
+        *(
+            span.kind,
+            "owner" * last.text.endswith("'s"),
+            "lower_case" * (span.value.islower() and span.log_odds is None),
+        ),
     )
     features = {"always", *(f"{form}_{each}" for each in properties)}
     features.update(_list_words("~", span.before + span.after))
