@@ -1,6 +1,7 @@
 """Documents of Zipf-distributed words, queries that never repeat, and the check of an answer."""
 
 from collections.abc import Iterator, Sequence
+from itertools import chain
 from random import Random
 
 import numpy as np
@@ -37,13 +38,16 @@ class Corpus:
             for index, rows in enumerate(silos)
         }
         self._ranks = np.concatenate(silos)
-        self._texts = frozenset[str]().union(*self.texts_by_silo.values())
+        # A forked client that compared the strings would copy their pages.
+        texts = chain.from_iterable(self.texts_by_silo.values())
+        self._hashes = np.sort(np.fromiter(map(hash, texts), np.int64))
 
     def classify_texts(self, words: list[str], texts: list[str]) -> str:
         """Return `right` for RESULT_COUNT different whole documents that each have a word."""
-        is_valid = len(set(texts)) == len(texts) and all(
-            text in self._texts and any(word in text for word in words) for text in texts
-        )
+        hashes = list(map(hash, texts))
+        found = self._hashes.take(self._hashes.searchsorted(hashes), mode="clip").tolist()
+        is_valid = found == hashes and len(set(hashes)) == len(texts)
+        is_valid &= all(any(word in text for word in words) for text in texts)
         return "wrong" if not is_valid else "right" if len(texts) == RESULT_COUNT else "short"
 
     def compute_recall(self, words: Sequence[str], texts: Sequence[str]) -> float:

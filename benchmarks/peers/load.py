@@ -3,6 +3,7 @@
 import asyncio
 import math
 import multiprocessing
+import os
 import secrets
 import time
 from collections import Counter, deque
@@ -99,9 +100,10 @@ class LoadGenerator:
             observations.latencies_s.append(now_s - scheduled_s if is_valid else math.inf)
 
 
-def _inherit_objects(system: System, corpus: Corpus) -> None:
+def _start_client(system: System, corpus: Corpus) -> None:
     global _inherited
     _inherited = system, corpus
+    os.setsid()  # Linux gives all processes of a session one share of the CPUs.
 
 
 def _run_client(phase: Phase, start_s: float, index: int, process_count: int) -> Observations:
@@ -124,7 +126,7 @@ def measure_phase(
     The rate counts only `right` answers. All others but `short` have infinite latency.
     """
     start_s, context = time.monotonic() + START_DELAY_S, multiprocessing.get_context("fork")
-    with ProcessPoolExecutor(process_count, context, _inherit_objects, (system, corpus)) as pool:
+    with ProcessPoolExecutor(process_count, context, _start_client, (system, corpus)) as pool:
         futures = [
             pool.submit(_run_client, phase, start_s, index, process_count)
             for index in range(process_count)
