@@ -28,6 +28,33 @@ that is marked and not applied is drawn as an outline, so its annotation is read
 PDFium does the rendering. Two manuals of 36 and 17 pages took 108 and 71 ms of CPU a page, of which the old reader, which
 [IDs still need](import-identity.md), takes 15 and 17 ms (one run each, on a busy machine).
 
+Most of that was Python: eight PDFium calls, two tuples and four numpy calls for each character. Glyphs are now columns, with five plain calls each, and the matrix and
+font size are read once for a text object. The text of four real files is unchanged. CPU ms a page of the two manuals, in three alternating runs on a busy machine:
+
+| Stage | Before | After |
+|---|---|---|
+| Glyphs, words and their visibility | 33, 44, 44 | 10, 15, 12 |
+| Rendering twice, and comparing | 11, 16, 14 | 10, 13, 12 |
+| The old reader, for IDs | 13, 12, 12 | 13, 14, 11 |
+| Whole file | 65, 81, 81 | 41, 52, 43 |
+
+Comparing only the pixels that differ, without copying the bitmaps, gained the second row's 2 ms. The old reader and PDFium's renderings are about 19 ms, and neither
+can go. Caching by font would save little: the remaining calls return each character's own position.
+
+## Legends among rows
+
+A legend between rows was rejected, while the rows around it were imported unmarked. Only the file's last 64 KiB were read in advance.
+
+| Option | Result |
+|---|---|
+| Mark the rows below it | Not built: a page's footer refers to the rows above |
+| Search the bytes for legends first | Not built: a line inside a quoted cell looks like a row, and a list of stems would repeat the patterns |
+| Parse the table twice (chosen) | Reading a CSV row of 1.7 KB takes 27 to 29 µs, not 16 to 17 (best of five, two runs each). Disclosure alone takes 140 or more. |
+
+A pipe cannot be read twice, so its import stops at the legend.
+
+An unused column keeps exit code 0, as 0.2.0 documented: it is named, and importing it could disclose customers. A column with values but no name was skipped silently, and is now named by position.
+
 ## Reading order in PDFs
 
 Position alone passed every file that we drew ourselves, and failed on the first page that Chromium printed. Vertically centered

@@ -11,7 +11,7 @@ of digits, drops those in dates, amounts and telephone numbers, and tests every 
 | Speaker numbers and timestamps left out; a second reading in which `22/21` or `548.54` is no date or amount | 0 of 5,000; with another seed, 4 of 10,000 |
 | `18, 1996` is a date only after a month | 0 of 10,000 with a third seed |
 
-Three of those four were unlabelled SSNs that came out as `20791-0908`. They still pass: masking them would mask every ZIP+4 code.
+Three of those four were unlabelled SSNs that came out as `20791-0908`. They passed until a ZIP+4 code [needed evidence](#neighboring-numbers).
 
 A checksum is weak evidence, since a tenth of all windows pass it. Across words, a window therefore also needs a network's prefix and
 length. An SSN has no checksum. Accepting any 3, 2 and 4 digits gave 415 masks in 6,000 complaints, such as `602 A ... 15 USC 1681`.
@@ -52,6 +52,40 @@ documents of known values and asks for each by its true kind.
 | After further fixes, with seed 9 | 0 in 30,000 |
 | Unused seeds: 77, and 18 to 21 | 22, in 7 of 58,000 documents |
 
-In six of those documents, nearby numbers formed a valid card by chance. That stays, because exempting them could expose an interrupted
-card. One also released a password, which the card's mask kept as text between its groups; that is fixed. In the seventh, an unlabelled tax ID
-after `WIRE` had a routing number's checksum. [Two known cases](../docs/matching.md#masked-values) remain.
+In six of those documents, nearby numbers formed a valid card by chance. Exempting them could expose an interrupted
+card. One also released a password, which the card's mask kept as text between its groups. In the seventh, an unlabelled tax ID
+after `WIRE` had a routing number's checksum.
+
+## Neighboring numbers
+
+We believed that the password's case was fixed. It still leaked when the password's digits were the card's visible last four. The cause was that one mask
+spanned the interruption, which also blanked every name, address and telephone in it from the index. An interrupted value is now one mask for each segment.
+
+Two exemptions failed open, and now need evidence. A ZIP+4 code must follow a state or end an address. An unlabelled routing number must be a payment's origin
+or destination, and not merely near `bank` or `wire`.
+
+| Option for `4839-2017, 5501-2880` | Outcome |
+|---|---|
+| No card, because it looks like a list | Not built: it shows a real card whole |
+| Report every number of that length as not searched | Not built: the notice cannot depend on a hit, so it would never end |
+| Mask it, and let a charged lookup find each number (chosen) | Given the first six digits, a real card takes 100 + 1,000 guesses, not 100,000. Hiding the last four adds 10,000. An adjacent label or a speaker's turn keeps the card whole. |
+| Also charge numbers of 10 to 12 digits, so that they can be found there | In `lookup_day`, with a sample of 2,000 questions, lookups doubled. Numbers not fully searched rose from 0% to 6.6% at 200 questions an investigator, and from 17% to 63% at 1,000. Rejected. |
+
+So numbers of 10 to 12 digits are [still missed](../docs/matching.md#masked-values) when they are in a chance card. That became rarer by denying a window the digits of another
+value: an SSN's last groups, a house number, a labelled PIN, a password or a license. An account of 7 or 8 digits that is read as a PIN is found by the same lookup. A longer one
+lost its first group to a distant `PIN`, which no generated document had shown.
+
+Each row below used new seeds, and its faults were fixed for the next. Documents were first filtered to those in which a mask or a planted value was unexpected, which is
+ten times as fast as asking for every value.
+
+| Step | Cards and SSNs leaked | Documents with a fault |
+|---|---|---|
+| Before | 5 of 100,000 | 7 of 58,000 |
+| Segments, lookups and evidence, on those seeds and a few new ones | 1 of 150,000, which has the group `00` and so is no SSN | 4 of 60,000, one of them a leak: `RT` in `DD-3444-RT` was a routing label |
+| No label at a code's end; no window over an SSN, license or PIN | Not run | 3 of 60,000 |
+| No house number as a card's end or a PIN | 0 of 100,000 | 2 in a run that timed out before 100,000 |
+| Nor as a card's start | 1 of 100,000: 14 unbroken digits counted as a complete value without a checksum | 0 of 60,000 |
+| They need a checksum | 0 of 100,000 | 1 of 60,000: a PIN recurred inside an IBAN, which is now exempt |
+
+Accepting any whole chain as a card, however often it is interrupted, masked the statutes in 1 of 12,000 complaints. Its groups now need two digits each. The benchmark
+also counted a card that shows fewer than its last four digits as a leak, twice; the table does not.

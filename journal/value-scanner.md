@@ -45,4 +45,6 @@ The linked symbols also let the batch kernel call the scanner without compiling 
 Interpreted and compiled code could differ in overflow and indexing. A test compares them on generated texts, and they also agreed on
 18,000 further ones. `benchmarks.analysis_digests` is equal on Python 3.11.2 and 3.11.7 for 9,061 texts.
 
+Native code has no generic functions, so words and labels each had a binary search. A word now holds the count of the labels before it.
+
 Time is linear, but masking still runs in Python for each label: 200 KB that repeats `PIN 123` takes 3.5 s.

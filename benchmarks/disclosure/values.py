@@ -72,7 +72,7 @@ def is_leaked(value: Value) -> bool:
     text = text.replace("%20", " ").replace("one second", "")
     items = re.findall(rf"\d|\b(?:{'|'.join(_WORDS)})\b", text)
     shown = "".join(item if item.isdigit() else str(_WORDS.index(item)) for item in items)
-    return bool(shown.removesuffix(value.digits[len(value.digits) - value.visible_count :]))
+    return not value.digits[len(value.digits) - value.visible_count :].endswith(shown)
 
 
 def is_masked(value: Value) -> bool:

@@ -142,6 +142,7 @@ def test_digits_of_a_password_do_not_complete_a_card():
         ("Paid 656610390732 and wrote to 2411 N Alder Avenue.", "account", "656610390732"),
         ("Paid 656610390732 and wrote to 2411 N Alder Avenue.", "address", "2411 N Alder Avenue"),
         ("At 3684 N Alder Avenue he was reached on 393 471 9304.", "phone", "393 471 9304"),
+        ("PIN 4318. Sent to GB52 PQWH 4318 5128 5576 31.", "identifier", "GB52PQWH43185128557631"),
         ("She mailed the PIN to 4702 N Alder Avenue.", "address", "4702 N Alder Avenue"),
         ("We saw 5246456710950970 and JG-2464-PD.", "identifier", "JG-2464-PD"),
     ],

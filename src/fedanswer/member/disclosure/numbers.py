@@ -318,7 +318,8 @@ def _extends_complete_value(text: str, groups: list[DigitGroup], first: int, sto
         numbers[-1].append(group)
     return len(numbers) > 1 and any(
         [len(group.digits) for group in number] in ([3, 2, 4], [2, 7])
-        or len(number[0].digits) in (TAX_ID_LENGTH, *CARD_LENGTHS)
+        or len(number[0].digits) == TAX_ID_LENGTH
+        or has_card_checksum(number[0].digits)
         or is_issued_card(join_digits(number))
         for number in numbers
     )

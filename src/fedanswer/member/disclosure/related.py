@@ -19,6 +19,7 @@ _NEXT_ITEM = re.compile(
 )
 _PLURAL = re.compile(r"(?<=s)|(?<=S) WERE| (?i:numbers|nos)\b")
 _CODE = re.compile(r"\d{3,}|\d{3,}(?:-\d{3,})+|(?=.*\d)[A-Za-z].{4,}")
+_PRINTED_IBAN = re.compile(r"[A-Z]{2}\d\d(?: [A-Z\d]{4}){3,7}(?: [A-Z\d]{1,3})?")
 # Another occurrence of a short or capitalized word is more likely prose, or a party's name.
 _ORDINARY_WORD = re.compile(r".{1,2}|[a-z]{1,5}|[A-Z][a-z]+|[A-Z]+|\W+")
 
@@ -90,7 +91,12 @@ class _Finder:
 
     @cached_property
     def _typed_values(self) -> list[Value]:
-        return [value for value in list_values(self._scan) if value.kind != "identifier"]
+        return [
+            value
+            for value in list_values(self._scan)
+            if value.kind != "identifier"
+            or _PRINTED_IBAN.fullmatch(self._text, value.start, value.end)
+        ]
 
     @cached_property
     def _plural_ends(self) -> list[int]:
