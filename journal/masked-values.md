@@ -86,6 +86,7 @@ ten times as fast as asking for every value.
 | No house number as a card's end or a PIN | 0 of 100,000 | 2 in a run that timed out before 100,000 |
 | Nor as a card's start | 1 of 100,000: 14 unbroken digits counted as a complete value without a checksum | 0 of 60,000 |
 | They need a checksum | 0 of 100,000 | 1 of 60,000: a PIN recurred inside an IBAN, which is now exempt |
+| The final rules | Not run | 1 of 60,000: an IP address is missed in a table with PINs and passwords; not traced |
 
 Accepting any whole chain as a card, however often it is interrupted, masked the statutes in 1 of 12,000 complaints. Its groups now need two digits each. The benchmark
 also counted a card that shows fewer than its last four digits as a leak, twice; the table does not.
