@@ -1,22 +1,29 @@
 import pytest
 
-from fedanswer.enclave.aggregator.admission import TURN_MARGIN_S
-from fedanswer.enclave.aggregator.scheduler import shorten_turn
+from fedanswer.common.protocol.requests import TURN_S
+from fedanswer.enclave.aggregator.admission import TURN_MARGIN_S, AdmissionQueue
+from fedanswer.enclave.aggregator.query import AdmittedQuery
+from fedanswer.enclave.aggregator.scheduler import choose_turn_end_s
 
 
 @pytest.mark.parametrize(
-    ("remaining_s", "batches_per_turn", "expected_s"),
+    ("durations_s", "received_at_s", "silo_count", "expected_s"),
     [
-        (0.02, 1, 0.02),
-        (0.2, 1, 0.2),
-        (0.02, 0, 0.02),
-        (0.01, 2, 0.01),
-        (0.02, 2, 0.0075 - TURN_MARGIN_S),
-        (0.2, 2, 0.1875 - TURN_MARGIN_S),
+        ([0.045], 0.005, 120, TURN_S / 2 - TURN_MARGIN_S),
+        ([0.045], 0.015, 120, TURN_S),
+        ([0.045], 0.005, 2700, TURN_S),
+        ([], 0.005, 120, TURN_S),
+        ([0.01, 0.045], 0.005, 120, TURN_S),
+        ([0.045, 0.1], 0.005, 120, TURN_S),
+        ([0.1, 0.17, 0.17, 0.17], 0.005, 120, TURN_S),
     ],
+    ids=["first_half", "second_half", "many_silos", "no_sample", "near_silos", "slow", "saturated"],
 )
-def test_request_waits_for_the_end_of_its_part_of_the_turn(
-    remaining_s, batches_per_turn, expected_s
+def test_turn_is_split_only_for_distant_silos_that_keep_up(
+    durations_s, received_at_s, silo_count, expected_s
 ):
-    assert shorten_turn(remaining_s, batches_per_turn, 120) == pytest.approx(expected_s)
-    assert shorten_turn(remaining_s, batches_per_turn, 2700) == remaining_s
+    queue = AdmissionQueue(3)
+    for duration_s in durations_s:
+        queue.record_duration(duration_s, 1)
+    query = AdmittedQuery("a", "b", 1, received_at_s, TURN_S, 3, None, None)
+    assert choose_turn_end_s(queue, query, silo_count) == pytest.approx(expected_s)

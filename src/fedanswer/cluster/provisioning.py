@@ -11,7 +11,6 @@ from pathlib import Path
 import msgspec
 from msgspec.structs import replace
 
-from fedanswer.cluster.ports import HOST
 from fedanswer.cluster.settings import Layout, Node, Topology
 from fedanswer.common.config import (
     PRIVATE_MODE,
@@ -244,8 +243,6 @@ def _configure_node(layout: Layout, topology: Topology, node: Node) -> None:
             archives=topology.settings.archives,
             archive_after_s=topology.settings.archive_after_s,
             store_listen_address=node.addresses[0],
-            # Silos that share a machine pay for each other's batches.
-            batches_per_turn=1 if node.addresses[0].startswith(f"{HOST}:") else 2,
             aggregator_listen_addresses=list(node.addresses[1:]),
             store_addresses=topology.store_addresses,
             aggregator_addresses=aggregator_addresses,

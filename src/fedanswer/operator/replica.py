@@ -43,7 +43,6 @@ def launch_replica(
                 store_addresses=config.store_addresses,
                 aggregator_addresses=config.aggregator_addresses,
                 policies=policies,
-                batches_per_turn=config.batches_per_turn,
                 data_directory="." if role == "store" else "",
                 archive=archive if role == "store" else None,
             )

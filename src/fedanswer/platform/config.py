@@ -49,8 +49,6 @@ class ReplicaConfig(msgspec.Struct, frozen=True, kw_only=True, forbid_unknown_fi
     aggregator_listen_addresses: _Addresses
     store_addresses: _Addresses  # Of all replicas, by slot.
     aggregator_addresses: _Addresses  # Of all replicas.
-    # 1 halves each silo's cost for batches, and adds about 12 ms (journal/batch-latency.md).
-    batches_per_turn: Annotated[int, msgspec.Meta(ge=1, le=4)] = 2
     archives: list[str] = []  # Two absolute directories or S3 URLs. With none, nothing is deleted.
     archive_after_s: ArchiveDelay = DEFAULT_ARCHIVE_AFTER_S
     # While the log exceeds half of this, the oldest answers are archived whatever their age.

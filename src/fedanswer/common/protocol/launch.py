@@ -28,6 +28,5 @@ class EnclaveConfig(msgspec.Struct, frozen=True, kw_only=True):
     store_addresses: list[str]  # By slot.
     aggregator_addresses: list[str]  # May include this enclave's own.
     policies: list[SignedPolicy]  # From genesis; peers supply newer ones.
-    batches_per_turn: int = 1  # Aggregators only. See ReplicaConfig.
     data_directory: str = ""  # Stores only.
     archive: ArchiveSettings | None = None  # Stores only.

@@ -12,20 +12,22 @@ from fedanswer.enclave.aggregator.fanout import FanOut
 from fedanswer.enclave.aggregator.query import AdmittedQuery
 
 POLL_INTERVAL_S = 0.005
-MAX_REPLIES_PER_TURN = (
-    512  # With more silos, their frames cost more time than a shorter wait saves.
-)
+MAX_SPLIT_SILOS = 256  # With more, a second batch's frames cost more time than it saves.
 
 
-def shorten_turn(remaining_s: float, batches_per_turn: int, silo_count: int) -> float:
-    """Return the time until the end of a request's part of its turn, which is `remaining_s` away.
+def choose_turn_end_s(
+    queue: AdmissionQueue[AdmittedQuery], query: AdmittedQuery, silo_count: int
+) -> float:
+    """Split the turn in two while even the fastest quorum takes longer than a turn.
 
-    The queue adds TURN_MARGIN_S, which only the last part needs: a next batch follows the others.
+    That saves about 12 ms where distance has used up the latency budget, and doubles the silos'
+    cost for batches, so it ends when they fall behind (journal/batch-latency.md).
     """
-    part_count = max(min(batches_per_turn, MAX_REPLIES_PER_TURN // silo_count), 1)
-    part_s = TURN_S / part_count
-    later_count = min(remaining_s // part_s, part_count - 1)
-    return remaining_s - later_count * part_s - TURN_MARGIN_S if later_count > 0 else remaining_s
+    now_s, middle_s = query.received_at_s, query.turn_ends_at_s - TURN_S / 2
+    is_split = queue.has_distant_quorum and silo_count <= MAX_SPLIT_SILOS
+    if is_split and now_s < middle_s and not queue.is_saturated(now_s):
+        return middle_s - TURN_MARGIN_S  # A request that misses the first batch takes the second.
+    return query.turn_ends_at_s
 
 
 class BatchScheduler:
@@ -43,6 +45,8 @@ class BatchScheduler:
     async def send_query(self, query: AdmittedQuery) -> Batch | None:
         """Return the batch in which `query` was sent, or None if the queue dropped it."""
         future = self._futures[query] = asyncio.Future[Batch | None]()
+        silo_count = len(self._fan_out.connected_members)
+        query.turn_ends_at_s = choose_turn_end_s(self.queue, query, silo_count)
         for excess in self.queue.add_entry(query):
             self._futures.pop(excess).set_result(None)
         self._has_queries.set()

@@ -48,7 +48,7 @@ from fedanswer.enclave.aggregator.late_replies import LateReplies
 from fedanswer.enclave.aggregator.metrics import Metrics
 from fedanswer.enclave.aggregator.peers import PeerLinks
 from fedanswer.enclave.aggregator.query import AdmittedQuery, Responder, compute_cost
-from fedanswer.enclave.aggregator.scheduler import BatchScheduler, shorten_turn
+from fedanswer.enclave.aggregator.scheduler import BatchScheduler
 from fedanswer.enclave.runtime import Enclave, HostRequest
 
 TICK_INTERVAL_S = 0.1
@@ -286,14 +286,12 @@ class Aggregator:
             return create_quorum_refusal(policy, absent, is_retryable), 0
         self._check_dependencies()
         previous = await self._fetch_previous_answer(credential.member, request.investigator, ask)
-        batches_per_turn = self._enclave.config.batches_per_turn
-        wait_s = shorten_turn(request.turn_remaining_s, batches_per_turn, len(policy.members))
         query = AdmittedQuery(
             member=credential.member,
             investigator=request.investigator,
             cost=compute_cost(ask, len(responder.host_request.payload)),
             received_at_s=now_s,
-            turn_ends_at_s=now_s + wait_s,
+            turn_ends_at_s=now_s + request.turn_remaining_s,
             deadline_s=now_s + min(request.timeout_s, policy.max_deadline_ms / 1000),
             is_light=request.is_light,
             responder=responder,
