@@ -236,7 +236,7 @@ def label_parties(example: Example) -> list[Row]:
             is_party = parties.has_mention(span.value, example.parties) and not any(
                 words == set(re.findall(r"\w+", name.lower())) for name in example.other_names
             )
-            if example.is_labelled(features):
+            if features and example.is_labelled(features):
                 rows.append((sorted(features), is_party, example.weight))
             yield mentions, features
 

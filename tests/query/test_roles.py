@@ -22,6 +22,9 @@ EVERY_PARTY = "Thanh Nguyen | 415-555-0134 | Northgate Staffing LLC | 5501288170
         ("Does anyone know him?", "Thanh Nguyen | 415-555-0134"),
         ("Which members have seen Nguyen?", "Thanh Nguyen | 415-555-0134"),
         ("Has anyone seen this account?", "5501288170"),
+        ("I just need a check on Thanh Nguyen.", "Thanh Nguyen | 415-555-0134"),
+        ("Only Thanh Nguyen has to be searched.", "Thanh Nguyen | 415-555-0134"),
+        ("Please do not search Northgate Staffing LLC.", "Thanh Nguyen | 415-555-0134"),
     ],
 )
 def test_request_narrows_the_subjects_and_reports_the_others(request_text, expected):
@@ -191,3 +194,16 @@ def test_narrative_without_useful_case_sends_its_parties_and_lists_its_victim(se
     assert [subject.label for subject in query.subjects] == expected
     assert set_case("Brenna Kowalczyk") in [notice.text for notice in query.not_searched]
     assert "kowalczyk" not in query.pattern
+
+
+@pytest.mark.parametrize(
+    ("request_text", "expected"),
+    [("Has anyone seen him?", "Thanh Nguyen"), ("Has anyone seen this?", "-")],
+)
+def test_own_customer_is_sent_only_if_the_request_refers_to_them(request_text, expected):
+    text = (
+        "Our customer Thanh Nguyen opened the account in May and has since deposited nine "
+        "checks that were all returned. He took the funds out in cash each time before the hold "
+        "could be placed, and he has stopped answering. "
+    )
+    assert format_subjects(text + request_text) == expected

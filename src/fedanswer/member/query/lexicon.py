@@ -230,21 +230,19 @@ def get_word(text: str) -> Word:
     may_be_name = word_class == "name" or key in ("will", "may")
     if frequencies.name > 2e-6:
         may_be_name |= _compute_name_probability(frequencies) >= _MIN_POSSIBLE_NAME_PROBABILITY
-    is_inflected_verb = (
-        bool(flags & _VERB) and key.endswith(("ed", "ing", "s")) and not get_noun(key)
-    )
+    stem, noun = stem_word(key), get_noun(key)
+    is_inflected_verb = flags & _VERB and key.endswith(("ed", "ing", "s")) and not noun
     is_determiner = key != "that" and not tags.isdisjoint(("determiner", "pronoun", "naming"))
+    category = get_category(noun or key, stem) or ("VERB" if is_inflected_verb else "WORD")
     return Word(
         key,
-        stem_word(key),
+        stem,
         _list_terms(words),
         word_class,
         frequencies,
         tags,
-        get_noun(key),
-        key
-        if word_class == "grammar"
-        else get_category(key) or "VERB" * is_inflected_verb or "WORD",
+        noun,
+        key if word_class == "grammar" else category,
         is_nominal=is_determiner or not (word_class == "grammar" or is_inflected_verb),
         is_content=word_class not in ("grammar", "request"),
         is_financial=not tags.isdisjoint(("jargon", "banking", "label", "abbreviation")),

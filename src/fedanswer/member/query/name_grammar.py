@@ -66,7 +66,6 @@ _RULES = (
 _GRAMMAR = re.compile(
     f"(?=[A-Zgnrhkpiud]|[szwb&][b-w&z]{{0,7}}[,.]?[Lgnrkblhis])(?:{'|'.join(_RULES)})"
 )
-_NAME_SYMBOL = re.compile("[A-PR-UW-Zgnrhkubl]|[QV]|sss")  # Most sentences have none.
 
 
 def _get_closed_symbol(text: str, word: Word) -> str | None:
@@ -148,14 +147,11 @@ def _is_cased(sentence: list[Token]) -> bool:
 
 def list_candidates(sentence: list[Token]) -> Iterator[tuple[Token, Token, str]]:
     """Yield the first and last token, and the symbols, of each run that can be a name."""
-    spellings = [get_symbols(token.text) for token in sentence]
-    if not _NAME_SYMBOL.search(spellings[0][2] + "".join(spellings[1:])):
-        return
     is_cased = _is_cased(sentence)
     symbols, indexes = ["/"], [0]
     for token, following in zip(sentence, [*sentence[1:], sentence[0]], strict=True):
         index = token.index
-        symbol = spellings[index][is_cased + (is_cased and not index)]
+        symbol = get_symbols(token.text)[is_cased + (is_cased and not index)]
         if token.gap != " " and index and (gap := _GAP_SYMBOLS.get(token.gap, "/")):
             symbols.append("/" if gap == "." and len(sentence[index - 1].text) > 4 else gap)
             indexes.append(index)

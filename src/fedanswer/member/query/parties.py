@@ -10,7 +10,7 @@ from fedanswer.member.query.log_odds import compute_log_odds
 from fedanswer.member.query.spans import BINDING_WEIGHT, NO_CUE, Confidence, Cue, Role, Span
 from fedanswer.member.query.tokens import Question, Token
 
-MIN_LOG_ODDS = 0.5  # The asker can select a missed party, but cannot recall a sent name.
+MIN_LOG_ODDS = 0.3  # The asker can select a missed party, but cannot recall a sent name.
 _CONTEXT_WORDS = 6
 
 Item = tuple[str, str]  # A word's stem and `Word.category`. Other text has one symbol for both.
@@ -22,9 +22,8 @@ _PADDING = [_END] * (_CONTEXT_WORDS + 1)
 def decide_parties(question: Question, spans: list[Span]) -> None:
     """Make each name among `spans` a party or not, in all of its mentions."""
     for mentions, features in list_candidates(question, spans):
-        weight, role, position = mentions[0].cue
-        if weight < BINDING_WEIGHT or position == "modifier":
-            role = Role(compute_log_odds("party", features) > MIN_LOG_ODDS)
+        role = mentions[0].cue.role
+        role = Role(compute_log_odds("party", features) > MIN_LOG_ODDS) if features else role
         for span in mentions:
             span.cue = max([cue for cue in span.cues if cue.role is not Role.PARTY], default=NO_CUE)
             if role is Role.PARTY:
@@ -34,7 +33,7 @@ def decide_parties(question: Question, spans: list[Span]) -> None:
 
 
 def list_candidates(question: Question, spans: list[Span]) -> Iterator[tuple[list[Span], set[str]]]:
-    """Yield the mentions and the features of each name."""
+    """Yield the mentions and the features of each name. One with a binding cue needs none."""
     names: dict[Span, list[Span]] = {}
     for span in spans:
         if (first := span.first_mention) and (first.confidence or first.tokens[1:]):
@@ -43,13 +42,17 @@ def list_candidates(question: Question, spans: list[Span]) -> Iterator[tuple[lis
     items, indexes = _list_items(question, spans) if names else ([], {})
     earlier: list[Span] = []
     for span, mentions in names.items():
-        form = "company" if span.is_organization else "person"
-        features = _describe_name(question, span, form)
-        for mention in mentions[:8]:
-            features.update(_describe_context(items, indexes[mention.tokens[0]], form))
-        features.update(_describe_story(span, form, earlier, items[indexes[span.tokens[0]] - 1][1]))
-        if not earlier:  # Whether a text opens with its victim or its suspect shows in all cues.
-            features.update([f"*{c.role.name}_{c.position}" for s in [*names][1:] for c in s.cues])
+        weight, _, position = span.cue
+        form, features = "company" if span.is_organization else "person", set()
+        if weight < BINDING_WEIGHT or position == "modifier":
+            features = _describe_name(question, span, form)
+            for mention in mentions[:8]:
+                features.update(_describe_context(items, indexes[mention.tokens[0]], form))
+            link = items[indexes[span.tokens[0]] - 1][1]
+            features.update(_describe_story(span, form, earlier, link))
+            # Whether a text opens with its victim or its suspect shows in the later names' cues.
+            for later in () if earlier else [*names][1:]:
+                features.update([f"*{cue.role.name}_{cue.position}" for cue in later.cues])
         yield mentions, features
         earlier.append(span)
 
@@ -93,24 +96,20 @@ def _list_words(prefix: str, tokens: list[Token]) -> list[str]:
 def _describe_name(question: Question, span: Span, form: str) -> set[str]:
     """Return the form, position and cues of `span`, and the words of its sentence."""
     first, last = span.tokens[0], span.tokens[-1]
-    is_frequent = min([token.word.frequencies.word for token in span.tokens]) > 1e-6
-    is_closing = question.get_sentence(first) is question.sentences[-1]
-    properties = (
-        *(f"words_{min(len(span.tokens), 3)}", f"confidence_{span.confidence:d}"),
-        *(f"first_{first.word.word_class}", f"last_{last.word.word_class}"),
-        *(f"quarter_{4 * span.start // len(question.text)}", "frequent" * is_frequent),
-        *("collocation" * span.is_collocation, "heading" * (not (span.before or span.after))),
-        *(
-            "business" * ("business" in last.tags),
-            "closing" * is_closing + "_opener" * (not span.before),
-        ),
-        *(
-            span.kind,
-            "owner" * last.text.endswith("'s"),
-            "lower_case" * (span.value.islower() and span.log_odds is None),
-        ),
-    )
-    features = {"always", *(f"{form}_{each}" for each in properties)}
+    values = {
+        "frequent": min([token.word.frequencies.word for token in span.tokens]) > 1e-6,
+        "collocation": span.is_collocation,
+        "business": "business" in last.tags,
+        "owner": last.text.endswith("'s"),
+        "lower_case": span.value.islower() and span.log_odds is None,
+        "opener": not span.before,
+        "heading": not (span.before or span.after),
+        "closing": question.get_sentence(first) is question.sentences[-1] and not span.before[2:],
+    }
+    properties = [span.kind, f"words_{min(len(span.tokens), 3)}", f"confidence_{span.confidence:d}"]
+    properties += [f"first_{first.word.word_class}", f"last_{last.word.word_class}"]
+    properties += [f"quarter_{4 * span.start // len(question.text)}", *filter(values.get, values)]
+    features = {"always", *[f"{form}_{each}" for each in properties]}
     features.update(_list_words("~", span.before + span.after))
     features.update(_list_words("=", span.tokens if form == "company" else []))
     for weight, role, position in span.cues:  # A weight implies each lower one.
@@ -124,7 +123,7 @@ def _describe_story(span: Span, form: str, earlier: list[Span], link: str) -> It
     roles = ["party" if name.cue.role is Role.PARTY else "other" for name in earlier[-16:]]
     # Money comes "from" a victim in a text about a mule, and a call "from" a suspect in a victim's.
     topic, words = roles[0] if roles else "none", {t.key for t in span.tokens if not t.tags}
-    yield from (f"after_{min(roles.count('party'), 3)}_parties", f"about_{topic}_{form}_{link}")
+    yield from (f"after_{min(roles.count('party'), 2)}_parties", f"about_{topic}_{form}_{link}")
     yield from (f"about_{topic}_{cue.role.name}_{cue.position}" for cue in span.cues)
     for name, role in zip(earlier[-16:], roles, strict=True):
         if not words.isdisjoint(name.keys):

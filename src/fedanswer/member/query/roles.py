@@ -20,6 +20,7 @@ _CONTACT_REQUEST = re.compile(
     r"(?: (?:back|at|on|to|me|ext|directly|(?-i:[A-Z][a-z]+)))*\W{1,3}\Z"
 )
 _CONTACT_WORDS = set(re.findall("[a-z]+", _CONTACT_REQUEST.pattern)) - WORDS["link"] - {"to"}
+_REFUSALS = {f"{word} {verb}" for verb in ("search", "run", "send") for word in ("not", "dont")}
 _LIST_GAP = re.compile(r"""(?i)[\s,;/&)"-]*(?:\.?\n\d\d?[.)] |\., )?(?:(?:and|or) )?"?""")
 _ADVANCED_AGE = re.compile(r"(?:,| is an?)? \(?(?:aged? )?(?:7[5-9]|[89]\d)(?:[,)]|.year)")
 _INTRODUCTION = re.compile(r"(?: (?:from|at)(?: [A-Z]\w*){1,4})? here(?:[.,]| from)")
@@ -48,6 +49,8 @@ def _list_cues(question: Question, span: Span) -> Iterator[Cue]:
     is_contact &= not (question.is_pasted or text.count('"', 0, span.start) % 2)
     if is_contact and _CONTACT_REQUEST.search(text[: span.start][-64:]):
         yield Cue(8, Role.STAFF, "contact")
+    if before[1:] and f"{before[1].key} {before[0].key}" in _REFUSALS:
+        yield Cue(8, Role.BYSTANDER, "refused")
     if span.tokens[0].is_signature:
         yield Cue(8, Role.STAFF, "signature")
     if not before and text.endswith((":\n", ":\n- ", ":\n1. "), 0, span.start):
@@ -134,7 +137,7 @@ def _find_governor_cue(before: list[Token]) -> Cue:
             # Only the verb of a payment can be far from its preposition.
             governors = before[index + 1 : None if word.key in ("to", "from") else index + 3]
             cues = (CUES.get((word.key, governor.word.stem)) for governor in governors)
-            cue = next(filter(None, cues), get_cue("after", word.key)._replace(position=word.key))
+            cue = next(filter(None, cues), None) or get_cue("after", word.key).inherit(word.key, 4)
             return NO_CUE if cue.role is Role.SETTING and index > 1 else cue
         if token.index and not word.noun and ("object", word.stem) in CUES:
             return CUES["object", word.stem]
@@ -217,17 +220,17 @@ def _is_attribute(previous: Span, gap: str, keys: list[str]) -> bool:
 
 def _find_possessor(question: Question, span: Span, names: list[Span]) -> None:
     """Give "her account 123" the role of "her", and another identifier to its sentence's party."""
-    keys = span.list_keys_before(6)
+    keys, first = span.list_keys_before(6), span.tokens[0]
     pronoun = next((key for key in keys if key not in WORDS["link"]), "")
     names = [name for name in names if name.cue.role is not Role.SETTING]
     if pronoun in GENDERS and "gave" not in keys:
         span.add_cues(_resolve_pronouns(question, span, names).get(GENDERS[pronoun], NO_CUE))
         if "home" in keys[:3]:  # Where a suspect visits.
             span.add_cues(*(name.cue for name in names if name.cue.role is Role.VICTIM))
-    is_open = span.cue.role <= Role.PARTY and not span.tokens[0].is_request
-    if names and names[-1].cue.role is Role.PARTY and is_open:
-        is_near = names[-1].tokens[0].sentence_index == span.tokens[0].sentence_index
-        span.owner = names[-1] if is_near or WORDS["pronoun"].intersection(keys) else None
+    if names and names[-1].cue.role is Role.PARTY and span.cue.role <= Role.PARTY:
+        is_near = names[-1].tokens[0].sentence_index == first.sentence_index
+        is_owned = not first.is_request and (is_near or WORDS["pronoun"].intersection(keys))
+        span.owner = names[-1] if is_owned else None
 
 
 def _resolve_pronouns(question: Question, span: Span, names: list[Span]) -> dict[str, Cue]:
@@ -237,14 +240,12 @@ def _resolve_pronouns(question: Question, span: Span, names: list[Span]) -> dict
     topic, latest, is_open = NO_CUE, NO_CUE, True
     for token in question.get_tokens(span.start - 2000, span.start):
         is_open |= not token.index
-        if gender := GENDERS.get(token.key):
-            if latest.weight:
-                referents.setdefault(gender, topic if topic.weight else latest)
+        cue = people.get(token) or get_cue("noun", token.word.noun)
+        if (gender := GENDERS.get(token.key)) and latest.weight:
+            referents.setdefault(gender, topic if topic.weight else latest)
             topic, is_open = NO_CUE, False
-        elif token.word.noun or token in people:
-            cue = people.get(token) or get_cue("noun", token.word.noun)
-            if cue.role in (Role.PARTY, Role.CUSTOMER, Role.VICTIM):
-                topic, latest, is_open = cue if is_open else topic, cue, False
+        elif cue.role in (Role.PARTY, Role.CUSTOMER, Role.VICTIM):
+            topic, latest, is_open = cue if is_open else topic, cue, False
     return referents
 
 

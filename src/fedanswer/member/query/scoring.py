@@ -137,7 +137,7 @@ def _describe_context(question: Question, span: Span, content: set[Token]) -> di
         "modifies_label": modified[1:] and "label" in modified[0].tags and modified[1].is_consumed,
         "in_focus": is_in_focus,
         "in_description": is_prose
-        and (key in ("a", "an") or (len(content) > (key != "on") and not is_in_focus)),
+        and (key in ("a", "an") or (len(content) > (key not in ("on", "and")) and not is_in_focus)),
         "marked_by_case": is_marked,
         "marked_in_focus": is_in_focus and is_marked,
         "opening_english": not before and first.word.is_english,

@@ -10,7 +10,7 @@ from fedanswer.member.query.patterns import list_content_tokens
 from fedanswer.member.query.spans import BINDING_WEIGHT, STATED_WEIGHT, Confidence, Cue, Role, Span
 from fedanswer.member.query.subjects import NARROWING_KINDS
 from fedanswer.member.query.tokens import Question, Token
-from fedanswer.member.query.vocabulary import GENDERS, REFERENTS, WORDS, get_cue
+from fedanswer.member.query.vocabulary import GENDERS, OFFENDERS, REFERENTS, WORDS, get_cue
 from fedanswer.member.text.words import compact_text
 
 # Among more content words than this, a round amount or a price is part of a description.
@@ -26,6 +26,7 @@ _REFERENT_TESTS: dict[str, Callable[[Span], object]] = {
     "value": lambda span: not span.is_name,
     "everything": lambda span: True,
 }
+_SPECIFIC_KINDS = ("organization", "person", "customer", "value")
 _LIST_SEPARATOR = re.compile(r"(?i)\W*(?:\b(?:or|and|aka|vs)\b\W*)+|\s*[,;/|\n][\W\d]*")
 _AFFILIATE = re.compile(r",? (?:or|and) (?:its|his|her) \w+,? ")  # "X or its owner Y"
 _ROLE_NOUNS = r"th(?:e|is|at) \w+(?: (?:or|and)(?: th(?:e|is|at))? \w+)?"
@@ -48,7 +49,7 @@ def select_spans(question: Question, spans: list[Span]) -> tuple[list[Span], dic
             question.consume_range(span.start, span.end)
     selected = _select_confident_spans(question, [span for span in spans if span not in withheld])
     if all(span.kind in QUALIFIER_KINDS for span in selected):
-        selected += [] if question.is_narrative else _select_withheld_spans(question, withheld)
+        selected += _select_withheld_spans(question, withheld)
     elif asked := _list_asked_spans(question, selected, requested):
         withheld |= {span: Reason.NOT_ASKED for span in selected if span not in asked}
         selected = asked
@@ -176,7 +177,8 @@ def _is_list(question: Question, first: Span, second: Span) -> bool:
         return bool(_AFFILIATE.fullmatch(question.text, first.end, second.start))
     label_start = next((t.start for t in between if t.word.word_class == "request"), second.start)
     gap = question.text[first.end : label_start]
-    if "amount" in (first.kind, second.kind) or question.is_narrative:
+    is_count = any(span.value.isdigit() and len(span.value) < 5 for span in (first, second))
+    if is_count or "amount" in (first.kind, second.kind) or question.is_narrative:
         return gap.strip(" ,") == "or"
     return bool(_LIST_SEPARATOR.fullmatch(gap))
 
@@ -235,18 +237,24 @@ def _list_asked_spans(question: Question, selected: list[Span], requested: set[S
 
 
 def _select_withheld_spans(question: Question, withheld: dict[Span, Reason]) -> list[Span]:
-    """Return the `withheld` spans that a short question without any other subject is about."""
+    """Return the `withheld` spans that a question without any other subject is about."""
     spans = [span for span in withheld if span.confidence >= Confidence.LIKELY]
     customers = [span for span in spans if withheld[span] in (Reason.CUSTOMER, Reason.UNSTATED)]
     names = [span for span in customers if span.is_name or span.kind == "birth_date"] or customers
+    # With two genders, the requested person can be one whom the question does not name.
+    has_genders = len({GENDERS[key] for key in question.keys.intersection(GENDERS)}) > 1
+    is_referent = _is_subject_requested(question) and not has_genders
+    if question.is_narrative:  # The first that "him" or "this email" can mean, with its attributes.
+        words = [t for t in _list_references(question) if REFERENTS.get(t.key) in _SPECIFIC_KINDS]
+        asked = _list_referents(question, words[0], customers)[:1] if is_referent and words else []
+        asked = asked if question.keys.isdisjoint({"suspect", *OFFENDERS}) else []
+        return asked + [span for span in customers if span.owner in asked and not span.is_name]
     content = list_content_tokens(question.sentences)
     # A bare "Anyone else?" asks about whomever the text names without a stated role.
     is_bare = question.request and question.request_keys.isdisjoint({"this", *WORDS["scheme"]})
     is_bare = is_bare and not any(token.is_request for token in content)
     is_open = is_bare and all(span.cue.weight < STATED_WEIGHT for span in spans)
-    # With two genders, the requested person can be one whom the question does not name.
-    has_genders = len({GENDERS[key] for key in question.keys.intersection(GENDERS)}) > 1
-    if is_open or not content or (_is_subject_requested(question) and not has_genders):
+    if is_open or not content or is_referent:
         return names or [span for span in spans if withheld[span] is not Reason.STAFF] or spans
     is_lookup = len(question.sentences) == 1 and "our" not in question.keys  # "cust Ann Lee kiting"
     return [span for span in names if is_lookup or span.tokens[0].is_request]

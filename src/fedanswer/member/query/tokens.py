@@ -23,7 +23,8 @@ _OWN_PARTIES = parse_words("victim customer member complainant claimant originat
 _COMPLAINT_WORDS = frozenset(["i", "my", "why", "how", "what", "where", "when"])
 _LETTER = r"[\w\u0300-\u036f\u0591-\u05c7\u064b-\u065f\u0900-\u0963\u0970-\u109f\u1780-\u17d3]"
 _TOKEN = re.compile(
-    rf"((?:[^\W\d]\.){{2,5}}(?:[^\W\d]\b)?|\d+(?:[.,]\d+){{1,8}}(?![.,]?\d|\w)|(?i:[adf]/[kb]/a\b)"
+    r"([A-Za-z]+(?=[ ,?])"  # Most words take only this alternative.
+    rf"|(?:[^\W\d]\.){{2,5}}(?:[^\W\d]\b)?|\d+(?:[.,]\d+){{1,8}}(?![.,]?\d|\w)|(?i:[adf]/[kb]/a\b)"
     rf"|{_LETTER}+(?:(?:-'|['&-]|(?<=[\u05d0-\u05ea])\x22){_LETTER}+)*|&)"
 )
 _MAIL_HEADER = re.compile(r"(?i)(?:(?:from|to|cc|sent|date):.*\n)+")
@@ -37,16 +38,17 @@ _SIGN_OFF = re.compile(
 _INNER_WORD = re.compile(r"(?i)\b(?:i|we|they|he|she|to|\w+ly|even|still|longer) \Z")
 # The start of a clause that asks for a search.
 _REQUEST = re.compile(
-    r"\b(?:(?=[hdiac])(?<!there |never )(?<!\bi )(?<!not |n't )"
+    r"\b(?=[hdiacwplr])(?:(?=[hdiac])(?<!there |never )(?<!\bi )(?<!not |n't )"
     r"(?P<verb>ha[sd]|have|d(?:o|oes|id)|is|are|can|could) "
     r"(?:any\w*|others?|members|(?P<you>you))\b"
     r"|any(?:one|body) (?:else|seen?|seeing|ha[dsv]e?|got|know)\b|(?:which|what) (?:other )?"
     r"(?:members?|banks?|institutions?)\b(?! with| at| here)|who (?:else|has seen)\b"
-    r"|any (?:hits|matches|records|info|history)|(?:^|(?<=\d ))anything (?:on|for|about)\b"
+    r"|any (?:hits|matches|records|info|history)\b|(?:^|(?<=\d ))anything (?:on|for|about)\b"
     r"|(?:please|pls) (?:check|search|screen|run|look)|(?:limit|restrict) (?:the|this) search to"
     r"|(?:we are|we're|i am|i'm) (?:only )?(?:looking (?:only )?for|interested)"
-    r"|(?:i|we) only (?:need|want)|we(?: would|'d) like to know (?:if|whether))"
-    r"|^(?:request(?=:)|search|find|screen|look ?up|looking (?:for|into)|show|any(?=.*\?))\b"
+    r"|(?:i|we) (?:only|just) (?:need|want)|we(?: would|'d) like to know (?:if|whether))"
+    r"|^(?:request(?=:)|only(?=.+ (?:searched|checked|run)\b)"
+    r"|search|find|screen|look ?up|looking (?:for|into)|show|any(?=.*\?))\b"
 )
 
 
