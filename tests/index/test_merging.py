@@ -1,8 +1,9 @@
 import random
+from types import SimpleNamespace
 
 import pytest
 
-from fedanswer.member.index.merging import choose_merge
+from fedanswer.member.index.merging import choose_merge, measure_sizes
 
 
 @pytest.mark.parametrize("is_idle", [False, True])
@@ -19,3 +20,18 @@ def test_merges_bound_segment_count_and_rewrites(mean_size, is_idle):
         assert max(sizes) <= 1 + 1e-9
         assert len(sizes) <= 2 * sum(sizes) + (10 if is_idle else 32)
     assert rewritten_size <= (12 if is_idle else 4) * sum(sizes)
+
+
+@pytest.mark.parametrize(
+    ("segment_count", "passage_count", "expected_size"),
+    [(2, 1, 1 / 2), (32, 1, 1 / 2), (48, 1, 1 / 3), (500, 1, 1 / 4), (500, 1 << 19, 1 / 2)],
+)
+def test_segment_limit_grows_with_the_collection(segment_count, passage_count, expected_size):
+    segment = SimpleNamespace(content=range(1 << 29), document_count=10)
+    view = SimpleNamespace(segment=segment, document_count=10, passage_count=passage_count)
+    assert measure_sizes([view], [view] * segment_count) == pytest.approx([expected_size])
+
+
+def test_merges_under_writes_fill_large_segments():
+    assert choose_merge([0.05] * 19, is_idle=False) == []
+    assert len(choose_merge([0.06] * 19, is_idle=False)) == 16

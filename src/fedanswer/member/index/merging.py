@@ -17,13 +17,17 @@ from fedanswer.member.index.snapshot import SegmentView, Snapshot
 from fedanswer.member.index.store import DocumentStore
 from fedanswer.member.index.workers import WorkerPool, build_segments
 
-MAX_SEGMENT_BYTES = 1 << 30  # Bounds the memory and the additional disk space of a merge.
+# A segment's limit bounds the memory and the additional disk space of a merge. A large collection
+# can spare more, and each segment costs every search (journal/subject-lookups.md).
+SEGMENT_BYTE_LIMITS = 1 << 30, (1 << 31) - 1  # Offsets into its columns are int32.
+MAX_SEGMENT_SHARE = 1 / 16  # Of the collection, between those limits.
 MAX_DELETED_FRACTION = 0.2
 MAX_DELETION_AGE_S = 24 * 3600.0
 MAX_UNMERGED_SEGMENTS = 100
 IDLE_DELAY_S = 1.0
 _CHECK_INTERVAL_S = 60.0
 _MERGE_FACTOR = 8
+_MAX_INTERMEDIATE_SIZE = 1 / 4  # A larger merge waits for enough inputs to fill a segment.
 _MAX_MERGE_COUNT = 3
 _RELEASE_DELAY_S = 0.5
 # Sizes are fractions of the largest allowed segment. Merging this much takes about 20 ms.
@@ -46,16 +50,29 @@ def choose_merge(sizes: Sequence[float], is_idle: bool) -> list[int]:
         is_full = len(group) < len(order) - position
         if is_idle:
             should_merge = total >= 1.5 * sizes[largest] or total <= _SMALL_SIZE
+        elif is_full:
+            should_merge = total >= 2 * sizes[largest]
         else:
-            should_merge = total >= (2 if is_full else _MERGE_FACTOR) * sizes[largest]
+            should_merge = _MERGE_FACTOR * sizes[largest] <= total <= _MAX_INTERMEDIATE_SIZE
         if should_merge and len(group) > 1:
             return group
     return []
 
 
-def measure_size(view: SegmentView) -> float:
-    live_bytes = len(view.segment.content) * view.document_count / view.segment.document_count
-    return max(view.passage_count / MAX_SEGMENT_PASSAGES, live_bytes / MAX_SEGMENT_BYTES)
+def measure_sizes(views: Sequence[SegmentView], collection: Sequence[SegmentView]) -> list[float]:
+    """Return the live part of each of `views`, as a share of a segment's limit in `collection`."""
+    byte_limit = MAX_SEGMENT_SHARE * sum(len(view.segment.content) for view in collection)
+    byte_limit = min(max(byte_limit, SEGMENT_BYTE_LIMITS[0]), SEGMENT_BYTE_LIMITS[1])
+    return [
+        max(
+            view.passage_count / MAX_SEGMENT_PASSAGES,
+            len(view.segment.content)
+            * view.document_count
+            / view.segment.document_count
+            / byte_limit,
+        )
+        for view in views
+    ]
 
 
 def _needs_compaction(view: SegmentView) -> bool:
@@ -102,7 +119,8 @@ class Merger:
         """While too many small segments await merging, start another merge or else block."""
         while not self._has_failed:
             with self._claims_lock:
-                count = sum(measure_size(view) < 0.25 for view in self._list_unclaimed_views())
+                sizes = self._measure_sizes(self._list_unclaimed_views())
+            count = sum(size < _MAX_INTERMEDIATE_SIZE for size in sizes)
             if count <= MAX_UNMERGED_SEGMENTS or self._stopped.is_set():
                 return
             if not self._slots_lock.locked() and self._slots.acquire(blocking=False):
@@ -136,6 +154,9 @@ class Merger:
         views = self._store.snapshot.views
         return [view for view in views if view.segment.name not in self._claimed_names]
 
+    def _measure_sizes(self, views: Sequence[SegmentView]) -> list[float]:
+        return measure_sizes(views, self._store.snapshot.views)
+
     def _is_outdated(self, view: SegmentView) -> bool:
         return view.segment.fingerprint != self._store.builder.fingerprint
 
@@ -144,7 +165,7 @@ class Merger:
             # A merge copies terms, so a segment of an earlier analyzer is rebuilt by itself.
             outdated = list(filter(self._is_outdated, self._list_unclaimed_views()))
             views = list(filterfalse(self._is_outdated, self._list_unclaimed_views()))
-            indexes = choose_merge(sizes := list(map(measure_size, views)), is_idle)
+            indexes = choose_merge(sizes := self._measure_sizes(views), is_idle)
             if len(indexes) < min_small_count and sum(sizes[i] for i in indexes) <= _SMALL_SIZE:
                 indexes = []
             sources = [views[index] for index in sorted(indexes)] or outdated[:1]
@@ -205,7 +226,7 @@ class Merger:
         finally:
             self._release_claims(view.segment.name for view in sources)
         # Freeing a large removed file blocks whoever unmaps it, so let running searches end first.
-        self._stopped.wait(_RELEASE_DELAY_S * sum(map(measure_size, sources)))
+        self._stopped.wait(_RELEASE_DELAY_S * sum(self._measure_sizes(sources)))
         return True
 
     def _should_compress(self) -> bool:

@@ -19,7 +19,7 @@ from fedanswer.common.logs import log_event
 from fedanswer.common.protocol.document import Document
 from fedanswer.member.index.building import SegmentBuilder
 from fedanswer.member.index.kernels.layout import Array
-from fedanswer.member.index.merging import choose_merge, measure_size
+from fedanswer.member.index.merging import choose_merge, measure_sizes
 from fedanswer.member.index.records import COMPRESSION_THRESHOLD_BYTES, get_encoded_document
 from fedanswer.member.index.segment import SEGMENT_SUFFIX, Segment
 from fedanswer.member.index.snapshot import SegmentView, Snapshot
@@ -149,7 +149,7 @@ class PreparedIndex:
     def _merge_segments(self, is_idle: bool) -> None:
         while True:
             views = list(map(SegmentView, self._segments))
-            if not (indexes := sorted(choose_merge(list(map(measure_size, views)), is_idle))):
+            if not (indexes := sorted(choose_merge(measure_sizes(views, views), is_idle))):
                 return
             sources = Snapshot([views[index] for index in indexes])
             name = self._builder.merge_segments(sources, self._is_compressed)
