@@ -72,3 +72,45 @@ tmpfs had no huge pages, and was a further 7 to 8% slower than unaligned ext4. A
   those of one initial. Prefetching that search and scan gained 1 to 4% for such a company and nothing for a narrative, and was dropped
   ([the patch](experiments/frequent-word-prefetch.patch)). The scan's largest cost is its gather from the filter of partners.
 - **Python's share of parts does not matter.** `encode_lookups`, with its kernel, took 1.2% of the mix at 2M documents, or 7 µs a query under cProfile.
+
+## A second pass, at 3M documents
+
+The silo and the method are those of [ranking](ranking-stages.md). Replies were the same for every question. The profile of a name is flat: no line has over 6%.
+
+| In 12 segments, for one name | Codes scanned | Similar codes | Entries | Mentions graded | Matches |
+|---|---|---|---|---|---|
+| Dense person | 31,200 | 1,007 | 2,900 | 48 | 13 |
+| Dense company | 49,900 | 1,072 | 8,400 | 114 | 0 |
+| Census name | 5,000 | 216 | 7,700 | 53 | 5 |
+
+A dense person thus needs about 3,000 lines in sequence and 1,700 scattered ones, or an estimated 50 µs, and 60 gradings of 1.2 µs. It takes 250 to 310 µs with its excerpts.
+
+| Change | Its own gain |
+|---|---|
+| Blocks of 2 KiB instead of 16, found by interpolation | Decompression fell from 19% of a person's samples to 8% |
+| Hash a word's neighbours incrementally, and prefetch their bits and rows | From 12% of those samples to 3% |
+| Queue candidates and prefetch their days; intersect a phrase's bitmaps as vectors | Adding candidates fell from 23% of the samples of the 25 slowest real subjects to 11% |
+| All three | Person 0.80x, census name 0.88x, narrative 0.89x, company 1.0x, those 25 subjects 0.81x |
+
+| Block size, KiB | 16 | 8 | 4 | **2** | One record |
+|---|---|---|---|---|---|
+| Bytes a document | 877 | 903 | 945 | 987 | 1,020 |
+| Decompressing a record's block, µs | 27 | 20 | 14 | 9.6 | 9.0 |
+| Compressing, µs a document | 14 | 14 | 17 | 22 | 23 |
+
+One record a block would compress short documents badly. Level -1 halves the time again, for 37% more bytes.
+
+**Fewer segments gain less than expected.** The same documents in 4 segments of 2.1 GB instead of 12, in µs:
+
+| Segments | Account | Person | Company | Narrative | Pattern | Typology | Frequent words | Heavy mix |
+|---|---|---|---|---|---|---|---|---|
+| 12 | 20 | 488 | 566 | 1,515 | 209 | 903 | 657 | 414 |
+| 4 | 15 | 411 | 439 | 1,215 | 150 | 717 | 572 | 335 |
+
+A name's cost is linear in the silo because its near spellings are: entries and mentions do not shrink in a larger segment, and the codes only by a third.
+One dictionary for the whole silo, or a filter for each segment, would have the same limit. Such a merge took 37 s and 3 GB of memory beside its mapped inputs.
+So the limit now grows from 1 GiB to 2 GiB as a collection grows from 16 to 32 GiB. In a simulation of the policy, importing 20M documents leaves 44% fewer segments, for 15% more
+rewritten bytes. That should save about an eighth of the search time, but no real silo of that size was timed with it.
+
+**Left.** Four in five mentions that a dense company grades pair a near spelling with its last word, such as `Logistics`, by our estimate. Rejecting them in the
+dictionary would copy a grading rule into the file format. Headings of frequent words still run to the work limit, which takes 15 to 25 ms at this size.

@@ -1,0 +1,63 @@
+# Ranking in two stages
+
+## Problem
+
+At `601d739`, patterns were 38% of the standard mix's questions and three quarters of a large silo's search time. Frequent words took about
+65 ns for each tile of 512 passages, where reading their bitmaps once takes 18.
+
+The silo has 3M documents, or 3.6M passages in 12 segments on disk. The machine was busy (AMD Zen 5, virtualized, load 12 to 25 on 32 CPUs), so
+the variants of a comparison **ran at once on one core**, and each counted its own CPU time. A figure is the mean over 300 questions of a kind, each at its
+best of three passes, for the ranking alone. Every variant gave the same rankings. `perf` sampled kernels that were compiled with line tables.
+
+## Roofline
+
+| Operation | ns, on two of the cores |
+|---|---|
+| A cache line of a bitmap, in sequence; scattered at a density of 10%; anywhere | 3; 13; 24 |
+| Adding that line to 512 scores of 16 bits, from the L1 cache | 4 to 9 |
+| Loading, clearing and comparing those scores | 5 to 11 |
+| Adding a posting to a score | 0.4 to 1 |
+| A mispredicted branch | 12 |
+
+Frequent words read 17,600 lines in sequence, 32,000 postings and 3,400 scattered lines, or about 120 µs of memory time. They take 360 to 400 µs, of which the
+tiles' arithmetic is over half. **So the arithmetic is the limit, and not the memory,** as we had assumed until now.
+
+An exact search cannot read much less. The third best of 3.6M passages has about five of six words, so that a passage without the rarest word can still win.
+Starting from the final threshold, which no order of the segments can beat, read only 17% fewer lines.
+
+## Options
+
+Each cell is the variant's time as a share of `601d739`'s in the same run, which was 485 to 720, 880 to 1,100 and 170 to 255 µs.
+
+| Variant | Frequent words | Typology | Pattern |
+|---|---|---|---|
+| 1. Scan a few bitmaps, and probe the others for the candidates of a whole segment; clear each tile as it is read | 0.85 | 0.85, 1.10 | 0.65, 0.70 |
+| 2. One byte a passage, for a whole segment at once, and exact scores for the last candidates | 0.64 | 0.74 | 0.57 |
+| 3. The same in blocks of 32,768 passages | 0.64 | 0.64 | 0.79 |
+| 4. The same, with 16 postings converted at once and all lists joined | 0.53, 0.53 | 0.49, 0.61 | 0.40, 0.49 |
+| 5. Variant 1 with the postings of variant 4; a deferred list's bound joins its term's last bitmap | 0.60 | 0.63 | 0.50 |
+| **6. The same, in chunks of 48 tiles instead of 32** | 0.57 | 0.61 | 0.41 |
+
+**Bytes are 7% faster on frequent words, and were dropped.** A rounded sum cannot tell a tie from a win, so every passage that ties with the last result needs an exact
+score. Documents from one template tie by the thousand. On 10,000 documents of equal length, variant 4 took 16.9 µs, against 6.7 before and 4.1 to 5.1 for the kept one. It is
+[a patch](experiments/byte-sums.patch) for `ee944d8`, to be timed with `benchmarks.silo_load --by-kind`.
+
+For the same reason, lists stay deferred only while the searches in them have cost less than reading them would have.
+
+**How many bitmaps to scan** is learned during the search: a cutoff that left over one candidate in four tiles is not used again with that number. A model of independent
+terms would need no trials, but the words of a real pattern are not independent. A search has about 30 such trials.
+
+The price is in small silos. At 5,000 long documents, frequent words take 11 to 13 µs instead of 10, and a typology 18 to 21 instead of 16, with the call from Python.
+
+## Wrong guesses
+
+- **Two stages alone gained almost nothing.** The probes are cheap, but the postings and the masked additions were most of the time.
+- **Postings were slow for their instructions, not for their stores.** An earlier version loaded four before storing any, on the theory that the virtual machine does not
+  reorder the two. A plain loop takes 0.4 to 1 ns. Ours took 3.5 to 4.5, for 15 to 25 instructions and a mispredicted branch at the end of each list in each chunk.
+- **Scores for a whole segment do not stay in the L2 cache,** because the bitmaps stream through it.
+- Prefetching 8 or 96 tiles ahead instead of 32, and allowing a candidate in 2 to 10 tiles, changed at most 9%, with no consistent sign.
+
+## Not built
+
+Ranking by the presence of words, and ordering only 16 results by their frequencies, would need no postings for frequent words and about half the lines. It changes
+which passages a large silo releases, and the quality sets are too small to show whether that is a loss. A bound that is only probable would let pages overlap.
