@@ -1,5 +1,6 @@
 """Data sets from the generators that the speed benchmarks use."""
 
+from pathlib import Path
 from random import Random
 
 from benchmarks.quality.cases import Case, Dataset, Split
@@ -17,10 +18,14 @@ _CASE_KINDS: dict[QuestionKind, str] = {
 
 
 def build_workload_dataset(
-    split: Split, silo_count: int, documents_per_silo: int, question_count: int = 100
+    split: Split,
+    silo_count: int,
+    documents_per_silo: int,
+    question_count: int = 100,
+    text_file: Path | None = None,
 ) -> Dataset:
     """Return a consortium of `fedanswer.workload`, and `question_count` questions of each kind."""
-    consortium = Consortium(1 if split == "tuning" else 2, silo_count)
+    consortium = Consortium(1 if split == "tuning" else 2, silo_count, text_file)
     cases = []
     for question_kind, case_kind in _CASE_KINDS.items():
         for serial in range(question_count):

@@ -14,7 +14,9 @@ from random import Random
 import msgspec
 import numpy as np
 
+from benchmarks.quality.cases import Case, Dataset
 from benchmarks.quality.in_process import TOP_K, SearchedBatch, read_question
+from benchmarks.quality.planted import CorpusBuilder
 from benchmarks.quality.public import load_many_complaints
 from fedanswer.common.protocol.document import Document
 from fedanswer.common.protocol.findings import decompress_details
@@ -25,6 +27,7 @@ from fedanswer.member.index.collection import Collection
 from fedanswer.member.vectors.model import HUB_DIGEST
 from fedanswer.member.vectors.table import load_word_table
 
+PATTERN_DIRECTORY = Path(__file__).parent / "data/patterns"
 SIZES = ((12, 1_000), (120, 1_000), (12, 120_000))  # Members, and the passages of each.
 MIN_PASSAGE_WORDS = 37  # The mean is then 56.
 
@@ -49,14 +52,47 @@ def split_passages(texts: Sequence[str]) -> Iterator[str]:
                 words = []
 
 
+def load_patterns(path: Path) -> list[Pattern]:
+    return msgspec.json.decode(path.read_bytes(), type=list[Pattern])
+
+
+def build_typology_dataset(
+    builder: CorpusBuilder, name: str, pattern_count: int = 45, has_decoys: bool = False
+) -> Dataset:
+    """Return some patterns of the set `name`, with their records inside `builder`'s documents."""
+    patterns, cases = load_patterns(PATTERN_DIRECTORY / f"{name}.json"), []
+    for pattern in builder.random.sample(patterns, min(pattern_count, len(patterns))):
+        texts = pattern.records + pattern.other_records
+        members = builder.random.sample(range(len(builder.silos)), len(texts))
+        for member, text in zip(members, texts, strict=True):
+            builder.plant_statement(member, [text])
+        if has_decoys:
+            query = read_question(pattern.question)
+            words = [*query.pattern.split(), *(query.cues or [])]
+            builder.plant_decoys(" ".join(builder.random.sample(words, len(words))))
+        cases.append(Case("typology", pattern.question, frozenset(members[: len(pattern.records)])))
+    return Dataset(builder.silos, cases)
+
+
+def load_filler(data_directory: Path) -> list[str]:
+    """Return passages of real complaints, in a fixed random order."""
+    filler = list(split_passages(load_many_complaints(data_directory)))
+    Random(0).shuffle(filler)
+    return filler
+
+
 def search_members(
-    patterns: list[Pattern], filler: list[str], member_count: int, passage_count: int
+    patterns: list[Pattern],
+    filler: list[str],
+    member_count: int,
+    passage_count: int,
+    has_word_vectors: bool = True,
 ) -> tuple[SearchedBatch, dict[bytes, str]]:
     """Return all replies, and the text of each reference. Large members share their filler."""
     queries = [read_question(pattern.question) for pattern in patterns]
     plans = PlanBatch(list(map(create_plan, queries)), TOP_K)
     batch = SearchedBatch(
-        queries, plans, np.zeros(member_count, get_reply_dtype(plans.shape)), True
+        queries, plans, np.zeros(member_count, get_reply_dtype(plans.shape)), has_word_vectors
     )
     records: list[list[str]] = [[] for _ in range(member_count)]
     for pattern in patterns:
@@ -77,7 +113,7 @@ def search_members(
                 )
                 return [document.id for document in documents]
 
-            collection.set_word_table(load_word_table(HUB_DIGEST))
+            collection.set_word_table(load_word_table(HUB_DIGEST if has_word_vectors else None))
             add_texts(f"filler-{first}", filler[first * passage_count :][:passage_count])
             for member in range(first, first + group_size):
                 document_ids = add_texts(f"record-{member}", records[member])
@@ -120,9 +156,7 @@ def main() -> None:
     parser.add_argument("pattern_file", type=Path, help="a JSON list of `Pattern` objects")
     parser.add_argument("--show-errors", action="store_true", help="print each wrong full match")
     arguments = parser.parse_args()
-    patterns = msgspec.json.decode(arguments.pattern_file.read_bytes(), type=list[Pattern])
-    filler = list(split_passages(load_many_complaints(arguments.data_directory)))
-    Random(0).shuffle(filler)
+    patterns, filler = load_patterns(arguments.pattern_file), load_filler(arguments.data_directory)
     for member_count, passage_count in SIZES:
         results = search_members(patterns, filler, member_count, passage_count)
         figures = measure_patterns(patterns, *results, arguments.show_errors)

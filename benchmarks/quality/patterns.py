@@ -5,9 +5,11 @@ from functools import partial
 from benchmarks.quality import generated, planted, public
 from benchmarks.quality.cases import Builders, Dataset, Options, Targets
 from benchmarks.quality.intents import build_intent_dataset
+from benchmarks.quality.pattern_sizes import build_typology_dataset
 from benchmarks.quality.planted import CorpusBuilder
 
 COMPLAINT_COUNT = 48_000
+TUNING_PATTERN_SETS = "abcdef"  # Files of `data/patterns`.
 _SHARED_PARTS = {"pattern": {"recall": 0.9, "precision": 0.9}}
 TARGETS: dict[str, Targets] = {
     "identifiers": {
@@ -38,6 +40,8 @@ def list_datasets(options: Options, seed: int = 0) -> Builders:
     size, source = options[1:], (directory, split, silo_count)
     create_notes = partial(CorpusBuilder, *size, seed=seed)
 
+    pattern_set = TUNING_PATTERN_SETS[seed % len(TUNING_PATTERN_SETS)] if split == "tuning" else "g"
+
     def create_complaints(count_per_silo: int) -> CorpusBuilder:
         texts = public.load_many_complaints(directory)
         background_texts, host_texts = texts[:COMPLAINT_COUNT], texts[COMPLAINT_COUNT:]
@@ -51,6 +55,8 @@ def list_datasets(options: Options, seed: int = 0) -> Builders:
         "reworded": lambda: planted.build_reworded_dataset(create_notes()),
         "variants": lambda: planted.build_variant_dataset(create_notes()),
         "paraphrased": lambda: planted.build_paraphrased_dataset(create_notes()),
+        "typologies": lambda: build_typology_dataset(create_notes(), pattern_set),
+        "few-typologies": lambda: build_typology_dataset(create_notes(), pattern_set, 4, True),
         "workload": lambda: generated.build_workload_dataset(*size),
         "keywords": lambda: generated.build_keyword_dataset(*size),
     }
@@ -61,6 +67,9 @@ def list_datasets(options: Options, seed: int = 0) -> Builders:
             "intents": lambda: build_intent_dataset(*source, 18, few),
             "rare-intents": lambda: build_intent_dataset(*source, 2, few),
             "complaints": lambda: planted.build_scheme_dataset(create_complaints(many)),
+            "typologies-in-complaints": lambda: build_typology_dataset(
+                create_complaints(many), pattern_set
+            ),
             "retellings": lambda: public.build_retelling_dataset(*source),
             "off-topic": lambda: public.build_off_topic_dataset(*source),
             "robocalls": lambda: public.build_robocall_dataset(*source),

@@ -76,20 +76,24 @@ class CorpusBuilder:
 
     def plant_ring(self, statements: Sequence[str], max_size: int = 100) -> frozenset[int]:
         """Give a log-uniform number of silos one of `statements` each, and return those silos."""
-        random = self.random
-        size = round(min(max_size, len(self.silos)) ** random.random())
-        members = random.sample(range(len(self.silos)), size)
+        size = round(min(max_size, len(self.silos)) ** self.random.random())
+        members = self.random.sample(range(len(self.silos)), size)
         for silo_index in members:
-            if self._host_texts:
-                sentences = re.split(r"(?<=[.!?])\s+", random.choice(self._host_texts))
-                sentences.insert(random.randrange(len(sentences)), random.choice(statements))
-                self._add_document(silo_index, " ".join(sentences))
-                continue
-            # One document in 50 has about 5,000 words.
-            sentence_count = 400 if random.random() < 0.02 else random.randint(1, 6)
-            text = self.write_note([random.choice(statements)], sentence_count * self._is_padded)
-            self._add_document(silo_index, text)
+            self.plant_statement(silo_index, statements)
         return frozenset(members)
+
+    def plant_statement(self, silo_index: int, statements: Sequence[str]) -> None:
+        """Give a silo a document that has one of `statements`."""
+        random = self.random
+        if self._host_texts:
+            sentences = re.split(r"(?<=[.!?])\s+", random.choice(self._host_texts))
+            sentences.insert(random.randrange(len(sentences)), random.choice(statements))
+            self._add_document(silo_index, " ".join(sentences))
+            return
+        # One document in 50 has about 5,000 words.
+        sentence_count = 400 if random.random() < 0.02 else random.randint(1, 6)
+        text = self.write_note([random.choice(statements)], sentence_count * self._is_padded)
+        self._add_document(silo_index, text)
 
     def plant_decoys(self, description: str) -> None:
         """Give some silos a harmless note with one or two adjacent words of `description`."""

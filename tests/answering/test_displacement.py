@@ -71,8 +71,9 @@ def test_generated_replies_can_match_and_fail_to_match(is_vector_model, term_cou
     assert grades.max(axis=1).tolist() == [Grade.MATCH, Grade.NONE]
 
 
-def test_parameters_have_the_signs_that_make_the_model_monotone(is_vector_model):
-    model, signs = load_model(is_vector_model), [0, *FEATURE_SIGNS]
+@pytest.mark.parametrize("has_cues", [False, True])
+def test_parameters_have_the_signs_that_make_the_model_monotone(is_vector_model, has_cues):
+    model, signs = load_model(is_vector_model, has_cues), [0, *FEATURE_SIGNS]
     assert FEATURE_SIGNS.corroboration == 1
     assert (model.hidden * signs >= 0).all()
     assert (model.outputs * (signs + [1] * len(model.hidden)) >= 0).all()

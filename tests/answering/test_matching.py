@@ -144,6 +144,42 @@ def test_decision_holds_with_the_statistics_of_680_million_documents(
     assert "match" not in grades[2::3]
 
 
+def scale_statistics(batch, frequencies):
+    """Return copies of the replies, as from 120 silos of 3.4 million passages."""
+    replies = np.tile(batch.replies, 120 // len(batch.replies))
+    replies["passage_count"], replies["total_length"] = 3_400_000, 340_000_000
+    terms = batch.plans.plans[0].terms
+    replies["passage_frequencies"][:, : len(terms)] = [frequencies.get(term, 0) for term in terms]
+    return batch._replace(replies=replies)
+
+
+def test_words_that_meet_by_chance_among_400_million_passages_are_no_match(has_word_vectors):
+    silos = [
+        [f"{ROUTINE_NOTES} A piano was listed on gokez, and sovibev took the deposit."],
+        [f"{ROUTINE_NOTES} The deposit came from gokez after sovibev was closed."],
+    ]
+    question = "Who has seen a piano deposit on gokez and sovibev?"
+    batch = search_texts(silos, question, has_word_vectors=has_word_vectors)
+    frequencies = {"piano": 10, "deposit": 500_000, "gokez": 8000, "sovibev": 4000}
+    (answer,) = compose_answers(scale_statistics(batch, frequencies))
+    assert get_matching_silos(answer) == set(range(0, 120, 2))
+
+
+def test_common_words_of_an_absent_pattern_match_nothing_in_a_large_consortium(has_word_vectors):
+    question = "Has anyone seen nomigazok with a pidetolek on zofojok and a fuel chargeback?"
+    batch = search_texts([["A fuel chargeback."]], question, has_word_vectors=has_word_vectors)
+    (answer,) = compose_answers(scale_statistics(batch, {"fuel": 50_000, "chargeback": 50_000}))
+    assert not get_matching_silos(answer)
+
+
+def test_each_word_of_a_list_of_names_is_a_lead(ask):
+    names = ["gokez", "sovibev", "zofojok", "pidetolek"]
+    silos = [[f"Case {index} paid {names[index % 4]}. {ROUTINE_NOTES}"] * 30 for index in range(12)]
+    answer = ask([*silos, [ROUTINE_NOTE]], Query(pattern=" ".join(names)))
+    assert set(get_grades(answer)) == set(range(12))
+    assert len({citation.excerpt for citation in answer.citations} - {None}) == 10
+
+
 def test_one_sentence_of_a_narrative_finds_one_sentence_of_a_long_transcript(ask):
     narrative = (
         "The nephew drove a rented van to the harbor, and his landlord kept the receipts. "
@@ -308,6 +344,21 @@ def test_load_generator_accepts_other_words_only_if_they_are_cues(ask, kind):
     assert find_defect(question, replace(answer, citations=filler)) == "irrelevant_excerpt"
     assert find_defect(question, replace(answer, question="[...] scam")) is None
     assert find_defect(question, replace(answer, question="scam [...]")) == "different_question"
+
+
+@pytest.mark.parametrize(
+    ("text", "record"),
+    [
+        ("overpayment", "It was an over-payment."),
+        ("chargeback", "A charge back."),
+        ("insufficient funds", "Returned NSF."),
+        ("card", "A giftcard."),
+    ],
+)
+def test_load_generator_accepts_abbreviations_and_split_words(text, record):
+    answer = ask_question([[record]], text)
+    assert answer.citations[0].excerpt == record
+    assert find_defect(Question("topic", text), answer) is None
 
 
 def test_detailed_pattern_asserts_no_other_variant_of_its_typology(ask):

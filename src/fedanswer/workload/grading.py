@@ -2,6 +2,7 @@
 
 import hashlib
 import re
+from itertools import pairwise
 from operator import attrgetter
 
 import msgspec
@@ -77,10 +78,19 @@ def _list_asserted_silos(answer: Answer) -> set[str]:
 
 
 def _has_any_synonym(text: str, words: set[str]) -> bool:
-    """Uses the product's own table, so call it only for an answer of release 0.3.0 or later."""
-    from fedanswer.member.text.words import stem_word
+    """Return whether `text` has a synonym, abbreviation or split spelling of one of `words`.
 
-    return not set(map(stem_word, words)).isdisjoint(map(stem_word, _WORD.findall(text)))
+    This uses the product's own tables, so call it only for an answer of release 0.3.0 or later.
+    """
+    from fedanswer.member.text.lexicon import ABBREVIATIONS, COMPOUNDS
+    from fedanswer.member.text.words import split_words, stem_word
+
+    text_words = split_words(text)
+    joined_words = [left + right for left, right in pairwise(text_words)]  # "over-payment"
+    parts = [part for word in text_words for part in (ABBREVIATIONS | COMPOUNDS).get(word, ())]
+    return not set(map(stem_word, words)).isdisjoint(
+        map(stem_word, text_words + joined_words + parts)
+    )
 
 
 def _has_irrelevant_excerpt(question: Question, answer: Answer) -> bool:

@@ -4,30 +4,37 @@ Given the term statistics, another silo's passages enter only `corroboration`, w
 raise. The model is monotone in it, so no passage can demote another member's.
 """
 
+import math
 from collections.abc import Sequence
 from typing import Generic, NamedTuple, TypeVar
 
 import numpy as np
 from numpy.typing import NDArray
 
-from fedanswer.common.protocol.replies import MAX_PHRASE_DISTANCE, Records
+from fedanswer.common.protocol.replies import MAX_PHRASE_DISTANCE, PlanBatch, Records
 from fedanswer.enclave.answering.statistics import (
     MAX_FITTED_PASSAGE_COUNT,
+    MAX_PASSAGE_COUNT,
+    PRIOR_PASSAGE_COUNT,
     Floats,
+    TermStatistics,
     combine_statistics,
 )
 
 Value = TypeVar("Value")
+Bitmaps = NDArray[np.uint32]
 
 TYPICAL_IDF = 6
 UNRELATED_SIMILARITY = 0.35
 RELATED_SIMILARITY = 0.55
 SYNONYM_SIMILARITY = 0.8
 MAX_SURPRISAL = 3
+MAX_FITTED_SILO_COUNT = 120
 CONCENTRATION_BOUNDS = (1.5, 12)  # A lower one is noise.
 KNOWN_TERM_FREQUENCY = 3  # A missing term counts half if this many passages hold it.
 FULL_SUPPORT_WEIGHT = 2  # Of the other terms with which a passage fully corroborates a term.
 BM25_K1, BM25_B = 1.2, 0.75
+MIN_CUE_IDF = 2  # A word that over one passage in seven holds is no evidence.
 
 
 class Features(NamedTuple, Generic[Value]):
@@ -45,6 +52,9 @@ class Features(NamedTuple, Generic[Value]):
     bm25: Value
     surprisal: Value  # The IDF of its terms. At 1, about one passage holds them all by chance.
     exclusivity: Value  # High if only a few passages hold one of its terms.
+    cue_count: Value  # The cues of the pattern's typology that it holds (journal/cue-weight.md).
+    cue_surprisal: Value  # Their IDF, over the logarithm of the consortium's passages.
+    negated_weight: Value  # The IDF of the words and cues that it negates, if there are cues.
     missing_term: Value  # The weight of the heaviest term that it lacks, and other passages hold.
     missing_share: Value  # The share of the squared weights in all such terms.
     missing_run: Value  # The weight of the worst run of consecutive terms.
@@ -56,34 +66,45 @@ class Features(NamedTuple, Generic[Value]):
     unknown_share: Value  # Of the weight, in terms that no silo holds.
     familiarity: Value  # How much more frequent the terms are here than in general English.
     passage_count: Value
+    silo_count: Value
 
 
 class PassageGroup:
     """The released passages of `query_indexes`. A passage's index is `silo * top_k + slot`.
 
-    `columns[query, term]` lists reply columns in the question's order, and is padded with -1.
+    `ranks[query, term]` indexes a plan's terms in the question's order, then its cues, and is
+    padded with -1. The term axis of the attributes has `width` items, and cues count as padding.
     """
 
     def __init__(
         self,
+        batch: PlanBatch,
         replies: Records,
-        query_indexes: Sequence[int],
-        columns: NDArray[np.intp],
         is_contributed: NDArray[np.bool_],
+        query_indexes: Sequence[int],
+        ranks: NDArray[np.intp],
+        width: int,
     ) -> None:
-        self._replies, self.query_indexes, self._columns = replies, query_indexes, columns
-        self.silo_count, _, self._top_k = replies["kinds"].shape
+        self._replies, self.query_indexes, self._ranks = replies, query_indexes, ranks
+        self._silo_count, _, self._top_k = replies["kinds"].shape
         is_contributed = is_contributed.T[query_indexes]
         self.is_released = is_contributed.repeat(self._top_k, 1) & (self.read_slots("kinds") > 0)
-        self.statistics = statistics = combine_statistics(replies, columns, is_contributed)
-        self._is_term = columns >= 0
-        self.idfs = statistics.compute_idfs() * self._is_term
-        self.weights = self.idfs * statistics.rarities / TYPICAL_IDF**2
+        self._columns = ranks.clip(0) + np.take(batch.term_offsets, query_indexes)[:, None]
+        self._all_statistics = combine_statistics(replies, self._columns, is_contributed)
+        self.statistics = TermStatistics(*(each[:, :width] for each in self._all_statistics))
+        self._is_cue = ranks >= [[len(batch.plans[index].terms)] for index in query_indexes]
+        self.has_cues = bool(self._is_cue.any())
+        self._is_term = ((ranks >= 0) & ~self._is_cue)[:, :width]
+        self.term_bits = self._is_term * np.uint32(1) << ranks[:, :width].clip(0).astype(np.uint32)
+        self.idfs = self.statistics.compute_idfs(MAX_FITTED_PASSAGE_COUNT) * self._is_term
+        self.weights = self.idfs * self.statistics.rarities / TYPICAL_IDF**2
         self._pair_weights = np.minimum(self.weights[:, 1:], self.weights[:, :-1])
         self.max_phrase_weights = np.log1p(self._pair_weights.sum(axis=1, keepdims=True))
         # [query, term, passage]
-        self.term_frequencies = self._read_terms("term_frequencies").astype(np.float32)
-        self.term_similarities = self._read_terms("term_similarities").astype(np.float32)
+        frequencies = self._read_terms("term_frequencies", ranks.shape[1])
+        self._is_held = (frequencies > 0).astype(np.float32)
+        self.term_frequencies = frequencies[:, :width].astype(np.float32)
+        self.term_similarities = self._read_terms("term_similarities", width).astype(np.float32)
         self.term_similarities *= self.is_released[:, None] / np.float32(255)
 
     def read_slots(self, name: str) -> Records:
@@ -91,9 +112,9 @@ class PassageGroup:
         cells: Records = self._replies[name].transpose(1, 0, 2)[self.query_indexes]
         return cells.reshape(len(cells), -1)
 
-    def _read_terms(self, name: str) -> NDArray[np.uint8]:
-        cells: Records = self._replies[name].transpose(2, 0, 1)[self._columns]
-        return cells.reshape(*self._columns.shape, -1)
+    def _read_terms(self, name: str, width: int) -> NDArray[np.uint8]:
+        cells: Records = self._replies[name].transpose(2, 0, 1)[self._columns[:, :width]]
+        return cells.reshape(len(cells), width, -1)
 
     def compute_features(self) -> Features[Floats]:
         statistics, weights, similarities = self.statistics, self.weights, self.term_similarities
@@ -112,10 +133,16 @@ class PassageGroup:
         known_shares = statistics.frequencies / (statistics.frequencies + KNOWN_TERM_FREQUENCY)
         known_squares = (weights * known_shares)[..., None] ** 2
         missing_squares = (1 - is_literal) * known_squares
-        concentrations = np.log(statistics.concentrations.clip(*CONCENTRATION_BOUNDS))
+        concentrations = np.log(statistics.compute_concentrations().clip(*CONCENTRATION_BOUNDS))
         lengths = self.read_slots("lengths").astype(np.float32)
-        log_counts = np.log(statistics.passage_counts.clip(100, MAX_FITTED_PASSAGE_COUNT))
-        is_held = np.minimum(self.term_frequencies, 1)
+        # Unlike the weights, these two grow with the consortium, as chance matches do.
+        log_counts = np.log(statistics.passage_counts + PRIOR_PASSAGE_COUNT)
+        idfs = self._all_statistics.compute_idfs(MAX_PASSAGE_COUNT) * (self._ranks >= 0)
+        is_held = self._is_held[:, : weights.shape[1]]
+        surprisals = sum_terms(idfs[:, : weights.shape[1]] * self._is_term, is_held) / log_counts
+        cue_counts, cue_weights, negated_weights = self._weigh_cues(
+            np.maximum(idfs - MIN_CUE_IDF, 0)
+        )
         rarities = statistics.rarities * self._is_term / TYPICAL_IDF
         return Features(
             similarity=self.read_slots("similarities") / np.float32(255),
@@ -128,8 +155,11 @@ class PassageGroup:
             corroboration=np.log1p(self._weigh_corroboration(is_literal, literal_weights)),
             concentration=sum_terms(shares, concentrations).repeat(self._top_k, axis=1),
             bm25=self._compute_bm25(lengths),
-            surprisal=np.minimum(sum_terms(self.idfs, is_held) / log_counts, MAX_SURPRISAL),
+            surprisal=np.minimum(surprisals, MAX_SURPRISAL),
             exclusivity=np.tanh(sum_terms((2 - 2 * known_shares) * self._is_term, is_held)),
+            cue_count=cue_counts,
+            cue_surprisal=cue_weights / log_counts,
+            negated_weight=negated_weights / log_counts,
             missing_term=np.sqrt(missing_squares.max(axis=1)),
             missing_share=missing_squares.sum(axis=1) / (known_squares.sum(axis=1) + 0.1),
             missing_run=np.log1p(missing_runs * (term_counts / total_weights)),
@@ -140,8 +170,20 @@ class PassageGroup:
             term_count=np.log(term_counts),
             unknown_share=(shares / (1 + statistics.frequencies)).sum(axis=1, keepdims=True),
             familiarity=(shares * (statistics.rarities - self.idfs)).sum(axis=1, keepdims=True),
-            passage_count=log_counts,
+            passage_count=np.minimum(log_counts, math.log(MAX_FITTED_PASSAGE_COUNT)),
+            silo_count=np.full((1, 1), math.log(min(self._silo_count, MAX_FITTED_SILO_COUNT))),
         )
+
+    def _weigh_cues(self, weights: Floats) -> list[Floats]:
+        """Return the count and the weight of a passage's cues, and its negated terms' weight."""
+        if not self.has_cues:
+            return [np.zeros((1, 1), np.float32)] * 3
+        negated_terms = self.read_slots("negated_terms") | self.read_slots("denied_terms")
+        bits = np.uint32(1) << self._ranks.clip(0).astype(np.uint32)
+        is_negated = (negated_terms[:, None] & bits[..., None] > 0).astype(np.float32)
+        cue_weights = weights * self._is_cue
+        sums = np.stack([np.sign(cue_weights), cue_weights], axis=1) @ self._is_held
+        return [*sums.swapaxes(0, 1) * self.is_released, sum_terms(weights, is_negated)]
 
     def _weigh_runs(self) -> tuple[Floats, Floats]:
         """Return the largest sum, and the negated smallest, over runs of consecutive terms."""
@@ -156,7 +198,7 @@ class PassageGroup:
 
     def _find_phrases(self, closeness: Floats) -> Floats:
         """Return the closeness of each pair of consecutive terms, or 0 if its words are apart."""
-        positions = self._read_terms("term_positions").view(np.int8)
+        positions = self._read_terms("term_positions", closeness.shape[1]).view(np.int8)
         distances = np.abs(positions[:, 1:] - positions[:, :-1])
         is_near = (distances > 0) & (distances <= MAX_PHRASE_DISTANCE)
         phrases: Floats = np.minimum(closeness[:, 1:], closeness[:, :-1]) * is_near

@@ -38,8 +38,9 @@ def stack_inputs(features: Features[Floats]) -> Floats:
 
 
 @cache
-def load_model(has_word_vectors: bool) -> Model:
-    """Return the model that is fitted to replies with, or without, word vectors."""
-    text = parameters.WITH_WORD_VECTORS if has_word_vectors else parameters.WITHOUT_WORD_VECTORS
-    table = np.array([line.split()[1:] for line in text.strip().splitlines()], np.float32).T.copy()
-    return Model(table[OUTPUT_COUNT:, : 1 + len(Features._fields)], table[:OUTPUT_COUNT])
+def load_model(has_word_vectors: bool, has_cues: bool) -> Model:
+    """Return the model that is fitted to such replies and patterns."""
+    lines = parameters.TABLES[has_word_vectors, has_cues].strip().splitlines()
+    table = np.array([line.split()[1:] for line in lines], np.float32)
+    inputs, units = table[:-OUTPUT_COUNT].T, table[-OUTPUT_COUNT:, OUTPUT_COUNT:]
+    return Model(inputs[OUTPUT_COUNT:].copy(), np.hstack([inputs[:OUTPUT_COUNT], units]))

@@ -23,14 +23,20 @@ class TermStatistics(NamedTuple):
     rarities: Floats  # [query, term]: the median IDF in general English. Honest silos agree on it.
     passage_counts: Floats  # [query, 1]
     mean_lengths: Floats  # [query, 1]
-    concentrations: Floats  # [query, term, silo]: the silo's frequency over the expected one.
+    silo_frequencies: Floats  # [query, term, silo]
+    silo_counts: Floats  # [query, 1, silo]
 
-    def compute_idfs(self) -> Floats:
-        """Return the natural-log IDF of each [query, term]."""
+    def compute_idfs(self, max_passage_count: float) -> Floats:
+        """Return the natural-log IDF of each [query, term], at most `log1p(max_passage_count)`."""
         rates = self.frequencies + PRIOR_PASSAGE_COUNT / np.expm1(self.rarities)
         rates /= self.passage_counts + PRIOR_PASSAGE_COUNT
-        idfs: Floats = np.log1p(1 / (rates + 1 / MAX_FITTED_PASSAGE_COUNT))
+        idfs: Floats = np.log1p(1 / (rates + 1 / max_passage_count))
         return idfs
+
+    def compute_concentrations(self) -> Floats:
+        """Return the frequency of each [query, term, silo] over the expected one."""
+        rates = self.frequencies / self.passage_counts
+        return (self.silo_frequencies + 1) / (rates[..., None] * self.silo_counts + 1)
 
 
 def sum_robustly(values: Floats) -> Floats:
@@ -54,7 +60,7 @@ def combine_statistics(
     # The zeros of the silos that did not contribute sort first.
     rarities = np.sort(replies["term_rarities"].T[columns] * mask)
     medians = rarities[np.arange(len(columns)), :, -is_contributed.sum(axis=1) // 2]
-    concentrations = (silo_frequencies + 1) / ((frequencies / counts)[..., None] * silo_counts + 1)
+    medians = np.maximum(medians / RARITY_SCALE, 1)
     return TermStatistics(
-        frequencies, np.maximum(medians / RARITY_SCALE, 1), counts, lengths / counts, concentrations
+        frequencies, medians, counts, lengths / counts, silo_frequencies, silo_counts
     )

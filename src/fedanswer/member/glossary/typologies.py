@@ -1,9 +1,10 @@
 """Reads `typologies.txt`, and finds the typologies that a pattern names or describes."""
 
 import math
-from collections import defaultdict
+from collections import Counter, defaultdict
 from collections.abc import Iterable, Sequence
 from functools import cache
+from itertools import chain
 from pathlib import Path
 from typing import NamedTuple
 
@@ -51,13 +52,25 @@ def load_typologies() -> list[Typology]:
 
 
 @cache
-def _index_typologies() -> dict[str, list[int]]:
-    """Return the indexes of the typologies that have each stem."""
-    indexes = defaultdict(list)
+def _index_typologies() -> tuple[dict[str, list[int]], dict[str, list[tuple[int, frozenset[str]]]]]:
+    """Return the indexes of the typologies that have each stem, and each name by one stem."""
+    indexes, names = defaultdict(list), defaultdict(list)
     for index, typology in enumerate(load_typologies()):
         for stem in typology.stems:
             indexes[stem].append(index)
-    return dict(indexes)
+        for name in typology.names:
+            names[min(name - GENERIC_STEMS or name)].append((index, name))
+    return dict(indexes), dict(names)
+
+
+def _list_candidates(stems: frozenset[str]) -> list[Typology]:
+    """Return the typologies that have a name in `stems`, or enough of them for a description."""
+    indexes_by_stem, names_by_stem = _index_typologies()
+    counts = Counter(chain.from_iterable(indexes_by_stem.get(stem, ()) for stem in stems))
+    indexes = {index for index, count in counts.items() if count >= MIN_DESCRIPTION_WORDS}
+    for stem in stems:
+        indexes.update(index for index, name in names_by_stem.get(stem, ()) if name <= stems)
+    return [load_typologies()[index] for index in sorted(indexes)]
 
 
 def _compute_weight(word: str) -> float:
@@ -69,11 +82,11 @@ def find_typologies(words: Sequence[str]) -> list[Typology]:
     """Return the typology that `words` name or describe best, and any others that they name."""
     if len(words) > MAX_DESCRIPTION_WORDS:
         return []
-    weights = {stem_word(word): _compute_weight(word) for word in words}
-    stems = frozenset(weights)
-    typologies, indexes_by_stem = load_typologies(), _index_typologies()
-    indexes = {index for stem in stems for index in indexes_by_stem.get(stem, ())}
-    candidates = [typologies[index] for index in sorted(indexes)]
+    words_by_stem = {stem_word(word): word for word in words}
+    stems = frozenset(words_by_stem)
+    if not (candidates := _list_candidates(stems)):
+        return []
+    weights = {stem: _compute_weight(word) for stem, word in words_by_stem.items()}
     unexplained = specific_stems = stems - GENERIC_STEMS or stems
 
     def sum_weights(selected_stems: Iterable[str]) -> float:
@@ -87,7 +100,7 @@ def find_typologies(words: Sequence[str]) -> list[Typology]:
         return sum_weights(shared) if len(shared) >= MIN_DESCRIPTION_WORDS and not selected else 0
 
     selected: list[Typology] = []
-    while candidates and unexplained and len(selected) < MAX_TYPOLOGIES:
+    while unexplained and len(selected) < MAX_TYPOLOGIES:
         best = max(candidates, key=compute_score)
         if compute_score(best) < MIN_DESCRIPTION_WEIGHT:
             break
