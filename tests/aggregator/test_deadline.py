@@ -165,6 +165,15 @@ def test_quorum_counts_each_query_separately():
     assert collector.has_quorum
 
 
+def test_one_silos_refusal_is_no_quorum_and_makes_no_other_silo_late():
+    collector = create_collector(reply_times_s=())
+    collector.record_reply(0, bytes([Outcome.LIMIT_EXCEEDED] * 2), 0.005)
+    collector.review_silos(0.1, 0.1)
+    assert (collector.has_quorum, collector.pop_late_silos()) == (False, [])
+    collector.record_reply(1, CONTRIBUTED, 0.11)
+    assert collector.quorum_at_s == 0.11
+
+
 def test_silo_cannot_report_itself_as_excluded():
     collector = create_collector()
     collector.record_reply(2, bytes([Outcome.EXCLUDED, Outcome.CONTRIBUTED]), 0.5)

@@ -126,7 +126,7 @@ class Collector:
         self._all_contributed = bytes([Outcome.CONTRIBUTED]) * query_count
         self._rows = [bytes([Outcome.TIMEOUT]) * query_count] * len(policy.members)
         # Query q has _full_count + _partial_counts[q] contributors.
-        self._full_count = 0
+        self._full_count = self._reply_count = 0
         self._partial_counts = np.zeros(query_count, np.int32)
         self._min_partial_count = 0
 
@@ -153,12 +153,15 @@ class Collector:
         else:
             row = np.frombuffer(outcomes, np.uint8)
             self._partial_counts += row == Outcome.CONTRIBUTED
-            # A refused query needs no quorum, so it must not hold up the rest of the batch.
+            # A refused query needs no contributors, so it must not hold up the rest of the batch.
             is_refused = (row == Outcome.LIMIT_EXCEEDED) | (row == Outcome.LOOKUP_LIMIT_EXCEEDED)
             self._partial_counts[is_refused] = self._quorum
             self._min_partial_count = int(self._partial_counts.min())
         self._record_row(silo, outcomes)
-        if not self.has_quorum and self._full_count + self._min_partial_count >= self._quorum:
+        # One silo can refuse every query, and its time must not stand for a quorum's.
+        self._reply_count += 1
+        count = min(self._full_count + self._min_partial_count, self._reply_count)
+        if not self.has_quorum and count >= self._quorum:
             self.has_quorum, self.quorum_at_s = True, now_s
             self.late_from_s = now_s + max(self._margin_s, now_s - self._sent_at_s)
 
