@@ -9,6 +9,7 @@ from msgspec.structs import replace
 
 from fedanswer.common.crypto.keys import PrivateKeys
 from fedanswer.common.errors import FedanswerError
+from fedanswer.common.network import session as session_module
 from fedanswer.common.network.session import (
     SESSION_LIFETIME_S,
     Offer,
@@ -177,6 +178,23 @@ def test_newer_policy_arrives_before_verification(side):
     pair.connect()
     assert (pair.member.chain.version, pair.enclave.chain.version) == (2, 2)
     assert pair.initiator.peer.measurement == OTHER_MEASUREMENT
+
+
+def test_large_roster_requests_an_announced_policy_by_chance_and_once(monkeypatch):
+    consortium = MemoryConsortium()
+    pair = SessionPair(consortium.create_member_identity(), consortium.create_enclave_identity())
+    pair.connect()
+    pair.enclave.chain.extend([consortium.sign_successor()])
+    monkeypatch.setattr(session_module, "MAX_EAGER_MEMBERS", 0)
+    pair.responder.announce_policy()
+    pair.deliver_all()
+    assert pair.member.chain.version == 1
+    monkeypatch.setattr(session_module, "MAX_EAGER_MEMBERS", len(consortium.keys))
+    for _ in range(2):
+        pair.initiator.handle_tick(pair.now_s)
+    assert len(pair.frames) == 1
+    pair.deliver_all()
+    assert pair.member.chain.version == 2
 
 
 def test_revoking_the_measurement_ends_an_established_session():

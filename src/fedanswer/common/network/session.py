@@ -30,6 +30,9 @@ from fedanswer.common.protocol.signatures import Signed, verify_signature
 
 SESSION_LIFETIME_S = 1200.0
 MIN_RENEWAL_INTERVAL_S = 0.5
+# A policy and the number of links both grow with the roster. On a larger one than this, a link asks
+# for a newer policy only by chance, at its announcement and at each tick, so few copies travel.
+MAX_EAGER_MEMBERS = 120
 
 
 class SessionKind(IntEnum):
@@ -117,6 +120,7 @@ class Session:
         self._unconfirmed: tuple[VerifiedEnclave, FrameCipher] | None = None
         self._keyed_at_s = 0.0
         self._lifetime_s = 0.0
+        self._unrequested_version = 0  # The peer's, until this side has asked for it.
 
     def start_handshake(self) -> None:
         self._expected_kind = SessionKind.OFFER
@@ -145,12 +149,20 @@ class Session:
             return
         self._check_expiry(now_s)
         self._check_approval(self.peer, now_s)
+        self._request_newer_policies()
         is_due = abs(now_s - self._keyed_at_s) > max(self._lifetime_s / 2, MIN_RENEWAL_INTERVAL_S)
         if is_due and self._is_initiator and self._expected_kind is None:
             self.start_handshake()
 
     def announce_policy(self) -> None:
         self._send_control(SessionKind.POLICY_VERSION, self._chain.version)
+
+    def _request_newer_policies(self) -> None:
+        if self._unrequested_version > self._chain.version:
+            draw = int.from_bytes(self._generate_random(4)) % len(self._chain.current.members)
+            if draw < MAX_EAGER_MEMBERS:
+                self._unrequested_version = 0
+                self.announce_policy()
 
     def _send_control(self, kind: SessionKind, message: object) -> None:
         payload = encode_message(message)
@@ -185,8 +197,8 @@ class Session:
         elif kind == SessionKind.POLICY_VERSION and self.peer:
             peer_version = decode_message(payload, int)
             self._send_newer_policies(peer_version)
-            if peer_version > self._chain.version:
-                self.announce_policy()
+            self._unrequested_version = peer_version
+            self._request_newer_policies()
         elif kind == SessionKind.HEARTBEAT and self.peer:
             pass
         elif kind != self._expected_kind:

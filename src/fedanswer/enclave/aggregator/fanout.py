@@ -76,7 +76,7 @@ class FanOut:
         self._sessions: dict[Link, SiloSession] = {}
         self._sessions_by_member: dict[str, list[SiloSession]] = {}
         self._last_sessions: dict[str, SiloSession] = {}  # The latest with a boot, open or not.
-        self._quorum_heard_at_s = -math.inf
+        self._quorum_heard_at_s, self._has_new_frames = -math.inf, False
         self._askers = AskerHistory()
         chain.listeners.append(self._request_shares)
 
@@ -124,12 +124,11 @@ class FanOut:
         return [n for n in self.connected_members if sessions[n].monitor.silent_since_s > since_s]
 
     def has_heard_quorum(self, since_s: float) -> bool:
-        """Scan the sessions only if the last scan is too old to prove it."""
+        """Scan the sessions only if the last scan is too old to prove it, and frames followed."""
         quorum, sessions = self._chain.current.quorum, self.active_sessions.values()
-        if self._quorum_heard_at_s <= since_s and len(sessions) >= quorum:
-            self._quorum_heard_at_s = sorted([each.monitor.heard_at_s for each in sessions])[
-                -quorum
-            ]
+        if self._quorum_heard_at_s <= since_s and self._has_new_frames and len(sessions) >= quorum:
+            times_s = sorted([each.monitor.heard_at_s for each in sessions])
+            self._quorum_heard_at_s, self._has_new_frames = times_s[-quorum], False
         return self._quorum_heard_at_s > since_s and len(sessions) >= quorum
 
     def count_silent_silos(self, since_s: float) -> int:
@@ -163,7 +162,7 @@ class FanOut:
             link.send(FanoutKind.SHARE_REQUEST)
 
     def handle_message(self, link: Link, kind: int, payload: bytes) -> None:
-        session = self._sessions.get(link)
+        session, self._has_new_frames = self._sessions.get(link), True
         if session is None:
             self._handle_peer_message(link, kind, payload)
         elif kind in _BATCH_RESPONSE_KINDS and len(payload) >= REPLY_HEADER.size:
