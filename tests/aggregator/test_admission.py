@@ -152,7 +152,7 @@ def test_large_roster_sends_each_turn_as_one_batch_however_long_batches_take():
         for _ in range(30):
             queue.add_entry(QueueEntry("bank", "asker", 1, now_s, now_s + TURN_S, now_s + 2.5))
         assert not rotation or not queue.pop_batch(now_s, 0, 2700)
-        sizes.append(len(queue.pop_batch(now_s + 2 * TURN_S, 0, 2700)))
+        sizes.append(len(queue.pop_batch(now_s + 3 * TURN_S, 0, 2700)))
         queue.record_duration(0.3 + 0.2 * bool(rotation), 30)
     assert sizes == [30] * 10
     assert not queue.is_saturated(now_s)

@@ -68,6 +68,8 @@ class AdmissionQueue(Generic[E]):
         """With thousands of members even one query takes long, which is no sign of load."""
         self.fan_out_s = FAN_OUT_S_PER_MEMBER * member_count
         self._rotation_s = get_turn_s(member_count) * self._aggregator_count
+        # Other batches' replies delay requests, and one that misses its turn costs a whole batch.
+        self._turn_margin_s = TURN_MARGIN_S + 1.5 * (get_turn_s(member_count) - TURN_S)
         self._min_window = max(MIN_WINDOW, MIN_WINDOW_PER_MEMBER * member_count)
         self._window = max(self._window, self._min_window)
 
@@ -77,7 +79,7 @@ class AdmissionQueue(Generic[E]):
         debt_s = max(self._busy_until_s - now_s, 0)
         max_debt_s = IDLE_BURST_S + max(IDLE_BURST_S, 2 * self._rotation_s)
         self._busy_until_s = now_s + min(debt_s + self._rotation_s, max_debt_s)
-        due_at_s = now_s if debt_s < IDLE_BURST_S else entry.turn_ends_at_s + TURN_MARGIN_S
+        due_at_s = now_s if debt_s < IDLE_BURST_S else entry.turn_ends_at_s + self._turn_margin_s
         self.due_at_s = min(self.due_at_s, due_at_s) if self.entries else due_at_s
         path = self._choose_class(entry), entry.member, entry.investigator
         self.entries.add_item(entry, path, entry.cost)
