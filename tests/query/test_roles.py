@@ -164,6 +164,9 @@ def test_bystander_is_sent_only_if_the_request_asks_for_that_role(request_text, 
     [
         "The refund was approved by Card Operations Director Ingrid Halvorsen.",
         "Referred by Ingrid Halvorsen.",
+        "A loan was opened in the name of our teller Ingrid Halvorsen.",
+        "The caller posed as the victim Ingrid Halvorsen.",
+        "Ingrid Halvorsen is not a suspect.",
         "His bookkeeper, Ingrid Halvorsen, called us.",
         "Hello this is Ingrid Halvorsen calling about that wire.",
         "Who was affected: Ingrid Halvorsen and her mother.",
@@ -207,3 +210,13 @@ def test_own_customer_is_sent_only_if_the_request_refers_to_them(request_text, e
         "could be placed, and he has stopped answering. "
     )
     assert format_subjects(text + request_text) == expected
+
+
+@pytest.mark.parametrize("set_case", [str, str.lower, str.upper])
+@pytest.mark.parametrize(
+    "note", ["Ida Brisk was the victim.", "Ida Brisk, our customer, was defrauded."]
+)
+def test_victim_of_a_short_note_is_not_sent_in_any_case(note, set_case):
+    query = parse_text(set_case(f"{note} Who has seen account 61720394?"))
+    assert [subject.label for subject in query.subjects] == ["61720394"]
+    assert "brisk" not in query.pattern

@@ -1,4 +1,4 @@
-"""Delimits the names in a narrative's sentence that is all in lower or upper case.
+"""Delimits the names in a note's sentence that is all in lower or upper case.
 
 A fitted score weighs every run of words by their `name_grammar` symbols and their neighbours.
 """

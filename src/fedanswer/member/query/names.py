@@ -40,7 +40,9 @@ def find_names(question: Question) -> Iterator[Span]:
     rare_count = sum(t.word.word_class == "rare" and t.text.islower() for t in question.tokens)
     has_jargon = question.is_narrative or (rare_count > 1 and "a" in question.keys)
     for sentence in question.sentences:
-        if question.is_narrative and is_caseless(sentence):
+        is_note = question.sentences[1:] and not sentence[-1].is_request
+        has_roles = question.is_narrative or (is_note and any(t.word.noun for t in sentence))
+        if has_roles and is_caseless(sentence):
             for first, last, log_odds in find_runs(sentence):
                 shape = "wl" if "legal_form" in last.tags else "w"
                 span = _create_name(question, first.start, last.end, shape)

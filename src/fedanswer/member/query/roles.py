@@ -118,13 +118,18 @@ def _list_head_cues(span: Span, phrase: list[Token]) -> Iterator[Cue]:
 
 def _modify_cue(cue: Cue, modifiers: list[str]) -> Cue:
     for key in takewhile(lambda key: key == "as" or key not in WORDS["preposition"], modifiers):
-        if key in ("our", "my", "branch") and (cue.weight < 5 or cue.role is Role.CUSTOMER):
-            return Cue(8, Role.STAFF if cue.role is Role.BYSTANDER else Role.CUSTOMER, "own")
+        if key in ("our", "my", "branch") and (cue.weight < 5 or cue.role >= Role.CUSTOMER):
+            is_staff = cue.role in (Role.BYSTANDER, Role.STAFF)
+            return Cue(8, Role.STAFF if is_staff else max(cue.role, Role.CUSTOMER), "own")
+        if key == "not" and cue.role is Role.PARTY:  # "X is not a suspect"
+            return Cue(7, Role.BYSTANDER, "noun")
         if key == "a" and cue.role is Role.CUSTOMER:  # "X, a customer of ours"
             return cue._replace(weight=cue.weight + 1)
-        if ("modifier", key) in CUES and "our" not in modifiers:
+        if ("modifier", key) in CUES and "our" not in modifiers and cue.role is not Role.VICTIM:
             return CUES["modifier", key]
-        if key in ("a", "an") or (key in WORDS["title"] and cue.role is not Role.CUSTOMER):
+        if (key in ("a", "an") and "not" not in modifiers) or (
+            key in WORDS["title"] and cue.role is not Role.CUSTOMER
+        ):
             break  # "our customer's caregiver"
     return cue
 
