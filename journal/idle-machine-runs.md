@@ -37,7 +37,10 @@ The run was not repeated. At `499e2c5`, 5M documents on disk and one core took 1
 | With 20% | 58, 68, 49 | 104, 94, 87 |
 | Wrong answers in those six runs, of about 21,600 | 21 | 7 |
 
-The higher latency was not traced. The silo's reply is at most 35 ms of it.
+The silo's reply is at most 35 ms of the higher latency. **Most of the rest is the turn, and not the search.** `28f1b5c` sent a batch every 0.25 ms for each silo, so with
+three silos a question hardly waited, and had a batch nearly to itself. Since 0.2.0 it waits up to 29 ms for the end of its turn, and then for all ten questions of its batch.
+With 120 silos, `28f1b5c` would wait as long. In one later run with 3M documents on six busy CPUs, questions sent early in a turn had a median of 47 ms, and those sent 15 ms later 33.
+Every kind had a p99 of 59 to 74 ms, an account as much as a typology, except narratives, with 91.
 
 ## 120 silos of 5,000 documents, with faults
 

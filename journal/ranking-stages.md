@@ -20,7 +20,7 @@ best of three passes, for the ranking alone. Every variant gave the same ranking
 | A mispredicted branch | 12 |
 
 Frequent words read 17,600 lines in sequence, 32,000 postings and 3,400 scattered lines, or about 120 µs of memory time. They take 360 to 400 µs, of which the
-tiles' arithmetic is over half. **So the arithmetic is the limit, and not the memory,** as we had assumed until now.
+tiles take over half. **So the arithmetic is the limit,** where we had assumed that the memory was.
 
 An exact search cannot read much less. The third best of 3.6M passages has about five of six words, so that a passage without the rarest word can still win.
 Starting from the final threshold, which no order of the segments can beat, read only 17% fewer lines.
@@ -49,6 +49,21 @@ terms would need no trials, but the words of a real pattern are not independent.
 
 The price is in small silos. At 5,000 long documents, frequent words take 11 to 13 µs instead of 10, and a typology 18 to 21 instead of 16, with the call from Python.
 
+## The whole search
+
+With the [changes to subjects](subject-lookups.md#a-second-pass-at-3m-documents), in four runs of 2,000 questions in batches of ten, each beside `601d739` on one core:
+
+| | `601d739` | `be7db63` |
+|---|---|---|
+| Standard mix, CPU µs a query | 371, 438, 407, 356 | 244, 279, 238, 244 |
+| Its batches' p99, CPU ms | 9.2, 10.0, 9.3, 6.8 | 4.9, 5.2, 4.9, 4.9 |
+| Heavy mix, CPU µs a query | 467, 568, 649, 423 | 369, 460, 373, 345 |
+| Its batches' p99, CPU ms | 10.0, 12.2, 14.0, 7.7 | 6.5, 9.5, 6.4, 6.5 |
+
+A whole silo process (`benchmarks.silo_process`, standard mix at 400 queries/s) took 938, 855 and 936 µs a query at `601d739`. Alternating with it, `0288c43` took 616 and 677,
+and 827 under `perf`. It also has other changes to the silo, and its own import of 3M documents. The kernels are two thirds of that time.
+Compiled for AVX2 only, the ranking takes 0.85, 0.57 and 0.61 times as long as before, in one run.
+
 ## Wrong guesses
 
 - **Two stages alone gained almost nothing.** The probes are cheap, but the postings and the masked additions were most of the time.
@@ -56,6 +71,7 @@ The price is in small silos. At 5,000 long documents, frequent words take 11 to 
   reorder the two. A plain loop takes 0.4 to 1 ns. Ours took 3.5 to 4.5, for 15 to 25 instructions and a mispredicted branch at the end of each list in each chunk.
 - **Scores for a whole segment do not stay in the L2 cache,** because the bitmaps stream through it.
 - Prefetching 8 or 96 tiles ahead instead of 32, and allowing a candidate in 2 to 10 tiles, changed at most 9%, with no consistent sign.
+- Prefetching the start of a segment's bitmaps, and not prefetching a whole batch's postings in a large silo, changed under 5%.
 
 ## Not built
 
