@@ -126,6 +126,19 @@ def test_call_of_a_burst_is_held_again_after_overloaded(harness):
     assert (answer_all(harness), harness.refused) == (2000, [])
 
 
+def test_fixed_set_of_callers_is_held_if_the_service_slows_down_later(harness):
+    harness.add_calls(300)
+    for _ in range(100):
+        harness.advance_time(calls.TICK_INTERVAL_S)
+        harness.answer_attempts(20)
+        harness.add_calls(20)
+    harness.send_reports(**dict.fromkeys("abc", State.CONGESTED))
+    harness.scheduler.handle_failure(
+        harness.attempts.pop(), Cause.OVERLOADED, OVERLOADED, harness.now_s
+    )
+    assert (answer_all(harness), harness.refused) == (300, [])
+
+
 def test_burst_is_held_although_an_earlier_one_got_no_answer(harness):
     harness.add_calls(2000)
     harness.advance_time(2.95)

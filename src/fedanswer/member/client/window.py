@@ -68,8 +68,11 @@ class CallWindow(Generic[E]):
             self.held.remove_item(entry)
 
     def record_answer(self, now_s: float) -> None:
+        """A burst lasts for as long as its calls are answered."""
         self._size = min(self._size + SLOTS_PER_ANSWER, MAX_CALLS_IN_FLIGHT)
-        if self.held and now_s < self._burst_until_s:
+        backlog = len(self._admitted) + len(self.held)
+        if now_s < self._burst_until_s and (self.held or backlog > MIN_BURST_SIZE):
+            self._burst_size = min(self._burst_size, 2 * backlog + MIN_BURST_SIZE)
             self._burst_until_s = now_s + DEADLINE_S
 
     def record_overload(self, entry: E, now_s: float) -> bool:
