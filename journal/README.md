@@ -70,7 +70,7 @@ In each area, entries about replaced designs come last.
 | | [deployment](deployment.md) | Running the operator guide as a test |
 | | [safe-defaults](safe-defaults.md) | Mistyped revocations, silos without documents, and errors that lowered quality |
 | | [python-versions](python-versions.md) | Four differences between Python 3.11.2 and 3.15, two of which changed the index |
-| Load | [routing-model](routing-model.md) | Health reports, one deadline, throttling, and what the simulation missed |
+| Load | [routing-model](routing-model.md) | Health reports, bursts, the congestion window, starved processes, a client's CPU time, and what the simulation missed |
 | | [batch-latency](batch-latency.md) | Composition as columns, packed citations, split turns and padding in time |
 | | [slow-silos](slow-silos.md) | Which silos a first answer waits for, and repeating a call for late replies |
 | | [separate-machines](separate-machines.md) | Bottlenecks at 2,000 queries a second and 1,000 members, and faults on real machines |
