@@ -18,6 +18,7 @@ from fedanswer.common.protocol.relay import HealthReport, RelayResponse
 from fedanswer.common.protocol.requests import OVERLOADED, Refusal
 from fedanswer.enclave.aggregator.admission import STALL_TIMEOUT_S, AdmissionQueue, QueueEntry
 from fedanswer.member.client.calls import (
+    FIRST_TICK_S,
     TICK_INTERVAL_S,
     TIMED_OUT,
     Attempt,
@@ -328,7 +329,7 @@ class Client:
         self._scheduler.add_call(question, self._now_s)
         if not self._is_ticking:
             self._is_ticking = True
-            self._world.schedule_event(TICK_INTERVAL_S, self._handle_tick)
+            self._world.schedule_event(FIRST_TICK_S, self._handle_tick)
 
     def ask_questions(self, investigator: str, rate: float, cost: int = 1) -> None:
         at_s = 2 * TICK_INTERVAL_S

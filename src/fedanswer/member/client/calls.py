@@ -18,6 +18,7 @@ from fedanswer.member.client.window import (
 )
 
 TICK_INTERVAL_S = 0.05
+FIRST_TICK_S = 2 * TRANSIT_MARGIN_S  # No attempt is overdue sooner, and most are answered by then.
 WAIT_EXTENSION_S = 0.1  # Leaves time for a retry after an aggregator's whole 2.5 s wait for silos.
 MAX_PREPARING_CALLS = 16  # Their parsing blocks the event loop, and so all calls in flight.
 # Silos waive three repeats. A refusal after four would only make the user ask, and pay, again.
@@ -164,9 +165,12 @@ class CallScheduler:
             self._update_call(attempt.call, now_s)
 
     def handle_tick(self, now_s: float) -> None:
-        """Call it every TICK_INTERVAL_S while there are calls, and when a coordinator connects."""
+        """Call it when a coordinator connects, and every TICK_INTERVAL_S while there are calls.
+
+        After an idle period, the first tick may wait for FIRST_TICK_S.
+        """
         for call in list(self._started):
-            if not call.attempt or now_s - call.attempt.sent_at_s > 2 * TRANSIT_MARGIN_S:
+            if not call.attempt or now_s - call.attempt.sent_at_s >= FIRST_TICK_S:
                 self._update_call(call, now_s)
         for call in self._window.pop_expired(now_s):
             self._fail_call(call, OVERLOADED, now_s)

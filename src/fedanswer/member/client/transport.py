@@ -31,6 +31,7 @@ from fedanswer.common.protocol.requests import (
     get_turn_s,
 )
 from fedanswer.member.client.calls import (
+    FIRST_TICK_S,
     TICK_INTERVAL_S,
     TIMED_OUT,
     Attempt,
@@ -121,7 +122,6 @@ class Transport:
         )
         self._http_session = aiohttp.ClientSession(connector=create_connector(profile.https_proxy))
         self._clock = LoopClock()
-        self._tick_interval_s = MIN_PING_INTERVAL_S
         self._connections = {
             each: Connection(
                 self._http_session,
@@ -134,7 +134,7 @@ class Transport:
         }
         for connection in self._connections.values():
             self._start_task(connection.reconnect_forever())
-        self._schedule_tick()
+        self._schedule_tick(MIN_PING_INTERVAL_S)
 
     async def close(self) -> None:
         self._timer.cancel()
@@ -151,9 +151,9 @@ class Transport:
         A callable `operation` runs only if the call is admitted, so shedding costs no parsing.
         """
         caller = self._callers[call] = _Caller()
-        if self._tick_interval_s > TICK_INTERVAL_S:
+        if self._tick_interval_s > FIRST_TICK_S:
             self._timer.cancel()
-            self._schedule_tick()
+            self._schedule_tick(FIRST_TICK_S)
         try:
             self._scheduler.add_call(call, self._clock.read_time())
             await caller.wakeup
@@ -177,16 +177,14 @@ class Transport:
         task.add_done_callback(self._tasks.discard)
         return task
 
-    def _schedule_tick(self) -> None:
-        self._tick_interval_s = TICK_INTERVAL_S if self._callers else MIN_PING_INTERVAL_S
-        if stopped_s := self._clock.record_tick(self._tick_interval_s):
+    def _schedule_tick(self, interval_s: float) -> None:
+        self._tick_interval_s = interval_s
+        if stopped_s := self._clock.record_tick(interval_s):
             self._table.record_clock_stop(stopped_s)
-        self._timer = asyncio.get_running_loop().call_later(
-            self._tick_interval_s, self._handle_tick
-        )
+        self._timer = asyncio.get_running_loop().call_later(interval_s, self._handle_tick)
 
     def _handle_tick(self) -> None:
-        self._schedule_tick()
+        self._schedule_tick(TICK_INTERVAL_S if self._callers else MIN_PING_INTERVAL_S)
         now_s = self._clock.read_time()
         self._scheduler.handle_tick(now_s)
         if coordinator := self._table.start_ping(self._scheduler.get_oldest_start_s(), now_s):
