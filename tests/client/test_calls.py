@@ -221,7 +221,7 @@ def test_lost_attempts_of_one_call_are_bounded(harness):
             (attempt := harness.attempts.pop()).record_send(harness.now_s)
             harness.scheduler.handle_failure(attempt, Cause.LOST, calls.TIMED_OUT, harness.now_s)
         harness.advance_time(0.1)
-    assert attempt_count == calls.MAX_LOST_ATTEMPTS
+    assert attempt_count == 5
 
 
 @pytest.mark.parametrize("waited_s", [2.4, 2.5, 2.6])

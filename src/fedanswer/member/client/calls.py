@@ -21,8 +21,9 @@ TICK_INTERVAL_S = 0.05
 FIRST_TICK_S = 2 * TRANSIT_MARGIN_S  # No attempt is overdue sooner, and most are answered by then.
 WAIT_EXTENSION_S = 0.1  # Leaves time for a retry after an aggregator's whole 2.5 s wait for silos.
 MAX_PREPARING_CALLS = 16  # Their parsing blocks the event loop, and so all calls in flight.
-# Silos waive three repeats. A refusal after four would only make the user ask, and pay, again.
-MAX_LOST_ATTEMPTS = 8
+# Silos waive three repeats of a call. A refusal after those would only make the user ask, and pay,
+# again. So further attempts are only delayed, by this much for each loss beyond the second.
+BACKOFF_S = 0.5
 BUSY_MARGIN_S = 0.6  # When every process is slow, a needless retry is likely and costs most.
 RETRY_DELAY_S = 0.25  # On the same route.
 RETRY_TOKENS_PER_CALL = 0.25
@@ -271,8 +272,9 @@ class CallScheduler:
         if not (call.tried_at_s or call.aggregator):
             return self._table.routes
         overloaded_count = [*call.refusing_aggregators.values()].count(Cause.OVERLOADED)
-        is_exhausted = call.lost_count >= MAX_LOST_ATTEMPTS or overloaded_count > 1
-        if is_exhausted or call.cause is Cause.FINAL:
+        last_sent_at_s = max(call.tried_at_s.values(), default=-math.inf)
+        is_backing_off = now_s - last_sent_at_s < BACKOFF_S * (call.lost_count - 2)
+        if is_backing_off or overloaded_count > 1 or call.cause is Cause.FINAL:
             return []
         routes = [
             route
