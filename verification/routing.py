@@ -13,6 +13,7 @@ OVERLOADS = ("overload", "costly")
 OUTAGES = ("outage", "flapping_quorum")
 FAILOVERS = ("faults", "lost_batches", "starved")
 SCENARIOS = ("steady", "burst", "slow_silos", *OVERLOADS, *OUTAGES, *FAILOVERS)
+BURST_S = 5  # Of work, which arrives at once.
 FAULTS = ("killed", "paused", "cut_off", "starting")
 
 
@@ -40,9 +41,9 @@ def run_scenario(scenario: str, seed: int) -> World:
     rate: float = random.choice([10, 45, 100, 400]) if scenario == "steady" else 400
     if scenario in OVERLOADS:
         rate = 3 * CAPACITY / cost
-    elif scenario == "burst":  # Five seconds of work at once.
+    elif scenario == "burst":
         rate, world.capacity = 1, random.choice([100, 300, CAPACITY])
-        for _ in range(5 * int(world.capacity)):
+        for _ in range(BURST_S * int(world.capacity)):
             world.schedule_event(WARM_UP_S, clients[0].ask_question, "heavy")
     elif scenario == "starved":
         node = random.choice(["aggregator-1", "coordinator-0"])
@@ -53,7 +54,7 @@ def run_scenario(scenario: str, seed: int) -> World:
     for at_s in (WARM_UP_S, WARM_UP_S + 5):
         for fault in _list_faults(world, scenario):
             world.schedule_event(at_s + random.random(), world.inject_fault, *fault)
-    world.run_until(END_S + (4 if scenario == "burst" else 3.1))
+    world.run_until(END_S + 3.1)
     return world
 
 
@@ -62,10 +63,14 @@ def measure_scenario(scenario: str, world: World) -> dict[str, tuple[float, floa
     questions, duration_s = world.questions, END_S - WARM_UP_S
     refused = [question for question in questions if question.result != "answered"]
     has_failovers = scenario in (*FAILOVERS, "outage")
-    bounded = refused if scenario == "burst" else questions
+    is_burst = scenario == "burst"
+    held = {
+        q for q in questions if is_burst and (q.investigator, q.result) == ("heavy", "answered")
+    }
     figures: dict[str, tuple[float, float]] = {
         "unfinished_count": (sum(not question.result for question in questions), 0),
-        "max_latency_s": (max((question.latency_s for question in bounded), default=0), 3),
+        "max_latency_s": (max(q.latency_s for q in questions if q not in held), 3),
+        "burst_latency_s": (max((q.latency_s for q in held), default=0), BURST_S + 3),
         "max_search_count": (max(q.search_count for q in questions), 4 if has_failovers else 1),
         "pings_per_s": (1 / world.min_ping_interval_s, 1),
     }

@@ -20,6 +20,8 @@ def test_requirements_hold(scenario, seed):
         ("costly", 17),
         ("overload", 3),
         ("outage", 445),
+        ("slow_silos", 462),
+        ("flapping_quorum", 1966),
         ("lost_batches", 4),
         ("lost_batches", 6),
         ("lost_batches", 9),

@@ -86,7 +86,9 @@ class AdmissionQueue(Generic[E]):
         return self._pop_excess(now_s)
 
     def _pop_excess(self, now_s: float) -> list[E]:
+        # A queue that was nearly idle underestimates its drain rate, so a short wait sheds nothing.
         is_overloaded = now_s < self._overflowed_at_s + BACKLOG_S
+        is_overloaded &= self.get_wait_s(now_s) > OVERLOAD_QUEUE_S / 2
         capacity = OVERLOAD_QUEUE_S * self._sent_cost if is_overloaded else MAX_QUEUED_COST
         excess = []
         for class_name, min_cost in (("light", MIN_LIGHT_QUEUED_COST), ("other", MIN_QUEUED_COST)):
@@ -169,7 +171,9 @@ class AdmissionQueue(Generic[E]):
         if self._is_stalled:
             return
         has_met_stall = self._sent_at_s < self._stalled_at_s + BACKLOG_S
-        self._last_duration_s = min(duration_s, TARGET_BATCH_DURATION_S if has_met_stall else 60)
+        self._last_duration_s = min(
+            duration_s, TARGET_BATCH_DURATION_S * (1 if has_met_stall else 2.5)
+        )
         # The minimum rises slowly, so that it follows a lasting change of the network.
         self._min_duration_s = min(self._min_duration_s * 1.001, duration_s)
         is_delayed = duration_s > self._min_duration_s + max(DELAYED_EXCESS_S, self.fan_out_s)
