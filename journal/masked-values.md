@@ -90,3 +90,12 @@ ten times as fast as asking for every value.
 
 Accepting any whole chain as a card, however often it is interrupted, masked the statutes in 1 of 12,000 complaints. Its groups now need two digits each. The benchmark
 also counted a card that shows fewer than its last four digits as a leak, twice; the table does not.
+
+### Three exemptions were withdrawn
+
+A review found that the rows above had bought their last few documents with leaks. `The PIN she used was 7316 Main Street branch confirmed` showed its PIN as a house number,
+`her PIN, 7316 7316 7316` as the start of an account, and a card was shown whole if a letter touched its last group. All three were open unless a statement was recognized.
+Now a number after a secret's label is exempt only with evidence, which is a preposition of location, and the card has no exemption. A secret that is said twice is masked whole;
+`482 913 482 913` had always shown its `913`. The generated documents were not counted again, so expect a few more than 1 miss in 60,000.
+
+The 11,000 guesses also understated the risk, since a receipt shows the last four digits. So a card's label anywhere in the clause now keeps the halves from being found.

@@ -82,6 +82,7 @@ def test_numbers_that_form_a_card_are_each_found_by_a_charged_lookup(template, n
     "text",
     [
         "Card 4839 2017, 5501 2880.",
+        "Her card number, she said, is 4839 2017, 5501 2880.",
         "Card 4839 2017, the dog is barking, 5501 2880.",
         "Caller: it is 4839 2017\nAgent: go on\nCaller: 5501 2880",
         "Funds went to 4839 2017 5501 2880.",
@@ -127,12 +128,6 @@ def test_first_group_of_a_longer_number_is_no_pin(kind, value):
     assert not is_match(kind, value, f"The PIN that she chose was {value}.")
 
 
-def test_digits_of_a_password_do_not_complete_a_card():
-    text = "We saw 4019 2551 2928 again. She gave password Cmvkb!1904 to the caller."
-    assert "Cmvkb" not in analyze_text(text).text.decode()
-    assert is_match("account", "4019 2551 2928", text, NO_LOOKUP)
-
-
 @pytest.mark.parametrize(
     ("text", "kind", "value"),
     [
@@ -143,7 +138,7 @@ def test_digits_of_a_password_do_not_complete_a_card():
         ("Paid 656610390732 and wrote to 2411 N Alder Avenue.", "address", "2411 N Alder Avenue"),
         ("At 3684 N Alder Avenue he was reached on 393 471 9304.", "phone", "393 471 9304"),
         ("PIN 4318. Sent to GB52 PQWH 4318 5128 5576 31.", "identifier", "GB52PQWH43185128557631"),
-        ("She mailed the PIN to 4702 N Alder Avenue.", "address", "4702 N Alder Avenue"),
+        ("The PIN was delivered at 4702 N Alder Avenue.", "address", "4702 N Alder Avenue"),
         ("We saw 5246456710950970 and JG-2464-PD.", "identifier", "JG-2464-PD"),
     ],
 )

@@ -149,11 +149,28 @@ def test_card_in_irregular_groups_is_masked_despite_many_interruptions():
     [
         ("We saw 4019 2551 2928, password Cmvkb!1904 too.", "Cmvkb"),
         ("We saw 4019 2551 2928. Her password is 1904.", "1904"),
+        ("We saw 4019 2551 2928 again. She gave password Cmvkb!1904 to the caller.", "Cmvkb"),
         ("Card 12, 60, 11, 86, 58, 05, 19, 85, the dog is barking, 04.", "19"),
         ("We saw 4019 2551 [password: sunshine] 2928 1904.", "sunshine"),
     ],
 )
 def test_secret_inside_a_card_is_masked(text, secret):
+    assert secret not in disclose_text(text).text
+
+
+@pytest.mark.parametrize(
+    ("text", "secret"),
+    [
+        ("The PIN she used was 7316 Main Street branch confirmed.", "7316"),
+        ("Agent: What is your PIN?\nCaller: 7316 Thank You Dr Lee", "7316"),
+        ("The PIN Was Changed To 7316 At Main St ATM.", "7316"),
+        ("She gave the caller her PIN, 7316 7316 7316.", "7316"),
+        ("Agent: What is the one-time code?\nCaller: okay 482 913 482 913", "913"),
+        ("Agent: What is your PIN?\nCaller: sure 7316 415 555 0134", "7316"),
+        ("He used 4539 1488 0343 ok. it's6467.", "4539"),
+    ],
+)
+def test_secret_that_resembles_the_start_of_another_value_is_masked(text, secret):
     assert secret not in disclose_text(text).text
 
 

@@ -61,8 +61,8 @@ def _list_identifiers(scan: Scan) -> list[Identifier]:
 def _divide_masks(scan: Scan, masks: list[Mask]) -> list[Mask]:
     """Replace each interrupted mask with its segments, so that the text between them is ordinary.
 
-    Several accounts can pass a card's checks by chance. Unless a label or a dictation shows that
-    they are a card, each gets its `codes`, and no digit is shown that would shorten a guess.
+    Several accounts can pass a card's checks by chance. Unless they are evidently a card, each gets
+    its `codes`, and no digit is shown that would shorten a guess.
     """
     identifiers = None
     result: list[Mask] = []
@@ -71,13 +71,23 @@ def _divide_masks(scan: Scan, masks: list[Mask]) -> list[Mask]:
         if mask.rule == "card" and mask.value and not mask.is_certain:
             identifiers = _list_identifiers(scan) if identifiers is None else identifiers
             codes = [_list_joined_numbers(scan, identifiers, mask, each) for each in segments]
-            if any(codes) and not TURN.search(scan.text, mask.start, mask.end):
+            if any(codes) and not _is_evident_card(scan, mask):
                 segments = [
                     each._replace(replacement=_DIGIT.sub("*", each.replacement), codes=own_codes)
                     for each, own_codes in zip(segments, codes, strict=True)
                 ]
         result += segments
     return result
+
+
+def _is_evident_card(scan: Scan, mask: Mask) -> bool:
+    """Return whether `mask` is dictated, or is uninterrupted and has a card label in its clause."""
+    if TURN.search(scan.text, mask.start, mask.end):
+        return True
+    return not mask.segments and any(
+        (start, label) == (mask.start, layout.CARD_LABEL)
+        for start, *_, label, _ in unpack_rows(layout.Link, scan.links)
+    )
 
 
 def _list_joined_numbers(

@@ -50,8 +50,8 @@ _SENTENCE_END = re.compile(r"[.!?]\s|\n")
 _STREET_NAME = re.compile(r"(?: [A-Z][a-z]*){2}(?![\w:])")
 _WORD_OR_DATE = re.compile(r"[^\W\d_]|\d/\d")
 TURN = re.compile(r"\w: ")
-_STATEMENT = re.compile(r"(?:\b(?:is|was|are|were|as)|[:=?])\W{0,3}\Z", re.IGNORECASE)
-_WORD_BEFORE = re.compile(r"[^\W\d_][!#$%&*@_-]?\Z")
+# These introduce a secret's account or location. "To" can introduce its new value.
+_PREPOSITION = re.compile(r"\b(?:for|at|from|on) \Z", re.IGNORECASE)
 _SSN = re.compile(r"(?<![\w-])\d{3}(?:([-.])\d\d\1\d{4}| \d\d \d{4}(?! \d{3}))(?!-?\w)")
 _CODE_BEFORE = re.compile(r"(?:[A-Za-z]-?|\d[-.:])\Z")
 _CODE_AFTER = re.compile(r"-?[A-Za-z]|[-:]\d|\.\d\d|@")
@@ -173,17 +173,18 @@ def _may_hold_other_value(text: str, start: int, end: int) -> bool:
 
 def _match_secret(text: str, number: Number, lengths: range) -> Iterator[Mask]:
     """Yield `number` or its first group. Unless the label is adjacent, it may be an account."""
-    groups, digit_count = number.groups, len(join_digits(number.groups))
+    groups, digits = number.groups, join_digits(number.groups)
     start = groups[0].start
-    if not number.is_certain and _is_house_number(text, groups[0]):
+    may_be_other_value = _PREPOSITION.search(text, max(0, start - 6), start) is not None
+    if may_be_other_value and _is_house_number(text, groups[0]):
         return
-    if digit_count in lengths:
-        is_certain = number.is_certain or digit_count < MIN_WHOLE_LENGTH
+    is_repeated = any(digits.startswith(2 * digits[:length]) for length in lengths)
+    if len(digits) in lengths or (is_repeated and len(groups) > 1):
+        is_certain = number.is_certain or len(digits) < MIN_WHOLE_LENGTH
         yield Mask(start, groups[-1].end, "secret", is_certain=is_certain)
-    if len(groups) > 1 and len(groups[0].digits) in lengths:
-        is_stated = number.is_certain or _STATEMENT.search(text, max(0, start - 8), start)
-        if is_stated or not _starts_grouped_number(text, groups):
-            yield Mask(start, groups[0].end, "secret")
+    is_other_value = may_be_other_value and _starts_grouped_number(text, groups)
+    if len(groups) > 1 and len(groups[0].digits) in lengths and not is_other_value:
+        yield Mask(start, groups[0].end, "secret")
 
 
 def _is_house_number(text: str, group: DigitGroup) -> bool:
@@ -297,11 +298,7 @@ def _is_card(
     if _divides_number(text, groups, first) or _divides_number(text, groups, stop):
         return False
     if Gap.SENTENCE in gaps:
-        return lengths in _CARD_LAYOUTS and not any(
-            _WORD_BEFORE.search(text, max(0, group.start - 2), group.start)
-            for gap, group in zip(gaps, own_groups[1:], strict=True)
-            if gap == Gap.SENTENCE
-        )
+        return lengths in _CARD_LAYOUTS
     # A whole chain is one window, so its checksum is not the best of many. A digit may be a count.
     is_whole_chain = len(own_groups) == len(groups) and min(lengths) > 1
     return is_regular or is_whole_chain or sum(map(bool, gaps)) <= MAX_INTERRUPTIONS
