@@ -33,7 +33,7 @@ TUNING_SETS = [
         "workload": [(60, 1000, 0.3), (12, 200, 0.2)],
         "retellings": [(120, 0, 0.5)],
         "off-topic": [(120, 0, 1)],
-        "robocalls": [(120, 0, 1.5)],
+        "robocalls": [(120, 0, 4)],
         "topics": [(120, 0, 0.3)],
         "scifact-random": [(120, 0, 1)],
         "xquad": [(120, 0, 0.3)],
@@ -86,6 +86,6 @@ SET_COSTS = {
     "large-workload": {"pattern": ((5, 10), (10, 0.02)), "unanswerable": ((0, 0), (10, 0.03))},
     "few-typologies": {"typology": ((5, 6), (4, 0.3))},
     **{name: {"unanswerable": ((0, 0), (3, 0.4))} for name in ("schemes", "few-schemes")},
-    **{f"patterns/{name}": {"typology": ((0.8, 1.2), (1.1, 0.07))} for name in TUNING_PATTERN_SETS},
+    **{f"patterns/{name}": {"typology": ((0.8, 1.2), (1.1, 0.08))} for name in TUNING_PATTERN_SETS},
     "workload": dict.fromkeys(("pattern", "narrative"), ((1, 10), (1, 0.5))),
 }
