@@ -36,7 +36,7 @@ from fedanswer.workload.questions import create_question
 TERM_COUNTS = {"name": 80, "run": 160, "party": 800}
 MIN_PAIR_SUPPORT = 200  # A pair of features with less weight describes a few examples, and no kind.
 MIN_SUPPORT, STEP_COUNT, RIDGE_PENALTY = 8, 200, 2.5
-FOLD_COUNT, THRESHOLDS = 5, (-0.2, 0.1, 0.4, 0.7, 1.0)
+FOLD_COUNT, THRESHOLDS = 5, (-0.1, 0.3, 0.7, 1.1)
 PENALTY = 1.5
 PAIR_DISCOUNT = 0.5  # A pair of features must gain more than a single one to be selected.
 SAMPLES_PER_TEMPLATE = 120
