@@ -343,21 +343,106 @@ The four investigator sets and `identifier_formats --seed 5` give the same resul
 - **A second reading for a name that ends in a banking word**, as in `Nguyen Thi Bich Loan`. It found no more records, since the whole name does not
   match `Bich Loan T. Nguyen` either.
 
-### What remains
-
-| Error | Notice |
-|---|---|
-| A name of four words that is reordered, with one of them abbreviated or omitted | None |
-| An address with neither a street type nor a unit | None |
-| `serial ending 0957` against the check number `#600410957` | None |
-| A scheme that the glossary lacks, `Felony Lane Gang`, is searched as a name | None |
-| A company of English words that scores as a description, beside another subject | None |
-| `him`, for a man whom the text calls a manager; the start of a name | Listed as not searched |
-| Victims and staff in Spanish text, or whose role only the story gives, are sent | Only the preview |
-
 ### Refusals
 
 None of 50,000 distinct workload questions was refused, and each expected subject was searched. They had the consortium's mix, with 2,525 case narratives.
 
 `identifier_formats --seed 5` now finds 98.4% of its questions' values, and not 99.1%, with or without these changes. 43 of its 115 misses have the one
 template that opens with `Law enforcement is interested in`.
+
+## Roles from the story, and names without case
+
+### Problem
+
+Two more blind, model-labelled sets were first run at `347194f`, in one process. They are now tuning data.
+
+| Set | First run | Target |
+|---|---|---|
+| `investigator_questions_5.json` | 109 of 120 right. Six errors were patterns in other words, three conjunctions, one an address and one a party. | 85% |
+| `case_narratives_intake.json` | 273 of 340 parties searched, and 17 not even listed; 38 of 311 sent names were no party | 90%; 5% |
+
+Forty of the 147 narratives are all in lower or upper case. With 177 new narratives folded to lower case, the grammar proposed no candidate for 20% of the parties.
+
+### Names without case
+
+Every cased narrative is a labelled example once it is folded. A logistic score now weighs each run of up to six words, and the best runs that do not overlap are the candidates.
+
+| Candidates in lower case | Parties with a candidate | With exact bounds | Other candidates in a narrative |
+|---|---|---|---|
+| The grammar, on 177 narratives | 80% | 73% | Not counted |
+| **Symbols of the run, and the word and symbol on each side**, by three-fold cross-validation | 98% | 93% | 0.8 |
+| With shapes, words, collocations and frequencies too | 98% | 94-95% | 0.5-0.6 |
+
+No single group of the last row changed the exact bounds by more than 0.4 points, so only the last word and the collocations at the edges were kept.
+A capital at the start of a sentence must count as case: `A caller persuaded her to withdraw savings` once sent `withdraw savings`.
+
+### The score of parties
+
+548 narratives were added (`case_narratives_stories.txt`), many with a customer or employee as the suspect, or an innocent payee. Figures are log losses by cross-validation,
+on the project's narratives and on the blind set. Rows of different blocks have different data, so compare only within a block.
+
+| Features and fit | Own | Blind |
+|---|---|---|
+| *Cased text; the blind set is never fitted* | | |
+| The earlier features, with an L1 penalty | 0.314 | 0.267 |
+| The same on half of the data | 0.334 | 0.274 |
+| And 17 groups of context features | 0.300 | 0.241 |
+| The same with a ridge penalty | 0.282 | 0.210 |
+| And static word vectors of the context (`potion-base-8M`) | 0.275 | 0.200 |
+| Or the name's state in a frozen `all-MiniLM-L6-v2`, at 21 ms a narrative | 0.276 | 0.183 |
+| *Both cases; the blind set is cross-validated* | | |
+| Cues, form and position | 0.335 | 0.291 |
+| And the adjacent words | 0.304 | 0.237 |
+| And the story: earlier names' roles, the sentence's words, later names' cues | 0.265 | 0.190 |
+| The same, pruned to 2,045; 1,262; 793; 313 terms and refitted | 0.274; 0.275; **0.279**; 0.292 | 0.196; 0.202; **0.207**; 0.224 |
+| Unpruned, without the cues of verbs and prepositions | 0.286 | 0.188 |
+| Unpruned, without the rule for coordinated names, which was deleted | 0.268 | 0.190 |
+
+Added alone to the adjacent words, the sentence's words gained 0.007, the count of earlier parties 0.006, the later names' cues 0.004, and the first name's role
+times the preposition 0.003. Money comes *from* a victim in a text about a mule, and a call comes *from* a suspect in a text about a victim.
+The verb after a pronoun, the name's own noun and finer cue weights gained under 0.001 each.
+
+| Threshold, through the whole parser, five-fold | 197 blind narratives: searched; wrong | All |
+|---|---|---|
+| -0.1 | 93%; 11% | 86%; 14% |
+| **0.3** | 91%; 9% | 83%; 12% |
+| 0.7 | 88%; 7% | 79%; 10% |
+| 1.1 | 84%; 4% | 74%; 8% |
+
+The blind figures are optimistic: their errors were read, and some new narratives were written afterwards in their style. 0.3 is the highest threshold that keeps 90% on the
+blind and the held-out narratives. With 800 weights, a refit moves single sentences across it: `Teller X stopped a withdrawal` and `The scammer convinced X`
+were each sent by one fit. Nouns for staff, and verbs that state a victim, are therefore binding. A teller who is the suspect is only listed.
+
+### Silent misses
+
+| Error | Change |
+|---|---|
+| A form in one line sent its SSN beside a request for an account | A masked value's record is sent only if the request is about it. A field's label ends the request's clause. |
+| `Nguyen Thi Bich Loan` against `Bich Loan T. Nguyen`; `Tran Van Minh Duc` against `Duc V. Tran` | A given name that is a banking word extends a name. Only the worst step of a reordering costs, and an initial can stand for a particle. |
+| `4417 N. Teutonia` was searched as the person `N. Teutonia` | It is an address, and its number with its street is a possible match |
+| `serial ending 0957` against `#600410957` | Not reproduced; now a test |
+| A capitalized description beside a subject only ranked | It is listed as not searched |
+| `Felony Lane Gang`; `a cash ledger`; `on gomez`; `remittance involving X` | They are a pattern, two descriptions and a name |
+| `any information` in a pasted complaint was a request, which stopped the real one from narrowing | `any info` is a whole word |
+
+`Loan Nguyen` is still missed for the four-word name, as is a record's `88 Larchmont` for `88 Larchmont Drive`, and a five-digit check number for its last four digits.
+None of 256,000 generated patterns and narratives was mostly withheld, so the two refusals of the last release were not reproduced.
+Seven of 6,000 real complaints are refused, because all of their text reads as restricted.
+
+### What failed
+
+- **Shrinking the package.** It grew from 3,555 to 3,826 lines, of which the fitted tables are 170 (were 82). Disabling each of 521 conditions in turn, over 4,532 inputs,
+  found about 40 lines that changed nothing. One of the deleted rules was needed after all: a request that refers to the asker's own customer. Reaching 3,560
+  would take both the score without case and the cues of verbs, and short questions have no other evidence for a victim.
+- **Cutting its CPU time.** In three concurrent pairs of runs on one busy core, short questions took 0.92-0.94 of the earlier time, all from the glossary, and narratives 1.03-1.05.
+  No line has more than 4% of the samples. A short question makes about 600 Python calls, and a narrative 6,800. Skipping the grammar for sentences
+  without a name's symbol skipped almost none.
+- **Searching an uncertain English name as a pattern too.** `Summit Ridge Plumbing` then listed `Summit Ridge Consulting`.
+- **The number and street as a second reading of every address.** It doubles the subjects and charges of an ordinary question, and lists other units and directions of the street.
+- **Refusing `Hasan bin Ahmad` for `Ahmad bin Hasan`.** A shorter alignment still listed it. The other wrong people of the tuning half differ from the asked name as the right ones do:
+  `Alfred Willis` is wrong for `Alfred Wallis`, and `William Golden` right for `William Holden`.
+
+For companies, reading a capitalized `And` and a lone `i` as parts of a name raised the tuning half's listed precision from 75.9 to 77.7%. Refusing a substituted word, or two ends without
+the middle, gave 79.8% for 1.2 points of recall. The held-out half went from 71.2 to 74.4%, at the same recall.
+
+A dense invented name still lists about 117 possible members. Dropping the established near misses would also drop every holder of a name that the asker mistyped.
