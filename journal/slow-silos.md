@@ -49,17 +49,35 @@ In each of these runs, six silos had 150 ms of jitter and a throttle, and two of
 
 | Rule for running a batch inline | Of about 1,000 batches, on threads at `--cpu-share 0.95` | The same at 0.85 | Of 10,109 completed answers, missed at 0.85 |
 |---|---|---|---|
-| Wall time (kept) | 439, 295 | 873, 977 | 1,107, 1,221 |
+| Wall time | 439, 295 | 873, 977 | 1,107, 1,221 |
 | The thread's CPU time plus the log write's wall time | 93, 111 | 562, 992 | 0, 2,776 |
 | Always | 0, 0 | 0, 0 | 0, 0 |
 
 The thread counts include a few batches of the warm-up. The second rule probably fails because a stop can also fall within the write. The third lets a slow disk block the event loop on every batch.
-Ignoring one slow batch among fast ones was not built, because a disk with an IOPS cap has the same pattern and needs the threads' shared writes. **So this is not fixed.**
-A batch over `MAX_WORK` always runs on a thread, so a silo of millions of documents should rarely have this step in its cost.
+Ignoring one slow batch among fast ones was not built, because a disk with an IOPS cap has the same pattern and needs the threads' shared writes. All three only choose where a batch runs; [the fix](#a-backlog-is-served-in-groups) changes what a backlog costs.
 
 The 58% itself did not recur at 1.2, 1.05 or 0.95: every silo was in every completed answer. At 0.85, 62% of them were complete. The busy machine blurs the harness's measure of need: one silo's CPU use
 varied from 75 to 150 ms a second, and was highest in the warm-up. So the step is the likely cause at 120 silos, and not a proven one. The throttle does lose unused quota, but so does
 a control group, and a silo with a backlog leaves little unused. The harness is unchanged.
+
+### A backlog is served in groups
+
+Batches that wait together now share one wake-up, one log write and one send for each link, and they stay on the event loop. The second batch of a group also finds the interpreter's
+caches warm. So a silo's cost for each query falls as it falls behind, until it keeps up. The leaky bucket on the loop's time is gone: a group is bounded by its estimated work, and the loop polls between groups.
+The budget counts the searches' CPU time and the write's wall time. A stop within a write still sends work to threads for a moment, but those take whole groups too.
+
+Nine of 20 silos of 5,000 documents were throttled for 15 s under `benchmarks.silo_process`, three to each share of the CPU time that they had just used. The versions differ only in this change, and alternated twice on 5 busy CPUs.
+
+| Share | Queries searched before they expired, before | After | Of 920 batches, over 250 ms in the silo, before | After |
+|---|---|---|---|---|
+| 1.0 | 100% | 100% | 0 to 428 | 0 to 39 |
+| 0.85 | 86.5 to 100% | 100% | 388 to 465 | 0 to 92 |
+| 0.7 | 75.1 to 83.9% | 100% | 437 to 490 | 142 to 400 |
+
+Two mistakes on the way:
+
+- The first version moved its queue to threads by enqueueing each job again. If the budget returned during that loop, a job went back into the same queue for ever, and a throttled silo hung. A test now forces that order.
+- CPU time alone cannot see an index that is not in memory, whose searches need threads to overlap their reads. A slow group therefore counts by wall time if the process had major page faults.
 
 ### Starved silos: `wait_for_missed` was `unavailable`
 
