@@ -55,6 +55,13 @@ def test_image_holds_every_package_that_enclave_code_imports(image_file):
     assert packages - sys.stdlib_module_names - sources <= set(builder.ENCLAVE_DEPENDENCIES)
 
 
+def test_image_omits_the_unused_runtime_of_mpyc(image_file):
+    with zipfile.ZipFile(image_file) as archive:
+        file_names = {name.partition("/mpyc/")[2] for name in archive.namelist()}
+    assert "thresha.py" in file_names
+    assert "runtime.py" not in file_names
+
+
 def test_measurement_covers_names_and_contents():
     variants = [{"a": "xy"}, {"a": "xz"}, {"b": "xy"}, {"ax": "y"}, {"a": "xy", "b": ""}]
     assert len({image.measure_archive(create_archive(files)) for files in variants}) == 5

@@ -25,6 +25,8 @@ ENCLAVE_DEPENDENCIES = (
     *("cbor2", "cryptography", "_cffi_backend", "Cryptodome", "mpyc", "msgspec", "numpy"),
     *("Stemmer", "uvloop", "xxhash"),
 )
+# These import nothing after boot, so the image keeps only the modules that boot imports.
+PRUNED_PACKAGES = ("fedanswer", "mpyc")
 
 PACKAGE_DIRECTORY = Path(__file__).parents[1]
 
@@ -109,10 +111,11 @@ def _compile_bytecode(directory: Path) -> None:
 
 
 def _remove_unimported_modules(directory: Path) -> None:
-    """Remove the project's modules that `_compile_bytecode` did not reach."""
-    for source in list(directory.glob(f"{sys.platlibdir}/*/fedanswer/**/*.py")):
-        if not any(source.parent.glob(f"__pycache__/{source.stem}.*.pyc")):
-            source.unlink()
+    """Remove the modules of PRUNED_PACKAGES that `_compile_bytecode` did not reach."""
+    for package in PRUNED_PACKAGES:
+        for source in list(directory.glob(f"{sys.platlibdir}/*/{package}/**/*.py")):
+            if not any(source.parent.glob(f"__pycache__/{source.stem}.*.pyc")):
+                source.unlink()
 
 
 def _run_tool(command: list[str], directory: Path) -> str:
