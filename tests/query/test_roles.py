@@ -214,7 +214,12 @@ def test_own_customer_is_sent_only_if_the_request_refers_to_them(request_text, e
 
 @pytest.mark.parametrize("set_case", [str, str.lower, str.upper])
 @pytest.mark.parametrize(
-    "note", ["Ida Brisk was the victim.", "Ida Brisk, our customer, was defrauded."]
+    "note",
+    [
+        "Ida Brisk was the victim.",
+        "Ida Brisk, our customer, was defrauded.",
+        "Ida Brisk was scammed.",
+    ],
 )
 def test_victim_of_a_short_note_is_not_sent_in_any_case(note, set_case):
     query = parse_text(set_case(f"{note} Who has seen account 61720394?"))

@@ -9,7 +9,7 @@ from fedanswer.member.query.caseless import find_runs, is_caseless
 from fedanswer.member.query.name_grammar import list_candidates
 from fedanswer.member.query.spans import Confidence, Span, SpanKind
 from fedanswer.member.query.tokens import Question, Token
-from fedanswer.member.query.vocabulary import WORDS
+from fedanswer.member.query.vocabulary import CUES, WORDS
 
 MIN_PHRASE_WORDS = 3
 MAX_REFERENCE_WORDS = 5
@@ -41,7 +41,8 @@ def find_names(question: Question) -> Iterator[Span]:
     has_jargon = question.is_narrative or (rare_count > 1 and "a" in question.keys)
     for sentence in question.sentences:
         is_note = question.sentences[1:] and not sentence[-1].is_request
-        has_roles = question.is_narrative or (is_note and any(t.word.noun for t in sentence))
+        cues = (token.word.noun or ("passive", token.word.stem) in CUES for token in sentence)
+        has_roles = question.is_narrative or (is_note and any(cues))
         if has_roles and is_caseless(sentence):
             for first, last, log_odds in find_runs(sentence):
                 shape = "wl" if "legal_form" in last.tags else "w"
