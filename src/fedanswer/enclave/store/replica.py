@@ -33,7 +33,9 @@ MAX_LEDGER_EXTENTS = 65_536
 MIN_REJOIN_DELAY_S = 0.25
 MAX_REJOIN_DELAY_S = 8.0
 DISK_RETRY_DELAY_S = 0.5
-VERIFIED_RECORDS_PER_BATCH = 512
+VERIFIED_RECORDS_PER_BATCH, MAX_VERIFIED_RECORDS_PER_BATCH = 512, 16_384
+# So that refusing thousands of waiting silos does not take most of a boot's time.
+VERIFIED_RECORDS_PER_MESSAGE = 32
 RETIRED_RECORDS_PER_STEP = 64
 
 
@@ -88,8 +90,9 @@ class Replica:
             for rejection, (sender, message) in zip(rejections, batch, strict=True)
         ]
         if not self.is_verified:
-            sizes = list(islice(self._boot_scrub, VERIFIED_RECORDS_PER_BATCH))
-            self.is_verified = len(sizes) < VERIFIED_RECORDS_PER_BATCH
+            record_count = VERIFIED_RECORDS_PER_BATCH + VERIFIED_RECORDS_PER_MESSAGE * len(batch)
+            record_count = min(record_count, MAX_VERIFIED_RECORDS_PER_BATCH)
+            self.is_verified = len(list(islice(self._boot_scrub, record_count))) < record_count
         if self.is_superseded or now_s < self._synchronize_at_s:
             return BatchOutput(replies, [])
         requests = self.synchronizer.create_requests(now_s)

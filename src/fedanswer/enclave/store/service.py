@@ -98,7 +98,7 @@ class StoreService:
             self._bytes_by_role[sender.role] += byte_count
             self._bytes_by_member[sender.member] += byte_count
             self._queue.append((link, sender, message))
-            if not sender.member:
+            if not (sender.member and self._replica.is_verified):
                 self._wakeup.set()
             elif len(self._queue) == 1:
                 self._schedule_batch(MEMBER_BATCH_DELAY_S)
