@@ -58,3 +58,20 @@ was superseded, and withhold the ID. An auditor could now list that answer, and 
 record that cancels or confirms it has a window at every crash, in one direction or the other. The aggregator instead
 reads the fences while the silos search. That costs one message per store and batch, with no sync, and removed the loop
 that saved answers again.
+
+## Many readers
+
+After a run with two S3 archives, 128 concurrent readers fetched 24,000 archived answers, and every fetch was `unavailable`. Earlier benchmarks had sent 40 a second.
+There were two causes. Every store read each answer from both archives: 12 requests with three stores. And a read that had queued for almost 2 s still started, so all work ended after its timeout.
+
+Now one store reads the archives, the next takes over when it fails or joins after 1 s, and a read that has queued for 1 s is dropped. The two parts were not measured apart.
+Three stores and two SeaweedFS servers shared five busy CPUs; one run of 7 s each, in a closed loop:
+
+| Readers | Fetches/s before | After | Refused before | After |
+|---|---|---|---|---|
+| 4 | 61 | 112 | 0 | 0 |
+| 32 | 51 | 191 | 0 | 0 |
+| 128 | 12 | 132 | 455 | 3 |
+| 512 | 13 | 105 | 1,987 | 1,516 |
+
+The rest is four `boto3` calls a fetch, in one proxy process a replica.

@@ -48,3 +48,18 @@ is repeated on the event loop directly before the reply is sent.
 
 Two claims above were wrong. A manifest could still omit the current key ([key-succession](key-succession.md)), and a fetch needed
 no quorum of silos ([freshness](freshness.md)).
+
+## Sharing among thousands
+
+With 2,700 members, PyCryptodome would also pass the 240 s timeout of a rotation, which splits two keys. CPU seconds for 1,351 of 2,700, one run each:
+
+| Library | Split | Combine | Why not |
+|---|---|---|---|
+| PyCryptodome, twice the time of one half | 169 | 173 | Too slow |
+| `shamirs` 4.0 | 1.0 | Over 55 | It inverts once for each pair of shares |
+| `sslib` 0.2 | 0.8 | 2.2 | Unmaintained, and this is the key path |
+| **MPyC 0.11** | 1.8 | 1.2 | |
+
+Vectorizing the binary field would have kept the format, but is a primitive written by hand. A majority of majorities keeps each call small, but either lowers the threshold or needs more members online.
+
+Importing MPyC parses the command line and configures logging, unless `READTHEDOCS` is set. The image holds only the six of its modules that load. A share's length tells the two formats apart, so PyCryptodome stays, to read older keys.
