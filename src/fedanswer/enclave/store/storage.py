@@ -124,7 +124,9 @@ class Storage:
         self.inventory = Inventory()
         self.archived = Inventory()
         self.manifests = ManifestIndex()
-        self.retained = retained_log and Storage(retained_log, slot_count, snapshot_interval_bytes)
+        self.retained = (
+            Storage(retained_log, slot_count, snapshot_interval_bytes) if retained_log else None
+        )
         self.head_history = ChangeHistory[str]()
         self._log = log
         self._service_id = ""
