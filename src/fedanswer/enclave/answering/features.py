@@ -106,6 +106,14 @@ class PassageGroup:
         self.term_frequencies = frequencies[:, :width].astype(np.float32)
         self.term_similarities = self._read_terms("term_similarities", width).astype(np.float32)
         self.term_similarities *= self.is_released[:, None] / np.float32(255)
+        self._closeness = np.maximum(self.term_similarities - UNRELATED_SIMILARITY, 0)
+        self._closeness *= 1 / (1 - UNRELATED_SIMILARITY)
+        self._covered_weights = sum_terms(self.weights, self._closeness)
+        self._lengths = self.read_slots("lengths").astype(np.float32)
+        # The three features that also order passages.
+        self.bm25 = self._compute_bm25(self._lengths)
+        self.similarity = self.read_slots("similarities") / np.float32(255)
+        self.coverage = self._covered_weights / self.weights.sum(axis=1, keepdims=True)
 
     def read_slots(self, name: str) -> Records:
         """Return the reply column `name` of [silo, query, slot] as [query, passage]."""
@@ -121,10 +129,8 @@ class PassageGroup:
         total_weights = weights.sum(axis=1, keepdims=True)
         term_counts = self._is_term.sum(axis=1, keepdims=True, dtype=np.float32)
         shares = weights / total_weights
-        closeness = np.maximum(similarities - UNRELATED_SIMILARITY, 0)
-        closeness *= 1 / (1 - UNRELATED_SIMILARITY)
+        closeness, covered_weights = self._closeness, self._covered_weights
         is_literal = (similarities > SYNONYM_SIMILARITY).astype(np.float32)
-        covered_weights = sum_terms(weights, closeness)
         literal_weights = sum_terms(weights, is_literal)
         covered_runs, missing_runs = self._weigh_runs()
         phrase_weights = sum_terms(self._pair_weights, self._find_phrases(closeness))
@@ -134,7 +140,6 @@ class PassageGroup:
         known_squares = (weights * known_shares)[..., None] ** 2
         missing_squares = (1 - is_literal) * known_squares
         concentrations = np.log(statistics.compute_concentrations().clip(*CONCENTRATION_BOUNDS))
-        lengths = self.read_slots("lengths").astype(np.float32)
         # Unlike the weights, these two grow with the consortium, as chance matches do.
         log_counts = np.log(statistics.passage_counts + PRIOR_PASSAGE_COUNT)
         idfs = self._all_statistics.compute_idfs(MAX_PASSAGE_COUNT) * (self._ranks >= 0)
@@ -145,16 +150,16 @@ class PassageGroup:
         )
         rarities = statistics.rarities * self._is_term / TYPICAL_IDF
         return Features(
-            similarity=self.read_slots("similarities") / np.float32(255),
+            similarity=self.similarity,
             sentence_coverage=self.read_slots("sentence_coverages") / np.float32(255),
-            coverage=covered_weights / total_weights,
+            coverage=self.coverage,
             covered_weight=np.log1p(covered_weights),
             covered_rarity=np.log1p(sum_terms(rarities, closeness)),
             covered_run=np.log1p(covered_runs),
             phrase_weight=np.log1p(phrase_weights),
             corroboration=np.log1p(self._weigh_corroboration(is_literal, literal_weights)),
             concentration=sum_terms(shares, concentrations).repeat(self._top_k, axis=1),
-            bm25=self._compute_bm25(lengths),
+            bm25=self.bm25,
             surprisal=np.minimum(surprisals, MAX_SURPRISAL),
             exclusivity=np.tanh(sum_terms((2 - 2 * known_shares) * self._is_term, is_held)),
             cue_count=cue_counts,
@@ -164,7 +169,7 @@ class PassageGroup:
             missing_share=missing_squares.sum(axis=1) / (known_squares.sum(axis=1) + 0.1),
             missing_run=np.log1p(missing_runs * (term_counts / total_weights)),
             missing_part=missing_phrases * literalness,
-            length=np.log1p(lengths),
+            length=np.log1p(self._lengths),
             literalness=literalness,
             pattern_weight=np.log(total_weights),
             term_count=np.log(term_counts),

@@ -48,7 +48,10 @@ def grade_patterns(
     is_contributed: NDArray[np.bool_],
     has_word_vectors: bool = False,
 ) -> PatternGrades:
-    """Grade the passages of the `is_contributed[silo, query]` cells, whatever bytes they hold."""
+    """Grade the passages of the `is_contributed[silo, query]` cells, whatever bytes they hold.
+
+    A plan that `is_ranking_only` gets only scores.
+    """
     silo_count, _, top_k = shape = replies["kinds"].shape
     results = PatternGrades(np.zeros(shape, "u1"), np.zeros(shape, "f4"), np.zeros(shape, "u4"))
     negated_terms, head_terms = np.zeros((2, len(queries)), np.uint32)
@@ -59,10 +62,15 @@ def grade_patterns(
             head_terms[index] = 1 << plan.terms.index(head)
     for group in group_passages(queries, batch, replies, is_contributed):
         indexes, model = group.query_indexes, load_model(has_word_vectors, group.has_cues)
-        arrays = _grade_group(group, negated_terms[indexes], head_terms[indexes], model)
-        for name, values in arrays._asdict().items():
-            cells = values.reshape(-1, silo_count, top_k).swapaxes(0, 1)
-            getattr(results, name)[:, indexes] = cells
+        scores = group.bm25 + SIMILARITY_BONUS * group.similarity + COVERAGE_BONUS * group.coverage
+        columns: list[tuple[Records, Records]] = [(results.scores, scores)]
+        if not batch.plans[indexes[0]].is_ranking_only:
+            grades, missing_terms = _grade_group(
+                group, negated_terms[indexes], head_terms[indexes], model
+            )
+            columns += (results.grades, grades), (results.missing_terms, missing_terms)
+        for result, values in columns:
+            result[:, indexes] = values.reshape(-1, silo_count, top_k).swapaxes(0, 1)
     return results
 
 
@@ -73,22 +81,22 @@ def group_passages(
 
     A pattern's padding depends only on its own plan, so its batch cannot change a rounding.
     """
-    groups: dict[tuple[int, bool], dict[int, list[int]]] = defaultdict(dict)
+    groups: dict[tuple[int, bool, bool], dict[int, list[int]]] = defaultdict(dict)
     for index, (query, plan) in enumerate(zip(queries, batch.plans, strict=True)):
         if ranks := list(map(plan.terms.index, query.pattern.split())):
             width = len(ranks) + -len(ranks) % GROUP_WIDTH_STEP
             ranks += range(len(plan.terms), len(plan.terms) + len(plan.cues))
             ranks += [-1] * ((MAX_PATTERN_TERMS if plan.cues else width) - len(ranks))
-            groups[width, bool(plan.cues)][index] = ranks
-    for (width, _), rows in groups.items():
+            groups[width, bool(plan.cues), plan.is_ranking_only][index] = ranks
+    for (width, *_), rows in groups.items():
         indexes, table = list(rows), np.array(list(rows.values()))
         yield PassageGroup(batch, replies, is_contributed, indexes, table, width)
 
 
 def _grade_group(
     group: PassageGroup, negated_terms: Bitmaps, head_terms: Bitmaps, model: Model
-) -> PatternGrades:
-    """Return arrays of [query, passage]."""
+) -> tuple[NDArray[np.uint8], Bitmaps]:
+    """Return the grade and the missing terms of each [query, passage]."""
     features, term_bits = group.compute_features(), group.term_bits
     is_match, is_listed = model.compute_log_odds(stack_inputs(features)).swapaxes(0, 1) >= 0
     is_term = term_bits[..., None] > 0
@@ -121,9 +129,7 @@ def _grade_group(
         group.read_slots("denied_terms")[cells],
     )
     grades[cells] = np.where(is_contradicted, _POSSIBLE, _MATCH)
-    scores = features.bm25 + SIMILARITY_BONUS * features.similarity
-    scores += COVERAGE_BONUS * features.coverage
-    return PatternGrades(grades, scores, missing_terms)
+    return grades, missing_terms
 
 
 def _find_contradictions(
