@@ -117,7 +117,7 @@ def test_ranking_is_within_quantization_error_of_bm25(tmp_path):
 
     def compute_score(document_id, words):
         counter = counts[document_id]
-        norm = 1.2 * (0.25 + 0.75 * lengths[document_id])
+        norm = 1.2 * (0.5 + 0.5 * lengths[document_id])
         return sum(
             math.log((len(counts) + 1) / (frequencies[word] + 0.5)) ** 2
             / (1 + norm / counter[word])

@@ -22,7 +22,8 @@ from fedanswer.member.index.segment import Segment
 from fedanswer.member.index.types import OUTDATED_FLAG
 from fedanswer.member.vectors.table import load_word_table
 
-BM25_K1, BM25_B = 1.2, 0.75
+# With the usual b = 0.75, short chance matches can displace a long record that has every word.
+BM25_K1, BM25_B = 1.2, 0.5
 # Eight classes for each doubling, which is the resolution of Lucene's length norms.
 LENGTH_CLASS_LIMITS = 16 * 2 ** (np.arange(LENGTH_CLASS_COUNT + 1) / 8) - 16
 
