@@ -25,8 +25,17 @@ Leaving it to the fit failed: without such data, the new model listed nobody for
 The earlier scale benchmark could not show the first two. It searched 300,000 documents and scaled only their statistics, but the best of 3.4M documents
 holds more of the words. It now draws, for each silo, how many documents hold each subset of the words, and adds the best two.
 
-Left: in 0.2% of the emulated holders at 3.4M documents, three short chance passages outrank a long record that has every word, because BM25 normalizes by length.
-The emulation overstates that, since its small indexes rank by their own IDFs. The 403M run had three such answers.
+Three patterns missed a member at 403M. In the emulation, three short chance passages outranked a long record that had every word, because BM25 normalizes by length.
+The emulation's small indexes rank by their own IDFs, which overstates that, so these rates are calculated from the large IDFs and the records' lengths:
+
+| The silo's b | Pattern questions that lose a holder, at 3.4M documents |
+|---|---|
+| 0.75 | 0.36% |
+| 0.6 | 0.015% |
+| **0.5** | 0.0004% |
+
+With 0.5, the matches of `f`, `g`, the complaints, SciFact and XQuAD moved by under a point. A lower b weakens pruning by length class. At 150,000 documents,
+0.6 cost nothing beyond the noise of a busy machine, and 0.5 about a fifth more for typologies. The enclave keeps 0.75, to which its models are fitted.
 
 ## Cue inputs
 
@@ -69,7 +78,7 @@ The final models give 48/96, 34/78 and 28/53 on `g`. They cost something elsewhe
 | `robocalls` | 89/98 | 75/88 |
 | `reworded` | 88/91 | 85/88 |
 | `composites` without a holder: any match | 12.5% | 14.6% |
-| `g` at 12 x 1,000: holders listed; wrong members | 72%; 1.4 | 84%; 3.8 |
+| `g` at 12 x 1,000: holders listed; wrong members | 72%; 1.4 | 84%; 4.1 |
 
 The hard negatives repeat the question's words, so the model with cues trusts those less. A robocall that says `social security number` and `suspended`, with few cues, is now often only a possible match.
 
