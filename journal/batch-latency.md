@@ -20,6 +20,9 @@ The table has the CPU µs a query for recorded replies of 120 silos, as the best
 
 All 656 queries had the same grades as before. Their details were equal too, except where the record was full.
 
+39% of the mix has a pattern that only ranks a subject's records, and its grades were computed and discarded. Computing only its scores gave identical findings. In the median of three
+alternating runs, after the model's refit, grading fell from 204 to 165 µs a query at 120 silos, and from 2,471 to 1,578 at 2,640.
+
 ## The record
 
 zlib compressed citations to about 20 bytes, of which 12 are a random reference. A packed row has 19 and needs no compression, so the number that fits is a division, and not an estimate

@@ -53,3 +53,4 @@ A coordinator sees when each response leaves. 1,500 identifier questions, one at
 
 The probability's standard error is 0.015. A tick near the size of the noise hides the median but keeps the mean, because the noise dithers it. A tick of the wall clock would do the same at any size,
 so ticks count from the batch's departure. Batches of up to four queries use 25 ms. A larger one already mixes its queries' times, and uses 5 ms.
+[Padding](batch-latency.md#the-release-tick) later replaced both ticks.

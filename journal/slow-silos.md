@@ -97,3 +97,31 @@ In a run of 38 s, only 10 of 1,228 batches waited over 100 ms beyond their quoru
 
 That does not explain the run at 120 silos, whose p99 was 422 ms after the onset too. One guess was that a starved silo reconnects, and that its new `SiloMonitor` is awaited again.
 No session was reopened in about 20 s at a share of 0.07, so the guess is unconfirmed. The next run at 120 silos should record `silo_sessions_total` and the stages `remaining_silos` and `save`.
+
+## Discovering a slow silo once
+
+Each aggregator had to see three late batches of its own, and it has only every n-th turn. With ten aggregators, a pause delayed ten batches and a lag thirty. Three changes followed:
+
+| Change | Why |
+|---|---|
+| Aggregators report each late silo to each other. Reports of two replicas within a second make it lag, until its next timely batch. | One replica's word is not enough: its own link or CPU may be the cause. The host learns nothing, since it sees the frames' times, and it could already delay any silo. |
+| A timer judges every pending silo, also those that are not awaited | They were judged only by their reply. So a resumed silo acknowledged its backlog and was awaited again, before three late replies had come. |
+| A silo's score survives a reconnection of the same boot | This closes the guess above. It is still unconfirmed that it was the cause. |
+
+Three of 12 silos starved, nine aggregators, 200 queries/s for 15 s from the onset, on 5 CPUs of a busy machine, alternately. The other two changes were not measured apart.
+
+| Peers' reports | First answer's p50, ms | Its p99, ms | Healthy silos in it; complete within 3 s |
+|---|---|---|---|
+| Ignored | 45, 45 | 158, 112 | 100%; 100% |
+| **Used** | 46, 46 | 91, 105 | 100%; 100% |
+
+With five of 20 silos starved and three aggregators, p50 was 44 to 50 ms before and after the onset, and none of about 4,800 follow-ups failed. The slowest ended 2.64 s after its question.
+A batch still waits its whole 2.5 s for a starved silo, because that silo may contribute until then, and cannot be told from one that is about to resume.
+
+With one of three replicas starved and three silos, the others' saves did not slow down: p50 was 37 ms before the onset and 36 after it, and p99 was 57. The stores needed no change.
+
+**The runs at 120 silos proved nothing.** The host of the 32-core machine withheld a third to over half of the CPU time that it asked for, and the run without a fault went from a p50 of 60 ms to 550 halfway.
+They do show what a saturated machine does with five starved silos: every answer is incomplete, the follow-ups double the clients' CPU time, and a third of them were refused.
+
+A review found a fault in the first version. A silo's refusal counted as a quorum for its query, so one near silo that refused a whole batch made all others late, at every replica.
+A quorum now also needs that many replies.
