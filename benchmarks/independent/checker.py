@@ -3,6 +3,7 @@
 import re
 from collections import Counter, defaultdict
 from collections.abc import Callable
+from typing import Any
 
 from benchmarks.independent import limits, releases, timing
 from benchmarks.independent.corpus import (
@@ -31,6 +32,11 @@ from benchmarks.independent.history import NEVER_S, History
 MAX_PATTERN_TERMS = 32
 
 Check = Callable[[History], Cases]
+
+
+def _get_identifiers(subject: dict[str, Any]) -> set[str]:
+    """An answer has each identifier in the form in which it was asked."""
+    return {part if isinstance(part, str) else part["value"] for part in subject["identifiers"]}
 
 
 def check_confidentiality(history: History) -> Cases:
@@ -88,7 +94,10 @@ def check_silo_lists(history: History) -> Cases:
 
 
 def check_citations(history: History) -> Cases:
-    """P3: exactly the contributors that hold the account are cited, with their own text."""
+    """P3: exactly the contributors that hold the account are cited, with their own text.
+
+    Each citation names the subject that has the account.
+    """
     document_counts = count_documents(history)
     retraction_times = defaultdict(list)
     for item in history.retractions:
@@ -97,8 +106,14 @@ def check_citations(history: History) -> Cases:
         cited = list_cited(history, ask)
         counts = Counter(silo for silo, _ in cited)
         is_valid = len(set(cited)) == len(cited) and set(counts) <= set(ask.answer["contributed"])
+        subject_indexes = [
+            index
+            for index, subject in enumerate(ask.answer["query"]["subjects"])
+            if _get_identifiers(subject) <= {ask.account}
+        ]
         for (silo, document_id), citation in zip(cited, ask.answer["citations"], strict=True):
             is_valid &= get_account(document_id) == ask.account
+            is_valid &= citation["subjects"] == subject_indexes
             is_valid &= citation["excerpt"] in (None, history.texts[silo].get(document_id))
         for silo in ask.answer["contributed"]:
             key = silo, ask.account
@@ -172,7 +187,7 @@ def check_subjects(history: History) -> Cases:
     """Nothing is dropped silently: every account and SSN of a question is searched."""
     for ask in history.list_answered():
         subjects = ask.answer["query"]["subjects"]
-        searched = {part["value"] for subject in subjects for part in subject["identifiers"]}
+        searched = set().union(*map(_get_identifiers, subjects))
         dropped = set(re.findall(r"\d[\d-]+", ask.question)) - searched
         yield not dropped, f"{dropped=} {describe_ask(ask)}"
 

@@ -103,10 +103,10 @@ class Cluster:
             self._send_signal(outage.node, signal.SIGCONT)
             outage.end_s = time.monotonic()
 
-    async def starve_nodes(self, *names: str, duration_s: float) -> None:
+    async def starve_nodes(self, *names: str, duration_s: float, kind: str = "starve") -> None:
         """Let the nodes run for only a twentieth of `duration_s`, in short intervals."""
         await self.refresh_status()
-        await self._begin_outages(names, "starve")
+        await self._begin_outages(names, kind)
         for _ in range(round(duration_s / (STARVED_PAUSE_S + STARVED_RUN_S))):
             for number, interval_s in (
                 (signal.SIGSTOP, STARVED_PAUSE_S),

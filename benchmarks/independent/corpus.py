@@ -81,5 +81,12 @@ def generate_lookup_question(generator: random.Random, lookup_count: int) -> str
     return f"Who has seen {' or '.join(f'SSN 219-09-{serial}' for serial in serials)}?"
 
 
+def generate_account_list(generator: random.Random, account: str, length: int) -> list[str]:
+    """Return `account` at a random index among accounts that no silo holds."""
+    accounts = list(map(str, generator.sample(range(880 * 10**9, 881 * 10**9), length - 1)))
+    accounts.insert(generator.randrange(length), account)
+    return accounts
+
+
 def get_account(document_id: str) -> str:
     return document_id.partition("-")[0]

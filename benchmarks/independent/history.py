@@ -1,10 +1,13 @@
 """What the clients of one cluster sent and received. Times are on one monotonic clock."""
 
-from typing import Any
+from typing import Any, Literal
 
 import msgspec
 
 NEVER_S = 1e18
+
+# A burst's calls all start at once. An overload's arrive faster than the service can answer.
+LoadKind = Literal["regular", "burst", "overload"]
 
 
 class Call(msgspec.Struct, kw_only=True):
@@ -19,6 +22,7 @@ class Call(msgspec.Struct, kw_only=True):
     error_message: str = ""
     output: str = ""
     exit_code: int | None = None
+    load_kind: LoadKind = "regular"
 
     @property
     def member(self) -> str:

@@ -114,7 +114,9 @@ def _compute_max_charges(
             if not (passage_count := min(TOP_K, document_counts[silo, ask.account])):
                 charge_count = 0
             elif has_complete_log(history, silo, ask) and not count_restarts(history, silo, ask):
-                charge_count = count_allowed_charges(history.releases[silo].get(ask.purpose, []))
+                attempts = history.releases[silo].get(ask.purpose, [])
+                is_shed = ask.error_code == "overloaded" and not attempts
+                charge_count = 0 if is_shed else count_allowed_charges(attempts)
             else:
                 charge_count = _count_attempts(history, ask)
             charges[ask.asker][silo] += passage_count * charge_count
@@ -122,7 +124,7 @@ def _compute_max_charges(
 
 
 def check_charges(history: History) -> Cases:
-    """Usage has a cause, so no repeated attempt, second answer or withheld text is charged."""
+    """Usage has a cause. Repeats, second answers, shed calls and withheld text are free."""
     for asker, charges in _compute_max_charges(history, history.asks).items():
         for silo, max_charge in charges.items():
             usage = history.usage[silo].get(asker, 0)

@@ -58,6 +58,10 @@ def drop_citation(history: History) -> None:
     history.asks[0].answer["citations"].pop()
 
 
+def cite_other_subject(history: History) -> None:
+    history.asks[0].answer["citations"][0]["subjects"] = [1]
+
+
 def cite_retracted_document(history: History) -> None:
     ask = history.asks[0]
     citation = ask.answer["citations"][0]
@@ -137,6 +141,11 @@ def delay_second_answer(history: History) -> None:
     wait.exit_code, wait.end_s = None, wait.called_s + 3.01
 
 
+def stall_burst(history: History) -> None:
+    ask = _add_ask(history)
+    ask.load_kind, ask.start_s, ask.end_s = "burst", 0, 3.01
+
+
 def change_exit_code(history: History) -> None:
     history.asks[0].exit_code = 1
 
@@ -213,6 +222,15 @@ def charge_without_cause(history: History) -> None:
     history.usage[next(iter(history.texts))][history.asks[0].asker] = 100 * history.daily_limit
 
 
+def charge_shed_call(history: History) -> None:
+    ask, silo = _add_ask(history), next(iter(history.texts))
+    ask.asker, ask.purpose, ask.answer, ask.error_code = "other-member/person", "", {}, "overloaded"
+    history.outages = [outage for outage in history.outages if outage.node != silo]
+    for usage in history.usage.values():
+        usage.clear()
+    history.usage[silo][ask.asker] = 1
+
+
 def _add_lookups(history: History, investigator: str, lookup_count: int) -> None:
     ask = _add_ask(history)
     ask.asker, ask.lookup_count = f"other-member/{investigator}", lookup_count
@@ -237,6 +255,11 @@ def refuse_without_outage(history: History) -> None:
     history.asks[0].answer, history.asks[0].error_code = {}, "unavailable"
 
 
+def shed_burst_call(history: History) -> None:
+    ask = history.asks[0]
+    ask.load_kind, ask.answer, ask.error_code = "burst", {}, "overloaded"
+
+
 def ignore_late_reply(history: History) -> None:
     _add_second_answer(history).answer["audit"]["outcomes"][next(iter(history.texts))] = "timeout"
 
@@ -246,7 +269,7 @@ MUTATIONS: dict[str, list[Mutation]] = {
     "p2_fetches": [alter_fetched_text, lose_answer],
     "p2_audit": [omit_listed_answers],
     "p3_lists": [list_dead_contributor, list_silo_twice_in_second_answer],
-    "p3_citations": [drop_citation],
+    "p3_citations": [drop_citation, cite_other_subject],
     "p4_retractions": [cite_retracted_document, cite_retracted_document_in_second_answer],
     "p5_findings": [omit_logged_findings, omit_finding_charges],
     "p5_logs": [omit_logged_citation],
@@ -260,15 +283,15 @@ MUTATIONS: dict[str, list[Mutation]] = {
     "p8_previews": [send_customer_name, omit_previewed_subject, save_restricted_statement],
     "subjects": [drop_subject],
     "second_answers": [return_two_second_answers, change_asked_at, lose_first_reply],
-    "charges": [charge_without_cause],
+    "charges": [charge_without_cause, charge_shed_call],
     "waivers": [charge_repeated_attempt],
     "lookups": [exceed_investigator_lookups, exceed_member_lookups],
     "refusals": [refuse_without_cause, refuse_free_lookup],
     "interface": [change_exit_code],
-    "availability": [refuse_without_outage],
+    "availability": [refuse_without_outage, shed_burst_call],
     "completeness": [miss_healthy_silo],
     "late_replies": [ignore_late_reply],
-    "deadline": [delay_answer, delay_fetch, delay_second_answer],
+    "deadline": [delay_answer, delay_fetch, delay_second_answer, stall_burst],
 }
 
 

@@ -25,6 +25,7 @@ from benchmarks.independent.corpus import (
     QUESTION,
     SHARED_ACCOUNT,
     SPARSE_ACCOUNTS,
+    generate_account_list,
     generate_lookup_question,
     get_account,
 )
@@ -33,6 +34,7 @@ from benchmarks.independent.history import (
     Call,
     Fetch,
     History,
+    LoadKind,
     Probe,
     Release,
     Retraction,
@@ -50,7 +52,7 @@ from fedanswer import (
     Subject,
 )
 
-ASKING_MEMBER_COUNT = 3
+ASKING_MEMBER_COUNT = 3  # The next member's client sends only bursts and overload.
 FETCH_CONCURRENCY = 64
 PROBED_PAGES = (1, 2, 10)
 MIN_STALL_S = 0.025
@@ -64,6 +66,7 @@ class Recorder:
         self.history = history
         self.phase = "start"
         self.random = random.Random(seed)
+        self._regular_members = list(history.texts)[:ASKING_MEMBER_COUNT]
         self._clients: dict[str, AsyncClient] = {}
         self._admins: dict[str, AsyncSiloAdmin] = {}
         self._answered: list[Ask] = []
@@ -72,7 +75,7 @@ class Recorder:
         for index, silo in enumerate(self.history.texts):
             admin = AsyncSiloAdmin.from_config(self.cluster.get_member_file(silo, "silo.toml"))
             self._admins[silo] = await stack.enter_async_context(admin)
-            if index < ASKING_MEMBER_COUNT:
+            if index <= ASKING_MEMBER_COUNT:
                 profile_file = self.cluster.get_member_file(silo, "profile.toml")
                 client = AsyncClient.from_profile(profile_file)
                 self._clients[silo] = await stack.enter_async_context(client)
@@ -86,7 +89,7 @@ class Recorder:
             self._admins[silo] = primary
 
     def create_asker(self, member: str = "") -> str:
-        member = member or self.random.choice(list(self._clients))
+        member = member or self.random.choice(self._regular_members)
         return f"{member}/person-{self.random.getrandbits(40)}"
 
     async def ask_question(
@@ -96,12 +99,17 @@ class Recorder:
         *,
         template: str = QUESTION,
         lookup_count: int = 0,
+        list_length: int = 0,
         wait_for_all: bool = False,
         excluded: Sequence[str] = (),
         use_command: bool = False,
         call_id: bytes | None = None,
+        load_kind: LoadKind = "regular",
     ) -> Ask:
-        """Ask, and then wait for any missed silo, as the console does."""
+        """Ask. A regular call then waits for any missed silo, as the console does.
+
+        With `list_length`, `account` is one of that many subjects of a structured query.
+        """
         if lookup_count:
             account, template = ABSENT_ACCOUNT, generate_lookup_question(self.random, lookup_count)
         ask = Ask(
@@ -114,6 +122,7 @@ class Recorder:
             wait_for_all=wait_for_all,
             excluded=list(excluded),
             lookup_count=lookup_count,
+            load_kind=load_kind,
         )
         answer = None
         member, investigator = ask.asker.split("/")
@@ -122,8 +131,13 @@ class Recorder:
             options += ["--wait-for-all"] * wait_for_all
             await self._record_command(ask, "ask", "--purpose", ask.purpose, *options, ask.question)
         else:
+            question: str | Query = ask.question
+            if list_length:
+                accounts = generate_account_list(self.random, account, list_length)
+                subjects = [Subject(identifiers=[each]) for each in accounts]
+                question = Query(subjects=subjects, question=ask.question)
             result = self._clients[member].ask(
-                ask.question,
+                question,
                 investigator=investigator,
                 purpose=ask.purpose,
                 case_reference=PRIVATE_MARKER,
@@ -132,9 +146,9 @@ class Recorder:
             )
             answer = await _record_result(ask, result)
         self.history.asks.append(ask)
-        if ask.answer:
+        if ask.answer and load_kind == "regular":  # A fetch would wait behind its asker's backlog.
             self._answered.append(ask)
-        if answer and answer.missed_deadline:
+        if answer and answer.missed_deadline and load_kind == "regular":
             await asyncio.gather(*(self._wait_for_missed(ask, answer) for _ in range(2)))
             await self._wait_for_missed(ask, answer)
         return ask
@@ -194,7 +208,7 @@ class Recorder:
             (template, self.random.choice(values)): 3,
         }
         [(template, account)] = self.random.choices(list(weights), list(weights.values()))
-        member = self.random.choice(list(self._clients))
+        member = self.random.choice(self._regular_members)
         asker = f"{member}/regular-{int(self.random.paretovariate(1))}"
         await self.ask_question(account, asker, template=template)
 
@@ -213,7 +227,8 @@ class Recorder:
             next_start_s = time.monotonic()
             while True:
                 next_start_s += self.random.expovariate(rate)
-                await asyncio.sleep(next_start_s - time.monotonic())
+                if (delay_s := next_start_s - time.monotonic()) > 0:
+                    await asyncio.sleep(delay_s)
                 group.create_task(operation())
 
         async with asyncio.TaskGroup() as group:

@@ -14,12 +14,14 @@ from benchmarks.independent.corpus import (
     SPARSE_ACCOUNTS,
 )
 from benchmarks.independent.limits import INVESTIGATOR_LOOKUP_LIMIT, MEMBER_LOOKUP_LIMIT
-from benchmarks.independent.recorder import Recorder
+from benchmarks.independent.recorder import ASKING_MEMBER_COUNT, Recorder
 
 QUERY_RATE = 50
 FETCH_RATE = 10
 RETRACTION_RATE = 5
 PROBE_RATE = 2
+BURST_SIZE = 1500
+OVERLOAD_RATE, OVERLOAD_LIST_LENGTH = 150, 64
 HIGH_LIMIT = 10_000_000
 LOOKUPS_PER_QUESTION = 16
 DELETION_TIMEOUT_S = 60
@@ -185,6 +187,9 @@ async def lose_quorum(recorder: Recorder) -> None:
     await _start_and_ask(recorder, last_silo)
     await cluster.kill_nodes("replica-0")
     await _start_and_ask(recorder, "replica-0")
+    recorder.phase = "exactly a quorum runs, and its shares restore the storage key"
+    await cluster.kill_nodes(*history.list_nodes("replica"))
+    await _start_and_ask(recorder, *history.list_nodes("replica"))
     await _start_and_ask(recorder, *spare_silos)
 
 
@@ -308,6 +313,59 @@ async def delay_replies(recorder: Recorder) -> None:
     await asyncio.sleep(1.5)
     cluster.resume_nodes(silo, "replica-1")
     await asyncio.sleep(2)
+
+
+async def send_bursts(recorder: Recorder) -> None:
+    """The bursts have more investigators than a silo's account table initially holds."""
+    cluster, silos = recorder.cluster, recorder.history.list_nodes("silo")
+    member = silos[ASKING_MEMBER_COUNT]
+    for asker, paused, killed in (
+        (recorder.create_asker(member), [], []),
+        ("", [silos[0]], ["replica-0"]),
+        ("", ["replica-1"], [silos[1]]),
+        ("", [], ["coordinator-0"]),
+    ):
+        recorder.phase = f"a burst with {paused=} {killed=}"
+        askers = [asker or recorder.create_asker(member) for _ in range(BURST_SIZE)]
+        await cluster.refresh_status()
+        async with asyncio.TaskGroup() as group:
+            for each in askers:
+                account = recorder.random.choice([HOT_ACCOUNT, *SPARSE_ACCOUNTS[4:7]])
+                group.create_task(recorder.ask_question(account, each, load_kind="burst"))
+            await asyncio.sleep(0.3)
+            await asyncio.gather(cluster.pause_nodes(*paused), cluster.kill_nodes(*killed))
+            await asyncio.sleep(1.5)
+            cluster.resume_nodes(*paused)
+        await _start_and_ask(recorder, *killed)
+        await asyncio.sleep(2)
+
+
+async def overload_service(recorder: Recorder) -> None:
+    """One investigator sends costly questions, while every silo is starved."""
+    cluster, history = recorder.cluster, recorder.history
+    silos = history.list_nodes("silo")
+    asker = recorder.create_asker(silos[ASKING_MEMBER_COUNT])
+
+    async def ask_costly_question() -> None:
+        await recorder.ask_question(
+            HOT_ACCOUNT, asker, list_length=OVERLOAD_LIST_LENGTH, load_kind="overload"
+        )
+
+    async def kill_replica() -> None:
+        await asyncio.sleep(6)
+        recorder.phase = "overload, and kill replica-0"
+        await cluster.kill_nodes("replica-0")
+
+    recorder.phase = "overload"
+    async with recorder.generate_load(ask_costly_question, OVERLOAD_RATE):
+        # The silos' replies are only late, which justifies no `quorum_not_met`.
+        starvation = cluster.starve_nodes(*silos, duration_s=10, kind="short_pause")
+        await asyncio.gather(starvation, kill_replica())
+    if not any(ask.error_code == "overloaded" for ask in history.asks):
+        raise RuntimeError(f"{OVERLOAD_RATE=} did not overload the service")
+    recorder.phase = "recover from the overload"
+    await _start_and_ask(recorder, "replica-0")
+    await recorder.ask_question(HOT_ACCOUNT, asker)
 
 
 async def starve_nodes(recorder: Recorder) -> None:
@@ -454,6 +512,8 @@ SCENARIOS = {  # The longest start first.
     "silos": Scenario(6, 3, HIGH_LIMIT, fail_silos),
     "lookups": Scenario(3, 3, HIGH_LIMIT, exhaust_lookups),
     "archives": Scenario(4, 3, HIGH_LIMIT, fail_archives, has_archives=True),
+    "bursts": Scenario(6, 3, HIGH_LIMIT, send_bursts),
+    "overload": Scenario(6, 3, HIGH_LIMIT, overload_service),
     "starvation": Scenario(6, 3, HIGH_LIMIT, starve_nodes),
     "standby": Scenario(4, 3, HIGH_LIMIT, promote_standbys),
     "late-replies": Scenario(6, 3, HIGH_LIMIT, delay_replies),

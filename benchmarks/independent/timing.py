@@ -1,5 +1,7 @@
 """Checks that a starved machine can fail although every result is right."""
 
+from itertools import pairwise
+
 from benchmarks.independent.expectations import (
     IDLE_TIMEOUT_S,
     TRANSIENT_CODES,
@@ -17,11 +19,11 @@ LATEST_RESUMPTION_S = 2.0  # A silo that resumes this long after an ask can stil
 
 
 def check_availability(history: History) -> Cases:
-    """A call fails only while a node that it needs is down. No scenario overloads the service."""
+    """A call fails only while a node that it needs is down, or if it is part of an overload."""
     silos, replicas = set(history.texts), set(history.list_nodes("replica"))
     for ask in history.asks:
         if ask.error_code == "overloaded":
-            yield False, describe_ask(ask)
+            yield ask.load_kind == "overload", describe_ask(ask)
         elif ask.error_code in TRANSIENT_CODES and is_service_running(history, ask):
             down = find_possibly_down(history, ask, "short_pause") | set(ask.excluded)
             is_below_quorum = len(silos - down) < history.quorum
@@ -76,9 +78,15 @@ def check_deadline(history: History) -> Cases:
     """Every SDK call ends in time, whatever is down. A command also has to start its interpreter.
 
     `stalled_s` is how long the recorder itself did not run. It excuses nothing.
+    A burst's calls may wait without a limit, but one of them must end in every DEADLINE_S.
     """
+    burst = [ask for ask in history.asks if ask.load_kind == "burst"]
+    events = sorted([(ask.start_s, False) for ask in burst] + [(ask.end_s, True) for ask in burst])
+    for (start_s, _), (end_s, is_end) in pairwise(events):
+        if is_end:
+            yield end_s - start_s <= DEADLINE_S, f"No call of a burst ended: {start_s=} {end_s=}"
     for call in [*history.asks, *history.waits, *history.probes, *history.fetches]:
-        if call.exit_code is None:
+        if call.exit_code is None and call.load_kind != "burst":
             start_s = call.called_s if isinstance(call, Wait) else call.start_s
             if (duration_s := call.end_s - start_s) <= DEADLINE_S:
                 yield True, ""
