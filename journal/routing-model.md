@@ -38,7 +38,7 @@ Wrong guess: that the age is conservative. It starts when the request is read, s
 ## What the simulation found
 
 Its aggregators now spend 0.7 ms on a refused request and 2.7 ms on an answered one, and a quarter of its runs have 120 clients. The outage scenario requires true codes at 400 queries/s again.
-One scenario changed with the requirement: a burst is 1.5 s of work instead of 5, because held calls now share the 3 s deadline.
+For a while a burst was 1.5 s of work instead of 5, because held calls shared the 3 s deadline; [the second version](#second-version) undid that.
 
 | Failure | Cause | Change |
 |---|---|---|
@@ -63,7 +63,7 @@ The simulation passed while a real cluster still collapsed. `overload_service` w
 | A lost request keeps the aggregator's verification; status requests are shared; light investigators are throttled together; an overflowed queue follows its drain rate | About 410 in a 14 s run, and 205 in the scenario | 0; 12,733 |
 | A late timer proves no stall; slow saves and busy aggregators are no outage; the first overflow also follows the drain rate | About 520 and 290 in two 14 s runs | 0; 0 |
 
-**The scenario still fails on those 4 CPUs.** In its last run, the service sustained 538 queries/s and answered 296 of 1,614. All 32,731 refusals said `overloaded`, but the slowest took 8.3 s,
+**The scenario still failed on those 4 CPUs.** In its last run, the service sustained 538 queries/s and answered 296 of 1,614. All 32,731 refusals said `overloaded`, but the slowest took 8.3 s,
 and not every query was answered at 80% of the peak afterwards. The generator needed more than its 3 CPUs, and sent 1% of the queries over 1.5 s late.
 
 Throttling each investigator separately was the wrong guess: 3,000 investigators over a hundred clients are each too light to be throttled. The simulation had one heavy investigator a client.
@@ -121,3 +121,128 @@ On that workload, silos took 77% of all CPU time, aggregators 9%, the client 6%,
 | Composing a batch as columns | Composing each query is 28% of an aggregator, or 2.5% of the whole |
 | zstd for the record | Compression is 6% of an aggregator. It needs a new record format and a larger enclave. |
 | Building `Answer.matches` and `.text` on first use | 9% of the client, and only for a caller that reads neither |
+
+## Second version
+
+The first version refused bursts that 0.2.0 had answered, failed `overload_service`, and kept returning to starved processes. Unless a figure says otherwise, it is one run on 5 CPUs of a busy machine.
+
+### A burst or an overload
+
+Both begin as a long backlog, but a burst's calls must wait and an overload's must end within 3 s. Only the backlog's course tells them apart.
+
+| Option | Verdict |
+|---|---|
+| Freeze the backlog's size when its oldest call is 0.5 s old, as in 0.2.0 | Calls that wait for all silos freeze it early, and a later burst then looks like growth. Not built. |
+| Three growing samples in a row mean overload | At 37 costly calls a second, about one sample in 25 shows no growth by chance. Not built. |
+| **A burst doubles the backlog's moving average, and ends if it grows by a quarter more** | Linear growth leaves that state within about 1 s, before any deadline is restarted. |
+
+The probabilistic throttle could only refuse, and a burst needs backpressure. A congestion window does both, so it replaced the throttle. A call is parsed only when it has a slot.
+On a cluster, one client had 10,000 short questions answered in 8.5 s, and 600 questions of 64 subjects in 5.3 to 6.2 s, with no refusal.
+
+The restored burst of 5 s failed 5 of 12 simulations at first, mostly because of the aggregator:
+
+| Failure | Cause | Change |
+|---|---|---|
+| Requests expired at the silos, and were searched again | The window grew by half for each batch, even of one query | One step for each window's worth of cost |
+| The same | 15 windows of at least 16 were 2.4 s of work | Smaller initial and minimum windows |
+| The same | The queue kept a query until its last moment, since refusing would have lost a burst | Clients hold a refused burst again, so a queue that stands for 1 s is cut to its drain rate |
+| A light investigator was shed | A heavy one's first calls count as light, and their refusal throttled all light ones | The flow is judged at the refusal |
+
+### Overload
+
+The service has one CPU and 4 silos, and new clients offer three times the last rate that passed.
+
+| Version | Passed rate; answered, a second | Slowest call, ms | A light member's refusals |
+|---|---|---|---|
+| Throttle | 384; 301 | 3,431 | Not measured |
+| Window | 384; 611 | 3,014 | 0 of 137 |
+| Also shedding the oldest query (`a1a9700`) | 538; 513 | 3,207 | 6 of 149 |
+| Costly questions, 8 silos, shortly before that commit | 377; 370 | 3,152 | 1 of 138 |
+| Costly questions, at that commit | 377; 537 | 2,906 | 0 of 137 |
+
+**Throughput and codes pass. The 3 s limit and the light member passed together in only one of four runs.** The ramp's steps are 1.4 times apart, so the passed rate understates the peak:
+the first failing step answered 388 to 592 a second, and the overloads of the last three rows reached 87%, 95% and 114% of their own such step.
+The generator's event loops stalled for 0.3 to 0.4 s, which probably delayed the refusals that were due at 2.8 s; that was not traced. A light member's median is 0.8 to 1 s, probably because an aggregator with a
+sixth of a CPU composes and saves slowly, and the window sees only the time to a quorum. When one of its calls times out, its window closes and more are shed.
+The scenario was not run with 120 silos.
+
+Shedding the heaviest asker's oldest query instead of its newest, with a hold of 0.25 s instead of 0.5 and a queue of 0.4 s instead of 0.6, took the median answer from about 1.8 to 1.1 s,
+and refusals after 2.6 s from 150 to 9. Those two runs offered 1,152 and 1,600 queries/s, and the three changes were not measured apart.
+
+With 64 subjects a question and 12 silos on one CPU, a burst got 113 answers a second. Two members who then offered 226 and 113 a second got 68 and 64, a third's 84 short questions were all answered, and no call took over 2.62 s.
+
+| CPU ms | Client | Coordinator | Aggregator |
+|---|---|---|---|
+| An answer | 0.92 | 0.18 | 0.72 |
+| A call that the client sheds | 0.05 | 0 | 0 |
+| An answer and 1.08 refusals by the aggregator, with the window disabled and fuller batches | 1.22 | 0.16 | 0.66 |
+
+So the service's refusals were cheap already, and its refusal path is unchanged.
+
+### Rare failures in the simulation
+
+`verification.routing --seed-count 2000 --one-per-seed` passes at `a1a9700`. Those seeds guided the fixes, so they are no longer a blind test.
+
+| Seed | Cause | Change |
+|---|---|---|
+| `lost_batches` 318 | A retry trusted its own coordinator's old report, although the other's said `DOWN` | The newest report also ranks a route, and a failure's report covers requests that cross it |
+| `lost_batches` 4 | A cut-off aggregator was not suspect while the others were busy | One that hears no quorum is suspect if any other does, three reports in a row |
+| `outage` 445 | Three aggregators died under one call within 0.2 s, and it was searched five times | Backoff after the third loss, instead of a limit of eight |
+| `slow_silos` 462 | A batch that spanned a pause made the queue expire queries with 1.7 s left | The estimate is capped |
+| `flapping_quorum` 1966 | An aggregator that clients had avoided underestimated its drain rate | A queue with a short wait sheds nothing |
+
+### Starved processes
+
+A breaker opened for 0.5 s, then 1 s, then 2 s, and each return cost some slow answers. A peak of the recent delays, which halves every 15 s, replaced it.
+
+| 6 silos; answers over 1.2 times the earlier p99, in the second of the onset | Coordinator | Replica |
+|---|---|---|
+| Peak of the mean delay, pings every 100 ms, 150 queries/s | 35 | 30 |
+| Peak of the summed delays, pings every 50 ms, 300 queries/s | 36 | 19 |
+
+On an otherwise idle machine, with 120 silos at 400 queries/s for 20 s from the onset, no question was refused:
+
+| First answer's p99, ms | No fault | Starved coordinator | Starved replica |
+|---|---|---|---|
+| First version, one run | 81 | 205 | 1,057 |
+| Second version | 88; 79 | 83; 108 | 104; 113 |
+| The same, while the host withheld much CPU time | 969 | 646 | 464 |
+
+**One of the two quiet runs is within 20%;** the other is 36% and 43% above. In it, about 50 answers of the onset's second were slow, of the 80 that a p99 allows.
+Hedging on the answer's delay was not built: a hedge at the usual p95 of about 70 ms is answered 53 ms later, which is already beyond the goal of 97.
+
+### A client's CPU time
+
+The same code costs 1 ms a question in a loop, and 3.8 ms in a process that asks 40 a second, probably because each question then finds the CPU's caches cold.
+
+| The main job's mix at 120 members, with 7 matches on average; ms a question | In a loop | At 40 a second, sampled |
+|---|---|---|
+| Parsing | 0.51 | 1.28 |
+| Expansion; its text and matches | 0.34 | 0.50; 0.19 |
+| Routing, encryption and sockets | | 0.7 |
+| Timers | | 0.24 |
+| The workload's generator and checks | 0.13 for the checks | 0.6 |
+
+| Change | Before; after, ms |
+|---|---|
+| No Python work for each member or empty grade: expansion at 120 members | 0.19; 0.16 |
+| The same, if all 120 match | 1.35; 0.87 |
+| The same at 2,700 members; with 500 matches | 0.77; 0.31. 2.5; 1.9 |
+| A cached chain of five policies of 2,700 members skips the rules that it has passed | 455 to 811; 286 |
+| An idle client's first timer waits 0.2 s | Not measured alone |
+
+**A short question did not get cheaper.** One client at 400 a second and 4 silos used 1.34, 1.62 and 1.58 ms, against 1.39, 1.34 and 1.59 for `601d739`, alternately. The goal is 1 ms.
+
+Building `Answer.matches` and `.text` on first use is still not built. It saves 5% of the live client above, or about 17% on the peers' workload, and only if neither is read.
+msgspec reads a struct's slots directly, so `Answer` would have to stop being one, and `msgspec.structs.replace`, which tests of 0.2.0 apply to it, would fail.
+
+A coordinator still uses 0.55 to 0.6 ms a query. Much of it does not depend on the load: in a profile at 30 queries/s, about half was silos' directory polls and veto lists, each on a new connection.
+
+### Full batches, again
+
+With 70 silos on 5 CPUs and 512 callers, a batch had 20 queries. Only 210 of an answer's 700 ms were spent in the aggregator, so its queue had nothing to batch.
+Holding a partial batch for as long as it would queue at the silos changed 16 queries a batch to 17, and was dropped.
+
+### Size
+
+The client's model has 649 lines and 30 constants, against 0.2.0's 1,156 and 53. Its I/O has 424 more lines, and health and admission 431. Holding bursts cost more lines than the throttle's removal saved.
