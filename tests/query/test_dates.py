@@ -125,3 +125,10 @@ def test_date_in_a_customers_own_words_is_no_filter(sentence):
 def test_named_period_is_a_filter(question, expected_since, expected_until):
     query = parse_text(question)
     assert (str(query.since), str(query.until)) == (expected_since, expected_until)
+
+
+@pytest.mark.parametrize("day", ["10/2", "10/22"])
+def test_day_in_a_note_of_several_sentences_is_no_filter(day):
+    query = parse_text(f"Cust came in {day} to wire acct 6628104937. Wire on hold.")
+    assert (query.since, query.until) == (None, None)
+    assert [subject.label for subject in query.subjects] == ["6628104937"]

@@ -147,7 +147,8 @@ def _is_filter(question: Question, span: Span, match: re.Match[str]) -> bool:
     if first.is_request or not any(word.is_content for word in others):
         return True
     verbs = [token.key for token in span.before[:-1] + span.after if token.word.is_verb]
-    is_narration = keys & _NARRATION_WORDS or any(key.endswith("ed") for key in verbs)
+    is_narration = len(question.sentences) > 1 or any(key.endswith("ed") for key in verbs)
+    is_narration |= not keys.isdisjoint(_NARRATION_WORDS)
     return not question.request and bool(is_bound or not is_narration)
 
 
