@@ -246,3 +246,12 @@ Holding a partial batch for as long as it would queue at the silos changed 16 qu
 ### Size
 
 The client's model has 649 lines and 30 constants, against 0.2.0's 1,156 and 53. Its I/O has 424 more lines, and health and admission 431. Holding bursts cost more lines than the throttle's removal saved.
+
+### Wrong codes that the independent check found
+
+Both were fixed after the run of 2,000 seeds, and both were in the first version too.
+
+| Symptom | Cause | Change |
+|---|---|---|
+| With one of three replicas dead, 2,858 shed calls said `quorum_not_met`, for over 20 s | An outage's backlog was assumed to last while an aggregator was missing and none was ready | It lasts at most 10 s |
+| `wait_for_missed` was `overloaded`, and was not repeated, when its aggregator died in an overload | Any unanswered call counted as queued | A follow-up never does |

@@ -343,3 +343,9 @@ def test_request_that_spans_a_clock_stop_makes_no_later_request_overdue(responde
         reports = dict.fromkeys("abc", AggregatorReport(State.READY, (settled_until_s,) * 2))
         table.record_response(other, RelayResponse(4, 4, HealthReport(0, reports), b""), 3, 3)
         assert table.is_overdue(route, 2, True, 3) == is_expected_overdue
+
+
+def test_follow_up_whose_aggregator_died_is_unavailable_although_the_others_are_congested(harness):
+    harness.send_reports(a=State.CONGESTED, b=State.CONGESTED, c=State.DOWN)
+    harness.add_calls(1, waits_for_all=True, is_follow_up=True, aggregator="c")
+    assert harness.refused == [("alice", "unavailable", 0)]

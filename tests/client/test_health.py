@@ -75,3 +75,16 @@ def test_breaker_stays_open_for_as_long_as_failures_have_lasted():
         breaker.record_failure(now_s)
         durations_s.append(breaker.open_until_s - now_s)
     assert durations_s == [0.5, 0.5, 1, 3, 0.5]
+
+
+def test_overload_without_one_aggregator_does_not_prolong_an_earlier_outage():
+    tracker, flags = HealthTracker("abc"), []
+    for now_s, names in enumerate(["abc", "", *["ab"] * 20]):
+        for name, history in tracker.histories.items():
+            history.record_disconnection()
+            if name in names:
+                history.pinged_at_s = now_s
+                history.record_health(Health(now_s, is_saturated=True), now_s)
+        tracker.update_report(now_s, now_s)
+        flags.append(tracker.report.has_recent_outage)
+    assert flags == [False] + [True] * 9 + [False] * 12

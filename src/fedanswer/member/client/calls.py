@@ -237,7 +237,8 @@ class CallScheduler:
             call.attempt = Attempt(call, route, turn_ends_at_s, now_s)
             self._start_attempt(call.attempt)
         elif now_s >= call.deadline_s or not self._can_succeed(call, has_time):
-            is_queued = call.cause <= Cause.LOST and self._is_congested()
+            # A follow-up waits in no queue, and its caller repeats it only after `unavailable`.
+            is_queued = call.cause <= Cause.LOST and self._is_congested() and not call.is_follow_up
             self._fail_call(call, OVERLOADED if is_queued else call.refusal, now_s)
         elif not call.attempt and call.deadline_s - now_s < DEADLINE_S / 2:
             call.has_met_outage |= self._table.get_best_state() > AggregatorState.SLOW

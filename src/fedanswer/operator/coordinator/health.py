@@ -107,7 +107,7 @@ class HealthTracker:
         self.histories = {address: PingHistory() for address in sorted(addresses)}
         self._has_served = self._is_probe_due = False
         self._lag = LagMeter()
-        self._outage_at_s = -math.inf
+        self._outage_at_s = self._backlog_at_s = -math.inf
         self.report = HealthReport(0, {})
         self.update_report(0.0, 0.0)
 
@@ -129,11 +129,12 @@ class HealthTracker:
         has_ready = AggregatorState.READY in states.values()
         has_majority = 2 * serving_count > len(histories)
         self._has_served |= has_majority
-        if self.report.has_recent_outage:  # Its backlog lasts longer if an aggregator is missing.
-            is_outage = not has_majority or (serving_count < len(histories) and not has_ready)
-        else:
-            is_outage = self._has_served and not (has_majority or _is_overloaded(histories, now_s))
-        self._outage_at_s = now_s if is_outage else self._outage_at_s
+        if self._has_served and not (has_majority or _is_overloaded(histories, now_s)):
+            self._outage_at_s = self._backlog_at_s = now_s
+        # The backlog lasts up to twice as long if an aggregator is missing. After that, it is load.
+        is_degraded = not has_majority or (serving_count < len(histories) and not has_ready)
+        if is_degraded and now_s < self._outage_at_s + OUTAGE_BACKLOG_S:
+            self._backlog_at_s = now_s
         self.report = HealthReport(
             turn_offset_s=median_low([min(each.clock_offsets_s) for each in live] or [0.0]),
             aggregators={
@@ -142,7 +143,7 @@ class HealthTracker:
                 )
                 for address, each in self.histories.items()
             },
-            has_recent_outage=now_s < self._outage_at_s + OUTAGE_BACKLOG_S,
+            has_recent_outage=now_s < self._backlog_at_s + OUTAGE_BACKLOG_S,
             lag_s=self._lag.peak_s,
         )
         return self.report.lag_s > previous.lag_s or has_new_failure(previous, self.report)
