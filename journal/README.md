@@ -51,6 +51,7 @@ In each area, entries about replaced designs come last.
 | | [release-log](release-log.md) | The cost of syncing each release before its reply |
 | | [release-path](release-path.md) | A small silo's CPU time for each batch |
 | | [silo-cores](silo-cores.md) | Threads against search processes, a batch's fixed cost, and deferred posting lists |
+| | [silo-columns](silo-columns.md) | Compiled accounts and call IDs, cheaper pattern features, and the comparison with OpenSearch |
 | | [silo-latency](silo-latency.md) | A large silo's tail latency, and what its reply time reveals (partly replaced) |
 | Store | [store-recovery](store-recovery.md) | Recovery from empty, old and cloned disks, and silo fencing |
 | | [store-disk-format](store-disk-format.md) | A log whose index opens in constant time |

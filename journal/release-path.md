@@ -43,6 +43,8 @@ A batch that waited in the socket during a pause looks fresh, because its timeou
 timestamp cannot settle that alone, since clocks may differ by 60 s. The silo subtracts the apparent age only up
 to the length of a gap in its own timer.
 
+A backlog [no longer moves to threads](slow-silos.md#a-backlog-is-served-in-groups), and [larger batches](silo-columns.md) run on the event loop.
+
 ## The whole process
 
 `benchmarks.silo_load` measures real silos, with their links and background tasks. 48 silos of 10,000 documents shared 4 CPUs of
