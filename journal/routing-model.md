@@ -255,3 +255,6 @@ Both were fixed after the run of 2,000 seeds, and both were in the first version
 |---|---|---|
 | With one of three replicas dead, 2,858 shed calls said `quorum_not_met`, for over 20 s | An outage's backlog was assumed to last while an aggregator was missing and none was ready | It lasts at most 10 s |
 | `wait_for_missed` was `overloaded`, and was not repeated, when its aggregator died in an overload | Any unanswered call counted as queued | A follow-up never does |
+
+Afterwards, 400 unused seeds (from 5,000) of `outage`, `flapping_quorum`, `overload` and `faults` had **one failure**. In `outage` 5084, a call is searched five times, and so charged twice.
+Backoff makes that rarer, but cannot exclude it while every aggregator fails within a second.
