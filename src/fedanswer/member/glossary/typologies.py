@@ -63,6 +63,12 @@ def _index_typologies() -> tuple[dict[str, list[int]], dict[str, list[tuple[int,
     return dict(indexes), dict(names)
 
 
+@cache
+def load_typology_names() -> frozenset[frozenset[str]]:
+    """Return the stems of every name in the glossary."""
+    return frozenset(name for typology in load_typologies() for name in typology.names)
+
+
 def _list_candidates(stems: frozenset[str]) -> list[Typology]:
     """Return the typologies that have a name in `stems`, or enough of them for a description."""
     indexes_by_stem, names_by_stem = _index_typologies()

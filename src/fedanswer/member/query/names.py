@@ -5,6 +5,7 @@ from collections.abc import Iterator
 from itertools import takewhile
 
 from fedanswer.common.protocol.query import Part
+from fedanswer.member.glossary.typologies import load_typology_names
 from fedanswer.member.query.caseless import find_runs, is_caseless
 from fedanswer.member.query.name_grammar import list_candidates
 from fedanswer.member.query.spans import Confidence, Span, SpanKind
@@ -54,13 +55,25 @@ def find_names(question: Question) -> Iterator[Span]:
             continue
         for first, last, shape in list_candidates(sentence):
             before = sentence[max(0, first.index - 2) : first.index]
-            if _is_candidate(shape, before, has_jargon and last.text.islower()):
+            is_typology = _is_in_typology_name(sentence, first, last)
+            if _is_candidate(shape, before, has_jargon and last.text.islower(), is_typology):
                 yield _create_name(question, first.start, last.end, shape)
 
 
-def _is_candidate(shape: str, before: list[Token], may_be_jargon: bool) -> bool:
+def _is_in_typology_name(sentence: list[Token], first: Token, last: Token) -> bool:
+    """Return whether the tokens, with at most one neighbor on each side, name a typology."""
+    return any(
+        frozenset(token.word.stem for token in sentence[start:stop]) in load_typology_names()
+        for start in (max(first.index - 1, 0), first.index)
+        for stop in (last.index + 1, last.index + 2)
+    )
+
+
+def _is_candidate(shape: str, before: list[Token], may_be_jargon: bool, is_typology: bool) -> bool:
     if before and ("naming" in before[-1].tags or before[-1].key == "called"):
         return True
+    if is_typology:
+        return False
     if len(shape) == 1:
         return shape in ("u" if may_be_jargon else "GNRHSKUgnru")
     return not may_be_jargon or bool((before and before[-1].word.noun) or {*shape} & {*"ghl"})
