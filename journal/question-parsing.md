@@ -446,3 +446,15 @@ For companies, reading a capitalized `And` and a lone `i` as parts of a name rai
 the middle, gave 79.8% for 1.2 points of recall. The held-out half went from 71.2 to 74.4%, at the same recall.
 
 A dense invented name still lists about 117 possible members. Dropping the established near misses would also drop every holder of a name that the asker mistyped.
+
+## What the last unseen sets found
+
+A second writer's sets were kept from all development, and run once ([figures](../docs/quality.md#unseen-questions)). The development writer's questions had scored 91%, and
+its narratives 91 / 9 by cross-validation. These scored 87% and 84 / 11, so one writer's style is worth several points.
+
+- **A typology was read as a party.** `Sextortion` became a name, which silos matched to `extortion` at one edit: 53 of the 74 distinct wrong passages. Trying every name of the glossary showed
+  the same for `Smishing`, `fentanyl` and about 70 names in title case. The parser had never consulted the glossary. Now a candidate inside a typology's name is no name unless `named` or
+  `called` precedes it. A one-word name that is one edit from an English word can still match that word fully.
+- **A note's date was read as a filter.** `Cust came in 10/2 ...` was refused as ambiguous, and `10/22` would have limited the search to that day. Narration was recognized by a pronoun or a regular
+  past tense. A text of several sentences is now narration too.
+- Not fixed: `POB 7719` and `STONE MTN` in records were missed, and four short notes did not send a party.
