@@ -6,7 +6,8 @@ listed the promises, added a second recorder and checker, and read the trusted c
     .venv/bin/python -m benchmarks.independent OUTPUT_DIRECTORY [SCENARIO]...
 
 Exit code 1 means a broken promise. Exit code 3 means that every result was right, but one was late, incomplete or
-unavailable, which a busy machine can cause. The last two sections cover releases [0.2.0](#release-020) and [0.3.0](#release-030), and the others 0.1.0.
+unavailable, which a busy machine can cause. The last three sections cover releases [0.2.0](#release-020) and [0.3.0](#release-030), and the others 0.1.0.
+The [latest run](#release-030-after-the-speed-work) is of aefd185c.
 
 ## Promises
 
@@ -397,3 +398,69 @@ The check's own errors:
 | Typology tests have records with more cues, and allow another variant as a possible match | Accepted: they now require a full match |
 | The BM25 test takes lengths from the analyzer; three assertions on text checks, qualifier markers and a compiled constant are gone | Slightly weaker, and accepted with their mechanisms |
 | Admission, lag, work limit, finding, archive and format tests | They follow the new rules, and are as strict |
+
+## Release 0.3.0, after the speed work
+
+After 601d739, the silo's limits and call charges, its log writes, key sharing, citations, the reports of late silos and the client's window were rewritten.
+A seventh independent, model-written review extended the check, and ran all of it once on the final source, aefd185c. **It passed, with no broken promise and no timing miss.**
+
+The 18 scenarios have 3 to 12 silos of about 500 documents, and 15 of them an open-loop load of 57 queries/s. Three ran at once, for 484 s on 12 cores of a shared machine, at load
+averages of 11 to 40. There were 572 node outages, 40,634 first answers and 2,344 second ones. All 774 falsified histories were detected. Healthy silos were missed in 105 of 230,377 cases.
+A run on 7929bd09 was stopped after five passed scenarios, because the parser changed once more.
+
+| Promise | Check | Cases |
+|---|---|---|
+| P1 | `p1_canaries` | 702 scans |
+| P2, also after the storage key is recovered with only a quorum of silos running | `p2_fetches`, `p2_audit` | 50,040; 42,978 |
+| P3, and each citation names the right one of up to 64 subjects | `p3_lists`, `p3_citations` | 42,978 each |
+| P4 | `p4_retractions` | 2,754 |
+| P5 | `p5_limits`, `p5_logs`, `p5_findings`, `lookups` | 42,305; 236,548; 7,437; 42 |
+| P6 | `p6_recipients` | 400 |
+| P7 | `p7_withheld` | 42,978 |
+| P8 | `p8_previews` | 1,080 |
+| A call is charged once, and a shed call that no silo logged is free | `waivers`, `charges` | 5,153; 64,705 |
+| One second answer, with the late replies | `second_answers`, `late_replies` | 22,356; 21,786 |
+| A burst is slowed and not refused | `availability`, `deadline` in `bursts` | 6,000 calls |
+| In overload, only the heavy investigator is refused, as `overloaded` | `availability` in `overload` | 234 refusals |
+| Every refusal has the cause that it names | `refusals`, `availability` | 69,081; 1,412 |
+| An SDK call ends within 3 s. In a burst, which may wait, some call ends in every 3 s. | `deadline` | 120,446 |
+
+Not checked: 120 silos, 400 queries/s, throughput and memory in overload, citations that overflow their slot, key shares of 0.2.0, traffic captures, `fsync`, clock skew, S3 and the gateway.
+Shared reports of late silos run in every silo pause, but no check counts the batches that wait. The earlier limits of the release log checks still apply.
+
+### Additions
+
+`bursts` sends four bursts of 1,500 calls from one client, three of them from 4,500 investigators and while nodes are paused or killed. `overload` starves every silo for 10 s,
+sends 150 queries/s of 64 subjects from one investigator, and kills a replica. It fails unless something is shed. In both, the regular load comes from other members.
+Those calls are fetched only at the end, because an earlier fetch would wait behind its asker's backlog.
+
+Two earlier designs of `overload` saturated the recorder's own event loop: 300 typed lists a second, and 300 structured ones of 24 subjects. The first showed that the load generator
+started at most one call in each turn of a busy loop, and so was not open-loop. It now starts all that are due.
+
+Four faults were planted together in a copy of the product, and run against the two new scenarios:
+
+| Fault | Violations |
+|---|---|
+| A grouped write logs only its first batch | 8,140 `p5_logs` |
+| The account table loses its index when it grows | 182 `p5_limits` |
+| A citation's bitmap is shifted for subjects beyond the 32nd | 408 `p3_citations` |
+| The client recognizes no burst | 60 `availability` |
+
+### Findings
+
+Preliminary runs from c47ba847 had two or three clusters at once on 6 busy cores. They found no wrong answer, leak or lost data.
+
+| | Finding | State |
+|---|---|---|
+| 39 | With one replica dead and the others congested, the coordinator's outage flag never cleared. For about 20 s, 2,858 asks and some fetches were `quorum_not_met`, while all silos answered others. | Fixed in 305cf6a1: it lasts at most 10 s, as the architecture page now says |
+| 40 | If an aggregator died while the service was congested, `wait_for_missed` was `overloaded` and was not repeated elsewhere: 24 of 306 calls of light members | Fixed in 305cf6a1 |
+| 41 | In `edge-cases`, with the recorder stalled for 2 s of 3, two fetches and two asks were `overloaded`, and five asks `unavailable` | Did not recur, and is not proved fixed. Finding 40 probably caused the fetches' refusal. A light call that times out during congestion still throttles its client's light investigators for 2.8 s. |
+
+Only the run with the saturated recorder triggered finding 39, so the final run does not prove its fix, which was read. In the 12 older scenarios of those runs, 20 calls took over 3 s.
+The recorder had stalled for 1.9 s or more during each of the 11 that were inspected.
+
+### Changed tests
+
+The load generator's `irrelevant_excerpt` now accepts split spellings and abbreviations, such as `over-payment` and `NSF`. The old rule was wrong, since the matching page already promised both.
+The new one still fails: of 24,000 pairs of a typology and an arbitrary complaint, it rejects 17,766, and the old one 17,836. It shares the product's tables, and accepts any two adjacent
+words that join to a word of the question.
