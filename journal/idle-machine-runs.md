@@ -24,8 +24,23 @@ the host's speed varies. Two things differ from the later runs:
 - We chose tmpfs to save disk space, and assumed that it equals a warm page cache. It does not: this kernel (7.3) mapped 94% of a segment on disk
   with huge pages, and has them off for tmpfs. The same 1M documents, side by side on a busy machine, cost 0.19 and 0.23 ms a query on disk, and 0.25 and 0.37 on tmpfs.
 
-The run was not repeated. At `499e2c5`, 5M documents on disk and one core took 1.48, 1.47 and 1.43 ms, which extrapolates to 5.9 ms at 20M.
+At `499e2c5`, 5M documents on disk and one core took 1.48, 1.47 and 1.43 ms, which extrapolates to 5.9 ms at 20M.
 [Twenty copies](silo-cores.md#a-large-silo) of a small silo had suggested 3.2, without links and logs.
+
+**On disk, it keeps up.** The same load, before and after [ranking in two stages](ranking-stages.md) and [larger segments](subject-lookups.md#a-second-pass-at-3m-documents).
+The two commits ran on different machines, an hour apart, so their ratio is rough.
+
+| | `9ceb932`, range | `305cf6a1`, three runs |
+|---|---|---|
+| CPU ms a query at 400 queries/s | 3.8 to 4.3 | 3.63, 3.07, 3.49 |
+| First answer's p99, ms | 98 to 112 | 91, 86, 95 |
+| Closed loop on 4 cores, queries/s | 1,020 to 1,092 | 1,345, 1,315, 1,356 |
+| On one core | 264 to 300 | 381, 395, 364 |
+| Wrong answers, of about 8,000 | 1 to 5 | 1, 0, 1 |
+| Segments; import in s | 77; 887 | 37; 992 |
+
+We had expected about 0.65x from the gains at 3M documents, and got 0.78x in the closed loop and 0.85x at 400 queries/s. The gap was not profiled.
+At that rate a query costs a third more than on one saturated core, perhaps because the cores idle between batches and lose their caches.
 
 ## 5M documents on 4 cores
 

@@ -64,6 +64,8 @@ A whole silo process (`benchmarks.silo_process`, standard mix at 400 queries/s) 
 and 827 under `perf`. It also has other changes to the silo, and its own import of 3M documents. The kernels are two thirds of that time.
 Compiled for AVX2 only, the ranking takes 0.85, 0.57 and 0.61 times as long as before, in one run.
 
+All these figures have BM25's b = 0.75. At 1M documents, the later b = 0.5 changed the three kinds' times by less than the noise, of about 10%.
+
 ## Wrong guesses
 
 - **Two stages alone gained almost nothing.** The probes are cheap, but the postings and the masked additions were most of the time.

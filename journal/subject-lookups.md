@@ -110,7 +110,7 @@ One record a block would compress short documents badly. Level -1 halves the tim
 A name's cost is linear in the silo because its near spellings are: entries and mentions do not shrink in a larger segment, and the codes only by a third.
 One dictionary for the whole silo, or a filter for each segment, would have the same limit. Such a merge took 37 s and 3 GB of memory beside its mapped inputs.
 So the limit now grows from 1 GiB to 2 GiB as a collection grows from 16 to 32 GiB. In a simulation of the policy, importing 20M documents leaves 44% fewer segments, for 15% more
-rewritten bytes. That should save about an eighth of the search time, but no real silo of that size was timed with it.
+rewritten bytes. A [real one](idle-machine-runs.md#a-real-silo-of-20m-documents) had 37 segments instead of 77, and its import took 12% longer. The gain there was not timed by itself.
 
 **Left.** Four in five mentions that a dense company grades pair a near spelling with its last word, such as `Logistics`, by our estimate. Rejecting them in the
 dictionary would copy a grading rule into the file format. Headings of frequent words still run to the work limit, which takes 15 to 25 ms at this size.
