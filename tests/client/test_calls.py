@@ -9,6 +9,7 @@ from fedanswer.common.protocol.requests import NOT_HELD, OVERLOADED, TURN_S, Ref
 from fedanswer.member.client import calls, transport
 from fedanswer.member.client.calls import Call, CallScheduler, Cause, classify_refusal
 from fedanswer.member.client.routes import RouteTable
+from fedanswer.member.silo.calls import MAX_WAIVER_COUNT
 
 UNAVAILABLE = Refusal("unavailable", "Starting", is_retryable=True)
 BELOW_QUORUM = Refusal("quorum_not_met", "", is_retryable=True)
@@ -212,7 +213,7 @@ def test_dropped_request_is_sent_again_through_both_other_ends(harness):
     assert first.aggregator != second.aggregator
 
 
-def test_lost_attempts_of_one_call_are_bounded(harness):
+def test_lost_attempts_do_not_exceed_what_silos_charge_once(harness):
     harness.add_calls(1)
     attempt_count = 0
     while not harness.refused:
@@ -221,7 +222,7 @@ def test_lost_attempts_of_one_call_are_bounded(harness):
             (attempt := harness.attempts.pop()).record_send(harness.now_s)
             harness.scheduler.handle_failure(attempt, Cause.LOST, calls.TIMED_OUT, harness.now_s)
         harness.advance_time(0.1)
-    assert attempt_count == 5
+    assert attempt_count == 1 + MAX_WAIVER_COUNT
 
 
 @pytest.mark.parametrize("waited_s", [2.4, 2.5, 2.6])

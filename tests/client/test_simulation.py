@@ -20,6 +20,7 @@ def test_requirements_hold(scenario, seed):
         ("costly", 17),
         ("overload", 3),
         ("outage", 445),
+        ("outage", 5084),
         ("slow_silos", 462),
         ("flapping_quorum", 1966),
         ("lost_batches", 4),

@@ -21,9 +21,8 @@ TICK_INTERVAL_S = 0.05
 FIRST_TICK_S = 2 * TRANSIT_MARGIN_S  # No attempt is overdue sooner, and most are answered by then.
 WAIT_EXTENSION_S = 0.1  # Leaves time for a retry after an aggregator's whole 2.5 s wait for silos.
 MAX_PREPARING_CALLS = 16  # Their parsing blocks the event loop, and so all calls in flight.
-# Silos waive three repeats of a call. A refusal after those would only make the user ask, and pay,
-# again. So further attempts are only delayed, by this much for each loss beyond the second.
-BACKOFF_S = 0.5
+MAX_LOST_ATTEMPTS = 4  # Each may have been searched, and silos waive the charge of three repeats.
+BACKOFF_S = 0.5  # Before the last of those, so that one wave of failures cannot take them all.
 BUSY_MARGIN_S = 0.6  # When every process is slow, a needless retry is likely and costs most.
 RETRY_DELAY_S = 0.25  # On the same route.
 RETRY_TOKENS_PER_CALL = 0.25
@@ -197,7 +196,7 @@ class CallScheduler:
         if not self._table.routes and call.cause <= Cause.LOST:
             refusal = DISCONNECTED
         elif refusal.code == "overloaded":
-            if self._window.record_overload(call, now_s):
+            if call.lost_count < MAX_LOST_ATTEMPTS and self._window.record_overload(call, now_s):
                 return
             is_serving = self._table.get_best_state() <= AggregatorState.SLOW
             is_serving &= not call.has_met_outage or self._is_congested()
@@ -229,14 +228,15 @@ class CallScheduler:
         if (attempt := call.attempt) and self._is_lost(attempt, now_s):
             call.overdue_attempts.add(attempt)
             self._record_failure(attempt, Cause.LOST, call.refusal, now_s)
-        has_time = call.deadline_s - now_s > MIN_ATTEMPT_S - call.extension_s
-        if not call.attempt and has_time and (routes := self._list_candidates(call, now_s)):
+        can_send = call.deadline_s - now_s > MIN_ATTEMPT_S - call.extension_s
+        can_send &= call.lost_count < MAX_LOST_ATTEMPTS
+        if not call.attempt and can_send and (routes := self._list_candidates(call, now_s)):
             self._retry_tokens -= bool(call.tried_at_s) and not call.is_follow_up
             route, turn_ends_at_s = self._table.choose_route(routes, call.tried_at_s, now_s)
             call.tried_at_s[route] = now_s
             call.attempt = Attempt(call, route, turn_ends_at_s, now_s)
             self._start_attempt(call.attempt)
-        elif now_s >= call.deadline_s or not self._can_succeed(call, has_time):
+        elif now_s >= call.deadline_s or not self._can_succeed(call, can_send):
             # A follow-up waits in no queue, and its caller repeats it only after `unavailable`.
             is_queued = call.cause <= Cause.LOST and self._is_congested() and not call.is_follow_up
             self._fail_call(call, OVERLOADED if is_queued else call.refusal, now_s)
@@ -255,13 +255,13 @@ class CallScheduler:
         is_busy = self._table.get_best_state() is AggregatorState.CONGESTED
         return now_s - attempt.overdue_since_s >= (BUSY_MARGIN_S if is_busy else TRANSIT_MARGIN_S)
 
-    def _can_succeed(self, call: Call, has_time: bool) -> bool:
+    def _can_succeed(self, call: Call, can_send: bool) -> bool:
         if call.cause is Cause.FINAL:
             return False
         is_connecting = not (call.cause or self._table.routes)
         if call.attempt or is_connecting or (call.overdue_attempts and not call.is_follow_up):
             return True
-        if call.cause is Cause.OVERLOADED or not has_time:
+        if call.cause is Cause.OVERLOADED or not can_send:
             return False
         # Once an aggregator has refused for good, only one that is alive is worth a wait.
         return not (call.refusing_aggregators or call.is_follow_up) or any(
@@ -274,7 +274,8 @@ class CallScheduler:
             return self._table.routes
         overloaded_count = [*call.refusing_aggregators.values()].count(Cause.OVERLOADED)
         last_sent_at_s = max(call.tried_at_s.values(), default=-math.inf)
-        is_backing_off = now_s - last_sent_at_s < BACKOFF_S * (call.lost_count - 2)
+        is_backing_off = call.lost_count == MAX_LOST_ATTEMPTS - 1
+        is_backing_off &= now_s - last_sent_at_s < BACKOFF_S
         if is_backing_off or overloaded_count > 1 or call.cause is Cause.FINAL:
             return []
         routes = [
