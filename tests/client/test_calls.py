@@ -213,6 +213,17 @@ def test_dropped_request_is_sent_again_through_both_other_ends(harness):
     assert first.aggregator != second.aggregator
 
 
+def test_backlog_of_a_silo_pause_drains_without_refusing_the_busiest_investigator(harness):
+    for tick in range(160):
+        harness.add_calls(4, "busiest", waits_for_all=True)
+        for index in range(16):
+            harness.add_calls(1, f"investigator-{tick}-{index}", waits_for_all=True)
+        if tick >= 40:  # The pause lasts 2 s, and then the capacity is 1.2 times the load.
+            harness.answer_attempts(24)
+        harness.advance_time(calls.TICK_INTERVAL_S)
+    assert harness.refused == []
+
+
 def test_lost_attempts_do_not_exceed_what_silos_charge_once(harness):
     harness.add_calls(1)
     attempt_count = 0

@@ -46,6 +46,7 @@ class CallWindow(Generic[E]):
         self._throttled_until_s: dict[str, float] = {}  # By flow.
         self._mean_backlog = self._sampled_at_s = 0.0
         self._burst_size, self._burst_until_s = 0, -math.inf
+        self._is_oldest_next = False
 
     def add_entry(self, entry: E, now_s: float) -> bool:
         """Return whether `entry` is admitted at once. Otherwise it is held."""
@@ -90,7 +91,7 @@ class CallWindow(Generic[E]):
         """Yield the held entries that now have a slot. In a burst, their deadline starts again."""
         is_unanswered = 0 < self._burst_until_s - now_s < 2 * MIN_ATTEMPT_S  # The burst will end.
         while self.held and len(self._admitted) < self._size and not is_unanswered:
-            self._admitted.add(entry := self.held.pop_next())
+            self._admitted.add(entry := self._pop_next_held(now_s))
             held_s = now_s + DEADLINE_S - entry.deadline_s
             if now_s < self._burst_until_s and held_s > 2 * BURST_ONSET_S:
                 entry.deadline_s = now_s + DEADLINE_S
@@ -110,6 +111,16 @@ class CallWindow(Generic[E]):
                 del times_s[key]
         if not (self._throttled_until_s or self.held):
             self._size = MAX_CALLS_IN_FLIGHT
+
+    def _pop_next_held(self, now_s: float) -> E:
+        """Alternate between fair and arrival order, unless a burst lets entries wait without limit.
+
+        Fair order alone would expire a busy investigator's calls in a backlog that is draining.
+        """
+        self._is_oldest_next = not self._is_oldest_next and now_s >= self._burst_until_s
+        if self._is_oldest_next:
+            return self.held.remove_item(next(iter(self.held)))
+        return self.held.pop_next()
 
     def _get_recent_cost(self, investigator: str, now_s: float) -> float:
         return max(self._drained_at_s.get(investigator, now_s) - now_s, 0) * LIGHT_COST_PER_S
