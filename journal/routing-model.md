@@ -257,4 +257,50 @@ Both were fixed after the run of 2,000 seeds, and both were in the first version
 | `wait_for_missed` was `overloaded`, and was not repeated, when its aggregator died in an overload | Any unanswered call counted as queued | A follow-up never does |
 
 Afterwards, 400 unused seeds (from 5,000) of `outage`, `flapping_quorum`, `overload` and `faults` had **one failure**. In `outage` 5084, a call is searched five times, and so charged twice.
-Backoff makes that rarer, but cannot exclude it while every aggregator fails within a second.
+Backoff made that rarer, but could not exclude it while every aggregator fails within a second.
+
+### Four attempts at most
+
+In that run, four aggregators failed in turn after each had sent the call to the silos, which waive three repeats. A call now ends after its fourth lost attempt.
+The earlier guess was that such a limit would refuse calls during ordinary failovers. In 100 runs each, no call of `faults` or `lost_batches` lost four attempts.
+In `outage` 45 did, of which 42 had been answered, and would now be refused.
+
+With the limit, 2,000 unused seeds (from 700,000) had no second charge, and **four wrongful refusals**. After the next section's change, 160 more (from 800,000) of `burst`, `overload`, `costly` and `slow_silos` had **one**. None is fixed.
+
+| Seeds | What happens |
+|---|---|
+| `faults` 700027 and 701847, `lost_batches` 700778 | One of 120 clients has a call at a paused coordinator or a cut-off aggregator. Its two pings in time do not show the loss, and the third is too late for a retry. Why they do not was not traced. |
+| `overload` 700413 and 800101 | A light call leaves just as 120 clients connect, and its aggregator refuses it 1.9 s later. The second also fails without the next section's change. |
+
+### The fault scenarios on quiet CPUs
+
+Each silo had 2,000 documents. Three clusters ran at once on disjoint CPUs. In the overload scenarios, 60 silos and the service had 4 CPUs, and the generator 10. With 120 silos they were not run.
+
+| Run | Passed rate; answered, a second | Slowest call, ms | A light member's refusals | Wrong answers |
+|---|---|---|---|---|
+| Standard 1 | 538; 627 | 2,861 | **1** of 143 | **2** |
+| Standard 2 | 538; 644 | 2,857 | 0 of 141 | **2** |
+| Standard 3 | 753; 1,074 | 2,851 | 0 of 137 | **4** |
+| Costly 1 | 377; 411 | 2,893 | 0 of 137 | **7** |
+| Costly 2 | 377; 728 | 2,852 | 0 of 134 | **8** |
+| Costly 3 | 528; 660 | 2,872 | 0 of 136 | **9** |
+
+The first of each preceded the change of order below. Fewer other clusters ran beside the third.
+
+- **The 3 s limit holds** once the generator has enough CPUs.
+- **The light member's refusal** was a timeout in the overload's first second. No other followed, so the throttling of light investigators after a timeout explained nothing here, and is unchanged.
+  Priority applies only in the admission queue. In Costly 1, an aggregator ran for a fifth of the time and waited for a CPU for 70 to 80%. A status request took 0.3 to 0.8 s and a save up to 1 s,
+  so a light call's median is 1 s and its maximum about 2.5 s. A window that follows the time to the saved answer might help, and was not built.
+- **The wrong answers** are all synthetic narratives that miss members. In the two that were traced, the client's 32 terms omit the ring's common words, such as `pilot` and `surgeon`. Load plays no part.
+
+`wait_for_paused_silo` refused 142 of 13,621 calls, 115 of them from the three busiest investigators. A pause leaves 800 calls, and the client, at 83% of a CPU, drains them slowly.
+In fair order most calls took 1.5 s, while the busiest investigators' expired.
+
+| Order of held calls outside a burst | Result |
+|---|---|
+| Arrival order for those held over 1 s | The unit test of overload refused the light investigator too. Dropped. |
+| **Fair and arrival order alternate** | 17 of 13,625, all after one of the five pauses, where nearly every call took over 2 s. One run. **The scenario still fails.** |
+
+`race_retractions` failed with a p99 of 167 ms. The eight acknowledgments over 100 ms were in the first 0.4 s of the cluster's first load, when answers were slow too; the slowest later one took 83 ms.
+An interrupted run on 4 busy CPUs had 259 ms. `pause_silo` failed with 12 silos, where three dead and three paused leave no quorum, and passed with 21.
+The other eight scenarios passed once, with 12 or 20 silos on 6 or 8 CPUs; four of them started before the change of order.
