@@ -2,8 +2,8 @@
 
 The machines were virtual, on hosts shared with other tenants, and joined by user-space tunnels that carried
 about 100 MB/s per machine. Steal time ranged from 0 to 48%, and a Python loop's speed differed by 2x. Each figure
-is one run. [Performance](../docs/performance.md#separate-machines) has the current ones. All sections but the last
-describe 0.1.0.
+is one run. [Performance](../docs/performance.md#separate-machines) has the current ones. Sections that name no release
+describe 0.1.0. [2,700 members](large-rosters.md) have their own entry.
 
 ## Raising the rate
 
@@ -233,4 +233,37 @@ such as `deniz`, for a name, and up to 119 members held that word. Such words ar
 Nearly all wrong answers, 1 in 8,000, assert a member for an absent pattern, and were not examined. Nor were one account question that asserted
 other members, and three patterns that missed one.
 
-Not run: 20M silos, an archive outage, 2,700 members, and rates above 900 queries/s.
+## 0.3.0 after the work on batches
+
+The same corpus size at `7929bd0`, with sizes that differ 4.2-fold, and archives. The machines differ from the section above, so the ratios are not side by side, and no change's own gain was measured here.
+
+| Mix | p50 / p99 before, ms | After | Silo cores before | After | Right full matches for patterns before | After |
+|---|---|---|---|---|---|---|
+| 5% narratives | 140 / 265 | 99.6 / 156 | 51 | 38 | 85% | 99.95% |
+| 20% narratives | 155 / 327 | 109 / 206 | 62 | 47 | 85% | 99.95% |
+
+The earlier runs had given each client process 3,000 investigators of its own; these have 3,000 in all.
+
+Batches by stage, from all aggregators, in the first 100 s or so of the first run:
+
+| Up to ms | 10 | 20 | 35 | 50 | 75 | 100 | More |
+|---|---|---|---|---|---|---|---|
+| Queue | 1,975 | 3,398 | 297 | 16 | 13 | 3 | 12 |
+| Quorum | 0 | 0 | 0 | 1,539 | 4,139 | 21 | 12 |
+| Remaining silos | 4,744 | 665 | 151 | 60 | 72 | 11 | 3 |
+| Composition | 6,059 | 1,210 | 27 | 0 | 0 | 0 | 0 |
+| Save | 3,663 | 3,267 | 347 | 11 | 3 | 0 | 0 |
+
+The round trip of 40 ms is the floor. With 20% narratives, p50 was 101 to 110 ms for 210 s, and then up to 135 while the load generator's send lag was high (p99 32 ms over the run) and two
+silos were left out of 5% of the first answers. Busy hosts are the guess; it was not traced.
+
+**Wrong full matches.** 34 were fetched and read. The 32 for patterns each lacked one of the question's ordinary words, such as `generator` or `puppy`; the excerpts that were read held its two rare, invented ones by chance.
+The other two took `Savala` for `Zavala`, which are different people in the generator's dense space of names. In the second run at 5,000 queries/s, one client process reported two answers that missed a holder of a pattern.
+Its machine's history was too large to copy and is lost, so **those two were not examined**. The 35,683 questions that were kept from that run have none.
+
+**The ceiling** lies between 4,200 and 5,000 queries/s. At 5,000 the quorum still took 50 to 150 ms, and an aggregator used 0.6 core. But most saves took 100 to 250 ms or more, and an aggregator sends no batch while a save is 300 ms old, so
+queues grew and shed. Each store then writes about 30 MB/s, and each replica's machine spent 2.2 of its 7 cores in the kernel. Whether the disk or the tunnel delays the saves was not profiled. A few silos also fell behind.
+
+**The archive outage** changed nothing for questions. Its rehearsal found that [concurrent fetches of archived answers collapsed](archive.md#many-readers).
+
+Not run: 20M silos on separate machines, and any repetition of these runs.
