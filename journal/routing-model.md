@@ -303,4 +303,4 @@ In fair order most calls took 1.5 s, while the busiest investigators' expired.
 
 `race_retractions` failed with a p99 of 167 ms. The eight acknowledgments over 100 ms were in the first 0.4 s of the cluster's first load, when answers were slow too; the slowest later one took 83 ms.
 An interrupted run on 4 busy CPUs had 259 ms. `pause_silo` failed with 12 silos, where three dead and three paused leave no quorum, and passed with 21.
-The other eight scenarios passed once, with 12 or 20 silos on 6 or 8 CPUs; four of them started before the change of order.
+The other nine scenarios passed once, with 12 or 20 silos on 6 or 8 CPUs; four of them started before the change of order.
