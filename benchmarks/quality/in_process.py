@@ -17,6 +17,7 @@ from fedanswer.common.protocol.plans import create_plan
 from fedanswer.common.protocol.query import Query, validate_query
 from fedanswer.common.protocol.replies import PlanBatch, Records, get_reply_dtype
 from fedanswer.enclave.answering.compose import compose_findings
+from fedanswer.member.answers.citations import read_citations
 from fedanswer.member.index.collection import Collection
 from fedanswer.member.query import parse_question
 from fedanswer.member.vectors.model import HUB_DIGEST
@@ -103,14 +104,10 @@ def observe_answers(results: SearchResults) -> list[Observation]:
             )
             details = decompress_details(findings)
             excerpts = dict(enumerate(details.excerpts))  # Only its first citation quotes a text.
-            citations = [
-                CitedDocument(
-                    item.silo,
-                    results.document_ids[item.reference],
-                    excerpts.pop(item.excerpt, None),
-                )
-                for item in details.citations
-            ]
+            cited = read_citations(findings, details)
+            document_ids = [results.document_ids[bytes.fromhex(each)] for each in cited.references]
+            texts = [excerpts.pop(index, None) for index in cited.excerpts]
+            citations = list(map(CitedDocument, cited.silos, document_ids, texts))
             observations.append(Observation(matching_silos, listed_silos, citations, query))
     return observations
 

@@ -23,6 +23,7 @@ from fedanswer.common.protocol.findings import decompress_details
 from fedanswer.common.protocol.grades import Grade
 from fedanswer.common.protocol.plans import create_plan
 from fedanswer.common.protocol.replies import PlanBatch, get_reply_dtype
+from fedanswer.member.answers.citations import read_citations
 from fedanswer.member.index.collection import Collection
 from fedanswer.member.vectors.model import HUB_DIGEST
 from fedanswer.member.vectors.table import load_word_table
@@ -130,10 +131,13 @@ def measure_patterns(
     """Return recall and precision in percent for each grade, and the wrong members listed."""
     counts = {Grade.MATCH: np.zeros(2), Grade.POSSIBLE: np.zeros(2)}
     for pattern, findings in zip(patterns, batch.compose_findings(), strict=True):
-        citations = decompress_details(findings).citations
+        columns = read_citations(findings, decompress_details(findings))
+        rows = list(zip(columns.silos, columns.references, columns.is_partial, strict=True))
         for grade, total in counts.items():
             cited = [
-                (each.silo, texts[each.reference]) for each in citations if each.grade >= grade
+                (silo, texts[bytes.fromhex(reference)])
+                for silo, reference, is_partial in rows
+                if grade == Grade.POSSIBLE or not is_partial
             ]
             holders = {silo for silo, text in cited if text in pattern.records}
             allowed = holders | {silo for silo, text in cited if text in pattern.ignored}

@@ -1,3 +1,4 @@
+import dataclasses
 from functools import partial
 from importlib.resources import files
 
@@ -341,9 +342,14 @@ def test_load_generator_accepts_other_words_only_if_they_are_cues(ask, kind):
     answer = ask([["Her nephew needed bail."]], question.text)
     assert answer.citations[0].is_partial and find_defect(question, answer) is None
     filler = [replace(answer.citations[0], excerpt="Lorem ipsum.")]
-    assert find_defect(question, replace(answer, citations=filler)) == "irrelevant_excerpt"
-    assert find_defect(question, replace(answer, question="[...] scam")) is None
-    assert find_defect(question, replace(answer, question="scam [...]")) == "different_question"
+    assert (
+        find_defect(question, dataclasses.replace(answer, citations=filler)) == "irrelevant_excerpt"
+    )
+    assert find_defect(question, dataclasses.replace(answer, question="[...] scam")) is None
+    assert (
+        find_defect(question, dataclasses.replace(answer, question="scam [...]"))
+        == "different_question"
+    )
 
 
 @pytest.mark.parametrize(

@@ -91,5 +91,5 @@ def test_reference_lists_every_error_code_outcome_and_answer_field():
     names = set(re.findall(r'(?:(?<!Field)Error|Refusal)\(\s*"([a-z_]+)",', source))
     assert "quorum_not_met" in names
     names.update(get_args(DeadlineRule), (outcome.name.lower() for outcome in Outcome))
-    names.update(*(struct.__struct_fields__ for struct in (Answer, Audit, Citation, Match)))
+    names.update(*(each.__annotations__ for each in (Answer, Audit, Citation, Match)))
     assert names - set(re.findall(r"`(\w+)`", REFERENCE)) == set()

@@ -1,5 +1,6 @@
 """The commands that check the promises on a running deployment."""
 
+import dataclasses
 import re
 
 import pytest
@@ -64,10 +65,19 @@ async def test_grading_detects_each_kind_of_wrong_answer(client):
     unanswerable = question._replace(expected_silos=frozenset(), is_exact=True)
     assert find_defect(question, answer) is None
     assert find_defect(unanswerable, answer) == "unexpected_member"
-    assert find_defect(question, replace(answer, matches=answer.matches[1:])) == "missing_member"
-    assert find_defect(question, replace(answer, question="other")) == "different_question"
-    assert find_defect(question, replace(answer, citations=[])) == "inconsistent_citations"
-    assert find_defect(question, replace(answer, citations=filler)) == "irrelevant_excerpt"
+    assert (
+        find_defect(question, dataclasses.replace(answer, matches=answer.matches[1:]))
+        == "missing_member"
+    )
+    assert (
+        find_defect(question, dataclasses.replace(answer, question="other")) == "different_question"
+    )
+    assert (
+        find_defect(question, dataclasses.replace(answer, citations=[])) == "inconsistent_citations"
+    )
+    assert (
+        find_defect(question, dataclasses.replace(answer, citations=filler)) == "irrelevant_excerpt"
+    )
 
 
 async def test_grading_counts_wrong_full_matches_and_unsearched_subjects(client):
@@ -78,7 +88,9 @@ async def test_grading_counts_wrong_full_matches_and_unsearched_subjects(client)
     answer = await client.ask(question.text, investigator="alice", wait_for_all=True)
     summary = summarize_answer(question, answer)
     assert (summary.right_full_match_count, summary.unsearched_subject_count) == (1, 1)
-    answer = replace(answer, not_searched=[NotSearched(account, "Over the limit.", silos=[OWNER])])
+    answer = dataclasses.replace(
+        answer, not_searched=[NotSearched(account, "Over the limit.", silos=[OWNER])]
+    )
     summary = summarize_answer(question._replace(expected_silos=frozenset()), answer)
     assert (summary.full_match_count, summary.right_full_match_count) == (1, 0)
     assert summary.unsearched_subject_count == 2

@@ -3,8 +3,9 @@
 A field whose default is UNSET is absent from an answer that was saved before the field existed.
 """
 
+from dataclasses import dataclass, fields
 from enum import IntEnum
-from typing import Literal
+from typing import Any, Literal
 
 import msgspec
 from msgspec import UNSET, UnsetType
@@ -115,7 +116,8 @@ class Audit(msgspec.Struct, frozen=True):
     outcomes: dict[str, str]
 
 
-class Answer(msgspec.Struct, dict=True):
+@dataclass(repr=False, eq=False)  # A Struct could not build its largest fields on first use.
+class Answer:
     """A saved answer. `contributed`, `missed_deadline` and `excluded` partition the roster.
 
     `previous_answer_id` names the answer that this one completes with late replies.
@@ -138,7 +140,19 @@ class Answer(msgspec.Struct, dict=True):
 
     def to_json(self) -> bytes:
         """Return the canonical JSON, which is the same for every fetch of `id`."""
+        self._list_values()  # msgspec would omit a field whose first use raises an exception.
         return msgspec.json.encode(self)
+
+    def _list_values(self) -> tuple[Any, ...]:
+        return tuple(getattr(self, field.name) for field in fields(self))
+
+    def __eq__(self, other: object) -> bool:
+        if not isinstance(other, Answer):
+            return NotImplemented
+        return self._list_values() == other._list_values()
+
+    def __reduce__(self) -> tuple[Any, ...]:
+        return Answer, self._list_values()
 
     def __repr__(self) -> str:
         return f"Answer(id={self.id!r})"

@@ -6,7 +6,7 @@ import zlib
 import msgspec
 
 from fedanswer.common.protocol.encoding import decode_message, encode_message
-from fedanswer.common.protocol.grades import REFERENCE_BYTES, Grade
+from fedanswer.common.protocol.grades import REFERENCE_BYTES
 
 MAX_EXCERPTS = 10
 # Details get this many bytes, and more for each subject of the query's size class. That
@@ -110,23 +110,4 @@ def compress_details(subjects: list[SubjectFinding], excerpts: list[str]) -> byt
 
 
 def decompress_details(findings: Findings) -> Details:
-    details = decode_message(zlib.decompress(findings.compressed_details), Details)
-    if (packed := findings.citations) is None:
-        return details
-    rows = struct.iter_unpack(f"{CITATION_HEADER.format}{packed.bitmap_size}s", packed.rows)
-    excerpt_count, grades = len(details.excerpts), (Grade.POSSIBLE.value, Grade.MATCH.value)
-    citations = [
-        CitationFinding(
-            silo,
-            reference,
-            month,
-            flags & KIND_MASK,
-            grades[flags & IS_MATCH_FLAG > 0],
-            int.from_bytes(bitmap, "little") if flags & HAS_SUBJECT_FLAG else 0,
-            flags >> RECORD_COUNT_SHIFT,
-            0 if flags & HAS_SUBJECT_FLAG else int.from_bytes(bitmap, "little"),
-            excerpt if excerpt < excerpt_count else -1,
-        )
-        for silo, reference, month, flags, excerpt, bitmap in rows
-    ]
-    return Details(citations, details.subjects, details.excerpts, packed.omitted_count)
+    return decode_message(zlib.decompress(findings.compressed_details), Details)

@@ -2,14 +2,16 @@
 
 import re
 from collections.abc import Sequence
-from functools import cache
-from typing import TypeVar
+from dataclasses import replace
+from functools import cache, cached_property
+from itertools import count
+from typing import Any, TypeVar
 
 from msgspec import UNSET, UnsetType
 
 from fedanswer.common.protocol.answer import Answer, Citation, Match, NoExcerptReason, SubjectMatch
 from fedanswer.common.protocol.encoding import decode_message
-from fedanswer.common.protocol.findings import Details, SubjectFinding, decompress_details
+from fedanswer.common.protocol.findings import NO_EXCERPT, SubjectFinding, decompress_details
 from fedanswer.common.protocol.grades import (
     Grade,
     Omission,
@@ -21,13 +23,15 @@ from fedanswer.common.protocol.policy import Policy, PolicyChain
 from fedanswer.common.protocol.query import NotSearched
 from fedanswer.common.protocol.requests import AnswerRecord, SavedAnswer
 from fedanswer.member.answers.audit import create_answer
+from fedanswer.member.answers.citations import CitationColumns, read_citations
 from fedanswer.member.answers.wording import write_text
 
 T = TypeVar("T")
-Grades = list[dict[int, int]]  # For each column of `Findings.grades`, the non-zero grades by silo.
 
+_LAZY_FIELDS = ("citations", "matches", "text")
 _POSSIBLE, _MATCH = Grade.POSSIBLE.value, Grade.MATCH.value  # An enum's lookup is slow in a loop.
 _NON_ZERO_BYTE = re.compile(b"[^\0]")
+_EXCERPT_INDEX = re.compile(b"[^%c]" % NO_EXCERPT)
 _NO_EXCERPT_REASONS: dict[int, NoExcerptReason] = {
     PassageKind.EXCERPT: "excerpt_limit",
     PassageKind.MATCH_ONLY: "match_only",
@@ -49,33 +53,74 @@ _OMISSION_TEXTS: dict[int, str] = {
 }
 
 
+class _Expansion:
+    """A decoded record. `header` is its answer without the fields that are built on first use."""
+
+    def __init__(self, saved: SavedAnswer, chain: PolicyChain) -> None:
+        self._record = record = decode_message(saved.record, AnswerRecord)
+        self._policy = policy = chain.get_policy(record.policy_version)
+        self._details = decompress_details(record.findings)
+        self._columns = read_citations(record.findings, self._details)
+        query = record.query
+        self.header = header = create_answer(
+            saved, record, chain, query.question, query.since, query.until
+        )
+        header.query = query
+        header.not_searched = _list_not_searched(record, policy)
+        header.page = record.page
+        header.has_next_page = record.findings.has_next_page
+        header.previous_answer_id = record.previous_answer_id
+
+    @cached_property
+    def citations(self) -> list[Citation]:
+        return _list_citations(self._columns, self._details.excerpts, self._policy)
+
+    @cached_property
+    def matches(self) -> list[Match]:
+        return _list_matches(self._record, self._columns, self._details.subjects, self._policy)
+
+    @cached_property
+    def text(self) -> str:
+        answer = replace(self.header, matches=self.matches, citations=self.citations)
+        return write_text(answer, self._record, self._columns.omitted_count)
+
+
+class _LazyAnswer(Answer):
+    """Takes _LAZY_FIELDS from `_expansion` on first use.
+
+    It copies lists, so that a caller who sorts or filters one does not change a later `text`.
+    """
+
+    _expansion: _Expansion
+
+    def __getattr__(self, name: str) -> Any:
+        if name not in _LAZY_FIELDS:
+            raise AttributeError(f"'Answer' object has no attribute {name!r}")
+        return vars(self).setdefault(name, getattr(self._expansion, name)[:])
+
+
 def expand_record(saved: SavedAnswer, chain: PolicyChain) -> Answer:
-    record = decode_message(saved.record, AnswerRecord)
-    query, policy = record.query, chain.get_policy(record.policy_version)
-    details = decompress_details(record.findings)
-    column_count = 2 + 2 * len(query.subjects)
-    grades = _unpack_grades(record.findings.grades, column_count, len(policy.members))
-    answer = create_answer(saved, record, chain, query.question, query.since, query.until)
-    answer.citations = _list_citations(details, policy)
-    answer.matches = _list_matches(record, grades, details, policy)
-    answer.query = query
-    answer.not_searched = _list_not_searched(record, grades, policy)
-    answer.page = record.page
-    answer.has_next_page = record.findings.has_next_page
-    answer.previous_answer_id = record.previous_answer_id
-    answer.text = write_text(answer, record, details.omitted_citation_count)
+    answer = _LazyAnswer.__new__(_LazyAnswer)
+    answer._expansion = _Expansion(saved, chain)
+    for name, value in vars(answer._expansion.header).items():
+        if name not in _LAZY_FIELDS:
+            setattr(answer, name, value[:] if isinstance(value, list) else value)
     return answer
 
 
-def _unpack_grades(packed: bytes, column_count: int, silo_count: int) -> Grades:
-    grades: Grades = [{} for _ in range(column_count)]
-    for match in _NON_ZERO_BYTE.finditer(packed):
+def _unpack_grades(record: AnswerRecord, start: int, stop: int) -> list[dict[int, int]]:
+    """Return the non-zero cells by silo, for columns `start` to `stop` of `Findings.grades`."""
+    packed, silo_count = record.findings.grades, len(record.outcomes)
+    columns: list[dict[int, int]] = [{} for _ in range(start, stop)]
+    bounds = start * silo_count // 4, -(-stop * silo_count // 4)
+    for match in _NON_ZERO_BYTE.finditer(packed, *bounds):
         byte = packed[index := match.start()]
         for offset in range(4):
             if grade := byte >> 2 * offset & 3:
                 column, silo = divmod(4 * index + offset, silo_count)
-                grades[column][silo] = grade
-    return grades
+                if start <= column < stop:
+                    columns[column - start][silo] = grade
+    return columns
 
 
 def _select_items(items: Sequence[T], bitmap: int) -> list[T]:
@@ -88,45 +133,51 @@ def _format_month(month_count: int) -> str | None:
     return f"{year:04}-{month + 1:02}" if month_count else None
 
 
-def _list_citations(details: Details, policy: Policy) -> list[Citation]:
-    citations, names = [], policy.member_names
-    numbers_by_excerpt: dict[int, int] = {}
-    for number, finding in enumerate(details.citations, 1):
-        excerpt, reason, duplicate_of = None, None, None
-        if finding.excerpt < 0:
-            reason = _NO_EXCERPT_REASONS[finding.kind]
-        elif numbers_by_excerpt.setdefault(finding.excerpt, number) == number:
-            excerpt = details.excerpts[finding.excerpt]
+def _list_citations(columns: CitationColumns, texts: list[str], policy: Policy) -> list[Citation]:
+    excerpts: list[str | None] = [None] * len(columns.silos)
+    originals: list[int | None] = [None] * len(columns.silos)
+    reasons = list(map(_NO_EXCERPT_REASONS.get, columns.kinds))
+    for match in _EXCERPT_INDEX.finditer(columns.excerpts):
+        if (excerpt := columns.excerpts[row := match.start()]) >= len(texts):
+            continue  # It did not fit in the record.
+        if (first_row := columns.excerpts.index(excerpt)) == row:
+            excerpts[row], reasons[row] = texts[excerpt], None
         else:
-            reason, duplicate_of = "duplicate", numbers_by_excerpt[finding.excerpt]
-        subjects = finding.subjects
-        citation = Citation(
-            number=number,
-            silo=names[finding.silo],
-            reference=finding.reference.hex(),
-            excerpt=excerpt,
-            no_excerpt_reason=reason,
-            duplicate_of=duplicate_of,
-            month=_format_month(finding.month),
-            is_partial=finding.grade != _MATCH,
-            subjects=_select_items(range(subjects.bit_length()), subjects) if subjects else [],
-        )
-        citations.append(citation)
-    return citations
+            originals[row], reasons[row] = first_row + 1, "duplicate"
+    names = policy.member_names
+    months = {month: _format_month(month) for month in set(columns.months)}
+    fields = (
+        count(1),
+        [names[silo] for silo in columns.silos],
+        columns.references,
+        excerpts,
+        reasons,
+        originals,
+        map(months.get, columns.months),
+        map(bool, columns.is_partial),
+        [
+            _select_items(range(each.bit_length()), each) if each else []
+            for each in columns.subjects
+        ],
+    )
+    return list(map(Citation, *fields))
 
 
 def _list_matches(
-    record: AnswerRecord, grades: Grades, details: Details, policy: Policy
+    record: AnswerRecord, columns: CitationColumns, findings: list[SubjectFinding], policy: Policy
 ) -> list[Match]:
     """Return full matches before possible ones, each in the order of their best citations."""
     numbers_by_silo: dict[int, list[int]] = {}
-    for number, citation in enumerate(details.citations, 1):
-        numbers_by_silo.setdefault(citation.silo, []).append(number)
-    for silo in grades[0]:
+    member_grades, *subject_grades = _unpack_grades(record, 0, 1 + len(record.query.subjects))
+    for number, silo in enumerate(columns.silos, 1):
+        numbers_by_silo.setdefault(silo, []).append(number)
+    for silo in member_grades:
         numbers_by_silo.setdefault(silo, [])
-    subjects_by_silo = _list_subject_matches(record, grades, details, numbers_by_silo)
+    subjects_by_silo = _list_subject_matches(
+        record, subject_grades, columns, findings, numbers_by_silo
+    )
     terms = sorted(record.query.pattern.split())
-    names, contacts, member_grades = policy.member_names, policy.member_contacts, grades[0]
+    names, contacts = policy.member_names, policy.member_contacts
     full: list[Match] = []
     possible: list[Match] = []
     for silo, numbers in numbers_by_silo.items():
@@ -135,9 +186,9 @@ def _list_matches(
         if subjects:
             labels = [each.label for each in subjects if each.is_partial == is_partial]
         if numbers:
-            best = details.citations[numbers[0] - 1]
-            record_count = best.record_count if subjects else None
-            missing = _select_items(terms, best.missing_terms)
+            best_row = numbers[0] - 1
+            record_count = columns.record_counts[best_row] if subjects else None
+            missing = _select_items(terms, columns.missing_terms[best_row])
         name, contact = names[silo], contacts[silo]
         match = Match(name, numbers, contact, labels, is_partial, record_count, subjects, missing)
         (possible if is_partial else full).append(match)
@@ -145,13 +196,17 @@ def _list_matches(
 
 
 def _list_subject_matches(
-    record: AnswerRecord, grades: Grades, details: Details, numbers_by_silo: dict[int, list[int]]
+    record: AnswerRecord,
+    grades: list[dict[int, int]],
+    columns: CitationColumns,
+    subject_findings: list[SubjectFinding],
+    numbers_by_silo: dict[int, list[int]],
 ) -> dict[int, list[SubjectMatch]]:
-    findings = {(finding.silo, finding.subject): finding for finding in details.subjects}
+    findings = {(finding.silo, finding.subject): finding for finding in subject_findings}
     subjects_by_silo: dict[int, list[SubjectMatch]] = {}
     for index, subject in enumerate(record.query.subjects):
         label, values = subject.label, [part.label for part in subject.list_parts()]
-        for silo, grade in grades[1 + index].items():
+        for silo, grade in grades[index].items():
             if grade < _POSSIBLE:
                 continue
             # A finding that did not fit in the record leaves only the grade.
@@ -159,7 +214,7 @@ def _list_subject_matches(
             numbers = [
                 number
                 for number in numbers_by_silo[silo]
-                if details.citations[number - 1].subjects >> index & 1
+                if columns.subjects[number - 1] >> index & 1
             ]
             match = SubjectMatch(
                 subject=index,
@@ -171,31 +226,32 @@ def _list_subject_matches(
                 spelling=finding.spelling or None,
                 record_count=finding.record_count or None,
                 citations=numbers,
-                reference=_get_reference(record, details, index, numbers),
+                reference=_get_reference(record, columns, index, numbers),
             )
             subjects_by_silo.setdefault(silo, []).append(match)
     return subjects_by_silo
 
 
 def _get_reference(
-    record: AnswerRecord, details: Details, subject_index: int, citation_numbers: list[int]
+    record: AnswerRecord, columns: CitationColumns, subject_index: int, citation_numbers: list[int]
 ) -> str | UnsetType:
     if record.format_version == 2:
         return UNSET
     if citation_numbers:
-        return details.citations[citation_numbers[0] - 1].reference.hex()
+        return columns.references[citation_numbers[0] - 1]
     return create_finding_reference(record.query_id, subject_index).hex()
 
 
-def _list_not_searched(record: AnswerRecord, grades: Grades, policy: Policy) -> list[NotSearched]:
+def _list_not_searched(record: AnswerRecord, policy: Policy) -> list[NotSearched]:
     subjects, items = record.query.subjects, list(record.query.not_searched)
-    columns, texts = grades[1 + len(subjects) : -1], _OMISSION_TEXTS
+    *columns, outdated_silos = _unpack_grades(record, 1 + len(subjects), 2 + 2 * len(subjects))
+    texts = _OMISSION_TEXTS
     if record.format_version == 2:
-        columns, texts = grades[1 : 1 + len(subjects)], _FORMAT_2_OMISSION_TEXTS
+        columns, texts = _unpack_grades(record, 1, 1 + len(subjects)), _FORMAT_2_OMISSION_TEXTS
     for subject, column in zip(subjects, columns, strict=True):
         for value in sorted(texts.keys() & column.values()):
             names = [policy.member_names[silo] for silo, cell in column.items() if cell == value]
             items.append(NotSearched(subject.label, texts[value], silos=names))
-    if names := [policy.member_names[silo] for silo in grades[-1]]:
+    if names := [policy.member_names[silo] for silo in outdated_silos]:
         items.append(NotSearched(OUTDATED_RECORDS, _OUTDATED_REASON, silos=names))
     return items

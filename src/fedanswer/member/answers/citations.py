@@ -1,0 +1,100 @@
+"""A record's citations as columns, so that no Python code runs for one that is not quoted."""
+
+import struct
+from collections.abc import Sequence
+from typing import NamedTuple
+
+from fedanswer.common.errors import ProtocolError
+from fedanswer.common.protocol.findings import (
+    CITATION_HEADER,
+    HAS_SUBJECT_FLAG,
+    IS_MATCH_FLAG,
+    KIND_MASK,
+    NO_EXCERPT,
+    RECORD_COUNT_SHIFT,
+    Details,
+    Findings,
+    PackedCitations,
+)
+from fedanswer.common.protocol.grades import REFERENCE_BYTES, Grade
+
+# Tables for `bytes.translate`, from a packed citation's flags to one of their values.
+_KINDS = bytes(flags & KIND_MASK for flags in range(256))
+_IS_PARTIAL = bytes(not flags & IS_MATCH_FLAG for flags in range(256))
+_HAS_SUBJECT = bytes(bool(flags & HAS_SUBJECT_FLAG) for flags in range(256))
+_RECORD_COUNTS = bytes(flags >> RECORD_COUNT_SHIFT for flags in range(256))
+_INTEGER_BYTES = 8  # Enough for a bitmap of a query's subjects or terms.
+
+
+class CitationColumns(NamedTuple):
+    """The fields of `CitationFinding`, best citation first. `omitted_count` more did not fit.
+
+    `references` are hexadecimal. An entry of `excerpts` is NO_EXCERPT if it is not quoted.
+    """
+
+    silos: Sequence[int]
+    references: Sequence[str]
+    months: Sequence[int]
+    kinds: bytes
+    is_partial: bytes
+    subjects: Sequence[int]
+    record_counts: Sequence[int]
+    missing_terms: Sequence[int]
+    excerpts: bytes
+    omitted_count: int
+
+
+def read_citations(findings: Findings, details: Details) -> CitationColumns:
+    if findings.citations:
+        return _unpack_rows(findings.citations)
+    rows = details.citations  # Format 2.
+    return CitationColumns(
+        [row.silo for row in rows],
+        [row.reference.hex() for row in rows],
+        [row.month for row in rows],
+        bytes(row.kind for row in rows),
+        bytes(row.grade != Grade.MATCH for row in rows),
+        [row.subjects for row in rows],
+        [row.record_count for row in rows],
+        [row.missing_terms for row in rows],
+        bytes(NO_EXCERPT if row.excerpt < 0 else row.excerpt for row in rows),
+        details.omitted_citation_count,
+    )
+
+
+def _unpack_rows(packed: PackedCitations) -> CitationColumns:
+    rows, row_size = packed.rows, CITATION_HEADER.size + packed.bitmap_size
+    row_count, remainder = divmod(len(rows), row_size)
+    if remainder or packed.bitmap_size > _INTEGER_BYTES:
+        raise ProtocolError("malformed_message", f"The citations cannot have {row_size=}")
+    offsets = iter(range(row_size))
+
+    def read_column(size: int, padded_size: int) -> bytes:
+        """Return the next `size` bytes of every row, each followed by zeros up to `padded_size`."""
+        column = bytearray(padded_size * row_count)
+        for index in range(size):
+            column[index::padded_size] = rows[next(offsets) :: row_size]
+        return bytes(column)
+
+    def read_integers(size: int) -> Sequence[int]:
+        return struct.unpack(f"<{row_count}Q", read_column(size, _INTEGER_BYTES))
+
+    silos, references = read_integers(2), read_column(REFERENCE_BYTES, REFERENCE_BYTES)
+    months, flags, excerpts = read_integers(2), read_column(1, 1), read_column(1, 1)
+    missing_terms = bitmaps = read_integers(packed.bitmap_size)
+    subjects: Sequence[int] = flags.translate(_HAS_SUBJECT)
+    if 1 in subjects:
+        subjects = list(map(int.__mul__, bitmaps, subjects))
+        missing_terms = list(map(int.__sub__, bitmaps, subjects))
+    return CitationColumns(
+        silos,
+        references.hex(" ", REFERENCE_BYTES).split(),
+        months,
+        flags.translate(_KINDS),
+        flags.translate(_IS_PARTIAL),
+        subjects,
+        flags.translate(_RECORD_COUNTS),
+        missing_terms,
+        excerpts,
+        packed.omitted_count,
+    )
