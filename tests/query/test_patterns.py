@@ -136,3 +136,16 @@ def test_scheme_with_several_restricted_words_is_searched(question):
 )
 def test_plain_description_reaches_its_typology(question, expected_cue):
     assert expected_cue in parse_text(question).cues
+
+
+def test_long_pattern_keeps_frequent_words_of_the_conduct():
+    inventory = (
+        "The statement lists apricots, asparagus, broccoli, cauliflower, celery, cinnamon, "
+        "cucumbers, eggplant, grapefruit, lentils, lettuce, margarine, mayonnaise, nutmeg, "
+        "oatmeal, oregano, paprika, parsley, pretzels, radishes, raisins, rhubarb, sardines, "
+        "spinach, tangerines, turnips, vinegar, waffles, walnuts, yogurt, and zucchini. "
+    )
+    conduct = "Someone posing as a pilot offered nurses a piano."
+    terms = parse_text(inventory + conduct).pattern.split()
+    assert len(terms) == MAX_PATTERN_TERMS
+    assert {"posing", "pilot", "nurses", "piano"} <= set(terms)

@@ -16,6 +16,7 @@ from fedanswer.member.text.lexicon import CLAUSE_OPENERS
 # Rarer words weigh no more than this, since many of them are typing errors.
 _MIN_FREQUENCY = 1e-6
 _NUMBER_FREQUENCY = 1e-3
+_CONDUCT_WEIGHT = 3  # As much as being 20 times rarer (journal/narrative-recall.md).
 _ADDRESSEES = frozenset(["your", "our", "other", "any", "which", "these", "this"])
 _REFERRING_WORDS = frozenset(["this", "these", "similar", "same", "such"])
 _GENERIC_MODIFIERS = frozenset(["fraud", "call", "suspicious", "aml"])
@@ -114,14 +115,24 @@ def list_terms(tokens: list[Token]) -> list[str]:
     return [term for token in tokens for term in token.word.terms]
 
 
-def select_terms(terms: list[str]) -> list[str]:
-    """Return the distinct `terms` in order. Past the limit, the most repeated and rarest remain."""
-    counts = Counter(terms)
-    if len(counts) <= MAX_PATTERN_TERMS:
-        return list(counts)
-    weights = {term: (1 + math.log(counts[term]) / 2) * _compute_rarity(term) for term in counts}
+def select_terms(question: Question, terms: list[str]) -> list[str]:
+    """Return the distinct `terms` in order, or past the limit those with the highest weights.
+
+    A term weighs more if it is rare or repeated, or if its sentence says what an offender did.
+    """
+    if len(distinct := list(dict.fromkeys(terms))) <= MAX_PATTERN_TERMS:
+        return distinct
+    weights = {t: (1 + math.log(n) / 2) * _compute_rarity(t) for t, n in Counter(terms).items()}
+    conduct = [t for tokens in question.sentences if any(map(_is_conduct, tokens)) for t in tokens]
+    for term in weights.keys() & list_terms(conduct):
+        weights[term] += _CONDUCT_WEIGHT
     selected = set(sorted(weights, key=weights.__getitem__, reverse=True)[:MAX_PATTERN_TERMS])
-    return [term for term in counts if term in selected]
+    return [term for term in distinct if term in selected]
+
+
+def _is_conduct(token: Token) -> bool:
+    """Return whether `token` is a verb that suggests a party: "posing", "demanded"."""
+    return token.word.category in ("PARTY.s", "PARTY.m") and token.key.endswith(("ed", "ing"))
 
 
 @lru_cache(maxsize=1 << 16)

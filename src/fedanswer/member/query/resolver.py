@@ -147,7 +147,7 @@ class Resolver:
         secrets = [token for token in tokens if token.is_secret and not token.word.is_english]
         private_terms = self._private_terms.union(patterns.list_terms(secrets))
         terms = [term for term in patterns.list_terms(content) if term not in private_terms]
-        terms = patterns.select_terms(terms)
+        terms = patterns.select_terms(self._question, terms)
         negations = patterns.list_negations(self._question, content)
         if not negations:
             return terms, []
