@@ -62,12 +62,13 @@ class StoreGroup:
         self._attester = Attester.generate()
         self._member_keys = {name: PrivateKeys.generate() for name in members}
         self._policies = [self._sign_policy()]
+        self._chain = PolicyChain.from_genesis(self._policies)
         self.addresses = self._exit_stack.enter_context(reserve_addresses(slot_count + 1))
         defaults = {field.name: field.default for field in msgspec.structs.fields(ReplicaConfig)}
         config = ReplicaConfig(**defaults | {"archives": []} | archive_options)
         self._archive_settings = {}
         if config.archives:
-            service_id = PolicyChain.from_genesis(self._policies).service_id
+            service_id = self._chain.service_id
             initialize_archives(config.archives, config.archives, service_id)
             for slot in range(slot_count):
                 proxy = self._exit_stack.enter_context(closing(ProxyProcess(config, service_id)))
@@ -144,7 +145,7 @@ class StoreGroup:
 
     def create_network(self, member=None):
         """Return the network of `member`, or of a new aggregator."""
-        chain = PolicyChain.from_genesis(self._policies)
+        chain = self._chain
         if member:
             identity = Identity(self._member_keys[member], chain, member)
         else:
@@ -161,6 +162,7 @@ class StoreGroup:
         network = self.create_network(member)
         boot_key = os.urandom(32) if member else network.identity.keys.signing_key
         client = LedgerClient(self.slot_count, boot_key, member)
+        client.network = network
         for index in indexes or range(self.slot_count):
             network.dial(self.addresses[index], "store", client)
         return client

@@ -1,0 +1,186 @@
+"""Measure saves beside the ledger traffic of a large roster, and the stores' part of a cold start.
+
+The stores are real processes. A silo is only its attested links and its requests, so a few
+processes can play thousands. Every store gets the same requests, so one shows the cost at each.
+"""
+
+import argparse
+import asyncio
+import gc
+import multiprocessing
+import os
+import random
+import tempfile
+import time
+from contextlib import ExitStack
+from pathlib import Path
+
+import psutil
+import uvloop
+
+from benchmarks.store import TIMEOUT_S, measure_latency, print_result
+from fedanswer.common.errors import RefusalError
+from fedanswer.member.silo.ledger_reads import LedgerListing
+from fedanswer.member.silo.ledger_session import RETRY_DELAY_S
+from tests.enclave.store.store_group import StoreGroup
+
+AGGREGATOR_COUNT = 22
+ANSWER_BYTES = 7 * 1024
+SMALL_ENTRY_BYTES = 300
+WAVE_DELAY_S = 0.5
+
+
+async def retry_refusals(send_request):
+    while True:
+        try:
+            return await send_request()
+        except RefusalError:
+            await asyncio.sleep(RETRY_DELAY_S)
+
+
+class SiloStub:
+    def __init__(self, group, member):
+        self._group, self._member, self._ledger_key = group, member, os.urandom(32)
+        self._client = None
+
+    async def recover_ledger(self):
+        """Send the requests of LedgerSession.recover_ledger on new links."""
+        if self._client:
+            self._client.network.close()
+        client = self._client = self._group.connect_client(self._member)
+        writer = client.writer
+        await retry_refusals(lambda: client.open_ledger(self._ledger_key))
+        await retry_refusals(
+            lambda: client.run_operation(
+                LedgerListing(writer.create_request_id(), writer.slot_count),
+                time.monotonic() + TIMEOUT_S,
+            )
+        )
+        await self.append_entries(SMALL_ENTRY_BYTES, 2)
+
+    async def append_entries(self, entry_bytes, request_count, spread_s=0):
+        await asyncio.sleep(random.uniform(0, spread_s))
+        for _ in range(request_count):
+            await retry_refusals(
+                lambda: self._client.append_ledger([bytes(entry_bytes)], TIMEOUT_S)
+            )
+
+
+async def play_silos(group, members, options, barrier):
+    """Run each phase between two waits at `barrier`."""
+    silos = [SiloStub(group, member) for member in members]
+
+    async def run_phase(method, *arguments, delay_s=0):
+        gc.freeze()
+        await asyncio.to_thread(barrier.wait)
+        await asyncio.sleep(delay_s)
+        await asyncio.gather(*(method(silo, *arguments) for silo in silos))
+        await asyncio.to_thread(barrier.wait)
+
+    await run_phase(SiloStub.recover_ledger)
+    await run_phase(SiloStub.append_entries, SMALL_ENTRY_BYTES, options.entry_count)
+    await run_phase(SiloStub.recover_ledger)
+    for wave in options.waves:
+        await run_phase(SiloStub.append_entries, *wave, delay_s=WAVE_DELAY_S)
+    await asyncio.Future()  # The idle links stay open.
+
+
+def read_cpu_s(group):
+    return sum(psutil.Process(group.pids[0]).cpu_times()[:2])
+
+
+async def time_phase(barrier):
+    await asyncio.to_thread(barrier.wait)
+    started_at_s = time.monotonic()
+    await asyncio.to_thread(barrier.wait)
+    return round(time.monotonic() - started_at_s, 2)
+
+
+async def measure_cold_start(group, barrier):
+    group.kill_all()
+    started_at_s, phase = time.monotonic(), asyncio.create_task(time_phase(barrier))
+    await group.start_all()
+    ready_s = round(time.monotonic() - started_at_s, 2)
+    print_result(
+        "cold_start", ready_s=ready_s, ledgers_s=await phase, cpu_s=round(read_cpu_s(group), 2)
+    )
+
+
+async def measure_saves(client, answer_rate, batch_rate, duration_s):
+    payloads = [os.urandom(ANSWER_BYTES)] * round(answer_rate / batch_rate)
+    summary = bytes(64 * len(payloads))
+
+    async def save_batch():
+        save = retry_refusals(lambda: client.append_records(payloads, TIMEOUT_S, summary))
+        await asyncio.gather(retry_refusals(client.start_fence_read), save)
+
+    return await measure_latency(save_batch, batch_rate, duration_s)
+
+
+async def write_answers(group, duration_s):
+    """Interleave the streams of many aggregators in the log."""
+    clients = [group.connect_client() for _ in range(AGGREGATOR_COUNT)]
+    await asyncio.gather(*(measure_saves(client, 200, 20, 2 * duration_s) for client in clients))
+    for client in clients:
+        client.network.close()
+
+
+async def measure_stores(group, options, barrier):
+    async def report_phase(name, answer_rate, *phases, **fields):
+        initial_cpu_s = read_cpu_s(group)
+        saves = measure_saves(client, answer_rate, options.batch_rate, options.duration_s)
+        latency, *ledgers_s = await asyncio.gather(saves, *phases)
+        cpu_s = round(read_cpu_s(group) - initial_cpu_s, 2)
+        metrics = (await group.wait_for_status(0)).metrics
+        fields |= {key: metrics[key] for key in ("copied_records_total", "overloaded_total")}
+        print_result(name, rate=answer_rate, **latency, cpu_s=cpu_s, ledgers_s=ledgers_s, **fields)
+
+    async with group:
+        await time_phase(barrier)
+        await asyncio.gather(time_phase(barrier), write_answers(group, options.duration_s))
+        await measure_cold_start(group, barrier)
+        client = group.connect_client()
+        await client.start_fence_read()
+        gc.freeze()
+        for wave in options.waves:
+            await report_phase("wave", 400, time_phase(barrier), wave=wave)
+        for answer_rate in options.answer_rates:
+            await report_phase("saves", answer_rate)
+
+
+def main():
+    parser = argparse.ArgumentParser(description=__doc__)
+    parser.add_argument("directory", type=Path, help="on the disk to measure")
+    parser.add_argument("--silo-count", type=int, default=2700)
+    parser.add_argument("--store-count", type=int, default=1)
+    parser.add_argument("--process-count", type=int, default=2, help="that play the silos")
+    parser.add_argument("--entry-count", type=int, default=30, help="per ledger at the cold start")
+    parser.add_argument(
+        "--waves",
+        type=lambda text: tuple(map(int, text.split(","))),
+        nargs="*",
+        default=[(SMALL_ENTRY_BYTES, 3, 0), (50_000, 1, 0), (50_000, 1, 4)],
+        metavar="BYTES,COUNT,SPREAD_S",
+        help="every silo appends COUNT entries of BYTES, starting within SPREAD_S",
+    )
+    parser.add_argument("--answer-rates", type=int, nargs="*", default=[400, 5000])
+    parser.add_argument("--batch-rate", type=float, default=80, help="saves per second")
+    parser.add_argument("--duration-s", type=float, default=5, help="of each phase's saves")
+    options = parser.parse_args()
+    members = [f"bank-{index}" for index in range(options.silo_count)]
+    context = multiprocessing.get_context("fork")
+    barrier = context.Barrier(options.process_count + 1, timeout=3 * TIMEOUT_S)
+
+    def run_silos(index):
+        uvloop.run(play_silos(group, members[index :: options.process_count], options, barrier))
+
+    with tempfile.TemporaryDirectory(dir=options.directory) as directory, ExitStack() as stack:
+        group = StoreGroup(Path(directory), options.store_count, members)
+        for index in range(options.process_count):
+            (process := context.Process(target=run_silos, args=[index])).start()
+            stack.callback(process.kill)
+        uvloop.run(measure_stores(group, options, barrier))
+
+
+if __name__ == "__main__":
+    main()
