@@ -7,7 +7,6 @@ sockets and form the next batch, which is what makes commits group under load.
 import asyncio
 import shutil
 import time
-from collections import Counter
 from collections.abc import Iterator
 from contextlib import closing
 from pathlib import Path
@@ -24,6 +23,7 @@ from fedanswer.enclave.runtime import Enclave
 from fedanswer.enclave.store.archiver import Archiver
 from fedanswer.enclave.store.file_log import RETAINED_PREFIX, FileLog
 from fedanswer.enclave.store.replica import BatchOutput, Replica
+from fedanswer.enclave.store.request_queue import RequestQueue
 from fedanswer.enclave.store.storage import Storage
 
 TICK_INTERVAL_S = 0.05
@@ -32,23 +32,11 @@ MEMBER_BATCH_DELAY_S = 0.008
 # Aggregators stop saving answers below this, which leaves room for retractions and reservations.
 RESERVED_DISK_BYTES = 64 * 2**20
 LOW_DISK_SHARE = 0.2
-# Each role has its own queue limit, so members cannot displace answers or recovery.
-MAX_QUEUED_BYTES_PER_ROLE = 128 * 2**20
-MAX_QUEUED_BYTES_PER_MEMBER = 8 * 2**20
 MAX_ARCHIVE_READS = 1024
 SCRUB_STEP_S = 0.002
 SCRUB_DUTY_CYCLE = 0.03
 SCRUB_PASS_INTERVAL_S = 600.0
 
-# A request counts against the queue limits with its own size plus this estimate of its reply's.
-_MIN_REPLY_BYTES = 2**10
-_REPLY_BYTES = {
-    messages.ReadAnswer: 2**15,
-    messages.FenceAndRead: 2**20,
-    messages.ListLedger: 2**20,
-    messages.ReadLedger: 2**20,
-    messages.CopyRecords: messages.MAX_REPLY_BYTES,
-}
 _COUNTER_NAMES = (
     "commits_total",
     "written_records_total",
@@ -72,9 +60,7 @@ class StoreService:
         self._heartbeat_at_s = 0.0
         self._slot_count = len(replica.storage.vector)
         self._dialed_slots: dict[Link, int] = {}
-        self._queue: list[tuple[Link, Sender, Message]] = []
-        self._bytes_by_role = Counter[str]()
-        self._bytes_by_member = Counter[str]()
+        self._queue = RequestQueue[Link]()
         self._overloaded_count = 0
         self._wakeup = asyncio.Event()
         self._timer: asyncio.TimerHandle | None = None
@@ -91,16 +77,10 @@ class StoreService:
     def handle_message(self, link: Link, kind: int, payload: bytes) -> None:
         sender = _get_sender(link.peer)
         message = messages.decode_store_message(payload, sender, self._slot_count)
-        if self._bytes_by_role[sender.role] < MAX_QUEUED_BYTES_PER_ROLE and (
-            not sender.member or self._bytes_by_member[sender.member] < MAX_QUEUED_BYTES_PER_MEMBER
-        ):
-            byte_count = len(payload) + _REPLY_BYTES.get(type(message), _MIN_REPLY_BYTES)
-            self._bytes_by_role[sender.role] += byte_count
-            self._bytes_by_member[sender.member] += byte_count
-            self._queue.append((link, sender, message))
+        if self._queue.add_message(link, sender, message, len(payload)):
             if not (sender.member and self._replica.is_verified):
                 self._wakeup.set()
-            elif len(self._queue) == 1:
+            elif self._queue.member_request_count == 1:
                 self._schedule_batch(MEMBER_BATCH_DELAY_S)
         elif isinstance(message, messages.Request):
             self._overloaded_count += 1
@@ -135,12 +115,11 @@ class StoreService:
 
     async def process_batches(self, stop: asyncio.Event) -> None:
         while not stop.is_set():
-            self._schedule_batch(TICK_INTERVAL_S if self._replica.is_verified else 0)
+            has_work = self._queue.member_request_count or not self._replica.is_verified
+            self._schedule_batch(0 if has_work else TICK_INTERVAL_S)
             await self._wakeup.wait()
             self._wakeup.clear()
-            queue, self._queue = self._queue, []
-            self._bytes_by_role.clear()
-            self._bytes_by_member.clear()
+            queue = self._queue.pop_batch()
             batch, now_s = [(sender, message) for _, sender, message in queue], time.monotonic()
             output = self._replica.process_batch(batch, now_s)
             self._send_output(queue, output)
