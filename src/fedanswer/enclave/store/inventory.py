@@ -2,7 +2,7 @@
 
 from bisect import bisect_left, bisect_right, insort
 from collections.abc import Iterable, Iterator
-from itertools import islice, takewhile
+from itertools import islice, repeat, takewhile
 from typing import Generic, TypeVar
 
 from fedanswer.common.replication.streams import Extent, RecordKey
@@ -62,6 +62,13 @@ class Inventory:
     def list_extents(self, stream: bytes) -> list[Extent]:
         return _pair_boundaries(stream, self._boundaries.get(stream, []))
 
+    def list_all_extents(self) -> list[Extent]:
+        return [
+            Extent(stream, boundaries[index], boundaries[index + 1])
+            for stream, boundaries in self._boundaries.items()
+            for index in range(0, len(boundaries), 2)
+        ]
+
     def list_missing(self, extent: Extent) -> list[Extent]:
         """Return the parts of `extent` that are not in this set."""
         stream, start, end = extent
@@ -100,4 +107,4 @@ def iterate_keys(extents: Iterable[Extent]) -> Iterator[RecordKey]:
 
 
 def _pair_boundaries(stream: bytes, boundaries: list[int]) -> list[Extent]:
-    return [Extent(stream, *pair) for pair in zip(boundaries[::2], boundaries[1::2], strict=True)]
+    return list(map(Extent, repeat(stream), boundaries[::2], boundaries[1::2]))

@@ -102,19 +102,20 @@ class Replica:
 
     def scrub_records(self) -> Iterator[int]:
         """Verify each record's checksum and hash link, yielding its size. Run between batches."""
-        inventories = (part.committed for part in (self.storage, self.storage.retained) if part)
-        names = [(inventory, stream) for inventory in inventories for stream in inventory.streams]
-        for extent in (each for inventory, name in names for each in inventory.list_extents(name)):
-            digest = None
-            for key in iterate_keys([extent]):
-                record = self._read_record(key)
+        chain_ends: dict[bytes, tuple[int, bytes]] = {}  # The next index and its digest, by stream.
+        for part in filter(None, (self.storage, self.storage.retained)):
+            for key, scanned in part.scan_records():
+                is_current = scanned and key in part.inventory and key in self.storage.inventory
+                record = scanned if is_current else self._read_record(key)
                 if record is None:
-                    digest = None
                     yield 0
                     continue
-                if digest and record.previous_digest not in (digest, streams.FIRST_PREVIOUS_DIGEST):
+                index, digest = chain_ends.get(key.stream, (-1, b""))
+                expected_digests = digest, streams.FIRST_PREVIOUS_DIGEST
+                if index == record.index and record.previous_digest not in expected_digests:
                     self.counters["chain_breaks_total"] += 1
                 digest = streams.compute_chain_digest(record.previous_digest, record.payload)
+                chain_ends[key.stream] = record.index + 1, digest
                 yield len(record.payload)
 
     def record_manifest(self, manifest: Manifest) -> None:
@@ -202,7 +203,7 @@ class Replica:
         for index, (previous_digest, payload) in enumerate(request.entries, request.first_index):
             key, record = RecordKey(stream, index), Record(stream, index, previous_digest, payload)
             # The authenticated writer overrides a differing copy, which only a disk can have made.
-            if self._read_record(key) != record:
+            if key not in self.storage.inventory or self._read_record(key) != record:
                 staged[key] = record
         return None
 

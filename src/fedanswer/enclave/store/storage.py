@@ -6,10 +6,12 @@ reads the snapshot and at most one snapshot interval of the log. A node refers o
 positions, so deleting the start of the log leaves the trees of all later records whole.
 """
 
+import heapq
+from bisect import bisect_left
 from collections.abc import Iterable, Iterator
 from contextlib import suppress
 from functools import lru_cache
-from itertools import groupby
+from itertools import islice, repeat
 from typing import Any, Protocol, cast
 
 import msgspec
@@ -36,10 +38,14 @@ MIN_FRAME_WEIGHT_BYTES = 2048
 # The interval is at least this multiple of the snapshot's size, which bounds write amplification.
 SNAPSHOT_AMORTIZATION = 16
 DIGIT_BITS = 8
+LEAF_CAPACITY = 2**DIGIT_BITS
 CACHED_NODE_COUNT = 256
 # A snapshot updates the trees of this share of the streams, and of those with a full leaf. It holds
 # the other positions itself, because updating every member's tree stalls all commits.
 TREE_UPDATE_SHARE = 1 / 16
+TREE_UPDATES_PER_STEP = 32
+
+_NO_POSITION = -1
 
 Payloads = dict[bytes, dict[int, bytes]]  # By stream and index.
 
@@ -134,6 +140,7 @@ class Storage:
         self._checkpoint_starts: dict[bytes, RecordKey] = {}  # By ledger prefix.
         self._roots: dict[bytes, int] = {}
         self._recent_positions: dict[bytes, dict[int, int]] = {}  # Not yet in the trees.
+        self._due_streams: list[bytes] = []  # Their trees are updated before the next snapshot.
         self._snapshot_interval_bytes = snapshot_interval_bytes
         self._bytes_until_snapshot = snapshot_interval_bytes
         self._read_node = lru_cache(CACHED_NODE_COUNT)(self._read_uncached_node)
@@ -180,8 +187,7 @@ class Storage:
         self._log.sync_frames()
         self._durable_vector = self.vector
         self._durable_head_version = self.head_history.version
-        for record, position in staged:
-            self._index_record(record, position)
+        self._index_records(staged)
         self._add_manifests(record for record, _ in staged)
 
     def list_missing(self, extent: Extent) -> list[Extent]:
@@ -212,13 +218,12 @@ class Storage:
         self._durable_vector, self._durable_head_version, self._bytes_until_snapshot = (), 0, 0
         self.commit_records([])
         self.write_snapshot_if_due()
+        while self._due_streams:
+            self.write_snapshot_if_due()
 
     def read_record(self, key: RecordKey) -> Record | None:
         """Return the record, or None if it is absent or unreadable, and update `inventory`."""
-        record = None
-        with suppress(OSError):
-            frame = key in self.committed and self._read_frame(self._find_position(*key))
-            record = frame if isinstance(frame, Record) and frame.key == key else None
+        record = self._read_at(self._find_position(*key), key) if key in self.committed else None
         if self.retained and not record:
             record = self.retained.read_record(key)
         if record and key not in self.inventory:
@@ -227,16 +232,40 @@ class Storage:
             self.inventory.remove_extent(Extent(*key, key.record_index + 1))
         return record
 
+    def scan_records(self) -> Iterator[tuple[RecordKey, Record | None]]:
+        """Read `committed` in log order, so that the disk reads sequentially.
+
+        Each stream is also in index order. None is a record that is unreadable or has moved.
+        """
+        heap: list[tuple[int, RecordKey, Iterator[tuple[int, RecordKey]]]] = []
+        unstarted = map(self._locate_records, list(self.committed.streams))
+        for locations in unstarted:  # One step for each stream, because each reads tree nodes.
+            for position, key in islice(locations, 1):
+                yield key, self._read_at(position, key)
+            if location := next(locations, None):
+                heapq.heappush(heap, (*location, locations))
+        while heap:
+            position, key, locations = heap[0]
+            yield key, self._read_at(position, key)
+            if location := next(locations, None):
+                heapq.heapreplace(heap, (*location, locations))
+            else:
+                heapq.heappop(heap)
+
     def write_snapshot_if_due(self) -> None:
-        """Move recent positions into the trees. Raises OSError, and can then be repeated."""
+        """Update some trees, and after the last write the snapshot. Repeat it after an OSError."""
         if self._bytes_until_snapshot > 0:
             return
-        oldest_count = TREE_UPDATE_SHARE * len(self._recent_positions)
+        recent = self._recent_positions
+        self._due_streams = self._due_streams or [
+            stream
+            for rank, (stream, positions) in enumerate(recent.items())
+            if rank < TREE_UPDATE_SHARE * len(recent) or len(positions) >= LEAF_CAPACITY
+        ]
         try:
             roots = {
-                stream: self._stage_tree(self._roots.get(stream), sorted(positions.items()))
-                for rank, (stream, positions) in enumerate(self._recent_positions.items())
-                if rank < oldest_count or len(positions) >= 2**DIGIT_BITS
+                stream: self._stage_tree(self._roots.get(stream), sorted(recent[stream].items()))
+                for stream in self._due_streams[:TREE_UPDATES_PER_STEP]
             }
         except OSError:
             self._log.discard_frames()
@@ -244,8 +273,11 @@ class Storage:
         self._log.sync_frames()
         self._roots |= roots
         for stream in roots:
-            del self._recent_positions[stream]
-        extents = list(self.committed.iterate_extents(b"", FIRST_KEY))
+            del recent[stream]
+        del self._due_streams[: len(roots)]
+        if self._due_streams:
+            return
+        extents = self.committed.list_all_extents()
         fields = self.vector, self._heads, self._roots, extents, self._recent_positions
         body = encode_message(_Snapshot(*fields, service_id=self._service_id))
         self._log.write_snapshot(body)
@@ -262,24 +294,52 @@ class Storage:
             (unneeded := Inventory()).add_extent(Extent(stream, FIRST_HEAD_INDEX, end))
         return unneeded.list_missing(extent)
 
-    def _find_position(self, stream: bytes, index: int) -> int | None:
+    def _find_position(self, stream: bytes, index: int) -> int:
         position = self._recent_positions.get(stream, {}).get(index)
         if position is None:
-            position = self._roots.get(stream)
-            for shift in reversed(range(0, INDEX_BITS, DIGIT_BITS)):
-                position = self._read_node(position).get(_get_digit(index, shift))
+            return self._read_leaf(stream, index).get(index % LEAF_CAPACITY, _NO_POSITION)
         return position
+
+    def _locate_records(self, stream: bytes) -> Iterator[tuple[int, RecordKey]]:
+        """Find all positions of a leaf at once, before other streams displace its cached nodes."""
+        for _, start, end in self.committed.list_extents(stream):
+            for base in range(start - start % LEAF_CAPACITY, end, LEAF_CAPACITY):
+                indexes = range(max(start, base), min(end, base + LEAF_CAPACITY))
+                leaf, recent = self._read_leaf(stream, base), self._recent_positions.get(stream, {})
+                positions = [recent.get(i, leaf.get(i - base, _NO_POSITION)) for i in indexes]
+                del leaf, recent  # Every stream's iterator is alive at once.
+                yield from zip(positions, map(RecordKey, repeat(stream), indexes), strict=True)
+
+    def _read_leaf(self, stream: bytes, index: int) -> dict[int, int]:
+        with suppress(OSError):
+            node = self._read_node(self._roots.get(stream))
+            for shift in range(INDEX_BITS - DIGIT_BITS, 0, -DIGIT_BITS):
+                node = self._read_node(node.get(_get_digit(index, shift)))
+            return node
+        return {}
+
+    def _read_at(self, position: int, key: RecordKey) -> Record | None:
+        try:
+            frame = self._read_frame(None if position == _NO_POSITION else position)
+        except OSError:
+            return None
+        return frame if isinstance(frame, Record) and (frame.stream, frame.index) == key else None
 
     def _stage_tree(
         self, root: int | None, positions: list[tuple[int, int]], bit_count: int = INDEX_BITS
     ) -> int:
         """Stage a copy of the tree at `root` with the sorted (index, position) pairs added."""
-        if bit_count == 0:
-            return positions[0][1]
-        shift = bit_count - DIGIT_BITS
-        children = dict(self._read_node(root))
-        for digit, group in groupby(positions, lambda pair: _get_digit(pair[0], shift)):
-            children[digit] = self._stage_tree(children.get(digit), list(group), shift)
+        children, shift = dict(self._read_node(root)), bit_count - DIGIT_BITS
+        if shift == 0:
+            children |= {index % LEAF_CAPACITY: position for index, position in positions}
+            return self._stage_frame(_TreeNode(children))
+        start = 0
+        while start < len(positions):
+            index = positions[start][0]
+            end = bisect_left(positions, (((index >> shift) + 1) << shift,), start)
+            digit = _get_digit(index, shift)
+            children[digit] = self._stage_tree(children.get(digit), positions[start:end], shift)
+            start = end
         return self._stage_frame(_TreeNode(children))
 
     def _stage_frame(self, frame: _Frame) -> int:
@@ -295,9 +355,18 @@ class Storage:
         frame = self._read_frame(position)
         return frame.children if isinstance(frame, _TreeNode) else {}
 
-    def _index_record(self, record: Record, position: int) -> None:
-        self._recent_positions.setdefault(record.stream, {})[record.index] = position
-        self._add_extent(record.extent)
+    def _index_records(self, located: Iterable[tuple[Record, int]]) -> None:
+        """Record each position, and add one extent for each run of consecutive records."""
+        stream, start, end = b"", 0, 0
+        for record, position in located:
+            if record.index != end or record.stream != stream:
+                if start < end:
+                    self._add_extent(Extent(stream, start, end))
+                stream, start = record.stream, record.index
+            self._recent_positions.setdefault(stream, {})[record.index] = position
+            end = record.index + 1
+        if start < end:
+            self._add_extent(Extent(stream, start, end))
 
     def _add_manifests(self, records: Iterable[Record]) -> None:
         for record in records:
@@ -314,7 +383,7 @@ class Storage:
         self._bytes_until_snapshot -= max(len(body), MIN_FRAME_WEIGHT_BYTES)
         frame = _decode_frame(body)
         if isinstance(frame, Record):
-            self._index_record(frame, position)
+            self._index_records([(frame, position)])
         if isinstance(frame, _Metadata):
             if len(frame.vector) != len(self.vector):
                 message = f"The log has {len(frame.vector)} slots, not {len(self.vector)}"
