@@ -235,4 +235,6 @@ def get_majority(slot_count: int) -> int:
 
 
 def merge_vectors(first: Vector, second: Vector) -> Vector:
+    if first == second:
+        return first
     return tuple(max(pair) for pair in zip(first, second, strict=True))

@@ -62,7 +62,7 @@ class Operation:
         self.refusals.pop(slot, None)
         if isinstance(reply, messages.Refused):
             self.refusals[slot] = reply.reason
-            self._send_at_s[slot] = now_s + self._get_retry_delay_s(reply)
+            self._send_at_s[slot] = now_s + self._get_retry_delay_s(slot)
         self._process_reply(slot, reply)
 
     def fail_as_unavailable(self) -> None:
@@ -77,7 +77,7 @@ class Operation:
     def _get_request(self, slot: int) -> Request:
         return self.request
 
-    def _get_retry_delay_s(self, refusal: messages.Refused) -> float:
+    def _get_retry_delay_s(self, slot: int) -> float:
         return REFUSAL_RETRY_DELAY_S
 
     def _process_reply(self, slot: int, reply: Reply) -> None:
@@ -118,8 +118,8 @@ class AnswerRead(Operation):
     def _get_request(self, slot: int) -> Request:
         return self.request if slot in self._archive_slots else self._disk_request
 
-    def _get_retry_delay_s(self, refusal: messages.Refused) -> float:
-        return math.inf if refusal.reason == "archived" else REFUSAL_RETRY_DELAY_S
+    def _get_retry_delay_s(self, slot: int) -> float:
+        return math.inf if self.refusals[slot] == "archived" else REFUSAL_RETRY_DELAY_S
 
     def _process_reply(self, slot: int, reply: Reply) -> None:
         if not isinstance(reply, messages.Payloads):
@@ -145,6 +145,7 @@ class QuorumOperation(Operation):
         self.voters: dict[int, Boot] = {}
         self.listed_extents: dict[int, list[Extent]] = {}  # By slot.
         self._vectors: dict[int, Vector] = {}  # Of each slot's latest vote.
+        self._refusal_counts: dict[int, int] = {}  # By slot.
 
     def handle_reply(self, slot: int, reply: Reply, now_s: float) -> None:
         super().handle_reply(slot, reply, now_s)
@@ -164,6 +165,11 @@ class QuorumOperation(Operation):
             failed_count = sum(reason != "recovering" for reason in self.refusals.values())
             if self._slot_count - failed_count < self._majority:
                 self.fail_as_unavailable()
+
+    def _get_retry_delay_s(self, slot: int) -> float:
+        """At a cold start, thousands of silos ask the stores that are verifying their disks."""
+        count = self._refusal_counts[slot] = self._refusal_counts.get(slot, 0) + 1
+        return min(REFUSAL_RETRY_DELAY_S * count, RETRANSMIT_INTERVAL_S)
 
     def _count_vote(self, slot: int, vector: Vector) -> None:
         del self._send_at_s[slot]
@@ -192,7 +198,7 @@ class LedgerRead(QuorumOperation):
         self._page_ends: list[RecordKey] = []
         self._entries: dict[RecordKey, bytes] = {}
         self._ledger_key = ledger_key
-        self._rejected_slot_count = self._refusal_count = 0
+        self._rejected_slot_count = 0
 
     def get_records(self) -> list[tuple[RecordKey, bytes]]:
         """Return the payloads before `get_next_start`, which include every acknowledged one."""
@@ -218,12 +224,6 @@ class LedgerRead(QuorumOperation):
             if reply.next_start:
                 self._page_ends.append(reply.next_start)
             self._count_vote(slot, reply.vector)
-
-    def _get_retry_delay_s(self, refusal: messages.Refused) -> float:
-        """At a cold start, thousands of silos ask the stores that are verifying their disks."""
-        self._refusal_count += 1
-        round_count = math.ceil(self._refusal_count / self._slot_count)
-        return min(REFUSAL_RETRY_DELAY_S * round_count, RETRANSMIT_INTERVAL_S)
 
     def _is_authentic(self, page: messages.LedgerPage) -> bool:
         claims: list[tuple[RecordKey, bytes | None, bytes]] = [
