@@ -206,10 +206,15 @@ def split_entry(entry: Entry) -> Iterator[Entry]:
 
 
 def encode_entry(entry: Entry) -> bytes:
-    """Encode and pad `entry`. A reservation's size depends on its account names only."""
+    """Encode and pad `entry`. A reservation's size depends on no charged or reserved count."""
     content = largest = encode_message(_Envelope(1, entry))
     if isinstance(entry, Reservation):
-        accounts = dict.fromkeys(entry.accounts, _LARGEST_RECORD)
+        # An account keeps this record until its first top-up, whose time is public.
+        opening = AccountRecord(0, 0, entry.investigator_block)
+        accounts = {
+            name: opening if record == opening else _LARGEST_RECORD
+            for name, record in entry.accounts.items()
+        }
         largest = encode_message(_Envelope(1, msgspec.structs.replace(entry, accounts=accounts)))
     return add_padding(content, len(largest) + -len(largest) % PADDING_STEP_BYTES)
 

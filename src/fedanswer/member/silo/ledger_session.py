@@ -11,6 +11,7 @@ from collections.abc import Callable, Generator, Iterable, Iterator, Mapping, Se
 from copy import copy, deepcopy
 from functools import partial
 from itertools import chain
+from random import Random
 from typing import Any, NamedTuple, Protocol, TypeVar, Union
 
 from fedanswer.common.errors import FedanswerError, RefusalError, VerificationError
@@ -46,6 +47,8 @@ from fedanswer.member.silo.ledger_replay import (
 
 RETRY_DELAY_S = 0.2
 MIN_CHECKPOINT_BYTES = 256 * 1024
+# All ledgers grow in step, so each boot raises its threshold by a random share of up to this.
+CHECKPOINT_JITTER = 0.5
 MIN_BULK_BYTES = 32 * 1024
 # The link stays busy while some downloads wait for the disk. A store queues 8 MiB for a member.
 DOWNLOAD_BYTES = 2**20
@@ -133,6 +136,7 @@ class LedgerSession:
         self._replay = Replay()
         self._fenced_error: FencedError | None = None
         self._head_index = self._head_bytes = self._checkpoint_bytes = 0
+        self._threshold_factor = 1.0
         self._audited_vector: Vector = ()
         self._download_slot = 0
         self._bulk_uploads: list[Steps[Any]] = []  # The first is in flight.
@@ -190,7 +194,9 @@ class LedgerSession:
             raise FencedError(fence)
         if fence_read.vector != self._audited_vector:  # A store has restarted.
             yield from self._repair_stores()
-        if self._head_bytes > max(2 * self._checkpoint_bytes, MIN_CHECKPOINT_BYTES):
+        if self._head_bytes > self._threshold_factor * max(
+            2 * self._checkpoint_bytes, MIN_CHECKPOINT_BYTES
+        ):
             yield from self.write_checkpoint()
 
     def write_checkpoint(self) -> Steps[None]:
@@ -230,6 +236,7 @@ class LedgerSession:
         yield from self._run_operation(self._writer.create_fence_read())
         marked_boot = get_ledger_boot(mark.stream) if mark else NO_BOOT
         self._writer.start_boot(self._key, unix_time_s, marked_boot)
+        self._threshold_factor = 1 + Random(self._writer.boot.key).uniform(0, CHECKPOINT_JITTER)
         self._writer.next_index = 0
         self._segment_writer = copy(self._writer)
         self._writer.next_index = FIRST_HEAD_INDEX

@@ -3,6 +3,7 @@
 import asyncio
 import math
 import os
+import random
 import time
 from collections import defaultdict
 from collections.abc import Awaitable, Callable
@@ -39,7 +40,7 @@ from fedanswer.member.silo.retraction_replay import RetractionReplayer
 from fedanswer.member.silo.trust import TrustDirectory
 
 MAINTENANCE_INTERVAL_S = 3.0
-# Every silo's upkeep reaches every store, so a larger roster stretches its intervals.
+# Every silo's upkeep reaches every store, so a larger roster stretches and staggers it.
 MAX_UNSTRETCHED_MEMBERS = 600
 SCRUB_INTERVAL_S = 6 * 3600.0
 TOP_UP_RETRY_DELAY_S = 1.0
@@ -216,7 +217,8 @@ class Silo:
     def _restore_last_askers(self) -> None:
         """A crash can precede the append of new names, but never their release records."""
         askers_by_day = defaultdict[int, set[str]](set)
-        for record in read_last_records(self.config.release_log_directory, MAX_NEW_ACCOUNT_LAG_S):
+        max_lag_s = self._stretch_interval(MAX_NEW_ACCOUNT_LAG_S)
+        for record in read_last_records(self.config.release_log_directory, max_lag_s):
             askers_by_day[get_day(record.timestamp_s)].update(record.askers)
         for day, askers in askers_by_day.items():
             self.releaser.quota.add_askers(day * SECONDS_PER_DAY, askers)
@@ -241,9 +243,10 @@ class Silo:
             self._accounts_added.set()
 
     async def _record_new_accounts(self) -> None:
-        """Append at once, but in the long run only once per NEW_ACCOUNT_INTERVAL_S."""
+        """Append new names, after a burst only once per NEW_ACCOUNT_INTERVAL_S."""
         next_append_s = -math.inf
         while await self._accounts_added.wait():
+            await asyncio.sleep(self._draw_stagger_s(NEW_ACCOUNT_INTERVAL_S))
             self._accounts_added.clear()
             with suppress(RefusalError):
                 entries = self.releaser.quota.pop_new_accounts()
@@ -277,7 +280,7 @@ class Silo:
         self, run_task: Callable[[], Awaitable[None]], interval_s: float = MAINTENANCE_INTERVAL_S
     ) -> None:
         await self.recovered.wait()
-        await asyncio.sleep(MAINTENANCE_INTERVAL_S)
+        await asyncio.sleep(MAINTENANCE_INTERVAL_S + self._draw_stagger_s(MAINTENANCE_INTERVAL_S))
         while True:
             try:
                 await run_task()
@@ -290,6 +293,10 @@ class Silo:
     def _stretch_interval(self, interval_s: float) -> float:
         member_count = len(self.identity.chain.current.members)
         return interval_s * max(1, member_count / MAX_UNSTRETCHED_MEMBERS)
+
+    def _draw_stagger_s(self, interval_s: float) -> float:
+        """Return a random delay, because one question or one cold start wakes all silos at once."""
+        return random.uniform(0, self._stretch_interval(interval_s) - interval_s)
 
     async def _maintain_release_log(self) -> None:
         """Anchor new records, and find out whether a log that failed can be written again."""
