@@ -141,7 +141,9 @@ class PassageGroup:
         missing_squares = (1 - is_literal) * known_squares
         concentrations = np.log(statistics.compute_concentrations().clip(*CONCENTRATION_BOUNDS))
         # Unlike the weights, these two grow with the consortium, as chance matches do.
-        log_counts = np.log(statistics.passage_counts + PRIOR_PASSAGE_COUNT)
+        # `passage_counts` caps the largest silo, whose passages are the best of all its own.
+        searched_counts = np.maximum(statistics.passage_counts, statistics.silo_counts[:, 0])
+        log_counts = np.log(searched_counts + PRIOR_PASSAGE_COUNT).repeat(self._top_k, axis=1)
         idfs = self._all_statistics.compute_idfs(MAX_PASSAGE_COUNT) * (self._ranks >= 0)
         is_held = self._is_held[:, : weights.shape[1]]
         surprisals = sum_terms(idfs[:, : weights.shape[1]] * self._is_term, is_held) / log_counts

@@ -26,6 +26,8 @@ GROUP_WIDTH_STEP = 8
 MIN_NAME_RARITY = 11
 MIN_DISTINCTIVE_LOG_WEIGHT = 0  # That of a typical word, which one passage in 400 holds.
 MIN_PHRASE_RARITY = 8  # A word as frequent in English as "structure" has other senses.
+# A typology's name that is a smaller share of its sentence may be incidental, so the model decides.
+MIN_TYPOLOGY_SENTENCE_COVERAGE = 0.2
 # In a label such as "direct debit fraud", the other words alone may describe routine business.
 LABEL_HEADS = frozenset(["fraud", "frauds", "scam", "scams", "abuse", "theft", "thefts"])
 MAX_LABEL_TERMS = 4
@@ -104,7 +106,7 @@ def _grade_group(
     is_held = is_equal | is_term & (group.term_similarities >= RELATED_SIMILARITY)
     missing_terms = np.bitwise_or.reduce(~is_held * term_bits[..., None], axis=1)
     rarities = group.statistics.rarities * (term_bits > 0)
-    # The model never overrules the exact phrase, nor all the words of a distinctive pattern.
+    # The model never unlists the exact phrase, nor all the words of a distinctive pattern.
     is_distinctive = features.pattern_weight >= MIN_DISTINCTIVE_LOG_WEIGHT
     is_complete = (is_equal | ~is_term).all(axis=1)
     is_phrase = is_complete & (features.phrase_weight >= group.max_phrase_weights - 1e-4)
@@ -113,11 +115,12 @@ def _grade_group(
     is_match &= (word_counts > 1) | is_complete | (features.cue_count > 2 - is_equal.any(axis=1))
     is_match &= has_cue | (missing_terms & head_terms[:, None] == 0)
     is_listed &= word_counts + features.cue_count > group.has_cues
-    is_match |= (
-        is_phrase & is_distinctive & (rarities.sum(axis=1, keepdims=True) >= MIN_PHRASE_RARITY)
-    )
+    is_rare = is_distinctive & (rarities.sum(axis=1, keepdims=True) >= MIN_PHRASE_RARITY)
+    is_topic = features.sentence_coverage >= MIN_TYPOLOGY_SENTENCE_COVERAGE * group.has_cues
+    is_match |= is_phrase & is_rare & is_topic
     is_listed |= is_match | is_phrase | (is_complete & is_distinctive)
-    is_listed |= ((rarities >= MIN_NAME_RARITY) | (term_bits == 0)).all(axis=1, keepdims=True)
+    has_only_names = ((rarities >= MIN_NAME_RARITY) | (term_bits == 0)).all(axis=1, keepdims=True)
+    is_listed |= has_only_names & is_equal.any(axis=1)
     is_listed &= (features.coverage > 0) | has_cue
     grades = is_listed * _POSSIBLE
     queries, passages = cells = (is_match & is_listed).nonzero()
