@@ -42,6 +42,7 @@ EQUIVALENT_FORMS = [
     "Böhm | Boehm",
     "Orvanta Intl Mfg | Orvanta International Manufacturing",
     "P.U.P. Orvanta Ltd | PUP Orvanta Ltd",
+    "Orvanta Holdings plc | Orvanta Holdings Public Limited Company",
     "Minh Le | LE, MINH",
     "王伟 | 王 伟",
     "Blue Harbor Trading LLC | BLUE HARBOR TRADING, L.L.C. | blue harbor trading"
@@ -139,6 +140,10 @@ def test_name_matches_in_its_context(collection, name, text):
 @pytest.mark.parametrize(
     ("name", "text"),
     [
+        ("Transfar", "Paid by Wire Transfer today."),
+        ("Merchent", "Merchant was paid on Monday."),
+        ("Kovanta Trucking LLC", "Paid Kovanta Trucking Denver CO on Monday."),
+        ("Kovanta Trucking LLC", "ACH KOVANTA TRUCKING PAYROLL CO ID 4411"),
         ("L. Marchetti", "Lena Marchetti came in."),
         ("L. Marchetti", "MARCHETTI, LENA came in."),
         ("Lena Marchetti", "Paid to L. Marchetti."),
@@ -170,6 +175,9 @@ def test_doubtful_name_is_only_possible(collection, name, text):
 @pytest.mark.parametrize(
     ("name", "text"),
     [
+        ("Kovanta Trucking LLC", "Paid Kovanta Trucking Holdings LLC."),
+        ("Song Kim", "Paid Sang-Ho Kim."),
+        ("Ibrahim Ali Daher", "Paid Ibrahim Ali 'Awad."),
         ("Jose Lopez", "Ana Lopez and Jose Ruiz came in."),
         ("Jose Lopez", "Signers: Ana Lopez, Jose Ruiz."),
         ("Jose Lopez", "Signers: Jose Ruiz, Ana Lopez."),

@@ -11,6 +11,7 @@ LEGAL_FORMS = frozenset(map(get_spelling_key, get_unique_terms())) | {
     *("na", "pty", "pvt", "fze", "fzco", "jsc", "ojsc", "pjsc", "cjsc"),
     *("jointstockcompany", "limitedliabilitycompany", "sociedadanonima", "societeanonyme"),
     *("gesellschaftmitbeschrankterhaftung", "aktiengesellschaft", "aktsionernoeobshchestvo"),
+    *("publiclimitedcompany", "publiccompanylimited", "privatelimited", "proprietarylimited"),
     "obshchestvosogranichennoyotvetstvennostyu",
 }
 ABBREVIATIONS: list[tuple[str, str]] = re.findall(

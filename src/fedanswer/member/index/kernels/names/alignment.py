@@ -1,7 +1,9 @@
 """Aligns the words of an asked name with a text's, and keeps the best reading."""
 
+import numpy as np
+
 from fedanswer.member.index.kernels.compiler import subroutine
-from fedanswer.member.index.kernels.intrinsics import count_bits
+from fedanswer.member.index.kernels.intrinsics import cast_address, count_bits
 from fedanswer.member.index.kernels.names.layout import CLOSE, EXACT, LOOSE, MINOR, NO_MATCH
 from fedanswer.member.index.kernels.names.organizations import (
     compare_organization_word,
@@ -23,6 +25,7 @@ MAX_JOINED_WORDS = 4
 INNER_WORD = IGNORED | flag.CONNECTOR | flag.LEGAL_FORM
 
 _MAX_SKIPPED_WORDS = 4
+_MIN_ENGLISH_WORD_SHARE = 3e-6
 _MIN_RESPELLED_JOIN_LENGTH = 6
 
 
@@ -99,13 +102,27 @@ def _link_word(aligner: Struct, name: Struct, position: int, used: int, link: St
 
 
 @subroutine
+def _is_in_english_text(word: Struct) -> bool:
+    """Return whether `word` is English, even if it is also a name, as "Merchant" is."""
+    share = cast_address(word.row, np.float32)[flag.WORD_SHARE]
+    return bool(word.flags & flag.ENGLISH != 0 or share >= _MIN_ENGLISH_WORD_SHARE)
+
+
+@subroutine
 def _limit_typing_errors(aligner: Struct, name: Struct) -> None:
-    """Make the mention LOOSE if it has several edits beyond nicknames and transliterations."""
+    """Make the mention LOOSE if it has several edits beyond nicknames and transliterations.
+
+    For a name of one word, only a legal form confirms that an English word is its variant.
+    """
     mention, edit_count = aligner.mention, 0
     mention.misspelling = -1
+    has_legal_form = get_flags(aligner.text, mention.stop - 1) & flag.LEGAL_FORM != 0
     for number in range(aligner.link_count if mention.cost < LOOSE else 0):
         link = aligner.links[number]
         asked, found = name.words[link.index], aligner.text.words[link.start]
+        is_lone = name.core == 1 << link.index and link.stop - link.start == 1
+        if link.cost and is_lone and _is_in_english_text(found) and not has_legal_form:
+            edit_count += 2
         if link.cost < CLOSE or _get_synonym_cost(name, link.index, found) == link.cost:
             continue
         if count_bits(link.asked) + link.stop - link.start > 2:

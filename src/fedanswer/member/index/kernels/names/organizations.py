@@ -129,6 +129,19 @@ def _count_trailing_words(text: Struct, stop: int) -> tuple[int, int]:
 
 
 @subroutine
+def _is_affiliate(text: Struct, index: int) -> bool:
+    """Return whether word `index`, before a legal form, makes another registered name.
+
+    It may instead be a city or a payment's purpose, as in "Denver CO" or "PAYROLL CO ID".
+    """
+    is_state = (
+        get_length(text, index + 1) == 2 and get_flags(text, index + 1) & flag.UPPER_CASE != 0
+    )
+    is_word = get_flags(text, index) & flag.TITLE_CASE != 0 and get_length(text, index) > 1
+    return is_word and not is_state
+
+
+@subroutine
 def evaluate_organization(aligner: Struct, name: Struct) -> bool:
     """Fill `aligner.mention` from the links, unless the words around them contradict it."""
     text, mention, links = aligner.text, aligner.mention, aligner.links
@@ -155,6 +168,8 @@ def evaluate_organization(aligner: Struct, name: Struct) -> bool:
         return False
     before = _has_leading_word(text, first.start, missing_count > 0)
     after, legal_count = _count_trailing_words(text, last.stop)
+    if name.has_legal_form and after == 1 and legal_count and _is_affiliate(text, last.stop):
+        return False
     extra_count = before + inner + after
     is_continued = extra_count > 0 or (not legal_count and _is_continued(text, last.stop))
     if missing_count and is_continued and linked_count < MIN_SUFFICIENT_WORDS + missing_count:

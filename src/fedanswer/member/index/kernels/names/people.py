@@ -29,6 +29,7 @@ IGNORED = flag.PARTICLE | flag.HONORIFIC | flag.GENERATION | flag.NAME_LABEL
 
 _MIN_LONE_MISSPELLED_LENGTH = 7
 _MAX_ADJACENT_NAMES = 3
+_LEADING_APOSTROPHE = flag.SPACE | flag.QUOTE | flag.APOSTROPHE  # "Ali 'Awad"
 _MAX_ALIAS_LABEL_WORDS = 3  # "a.k.a."
 _VARIANT, _INCOMPLETE = Reason.VARIANT_SPELLING.value, Reason.INCOMPLETE_NAME.value
 
@@ -206,6 +207,7 @@ def _count_adjacent_names(
         is_name &= not flags & (IGNORED | flag.VALUE_LABEL)
         is_name |= separator == flag.HYPHEN and is_uncertain and not flags & flag.HAS_DIGIT
         is_adjacent = get_flags(text, right) & flag.ADJACENT != 0 or follows_initial
+        is_adjacent |= is_partial and separator == _LEADING_APOSTROPHE
         if not is_adjacent or not (is_name or flags & flag.PARTICLE):
             break
         count = count if flags & flag.PARTICLE else distance
@@ -279,6 +281,7 @@ def evaluate_person(aligner: Struct, name: Struct) -> bool:
     text, mention, links = aligner.text, aligner.mention, aligner.links
     first, last = links[0], links[aligner.link_count - 1]
     linked = initials = variants = inner = cost = order_cost = mention.reasons = 0
+    has_loose_spelling = False
     for number in range(aligner.link_count):
         link = links[number]
         linked, cost = linked | link.asked & name.core, cost + link.cost
@@ -287,6 +290,7 @@ def evaluate_person(aligner: Struct, name: Struct) -> bool:
             initials |= link.asked
         elif link.cost:
             mention.reasons, variants = _VARIANT, variants | link.asked * (link.cost >= CLOSE)
+            has_loose_spelling |= link.cost >= LOOSE
         if number:
             inner += _count_inner_names(text, links[number - 1], link)
             # A name with its family name first has several orders, so only the worst step counts.
@@ -297,6 +301,9 @@ def evaluate_person(aligner: Struct, name: Struct) -> bool:
     if max(inner, cost) >= NO_MATCH or _is_prose(aligner, first, last):
         return False
     context_cost = _get_context_cost(aligner, name, name.core & ~linked, initials, inner)
+    has_other_names = inner > 0 or mention.stop - mention.start > last.stop - first.start
+    if has_other_names and has_loose_spelling and count_bits(linked) <= 2:
+        return False  # "Sang-Ho Kim" is no "Song Kim".
     penalized = -1 if context_cost >= LOOSE else name.anchors
     cost += context_cost + (CLOSE if context_cost and variants & penalized else 0)
     lacks_end = ~linked & (1 << name.first | 1 << name.last) != 0
