@@ -9,6 +9,7 @@ from msgspec.structs import replace
 from benchmarks.quality.in_process import evaluate_in_process
 from benchmarks.quality.metrics import compute_metrics
 from benchmarks.quality.planted import CorpusBuilder, build_scheme_dataset
+from benchmarks.quality.scale import add_statistics
 from fedanswer.common.protocol.query import Query, validate_query
 from fedanswer.member.glossary.cues import add_cues
 from fedanswer.member.glossary.typologies import find_typologies, load_typologies
@@ -381,3 +382,38 @@ def test_typology_name_matches_without_the_word_fraud(ask):
 def test_negation_after_a_slash_denies_the_pattern(ask):
     silos = [["PUMP SKIMMER FOUND"], ["CHECKED/NO PUMP SKIMMER FOUND"], [ROUTINE_NOTE]]
     assert get_matching_silos(ask(silos, "pump skimmers")) == {0}
+
+
+def test_typology_whose_name_english_lacks_is_not_listed_by_one_cue(ask):
+    silos = [["A case of sextortion."], ["The teller checked her photos."], [ROUTINE_NOTE]]
+    assert get_grades(ask(silos, "sextortion")) == {0: "match"}
+
+
+def test_common_words_do_not_match_in_a_silo_that_is_far_larger_than_the_others(has_word_vectors):
+    question = "rigovihabix with a gasonomov on gunubilabiv and an affidavit alert or courier"
+    record = "The affidavit alert named a courier, and a courier brought an affidavit alert."
+    silos = [[record, *[ROUTINE_NOTE] * 300], [ROUTINE_NOTE] * 300, [ROUTINE_NOTE] * 300]
+    batch = search_texts(silos, question, has_word_vectors=has_word_vectors)
+    assert get_matching_silos(compose_answers(batch)[0]) == {0}
+    add_statistics(batch.replies[:1], batch.replies[:1], 70_000)
+    assert not get_matching_silos(compose_answers(batch)[0])
+
+
+def test_street_without_its_type_is_a_possible_match():
+    records = [
+        "She lives at 418 Larchmont with her son.",
+        "MOVED FROM 418 N. LARCHMONT TO 12 OAK ST",
+        "She lives at 418 Larchmont Ave with her son.",
+        "She lives at 1418 Larchmont with her son.",
+        "She left 418 Larchmont. Mail still goes to 418 Larchmont Dr.",
+    ]
+    answer = ask_question([[record] for record in records], "Who has seen 418 Larchmont Drive?")
+    assert get_grades(answer) == {0: "possible", 1: "possible", 4: "match"}
+
+
+@pytest.mark.parametrize("number", ["48392", "483920"])
+def test_short_account_that_is_masked_as_a_pin_is_found_but_not_shown(number):
+    silos = [[f"She gave the PIN for {number} to the caller."], [f"Her PIN is {number}."]]
+    answer = ask_question(silos, f"Who has seen account {number}?")
+    assert get_grades(answer) == {0: "match"}
+    assert [number in citation.excerpt for citation in answer.citations] == [False]

@@ -16,7 +16,7 @@ from fedanswer.member.disclosure.shapes import (
 )
 from fedanswer.member.text.addresses import is_postal_code, match_address
 from fedanswer.member.text.layout import MAX_CARD_LENGTH, TAX_ID_LENGTH
-from fedanswer.member.text.scanner.codes import MIN_WHOLE_LENGTH
+from fedanswer.member.text.scanner.codes import MIN_LOOKUP_LENGTH, MIN_WHOLE_LENGTH
 from fedanswer.member.text.scanning import Scan
 
 VISIBLE_CARD_DIGITS = 4
@@ -180,7 +180,9 @@ def _match_secret(text: str, number: Number, lengths: range) -> Iterator[Mask]:
         return
     is_repeated = any(digits.startswith(2 * digits[:length]) for length in lengths)
     if len(digits) in lengths or (is_repeated and len(groups) > 1):
-        is_certain = number.is_certain or len(digits) < MIN_WHOLE_LENGTH
+        may_be_account = may_be_other_value or text.endswith("to ", 0, start)
+        min_length = MIN_LOOKUP_LENGTH if may_be_account else MIN_WHOLE_LENGTH
+        is_certain = number.is_certain or len(digits) < min_length
         yield Mask(start, groups[-1].end, "secret", is_certain=is_certain)
     is_other_value = may_be_other_value and _starts_grouped_number(text, groups)
     if len(groups) > 1 and len(groups[0].digits) in lengths and not is_other_value:

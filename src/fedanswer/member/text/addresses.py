@@ -5,7 +5,9 @@ from collections.abc import Iterator
 from functools import cache
 from typing import NamedTuple
 
+from fedanswer.member.text.checks import CITY_LETTER_BITS, EMPTY_ADDRESS_FIELD, MAX_CITY_LETTERS
 from fedanswer.member.text.lexicon import (
+    DIRECTIONS,
     FUNCTION_WORDS,
     INNER_STREET_TYPES,
     STREET_TYPES,
@@ -13,6 +15,7 @@ from fedanswer.member.text.lexicon import (
     parse_groups,
     parse_words,
 )
+from fedanswer.member.text.terms import hash_key
 from fedanswer.member.text.words import compact_text, join_alternatives, split_words
 
 # These are also ordinary words, so in lower case they may not be part of an address.
@@ -21,24 +24,26 @@ _AMBIGUOUS_TYPES = parse_words(
 )
 # So are these, even in capitals.
 _AMBIGUOUS_INNER_TYPES = parse_words("park path run point view trace landing bend")
-_DIRECTIONS = parse_groups(
-    "n north, s south, e east, w west, ne northeast, nw northwest, se southeast, sw southwest"
-)
 _SPELLINGS = {
     **STREET_TYPES,
-    **_DIRECTIONS,
+    **DIRECTIONS,
     **parse_groups(
         """1 first, 2 second, 3 third, 4 fourth, 5 fifth, 6 sixth, 7 seventh, 8 eighth, 9 ninth,
         10 tenth, 11 eleventh, 12 twelfth, 13 thirteenth, 14 fourteenth, 15 fifteenth,
         16 sixteenth, 17 seventeenth, 18 eighteenth, 19 nineteenth, 20 twentieth, mt mount,
-        ft fort, st saint, co county cty, jr junior"""
+        ft fort, st saint, co county cty, jr junior, ny nyc, bch beach, brg bridge, brk brook,
+        ctr center centre, cyn canyon, est estate, fld field, fls falls, frst forest, fry ferry,
+        hbr harbor, hls hills, is island, jct junction, lk lake, mdw meadow, mdws meadows, ml mill,
+        mtn mountain, orch orchard, riv river, rnch ranch, spg spring, spgs springs, sta station,
+        vlg village, vly valley"""
     ),
 }
 _STATE_CODES = parse_words(
     """AK AL AR AZ CA CO CT DC DE FL GA GU HI IA ID IL IN KS KY LA MA MD ME MI MN MO MS MT NC ND NE
     NH NJ NM NV NY OH OK OR PA PR RI SC SD TN TX UT VA VI VT WA WI WV WY"""
 )
-_DIRECTION = rf"(?:[ns]\.[ew]|{join_alternatives(_DIRECTIONS)})\b"
+_STATE_CODE = join_alternatives(_STATE_CODES)
+_DIRECTION = rf"(?:[ns]\.[ew]|{join_alternatives(DIRECTIONS)})\b"
 _NAME_WORD = (
     rf"(?!(?-i:{join_alternatives(FUNCTION_WORDS)})\b)"
     r"(?:[^\W\d_][\w'-]{0,24}\.?|\d{1,3}(?:st|nd|rd|th))"
@@ -50,7 +55,7 @@ _STREET_TYPE = (
     rf"|{join_alternatives(INNER_STREET_TYPES)}"
     rf"(?!\s(?:{_NAME_WORD}\s)?{join_alternatives(STREET_TYPES)}\b))"
 )
-_ADDRESS = rf"""(?=[\dp])(?<![\w$.,/-])
+_ADDRESS = rf"""(?=[\dpb])(?<![\w$.,/-])
     (?: (?P<number>\d{{1,6}}(?:-\d{{1,4}}|[a-z])?),?\s
         (?:(?P<direction>{_DIRECTION})\.?\s)?
         (?P<street>(?:\d{{1,3}}\s|(?:{_NAME_WORD}\s){{1,4}}?|(?=(?:highway|hwy|route|rte)\ \d))
@@ -59,12 +64,14 @@ _ADDRESS = rf"""(?=[\dp])(?<![\w$.,/-])
             (?P<untyped>{_NAME_WORD}(?:\s{_NAME_WORD})?)(?=,?\s{_UNIT_TYPE}\b))\b
         (?:(?:(?<=road|oute|hway)|(?<=\ rd|hwy|rte))\.?\ (?P<route>\d{{1,4}})\b(?![-/.,]\d))?
         (?:\.?\ (?P<suffix>{_DIRECTION})(?![-/']))?
-      | (?:p\.?\ ?o\.?|post\ office)\ ?box\ \#?(?P<box>\d{{1,6}})\b)
+      | (?:(?:p\.?\ ?o\.?|post\ office)[\ -]?(?:box|bx\.?|b\.?|drawer)
+          | (?-i:B)ox(?=\ \#?\d{{1,6}},?\ (?-i:(?:[A-Z][\w.'-]{{1,24}},?\ ){{1,3}}{_STATE_CODE})\b))
+        (?:\ no\.?|:)?\ ?(?:\#\ ?)?(?P<box>\d{{1,6}})\b)
     (?:{_CONTINUATION}(?:(?:{_UNIT_TYPE}|room|rm|pmb)\b\.?\ ?\#?|\#\ ?)
         (?P<unit>[a-z]?-?\d{{1,5}}(?:-?[a-z])?|[a-z])\b)?
     (?:{_CONTINUATION}(?P<city>(?-i:[A-Z][\w.'-]{{1,24}}(?:\ [A-Z][\w.'-]{{1,24}}){{0,2}}?))
-        (?:,\ (?-i:[A-Z]{{2}})\b|\ (?-i:[A-Z]{{2}})(?=\ \d{{5}}\b|[.,;?]|$)
-          | (?-i:(?<=[a-z])\ {join_alternatives(_STATE_CODES)}(?=\ [a-z]|[)\n]))))?
+        (?P<state>,\ (?-i:[A-Z]{{2}})\b|\ (?-i:[A-Z]{{2}})(?=\ \d{{5}}\b|[.,;?]|$)
+          | (?-i:(?<=[a-z])\ {_STATE_CODE}(?=\ [a-z]|[)\n]))))?
     (?:{_CONTINUATION}(?:(?:[a-z]{{2,20}},?\ ){{1,3}}(?<=\ [a-z]{{2}}\ )(?<!\ (?:to|of|on|is)\ ))?
         (?P<postal_code>\d{{5}})(?:-\d{{4}})?\b(?![-.,]?\d))?"""
 _MAX_ADDRESS_LENGTH = 200
@@ -83,13 +90,34 @@ class Address(NamedTuple):
     direction: str
     route: str
     unit: str
+    state: str
     city: str
     postal_code: str
+    street_start: str  # Its number and its street's first word as written: "418larkspur".
 
-    def list_keys(self) -> list[str]:
-        """Return the keys under which it is indexed, as consecutive terms."""
-        fields = self.direction, self.route, self.unit, self.city, self.postal_code
-        return [f"address:{self.street}", *[f"address_field:{field}" for field in fields]]
+    def list_terms(self) -> list[int]:
+        """Return the consecutive terms under which it is indexed. `checks` has their order."""
+        fields = self.direction, self.route, self.unit, self.state
+        return [
+            hash_key(f"address:{self.street}"),
+            *[hash_key(f"address_field:{field}") for field in fields],
+            _encode_city(self.city),
+            hash_key(f"address_field:{self.postal_code}"),
+            hash_key(f"house_number:{self.street.partition(' ')[0]}"),
+        ]
+
+
+def _encode_city(city: str) -> int:
+    """Return a term that holds the letters of `city`, so that a search can tell an abbreviation.
+
+    The first letter is lowest. A long name loses its last vowels first, as abbreviations do.
+    """
+    first_word, _, rest = city.partition(" ")
+    letters = re.sub("[^a-z]", "", rest if rest and first_word in DIRECTIONS else city)
+    if (excess := len(letters) - MAX_CITY_LETTERS) > 0:
+        letters = letters[0] + re.sub("[aeiou]", "", letters[:0:-1], count=excess)[::-1]
+    codes = enumerate(ord(letter) - ord("a") + 1 for letter in letters[:MAX_CITY_LETTERS])
+    return sum(code << CITY_LETTER_BITS * index for index, code in codes) or EMPTY_ADDRESS_FIELD
 
 
 def _normalize_spelling(text: str) -> str:
@@ -131,6 +159,8 @@ def _parse_address(match: re.Match[str]) -> Address:
     is_word = street_type in _AMBIGUOUS_TYPES or (
         street_type.lower() in _AMBIGUOUS_INNER_TYPES and not street_type.istitle()
     )
+    name_words, state = split_words(fields["street"])[:-1], fields["state"][-2:]
+    number = fields["number"].rpartition("-")[2].lower()
     return Address(
         *match.span(),
         is_ambiguous=not has_type or (is_word and not (fields["unit"] or fields["postal_code"])),
@@ -139,6 +169,8 @@ def _parse_address(match: re.Match[str]) -> Address:
         direction=_normalize_spelling(compact_text(fields["direction"] or fields["suffix"])),
         route=fields["route"],
         unit=compact_text(fields["unit"]),
+        state=state if state in _STATE_CODES else "",
         city=_normalize_spelling(fields["city"]),
         postal_code=fields["postal_code"],
+        street_start=number + name_words[0] if name_words else "",
     )

@@ -4,8 +4,11 @@ from enum import IntEnum
 
 from fedanswer.member.text.terms import hash_key
 
-# The terms of its direction, route, unit, city and postal code follow that of an address.
-ADDRESS_FIELD_COUNT = 5
+# The term of an address precedes those of its fields, which are the direction, route, unit, state,
+# city and postal code. Then comes its house number's. A check's argument adds its street start's.
+ADDRESS_FIELD_COUNT, CITY_FIELD = 6, 4
+HOUSE_NUMBER_FIELD, STREET_START_FIELD = ADDRESS_FIELD_COUNT, ADDRESS_FIELD_COUNT + 1
+CITY_LETTER_BITS, MAX_CITY_LETTERS = 5, 12
 EMPTY_ADDRESS_FIELD = hash_key("address_field:")
 
 

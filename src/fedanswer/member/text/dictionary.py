@@ -8,6 +8,7 @@ from fedanswer.member.native.hash_table import Entry, extend_key, find_slot
 from fedanswer.member.text import layout
 from fedanswer.member.text.labels import read_phrases
 from fedanswer.member.text.lexicon import (
+    DIRECTIONS,
     FUNCTION_WORDS,
     MAIL_PROVIDERS,
     MONTHS,
@@ -47,6 +48,7 @@ _WORDS: dict[int, Iterable[str]] = {
     layout.SPELLED_PERIOD: parse_words("dot"),
     layout.MAIL_PROVIDER: MAIL_PROVIDERS,
     layout.STREET_TYPE: {*STREET_TYPES, *UNIT_TYPES},
+    layout.DIRECTION: DIRECTIONS,
     layout.LABEL_LINK: parse_words(
         "number numbers num nbr no nr id date year digits is was are were es in on of with transit"
     ),

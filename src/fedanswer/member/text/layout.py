@@ -65,6 +65,7 @@ STREET_TYPE = 1 << 50
 SPELLED_PERIOD = 1 << 51
 TRANSFER = 1 << 52  # What follows it, or follows its "to", is an amount or a destination.
 CHANGE = 1 << 53  # What follows its "to" is a new value.
+DIRECTION = 1 << 54
 # Flags of a word's occurrence.
 DIGITS = 1 << 56
 OTHER_FORMAT = 1 << 57  # Its digits are in a date, an amount or the like.

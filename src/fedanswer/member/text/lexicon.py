@@ -68,6 +68,9 @@ STREET_TYPES = INNER_STREET_TYPES | parse_groups(
     fwy freeway, tpke turnpike, xing crossing, cv cove, gdns gardens, way wy, row, loop, close,
     mews, walk, quay, wharf"""
 )
+DIRECTIONS = parse_groups(
+    "n north, s south, e east, w west, ne northeast, nw northwest, se southeast, sw southwest"
+)
 
 # A negation applies from the next word to the end of its clause.
 NEGATIONS = parse_words(

@@ -112,10 +112,14 @@ def _create_address_lookup(text: str) -> Lookup:
     address = next(find_addresses(text), None)
     if address is None or not address.has_type:
         return _create_phrase_lookup(text.partition(",")[0] if re.match(r"[^,]*\d", text) else text)
-    street, *fields = address.list_keys()
-    untyped_street = street.rpartition(" ")[0]  # A record can omit the type of a named street.
-    phrases = _hash_keys([street, untyped_street] if " " in untyped_street else [street])
-    return Lookup(phrases, TextCheck.ADDRESS, array("Q", map(hash_key, fields)).tobytes())
+    street, *fields = address.list_terms()
+    phrases: list[Phrase] = [(street,)]
+    fields.append(hash_key(f"street_start:{address.street_start}"))
+    # A record can omit the type of a named street. Only a unit then shows that it is an address.
+    if address.street_start:
+        phrases += _hash_keys([f"address:{address.street.rpartition(' ')[0]}"])
+        phrases.append((fields[-1],))
+    return Lookup(phrases, TextCheck.ADDRESS, array("Q", fields).tobytes())
 
 
 def _create_prefix_lookup(text: str) -> Lookup:

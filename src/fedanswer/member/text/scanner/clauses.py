@@ -149,6 +149,16 @@ def _is_year(text: Buffer, start: int) -> bool:
     return is_recent and match_digits(text, start, 4, 4) > 0
 
 
+def has_reference_label(scan: Workspace, start: int) -> bool:
+    """Return whether a number sign, or a label such as "check", directly precedes `start`."""
+    index = count_labels(scan, start) - 1
+    return has_any(scan.text, start - 2, start + 1, b"#") or (
+        index >= 0
+        and scan.labels[index].kinds & REFERENCE_LABEL != 0
+        and is_adjacent(scan, scan.labels[index], start)
+    )
+
+
 def _has_country_code(text: Buffer, start: int) -> bool:
     if text[start - 1] in b"+":
         return not is_word_character(text[start - 2])

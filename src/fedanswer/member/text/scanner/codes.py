@@ -18,6 +18,7 @@ from fedanswer.member.text.scanner.output import add_key, append_character
 
 MAX_GROUP_LENGTH = 5  # A longer group may be an identifier by itself.
 MIN_WHOLE_LENGTH = 7  # From this length, a number is complete without the groups beside it.
+MIN_LOOKUP_LENGTH = 5  # The lookup budget would not protect a shorter masked number from guessing.
 MIN_PHONE_LENGTH = 9
 MIN_WALLET_LENGTH = 26
 SHORT_PREFIX_LENGTH, LONG_PREFIX_LENGTH = 4, 6
@@ -144,6 +145,8 @@ def is_extension(code: Buffer, start: int, end: int) -> bool:
 def add_partial_keys(scan: Workspace, start: int, end: int, has_plus: bool) -> None:
     """Add the keys of the code's prefixes and of its last four digits."""
     code, offset = scan.readings, scan.reading_size
+    if end - start >= MAX_GROUP_LENGTH and is_number(code, end - MAX_GROUP_LENGTH, end):
+        add_key(scan, b"last_four:", end - 4, end)
     if end - start <= MAX_GROUP_LENGTH:
         return
     _add_prefix_keys(scan, _skip_wallet_prefix(code, start, end), end)
@@ -152,8 +155,6 @@ def add_partial_keys(scan: Workspace, start: int, end: int, has_plus: bool) -> N
         if national_start:
             _add_prefix_keys(scan, national_start, scan.reading_size)
             scan.reading_size = offset
-    if is_number(code, end - MAX_GROUP_LENGTH - 1, end):
-        add_key(scan, b"last_four:", end - 4, end)
 
 
 def _add_prefix_keys(scan: Workspace, start: int, end: int) -> None:

@@ -3,8 +3,8 @@
 from fedanswer.member.text import layout
 from fedanswer.member.text.layout import Workspace
 from fedanswer.member.text.scanner.characters import (
-    equals_literal,
     follows_digit,
+    has_any,
     has_literal,
     is_alphanumeric,
     is_letter,
@@ -60,6 +60,19 @@ def _may_be_document_number(scan: Workspace, start: int, end: int) -> bool:
     return is_enclosed and is_upper(text[first - 1]) and is_upper(text[first - 2])
 
 
+def _follows_box(scan: Workspace, index: int) -> bool:
+    """Return whether word `index` may be the number of a post office box."""
+    has_link = index > 1 and scan.words[index - 1].flags & layout.LABEL_LINK != 0  # "Box No. 7"
+    text, end = scan.text, scan.words[index - 1 - has_link].end
+    if text[end - 1] in b"bB":  # "POB" or "P.O.B."
+        return has_any(text, end - 4, end - 1, b"oO") and has_any(text, end - 7, end - 2, b"pP")
+    return (
+        has_literal(text, end - 3, b"box")
+        or has_literal(text, end - 2, b"bx")
+        or has_literal(text, end - 6, b"drawer")
+    )
+
+
 def find_hints(scan: Workspace) -> None:
     text = scan.text
     for index in range(scan.word_count):
@@ -75,8 +88,7 @@ def find_hints(scan: Workspace) -> None:
         if word.flags & layout.STREET_TYPE and not is_alphanumeric(text[word.start - 1]):
             _add_address_hint(scan, index)
         elif word.flags & layout.DIGITS and index > 0:
-            previous = scan.words[index - 1]
             if _may_be_document_number(scan, word.start, word.end):
                 add_hint(scan, layout.DOCUMENT_HINT, word.start, word.end)
-            elif equals_literal(text, previous.end - 3, previous.end, b"box"):
-                add_hint(scan, layout.ADDRESS_HINT, scan.words[max(index - 3, 0)].start, word.end)
+            elif _follows_box(scan, index):
+                add_hint(scan, layout.ADDRESS_HINT, scan.words[max(index - 4, 0)].start, word.end)

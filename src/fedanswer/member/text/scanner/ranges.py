@@ -5,14 +5,25 @@ into *blocks* at each boundary that may be an end, and ranges of blocks are inde
 """
 
 from fedanswer.member.native.structs import Buffer
-from fedanswer.member.text.layout import MAX_AMOUNT_DIGITS, MIN_AMOUNT_DIGITS, Token, Workspace
+from fedanswer.member.text.layout import (
+    DIRECTION,
+    FREQUENT_WORD,
+    MAX_AMOUNT_DIGITS,
+    MIN_AMOUNT_DIGITS,
+    STOP_WORD,
+    Token,
+    Workspace,
+)
 from fedanswer.member.text.scanner.characters import (
     count_digits,
     equals_literal,
     has_any,
+    has_letter,
     has_literal,
     is_alphanumeric,
     is_blank,
+    is_digit,
+    is_upper,
     match_field,
     skip_alphanumerics,
 )
@@ -23,11 +34,13 @@ from fedanswer.member.text.scanner.codes import (
     add_code_keys,
 )
 from fedanswer.member.text.scanner.output import add_key, append_code
+from fedanswer.member.text.scanner.words import find_word_entry
 
 MAX_IDENTIFIER_LENGTH = 128
 # A range is indexed if it has few blocks, or if it omits few at each end of its run.
 _MAX_RANGE_BLOCKS = 4
 _MAX_OMITTED_BLOCKS = 2
+_MAX_STREET_WORD_LENGTH = 25
 
 
 def get_length(token: Token) -> int:
@@ -153,6 +166,7 @@ def add_range_keys(scan: Workspace, start: int, end: int) -> None:
     for index in range(count):
         if not is_long_number:
             _add_bare_amount_key(scan, scan.blocks[index], start, end)
+            _add_street_start_keys(scan, scan.blocks[index])
         if index >= 3:
             _add_second_line_keys(scan, index)
     scan.reading_size = offset
@@ -173,6 +187,28 @@ def _add_bare_amount_key(scan: Workspace, group: Token, start: int, end: int) ->
         and (last == end or is_blank(text[last]) or text[last] in b")")
     ):
         add_key(scan, b"amount:", group.code_start, group.code_start + length)
+
+
+def _add_street_start_keys(scan: Workspace, group: Token) -> None:
+    """Add `group` with the next word, and the one after a direction: "418 N. Larkspur"."""
+    text, end = scan.text, group.end
+    if not is_digit(text[group.start]) or get_length(group) >= MIN_WHOLE_LENGTH:
+        return
+    for index in range(2):
+        start = end + (index > 0 and text[end] in b".") + 1
+        if text[start - 1] not in b" ":
+            return
+        end = skip_alphanumerics(text, start)
+        if end - start > _MAX_STREET_WORD_LENGTH or not has_letter(text, start, end):
+            return
+        flags = find_word_entry(scan, start, end).flags
+        if is_upper(text[start]) or not flags & (FREQUENT_WORD | STOP_WORD):
+            offset = append_code(scan, group.start, group.end)
+            append_code(scan, start, end)
+            add_key(scan, b"street_start:", offset, scan.reading_size)
+            scan.reading_size = offset
+        if not flags & DIRECTION:
+            return
 
 
 def _add_second_line_keys(scan: Workspace, index: int) -> None:

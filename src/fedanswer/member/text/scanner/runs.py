@@ -23,6 +23,7 @@ from fedanswer.member.text.scanner.characters import (
     skip_any,
     skip_letters,
 )
+from fedanswer.member.text.scanner.clauses import has_reference_label
 from fedanswer.member.text.scanner.codes import (
     MAX_GROUP_LENGTH,
     MIN_PHONE_LENGTH,
@@ -208,7 +209,8 @@ def _add_code_value(scan: Workspace, first: Token, last: Token) -> None:
     elif (kind == layout.ACCOUNT or kind == layout.PHONE) and end - start >= 4:
         value.kind = kind
     add_partial_keys(scan, start, end, has_plus)
-    if value.kind == layout.ACCOUNT and end - start <= MAX_GROUP_LENGTH:  # "acct 8170"
+    is_numbered = value.number >= 0 and end - start == 4 and has_reference_label(scan, first.start)
+    if is_numbered or (value.kind == layout.ACCOUNT and end - start <= MAX_GROUP_LENGTH):
         add_key(scan, b"last_four:", end - 4, end)
 
 

@@ -14,6 +14,7 @@ TARGET_BITS = 12
 # A mention's cost is the sum of its differences from the name. From LOOSE on, it is only a lead.
 EXACT, MINOR, CLOSE, LOOSE = 0, 1, 2, 5
 DISTANT = 9  # A spelling that counts only if two other words agree.
+UNCONFIRMED = 99  # Words that may be no address. No other part makes them a match.
 NO_MATCH = 100
 
 WORD_DTYPE = define_struct(

@@ -7,6 +7,7 @@ from fedanswer.member.index.kernels.intrinsics import cast_address, copy_bytes, 
 from fedanswer.member.index.kernels.names.words import get_flags, have_same_letters
 from fedanswer.member.index.kernels.structs import Struct
 from fedanswer.member.names import flags as flag
+from fedanswer.member.text.checks import CITY_LETTER_BITS
 
 _AND = np.frombuffer(b"and", np.uint8)
 _MAX_COUNTRY_CODE_LENGTH = 5  # With the prefix for international calls.
@@ -55,6 +56,18 @@ def has_spelling(condition: Struct, text: Struct) -> bool:
             if offset == size:
                 return True
     return False
+
+
+@subroutine
+def is_same_city(asked: int, found: int) -> bool:
+    """Return whether one city's term has the other's first letter, and all its letters in order."""
+    short, full, mask = min(asked, found), max(asked, found), (1 << CITY_LETTER_BITS) - 1
+    if (short ^ full) & mask:
+        return False
+    while full > 0:
+        short >>= 0 if (short ^ full) & mask else CITY_LETTER_BITS
+        full >>= CITY_LETTER_BITS
+    return short == 0
 
 
 @subroutine

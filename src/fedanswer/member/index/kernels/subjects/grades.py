@@ -8,7 +8,7 @@ not depend on their segments or on other documents, and pages do not overlap.
 from fedanswer.common.protocol.grades import Grade, Reason
 from fedanswer.member.index.kernels.compiler import subroutine
 from fedanswer.member.index.kernels.intrinsics import count_bits, get_columns
-from fedanswer.member.index.kernels.names.layout import LOOSE
+from fedanswer.member.index.kernels.names.layout import LOOSE, UNCONFIRMED
 from fedanswer.member.index.kernels.structs import Struct
 
 # Expected numbers of unrelated people or accounts, in all silos, that match at least as well.
@@ -37,9 +37,8 @@ def compute_strength(
     """Return the strength bits of a record's key, and all its `Reason` flags."""
     other_share = subject.value_share * qualifier_share
     namesake_count = subject.population * name_share * other_share * subject.is_ambiguous
-    is_match = (
-        cost < LOOSE or other_share <= _MAX_CORROBORATING_SHARE
-    ) and not reasons & _NEAR_DATE
+    cost_limit = UNCONFIRMED if other_share <= _MAX_CORROBORATING_SHARE else LOOSE
+    is_match = cost < cost_limit and not reasons & _NEAR_DATE
     if subject.needs_qualifier and other_share == 1:
         reasons, is_match = reasons | _INCOMPLETE, False
     if namesake_count > MAX_MATCH_NAMESAKES:

@@ -13,11 +13,11 @@ from fedanswer.member.index.kernels.intrinsics import (
     get_columns,
 )
 from fedanswer.member.index.kernels.layout import ABSENT, INDEX_MASK
-from fedanswer.member.index.kernels.names.layout import LOOSE, NO_MATCH
+from fedanswer.member.index.kernels.names.layout import LOOSE, NO_MATCH, UNCONFIRMED
 from fedanswer.member.index.kernels.names.people import has_person
 from fedanswer.member.index.kernels.names.words import split_words
 from fedanswer.member.index.kernels.structs import Array, Struct
-from fedanswer.member.index.kernels.subjects.checks import has_prefix, has_spelling
+from fedanswer.member.index.kernels.subjects.checks import has_prefix, has_spelling, is_same_city
 from fedanswer.member.index.kernels.subjects.conditions import (
     ADDRESS_CHECK,
     NAME_CHECK,
@@ -39,12 +39,18 @@ from fedanswer.member.index.kernels.subjects.qualifiers import (
     is_own_account,
 )
 from fedanswer.member.index.kernels.texts import load_record
-from fedanswer.member.text.checks import ADDRESS_FIELD_COUNT, EMPTY_ADDRESS_FIELD
+from fedanswer.member.text.checks import (
+    ADDRESS_FIELD_COUNT,
+    CITY_FIELD,
+    EMPTY_ADDRESS_FIELD,
+    HOUSE_NUMBER_FIELD,
+    STREET_START_FIELD,
+)
 
 # What `grade_record` finds. Only an exclusion or a conflicting qualifier makes a record REMOVED.
 UNMATCHED, REMOVED, MATCHED = range(3)
 
-_VARIANT = Reason.VARIANT_SPELLING.value
+_VARIANT, _PARTIAL = Reason.VARIANT_SPELLING.value, Reason.PARTIAL_IDENTIFIER.value
 _HAS_ROUTING_NUMBER = 1 << ROUTING_NUMBER + 1  # In `own_qualifiers`, whoever owns it.
 _PASSAGE_WORK, _TOKEN_WORK, _DECOMPRESSION_WORK, _SENTENCE_WORK = 500, 3, 20_000, 1500
 
@@ -178,10 +184,24 @@ def _has_address_fields(
     while field >= 0:
         found = np.int64(hashes[workspace.passage.tokens[position + 1 + field]])
         is_compared = found != EMPTY_ADDRESS_FIELD and asked[field] != EMPTY_ADDRESS_FIELD
-        if is_compared and found != asked[field]:
+        is_abbreviated = field == CITY_FIELD and is_same_city(asked[field], int(found))
+        if is_compared and found != asked[field] and not is_abbreviated:
             return False
         field -= 1 + (is_compared and field == ADDRESS_FIELD_COUNT - 1)
     return True
+
+
+@subroutine
+def _has_field_term(
+    workspace: Struct, segment: Struct, condition: Struct, field: int, start: int, stop: int
+) -> bool:
+    """Return whether a token from `start` to `stop` is `field` of the asked address."""
+    passage, hashes = workspace.passage, get_columns(segment).term_hashes
+    term = cast_address(condition.letters.ctypes.data, np.int64)[field]
+    for position in range(start, stop):
+        if np.int64(hashes[passage.tokens[position]]) == term:
+            return True
+    return False
 
 
 @subroutine
@@ -194,16 +214,27 @@ def _offer_phrase(
             workspace.is_owner[position] |= _check_sentence(workspace, segment, condition, sentence)
         return
     score = _score_sentence(workspace, condition, sentence)
-    if condition.cost < NO_MATCH and score <= condition.hit.score:
+    is_untyped = condition.check == ADDRESS_CHECK and _has_field_term(
+        workspace, segment, condition, STREET_START_FIELD, position, position + 1
+    )
+    cost = UNCONFIRMED if is_untyped else 0
+    if cost > condition.cost or (cost == condition.cost and score <= condition.hit.score):
         return
-    if condition.check == ADDRESS_CHECK:
+    if is_untyped:  # If the words start a parsed address, its fields decide.
+        start, stop = (
+            workspace.passage.token_offsets[sentence],
+            workspace.passage.token_offsets[sentence + 1],
+        )
+        is_parsed = _has_field_term(workspace, segment, condition, HOUSE_NUMBER_FIELD, start, stop)
+        is_match = condition.role == REQUIRED and not is_parsed
+    elif condition.check == ADDRESS_CHECK:
         is_match = _has_address_fields(workspace, segment, condition, position)
     else:
         is_match = condition.check == NO_CHECK or _check_sentence(
             workspace, segment, condition, sentence
         )
     if is_match:
-        condition.cost = 0
+        condition.cost, condition.reasons = cost, _PARTIAL if is_untyped else 0
         _set_hit(workspace, condition, sentence, sentence, score)
 
 
