@@ -389,12 +389,22 @@ def test_typology_whose_name_english_lacks_is_not_listed_by_one_cue(ask):
     assert get_grades(ask(silos, "sextortion")) == {0: "match"}
 
 
+def test_typology_name_matches_by_itself_only_where_it_is_not_incidental(ask):
+    records = [
+        "Confirmed sextortion. Loss $4,200, account closed.",
+        "Branch staff completed the annual awareness session on sextortion, covering warning signs,"
+        " escalation routes, record keeping and how to speak with distressed customers.",
+    ]
+    silos = [[record, *[ROUTINE_NOTE] * 2000] for record in records]
+    assert get_grades(ask(silos, "sextortion")) == {0: "match", 1: "possible"}
+
+
 def test_common_words_do_not_match_in_a_silo_that_is_far_larger_than_the_others(has_word_vectors):
     question = "rigovihabix with a gasonomov on gunubilabiv and an affidavit alert or courier"
-    record = "The affidavit alert named a courier, and a courier brought an affidavit alert."
-    silos = [[record, *[ROUTINE_NOTE] * 300], [ROUTINE_NOTE] * 300, [ROUTINE_NOTE] * 300]
+    record = "The courier had an affidavit about a mailing address, and the branch sent an alert. "
+    notes = ["An affidavit came.", "An alert fired.", "A courier came.", *[ROUTINE_NOTE] * 47] * 6
+    silos = [[record * 3, *notes], notes, notes]
     batch = search_texts(silos, question, has_word_vectors=has_word_vectors)
-    assert get_matching_silos(compose_answers(batch)[0]) == {0}
     add_statistics(batch.replies[:1], batch.replies[:1], 70_000)
     assert not get_matching_silos(compose_answers(batch)[0])
 

@@ -122,7 +122,7 @@ def _limit_typing_errors(aligner: Struct, name: Struct) -> None:
         asked, found = name.words[link.index], aligner.text.words[link.start]
         is_lone = name.core == 1 << link.index and link.stop - link.start == 1
         if link.cost and is_lone and _is_in_english_text(found) and not has_legal_form:
-            edit_count += 2
+            edit_count += 0 if is_transliteration(asked, found) else 2
         if link.cost < CLOSE or _get_synonym_cost(name, link.index, found) == link.cost:
             continue
         if count_bits(link.asked) + link.stop - link.start > 2:
