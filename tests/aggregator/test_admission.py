@@ -123,6 +123,38 @@ def test_saturated_silos_get_a_partial_batch_only_when_none_is_outstanding():
     assert sizes == [0, 64, 0, 6]
 
 
+def list_batch_sizes(turn_size, durations_s, timeout_s=2.5):
+    """Queue `turn_size` queries in one turn of three, once for each time to a quorum."""
+    queue, sizes = AdmissionQueue(1), []
+    queue.record_duration(0.01, 1)
+    for rotation, duration_s in enumerate(durations_s):
+        now_s = 3 * TURN_S * rotation
+        for _ in range(turn_size):
+            queue.add_entry(QueueEntry("bank", "asker", 1, now_s, now_s, now_s + timeout_s))
+        if batch := queue.pop_batch(now_s + TURN_S, 0, 120):
+            queue.record_duration(duration_s, len(batch))
+            sizes.append(len(batch))
+    return sizes
+
+
+def test_batches_fill_in_lasting_saturation_and_no_longer():
+    assert list_batch_sizes(32, [0.1] * 60)[-10:] == [64] * 10
+    assert list_batch_sizes(32, [0.1] * 60 + [0.02] * 60)[-10:] == [32] * 10
+
+
+@pytest.mark.parametrize(
+    ("turn_size", "durations_s", "timeout_s"),
+    [
+        pytest.param(15, [0.1] * 60, 2.5, id="low_rate"),
+        pytest.param(32, [0.02] * 60, 2.5, id="fast_quorum"),
+        pytest.param(32, ([0.1] * 5 + [0.02]) * 10, 2.5, id="brief_delays"),
+        pytest.param(32, [0.1] * 60, 0.8, id="near_deadline"),
+    ],
+)
+def test_no_query_waits_for_a_full_batch(turn_size, durations_s, timeout_s):
+    assert list_batch_sizes(turn_size, durations_s, timeout_s) == [turn_size] * 60
+
+
 def test_window_follows_the_silos_speed():
     queue, sizes = AdmissionQueue(4), []
     for _ in range(1000):

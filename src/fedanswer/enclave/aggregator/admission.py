@@ -20,6 +20,8 @@ TARGET_BATCH_DURATION_S = 0.35  # Until the quorum.
 # What each member may send as light, a second to all aggregators and at once to one.
 LIGHT_COST_PER_S, LIGHT_BURST_COST = 5, 6
 DELAYED_EXCESS_S = 0.06  # A batch is delayed if it takes this much longer than the fastest.
+# After so many delayed batches in a row, a query waits up to MAX_FILL_S for its batch to fill.
+LASTING_DELAY_BATCHES, MAX_FILL_S = 6, 0.25
 STALL_TIMEOUT_S = 0.6
 BACKLOG_S = 2.5  # For so long after an overflow or a stall, the queue holds its backlog.
 MAX_BATCH_REPLY_COST = 100_000  # A batch's cost times the number of silos: about 140 MB.
@@ -60,6 +62,7 @@ class AdmissionQueue(Generic[E]):
         self._sent_cost = self._sent_at_s = 0.0  # The cost decays to that of about one second.
         self._last_duration_s, self._min_duration_s = 0.0, math.inf
         self._delayed_batch_count = 0  # In a row.
+        self._filling_until_s = -math.inf
         self._aggregator_count = aggregator_count
         self._busy_until_s = -math.inf  # A leaky bucket that drains one query per rotation.
         self.set_member_count(1)
@@ -145,12 +148,7 @@ class AdmissionQueue(Generic[E]):
         """Return the entries to send now, if any. `outstanding_cost` awaits a quorum."""
         batch: list[E] = []
         free_cost = self._window - (0 if self._is_stalled else outstanding_cost)
-        # Much of a batch's cost is fixed, so in saturation only a full one overlaps another.
-        if (
-            outstanding_cost
-            and self.entries.cost < min(MAX_BATCH_QUERIES, self._window)
-            and self.is_saturated(now_s)
-        ):
+        if self._should_wait_for_more(now_s, outstanding_cost):
             return batch
         # Filling every small gap in the window would split a backlog into many small batches.
         if now_s >= self.due_at_s and free_cost >= min(
@@ -160,11 +158,29 @@ class AdmissionQueue(Generic[E]):
             while self.entries and budget > 0 and len(batch) < MAX_BATCH_QUERIES:
                 batch.append(self.entries.pop_next())
                 budget -= batch[-1].cost
-            self._sent_cost *= math.exp(self._sent_at_s - now_s)
-            self._sent_cost += sum(entry.cost for entry in batch)
+            self._sent_cost = self._get_cost_per_s(now_s) + sum(entry.cost for entry in batch)
             self._sent_at_s = now_s
         self._is_window_full |= now_s >= self.due_at_s and bool(self.entries)
         return batch
+
+    def _should_wait_for_more(self, now_s: float, outstanding_cost: int) -> bool:
+        """Much of a batch's cost is fixed, so saturated silos should get full batches.
+
+        A partial one overlaps no other. In lasting saturation it also waits, if it will soon fill.
+        """
+        if self.entries.cost >= min(MAX_BATCH_QUERIES, self._window):
+            return False
+        if outstanding_cost and self.is_saturated(now_s):
+            return True
+        return (
+            now_s < self._filling_until_s
+            and self._get_cost_per_s(now_s) * MAX_FILL_S >= MAX_BATCH_QUERIES
+            and self.get_wait_s(now_s) < MAX_FILL_S
+            and all(entry.deadline_s > now_s + STANDING_QUEUE_S for entry in self.entries)
+        )
+
+    def _get_cost_per_s(self, now_s: float) -> float:
+        return self._sent_cost * math.exp(self._sent_at_s - now_s)
 
     def record_duration(self, duration_s: float, cost: int) -> None:
         """Resize the window by a batch's time to a quorum. Only a full window grows."""
@@ -178,6 +194,9 @@ class AdmissionQueue(Generic[E]):
         self._min_duration_s = min(self._min_duration_s * 1.001, duration_s)
         is_delayed = duration_s > self._min_duration_s + max(DELAYED_EXCESS_S, self.fan_out_s)
         self._delayed_batch_count = self._delayed_batch_count + 1 if is_delayed else 0
+        is_filling = self._sent_at_s < self._filling_until_s
+        if self._delayed_batch_count >= (1 if is_filling else LASTING_DELAY_BATCHES):
+            self._filling_until_s = self._sent_at_s + BACKLOG_S
         max_factor = 1.5 if self._is_window_full else 1
         factor = min(math.sqrt(TARGET_BATCH_DURATION_S / max(duration_s, 0.001)), max_factor)
         # The additive term makes the windows of aggregators that share the silos converge.
