@@ -24,6 +24,7 @@ from fedanswer.common.protocol.replies import (
     MAX_EXCERPT_BYTES,
     Records,
 )
+from fedanswer.enclave.answering.features import join_slots
 from fedanswer.enclave.answering.graded_batch import GradedBatch, Indexes, rank_in_groups
 
 MAX_COMPARED_EXCERPTS = 4 * MAX_EXCERPTS  # Later passages are not checked for duplicate text.
@@ -48,7 +49,7 @@ class Citations(NamedTuple):
     silos: Indexes
     slots: Indexes
     tiers: NDArray[np.uint8]  # The grade, and 1 more for a record of a subject.
-    ranks: Indexes  # Among the same silo's citations for the same query.
+    ranks: NDArray[np.int8]  # Among the same silo's citations for the same query.
     rows: Records  # Of CITATION_DTYPE.
 
 
@@ -60,12 +61,14 @@ def list_citations(graded: GradedBatch) -> Citations:
     """
     replies, shape = graded.replies, graded.grades.shape
     passages, top_k = np.flatnonzero(graded.grades > 0), shape[2]
-    silos, queries, slots = np.unravel_index(passages, shape)
+    reply_indexes = passages // top_k
+    silos, slots = reply_indexes // shape[1], passages - reply_indexes * top_k
+    queries = reply_indexes - silos * shape[1]
     bitmaps, grades = graded.subject_bitmaps.take(passages), graded.grades.take(passages)
     has_subject, months = bitmaps != 0, replies["months"].take(passages)
     scores = graded.patterns.scores.take(passages)
     best_scores = np.full(shape[0] * shape[1], -np.inf, np.float32)
-    replies_with_subject = passages[has_subject] // top_k
+    replies_with_subject = reply_indexes[has_subject]
     np.maximum.at(best_scores, replies_with_subject, scores[has_subject])
     scores[has_subject] = best_scores[replies_with_subject]
     has_terms = np.array([bool(plan.terms) for plan in graded.batch.plans])
@@ -74,10 +77,8 @@ def list_citations(graded: GradedBatch) -> Citations:
 
     rows = np.empty(len(passages), CITATION_DTYPE)
     rows["silo"], rows["month"], rows["excerpt"] = silos, months, NO_EXCERPT
-    rows["reference"] = replies["references"].view(rows["reference"].dtype)[
-        silos, queries, slots, 0
-    ]
-    record_counts = np.minimum(replies["record_counts"], MAX_RECORD_COUNT)[silos, queries]
+    rows["reference"] = join_slots(replies["references"]).take(passages)
+    record_counts = np.minimum(replies["record_counts"], MAX_RECORD_COUNT).take(reply_indexes)
     rows["flags"] = (
         graded.kinds.take(passages)
         | (grades == Grade.MATCH.value) * IS_MATCH_FLAG
@@ -86,11 +87,12 @@ def list_citations(graded: GradedBatch) -> Citations:
     )
     rows["bitmap"] = np.where(has_subject, bitmaps, graded.patterns.missing_terms.take(passages))
 
-    order = np.lexsort((-scores, ~tiers, queries.astype(np.uint16)))
+    # Scores are not negative, so their bits have their order. One key sorts faster than four.
+    keys = (queries * 8 - tiers << 31) - scores.view(np.int32)
+    order = (keys * (shape[0] * top_k) + silos * top_k + slots).argsort()
     # A reply's passages are adjacent, so comparing neighbors ranks them.
-    positions, ranks = np.empty_like(order), np.zeros_like(order)
+    positions, ranks = np.empty_like(order), np.zeros(len(order), np.int8)
     positions[order] = np.arange(len(order))
-    reply_indexes = passages // top_k
     for distance in range(1, top_k):
         is_same_reply = reply_indexes[distance:] == reply_indexes[:-distance]
         is_ordered = positions[:-distance] < positions[distance:]
@@ -107,12 +109,7 @@ def select_excerpts(graded: GradedBatch, citations: Citations) -> list[list[str]
     """
     replies, offsets = graded.replies, np.array(graded.batch.text_offsets)
     # Within a tier, each member's first excerpt precedes any second one.
-    keys = (
-        citations.ranks.astype(np.uint8),
-        ~citations.tiers,
-        citations.queries.astype(np.uint16),
-    )
-    order = np.lexsort(keys)
+    order = np.lexsort((citations.ranks, ~citations.tiers, citations.queries.astype(np.uint16)))
     kinds = citations.rows["flags"][order] & KIND_MASK
     order = order[kinds == PassageKind.EXCERPT.value]
     order = order[rank_in_groups(citations.queries[order]) < MAX_COMPARED_EXCERPTS]

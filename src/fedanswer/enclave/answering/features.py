@@ -117,12 +117,13 @@ class PassageGroup:
 
     def read_slots(self, name: str) -> Records:
         """Return the reply column `name` of [silo, query, slot] as [query, passage]."""
-        cells: Records = self._replies[name].transpose(1, 0, 2)[self.query_indexes]
-        return cells.reshape(len(cells), -1)
+        column = self._replies[name]
+        return join_slots(column).T[self.query_indexes].view(column.dtype)
 
     def _read_terms(self, name: str, width: int) -> NDArray[np.uint8]:
-        cells: Records = self._replies[name].transpose(2, 0, 1)[self._columns[:, :width]]
-        return cells.reshape(len(cells), width, -1)
+        table = self._replies[name].reshape(self._silo_count * self._top_k, -1)
+        cells: Records = table.T[self._columns[:, :width]]
+        return cells
 
     def compute_features(self) -> Features[Floats]:
         statistics, weights, similarities = self.statistics, self.weights, self.term_similarities
@@ -237,6 +238,11 @@ class PassageGroup:
         saturations = BM25_K1 * (1 - BM25_B + BM25_B * lengths / self.statistics.mean_lengths)
         impacts = self.term_frequencies / (self.term_frequencies + saturations[:, None])
         return sum_terms(self.idfs / self.idfs.sum(axis=1, keepdims=True), impacts)
+
+
+def join_slots(column: Records) -> Records:
+    """Return a view whose items are the rows of the last axis. numpy copies short rows slowly."""
+    return column.view(f"V{column.shape[-1] * column.itemsize}")[..., 0]
 
 
 def sum_terms(weights: Floats, values: Floats) -> Floats:

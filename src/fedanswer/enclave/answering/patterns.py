@@ -10,7 +10,12 @@ from numpy.typing import NDArray
 from fedanswer.common.protocol.grades import Grade
 from fedanswer.common.protocol.query import MAX_PATTERN_TERMS, Query
 from fedanswer.common.protocol.replies import PlanBatch, Records
-from fedanswer.enclave.answering.features import RELATED_SIMILARITY, Bitmaps, PassageGroup
+from fedanswer.enclave.answering.features import (
+    RELATED_SIMILARITY,
+    Bitmaps,
+    PassageGroup,
+    join_slots,
+)
 from fedanswer.enclave.answering.model import Model, load_model, stack_inputs
 from fedanswer.enclave.answering.statistics import Floats
 
@@ -72,7 +77,7 @@ def grade_patterns(
             )
             columns += (results.grades, grades), (results.missing_terms, missing_terms)
         for result, values in columns:
-            result[:, indexes] = values.reshape(-1, silo_count, top_k).swapaxes(0, 1)
+            join_slots(result).T[indexes] = join_slots(values.reshape(-1, silo_count, top_k))
     return results
 
 

@@ -18,7 +18,7 @@ RETRY_FACTOR = 0.95
 
 def fit_details(
     rows: NDArray[np.uint8],
-    ranks: NDArray[np.intp],
+    ranks: NDArray[np.int8],
     subjects: list[SubjectFinding],
     excerpts: list[str],
     capacity: int,
@@ -43,6 +43,6 @@ def fit_details(
         else:
             break
     if (count := (capacity - len(compressed)) // row_size) < total_count:
-        rows = rows[np.sort(ranks.argsort(kind="stable")[:count])]
+        rows = rows.take(np.sort(ranks.argsort(kind="stable")[:count]), axis=0)
     bitmap_size = row_size - CITATION_HEADER.size
     return compressed, PackedCitations(rows.tobytes(), bitmap_size, total_count - len(rows))
