@@ -361,3 +361,42 @@ def test_follow_up_whose_aggregator_died_is_unavailable_although_the_others_are_
     harness.send_reports(a=State.CONGESTED, b=State.CONGESTED, c=State.DOWN)
     harness.add_calls(1, waits_for_all=True, is_follow_up=True, aggregator="c")
     assert harness.refused == [("alice", "unavailable", 0)]
+
+
+def test_light_investigators_are_throttled_only_after_a_second_failure(harness):
+    harness.send_reports(**dict.fromkeys("abc", State.CONGESTED))
+    harness.add_calls(1)
+    harness.advance_time(2.9)
+    assert [each[:2] for each in harness.refused] == [("alice", "overloaded")]
+    harness.attempts.clear()
+    for name in ("bob", "carol", "dan"):
+        harness.add_calls(1, name)
+    assert len(harness.refuse_attempts(OVERLOADED)) == 3
+    for name in ("erin", "frank", "grace"):
+        harness.add_calls(1, name)
+    assert len(harness.attempts) == 1
+
+
+def test_first_light_call_that_is_refused_is_retried_at_a_congested_aggregator(harness):
+    harness.send_reports(**dict.fromkeys("abc", State.CONGESTED))
+    for name, cost, expected_count in (("heavy", 16, 1), ("bob", 1, 2), ("carol", 1, 1)):
+        harness.add_calls(1, name, cost=cost)
+        assert len(harness.refuse_attempts(OVERLOADED)) == expected_count
+
+
+def test_retry_avoids_a_coordinator_whose_ping_is_overdue(harness):
+    first, second = harness.table.coordinators
+    harness.add_calls(1)
+    second.pinged_at_s = 0
+    harness.scheduler.handle_failure(harness.attempts.pop(), Cause.LOST, calls.TIMED_OUT, 0.2)
+    assert harness.attempts.pop().route.coordinator is first
+
+
+def test_late_loss_is_retried_in_time_although_the_service_is_busy(harness):
+    harness.send_reports(**dict.fromkeys("abc", State.CONGESTED))
+    harness.add_calls(1)
+    harness.advance_time(2)
+    harness.settled_until_s = 0.2
+    harness.send_reports()
+    harness.advance_time(0.8)
+    assert len(harness.attempts) == 2

@@ -88,3 +88,14 @@ def test_overload_without_one_aggregator_does_not_prolong_an_earlier_outage():
         tracker.update_report(now_s, now_s)
         flags.append(tracker.report.has_recent_outage)
     assert flags == [False] + [True] * 9 + [False] * 12
+
+
+@pytest.mark.parametrize(
+    ("round_trips_s", "expected_backlog_s"), [((0, 1), 1), ((0, 1, 0), 0), ((1, 0.8, 0), 0.8)]
+)
+def test_one_pause_that_has_ended_is_no_backlog(round_trips_s, expected_backlog_s):
+    history = HealthTracker("a").histories["a"]
+    for round_trip_s in round_trips_s:
+        history.pinged_at_s = 0
+        history.record_health(Health(0), round_trip_s)
+    assert history.get_backlog_s() == expected_backlog_s + PING_INTERVAL_S

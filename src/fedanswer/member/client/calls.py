@@ -22,7 +22,6 @@ FIRST_TICK_S = 2 * TRANSIT_MARGIN_S  # No attempt is overdue sooner, and most ar
 WAIT_EXTENSION_S = 0.1  # Leaves time for a retry after an aggregator's whole 2.5 s wait for silos.
 MAX_PREPARING_CALLS = 16  # Their parsing blocks the event loop, and so all calls in flight.
 MAX_LOST_ATTEMPTS = 4  # Each may have been searched, and silos waive the charge of three repeats.
-BACKOFF_S = 0.5  # Before the last of those, so that one wave of failures cannot take them all.
 BUSY_MARGIN_S = 0.6  # When every process is slow, a needless retry is likely and costs most.
 RETRY_DELAY_S = 0.25  # On the same route.
 RETRY_TOKENS_PER_CALL = 0.25
@@ -79,13 +78,17 @@ class Call(WindowEntry):
     tried_at_s: dict[Route, float] = field(default_factory=dict)
     refusing_aggregators: dict[str, Cause] = field(default_factory=dict)  # Never asked again.
     lost_count: int = 0
-    has_met_outage: bool = False  # No aggregator served after half of its time had passed.
+    has_met_outage: bool = False  # No aggregator served while it was urgent.
     cause: Cause = Cause.NONE
     refusal: Refusal = TIMED_OUT
 
     @property
     def extension_s(self) -> float:
         return WAIT_EXTENSION_S * self.waits_for_all
+
+    def is_urgent(self, now_s: float) -> bool:
+        """Whether half of its time has passed."""
+        return self.deadline_s - now_s < DEADLINE_S / 2
 
 
 @dataclass(slots=True, eq=False)
@@ -240,7 +243,7 @@ class CallScheduler:
             # A follow-up waits in no queue, and its caller repeats it only after `unavailable`.
             is_queued = call.cause <= Cause.LOST and self._is_congested() and not call.is_follow_up
             self._fail_call(call, OVERLOADED if is_queued else call.refusal, now_s)
-        elif not call.attempt and call.deadline_s - now_s < DEADLINE_S / 2:
+        elif not call.attempt and call.is_urgent(now_s):
             call.has_met_outage |= self._table.get_best_state() > AggregatorState.SLOW
 
     def _is_lost(self, attempt: Attempt, now_s: float) -> bool:
@@ -253,6 +256,7 @@ class CallScheduler:
             attempt.overdue_since_s = math.inf
             return False
         is_busy = self._table.get_best_state() is AggregatorState.CONGESTED
+        is_busy &= not attempt.call.is_urgent(now_s)
         return now_s - attempt.overdue_since_s >= (BUSY_MARGIN_S if is_busy else TRANSIT_MARGIN_S)
 
     def _can_succeed(self, call: Call, can_send: bool) -> bool:
@@ -273,9 +277,8 @@ class CallScheduler:
         if not (call.tried_at_s or call.aggregator):
             return self._table.routes
         overloaded_count = [*call.refusing_aggregators.values()].count(Cause.OVERLOADED)
-        last_sent_at_s = max(call.tried_at_s.values(), default=-math.inf)
-        is_backing_off = call.lost_count == MAX_LOST_ATTEMPTS - 1
-        is_backing_off &= now_s - last_sent_at_s < BACKOFF_S
+        # The last attempt waits, so that one wave of failures cannot take them all.
+        is_backing_off = call.lost_count == MAX_LOST_ATTEMPTS - 1 and not call.is_urgent(now_s)
         if is_backing_off or overloaded_count > 1 or call.cause is Cause.FINAL:
             return []
         routes = [
@@ -288,7 +291,12 @@ class CallScheduler:
         if call.is_follow_up:
             live_aggregators = self._table.list_live_aggregators()
             return [route for route in routes if route.aggregator in live_aggregators]
-        worst_state = AggregatorState.PARTIAL if call.refusing_aggregators else AggregatorState.SLOW
+        if not call.refusing_aggregators:
+            worst_state = AggregatorState.SLOW
+        elif self._window.has_priority(call, now_s):
+            worst_state = AggregatorState.CONGESTED
+        else:
+            worst_state = AggregatorState.PARTIAL
         if serving := [each for each in routes if each.is_serving(now_s)]:
             return [
                 each for each in serving if each.state <= worst_state and self._retry_tokens >= 1

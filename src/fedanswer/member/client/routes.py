@@ -36,8 +36,8 @@ class Coordinator:
     # These include the one-way delay, so that near and far clients' turns arrive together.
     clock_offsets_s: deque[float] = field(default_factory=lambda: deque(maxlen=16))
 
-    def is_silent(self, now_s: float) -> bool:
-        return now_s - max(self.pinged_at_s, self.heard_at_s) > SILENCE_S
+    def is_silent(self, now_s: float, timeout_s: float = SILENCE_S) -> bool:
+        return now_s - max(self.pinged_at_s, self.heard_at_s) > timeout_s
 
     def add_clock_offset(self, offset_s: float, min_offset_s: float) -> None:
         """Samples below `min_offset_s` are of requests that spanned a stop of the client clock."""
@@ -148,6 +148,7 @@ class RouteTable:
             each: (
                 each.is_silent(now_s),
                 now_s - each.silent_since_s > SILENCE_S,
+                each.is_silent(now_s, each.transit_s + TRANSIT_MARGIN_S),
                 sum(route.coordinator is each for route in tried),
                 is_far_slower(each.report.lag_s, min_lag_s),
                 is_far_slower(each.transit_s, min_transit_s),

@@ -44,6 +44,7 @@ class CallWindow(Generic[E]):
         self._size: float = MAX_CALLS_IN_FLIGHT
         self._drained_at_s: dict[str, float] = {}  # Each investigator's leaky bucket.
         self._throttled_until_s: dict[str, float] = {}  # By flow.
+        self._light_refused_at_s = -math.inf
         self._mean_backlog = self._sampled_at_s = 0.0
         self._burst_size, self._burst_until_s = 0, -math.inf
         self._is_oldest_next = False
@@ -68,6 +69,10 @@ class CallWindow(Generic[E]):
         if entry in self.held:
             self.held.remove_item(entry)
 
+    def has_priority(self, entry: E, now_s: float) -> bool:
+        """Whether `entry` is light, and light calls lately overtook the aggregators' backlogs."""
+        return not self._get_flow(entry, now_s) and now_s > self._light_refused_at_s + DEADLINE_S
+
     def record_answer(self, now_s: float) -> None:
         """A burst lasts for as long as its calls are answered."""
         self._size = min(self._size + SLOTS_PER_ANSWER, MAX_CALLS_IN_FLIGHT)
@@ -78,7 +83,11 @@ class CallWindow(Generic[E]):
 
     def record_overload(self, entry: E, now_s: float) -> bool:
         """Record that `entry` met `overloaded`. Return whether it is held again, as in a burst."""
-        self._throttled_until_s[self._get_flow(entry, now_s)] = now_s + DEADLINE_S
+        flow = self._get_flow(entry, now_s)
+        if not self.has_priority(entry, now_s):  # One failure says little of all light calls.
+            self._throttled_until_s[flow] = now_s + DEADLINE_S
+        if not flow:
+            self._light_refused_at_s = now_s
         if entry not in self._admitted:
             return False
         self._admitted.remove(entry)

@@ -88,8 +88,12 @@ class PingHistory:
         return max(self.round_trips_s[-1], now_s - self.pinged_at_s)
 
     def get_backlog_s(self) -> float:
-        """Return how long a request may lately have waited in the connection, unseen."""
-        return min(max(self.round_trips_s), 2 * DOWN_TIMEOUT_S) + PING_INTERVAL_S
+        """Return how long a request may lately have waited in the connection, unseen.
+
+        The longest round trip counts only while it is the latest: alone, it was a pause.
+        """
+        backlog_s = max(self.round_trips_s[-1], min(sorted(self.round_trips_s)[-2:]))
+        return min(backlog_s, 2 * DOWN_TIMEOUT_S) + PING_INTERVAL_S
 
     def is_live(self, now_s: float) -> bool:
         """An overloaded aggregator is given twice as long."""
