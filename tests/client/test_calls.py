@@ -400,3 +400,13 @@ def test_late_loss_is_retried_in_time_although_the_service_is_busy(harness):
     harness.send_reports()
     harness.advance_time(0.8)
     assert len(harness.attempts) == 2
+
+
+def test_retry_avoids_an_aggregator_that_only_an_earlier_report_shows_as_down(harness):
+    first, second = harness.table.coordinators
+    stale_report = second.report
+    harness.send_reports(b=State.DOWN)
+    harness.table.record_report(second, stale_report, 0.1)
+    for turn in range(6):
+        route, _ = harness.table.choose_route(harness.table.routes, first.routes[:1], turn * TURN_S)
+        assert (route.coordinator, route.aggregator) == (second, "c")

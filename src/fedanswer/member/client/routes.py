@@ -144,6 +144,11 @@ class RouteTable:
         min_transit_s = min(each.transit_s for each in connected)
         # Either end of a failed route may be at fault, so a retry avoids both.
         tried_aggregators = [route.aggregator for route in tried]
+        # It also checks every report, because a coordinator's first one after a pause is stale.
+        worst_states = {
+            route.aggregator: max(each.report.get_state(route.aggregator) for each in connected)
+            for route in (candidates if tried else ())
+        }
         penalties = {
             each: (
                 each.is_silent(now_s),
@@ -164,7 +169,7 @@ class RouteTable:
                 newest.get_state(route.aggregator) > AggregatorState.SLOW,
                 route.aggregator in tried_aggregators,
                 now_s < route.breaker.open_until_s,
-                state,
+                worst_states.get(route.aggregator, state),
                 connected.index(route.coordinator),
             )
             for route in candidates
