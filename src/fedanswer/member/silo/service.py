@@ -1,7 +1,6 @@
 """One boot of a silo: recovery, background tasks, the operations of its administrator, and stop."""
 
 import asyncio
-import math
 import os
 import random
 import time
@@ -45,7 +44,6 @@ MAX_UNSTRETCHED_MEMBERS = 600
 SCRUB_INTERVAL_S = 6 * 3600.0
 TOP_UP_RETRY_DELAY_S = 1.0
 NEW_ACCOUNT_INTERVAL_S = 3.0
-NEW_ACCOUNT_BURST_COUNT = 10
 MAX_NEW_ACCOUNT_LAG_S = 30.0
 TRUST_RETRY_DELAY_S = 5.0
 FINAL_APPEND_TIMEOUT_S = 2.0
@@ -243,18 +241,14 @@ class Silo:
             self._accounts_added.set()
 
     async def _record_new_accounts(self) -> None:
-        """Append new names, after a burst only once per NEW_ACCOUNT_INTERVAL_S."""
-        next_append_s = -math.inf
+        """Append new names, at most once per NEW_ACCOUNT_INTERVAL_S."""
         while await self._accounts_added.wait():
             await asyncio.sleep(self._draw_stagger_s(NEW_ACCOUNT_INTERVAL_S))
             self._accounts_added.clear()
             with suppress(RefusalError):
                 entries = self.releaser.quota.pop_new_accounts()
                 await self.ledger.append_entries(entries, NEW_ACCOUNT_INTERVAL_S)
-            earliest_s = time.monotonic() - NEW_ACCOUNT_BURST_COUNT * NEW_ACCOUNT_INTERVAL_S
-            interval_s = self._stretch_interval(NEW_ACCOUNT_INTERVAL_S)
-            next_append_s = max(next_append_s, earliest_s) + interval_s
-            await asyncio.sleep(next_append_s - time.monotonic())
+            await asyncio.sleep(self._stretch_interval(NEW_ACCOUNT_INTERVAL_S))
 
     def _handle_policy_change(self) -> None:
         log_event("policy_updated", policy_version=self.identity.chain.version)
