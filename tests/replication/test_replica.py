@@ -11,6 +11,7 @@ from fedanswer.common.replication.messages import (
     CopyRecords,
     LedgerHead,
     ListSummaries,
+    Refused,
     Sender,
 )
 from fedanswer.common.replication.operations import FencedError, QuorumOperation
@@ -240,3 +241,33 @@ def test_vote_from_before_the_loss_of_all_stores_does_not_block_an_operation():
     new_group = ScriptedGroup(3)
     assert new_group.deliver_operation(writer, MEMBER, read, [0, 1, 2, 0]).is_complete
     assert read.vector == new_group.replicas[0].storage.vector
+
+
+@pytest.mark.parametrize(("is_delivered", "expected_copy_count"), [(True, 0), (False, 2)])
+def test_repair_does_not_copy_records_in_transit(is_delivered, expected_copy_count):
+    group = ScriptedGroup(3)
+    _, key, append = group.save_answer([1, 2])
+    replica = group.replicas[0]
+
+    def process_messages(batch, now_s):
+        while requests := replica.process_batch(batch, now_s).requests:
+            batch = [
+                (Sender("store", slot=peer), group._call_store(peer, Sender("store"), request))
+                for peer, request in requests
+            ]
+
+    process_messages([], 10_000)
+    process_messages([(AGGREGATOR, append.request)] * is_delivered, 10_000.5)
+    process_messages([], 10_001)
+    assert replica.counters["copied_records_total"] == expected_copy_count
+    assert group.list_holders(key) == [0, 1, 2]
+
+
+def test_booting_silo_backs_off_from_recovering_stores():
+    read, request_times_s = Writer(3, b"key", MEMBER.member).create_fence_read(), []
+    for now_s in (step / 100 for step in range(2000)):
+        for slot, request in read.create_requests(now_s):
+            read.handle_reply(slot, Refused(request.request_id, "recovering"), now_s)
+            request_times_s += [now_s] * (slot == 0)
+    assert request_times_s[1] < 0.2
+    assert request_times_s[-1] - request_times_s[-2] == pytest.approx(1, abs=0.02)

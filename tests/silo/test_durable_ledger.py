@@ -285,3 +285,17 @@ def test_controls_open_after_a_later_release_adds_a_field(tmp_path, monkeypatch)
         assert controls.revocations == revocations
         controls.retention_days = 7
     assert trust.read_controls().retention_days == 7
+
+
+async def test_boots_with_equal_appends_checkpoint_at_different_times(boot_ledger):
+    append_counts, urandom = set(), random.Random(0).randbytes
+    for _ in range(4):
+        with mock.patch("os.urandom", urandom):
+            async with boot_ledger() as ledger:
+                append_count = 0
+                while ledger.session.checkpoint_count == 1:
+                    await ledger.append_entries(TOP_UPS[:30])
+                    await ledger.maintain_copies()
+                    append_count += 1
+        append_counts.add(append_count)
+    assert len(append_counts) > 1

@@ -77,3 +77,13 @@ def test_partly_stored_final_counts_free_no_other_account():
     assert partial.get_record("a/7999").reserved_count == 50
     assert complete.get_record("a/7999").reserved_count == 1
     assert complete.get_record("a/unseen").reserved_count == 0
+
+
+def test_only_opening_records_are_not_padded_to_the_largest():
+    def measure_size(record):
+        accounts = {f"a/{index}": record for index in range(1000)}
+        return len(encode_entry(Reservation(KEY, 1, 50, 500, accounts)))
+
+    top_ups = [AccountRecord(1, 0, 50), AccountRecord(1, 0, 0), AccountRecord(1, 2**40, 2**41)]
+    (top_up_size,) = set(map(measure_size, top_ups))
+    assert measure_size(AccountRecord(0, 0, 50)) < top_up_size / 2

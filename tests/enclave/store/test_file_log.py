@@ -163,3 +163,22 @@ def test_commit_to_a_deleted_segment_fails(tmp_path):
         next(tmp_path.iterdir()).unlink()
         with pytest.raises(FileNotFoundError):
             storage.commit_records(RECORDS[1:])
+
+
+def test_scan_follows_the_log_after_the_first_record_of_each_stream(tmp_path):
+    write_records(tmp_path, RECORDS)
+    with open_storage(tmp_path) as storage:
+        assert list(storage.scan_records()) == [(record.key, record) for record in RECORDS]
+
+
+@pytest.mark.parametrize("step_count", range(1, 4))
+def test_records_survive_a_crash_between_the_steps_of_a_snapshot(tmp_path, step_count):
+    streams, records = [b"first", b"second", b"third"], []
+    with patch(f"{Storage.__module__}.TREE_UPDATES_PER_STEP", 1), open_storage(tmp_path) as storage:
+        for indexes in [range(300), *([300 + step] for step in range(step_count))]:
+            storage.write_snapshot_if_due()
+            batch = [Record(name, index, bytes(32), b"") for name in streams for index in indexes]
+            storage.commit_records(batch)
+            records += batch
+    assert (tmp_path / SNAPSHOT_NAME).exists() == (step_count == len(streams))
+    assert read_records(tmp_path, records) == records

@@ -44,6 +44,7 @@ class _Peer:
     request_id: int
     cursor: Cursor = field(default_factory=Cursor)
     list_at_s: float = float("-inf")
+    copy_at_s: float = float("-inf")
     listing: Changes | None = None
     backlog: deque[Extent] = field(default_factory=deque)
     copies: dict[int, _Copy] = field(default_factory=dict)
@@ -105,6 +106,8 @@ class Synchronizer:
             self._discard_coverage()
         requests: list[tuple[int, Request]] = []
         for slot, peer in self._peers.items():
+            if peer.backlog and now_s < peer.copy_at_s:
+                continue
             if any(copy.deadline_s <= now_s for copy in peer.copies.values()):
                 self._discard_listing(peer)
             while len(peer.copies) < MAX_COPIES_PER_PEER and (extents := self._claim_extents(peer)):
@@ -121,6 +124,8 @@ class Synchronizer:
             if peer.listing is None and now_s >= peer.list_at_s:
                 is_repair = peer.is_covered and self.is_caught_up()
                 peer.list_at_s = now_s + (REPAIR_INTERVAL_S if is_repair else LIST_INTERVAL_S)
+                # Most records that a repair finds missing are still in transit from their writer.
+                peer.copy_at_s = peer.list_at_s if is_repair else now_s
                 requests.append((slot, ListChanges(peer.request_id, self._vector, peer.cursor)))
         return requests
 
