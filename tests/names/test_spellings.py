@@ -140,6 +140,8 @@ def test_name_matches_in_its_context(collection, name, text):
 @pytest.mark.parametrize(
     ("name", "text"),
     [
+        ("John Mckenna", "Paid Jean Mckenna."),
+        ("Jung Jong Kim", "Paid Chung Chong Kim."),
         ("Transfar", "Paid by Wire Transfer today."),
         ("Merchent", "Merchant was paid on Monday."),
         ("Kovanta Trucking LLC", "Paid Kovanta Trucking Denver CO on Monday."),

@@ -86,11 +86,13 @@ def _list_synonyms() -> dict[str, str]:
 
     table, lists = NickNamer(), {}
     abbreviated = [key for pair in ABBREVIATIONS for key in pair]
-    spellings = {key: group for group in transliterations.GROUPS for key in group}
-    for key in sorted({*table.nickname_lookup, *table.canonical_lookup, *abbreviated, *spellings}):
+    spellings, equivalents = transliterations.SPELLINGS, transliterations.EQUIVALENTS
+    for key in sorted(
+        {*table.nickname_lookup, *table.canonical_lookup, *abbreviated, *spellings, *equivalents}
+    ):
         formal_names = table.canonicals_of(key)
         nicknames = formal_names | table.nicknames_of(key)
-        siblings = {
+        siblings = equivalents.get(key, set()) - nicknames | {
             name
             for formal_name in formal_names
             for name in table.nicknames_of(formal_name) - nicknames
