@@ -99,3 +99,16 @@ Now a number after a secret's label is exempt only with evidence, which is a pre
 `482 913 482 913` had always shown its `913`. The generated documents were not counted again, so expect a few more than 1 miss in 60,000.
 
 The 11,000 guesses also understated the risk, since a receipt shows the last four digits. So a card's label anywhere in the clause now keeps the halves from being found.
+
+### Five and six digits
+
+`She gave the PIN for 483920` masked an account that no question could reach. Numbers of five or six digits are now optional lookups, so they are found, or the answer says that masked values
+were not searched. Making every such secret with a distant label reachable failed a test of one-time codes, so the number must follow a preposition. Five digits take the 100,000 guesses for which the budget is sized.
+
+Two silent misses remain. Four digits would take a member five days of lookups, and are nearly always the PIN. For 10 to 12 digits in a chance card, these options were reasoned, not built:
+
+| Option | Why not |
+|---|---|
+| Index the number for free lookups | With the first six digits known, a real card in two parts takes at most a million free guesses |
+| Report an omission if a hidden number shares a few digits with the asked one | The notice reveals those digits without a charge |
+| Report one if the silo has any such number | A large silo always has one, so most questions for an account or telephone would have the notice |

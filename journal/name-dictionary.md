@@ -76,11 +76,33 @@ Listed recall / precision on the `tuning` and `held-out` splits of the public se
 |---|---|---|---|
 | `5182248` | 71.9/86.9; 68.7/88.9 | 71.9/98.1; 68.9/98.4 | 60.4/68.0; 57.9/60.5 |
 | The same rules, compiled | 72.0/86.7; 69.7/88.8 | 72.0/98.1; 69.5/98.4 | 59.2/64.9; 57.9/58.6 |
-| **Now**, with the new parser | 75.0/87.6; 70.6/87.3 | 74.8/98.4; 70.4/97.5 | 59.8/75.9; 59.8/70.0 |
+| With the new parser | 75.0/87.6; 70.6/87.3 | 74.8/98.4; 70.4/97.5 | 59.8/75.9; 59.8/70.0 |
 
 The gain is from a list of transliterations, truncated and abbreviated words, respelled joins, and a distant spelling beside two agreeing words.
 Allowing a two-word name a cost of 6 in place of 8 gave 1.6 points of precision for 2.0 of recall, and was dropped. With typed subjects, precision with a birth date was 99.7:
 the rest is the parser's. Many remaining errors are other cases' spellings of the same party, such as `Al-Qaida` for `Al Qaeda`.
+
+A later pass read only the errors of `tuning`. It saw the figures of `held-out` before and after the fourth change.
+
+| Change | Its effect on `tuning`, in listed members |
+|---|---|
+| Both names have a legal form, and the record has one more word before it: `Santander Mexico, S.A.` is no `Santander, S.A.` | 5 fewer wrong. Capitals and states are exempt, or `ACME PAYROLL CO ID` would be a silent miss. |
+| A loose spelling in two words, beside further names: `Sang-Ho Kim` is no `Song Kim` | 6 fewer wrong, 1 fewer right |
+| A word with a leading apostrophe continues a name | 2 fewer wrong, 1 fewer right |
+| Translated given names and Korean romanizations are possible matches | 5 more right, but only 1 on `held-out` |
+| Rejecting `Hasan bin Ahmad` for `Ahmad bin Hasan` | None, since the rest of the name still aligns. Reverted. |
+
+| | People | With a birth date | Companies |
+|---|---|---|---|
+| Before | 75.0/87.6; 70.4/88.9 | 74.8/98.4; 70.2/98.7 | 58.6/78.6; 60.4/74.4 |
+| After | 75.6/89.3; 70.0/89.7 | 75.4/98.7; 70.0/98.7 | 58.6/81.8; 59.1/77.0 |
+
+Both precision targets are still missed on `held-out`. On `tuning`, 10 of the 22 wrong members for companies follow from a question that was parsed into other subjects.
+Most wrong people differ as the right ones do: `Lachlan` and `Lochlan Shepherd` are labelled as two people, and `John` and `Joan Day` as one.
+
+A name of one word fully matched `Merchant` for `Merchent`. The table's flag for English words did not suffice, because it omits words that are also surnames.
+Any word with a share of 3e-6 in English text now gives only a possible match. That also demoted `Chevron Corporation` for `Chevon Corporation`, and `Mueller` for `Müller`,
+so a legal form or a transliteration is exempt.
 
 ## Compiling
 

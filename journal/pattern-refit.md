@@ -97,4 +97,36 @@ The hard negatives repeat the question's words, so the model with cues trusts th
 
 Among 120,000 passages, seven complaints made nearly all wrong full matches of `f` and `g` in one fit, since each counts once for each of twelve members. Six hold the exact phrase or word,
 and four are on topic (model-labelled), such as `It was fraudulently check washed`. Moving the threshold by 1 either way left `f` at 29 to 35%: a higher one removes mostly true records.
-The rule for exact phrases stays, since an investigator expects those records.
+
+## Three faults outside the networks
+
+None of these changed a parameter.
+
+**One match in 8,000 for an absent pattern, in a silo of 20M documents.** That silo ran beside two of 500. The robust sum caps the largest silo at the second largest, so the
+enclave graded the best of 20M passages as the best of 1,500. A passage's `surprisal` and `passage_count` now use its own silo's count if that is larger, which enters no other member's grade.
+The emulation has three silos of 500 documents, 600 absent patterns, and for each a short record with its common words. It is a worst case, and the real silo was not run again.
+
+| Statistics | Patterns with a match: before | After |
+|---|---|---|
+| One silo scaled to 20M documents, or to 100,000 | 91 | 0 |
+| All three scaled to 20M | 0 | 0 |
+| Unscaled, where such a record would be no accident | 91 | 91 |
+
+**Nearly half of the wrong members were listed by a rule.** We expected to raise the threshold of possible matches, but those passages were already below it. A pattern of words that
+English lacks listed every released passage, so `sextortion` listed each member with one *cue*. It now lists the holders of its words. At 120 x 1,000, wrong members went from
+6.3, 5.9, 5.5, 5.0 and 6.7 to 3.7, 3.3, 2.9, 2.4 and 4.0 for `d` to `g` and `unseen`, at a cost of at most 2 points of listed holders.
+
+**Wrong full matches come from the rule for exact phrases,** so no threshold gives precision a margin. Cells are matches at 12 x 120,000, regraded from stored replies.
+All five sets were visible during this choice, so none is held out from it.
+
+| Rule for a pattern with cues | `d` | `e` | `f` | `g` | `unseen` |
+|---|---|---|---|---|---|
+| The exact phrase is a match | 33/59 | 20/30 | 31/38 | 28/53 | 31/38 |
+| The same, with a threshold of 1 for the model | 26/59 | 15/29 | 21/29 | 28/53 | 27/35 |
+| Only the model decides | 32/77 | 20/52 | 31/97 | 28/100 | 31/70 |
+| The phrase lowers the threshold to -2 | 33/61 | 20/50 | 31/55 | 28/69 | 31/56 |
+| **The phrase is a match if it is a fifth of its sentence** | 33/62 | 20/35 | 31/55 | 28/69 | 31/46 |
+
+The third and fourth rows score better and are worse. The labelled records almost never name their typology, and complaints that do, such as `I have been a victim of a romance scam`, count as wrong.
+So we wrote 30 notes like `Confirmed check kiting. Loss $4,200`, among 6,000 passages of complaints. The fourth rule demoted 16 of them, and the chosen one none.
+One complaint is 12 wrong members at this size, so a new set can still fall below 40%.
