@@ -62,7 +62,7 @@ _TITLE = re.compile(
 
 
 def list_paths(pattern: str) -> list[Path]:
-    paths = parties.DATA_DIRECTORY.glob(f"case_narratives{pattern}")
+    paths = parties.DATA_DIRECTORY.rglob(f"*narratives{pattern}")
     return sorted(path for path in paths if "held_out" not in path.name)
 
 

@@ -1,10 +1,9 @@
 """Reads `typologies.txt`, and finds the typologies that a pattern names or describes."""
 
 import math
-from collections import Counter, defaultdict
+from collections import defaultdict
 from collections.abc import Iterable, Sequence
 from functools import cache
-from itertools import chain
 from pathlib import Path
 from typing import NamedTuple
 
@@ -52,15 +51,15 @@ def load_typologies() -> list[Typology]:
 
 
 @cache
-def _index_typologies() -> tuple[dict[str, list[int]], dict[str, list[tuple[int, frozenset[str]]]]]:
-    """Return the indexes of the typologies that have each stem, and each name by one stem."""
-    indexes, names = defaultdict(list), defaultdict(list)
+def _index_typologies() -> tuple[dict[str, int], dict[str, list[tuple[int, frozenset[str]]]]]:
+    """Return the bitmap of the typologies that have each stem, and each name by one stem."""
+    bitmaps, names = defaultdict[str, int](int), defaultdict(list)
     for index, typology in enumerate(load_typologies()):
         for stem in typology.stems:
-            indexes[stem].append(index)
+            bitmaps[stem] |= 1 << index
         for name in typology.names:
-            names[min(name - GENERIC_STEMS or name)].append((index, name))
-    return dict(indexes), dict(names)
+            names[min(name - GENERIC_STEMS or name)].append((1 << index, name))
+    return dict(bitmaps), dict(names)
 
 
 @cache
@@ -71,12 +70,21 @@ def load_typology_names() -> frozenset[frozenset[str]]:
 
 def _list_candidates(stems: frozenset[str]) -> list[Typology]:
     """Return the typologies that have a name in `stems`, or enough of them for a description."""
-    indexes_by_stem, names_by_stem = _index_typologies()
-    counts = Counter(chain.from_iterable(indexes_by_stem.get(stem, ()) for stem in stems))
-    indexes = {index for index, count in counts.items() if count >= MIN_DESCRIPTION_WORDS}
-    for stem in stems:
-        indexes.update(index for index, name in names_by_stem.get(stem, ()) if name <= stems)
-    return [load_typologies()[index] for index in sorted(indexes)]
+    bitmaps, names = _index_typologies()
+    selected, by_count = 0, [-1] + [0] * MIN_DESCRIPTION_WORDS  # Those with at least i of `stems`.
+    for stem in stems - GENERIC_STEMS or stems:
+        bitmap = bitmaps.get(stem, 0)
+        for count in range(MIN_DESCRIPTION_WORDS, 0, -1):
+            by_count[count] |= by_count[count - 1] & bitmap
+        for bit, name in names.get(stem, ()):
+            if name <= stems:
+                selected |= bit
+    selected |= by_count[-1]
+    candidates = []
+    while selected:
+        candidates.append(load_typologies()[(selected & -selected).bit_length() - 1])
+        selected &= selected - 1
+    return candidates
 
 
 def _compute_weight(word: str) -> float:

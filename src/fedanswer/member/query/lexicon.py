@@ -84,6 +84,12 @@ class Word(msgspec.Struct, frozen=True, eq=False, gc=False):
     def is_unpronounceable(self) -> bool:
         return not any(self.frequencies) and bool(_UNPRONOUNCEABLE.search(self.key))
 
+    def is_given_name_of(self, other: "Word") -> bool:
+        """Return whether a surname makes a given name of it, however rare: "Loan Nguyen"."""
+        if not self.frequencies.given_name or self.is_capitalized != other.is_capitalized:
+            return False
+        return other.word_class == "name" and not (other.is_given_name or self.noun)
+
     def is_collocated(self, other: "Word") -> bool:
         """Return whether it forms a frequent pair with `other`, like "Western Union"."""
         return bool(_get_flags(f"{self.key} {other.key}")) or self.key + other.key in COMPOUNDS

@@ -159,6 +159,11 @@ def list_candidates(sentence: list[Token]) -> Iterator[tuple[Token, Token, str]]
             symbol = _revise_value_symbol(symbol, symbols[-1], token, sentence[index - 1])
         elif following.gap[:1] in (":", "=") or len(token.text) == 1:
             symbol = _revise_symbol(symbol, symbols[-1], token, following)
+        elif token.word.frequencies.given_name and symbol in "fFWQY":
+            surname = sentence[index - 1] if token.gap == ", " else token  # "Nguyen, Loan"
+            is_first = following.gap == " " and token.word.is_given_name_of(following.word)
+            if is_first or token.word.is_given_name_of(surname.word):
+                symbol = "h" if symbol == "f" else "H"
         symbols.append(symbol)
         indexes.append(index)
     for match in _GRAMMAR.finditer("".join(symbols)):

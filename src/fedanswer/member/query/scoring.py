@@ -61,11 +61,16 @@ def _has_name_form(span: Span) -> bool:
     if span.kind == "organization":  # But not "New LLC accounts".
         is_modifier = any(token.gap == " " and token.word.is_financial for token in after[:1])
         return len(span.tokens) > 2 or not (first.is_english and is_modifier)
-    return _is_full_name(first, last) and span.cue.role is not Role.SETTING
+    given_name, surname = (
+        (last, first) if "," in span.value and last.is_financial else (first, last)
+    )
+    return _is_full_name(given_name, surname) and span.cue.role is not Role.SETTING
 
 
 def _is_full_name(first: Word, last: Word) -> bool:
     """The census lacks many of the world's names, which are then rare or infrequent words."""
+    if first.is_financial and first.is_given_name_of(last):
+        return True
     is_personal = all(
         word.word_class == "name" or (not word.is_english and word.frequencies.word < 5e-6)
         for word in (first, last)
