@@ -16,7 +16,7 @@ from fedanswer.member.text.lexicon import CLAUSE_OPENERS
 # Rarer words weigh no more than this, since many of them are typing errors.
 _MIN_FREQUENCY = 1e-6
 _NUMBER_FREQUENCY = 1e-3
-_CONDUCT_WEIGHT = 3  # As much as being 20 times rarer (journal/narrative-recall.md).
+_CONDUCT_WEIGHT = 6  # As much as being 400 times rarer (journal/narrative-recall.md).
 _ADDRESSEES = frozenset(["your", "our", "other", "any", "which", "these", "this"])
 _REFERRING_WORDS = frozenset(["this", "these", "similar", "same", "such"])
 _GENERIC_MODIFIERS = frozenset(["fraud", "call", "suspicious", "aml"])
