@@ -80,3 +80,10 @@ def test_newer_record_format_is_refused():
     saved = SavedAnswer("id", encode_message({"format_version": 4}), b"", 1)
     with expect_error("unsupported_version"):
         expand_answer(saved, get_chain(7))
+
+
+def test_later_page_does_not_deny_a_match_of_the_own_silo():
+    saved = Replies(Query(subjects=[Subject(name="Lena Marchetti")]), 7).save_answer()
+    record = encode_message(msgspec.msgpack.decode(saved.record) | {"page": 2})
+    answer = expand_answer(msgspec.structs.replace(saved, record=record), get_chain(7))
+    assert "Your own silo has no record on this page." in answer.text

@@ -10,8 +10,7 @@ from fedanswer.common.protocol.requests import TURN_S, get_turn_s
 
 TURN_MARGIN_S = 0.004  # For requests that are in transit when their turn ends.
 IDLE_BURST_S = 1.0  # An idle service sends this many seconds' worth of batches without a wait.
-MIN_QUEUED_COST, MAX_QUEUED_COST = 32, 2048
-MIN_LIGHT_QUEUED_COST = 480  # Of all aggregators together, because they share the drain rate.
+MIN_QUEUED_COST, MIN_LIGHT_QUEUED_COST, MAX_QUEUED_COST = 32, 160, 2048
 # Once a query has waited for STANDING_QUEUE_S, the queue holds only OVERLOAD_QUEUE_S of work.
 STANDING_QUEUE_S, OVERLOAD_QUEUE_S = 1.0, 0.4
 # The window is the cost that awaits a quorum. These sizes are of all aggregators together.
@@ -95,7 +94,8 @@ class AdmissionQueue(Generic[E]):
         is_overloaded &= self.get_wait_s(now_s) > OVERLOAD_QUEUE_S / 2
         capacity = OVERLOAD_QUEUE_S * self._sent_cost if is_overloaded else MAX_QUEUED_COST
         excess = []
-        min_light_cost = max(MIN_LIGHT_QUEUED_COST // self._aggregator_count, MIN_QUEUED_COST)
+        # More than a window would expire in the queue, too late for a retry elsewhere.
+        min_light_cost = min(MIN_LIGHT_QUEUED_COST, self._window)
         for class_name, min_cost in (("light", min_light_cost), ("other", MIN_QUEUED_COST)):
             while self.entries.get_cost(class_name) > min(max(capacity, min_cost), MAX_QUEUED_COST):
                 excess.append(self.entries.pop_excess(class_name))

@@ -111,7 +111,7 @@ def _write_summary(
             f" This answer is incomplete: {absent_count} of {len(answer.audit.outcomes)} members "
             f"{'was' if absent_count == 1 else 'were'} not searched and may have matching records."
         )
-    yield f"{headline} {_write_own_status(answer)}"
+    yield f"{headline} {_write_own_status(answer, is_page_only)}"
     for item in answer.not_searched or ():
         location = f" at {', '.join(item.silos)}" if item.silos else ""
         yield escape_text(f'Not searched{location}: "{item.text}". {item.reason}')
@@ -126,15 +126,16 @@ def _write_summary(
         yield f"Excluded from this search: {', '.join(answer.excluded)}."
 
 
-def _write_own_status(answer: Answer) -> str:
+def _write_own_status(answer: Answer, is_page_only: bool) -> str:
     for match in answer.matches:
         if match.silo == answer.audit.member:
             description = "only possible matches" if match.is_partial else "matching records"
             return (
                 f"Your own silo has {description}: {_format_source(match.silo, match.citations)}."
             )
-    is_searched = answer.audit.member in answer.contributed
-    return "Your own silo did not match." if is_searched else "Your own silo was not searched."
+    if answer.audit.member not in answer.contributed:
+        return "Your own silo was not searched."
+    return f"Your own silo {'has no record on this page' if is_page_only else 'did not match'}."
 
 
 def _write_members(query: Query, full: list[Match], possible: list[Match]) -> Iterator[str]:
