@@ -245,10 +245,11 @@ class Silo:
         while await self._accounts_added.wait():
             await asyncio.sleep(self._draw_stagger_s(NEW_ACCOUNT_INTERVAL_S))
             self._accounts_added.clear()
+            next_append_s = time.monotonic() + self._stretch_interval(NEW_ACCOUNT_INTERVAL_S)
             with suppress(RefusalError):
                 entries = self.releaser.quota.pop_new_accounts()
                 await self.ledger.append_entries(entries, NEW_ACCOUNT_INTERVAL_S)
-            await asyncio.sleep(self._stretch_interval(NEW_ACCOUNT_INTERVAL_S))
+            await asyncio.sleep(next_append_s - time.monotonic())
 
     def _handle_policy_change(self) -> None:
         log_event("policy_updated", policy_version=self.identity.chain.version)
