@@ -165,12 +165,6 @@ def test_commit_to_a_deleted_segment_fails(tmp_path):
             storage.commit_records(RECORDS[1:])
 
 
-def test_scan_follows_the_log_after_the_first_record_of_each_stream(tmp_path):
-    write_records(tmp_path, RECORDS)
-    with open_storage(tmp_path) as storage:
-        assert list(storage.scan_records()) == [(record.key, record) for record in RECORDS]
-
-
 @pytest.mark.parametrize("step_count", range(1, 4))
 def test_records_survive_a_crash_between_the_steps_of_a_snapshot(tmp_path, step_count):
     streams, records = [b"first", b"second", b"third"], []

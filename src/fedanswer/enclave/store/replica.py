@@ -102,20 +102,19 @@ class Replica:
 
     def scrub_records(self) -> Iterator[int]:
         """Verify each record's checksum and hash link, yielding its size. Run between batches."""
-        chain_ends: dict[bytes, tuple[int, bytes]] = {}  # The next index and its digest, by stream.
-        for part in filter(None, (self.storage, self.storage.retained)):
-            for key, scanned in part.scan_records():
-                is_current = scanned and key in part.inventory and key in self.storage.inventory
-                record = scanned if is_current else self._read_record(key)
+        inventories = (part.committed for part in (self.storage, self.storage.retained) if part)
+        names = [(inventory, stream) for inventory in inventories for stream in inventory.streams]
+        for extent in (each for inventory, name in names for each in inventory.list_extents(name)):
+            digest = None
+            for key in iterate_keys([extent]):
+                record = self._read_record(key)
                 if record is None:
+                    digest = None
                     yield 0
                     continue
-                index, digest = chain_ends.get(key.stream, (-1, b""))
-                expected_digests = digest, streams.FIRST_PREVIOUS_DIGEST
-                if index == record.index and record.previous_digest not in expected_digests:
+                if digest and record.previous_digest not in (digest, streams.FIRST_PREVIOUS_DIGEST):
                     self.counters["chain_breaks_total"] += 1
                 digest = streams.compute_chain_digest(record.previous_digest, record.payload)
-                chain_ends[key.stream] = record.index + 1, digest
                 yield len(record.payload)
 
     def record_manifest(self, manifest: Manifest) -> None:

@@ -6,12 +6,10 @@ reads the snapshot and at most one snapshot interval of the log. A node refers o
 positions, so deleting the start of the log leaves the trees of all later records whole.
 """
 
-import heapq
 from bisect import bisect_left
 from collections.abc import Iterable, Iterator
 from contextlib import suppress
 from functools import lru_cache
-from itertools import islice, repeat
 from typing import Any, Protocol, cast
 
 import msgspec
@@ -44,8 +42,6 @@ CACHED_NODE_COUNT = 256
 # the other positions itself, because updating every member's tree stalls all commits.
 TREE_UPDATE_SHARE = 1 / 16
 TREE_UPDATES_PER_STEP = 32
-
-_NO_POSITION = -1
 
 Payloads = dict[bytes, dict[int, bytes]]  # By stream and index.
 
@@ -223,7 +219,10 @@ class Storage:
 
     def read_record(self, key: RecordKey) -> Record | None:
         """Return the record, or None if it is absent or unreadable, and update `inventory`."""
-        record = self._read_at(self._find_position(*key), key) if key in self.committed else None
+        record = None
+        with suppress(OSError):
+            frame = key in self.committed and self._read_frame(self._find_position(*key))
+            record = frame if isinstance(frame, Record) and frame.key == key else None
         if self.retained and not record:
             record = self.retained.read_record(key)
         if record and key not in self.inventory:
@@ -231,26 +230,6 @@ class Storage:
         elif not record and key in self.inventory:
             self.inventory.remove_extent(Extent(*key, key.record_index + 1))
         return record
-
-    def scan_records(self) -> Iterator[tuple[RecordKey, Record | None]]:
-        """Read `committed` in log order, so that the disk reads sequentially.
-
-        Each stream is also in index order. None is a record that is unreadable or has moved.
-        """
-        heap: list[tuple[int, RecordKey, Iterator[tuple[int, RecordKey]]]] = []
-        unstarted = map(self._locate_records, list(self.committed.streams))
-        for locations in unstarted:  # One step for each stream, because each reads tree nodes.
-            for position, key in islice(locations, 1):
-                yield key, self._read_at(position, key)
-            if location := next(locations, None):
-                heapq.heappush(heap, (*location, locations))
-        while heap:
-            position, key, locations = heap[0]
-            yield key, self._read_at(position, key)
-            if location := next(locations, None):
-                heapq.heapreplace(heap, (*location, locations))
-            else:
-                heapq.heappop(heap)
 
     def write_snapshot_if_due(self) -> None:
         """Update some trees, and after the last write the snapshot. Repeat it after an OSError."""
@@ -294,36 +273,13 @@ class Storage:
             (unneeded := Inventory()).add_extent(Extent(stream, FIRST_HEAD_INDEX, end))
         return unneeded.list_missing(extent)
 
-    def _find_position(self, stream: bytes, index: int) -> int:
+    def _find_position(self, stream: bytes, index: int) -> int | None:
         position = self._recent_positions.get(stream, {}).get(index)
         if position is None:
-            return self._read_leaf(stream, index).get(index % LEAF_CAPACITY, _NO_POSITION)
+            position = self._roots.get(stream)
+            for shift in reversed(range(0, INDEX_BITS, DIGIT_BITS)):
+                position = self._read_node(position).get(_get_digit(index, shift))
         return position
-
-    def _locate_records(self, stream: bytes) -> Iterator[tuple[int, RecordKey]]:
-        """Find all positions of a leaf at once, before other streams displace its cached nodes."""
-        for _, start, end in self.committed.list_extents(stream):
-            for base in range(start - start % LEAF_CAPACITY, end, LEAF_CAPACITY):
-                indexes = range(max(start, base), min(end, base + LEAF_CAPACITY))
-                leaf, recent = self._read_leaf(stream, base), self._recent_positions.get(stream, {})
-                positions = [recent.get(i, leaf.get(i - base, _NO_POSITION)) for i in indexes]
-                del leaf, recent  # Every stream's iterator is alive at once.
-                yield from zip(positions, map(RecordKey, repeat(stream), indexes), strict=True)
-
-    def _read_leaf(self, stream: bytes, index: int) -> dict[int, int]:
-        with suppress(OSError):
-            node = self._read_node(self._roots.get(stream))
-            for shift in range(INDEX_BITS - DIGIT_BITS, 0, -DIGIT_BITS):
-                node = self._read_node(node.get(_get_digit(index, shift)))
-            return node
-        return {}
-
-    def _read_at(self, position: int, key: RecordKey) -> Record | None:
-        try:
-            frame = self._read_frame(None if position == _NO_POSITION else position)
-        except OSError:
-            return None
-        return frame if isinstance(frame, Record) and (frame.stream, frame.index) == key else None
 
     def _stage_tree(
         self, root: int | None, positions: list[tuple[int, int]], bit_count: int = INDEX_BITS
