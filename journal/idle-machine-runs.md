@@ -57,6 +57,36 @@ three silos a question hardly waited, and had a batch nearly to itself. Since 0.
 With 120 silos, `28f1b5c` would wait as long. In one later run with 3M documents on six busy CPUs, questions sent early in a turn had a median of 47 ms, and those sent 15 ms later 33.
 Every kind had a p99 of 59 to 74 ms, an account as much as a typology, except narratives, with 91.
 
+## 3.4M documents on 4 cores
+
+This is the mean silo at full size, beside two of 500 documents, at 400 queries/s for 15 s. The versions alternated, and neither refused a question.
+
+| | `28f1b5c` | `8b8db1b` | Ratios |
+|---|---|---|---|
+| CPU ms a query, 5% narratives | 1.29, 1.40, 1.43 | 0.83, 0.77, 0.80 | 0.65, 0.55, 0.56 |
+| With 20% and no repeats | 1.70, 1.73, 1.70 | 1.01, 0.92, 0.97 | 0.59, 0.53, 0.57 |
+| A silo of 500 documents, 5% | 0.42, 0.45, 0.47 | 0.15, 0.17, 0.18 | 0.36, 0.37, 0.38 |
+| First answer's p99 in ms, 5% | 30, 33, 33 | 62, 63, 62 | |
+| With 20% | 39, 41, 41 | 72, 68, 72 | |
+| Wrong answers in those six runs, of about 36,000 | 121 | 0 | |
+| Bytes of disk a document | 2,024 | 3,055 | |
+
+**The target of a third is missed.** It allows 0.47 and 0.57 ms. A tiny silo already takes 0.17, so the part that grows with the silo would have to fall from
+0.63 to 0.30, and from 0.80 to 0.40. [Inexact rankings](ranking-stages.md#inexact-rankings) do not get there. At `66536a5`, a silo process of 1.7M documents on one core
+spent 53% of the standard mix in kernels, 21% in the interpreter, 13% in the operating system and 3% in decompression.
+
+| Searches alone at `8b8db1b`: 1M documents, heavy mix | Three runs |
+|---|---|
+| Queries/s on one core | 4,180, 3,694, 4,376 |
+| Four cores against one | 3.36x, 3.46x, 2.61x |
+| CPU ms for a person's name: p50 | 0.15, 0.16, 0.16 |
+| Its p99 | 0.21, 0.30, 0.27 |
+| Its maximum | 0.34, 0.35, 0.35 |
+| Frequent words: p50 | 0.48, 0.40, 0.39 |
+
+The measurement on four cores lasts only 0.3 s. On a Zen 5, frequent words took 0.24 ms at 1.7M documents with the same ranking kernels, and a name 0.13.
+So this machine was slow at ranking in particular. It may lack AVX-512, but we did not record its CPU's features.
+
 ## 120 silos of 5,000 documents, with faults
 
 | | `5182248` | `df005ed` |

@@ -75,6 +75,32 @@ All these figures have BM25's b = 0.75. At 1M documents, the later b = 0.5 chang
 - Prefetching 8 or 96 tiles ahead instead of 32, and allowing a candidate in 2 to 10 tiles, changed at most 9%, with no consistent sign.
 - Prefetching the start of a segment's bitmaps, and not prefetching a whole batch's postings in a large silo, changed under 5%.
 
+## Inexact rankings
+
+[A third of 0.1.0's time](idle-machine-runs.md#34m-documents-on-4-cores) needs a search that is twice as fast, so we tried giving up exactness. **No variant was kept.**
+
+The silo has 1.7M documents in 7 segments, at `66536a5`. Each cell has three alternating runs on one core of a busy machine, in CPU µs a query of the whole search.
+Each batch of ten counts at its best of three passes. A kind has 400 questions, and a mix 2,000. Equal work varied by up to 1.5x for these kinds.
+
+| Variant | Typology | Standard mix | Heavy mix | Same top three: typology; frequent words |
+|---|---|---|---|---|
+| Unchanged | 360, 467, 302 | 178, 205, 216 | 193, 236, 262 | |
+| Rank by the 16 rarest terms, cues included, and rescore 16 results | 230, 304, 344 | 173, 179, 166 | 175, 241, 209 | 95%; 99.9% |
+| By the 8 rarest ([the patch](experiments/rarest-terms.patch)) | 181, 222, 164 | 113, 138, 122 | 187, 223, 172 | 84%; 99% |
+| By the 4 rarest | 180, 195, 228 | 127, 113, 103 | 173, 188, 209 | 74%; 86% |
+| Scan only for bounds above 1.25 times the threshold | 353, 393, 261 | 160, 201, 128 | 192, 244, 177 | 76%; 65% |
+| A deferral factor of 30 instead of 10, which is exact | 314, 561, 405 | 155, 219, 138 | 212, 201, 181 | 100%; 100% |
+| Rank one segment of the 7, to estimate the limit of any such change | 131, 112, 90 | 99, 110, 75 | 178, 180, 143 | |
+
+Eight terms take about 0.6 times as long on the standard mix, and no check of a planted holder failed. But they replace one in six passages of a typology,
+and the quality sets were not run with them. Even a ranking that is seven times cheaper only halves the standard mix, and takes a quarter off the heavy one.
+
+**We had guessed that narratives pay for postings.** The load's narratives only rank their subjects' records, so no variant changed their results. They take 520 to 630 µs,
+about half of the heavy mix, and that is [their subjects](subject-lookups.md). Typologies and frequent words are about half of the standard mix.
+
+Compiled for AVX2 and run at once on one core, a typology takes 597 µs instead of 344, frequent words 475 instead of 236, and a name 158 instead of 156.
+The standard mix takes 231 instead of 148. The tiles have never been tuned for AVX2, whose 16 registers cannot hold one.
+
 ## Not built
 
 Ranking by the presence of words, and ordering only 16 results by their frequencies, would need no postings for frequent words and about half the lines. It changes
