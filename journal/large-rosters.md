@@ -77,3 +77,38 @@ was ready in 3.9, 2.5 and 2.5 s, against 7.3, 6.9 and 6.8. **That change was not
 
 **Votes.** Each of 89,000 links announced the new version and was asked for the 0.7 MB policy. The enclaves stalled until the links timed out. Above 120 members a link now asks by chance, at the announcement and once a second, so a silo
 gets one or two copies, from any enclave. Asking only the first announcer would have sent 1.9 GB from the fastest one.
+
+## Ledger waves, reproduced on one machine
+
+`benchmarks.store_roster` runs one real store with 2,700 attested links, which send ledger requests and nothing else, beside 400 saved answers/s. It had 4 CPUs of a busy machine and a shared disk.
+Cells give three alternating runs. **Nothing in this section was run on a cluster.**
+
+A day's first question made every silo append three times in a row, and 10 s later all names since then, at the same moment. The first two rows imitate that; the second also stands for checkpoints in step.
+A store took everything queued into one batch, so a save waited for the whole wave. An aggregator sends no batch while a save is 300 ms old, which would explain the refusals.
+
+| A save's p99, ms | Before | Only the bounded share of members in a batch | All changes to the store |
+|---|---|---|---|
+| Three appends of 300 bytes from each silo, at once | 161, 154, 287 | 75, 64, 49 | 101, 48, 72 |
+| 50 KB from each, at once | 870, 816, 627 | 57, 110, 38 | 55, 27, 79 |
+| The same, staggered over 3 s by the generator | 94, 50, 37 | 40, 94, 58 | 23, 77, 46 |
+| Idle links | 24, 49, 47 | 34, 26, 18 | 29, 21, 18 |
+| Idle links, and 5,000 answers/s | 74, 101, 139 | 65, 70, 48 | 47, 48, 58 |
+
+Either scheduling or staggering removes most of the delay, and both were kept. Top-ups cannot be staggered for long, because replies wait for them, and scheduling does not relieve a store's network link.
+The last column still had the reverted verification described below.
+
+- **Names.** A record that only names an account was padded like one with secret counts. It is constant, so it now takes 6 bytes and not 28, beside the name. Members times investigators remains:
+  without these entries, `usage` would omit the whole day's small accounts after the loss of a disk and of the aggregators.
+- **Snapshots.** Updating at most 32 trees a batch, with cheaper tree and extent code, cut the longest stall from 90, 74 and 73 ms to 32, 32 and 33, with 2,700 ledgers.
+- **Repair.** With one of three stores 250 ms behind the aggregator, at 5,000 answers/s, it copied 4,655, 4,333 and 5,030 of 19,840 answers from its peers although they were on their way. That adds a quarter to
+  the link that is already slow. A repair now waits a second, and copied none. Whether this set the ceiling of 120 members is not known.
+
+**A store's cost did not change.** With 2,700 idle links and 80 saves a second it uses 0.16 core at 400 answers/s, for a median of 3 ms, and 0.25 to 0.36 at 5,000, for 5 to 7 ms. `pwrite` and `fdatasync` are a third of its busy time there.
+So its CPU is not the ceiling.
+
+**Cold start: no gain in time.** The back-off above was in the wrong place: a booting silo's first request is `ReadFence`, which it repeated ten times a second. All quorum operations now back off. A store also queued only 128 ledger reads,
+and refused 7,400 to 9,700 as `overloaded`; it now refuses none. Yet with about 130,000 records all ledgers were open after 6.8, 8.0 and 7.0 s before, and 6.7, 8.0 and 6.1 after. The time is the store's CPU, in verification, handshakes
+and the policy's signatures. The cluster's 30 to 60 s were not reproduced.
+
+One guess was that verifying stream by stream reads a cold disk at random. A merge of all streams in log order took 4.9, 3.8 and 3.8 s for 256,000 evicted records, against 4.3, 3.7 and 3.5, and was reverted.
+This disk reads ahead 8 MiB; one that does not may differ.

@@ -48,7 +48,7 @@ disclose. Low limits cost appends because a crash may forfeit only 5%.
 - **A batch that waits can wait for the next top-up.** If it arrived while its day's opening was in flight,
   no next top-up was due. Found by reading the code; the random simulation checks safety and missed it.
 - **The opening block needs no names.** True for the limit, but after a crash `usage` omitted everyone who
-  had not reached a top-up. New names are now appended too, at most once in 3 s after a burst of 10.
+  had not reached a top-up. New names are now appended too, at most once in 3 s ([at first after a burst of 10](start-up.md#a-new-clusters-first-04-s)).
   The fault harness then caught names lost inside those 3 s, so a boot also reads the release log's tail.
   That log is lost with the disk, so aggregators now send a connecting silo the day's askers too.
 - **Charging before the wait drains a silo that is cut off from the stores.** Not if a reply that expires while it

@@ -35,6 +35,24 @@ Nearly all of their time was module imports. Medians (maxima) of nine alternatin
 
 The largest remaining part is aiohttp, which creates its TLS contexts when it is imported.
 
+## A new cluster's first 0.4 s
+
+`race_retractions` failed on its first retractions. The guesses were lazy imports and first-touch pages, but samples of the silos' threads showed ledger appends. Each silo
+appended new investigators' names ten times in a row, with syncs of its ledger and its high-water mark each time, and used three times its usual CPU. That would recur at every UTC midnight.
+The burst is gone: a silo appends the first names at once, and then every 3 s. The release log and the aggregators cover the gap, as they always did under load.
+
+The slowest call of the first 0.4 s, in ms, with 10 silos at 200 queries/s on 4 CPUs of a busy machine, alternating:
+
+| | With the burst | Without |
+|---|---|---|
+| Retraction | 149, 119, 100, 121 | 26, 49, 39, 200 |
+| Question | 188, 241, 165, 314 | 83, 126, 91, 208 |
+
+The fourth run's 200 ms was not traced. **The scenario still failed there**, with a p99 of 128 and 116 ms, against 246 before. With about 90 retractions, that is the slowest one.
+In the last run, those of the first 4 s took at most 37 ms. The other run's history was not kept. Other jobs shared the disk, and no run had a quiet machine.
+
+Clients still pay twice on first use. Each verifies an aggregator when it first sends to it, and a process loads the compiled scanner on its event loop after 8,000 characters, for about 30 to 45 ms.
+
 ## Left open
 
 - Reopening spends about 5 s rebuilding the enclave image.
