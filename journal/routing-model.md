@@ -233,7 +233,7 @@ The same code costs 1 ms a question in a loop, and 3.8 ms in a process that asks
 
 **A short question did not get cheaper.** One client at 400 a second and 4 silos used 1.34, 1.62 and 1.58 ms, against 1.39, 1.34 and 1.59 for `601d739`, alternately. The goal is 1 ms.
 
-Building `Answer.matches` and `.text` on first use is still not built. It saves 5% of the live client above, or about 17% on the peers' workload, and only if neither is read.
+Building `Answer.matches` and `.text` on first use was not built [until later](lazy-answers.md). It saves 5% of the live client above, or about 17% on the peers' workload, and only if neither is read.
 msgspec reads a struct's slots directly, so `Answer` would have to stop being one, and `msgspec.structs.replace`, which tests of 0.2.0 apply to it, would fail.
 
 A coordinator still uses 0.55 to 0.6 ms a query. Much of it does not depend on the load: in a profile at 30 queries/s, about half was silos' directory polls and veto lists, each on a new connection.
@@ -304,3 +304,33 @@ In fair order most calls took 1.5 s, while the busiest investigators' expired.
 `race_retractions` failed with a p99 of 167 ms. The eight acknowledgments over 100 ms were in the first 0.4 s of the cluster's first load, when answers were slow too; the slowest later one took 83 ms.
 An interrupted run on 4 busy CPUs had 259 ms. `pause_silo` failed with 12 silos, where three dead and three paused leave no quorum, and passed with 21.
 The other nine scenarios passed once, with 12 or 20 silos on 6 or 8 CPUs; four of them started before the change of order.
+
+## The rare refusals, traced
+
+A log of each refused call's messages gave seven causes in the five seeds above and in six more. Those came from 1,850 runs of mostly `faults`, `lost_batches` and `overload`,
+of which the 450 before any change had four failures. The client lost one constant and gained none. The changes were not swept apart.
+
+| Seeds | Cause | Change |
+|---|---|---|
+| 700027, 700778 | For 3 s after an aggregator's pause, its one long ping counted as backlog, which hid a lost request for 1.5 s. Inferred from the timing. | The longest round trip counts only while it is the latest |
+| 701847, 900238 | A failover's congestion raised the margin to 0.6 s, which outlasted the deadline. Also inferred. | That margin ends at half of the deadline |
+| 900238 | A retry avoided its working coordinator, and took one whose ping was 0.3 s old | An overdue ping ranks before having been tried |
+| 900220, 900231 | Four attempts met one second's wave of failures | The last waits for half of the deadline, instead of 0.5 s |
+| 910211 | A resumed coordinator's first report was the newest, but stale | A retry ranks by the worst state in any report |
+| 700413, 800101, 900308 | At the onset every caller is light, and 160 light queries are 3 s or more of one of 15 aggregators | The light class may keep one window, so it sheds after 1 s |
+| The same | A refused light call was never retried at a congested aggregator, although it has priority there | It is, unless another failed in the last 2.8 s |
+
+The same condition now starts the throttling of light investigators, so one failure does not.
+Dividing the light bound by the number of aggregators was tried first; 32 was still too many in 920012.
+Of 123 onsets with 120 clients, one still fails: in 930381 the retry meets a second aggregator with over 150 queries.
+
+The fault scenarios ran once each at `67c6f49`, before the last change of the light bound, with 2,000 documents a silo on 4 CPUs of a busy machine.
+
+| Scenario | Silos | Result |
+|---|---|---|
+| `wait_for_paused_silo` | 12 | Passes: none of 13,629 calls is refused. The client uses 1.85 ms a question, with its checks. |
+| `overload_service` | 14 | **Fails.** It answers 429 queries/s after sustaining 538, and afterwards refuses 167 of 3,470 at 80% of that rate. The light member loses 4 of 152 calls, all sent in the first 2 s. |
+| `overload_with_costly_questions` | 14 | **Fails.** The light member loses 1 of 133 calls. |
+
+No answer was wrong. In the overload scenarios, all silos and the service shared one CPU, and tests and simulations ran beside the generator, so they do not compare with the runs on 14 CPUs.
+All five light calls ended at their deadline, and none was shed early by the client. The likely cause is unchanged: priority ends at the admission queue, and the window does not see the time to compose and save.

@@ -1,0 +1,44 @@
+# Building an answer on first use
+
+## Problem
+
+On the peers' workload an answer lists all 120 members, and a client spent [a third of its time](silo-columns.md#beside-opensearch) expanding it. That caller reads only `citations` and `contributed`.
+
+## Options
+
+| Option | Verdict |
+|---|---|
+| A struct with unset slots | msgspec reads the slots directly, so it could not encode one. Not built. |
+| A lazy sequence for `citations` | The documented type is a list. Not built. |
+| **A dataclass that builds `citations`, `matches` and `text` on first use** | msgspec still encodes, decodes and describes it. `msgspec.structs.replace` no longer applies, which no guide showed. |
+| **Citations as columns** | Strided slices and `bytes.translate` unpack the rows, and one `map` builds the objects. Python code runs only for quoted rows. |
+
+The response is still authenticated, decoded and decompressed before `ask` returns. Two traps:
+
+- msgspec omits a dataclass's field if reading it raises any exception. `to_json` therefore reads all fields first. The gateway encodes answers directly, and has no such check.
+- A caller could sort or filter `matches` before it reads `text`. The text is therefore written from private lists.
+
+200 answers of a cluster, with 0 to 3 subjects, had the same JSON in the old and the new client.
+
+## Measurements
+
+120 silos of 1,500 documents on 4 CPUs of a busy machine. Equal work varied by 1.3x between runs, so the three clients ran at the same time, three times for 7 s.
+The peers' answers had 170 citations on average, against 360 with 10,000 documents. The lazy fields and the columns were not timed apart.
+
+| Client's CPU ms a question | Peers, 128 callers | An absent account at 200 a second, with `text` read |
+|---|---|---|
+| `66536a5` | 1.20, 0.91, 1.20 | 0.76, 0.79, 1.01 |
+| **Lazy fields and columns** | 0.83, 0.61, 0.77 | 0.82, 0.79, 0.88 |
+| Also a stored event loop, and cheaper ranks of routes; reverted | 0.77, 0.66, 0.82 | 0.79, 0.88, 0.96 |
+
+**The peers' workload costs a third less, and is still five times its roofline of 0.15 ms. A short question did not get cheaper.**
+Its figures are below the earlier 1.3 to 1.6 ms for the old client too, so they do not show that the goal of 1 ms is met under those conditions.
+
+| Share of the new client's samples, % | Peers | Short question |
+|---|---|---|
+| Parsing and checking the question | 31 | 53 |
+| Decoding the record | 19 | 8 |
+| Fields that are built on first use | 14 | 6 |
+| Routing, encryption, sockets and timers | About 26 | About 25 |
+
+No line of the transport has over 2.3% of the samples.
