@@ -124,3 +124,4 @@ def test_only_the_subjects_that_a_member_missed_are_repeated(cluster, tmp_path):
     assert {(row["subject"], row["silo"]) for row in rows} == expected
     assert get_usage(cluster, "gail", "bank-b") == len(HELD["bank-b"])
     assert sorted(tmp_path.glob("hits*")) == [output]
+    assert "nothing to repeat" in run_screening(cluster, *arguments, "--repeat-missed").stderr

@@ -120,7 +120,11 @@ def _write_hits(options: argparse.Namespace, subject_list: SubjectList) -> None:
     )
     if options.repeat_missed and not progress_path.exists():
         if not finished_path.exists():
-            raise UsageError("invalid_argument", f"--repeat-missed needs the file {finished_path}")
+            raise UsageError(
+                "invalid_argument",
+                f"--repeat-missed has nothing to repeat: it needs {finished_path}, which a "
+                "screening writes only if a member was missed",
+            )
         finished_path.rename(progress_path)
     client = create_client(options)
     screening = Screening(
