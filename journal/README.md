@@ -73,6 +73,7 @@ In each area, entries about replaced designs come last.
 | | [safe-defaults](safe-defaults.md) | Mistyped revocations, silos without documents, and errors that lowered quality |
 | | [python-versions](python-versions.md) | Four differences between Python 3.11.2 and 3.15, two of which changed the index |
 | Load | [routing-model](routing-model.md) | Health reports, bursts, the congestion window, starved processes, a client's CPU time, and what the simulation missed |
+| | [lazy-answers](lazy-answers.md) | Building an answer's largest fields on first use |
 | | [batch-latency](batch-latency.md) | Composition as columns, packed citations, split turns and padding in time |
 | | [slow-silos](slow-silos.md) | Which silos a first answer waits for, and repeating a call for late replies |
 | | [separate-machines](separate-machines.md) | Bottlenecks at 2,000 queries a second and 1,000 members, and faults on real machines |
