@@ -83,3 +83,6 @@ The ratio then stood at 0.50 to 0.52. Scoring fewer pairs of concepts took it to
 | Generated documents | 0.50, 0.50, 0.52 (314 µs against 631) | 0.76, 0.76, 0.77 |
 
 The margin is small: before the last savings in normalization and masking, three runs gave 0.49, 0.50 and 0.50.
+
+At `8b8db1b`, on the first 20,000 complaints, the ratios were **0.53, 0.53 and 0.56** (192 to 231 µs against 363 to 432), which misses the goal of 0.5, and
+0.99, 1.02 and 1.00 for single documents. The difference from the table was not profiled.
