@@ -324,6 +324,9 @@ The same condition now starts the throttling of light investigators, so one fail
 Dividing the light bound by the number of aggregators was tried first; 32 was still too many in 920012.
 Of 123 onsets with 120 clients, one still fails: in 930381 the retry meets a second aggregator with over 150 queries.
 
+**The first run of 2,000 unused seeds (from 1,500,000, at `a8df8b7`) had four failures,** which is no measurable gain over 5 of 2,160. `faults` 1500717 and `lost_batches` 1501888 each refuse one call,
+`slow_silos` 1501122 refuses 16, and `outage` 1500775 says `overloaded` three times. None is fixed.
+
 The fault scenarios ran once each at `67c6f49`, before the last change of the light bound, with 2,000 documents a silo on 4 CPUs of a busy machine.
 
 | Scenario | Silos | Result |
