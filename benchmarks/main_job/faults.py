@@ -69,9 +69,9 @@ def throttle_node(node: Node, stop: Event, core_count: float) -> None:
                 cpu_s_by_pid[process.pid] = time.clock_gettime(~process.pid << 3 | 2)
         return sum(cpu_s_by_pid.values())
 
-    quota_s = core_count * THROTTLE_PERIOD_S
+    quota_s, initial_cpu_s = core_count * THROTTLE_PERIOD_S, read_cpu_s()
     while not stop.is_set():
-        started_at, initial_cpu_s = time.monotonic(), read_cpu_s()
+        started_at = time.monotonic()
         while (used_s := read_cpu_s() - initial_cpu_s) < quota_s:
             if time.monotonic() > started_at + THROTTLE_PERIOD_S:
                 break
@@ -80,6 +80,7 @@ def throttle_node(node: Node, stop: Event, core_count: float) -> None:
             with suspend_processes(processes):
                 used_s = read_cpu_s() - initial_cpu_s
                 stop.wait(started_at + used_s / core_count - time.monotonic())
+        initial_cpu_s += used_s  # A new reading would omit what the node used since it resumed.
 
 
 @contextmanager
