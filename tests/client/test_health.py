@@ -41,6 +41,22 @@ def test_stalled_aggregator_is_suspect_only_if_another_hears_the_silos(has_heard
     assert grade_aggregators(fields=fields) == f"{expected} READY READY"
 
 
+@pytest.mark.parametrize(
+    ("counts", "expected"),
+    [
+        ([(2, 3), (0, 5), (1, 4)], "READY READY READY"),
+        ([(1, 5), (0, 5), (0, 5)], "PARTIAL READY READY"),
+        ([(0, 5), (0, 0), (0, 0)], "READY READY READY"),
+    ],
+)
+def test_starved_silos_neither_move_the_load_nor_hide_a_broken_link(counts, expected):
+    fields = [
+        {"unreachable_share": unreachable_count / 120, "lagging_share": lagging_count / 120}
+        for unreachable_count, lagging_count in counts
+    ]
+    assert grade_aggregators(fields=fields) == expected
+
+
 @pytest.mark.parametrize(("share", "expected"), [(1 / 120, "PARTIAL"), (5 / 2700, "READY")])
 def test_few_broken_links_of_a_large_roster_change_no_grade(share, expected):
     fields = {"unreachable_share": share}, {}, {}

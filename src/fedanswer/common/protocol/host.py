@@ -53,6 +53,7 @@ class Health(msgspec.Struct, frozen=True, array_like=True):
     is_stalled: bool = False  # A quorum of silos has long owed an acknowledgment.
     has_heard_quorum: bool = False  # Just now.
     unreachable_share: float = 0  # Of the roster's silos.
+    lagging_share: float = 0  # The same, for reachable silos that first answers do not await.
     queue_wait_s: float = 0
     is_saturated: bool = False  # Its queue has just overflowed, or its batches queue at the silos.
     # Of its oldest ordinary request, and of its oldest that waits for every silo.

@@ -131,8 +131,11 @@ class FanOut:
             self._quorum_heard_at_s, self._has_new_frames = times_s[-quorum], False
         return self._quorum_heard_at_s > since_s and len(sessions) >= quorum
 
-    def count_silent_silos(self, since_s: float) -> int:
-        return len(self.connected_members) - len(self.list_reachable_silos(since_s))
+    def count_slow_silos(self, since_s: float, now_s: float) -> tuple[int, int]:
+        """Return how many connected silos are silent since `since_s`, and how many others lag."""
+        monitors = [self.active_sessions[n].monitor for n in self.list_reachable_silos(since_s)]
+        lagging_count = sum(not each.is_keeping_up(now_s) for each in monitors)
+        return len(self.connected_members) - len(monitors), lagging_count
 
     def is_stalled(self, since_s: float) -> bool:
         """Whether a quorum is connected, and has owed an acknowledgment since `since_s`."""

@@ -111,7 +111,7 @@ class Aggregator:
         self._requests: list[dict[asyncio.Task[None], float]] = [{}, {}]
         self._is_stalled, self._stall_refusal = False, OVERLOADED
         self._joined_at_s = math.inf
-        self._silent_count = 0  # Of connected silos, at the last tick.
+        self._silent_count = self._lagging_count = 0  # Of connected silos, at the last tick.
 
     async def serve(self) -> None:
         enclave = self._enclave
@@ -194,7 +194,8 @@ class Aggregator:
         fan_out, policy = self._fan_out, self._chain.current
         since_s = now_s - max(STALL_TIMEOUT_S, 4 * self._scheduler.queue.fan_out_s)
         self._is_stalled = fan_out.is_stalled(since_s)
-        self._silent_count = fan_out.count_silent_silos(now_s - SILENT_LINK_S)
+        counts = fan_out.count_slow_silos(now_s - SILENT_LINK_S, now_s)
+        self._silent_count, self._lagging_count = counts
         if is_silent := self._is_stalled and not fan_out.has_heard_quorum(since_s):
             reachable = fan_out.list_reachable_silos(since_s)
             absent = [name for name in policy.member_names if name not in reachable]
@@ -214,6 +215,7 @@ class Aggregator:
             is_stalled=self._is_stalled,
             has_heard_quorum=fan_out.has_heard_quorum(now_s - STALL_TIMEOUT_S / 2),
             unreachable_share=1 - reachable_count / len(self._chain.current.members),
+            lagging_share=self._lagging_count / len(self._chain.current.members),
             queue_wait_s=self._scheduler.queue.get_wait_s(now_s),
             is_saturated=self._scheduler.queue.is_saturated(now_s),
             oldest_ages_s=(now_s - ordinary_s, now_s - waiting_s),

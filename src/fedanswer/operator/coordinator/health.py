@@ -215,6 +215,18 @@ def _find_slow(
     return {each for each in slow if is_far_slower(each.lag.recent_s, usual_lag_s)}
 
 
+def _is_partial(health: Health, others: Iterable[Health]) -> bool:
+    """Whether another aggregator reaches more silos, and also has more in its first answers.
+
+    A starved silo is silent on some links and lags on the rest, so no aggregator is better.
+    """
+    limit = health.unreachable_share - UNREACHABLE_SHARE_MARGIN
+    return any(
+        other.unreachable_share + max(other.lagging_share - health.lagging_share, 0) < limit
+        for other in others
+    )
+
+
 def _grade_aggregators(
     live: Mapping[PingHistory, Health], count: int, now_s: float
 ) -> dict[PingHistory, AggregatorState]:
@@ -228,7 +240,6 @@ def _grade_aggregators(
     working = {each for each, h in live.items() if h.is_accepting and not h.is_stalled}
     slow = _find_slow(live, working - suspects - congested, count, now_s)
     lacks_capacity = congested - slow and 2 * len(live.keys() - congested - slow) < count
-    least_unreachable = min(health.unreachable_share for health in live.values())
 
     def grade_aggregator(each: PingHistory, health: Health) -> AggregatorState:
         if each in suspects:
@@ -242,7 +253,7 @@ def _grade_aggregators(
         # In overload, all clients would otherwise turn to the one whose queue has just drained.
         if each in congested or lacks_capacity:
             return AggregatorState.CONGESTED
-        is_partial = health.unreachable_share > least_unreachable + UNREACHABLE_SHARE_MARGIN
+        is_partial = _is_partial(health, live.values())
         return AggregatorState.PARTIAL if is_partial else AggregatorState.READY
 
     return {each: grade_aggregator(each, health) for each, health in live.items()}
