@@ -326,6 +326,7 @@ Of 123 onsets with 120 clients, one still fails: in 930381 the retry meets a sec
 
 **The first run of 2,000 unused seeds (from 1,500,000, at `a8df8b7`) had four failures,** which is no measurable gain over 5 of 2,160. `faults` 1500717 and `lost_batches` 1501888 each refuse one call,
 `slow_silos` 1501122 refuses 16, and `outage` 1500775 says `overloaded` three times. None is fixed.
+The first two pass at `66536a5`. Each loses four attempts, and in 1500717 three of them are returned as misdirected. The other two fail there too; in 1501122, a queue sheds the backlog of a 0.7 s pause of the silos.
 
 The fault scenarios ran once each at `67c6f49`, before the last change of the light bound, with 2,000 documents a silo on 4 CPUs of a busy machine.
 
