@@ -80,3 +80,26 @@ In a profile before that, a client spent a third of its time expanding the answe
 
 **Batches are not full.** A turn sends whatever has arrived, and most of a closed loop's calls wait in the clients, not in an aggregator's queue. With 120 silos on 5 CPUs, a batch had about 24 queries
 with 512 callers, and 32 with 1,024. Cheaper clients would therefore also make the silos cheaper.
+
+## The whole process in the main job
+
+The target of 18 ms is still missed, and nothing in this section changed the code. At `b72a4cc`, the main job with faults ran with 10 silos of 5,000 documents on 5 CPUs, which they shared with all other nodes.
+In one run, a silo took 183 µs a query, which extrapolates to 22 ms for 120. A second run was profiled, with each tool on other silos.
+
+| Tool | Result |
+|---|---|
+| `perf`, 5 silos for 14 s, by thread | Event loop 82%; all other threads, which import, retract, merge and write the ledger, 18% |
+| The same, by code | CPython 44%; Linux 21%, with 8% in `pwrite` and 2% in syncs; compiled kernels 18% |
+| `py-spy`, only 504 samples with the GIL held | Decrypt, decode and admit 24%; search, log and send 33%; imports 6%; merges 4%; retractions 2%; the ledger's mark 2% |
+
+`benchmarks.silo_process` on the same silos at 400 queries/s, in alternating runs of 10 s. A test and its compilation used one of the 5 CPUs during some runs.
+
+| Load | CPU µs a query and silo |
+|---|---|
+| Batches of 8 | 253, 254, 262 |
+| Batches of 8, without imports or retractions | 213, 227, 209 |
+| Batches of 16 | 174, 163, 174 |
+
+**Cheaper writes cannot give a 30% cut:** removing them entirely gives less. Half as many batches do, but a query then waits 10 ms longer for its batch on average, and the aggregator decides that.
+
+Not tried: fewer Python calls for each batch, cheaper single imports, and merging small segments sooner. Reconnections were not measured apart.
