@@ -103,7 +103,7 @@ The 11,000 guesses also understated the risk, since a receipt shows the last fou
 ### Five and six digits
 
 `She gave the PIN for 483920` masked an account that no question could reach. Numbers of five or six digits are now optional lookups, so they are found, or the answer says that masked values
-were not searched. Making every such secret with a distant label reachable failed a test of one-time codes, so the number must follow a preposition. Five digits take the 100,000 guesses for which the budget is sized.
+were not searched. Making every such secret with a distant label reachable failed a test of one-time codes, so the number must follow `for` or `on`. Any preposition counted at first, which let a lookup confirm `changed her PIN to 483920`. Five digits take the 100,000 guesses for which the budget is sized.
 
 Two silent misses remain. Four digits would take a member five days of lookups, and are nearly always the PIN. For 10 to 12 digits in a chance card, these options were reasoned, not built:
 

@@ -427,3 +427,20 @@ def test_short_account_that_is_masked_as_a_pin_is_found_but_not_shown(number):
     answer = ask_question(silos, f"Who has seen account {number}?")
     assert get_grades(answer) == {0: "match"}
     assert [number in citation.excerpt for citation in answer.citations] == [False]
+
+
+@pytest.mark.parametrize("number", ["48392", "483920"])
+@pytest.mark.parametrize(
+    "record",
+    [
+        "She changed her PIN to {}.",
+        "Her PIN was changed from {} to 771204.",
+        "He set the PIN on the debit card to {}.",
+        "The PIN was left at {}.",
+        "The one-time code came to {}.",
+        "Agent: What would you like to change your PIN to?\nCustomer: Change it to {}.",
+    ],
+)
+def test_lookup_does_not_confirm_the_value_of_a_short_pin(record, number):
+    answer = ask_question([[record.format(number)]], f"Who has seen account {number}?")
+    assert get_grades(answer) == {}

@@ -52,6 +52,8 @@ _WORD_OR_DATE = re.compile(r"[^\W\d_]|\d/\d")
 TURN = re.compile(r"\w: ")
 # These introduce a secret's account or location. "To" can introduce its new value.
 _PREPOSITION = re.compile(r"\b(?:for|at|from|on) \Z", re.IGNORECASE)
+# "From" and "at" can also introduce the secret itself: "changed from", "left at".
+_ACCOUNT_PREPOSITION = re.compile(r"\b(?:for|on) \Z", re.IGNORECASE)
 _SSN = re.compile(r"(?<![\w-])\d{3}(?:([-.])\d\d\1\d{4}| \d\d \d{4}(?! \d{3}))(?!-?\w)")
 _CODE_BEFORE = re.compile(r"(?:[A-Za-z]-?|\d[-.:])\Z")
 _CODE_AFTER = re.compile(r"-?[A-Za-z]|[-:]\d|\.\d\d|@")
@@ -180,7 +182,7 @@ def _match_secret(text: str, number: Number, lengths: range) -> Iterator[Mask]:
         return
     is_repeated = any(digits.startswith(2 * digits[:length]) for length in lengths)
     if len(digits) in lengths or (is_repeated and len(groups) > 1):
-        may_be_account = may_be_other_value or text.endswith("to ", 0, start)
+        may_be_account = _ACCOUNT_PREPOSITION.search(text, max(0, start - 6), start)
         min_length = MIN_LOOKUP_LENGTH if may_be_account else MIN_WHOLE_LENGTH
         is_certain = number.is_certain or len(digits) < min_length
         yield Mask(start, groups[-1].end, "secret", is_certain=is_certain)
