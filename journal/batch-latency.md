@@ -92,3 +92,25 @@ Batches held only 20 queries, because callers waited for CPU time in the client 
 | Decoding each reply as it arrives | It is already decrypted and copied then. Grading needs all silos' statistics. |
 | Signing during the save | About 0.5 ms for a batch of 10 |
 | Composing on a thread | Consecutive turns go to different aggregators, and a composition is shorter than half a turn at 120 silos. |
+
+## A second pass over composition
+
+A three-key stable sort of the citations became one sort of a 64-bit key. Ranks became bytes, which numpy sorts by radix. A reply's slots are copied as one item, because numpy's inner loop
+otherwise ran over three elements. These parts were not timed apart. The findings of all 656 queries were byte for byte the same.
+
+| CPU µs a query, three alternating runs, each the best of six passes | Before | After |
+|---|---|---|
+| The peers' workload, 120 silos, batches of 64 | 381; 349; 384 | 296; 325; 308 |
+| Standard mix, 120 silos, batches of 10 | 383; 370; 376 | 365; 355; 350 |
+| The same replies repeated for 2,640 silos | 2,054; 1,906; 1,901 | 1,732; 1,726; 1,608 |
+
+Before it, a saturated aggregator spent about 1.0 ms a query on the peers' workload, and the three stores 0.25. One profile of 4,615 samples, callees included:
+
+| Work | Share |
+|---|---|
+| Composition; of it, grading; zlib; excerpts; the order of citations | 48%; 18%; 7%; 5%; 5% |
+| Receiving frames; of it, new links' handshakes | 16%; 7% |
+| The response; the save; the signature | 6%; 5%; 4% |
+
+The profiler paused the process, which probably caused the handshakes. Garbage collection took about 5% under `perf`. A higher threshold was not tried: it would keep a failed batch's replies for longer.
+Padding patterns to 4 terms instead of 8 would help only this workload, and split the standard mix into more groups.

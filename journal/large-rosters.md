@@ -56,6 +56,10 @@ In run 6, the median batch waited about 100 ms in the queue, 300 for the quorum,
 The roofline of one round through one aggregator is its own work: by the profile about 20 µs to send to a silo and 60 to receive, or 220 ms. Beside it, by calculation, 100 MB of replies
 cross a tunnel that carried 500 MB/s. Any host with steal time makes 75 silos late together, so most batches also waited out much of the grace period, and half of the questions got a second answer.
 
+The fan-out was later timed alone, on 2,700 loopback links to one process that acknowledged each batch and sent replies of 33 KB. In two runs a silo cost 31 and 33 µs to send, and 26 and 27 to receive both frames.
+The kernel had 40% of the samples, the interpreter 38%, the cipher's library 10%, libc 7% and the event loop 5%. Without any Python, a round would still take 100 ms, so this path was left as it is.
+[Composition](batch-latency.md#a-second-pass-over-composition) became cheaper. Neither was run again with 2,700 members.
+
 Smaller replies help, as run 7 shows, but leave the frames. Only [a tree of aggregators](separate-machines.md#designs-that-would-remove-the-rest) removes them. It was not built.
 
 An answer's fixed size holds 205 to 266 citations. In run 6, 8% of the answers matched more members than that: patterns of frequent words, and an account that every silo holds. Every member is

@@ -198,3 +198,30 @@ Its profile at 1,200 offered (py-spy, 1,048 samples, including callees) is flat:
 | `_send_answer`; `_handle_request`; `save_records` | 8%; 8%; 7% |
 
 One run of `benchmarks.interfaces` at `3c60ee7` retracted 2M IDs in 36 s, against 25 s at `1c2202f` on another machine. The cause is unknown.
+
+## Batches that wait to fill
+
+A closed loop kept batches at about 40 queries, because an aggregator sent a partial one as soon as the last had its quorum. By a fit over batch sizes of 6 and 33, a batch cost
+120 silos about 70 CPU ms before its first query.
+
+A partial batch now waits up to 0.25 s, under three conditions:
+
+- Six batches in a row were delayed on their way to a quorum. Each further delayed one extends that state by 2.5 s. The slowest third of the silos cannot cause it.
+- The aggregator's recent rate fills a batch within that time: 256 cost units a second.
+- No queued query is within 1 s of its deadline.
+
+The peers' workload, with 120 silos of 4,000 documents on 7 CPUs of a busy machine. Each answer was checked for all silos and ten excerpts, but not for their text.
+
+| Three alternating runs of 5 s | Before | After |
+|---|---|---|
+| Closed loop of 1,024 callers, queries/s | 1,062; 1,036; 1,103 | 1,265; 1,213; 1,512 |
+| Queries a batch, with the warm-up | 41.2; 40.4; 40.5 | 52.7; 51.1; 46 |
+| Silos' CPU ms a query | 3.77; 3.92; 3.6 | 2.91; 3.16; 2.53 |
+| Aggregators' CPU ms a query | 0.98; 0.97; 1.03 | 0.82; 0.92; 0.75 |
+| Open loop at 280 queries/s: p50, ms | 159.3; 83.3; 68.3 | 77.9; 82.8; 50.2 |
+| p99 | 635.5; 246.8; 203.9 | 257.7; 233.8; 99 |
+
+The rule cannot apply at that open-loop rate, so those rows differ by noise. A first version started after three delayed batches, and at three quarters of the rate. In one pair of runs with
+10,000 documents it gave 1,356 queries/s against 934. It was tightened by reasoning, not by measurement: the main job could reach that rate while one of three replicas restarts.
+
+A longer turn for all clients was not built, because it needs their agreement. Batches of 128 would save about 0.5 ms a query by the same fit, and were not run.
