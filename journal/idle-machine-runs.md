@@ -116,3 +116,14 @@ A silo's 70 µs a query is the largest gap: its roofline is 20.
 
 Answers with fewer than ten excerpts follow from grading. In 13 such answers from 60 silos, every cited document held two of the four words,
 and at least three of the words were rare. The thousands of documents with one word were not cited, nor were all of those with two.
+
+## The main job at `66536a5`
+
+120 silos of 5,000 documents on 32 cores, with faults, in three alternating runs of 25 s. No question was refused.
+
+| | `601d739` | `66536a5` |
+|---|---|---|
+| CPU ms a query, all silos | 23.0, 22.8, 24.0 | 20.2, 21.6, 22.9 |
+| First answer's p50, ms | 63, 61, 78 | 52, 56, 60 |
+| Its p99, ms | 141, 128, 342 | 88, 101, 107 |
+| Wrong answers | 2, 0, 1 | 0, 0, 0 |

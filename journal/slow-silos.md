@@ -125,3 +125,28 @@ They do show what a saturated machine does with five starved silos: every answer
 
 A review found a fault in the first version. A silo's refusal counted as a quorum for its query, so one near silo that refused a whole batch made all others late, at every replica.
 A quorum now also needs that many replies.
+
+## Starved silos moved the load
+
+Three runs each at `66536a5`, with 120 silos of 5,000 documents and 400 queries/s on an idle 32-core machine:
+
+| Fault | First answer's p50, ms | Its p99, ms | Complete within 3 s, % |
+|---|---|---|---|
+| None | 49, 55, 49 | 79, 78, 70 | 100 |
+| A starved coordinator | 55, 51, 51 | 89, 77, 83 | 100 |
+| A starved replica | 56, 51, 49 | 93, 82, 80 | 100 |
+| Five silos with jitter | 63, 51, 52 | 109, 78, 83 | 100, 100, 99.8 |
+| Five starved silos | 108, 58, 62 | 453, 176, 390 | 89.3, 100, 99.8 |
+
+The guesses were the grace period, reconnections, garbage collection and the clients' windows. A trace on a busy machine, with 1,000 documents a silo, supported none:
+after the onset no batch waited out the grace period, no session reopened, collections took at most 51 ms, and all clients were slow together.
+
+The coordinators' grades were changing several times a second. A starved silo serves one link and then stops for seconds, so it is silent at some aggregators only.
+Those became `PARTIAL`, and clients sent everything to the remaining one, which could then become `SLOW`. Nothing was gained, since the silo lagged there too.
+An aggregator now reports its lagging silos, and is `PARTIAL` only if another would also have more silos in its first answers.
+The cost: if a lagging silo loses its link to one aggregator, clients keep using that aggregator, and its second answers list the silo as missed.
+
+The harness was wrong too. It read a throttled node's CPU clock again after resuming it, and lost the time between. The five silos used 0.06 to 0.10 ms a query,
+about half of their need. With the reading carried over they use 0.04 to 0.05, still over a fifth. Earlier runs with starved silos had this error.
+
+With both changes, one run on the busy machine had a p50 of 56 ms and a p99 of 161, against 70 and 224, and 63 and 227, in the two traced runs. They did not alternate, so the target still counts as missed.
