@@ -127,3 +127,39 @@ The findings that this review had left were fixed afterwards, each with a test.
 Flag columns broke an assumption of the upgrade, that a flat file's lost marking is on its first 2,000 rows. It now reads every surviving file whole.
 
 A question that was only a table and a request also sent the table's SSN. A request that names its own subject now narrows such a text, as it does a narrative.
+
+# The third review: the last changes of 0.3.0
+
+This model-written review read the source changes from `ee38c6a` to `923a5fd`. Its 62 texts and questions ran in process, on the code of both
+`ee38c6a` and the changes. They aim at suspected weaknesses, so their counts are not error rates. Nothing ran on a cluster.
+
+## Findings
+
+| Severity | Finding | Cause and state |
+|---|---|---|
+| High | `Who has seen account 483920?` matched `She changed her PIN to ****`, and so confirmed the PIN for one lookup. 18 such sentences matched, and none at `ee38c6a`. | Five or six digits after `to`, `from` or `at` counted as a possible account. Fixed, with a test: they must follow `for` or `on`, and none of the 18 matches. The cost: `The PIN was used to drain funds from 483920` is again missed without notice. |
+| Medium | A lookup still confirms `swapped her old PIN for 483920`, and a labelled PIN that the record repeats after `PIN for`. Both are new. So it does `changed her PIN to 48392017`, as before. | Open. A preposition cannot decide these. The scanner's verbs of change, and the record's other masks, could make the mask certain. |
+| Low | `Our customer Ponzi was scammed` sends `ponzi` as a pattern word, which `ee38c6a` withheld. `Maria Ponzi` and `Mrs. Ponzi` are withheld. | Open. A typology's name is dropped as a name before roles are read. The word is in the previewed pattern, so P8 holds. |
+| Low | `msgspec.structs.asdict(answer)` raises `TypeError`. | `Answer` became a dataclass. The docs of 0.2.0 do not mention msgspec. `to_json`, `msgspec.json.encode` and pickling work. |
+| Low, read only | The address terms and the PIN rule changed, but `ANALYZER_VERSION` is still 10. | 0.2.0 has version 9, so only a silo that an unreleased build imported must be imported again. |
+
+## What held
+
+- The new keys for last four digits and untyped streets reached no masked PIN, code or SSN, and no withheld sentence (8 probes).
+- A victim's `Box`, `POB` or `PO Drawer` address is withheld. `ee38c6a` sent parts of all three.
+- By reading: the smaller ledger entries apply only to opening records, so their size reveals no hit, and no limit depends on the delayed
+  appends of names. A store syncs tree nodes before it refers to them, and writes a snapshot only after its last step. A recovering store's copies
+  are not delayed. The citations' single sort key stays below 2^56 at 3,000 members.
+- No key or policy code changed, except that the enclave image omits unused modules of MPyC.
+
+## Changed tests
+
+None was deleted, and each replacement is as strict.
+
+| Test | Change | Check |
+|---|---|---|
+| Lost attempts of one call | Expects `1 + MAX_WAIVER_COUNT`, which is 4, instead of 5 | Still an equality, now with the silo's constant. A fifth attempt would be charged again. It fails with a client limit of 3 or 5. |
+| BM25's reference score | b is 0.5 instead of 0.75 | It follows the product, with the same tolerance. |
+| Documented answer fields | `__annotations__` instead of `__struct_fields__` | The same fields. |
+| Three tests of the load generator's grading | `dataclasses.replace` | The same assertions. |
+| `StoreGroup` | One shared policy chain | No assertion changed. |
