@@ -103,3 +103,14 @@ def test_cache_admits_no_unsigned_policy(consortium):
     altered = replace(policies[4], body=encode_message(replace(chain.get_policy(5), quorum=1)))
     with expect_error("invalid_policy"):
         CachedChain(service_id, [*policies[:4], altered, *policies[5:]])
+
+
+def test_damaged_cached_signature_is_not_exported(consortium):
+    service_id, policies = consortium.chain.service_id, consortium.chain.signed_policies
+    for index, signed in enumerate(policies):
+        versions = frozenset([index + 1])
+        assert select_policies(CachedChain(service_id, policies), versions)[-1] == signed
+        damaged = replace(signed, signatures=dict.fromkeys(signed.signatures, bytes(64)))
+        cached_policies = [*policies[:index], damaged, *policies[index + 1 :]]
+        with expect_error("invalid_signature"):
+            select_policies(CachedChain(service_id, cached_policies), versions)

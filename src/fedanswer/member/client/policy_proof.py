@@ -8,7 +8,7 @@ from functools import lru_cache
 from itertools import pairwise
 
 from fedanswer.common.errors import VerificationError
-from fedanswer.common.protocol.encoding import compute_digest
+from fedanswer.common.protocol.encoding import compute_digest, encode_message
 from fedanswer.common.protocol.policy import (
     Policy,
     PolicyChain,
@@ -20,7 +20,7 @@ from fedanswer.common.protocol.policy_rules import check_rule
 
 MAX_VERIFIED_STEPS = 4096
 
-# Digests of a policy and of one that its roster signed. A gateway verifies the same ones all day.
+# Digests of a policy and of a SignedPolicy of its roster. A gateway verifies the same ones all day.
 _verified_steps: set[tuple[bytes, bytes]] = set()
 
 
@@ -30,10 +30,15 @@ def _get_authority(policy: Policy) -> tuple[int, dict[str, bytes]]:
 
 @lru_cache(maxsize=16)
 def select_policies(chain: PolicyChain, versions: frozenset[int]) -> list[SignedPolicy]:
-    """Return the policies of a PolicyProof of `versions`."""
+    """Return the policies of a PolicyProof of `versions`, or raise VerificationError.
+
+    They are verified here, because a CachedChain may hold a damaged signature of an older version.
+    """
     authorities = map(_get_authority, chain.policies[: max(versions)])
     changes = {version for version, (old, new) in enumerate(pairwise(authorities), 2) if old != new}
-    return [chain.signed_policies[version - 1] for version in sorted({1, *changes, *versions})]
+    policies = [chain.signed_policies[version - 1] for version in sorted({1, *changes, *versions})]
+    PolicyProof(PolicyChain(chain.service_id), policies)
+    return policies
 
 
 class PolicyProof(PolicyChain):
@@ -56,10 +61,11 @@ class PolicyProof(PolicyChain):
                 self.version < known_chain.version < policy.version
             ):  # No former roster may extend it.
                 authority, authority_digest = known_chain.current, known_chain.digests[-1]
-            if (authority_digest, digest) not in _verified_steps:
+            step = authority_digest, compute_digest(encode_message(signed))
+            if step not in _verified_steps:
                 verify_signatures(signed, authority)
                 if len(_verified_steps) < MAX_VERIFIED_STEPS:
-                    _verified_steps.add((authority_digest, digest))
+                    _verified_steps.add(step)
             self._by_version[policy.version], authority_digest = policy, digest
 
     @property
@@ -83,7 +89,7 @@ class CachedChain(PolicyChain):
         super().__init__(service_id, cached_policies)
         self._is_loaded = True
         if self.version:
-            PolicyProof(PolicyChain(service_id), select_policies(self, frozenset([self.version])))
+            select_policies(self, frozenset([self.version]))  # Verifies that proof.
 
     def _check_rules(self, policy: Policy) -> None:
         if self._is_loaded:
