@@ -124,7 +124,8 @@ def test_policies_in_the_same_write_as_a_key_request_cannot_orphan_answers(clust
         "aggregator_addresses": cluster.topology.aggregator_addresses[2],
     }
     with (
-        stop_nodes(cluster, *SILOS, "coordinator-0"),
+        # Any node that dials the replica would send it the newer policy before the request.
+        stop_nodes(cluster, *SILOS, "coordinator-0", "replica-0", "replica-1"),
         relaunch_replica(
             cluster,
             policy_file=tmp_path / "genesis.json",
