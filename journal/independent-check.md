@@ -464,3 +464,11 @@ The recorder had stalled for 1.9 s or more during each of the 11 that were inspe
 The load generator's `irrelevant_excerpt` now accepts split spellings and abbreviations, such as `over-payment` and `NSF`. The old rule was wrong, since the matching page already promised both.
 The new one still fails: of 24,000 pairs of a typology and an arbitrary complaint, it rejects 17,766, and the old one 17,836. It shares the product's tables, and accepts any two adjacent
 words that join to a word of the question.
+
+## A failed run after `abd2e90`
+
+This run had 10 CPUs beside the test suite, and a change to the question parser that was not kept. It answered 52,437 questions, and **failed**. Nothing below is traced yet.
+
+- The checks of P1 to P8 found no violation, but 12 of 24,560 second answers were invalid. The four that were printed came while a replica was killed and a silo paused.
+- 573 deadline, 81 availability and 3 late-reply cases failed. The recorders stalled for 369 s in all.
+- One scenario lacked `nft`, and in another 150 queries/s did not overload the service.
