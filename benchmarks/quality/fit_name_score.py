@@ -27,8 +27,7 @@ from fedanswer.member.disclosure import normalize_text
 from fedanswer.member.query import caseless, log_odds, scoring
 from fedanswer.member.query import parties as party_score
 from fedanswer.member.query.lexicon import get_word
-from fedanswer.member.query.notices import Reason
-from fedanswer.member.query.spans import Role
+from fedanswer.member.query.spans import Reason, Role
 from fedanswer.member.query.tokens import Question
 from fedanswer.workload.corpus import Consortium
 from fedanswer.workload.questions import create_question

@@ -132,3 +132,12 @@ def test_day_in_a_note_of_several_sentences_is_no_filter(day):
     query = parse_text(f"Cust came in {day} to wire acct 6628104937. Wire on hold.")
     assert (query.since, query.until) == (None, None)
     assert [subject.label for subject in query.subjects] == ["6628104937"]
+
+
+@pytest.mark.parametrize(
+    "question",
+    ["He sent $500 to account 48392017 in March", "Any robocalls Monday through Friday?"],
+)
+def test_date_of_a_described_event_is_reported_and_no_filter(question):
+    query = parse_text(question)
+    assert (query.since, query.until, len(query.not_searched)) == (None, None, 1)

@@ -263,3 +263,24 @@ def test_holder_of_another_form_is_listed(question, mention):
 def test_capitalized_description_beside_a_subject_is_reported():
     query = parse_text("Blue Sky or 5501288170")
     assert [notice.subject.name for notice in query.not_searched] == ["Blue Sky"]
+
+
+@pytest.mark.parametrize("name", ["Loan Nguyen", "loan nguyen", "LOAN NGUYEN", "An Nguyen"])
+def test_english_word_before_a_surname_is_a_given_name(name):
+    assert format_subjects(f"Has anyone seen payments to {name}?") == name
+
+
+@pytest.mark.parametrize(
+    ("question", "expected_subjects"),
+    [
+        (
+            "both Lena Marchetti and Kestrel Motors, plus account 5501288170",
+            "Lena Marchetti + Kestrel Motors | 5501288170",
+        ),
+        ("021000021 acct 5501288170", "5501288170 + 021000021"),
+        ("Has anyone seen Fabjan Prevozi d.o.o.?", "Fabjan Prevozi d.o.o."),
+        ("Has anyone seen wires to Fang Xiuying?", "Fang Xiuying"),
+    ],
+)
+def test_subject_has_exactly_its_own_parts(question, expected_subjects):
+    assert format_subjects(question) == expected_subjects

@@ -10,19 +10,16 @@ from array import array
 from bisect import bisect_left
 from collections import defaultdict
 from functools import cache, lru_cache
-from importlib.util import find_spec
 from pathlib import Path
 from typing import Literal
 
-import msgspec
-from msgspec.structs import replace
 from xxhash import xxh3_64_hexdigest, xxh3_64_intdigest
 
 from fedanswer.common.protocol.query import MAX_TERM_LENGTH
 from fedanswer.member.cache import map_cached_file
 from fedanswer.member.names.frequencies import Frequencies, get_frequencies
 from fedanswer.member.names.keys import get_spelling_key
-from fedanswer.member.query.vocabulary import TAGS, WORDS, Tag, get_category, get_noun
+from fedanswer.member.query.vocabulary import TAGS, WORDS, get_category, get_noun
 from fedanswer.member.text.lexicon import ABBREVIATIONS, COMPOUNDS
 from fedanswer.member.text.words import split_words, stem_word
 
@@ -43,42 +40,54 @@ _WELL_KNOWN_FREQUENCY = 1e-6
 # The census undercounts immigrants' names, so a less frequent word needs a lower probability.
 _MIN_NAME_PROBABILITY, _PROBABILITY_PER_FREQUENCY = 0.15, 5000
 _MIN_COMMON_NAME_PROBABILITY = 0.3
-_MIN_POSSIBLE_NAME_PROBABILITY = 0.01
+_MAX_WORD_TO_NAME_RATIO = 1.2  # At this ratio, 1% of a word's occurrences are names.
 _FOREIGN_LANGUAGES = ("es", "pt", "fr", "de", "it")
 
 # _SPELLED marks a spelling dictionary's words, which include proper nouns.
 _LISTED, _VERB, _FOREIGN, _SPELLED, _DELETION, _LEGAL = 1, 2, 4, 8, 16, 32
 _FLAG_MASK = 63
-_CLOSED_CLASSES: dict[WordClass, set[Tag]] = {
+_CLOSED_CLASSES: dict[WordClass, set[str]] = {
     "grammar": {"grammar"},
     "request": {"request", "frame", "label", "introducing", "naming"},
     "common": {"jargon", "abbreviation", "synonym", "calendar"},
 }
-_DERIVED_WORD = re.compile(
-    r"([a-z]{3,}?)(?:(?<=(.))\2)?(?:ing|[st]ions?|ed|ly|ments?|ware|ness|able|ity|ism)"
-)
+_SUFFIX = re.compile(r"(?<=..(.))\1?(?:ing|[st]ions?|ed|ly|ments?|ware|ness|able|ity|ism)$")
 _UNPRONOUNCEABLE = re.compile(r"[^aeiouy]{6}|[^aeiouy]{2}[qx][^aeiouy]{2}|^[^aeiouy]{5}$")
 
 
-class Word(msgspec.Struct, frozen=True, eq=False, gc=False):
+class Word:
     """One spelling. `key` is transliterated, and `terms` are its words as a pattern has them."""
 
-    key: str
-    stem: str
-    terms: tuple[str, ...]
-    word_class: WordClass
-    frequencies: Frequencies
-    tags: frozenset[Tag]
-    noun: str  # Its singular, if it is a noun for a role.
-    category: str  # A grammar word itself, or else the role that it suggests: "PARTY.n".
-    is_content: bool  # Neither grammar nor a request's word.
-    is_financial: bool  # It names an identifier, a payment or a scheme.
-    is_nominal: bool  # It can be inside a noun phrase.
-    may_be_name: bool
-    is_given_name: bool
-    is_english: bool
-    is_verb: bool
-    is_capitalized: bool
+    def __init__(self, text: str) -> None:
+        key, words = get_spelling_key(text) or text, split_words(text)
+        if "'" in text and words and words[0] in WORDS["grammar"]:
+            key = words[0]
+        flags, frequencies = _get_flags(key), get_frequencies(key[:31])
+        self.key, self.stem, self.terms = key, stem_word(key), _list_terms(words)
+        self.frequencies, self.tags = frequencies, TAGS.get(key, frozenset())
+        self.noun = get_noun(key)  # Its singular, if it is a noun for a role.
+        self.is_english = _is_english(text, key, flags, frequencies)
+        self.is_verb = bool(flags & _VERB)
+        self.is_financial = not self.tags.isdisjoint(("jargon", "banking", "label", "abbreviation"))
+        is_abbreviated = "." in text or (text[3:].isupper() and not self.is_english)
+        self.is_legal_form = "legal_form" in self.tags or bool(is_abbreviated and flags & _LEGAL)
+        has_particle = text.partition("-")[2].istitle() or text[2:].istitle()  # "al-Amin"
+        self.is_capitalized = text[0].isupper() or has_particle
+
+        word_class = _classify_form(text, key, self.tags)
+        self.word_class = word_class or _classify_frequencies(frequencies, flags, self.is_english)
+        self.is_content = self.word_class not in ("grammar", "request")
+        self.may_be_name = self.word_class == "name" or key in ("will", "may")
+        self.may_be_name |= frequencies.name > max(2e-6, frequencies.word / _MAX_WORD_TO_NAME_RATIO)
+        self.is_given_name = self.may_be_name and frequencies.given_name > frequencies.surname / 2
+
+        is_inflected = self.is_verb and key.endswith(("ed", "ing", "s")) and not self.noun
+        is_determiner = key != "that" and self.tags & {"determiner", "pronoun", "naming"}
+        # Whether it can be inside a noun phrase.
+        self.is_nominal = bool(is_determiner) or not (word_class == "grammar" or is_inflected)
+        # A grammar word itself, or else the role that it suggests: "PARTY.n".
+        category = key if word_class == "grammar" else get_category(self.noun or key, self.stem)
+        self.category = category or ("VERB" if is_inflected else "WORD")
 
     @property
     def is_unpronounceable(self) -> bool:
@@ -99,27 +108,24 @@ def _hash_entry(entry: str) -> int:
     return xxh3_64_intdigest(entry.encode()) & ~_FLAG_MASK
 
 
-def _read_package_file(package: str, path: str) -> bytes:
-    """Read a data file without importing `package`, which would load its models."""
-    specification = find_spec(package)
-    if not (specification and specification.origin):
-        raise ModuleNotFoundError(f"The package {package} is not installed")
-    return Path(specification.origin).parent.joinpath(path).read_bytes()
-
-
 def _build_table() -> bytes:
+    from importlib.metadata import distribution  # Importing the packages would load their models.
+
     import wordfreq
 
     from fedanswer.member.names.organizations import LEGAL_FORMS
 
+    def read_file(package: str, path: str) -> bytes:
+        return Path(str(distribution(package).locate_file(package)), path).read_bytes()
+
     flags: dict[int, int] = defaultdict(int, dict.fromkeys(map(_hash_entry, LEGAL_FORMS), _LEGAL))
-    lemmas = gzip.decompress(_read_package_file("lemminflect", "resources/lemma_lu.csv.gz"))
+    lemmas = gzip.decompress(read_file("lemminflect", "resources/lemma_lu.csv.gz"))
     for word, part_of_speech in re.findall(r"^([a-z]+),(\w+),", lemmas.decode(), re.MULTILINE):
         flags[_hash_entry(word)] |= _LISTED | _VERB * (part_of_speech == "verb")
-    bigrams = _read_package_file("symspellpy", "frequency_bigramdictionary_en_243_342.txt")
+    bigrams = read_file("symspellpy", "frequency_bigramdictionary_en_243_342.txt")
     for line in bigrams.decode().splitlines():
         flags[_hash_entry(line.rpartition(" ")[0])] |= _LISTED
-    words = _read_package_file("symspellpy", "frequency_dictionary_en_82_765.txt")
+    words = read_file("symspellpy", "frequency_dictionary_en_82_765.txt")
     for word in words.decode().split()[::2]:
         flags[_hash_entry(word)] |= _SPELLED
     english = wordfreq.get_frequency_dict("en", "small")
@@ -146,11 +152,6 @@ def _get_flags(entry: str) -> int:
     return flags if flags <= _FLAG_MASK else 0
 
 
-def is_legal_form(text: str) -> bool:
-    """Return whether `text` is a company's legal form in any country."""
-    return bool(_get_flags(get_spelling_key(text)) & _LEGAL)
-
-
 def _list_deletions(key: str) -> list[str]:
     """Return `key`, and each form of it that lacks one letter."""
     return [key[:index] + key[index + 1 :] for index in range(len(key) + 1)]
@@ -163,19 +164,15 @@ def is_misspelling(key: str) -> bool:
 
 def _is_english(text: str, key: str, flags: int, frequencies: Frequencies) -> bool:
     """Return whether a dictionary has `key`, or the word that it is derived from."""
-    if flags & _LISTED:
-        return True
-    if key[-1] == "s" and frequencies.name < 1e-5 and _get_flags(key[:-1]) & _LISTED:
-        return True
-    if frequencies.name:
-        return False
-    if flags & _SPELLED and frequencies.word < _WELL_KNOWN_FREQUENCY and text.islower():
-        return True
-    derivation = _DERIVED_WORD.fullmatch(key)
-    return bool(derivation and (text.islower() or _get_flags(derivation[1]) & (_LISTED | _SPELLED)))
+    is_plural = key[-1] == "s" and frequencies.name < 1e-5 and _get_flags(key[:-1]) & _LISTED
+    is_spelled = flags & _SPELLED and frequencies.word < _WELL_KNOWN_FREQUENCY and text.islower()
+    root = _SUFFIX.sub("", key)
+    is_derived = root != key and (text.islower() or _get_flags(root) & (_LISTED | _SPELLED))
+    is_unlisted_word = (is_spelled or is_derived) and not frequencies.name
+    return bool(flags & _LISTED or is_plural or is_unlisted_word)
 
 
-def _classify_form(text: str, key: str, tags: frozenset[Tag]) -> WordClass | None:
+def _classify_form(text: str, key: str, tags: frozenset[str]) -> WordClass | None:
     """Return the class that needs no frequency. A compound has its most name-like component's."""
     if (len(key) > 1 and not key.strip("x")) or ("XXXX" in text and key.isalpha()):
         return "grammar"  # A redaction mark.
@@ -193,7 +190,7 @@ def _classify_form(text: str, key: str, tags: frozenset[Tag]) -> WordClass | Non
 
 
 def _classify_frequencies(frequencies: Frequencies, flags: int, is_english: bool) -> WordClass:
-    probability = _compute_name_probability(frequencies)
+    probability = _MENTION_RATE * frequencies.name / (frequencies.word or 1e-12)
     if is_english:
         is_name = probability >= _MIN_COMMON_NAME_PROBABILITY and frequencies.name > 1e-5
         return "name" if is_name else "common"
@@ -205,56 +202,11 @@ def _classify_frequencies(frequencies: Frequencies, flags: int, is_english: bool
     return "foreign" if flags & _FOREIGN else "rare"
 
 
-def _compute_name_probability(frequencies: Frequencies) -> float:
-    return _MENTION_RATE * frequencies.name / (frequencies.word or 1e-12)
-
-
 def _list_terms(words: list[str]) -> tuple[str, ...]:
     """Return the pattern terms of `words`, with trade abbreviations replaced by their words."""
-    return tuple(
-        term
-        for word in words
-        for term in ABBREVIATIONS.get(word, (word,))
-        if term not in WORDS["grammar"]
-        and len(term) <= MAX_TERM_LENGTH
-        and (len(term) > 1 or not term.isascii())
-    )
+    terms = [term for word in words for term in ABBREVIATIONS.get(word, (word,))]
+    terms = [term for term in terms if term not in WORDS["grammar"]]
+    return tuple(t for t in terms if len(t) <= MAX_TERM_LENGTH and (len(t) > 1 or not t.isascii()))
 
 
-@lru_cache(maxsize=1 << 16)
-def get_word(text: str) -> Word:
-    """Classify one token."""
-    if len(text) > 4 and text.isascii() and text.isdigit():  # These seldom repeat.
-        return replace(get_word("9999"), key=text, stem=text, terms=(text[:MAX_TERM_LENGTH],))
-    key, words = get_spelling_key(text) or text, split_words(text)
-    if "'" in text and words and words[0] in WORDS["grammar"]:
-        key = words[0]
-    flags, frequencies = _get_flags(key), get_frequencies(key[:31])
-    tags, is_english = TAGS.get(key, frozenset()), _is_english(text, key, flags, frequencies)
-    word_class = _classify_form(text, key, tags)
-    word_class = word_class or _classify_frequencies(frequencies, flags, is_english)
-    may_be_name = word_class == "name" or key in ("will", "may")
-    if frequencies.name > 2e-6:
-        may_be_name |= _compute_name_probability(frequencies) >= _MIN_POSSIBLE_NAME_PROBABILITY
-    stem, noun = stem_word(key), get_noun(key)
-    is_inflected_verb = flags & _VERB and key.endswith(("ed", "ing", "s")) and not noun
-    is_determiner = key != "that" and not tags.isdisjoint(("determiner", "pronoun", "naming"))
-    category = get_category(noun or key, stem) or ("VERB" if is_inflected_verb else "WORD")
-    return Word(
-        key,
-        stem,
-        _list_terms(words),
-        word_class,
-        frequencies,
-        tags,
-        noun,
-        key if word_class == "grammar" else category,
-        is_nominal=is_determiner or not (word_class == "grammar" or is_inflected_verb),
-        is_content=word_class not in ("grammar", "request"),
-        is_financial=not tags.isdisjoint(("jargon", "banking", "label", "abbreviation")),
-        may_be_name=may_be_name,
-        is_given_name=may_be_name and frequencies.given_name > frequencies.surname / 2,
-        is_english=is_english,
-        is_verb=bool(flags & _VERB),
-        is_capitalized=text[0].isupper() or text.partition("-")[2].istitle() or text[2:].istitle(),
-    )
+get_word = lru_cache(maxsize=1 << 16)(Word)

@@ -18,7 +18,7 @@ from collections.abc import Iterator
 from functools import lru_cache
 
 from fedanswer.member.names.keys import PARTICLES
-from fedanswer.member.query.lexicon import Word, get_word, is_legal_form
+from fedanswer.member.query.lexicon import Word, get_word
 from fedanswer.member.query.tokens import Token
 from fedanswer.member.query.vocabulary import WEEKDAYS, WORDS
 
@@ -71,8 +71,7 @@ _GRAMMAR = re.compile(
 def _get_closed_symbol(text: str, word: Word) -> str | None:
     """Return the symbol of a word that the vocabulary lists, or that has a fixed form."""
     tags = word.tags
-    is_abbreviated = "." in text or (text[3:].isupper() and not word.is_english)
-    if "legal_form" in tags or (is_abbreviated and is_legal_form(text)):
+    if word.is_legal_form:
         return {"company": "t", "limited": "b"}.get(text, "l")
     if word.key in PARTICLES and not (word.is_given_name and word.is_capitalized):
         return "p" if word.word_class != "grammar" else "y"
@@ -160,9 +159,8 @@ def list_candidates(sentence: list[Token]) -> Iterator[tuple[Token, Token, str]]
         elif following.gap[:1] in (":", "=") or len(token.text) == 1:
             symbol = _revise_symbol(symbol, symbols[-1], token, following)
         elif token.word.frequencies.given_name and symbol in "fFWQY":
-            surname = sentence[index - 1] if token.gap == ", " else token  # "Nguyen, Loan"
             is_first = following.gap == " " and token.word.is_given_name_of(following.word)
-            if is_first or token.word.is_given_name_of(surname.word):
+            if is_first or [*symbols[-2:], symbol] == ["N", ",", "F"]:  # "Nguyen, Loan"
                 symbol = "h" if symbol == "f" else "H"
         symbols.append(symbol)
         indexes.append(index)

@@ -2,7 +2,7 @@
 
 import re
 from collections.abc import Iterator
-from itertools import takewhile
+from itertools import product, takewhile
 
 from fedanswer.common.protocol.query import Part
 from fedanswer.member.glossary.typologies import load_typology_names
@@ -26,6 +26,7 @@ _QUOTATION = re.compile(
 )
 _NAME_LABELS = WORDS["naming"] | {"dob", "born", "ending", "last", "acct"}
 _PHRASE_LABELS = WORDS["reference"] | {"phrase", "wording", "line", "exact", "username"}
+_REFERENCE_OPENERS = frozenset(["the", "with", "payment", "wire"])
 _REFERENCE_LINK = re.compile(
     r"(?i)(?: (?:lines?|field|text|code|note|info|used))?"
     r"(?: (?:of|is|was|(?:that )?(?:reads?|says?|said)|reading|saying))?(?P<colon> ?[:=-])? ?(?=\w)"
@@ -54,29 +55,22 @@ def find_names(question: Question) -> Iterator[Span]:
             yield from (_create_name(question, token.start, token.end, "u") for token in sentence)
             continue
         for first, last, shape in list_candidates(sentence):
-            before = sentence[max(0, first.index - 2) : first.index]
-            is_typology = _is_in_typology_name(sentence, first, last)
-            if _is_candidate(shape, before, has_jargon and last.text.islower(), is_typology):
+            if _is_candidate(sentence, first.index, last.index + 1, shape, has_jargon):
                 yield _create_name(question, first.start, last.end, shape)
 
 
-def _is_in_typology_name(sentence: list[Token], first: Token, last: Token) -> bool:
-    """Return whether the tokens, with at most one neighbor on each side, name a typology."""
-    return any(
-        frozenset(token.word.stem for token in sentence[start:stop]) in load_typology_names()
-        for start in (max(first.index - 1, 0), first.index)
-        for stop in (last.index + 1, last.index + 2)
-    )
-
-
-def _is_candidate(shape: str, before: list[Token], may_be_jargon: bool, is_typology: bool) -> bool:
-    if before and ("naming" in before[-1].tags or before[-1].key == "called"):
+def _is_candidate(tokens: list[Token], start: int, stop: int, shape: str, has_jargon: bool) -> bool:
+    """Return whether `tokens[start:stop]` may be a name, and is no part of a typology's."""
+    before = tokens[start - 1].word if start else None
+    if before and ("naming" in before.tags or before.key == "called"):
         return True
-    if is_typology:
+    ranges = product({max(start - 1, 0), start}, (stop, stop + 1))
+    if any({t.word.stem for t in tokens[i:j]} in load_typology_names() for i, j in ranges):
         return False
+    may_be_jargon = has_jargon and tokens[stop - 1].text.islower()
     if len(shape) == 1:
         return shape in ("u" if may_be_jargon else "GNRHSKUgnru")
-    return not may_be_jargon or bool((before and before[-1].word.noun) or {*shape} & {*"ghl"})
+    return not may_be_jargon or bool((before and before.noun) or {*shape} & {*"ghl"})
 
 
 def _create_name(question: Question, start: int, end: int, shape: str) -> Span:
@@ -146,10 +140,8 @@ def _read_reference(question: Question, label: Token) -> Span | None:
         tokens.pop()  # The next field's label.
     if not (1 if link["colon"] else 2) <= len(tokens) <= MAX_REFERENCE_WORDS:
         return None
-    # "Forged reference letters" and "memo line fraud" may only describe.
-    previous_key = question.get_sentence(label)[label.index - 1].key
     value = question.text[tokens[0].start : tokens[-1].end]
     span = question.create_span(label.end, tokens[-1].end, "phrase", value)
-    if label.gap == link[0] == " " and previous_key not in ("the", "with", "payment", "wire"):
-        span.confidence = Confidence.LIKELY
+    if label.gap == link[0] == " " and _REFERENCE_OPENERS.isdisjoint(span.list_keys_before(2)):
+        span.confidence = Confidence.LIKELY  # "Forged reference letters" may only describe.
     return span

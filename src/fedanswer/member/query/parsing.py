@@ -10,7 +10,7 @@ from fedanswer.common.protocol.query import MAX_QUESTION_LENGTH, Part, Query, va
 from fedanswer.member.disclosure import normalize_text
 from fedanswer.member.glossary.cues import add_cues
 from fedanswer.member.query.patterns import list_terms
-from fedanswer.member.query.resolver import Resolver
+from fedanswer.member.query.resolver import list_private_texts, resolve_pattern, resolve_query
 from fedanswer.member.query.tokens import Question
 from fedanswer.member.query.withholding import remove_private_text
 from fedanswer.member.text.words import split_words, stem_word
@@ -28,11 +28,11 @@ _REQUIREMENTS = {
 }
 
 
-def _create_resolver(text: str, today: date | None = None) -> Resolver:
+def _read_question(text: str) -> Question:
     if len(text) > MAX_QUESTION_LENGTH or len(text.split()) > MAX_QUESTION_WORDS:
         limits = f"{MAX_QUESTION_WORDS} words or {MAX_QUESTION_LENGTH} characters"
         raise RefusalError("question_too_long", f"The question has more than {limits}")
-    return Resolver(normalize_text(text), today)
+    return Question(normalize_text(text))
 
 
 def parse_question(question: str, *, today: date | None = None) -> Query:
@@ -40,8 +40,8 @@ def parse_question(question: str, *, today: date | None = None) -> Query:
 
     Raises RefusalError if it has nothing to search, has an ambiguous date or exceeds a limit.
     """
-    resolver = _create_resolver(question, today or datetime.now(UTC).date())
-    query = replace(resolver.resolve_query(), question=question)
+    query = resolve_query(_read_question(question), today or datetime.now(UTC).date())
+    query = replace(query, question=question)
     _validate_query(query)
     return add_cues(query)
 
@@ -90,7 +90,7 @@ def redact_query(query: Query, *, is_parsed: bool = False) -> Query:
     Unless `is_parsed`, the asker may have edited `not_searched`, so the question is read again.
     """
     is_read = is_parsed or not query.question
-    parsed = query if is_read else _create_resolver(query.question).resolve_query()
+    parsed = query if is_read else resolve_query(_read_question(query.question))
     return remove_private_text(query, parsed.not_searched)
 
 
@@ -108,10 +108,10 @@ def _add_negated_terms(query: Query) -> Query:
 def _reduce_pattern(query: Query) -> Query:
     """Reduce `query.pattern` until it is a fixed point."""
     query = _add_negated_terms(query)
-    reduced = _create_resolver(query.pattern).resolve_pattern()
+    reduced = resolve_pattern(_read_question(query.pattern))
     if reduced.not_searched and query.question:
         # Terms from separate sentences can read as a restricted statement when they are adjacent.
-        disclosed_terms = _create_resolver(query.question).resolve_query().pattern.split()
+        disclosed_terms = resolve_query(_read_question(query.question)).pattern.split()
         if set(disclosed_terms).issuperset(query.pattern.split()):
             reduced = Query(pattern=" ".join(dict.fromkeys(query.pattern.split())))
     negated_terms = {*reduced.negated_terms, *query.negated_terms}
@@ -130,7 +130,7 @@ def _reduce_pattern(query: Query) -> Query:
 
 @lru_cache(maxsize=256)
 def _list_private_texts(purpose: str) -> list[str]:
-    return _create_resolver(purpose).list_private_texts()
+    return list_private_texts(_read_question(purpose))
 
 
 def check_purpose(purpose: str, query: Query) -> None:

@@ -7,7 +7,7 @@ from collections.abc import Iterator
 from itertools import takewhile
 
 from fedanswer.member.query.log_odds import compute_log_odds
-from fedanswer.member.query.spans import BINDING_WEIGHT, NO_CUE, Confidence, Cue, Role, Span
+from fedanswer.member.query.spans import NO_CUE, Confidence, Cue, Role, Span
 from fedanswer.member.query.tokens import Question, Token
 
 MIN_LOG_ODDS = 0.3  # The asker can select a missed party, but cannot recall a sent name.
@@ -42,9 +42,8 @@ def list_candidates(question: Question, spans: list[Span]) -> Iterator[tuple[lis
     items, indexes = _list_items(question, spans) if names else ([], {})
     earlier: list[Span] = []
     for span, mentions in names.items():
-        weight, _, position = span.cue
         form, features = "company" if span.is_organization else "person", set()
-        if weight < BINDING_WEIGHT or position == "modifier":
+        if not span.cue.is_binding or span.cue.position == "modifier":
             features = _describe_name(question, span, form)
             for mention in mentions[:8]:
                 features.update(_describe_context(items, indexes[mention.tokens[0]], form))

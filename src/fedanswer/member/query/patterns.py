@@ -5,7 +5,6 @@ import re
 from collections import Counter
 from collections.abc import Iterator
 from functools import lru_cache
-from itertools import dropwhile
 
 from fedanswer.common.protocol.query import MAX_PATTERN_TERMS
 from fedanswer.member.query.lexicon import get_word
@@ -19,7 +18,11 @@ _NUMBER_FREQUENCY = 1e-3
 _CONDUCT_WEIGHT = 6  # As much as being 400 times rarer (journal/narrative-recall.md).
 _ADDRESSEES = frozenset(["your", "our", "other", "any", "which", "these", "this"])
 _REFERRING_WORDS = frozenset(["this", "these", "similar", "same", "such"])
-_GENERIC_MODIFIERS = frozenset(["fraud", "call", "suspicious", "aml"])
+# These only announce the description that follows them.
+FRAME_PHRASE = re.compile(
+    r"(?:^Our fraud team|(?:call transcripts|suspicious activity)(?= (?:about|consistent))"
+    r"|this( \S+){1,3} pattern:)(?=( \w+){3})"
+)
 _NUMBER_AFTER_SIGN = re.compile(r"[.:#] ?\w?\d| [\d-]{5}")  # "no. 4471", "acct no 55012881"
 _LABEL_LINKS = frozenset(["no", "date", "digits", "is", "was", "are", "in", "on", "of", "with"])
 _CLAUSE_ENDS = CLAUSE_OPENERS | {"and"}
@@ -34,24 +37,19 @@ def _filter_sentence(sentence: list[Token]) -> Iterator[Token]:
     """A frame word counts if it modifies a content word, or follows one within a description."""
     keys = [token.key for token in sentence]
     is_description = "my" in keys  # A customer's own words have no frame: "a hold on my account".
-    # "this mule pattern: ..." only announces a description.
-    end = next((t.index for t in sentence if t.gap == ": " and keys[t.index - 1] == "pattern"), 0)
-    category = list(dropwhile(lambda token: token.key != "this", sentence[max(0, end - 5) : end]))
     for previous, token in zip(sentence[:1] + sentence, sentence, strict=False):
         word = token.word
         is_description &= token.is_request == previous.is_request
-        if token.is_consumed or word.word_class == "grammar" or token in category:
+        if token.is_consumed or word.word_class == "grammar":
             continue
-        may_be_frame = word.tags or word.key in _GENERIC_MODIFIERS
-        if not (may_be_frame and _is_frame(sentence, token.index, is_description)):
+        if not (word.tags and _is_frame(sentence, token.index, is_description)):
             is_description = True
             yield token
 
 
 def _is_frame(sentence: list[Token], index: int, is_description: bool) -> bool:
     word, previous_key = sentence[index].word, sentence[index - 1].key if index else ""
-    is_generic = word.key in _GENERIC_MODIFIERS and _precedes_frame_noun(sentence, index)
-    if is_generic or "request" in word.tags:
+    if "request" in word.tags:
         return True
     if word.word_class != "request":
         is_reference = "scheme" in word.tags and previous_key in _REFERRING_WORDS
@@ -60,13 +58,6 @@ def _is_frame(sentence: list[Token], index: int, is_description: bool) -> bool:
     is_frame &= "banking" not in word.tags or previous_key != "a"
     is_frame |= previous_key in _ADDRESSEES or not word.tags.isdisjoint(("record", "honorific"))
     return (is_frame or _is_label(sentence, index)) and not _is_modifier(sentence, index)
-
-
-def _precedes_frame_noun(sentence: list[Token], index: int) -> bool:
-    """Return whether "fraud team" or "call transcripts" is at `index`, before a description."""
-    rest = sentence[index + 1 :]
-    is_frame = any(t.key in ("team", "teams", "transcripts", "activity") for t in rest[:1])
-    return is_frame and any(token.word.is_content for token in rest)
 
 
 def _is_modifier(sentence: list[Token], index: int) -> bool:

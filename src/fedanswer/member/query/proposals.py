@@ -7,7 +7,6 @@ from fedanswer.common.protocol.query import Part
 from fedanswer.member.query.dates import find_dates
 from fedanswer.member.query.identifiers import find_identifiers
 from fedanswer.member.query.names import MAX_REFERENCE_WORDS, find_names, find_phrases
-from fedanswer.member.query.notices import Notices
 from fedanswer.member.query.parties import decide_parties
 from fedanswer.member.query.roles import assign_roles
 from fedanswer.member.query.scoring import grade_names
@@ -18,29 +17,23 @@ from fedanswer.member.text.scanning import scan_text
 from fedanswer.member.text.values import list_values
 
 # The numbers of a pasted table or of a cited law identify nobody.
-_SERIES = re.compile(r"\d(?<!\w\d)\d?(?: \d\d?\b){34,}")
-_SECTION = r"(?:\b(?:sec(?:tion)?s?|rule)|\u00a7)\.? ?"
-_CITATION = re.compile(
-    r"(?i)(?:\b(?:\d\d? ?(?:u\.? ?s\.? ?c(?:ode|s|a)?|c\.? ?f\.? ?r)|u\.?s\.? code)"
-    r"[ .,\u00a7$-]{0,4}"
-    rf"(?:part |{_SECTION})?\d{{1,4}}"
-    rf"|(?:(?-i:\b[A-Z]{{3,4}}A)(?<!visa) ?|\bu\.?s\.?c\.? ?|{_SECTION})1?\d{{3}})"
-    r"(?:[a-z]{1,2}\d?)?(?:[-.]\d{1,3}[a-z]?)?\b(?![- ]?\d\d|-\w)(?-i: [A-H]\b(?!'))?"
+_BOILERPLATE = re.compile(
+    r"(?i)(?<!\w)(?:\d\d?(?: \d\d?\b){34,}|(?:\d\d? ?(?:u\.? ?s\.? ?c(?:ode|s|a)?|c\.? ?f\.? ?r)"
+    r"|u\.?s\.? ?c(?:ode)?|sec(?:tion)?s?|fcra|fdcpa|\u00a7)[ .,\u00a7$]{0,4}(?:part |section )?"
+    r"\d{1,4}(?:[a-z]{1,2}\d?)?(?:[-.]\d{1,3}[a-z]?)?\b(?![- ]?\d\d|-\w)(?: [a-h]\b(?!'))?)"
 )
-_CITATION_MARKS = ("u.s", "u. s", "usc", "c.f", "cfr", "sec", "rule", "\u00a7", "fcra", "fdcpa")
 # Between spans of equal length, any other kind is more specific than these.
 _GENERALITY = {"date": 1, "identifier": 2}
 
 
-def propose_spans(question: Question, notices: Notices, today: date | None) -> list[Span]:
+def propose_spans(question: Question, today: date | None) -> list[Span]:
     """Return the longest of overlapping proposals, in order, and consume the redacted tokens."""
-    text, scan = question.text, scan_text(question.text)
-    has_citation = any(map(text.lower().__contains__, _CITATION_MARKS))
-    for match in [*_SERIES.finditer(text), *_CITATION.finditer(text if has_citation else "")]:
+    scan = scan_text(question.text)
+    for match in _BOILERPLATE.finditer(question.text):
         question.consume_range(*match.span())
     scanned = list_values(scan)
     values = [*find_identifiers(question, scanned), *find_dates(question, scanned, today)]
-    values += mark_redactions(question, notices, values, scan)
+    values += mark_redactions(question, values, scan)
     values = [span for span in values if span.tokens and not span.tokens[0].is_consumed]
     for span in values:
         for token in span.tokens:

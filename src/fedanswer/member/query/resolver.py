@@ -8,10 +8,9 @@ from datetime import date
 
 from fedanswer.common.protocol.query import QUALIFIER_KINDS, Query
 from fedanswer.member.query import patterns
-from fedanswer.member.query.notices import Notices, Reason
 from fedanswer.member.query.proposals import propose_spans
 from fedanswer.member.query.selection import is_pattern_requested, select_spans
-from fedanswer.member.query.spans import DATE_KINDS, Confidence, Role, Span
+from fedanswer.member.query.spans import DATE_KINDS, Confidence, Reason, Role, Span
 from fedanswer.member.query.subjects import create_subjects, find_excluding_token, list_subjects
 from fedanswer.member.query.tokens import Question, Token
 from fedanswer.member.query.withholding import mark_redactions
@@ -21,144 +20,133 @@ MAX_CONTACT_SENTENCE_WORDS = 3
 MAX_DATE_WORDS = 3
 
 
-class Resolver:
-    """Resolves one normalized text, by one call of a public method."""
+def resolve_query(question: Question, today: date | None = None) -> Query:
+    """Return the query. It is not validated, and its `question` is empty."""
+    spans = propose_spans(question, today)
+    dates = [span for span in spans if span.kind in DATE_KINDS]
+    since, until = _resolve_dates(question, dates) if dates else (None, None)
+    spans = [span for span in spans if span.kind not in DATE_KINDS]
+    selected, withheld = select_spans(question, spans) if spans else ([], {})
+    for span, reason in withheld.items():
+        _withhold_span(question, span, reason)
+    subjects = list_subjects(question, selected) if selected else []
+    for match in () if question.is_narrative else patterns.FRAME_PHRASE.finditer(question.text):
+        question.consume_range(*match.span())
+    content = patterns.list_content_tokens(question.sentences)
+    if {token for span in selected for token in span.tokens}.issuperset(content):
+        frame = [] if subjects or question.list_notices() else question.tokens  # "Any alerts?"
+        content = [token for token in frame if not (token.is_consumed or "request" in token.tags)]
+    is_ranking_only = bool(subjects) and not is_pattern_requested(question, selected, content)
+    terms, negated_terms = _create_pattern(question, content, is_ranking_only)
+    _report_omissions(question, set(spans).difference(selected), terms, is_ranking_only)
+    return Query(
+        subjects=subjects,
+        pattern=" ".join(terms),
+        negated_terms=negated_terms,
+        is_ranking_only=is_ranking_only and bool(terms),
+        since=since,
+        until=until,
+        not_searched=question.list_notices(subjects),
+    )
 
-    def __init__(self, text: str, today: date | None) -> None:
-        self._question = Question(text)
-        self._today = today
-        self._notices = Notices(text)
-        self._private_terms: set[str] = set()
 
-    def resolve_query(self) -> Query:
-        """Return the query. It is not validated, and its `question` is empty."""
-        question = self._question
-        spans = propose_spans(question, self._notices, self._today)
-        dates = [span for span in spans if span.kind in DATE_KINDS]
-        since, until = self._resolve_dates(dates) if dates else (None, None)
-        spans = [span for span in spans if span.kind not in DATE_KINDS]
-        selected, withheld = select_spans(question, spans) if spans else ([], {})
-        for span, reason in withheld.items():
-            self._withhold_span(span, reason)
-        subjects = list_subjects(question, self._notices, selected) if selected else []
-        content = patterns.list_content_tokens(question.sentences)
-        if {token for span in selected for token in span.tokens}.issuperset(content):
-            content = [] if subjects else self._list_frame_tokens()
-        is_ranking_only = bool(subjects) and not is_pattern_requested(question, selected, content)
-        terms, negated_terms = self._create_pattern(content, is_ranking_only)
-        self._report_omissions(set(spans).difference(selected), terms, is_ranking_only)
-        return Query(
-            subjects=subjects,
-            pattern=" ".join(terms),
-            negated_terms=negated_terms,
-            is_ranking_only=is_ranking_only and bool(terms),
-            since=since,
-            until=until,
-            not_searched=self._notices.list_notices(subjects),
-        )
+def resolve_pattern(question: Question) -> Query:
+    """Read the text as a pattern alone, without the words that a question would withhold."""
+    # Terms that are already reduced have no frame, and their order states no roles.
+    is_reduced = patterns.list_terms(question.tokens) == question.text.split()
+    spans = mark_redactions(question, []) if is_reduced else propose_spans(question, None)
+    for span in spans:
+        if span.is_masked or (span.cue.role > Role.SETTING and span.confidence):
+            reason = Reason["MASKED" if span.is_masked else span.cue.role.name]
+            _withhold_span(question, span, reason)
+    tokens = question.tokens if is_reduced else patterns.list_content_tokens(question.sentences)
+    content = [token for token in tokens if not (token.is_restricted or token.is_secret)]
+    terms, negated_terms = _create_pattern(question, content, is_ranking_only=False)
+    notices = question.list_notices()
+    return Query(pattern=" ".join(terms), negated_terms=negated_terms, not_searched=notices)
 
-    def resolve_pattern(self) -> Query:
-        """Read the text as a pattern alone, without the words that a question would withhold."""
-        question = self._question
-        # Terms that are already reduced have no frame, and their order states no roles.
-        is_reduced = patterns.list_terms(question.tokens) == question.text.split()
-        if is_reduced:
-            spans = mark_redactions(question, self._notices, [])
-        else:
-            spans = propose_spans(question, self._notices, self._today)
-        for span in spans:
-            if span.is_masked or (span.cue.role > Role.SETTING and span.confidence):
-                reason = Reason["MASKED" if span.is_masked else span.cue.role.name]
-                self._withhold_span(span, reason)
-        tokens = question.tokens if is_reduced else patterns.list_content_tokens(question.sentences)
-        content = [token for token in tokens if not (token.is_restricted or token.is_secret)]
-        terms, negated_terms = self._create_pattern(content, is_ranking_only=False)
-        notices = self._notices.list_notices()
-        return Query(pattern=" ".join(terms), negated_terms=negated_terms, not_searched=notices)
 
-    def list_private_texts(self) -> list[str]:
-        """Return the restricted statements, secrets, names and identifiers of the text."""
-        spans = propose_spans(self._question, self._notices, self._today)
-        return [notice.text for notice in self._notices.list_notices()] + [
-            self._question.text[span.start : span.end] for span in filter(_is_specific, spans)
-        ]
+def list_private_texts(question: Question) -> list[str]:
+    """Return the restricted statements, secrets, names and identifiers of the text."""
+    spans = propose_spans(question, None)
+    return [notice.text for notice in question.list_notices()] + [
+        question.text[span.start : span.end] for span in filter(_is_specific, spans)
+    ]
 
-    def _add_notice(self, span: Span, reason: Reason) -> None:
-        is_selectable = span.kind not in (*DATE_KINDS, *QUALIFIER_KINDS)
-        subject = create_subjects([span], [])[0] if is_selectable else None
-        reason = Reason.MASKED if span.is_masked else reason
-        self._notices.add_notice(span.start, span.end, reason, subject)
 
-    def _resolve_dates(self, spans: list[Span]) -> tuple[date | None, date | None]:
-        """Return the bounds that cover all periods, and give notice of the other dates."""
-        periods = [s for s in spans if s.kind == "period" and not s.tokens[0].is_consumed]
-        periods = [span for span in periods if not find_excluding_token(span)]
-        since = min(filter(None, [span.values[0] for span in periods]), default="")
-        until = max(filter(None, [span.values[1] for span in periods]), default="")
-        if periods[1:] and since > until > "":
-            periods, since, until = [], "", ""
-        for span in spans:
-            self._question.consume_range(span.start, span.end)
-            if span not in periods and not span.tokens[0].is_restricted:
-                reason = Reason.EVENT_DATE if span.kind == "date" else Reason.DISJOINT_DATES
-                self._add_notice(span, reason)
-        first, last = (date.fromisoformat(day) if day else None for day in (since, until))
-        return first, last
+def _add_notice(question: Question, span: Span, reason: Reason) -> None:
+    is_selectable = span.kind not in (*DATE_KINDS, *QUALIFIER_KINDS)
+    subject = create_subjects([span], [])[0] if is_selectable else None
+    question.add_notice(span.start, span.end, reason, subject)
 
-    def _report_omissions(self, spans: set[Span], terms: list[str], is_ranking_only: bool) -> None:
-        """Give notice of the unselected `spans` and the conditions that `terms` do not search."""
-        question = self._question
-        for span in spans:
-            tokens = [token for token in span.tokens if not token.is_consumed]
-            # A party that is not searched as one is reported, even if the pattern has its words.
-            evidence = (span.confidence, len(span.tokens) > 1) if span.is_name else (False,)
-            is_proposed = any(evidence) and question.is_narrative
-            is_proposed |= evidence[-1] and is_ranking_only and not span.value.islower()
-            if (is_proposed and tokens) or not set(patterns.list_terms(tokens)).issubset(terms):
-                self._add_notice(span, Reason.SETTING)
-        for token in question.request if question.is_narrative else question.tokens:
-            if token.key == "since" and not token.is_consumed:
-                for last in question.get_sentence(token)[token.index + 1 :][:MAX_DATE_WORDS][-1:]:
-                    self._notices.add_notice(token.start, last.end, Reason.UNREAD_DATE)
 
-    def _withhold_span(self, span: Span, reason: Reason) -> None:
-        """Give notice of `span`, and keep its words out of the pattern wherever else they occur."""
-        if reason is Reason.IN_RESTRICTED and span.confidence < Confidence.LIKELY:
-            return
-        self._private_terms.update(patterns.list_terms(span.tokens))
-        self._add_notice(span, reason)
-        sentence = self._question.get_sentence(span.tokens[0])
-        if reason is Reason.STAFF and self._question.sentences[1:] and not sentence[-1].is_request:
-            word_count = sum(token.word.is_content and not token.is_consumed for token in sentence)
-            verbs = [t for t in sentence if t.word.is_verb and (t.text.islower() or not t.index)]
-            for token in verbs if word_count <= MAX_CONTACT_SENTENCE_WORDS else ():
-                token.is_consumed = True
+def _resolve_dates(question: Question, spans: list[Span]) -> tuple[date | None, date | None]:
+    """Return the bounds that cover all periods, and give notice of the other dates."""
+    periods = [s for s in spans if s.kind == "period" and not s.tokens[0].is_consumed]
+    periods = [span for span in periods if not find_excluding_token(span)]
+    since = min(filter(None, [span.values[0] for span in periods]), default="")
+    until = max(filter(None, [span.values[1] for span in periods]), default="")
+    if periods[1:] and since > until > "":
+        periods, since, until = [], "", ""
+    for span in spans:
+        question.consume_range(span.start, span.end)
+        if span not in periods and not span.tokens[0].is_restricted:
+            reason = Reason.EVENT_DATE if span.kind == "date" else Reason.DISJOINT_DATES
+            _add_notice(question, span, reason)
+    first, last = (date.fromisoformat(day) if day else None for day in (since, until))
+    return first, last
 
-    def _list_frame_tokens(self) -> list[Token]:
-        """Return the nouns of the request's frame, if they are all that is asked: "Any alerts?"."""
-        tokens = [] if self._notices.list_notices() else self._question.tokens
-        return [token for token in tokens if not (token.is_consumed or "request" in token.tags)]
 
-    def _create_pattern(
-        self, content: list[Token], is_ranking_only: bool
-    ) -> tuple[list[str], list[str]]:
-        """Return the pattern's terms, and those of them that the question only denies."""
-        tokens = self._question.tokens
-        secrets = [token for token in tokens if token.is_secret and not token.word.is_english]
-        private_terms = self._private_terms.union(patterns.list_terms(secrets))
-        terms = [term for term in patterns.list_terms(content) if term not in private_terms]
-        terms = patterns.select_terms(self._question, terms)
-        negations = patterns.list_negations(self._question, content)
-        if not negations:
-            return terms, []
-        denied = {token for _, scope in negations for token in scope}
-        affirmed = set(patterns.list_terms([token for token in content if token not in denied]))
-        negated_terms = [term for term in terms if term not in affirmed]
-        for negation, scope in negations:
-            if is_ranking_only or set(patterns.list_terms(scope)).isdisjoint(negated_terms):
-                end = [negation, *scope][-1].end
-                self._notices.add_notice(negation.start, end, Reason.NEGATION)
-        return terms, negated_terms
+def _report_omissions(
+    question: Question, spans: set[Span], terms: list[str], is_ranking_only: bool
+) -> None:
+    """Give notice of the unselected `spans` and the conditions that `terms` do not search."""
+    for span in spans:
+        tokens = [token for token in span.tokens if not token.is_consumed]
+        # A party that is not searched as one is reported, even if the pattern has its words.
+        evidence = (span.confidence, len(span.tokens) > 1) if span.is_name else (False,)
+        is_proposed = any(evidence) and question.is_narrative
+        is_proposed |= evidence[-1] and is_ranking_only and not span.value.islower()
+        if (is_proposed and tokens) or not set(patterns.list_terms(tokens)).issubset(terms):
+            _add_notice(question, span, Reason.SETTING)
+    for token in question.request if question.is_narrative else question.tokens:
+        if token.key == "since" and not token.is_consumed:
+            for last in question.get_sentence(token)[token.index + 1 :][:MAX_DATE_WORDS][-1:]:
+                question.add_notice(token.start, last.end, Reason.UNREAD_DATE)
+
+
+def _withhold_span(question: Question, span: Span, reason: Reason) -> None:
+    """Give notice of `span`, and keep its words out of the pattern wherever else they occur."""
+    if reason is Reason.IN_RESTRICTED and span.confidence < Confidence.LIKELY:
+        return
+    question.private_terms.update(patterns.list_terms(span.tokens))
+    _add_notice(question, span, Reason.MASKED if span.is_masked else reason)
+    if reason is Reason.STAFF and question.sentences[1:] and not span.tokens[0].is_request:
+        words = [t for t in span.before + span.after if t.word.is_content and not t.is_consumed]
+        for token in words if len(words) <= MAX_CONTACT_SENTENCE_WORDS else ():
+            token.is_consumed = token.word.is_verb and (token.text.islower() or not token.index)
+
+
+def _create_pattern(
+    question: Question, content: list[Token], is_ranking_only: bool
+) -> tuple[list[str], list[str]]:
+    """Return the pattern's terms, and those of them that the question only denies."""
+    tokens = question.tokens
+    secrets = [token for token in tokens if token.is_secret and not token.word.is_english]
+    private_terms = question.private_terms.union(patterns.list_terms(secrets))
+    terms = [term for term in patterns.list_terms(content) if term not in private_terms]
+    terms = patterns.select_terms(question, terms)
+    negations = patterns.list_negations(question, content)
+    if not negations:
+        return terms, []
+    denied = {token for _, scope in negations for token in scope}
+    affirmed = set(patterns.list_terms([token for token in content if token not in denied]))
+    negated_terms = [term for term in terms if term not in affirmed]
+    for negation, scope in negations:
+        if is_ranking_only or set(patterns.list_terms(scope)).isdisjoint(negated_terms):
+            end = [negation, *scope][-1].end
+            question.add_notice(negation.start, end, Reason.NEGATION)
+    return terms, negated_terms
 
 
 def _is_specific(span: Span) -> bool:

@@ -5,9 +5,8 @@ from collections.abc import Callable
 from itertools import pairwise
 
 from fedanswer.common.protocol.query import MASKED_KINDS, QUALIFIER_KINDS
-from fedanswer.member.query.notices import Reason
 from fedanswer.member.query.patterns import list_content_tokens
-from fedanswer.member.query.spans import BINDING_WEIGHT, STATED_WEIGHT, Confidence, Cue, Role, Span
+from fedanswer.member.query.spans import STATED_WEIGHT, Confidence, Reason, Role, Span
 from fedanswer.member.query.subjects import NARROWING_KINDS
 from fedanswer.member.query.tokens import Question, Token
 from fedanswer.member.query.vocabulary import GENDERS, OFFENDERS, REFERENTS, WORDS, get_cue
@@ -38,9 +37,7 @@ _REQUESTED_ROLES = re.compile(
 
 def select_spans(question: Question, spans: list[Span]) -> tuple[list[Span], dict[Span, Reason]]:
     """Return the spans that are sent, in order, and the reason for each one that is withheld."""
-    _limit_confidence(question, spans)
-    _assign_requested_roles(question, spans)
-    requested = {span for span in spans if _is_requested(span, is_alone=len(spans) == 1)}
+    requested = {span for span in spans if _is_requested(question, span, is_alone=len(spans) == 1)}
     reasons = ((span, _find_reason(question, span, span in requested)) for span in spans)
     withheld = {span: reason for span, reason in reasons if reason}
     withheld |= _find_repetitions([span for span in spans if span not in requested], withheld)
@@ -61,19 +58,6 @@ def select_spans(question: Question, spans: list[Span]) -> tuple[list[Span], dic
     return sorted(selected, key=lambda span: span.start), withheld
 
 
-def _assign_requested_roles(question: Question, spans: list[Span]) -> None:
-    """Make a party of each name whose role is requested: "Has anyone seen the neighbor?"."""
-    for span in (span for span in spans if span.is_name and span.noun in question.request_keys):
-        roles = _REQUESTED_ROLES.findall(
-            " ".join([token.text for token in question.request]).lower()
-        )
-        is_open = (
-            span.cue.weight < BINDING_WEIGHT and get_cue("noun", span.noun).role <= Role.BYSTANDER
-        )
-        if is_open and question.sentences[1:] and span.noun in " ".join(roles).split():
-            span.cue = Cue(STATED_WEIGHT, Role.PARTY, "asked")
-
-
 def _find_repetitions(spans: list[Span], withheld: dict[Span, Reason]) -> dict[Span, Reason]:
     """Return the `spans` that have no role, and repeat a value that its stated role withholds."""
     reasons = {
@@ -85,19 +69,15 @@ def _find_repetitions(spans: list[Span], withheld: dict[Span, Reason]) -> dict[S
     return {s: reason for s in candidates if (reason := reasons.get(compact_text(s.value)))}
 
 
-def _limit_confidence(question: Question, spans: list[Span]) -> None:
-    """Lower the confidence of the words of general prose, so that its pattern is searched too."""
-    for span in spans if question.is_general else ():
-        is_word = span.kind == "identifier" and not re.search(r"[@$.]|(?:\d\D*){5}", span.value)
-        if span.kind == "name" or (is_word and not span.tokens[0].word.is_unpronounceable):
-            span.confidence = min(span.confidence, Confidence.LIKELY)
-
-
-def _is_requested(span: Span, is_alone: bool) -> bool:
-    """Return whether `span` is the object of the request: "Has anyone seen customer Ann Lee?"."""
+def _is_requested(question: Question, span: Span, is_alone: bool) -> bool:
+    """Return whether `span` is the request's object: "Has anyone seen Ann Lee, or the nephew?"."""
+    if span.noun in question.request_keys and span.is_name and not span.tokens[0].is_request:
+        roles = _REQUESTED_ROLES.findall(" ".join([t.text.lower() for t in question.request]))
+        is_open = get_cue("noun", span.noun).role <= Role.BYSTANDER and not span.cue.is_binding
+        return is_open and span.noun in " ".join(roles).split()
     is_detail = span.cue.position in ("form", "home") and not is_alone
     is_own = {"our", "my"}.intersection(span.list_keys_before(6))
-    return span.cue.position == "asked" or (span.tokens[0].is_request and not (is_detail or is_own))
+    return span.tokens[0].is_request and not (is_detail or is_own)
 
 
 def _find_reason(question: Question, span: Span, is_requested: bool) -> Reason | None:
@@ -146,10 +126,8 @@ def _select_topics(question: Question, spans: list[Span]) -> list[Span]:
     """Return those of the tentative `spans` that a question without a subject is about."""
     covered = {token for span in spans for token in span.tokens}
     context = [token for token in list_content_tokens(question.sentences) if token not in covered]
-    for span in (amounts := [span for span in spans if span.kind == "amount"]):
+    for span in (span for span in spans if span.kind == "amount"):
         span.confidence = _grade_amount(span, context)
-    if amounts:
-        return []
     is_keyword_list = any(question.text[a.end : b.start] == " " for a, b in pairwise(spans))
     if is_keyword_list or any(token.word.is_content for token in context):
         return []
@@ -276,7 +254,5 @@ def is_pattern_requested(question: Question, selected: list[Span], content: list
     is_in_request = any(span.tokens[0].is_request for span in selected)
     if question.request_keys & WORDS["scheme"]:
         return not is_in_request or "similar" in question.request_keys
-    # Every word of a general statement describes, since none is a label or a request's frame.
-    word_count = len(question.tokens if question.is_general else content)
-    is_description = question.is_narrative or (not question.request and word_count >= 8)
+    is_description = question.is_narrative or (not question.request and len(content) >= 8)
     return is_description and not (is_in_request or _is_subject_requested(question))

@@ -4,7 +4,7 @@ from __future__ import annotations
 
 from collections.abc import Sequence
 from dataclasses import dataclass, field
-from enum import IntEnum
+from enum import IntEnum, StrEnum
 from itertools import pairwise
 from typing import TYPE_CHECKING, Literal, NamedTuple
 
@@ -18,7 +18,7 @@ SpanKind = PartKind | Literal["period", "date"]
 
 DATE_KINDS = ("period", "date")
 STATED_WEIGHT = 3  # A lighter cue only suggests its role.
-BINDING_WEIGHT = 7  # No score outweighs such a cue as "our customer".
+_SELECTION_HINT = "Ask for it alone to search it."
 
 
 class Confidence(IntEnum):
@@ -42,12 +42,42 @@ class Role(IntEnum):
     STAFF = 6
 
 
+class Reason(StrEnum):
+    RESTRICTED = "A statement on a restricted topic is not sent."
+    SECRET = "Secrets and health conditions are never sent."
+    PARTIAL_VALUE = "A tax ID or identity number matches only whole."
+    FRAGMENT = "Such a part of a longer value cannot be searched."
+    IN_RESTRICTED = f"It is in a restricted statement. {_SELECTION_HINT}"
+    MASKED = f"Cards, tax IDs and identity numbers in a description are not sent. {_SELECTION_HINT}"
+    CUSTOMER = f"It appears to identify your own customer. {_SELECTION_HINT}"
+    VICTIM = f"It appears to identify a victim. {_SELECTION_HINT}"
+    BYSTANDER = f"It appears to identify someone who has no part in it. {_SELECTION_HINT}"
+    STAFF = f"It appears to identify your own staff or case. {_SELECTION_HINT}"
+    SETTING = f"It was read as a detail, and not as a party. {_SELECTION_HINT}"
+    UNSTATED = f"The text gives it no suspect's or counterparty's role. {_SELECTION_HINT}"
+    NOT_ASKED = f"The request asks about something else. {_SELECTION_HINT}"
+    EVENT_DATE = 'The date of an event is no filter. For one, put "since" in the request.'
+    UNREAD_DATE = "It was not read as a date, so it is no filter. Write a day, month or year."
+    DISJOINT_DATES = "The dates do not form one range, so they are no filter."
+    LONE_QUALIFIER = "A birth date or routing number is searched only with its name or account."
+    LONE_EXCLUSION = "An exclusion applies only to a name or identifier."
+    NEGATION = "Records can match whether or not they agree with this negation."
+
+
+# The text of these notices stays on the asker's machine.
+PRIVATE_REASONS = frozenset([Reason.RESTRICTED, Reason.SECRET, Reason.PARTIAL_VALUE, Reason.MASKED])
+
+
 class Cue(NamedTuple):
     """Evidence for a role, and where it stands: a row of vocabulary.toml, or a rule of `roles`."""
 
     weight: int
     role: Role
     position: str
+
+    @property
+    def is_binding(self) -> bool:
+        return self.weight >= 7  # No score outweighs such a cue as "our customer".
 
     def inherit(self, position: str, max_weight: int) -> Cue:
         return Cue(min(self.weight, max_weight), self.role, position)

@@ -12,8 +12,7 @@ from itertools import pairwise
 from typing import Literal, cast
 
 from fedanswer.common.protocol.query import NAME_KINDS, QUALIFIER_KINDS, Part, PartKind, Subject
-from fedanswer.member.query.notices import Notices, Reason
-from fedanswer.member.query.spans import Confidence, Span
+from fedanswer.member.query.spans import Confidence, Reason, Span
 from fedanswer.member.query.tokens import Question, Token
 from fedanswer.member.query.vocabulary import WORDS
 
@@ -48,16 +47,18 @@ class _Link(IntEnum):
     JOINED = 2  # "X + Y": only both match.
 
 
-def list_subjects(question: Question, notices: Notices, spans: list[Span]) -> list[Subject]:
+def list_subjects(question: Question, spans: list[Span]) -> list[Subject]:
     """Return the distinct subjects of `spans`, and give notice of what they leave out."""
-    spans = _remove_mentions(spans) if question.sentences[1:] else spans
+    if question.sentences[1:]:  # There, "Nguyen" only mentions Thanh Nguyen again.
+        words = {key for span in spans if span.is_name and span.tokens[1:] for key in span.keys}
+        spans = [span for span in spans if span.tokens[1:] or span.tokens[0].key not in words]
     exclusions = _find_exclusions(question, spans)
-    groups = _attach_qualifiers(question, notices, [s for s in spans if s not in exclusions])
+    groups = _attach_qualifiers(question, [s for s in spans if s not in exclusions])
     for span in [] if groups else exclusions:
         start = (find_excluding_token(span) or span).start
-        notices.add_notice(start, span.end, Reason.LONE_EXCLUSION)
+        question.add_notice(start, span.end, Reason.LONE_EXCLUSION)
     subjects: dict[str, Subject] = {}
-    has_fragment = _report_fragments(question, notices, spans) and "or" not in question.keys
+    has_fragment = _report_fragments(question, spans) and "or" not in question.keys
     for group, is_partial in _list_readings(question, _join_conjunctions(question, groups)):
         is_incomplete = has_fragment and group[0].kind in (*NAME_KINDS, *NARROWING_KINDS)
         # An exclusion applies to the subjects before it, or to all if it comes first.
@@ -69,13 +70,7 @@ def list_subjects(question: Question, notices: Notices, spans: list[Span]) -> li
     return list(subjects.values())
 
 
-def _remove_mentions(spans: list[Span]) -> list[Span]:
-    """Return `spans` without a "Nguyen" that only mentions Thanh Nguyen again."""
-    words = {key for span in spans if span.is_name and span.tokens[1:] for key in span.keys}
-    return [span for span in spans if span.tokens[1:] or span.tokens[0].key not in words]
-
-
-def _report_fragments(question: Question, notices: Notices, spans: list[Span]) -> bool:
+def _report_fragments(question: Question, spans: list[Span]) -> bool:
     """Give notice of each asked start or end of a value that has no index, and return if any."""
     has_fragment = False
     for match in () if question.is_narrative else _FRAGMENT.finditer(question.text):
@@ -87,7 +82,7 @@ def _report_fragments(question: Question, notices: Notices, spans: list[Span]) -
         else:
             is_unindexed = not token.is_consumed
         if is_unindexed:
-            notices.add_notice(*match.span(), Reason.FRAGMENT)
+            question.add_notice(*match.span(), Reason.FRAGMENT)
         has_fragment |= is_unindexed or token.is_secret
     return has_fragment
 
@@ -111,8 +106,7 @@ def find_excluding_token(span: Span) -> Token | None:
 def _find_exclusions(question: Question, spans: list[Span]) -> list[Span]:
     """Return the excluded spans and short phrases, and consume the words that exclude them."""
     exclusions: list[Span] = []
-    keys = question.request_keys if question.is_narrative else question.keys
-    if keys.isdisjoint(WORDS["negating"]) and "than" not in keys:
+    if question.asked_keys.isdisjoint(WORDS["negating"]) and "than" not in question.asked_keys:
         return exclusions
     phrases = [span for span in _list_free_phrases(question) if spans[0].start < span.start]
     for span in sorted(spans + phrases, key=lambda span: span.start):
@@ -131,12 +125,10 @@ def _find_exclusions(question: Question, spans: list[Span]) -> list[Span]:
 
 def _is_contrast(question: Question, token: Token, span: Span) -> bool:
     """Return whether `token` excludes a referent, unlike the one in ", not sure"."""
-    if token.key not in ("not", "without"):
-        return True
     is_referent = question.text[token.end : span.start].strip() or span.value.istitle()
     before = span.before[span.before.index(token) + 1 :][:1]
     is_new_clause = token.gap != " " or any(t.is_consumed or t.key == "but" for t in before)
-    return bool(is_referent and is_new_clause)
+    return token.key not in ("not", "without") or bool(is_referent and is_new_clause)
 
 
 def _list_free_phrases(question: Question) -> list[Span]:
@@ -155,7 +147,7 @@ def _list_free_phrases(question: Question) -> list[Span]:
     ]
 
 
-def _attach_qualifiers(question: Question, notices: Notices, spans: list[Span]) -> list[list[Span]]:
+def _attach_qualifiers(question: Question, spans: list[Span]) -> list[list[Span]]:
     """Return a group for each of `spans` that narrows no other, with those that narrow it."""
     groups = {span: [span] for span in spans}
     for kind in NARROWING_KINDS:
@@ -169,7 +161,7 @@ def _attach_qualifiers(question: Question, notices: Notices, spans: list[Span]) 
                 groups[span] = [replace(span, kind="identifier")]
             elif kind in QUALIFIER_KINDS:
                 del groups[span]
-                notices.add_notice(span.start, span.end, Reason.LONE_QUALIFIER)
+                question.add_notice(span.start, span.end, Reason.LONE_QUALIFIER)
     return list({id(group): group for group in groups.values()}.values())
 
 
@@ -209,15 +201,13 @@ def _join_conjunctions(question: Question, groups: list[list[Span]]) -> list[lis
     is_conjunction = _is_short(question, groups) and "or" not in question.keys
     if is_conjunction and _SAME_RECORD.search(question.text):
         return [[span for group in groups for span in group]]
-    if "both" not in (question.request_keys if question.is_narrative else question.keys):
-        return groups
     joined = groups[:1]
     for group in groups[1:]:
         first = min(joined[-1], key=lambda span: span.start)
+        is_both = "both" in question.asked_keys and "both" in first.list_keys_before(4)
         gap = question.text[max(span.end for span in joined[-1]) : group[0].start]
-        is_pair = re.search(r"\band\b|&", gap, re.IGNORECASE) and not _ALTERNATIVE.search(gap)
-        is_joined = is_pair and "both" in first.list_keys_before(4)
-        joined.append(joined.pop() + group if is_joined else group)
+        is_pair = is_both and re.search(r"(?i)\band\b|&", gap) and not _ALTERNATIVE.search(gap)
+        joined.append(joined.pop() + group if is_pair else group)
     return joined
 
 

@@ -1,16 +1,18 @@
-"""A question as sentences of tokens, with the context that all stages share."""
+"""A question as sentences of tokens, and the notices of its text that is not searched."""
 
 import re
 from bisect import bisect_left
-from functools import cached_property
+from collections.abc import Sequence
 from itertools import accumulate, count, repeat, starmap
 
 import msgspec
+from msgspec.structs import replace
 
+from fedanswer.common.protocol.query import NotSearched, Subject
 from fedanswer.member.disclosure import split_sentences
 from fedanswer.member.query.lexicon import Word, get_word
-from fedanswer.member.query.spans import Span, SpanKind
-from fedanswer.member.query.vocabulary import WORDS, Tag
+from fedanswer.member.query.spans import PRIVATE_REASONS, Reason, Span, SpanKind
+from fedanswer.member.query.vocabulary import WORDS
 from fedanswer.member.text.lexicon import parse_words
 
 CONTEXT_WORDS = 14
@@ -18,7 +20,6 @@ MIN_NARRATIVE_WORDS = 35
 MAX_SIGNATURE_WORDS = 40
 MAX_FRAME_SENTENCES = 3  # At each end of a narrative: a request, and a greeting or signature.
 
-_CASE_WORDS = WORDS["field"] | parse_words("anyone anything seen case cash money bank customer")
 _OWN_PARTIES = parse_words("victim customer member complainant claimant originator sender")
 _COMPLAINT_WORDS = frozenset(["i", "my", "why", "how", "what", "where", "when"])
 _LETTER = r"[\w\u0300-\u036f\u0591-\u05c7\u064b-\u065f\u0900-\u0963\u0970-\u109f\u1780-\u17d3]"
@@ -62,7 +63,7 @@ class Token(msgspec.Struct, eq=False, gc=False):
     text: str
     word: Word
     key: str
-    tags: frozenset[Tag]
+    tags: frozenset[str]
     start: int
     end: int
     gap: str
@@ -77,10 +78,12 @@ class Token(msgspec.Struct, eq=False, gc=False):
 
 
 class Question:
-    """Normalized text and its tokens."""
+    """Normalized text, its tokens, and the notices of what is not searched."""
 
     def __init__(self, text: str) -> None:
         self.text = text
+        self.private_terms: set[str] = set()  # Of the withheld spans.
+        self._notices: list[tuple[int, NotSearched]] = []
         self.addressed_indexes: set[int] = set()  # Of the sentences that explicitly ask members.
         self.sentences: list[list[Token]] = []
         for start, end in split_sentences(text):
@@ -96,6 +99,7 @@ class Question:
             self._unmark_quoted_questions()
         self.request = [token for token in self.tokens if token.is_request]
         self.request_keys = {token.key for token in self.request}
+        self.asked_keys = self.request_keys if self.is_narrative else self.keys
         # A message that addresses its reader, and not the members, can be the fraudster's.
         self.is_pasted = self.keys >= {"you", "your"} and not self.addressed_indexes
         if self.sentences[1:] and not self.is_pasted:
@@ -119,18 +123,9 @@ class Question:
             if tokens[-1].is_request:
                 keys = [token.key for token in tokens if token.is_request]
                 is_inside = MAX_FRAME_SENTENCES <= index < len(self.sentences) - MAX_FRAME_SENTENCES
-                is_inside |= index + 1 < min(self.addressed_indexes, default=0)
                 is_quoted = is_inside or not _COMPLAINT_WORDS.isdisjoint(keys)
                 for token in tokens if is_quoted and index not in self.addressed_indexes else ():
                     token.is_request = False
-
-    @cached_property
-    def is_general(self) -> bool:
-        """Whether it is a sentence with content that mentions no records, payments or schemes."""
-        words = [] if self.addressed_indexes or self.is_narrative else [t.word for t in self.tokens]
-        is_financial = any(word.is_financial or word.key in _CASE_WORDS for word in words)
-        content_count = sum(w.word_class == "common" and not w.is_capitalized for w in words)
-        return content_count > 1 and not is_financial
 
     def _split_tokens(self, start: int, end: int) -> list[Token]:
         text, index = self.text[start:end], len(self.sentences)
@@ -170,3 +165,17 @@ class Question:
     def consume_range(self, start: int, end: int) -> None:
         for token in self.get_tokens(start, end):
             token.is_consumed = True
+
+    def add_notice(self, start: int, end: int, reason: str, subject: Subject | None = None) -> None:
+        """Report `text[start:end]` as not searched. `subject` is what would search it."""
+        self._notices.append((start, NotSearched(self.text[start:end], str(reason), subject)))
+
+    def list_notices(self, subjects: Sequence[Subject] = ()) -> list[NotSearched]:
+        """Return the ordered notices, but none of `subjects`. Dates share one, as do negations."""
+        groups: dict[object, tuple[NotSearched, dict[str, None]]] = {}
+        for _, notice in sorted(self._notices, key=lambda entry: entry[0]):
+            is_shared = notice.reason in (Reason.EVENT_DATE, Reason.NEGATION)
+            key = notice.reason if is_shared else (notice.text, notice.reason in PRIVATE_REASONS)
+            groups.setdefault(key, (notice, {}))[1][notice.text] = None
+        notices = [replace(notice, text="; ".join(texts)) for notice, texts in groups.values()]
+        return [notice for notice in notices if notice.subject not in subjects]

@@ -2,20 +2,11 @@
 
 import tomllib
 from pathlib import Path
-from typing import Literal
 
 from fedanswer.member.query.spans import NO_CUE, Cue, Role
 from fedanswer.member.text import lexicon
 from fedanswer.member.text.labels import get_label_words
 from fedanswer.member.text.words import stem_word
-
-Tag = Literal[
-    "determiner", "preposition", "pronoun", "auxiliary", "excluding", "approximating", "request",
-    "frame", "record", "introducing", "honorific", "naming", "alias", "label", "scheme", "offense",
-    "jargon", "banking", "legal_form", "business", "setting", "negating", "grammar",
-    "abbreviation", "synonym", "calendar", "title", "field", "copula", "link",
-    "case", "verb_prefix", "definite", "reference",
-]  # fmt: skip
 
 WEEKDAYS = ("monday", "tuesday", "wednesday", "thursday", "friday", "saturday", "sunday")
 OFFENDERS = frozenset(["fraudster", "scammer", "caller", "impostor", "imposter"])
@@ -40,7 +31,7 @@ CUES = {
 }
 REFERENTS = {word: kind for kind, words in _TABLES["referents"].items() for word in words.split()}
 
-WORDS: dict[Tag, set[str]] = {tag: set(words.split()) for tag, words in _TABLES["tags"].items()}
+WORDS: dict[str, set[str]] = {tag: set(words.split()) for tag, words in _TABLES["tags"].items()}
 _LABEL_KINDS = ("account", "routing_number", "phone", "birth_date", "identifier", "address")
 _DESCRIBING_LABELS = {"checking", "savings", "chk", "mobile", "transit", "website", "fax"}
 WORDS["label"] |= get_label_words(*_LABEL_KINDS) - _DESCRIBING_LABELS
@@ -80,7 +71,7 @@ def get_cue(position: str, key: str) -> Cue:
     return CUES.get((position, key), NO_CUE)
 
 
-TAGS: dict[str, frozenset[Tag]] = {
+TAGS: dict[str, frozenset[str]] = {
     word: frozenset([tag for tag, words in WORDS.items() if word in words])
     for word in set().union(*WORDS.values())
 }

@@ -12,8 +12,7 @@ from fedanswer.common.protocol.query import MASKED_KINDS, NotSearched, Query
 from fedanswer.member.disclosure import find_redactions, normalize_text
 from fedanswer.member.disclosure.concepts import TOPICS
 from fedanswer.member.disclosure.sentences import extract_features
-from fedanswer.member.query.notices import PRIVATE_REASONS, Notices, Reason
-from fedanswer.member.query.spans import Confidence, Span, SpanKind
+from fedanswer.member.query.spans import PRIVATE_REASONS, Confidence, Reason, Span, SpanKind
 from fedanswer.member.query.tokens import Question, Token
 from fedanswer.member.query.vocabulary import OFFENDERS, WORDS
 from fedanswer.member.text.labels import get_label_words
@@ -112,9 +111,7 @@ def _is_statement(question: Question, tokens: list[Token]) -> bool:
     return is_note or any(token.key in ("we", "our", "us") for token in tokens)
 
 
-def mark_redactions(
-    question: Question, notices: Notices, values: list[Span], scan: Scan | None = None
-) -> list[Span]:
+def mark_redactions(question: Question, values: list[Span], scan: Scan | None = None) -> list[Span]:
     """Mark the restricted and secret tokens, and return the searchable masked values."""
     spans, values = [], sorted(values, key=lambda span: span.start)
     for start, end, rule, is_withheld in _list_redactions(question, scan):
@@ -126,11 +123,11 @@ def mark_redactions(
             token.is_secret |= not is_withheld
             token.is_consumed |= token.is_secret
         mask_reason = Reason.PARTIAL_VALUE if rule in MASKED_KINDS else Reason.SECRET
-        notices.add_notice(start, end, Reason.RESTRICTED if is_withheld else mask_reason)
+        question.add_notice(start, end, Reason.RESTRICTED if is_withheld else mask_reason)
     for span in values:
         if span.kind == "last_four" and _TAX_LABELS.intersection(span.list_keys_before(4)):
             span.tokens[-1].is_secret = True
-            notices.add_notice(span.start, span.end, Reason.PARTIAL_VALUE)
+            question.add_notice(span.start, span.end, Reason.PARTIAL_VALUE)
     return spans
 
 
