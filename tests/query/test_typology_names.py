@@ -1,6 +1,8 @@
 import pytest
 
-from tests.query.support import parse_text
+from fedanswer import Query
+from fedanswer.member.query import prepare_query
+from tests.query.support import NARRATIVE, parse_text
 
 
 @pytest.mark.parametrize(
@@ -18,3 +20,28 @@ def test_name_of_a_typology_is_a_pattern_and_no_subject(question):
 )
 def test_party_that_resembles_a_typology_is_a_subject(question, expected_name):
     assert [subject.name for subject in parse_text(question).subjects] == [expected_name]
+
+
+@pytest.mark.parametrize("opening", ["", NARRATIVE])
+@pytest.mark.parametrize("name", ["Ponzi", "Kite", "Storm Chaser", "Little", "Sellers"])
+@pytest.mark.parametrize(
+    "mention", ["Our customer {}", "The victim, {},", "{}, our member,", "Our teller Mrs. {}"]
+)
+def test_withheld_name_that_is_also_a_word_is_not_sent(opening, name, mention):
+    text = f"{opening}{mention.format(name)} reported that checks were stolen from the mail."
+    for query in (parse_text(text), prepare_query(Query(pattern=text))):
+        assert not query.subjects
+        assert set(name.lower().split()).isdisjoint(query.pattern.split())
+        assert name in [notice.text for notice in query.not_searched]
+
+
+@pytest.mark.parametrize(
+    ("question", "is_sent"),
+    [
+        ("our customer ponzi reported stolen checks", False),
+        ("Our customer reported a Ponzi scheme.", True),
+        ("Our customer's Ponzi losses were wired abroad.", True),
+    ],
+)
+def test_position_tells_a_customers_name_from_a_typology(question, is_sent):
+    assert ("ponzi" in parse_text(question).pattern.split()) == is_sent

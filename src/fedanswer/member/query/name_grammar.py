@@ -61,10 +61,12 @@ _RULES = (
     r"([hszwk]?[gnr][gnrhskzw&]{0,3}b{1,2}|(?:k|[hskzw]{2,3})b{1,2}(?!f))",
     r"((?:[hk]{1,2}|p{1,2}|(?:i\.?){1,2})?[gnr](?:(?:i\.?|[hk])?[gnr]|p{1,2}[gnrkws]){0,4}"
     r"(?:(?<![gnr]{2})[sk]|(?<=[x/]g)f$|(?<![gnr]g)(?<=g)[hzp])?j?|[hs]s$|h[hsk]|kk)",
+    # Only its context makes a name of such a word: "Mrs. Sellers", "our customer ponzi".
+    "([TQ](?![A-Z])|(?<=t)[fhkswz])",
 )
 # The lookahead only skips the words that no rule can start at.
 _GRAMMAR = re.compile(
-    f"(?=[A-Zgnrhkpiud]|[szwb&][b-w&z]{{0,7}}[,.]?[Lgnrkblhis])(?:{'|'.join(_RULES)})"
+    f"(?=[A-Zgnrhkpiud]|(?<=t)|[szwb&][b-w&z]{{0,7}}[,.]?[Lgnrkblhis])(?:{'|'.join(_RULES)})"
 )
 
 

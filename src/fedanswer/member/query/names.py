@@ -8,7 +8,8 @@ from fedanswer.common.protocol.query import Part
 from fedanswer.member.glossary.typologies import load_typology_names
 from fedanswer.member.query.caseless import find_runs, is_caseless
 from fedanswer.member.query.name_grammar import list_candidates
-from fedanswer.member.query.spans import Confidence, Span, SpanKind
+from fedanswer.member.query.roles import find_noun_cue
+from fedanswer.member.query.spans import Confidence, Role, Span, SpanKind
 from fedanswer.member.query.tokens import Question, Token
 from fedanswer.member.query.vocabulary import CUES, WORDS
 
@@ -55,22 +56,36 @@ def find_names(question: Question) -> Iterator[Span]:
             yield from (_create_name(question, token.start, token.end, "u") for token in sentence)
             continue
         for first, last, shape in list_candidates(sentence):
-            if _is_candidate(sentence, first.index, last.index + 1, shape, has_jargon):
-                yield _create_name(question, first.start, last.end, shape)
+            span = _create_name(question, first.start, last.end, shape)
+            if _is_candidate(span, shape, has_jargon) or _is_own_name(span, shape):
+                yield span
 
 
-def _is_candidate(tokens: list[Token], start: int, stop: int, shape: str, has_jargon: bool) -> bool:
-    """Return whether `tokens[start:stop]` may be a name, and is no part of a typology's."""
-    before = tokens[start - 1].word if start else None
+def _is_candidate(span: Span, shape: str, has_jargon: bool) -> bool:
+    """Return whether `span` may be a name, and is no part of a typology's."""
+    before = span.before[0].word if span.before else None
+    if len(shape) == 1 and shape in "TQfhkswz":
+        return bool(before and "honorific" in before.tags)
     if before and ("naming" in before.tags or before.key == "called"):
         return True
-    ranges = product({max(start - 1, 0), start}, (stop, stop + 1))
-    if any({t.word.stem for t in tokens[i:j]} in load_typology_names() for i, j in ranges):
-        return False
-    may_be_jargon = has_jargon and tokens[stop - 1].text.islower()
+    for left, right in product(([], span.before[:1]), ([], span.after[:1])):
+        if {token.word.stem for token in left + span.tokens + right} in load_typology_names():
+            return False
+    may_be_jargon = has_jargon and span.tokens[-1].text.islower()
     if len(shape) == 1:
         return shape in ("u" if may_be_jargon else "GNRHSKUgnru")
     return not may_be_jargon or bool((before and before.noun) or {*shape} & {*"ghl"})
+
+
+def _is_own_name(span: Span, shape: str) -> bool:
+    """Return whether a withheld role makes a name of any word: "our customer Ponzi reported"."""
+    word, cue = span.tokens[0].word, find_noun_cue(span)
+    if cue.role < Role.BYSTANDER or any("'" in token.text for token in span.before[:1]):
+        return False  # "our customer's Zelle"
+    if shape.isupper():
+        return bool(cue.is_binding or word.frequencies.name or not word.is_english)
+    is_surname = word.frequencies.name > 0 and word.frequencies.word < _MAX_HEAD_FREQUENCY
+    return is_surname and "our" in span.list_keys_before(2)
 
 
 def _create_name(question: Question, start: int, end: int, shape: str) -> Span:

@@ -56,7 +56,7 @@ def resolve_pattern(question: Question) -> Query:
     is_reduced = patterns.list_terms(question.tokens) == question.text.split()
     spans = mark_redactions(question, []) if is_reduced else propose_spans(question, None)
     for span in spans:
-        if span.is_masked or (span.cue.role > Role.SETTING and span.confidence):
+        if span.is_masked or (span.cue.role > Role.SETTING and (span.confidence or span.noun)):
             reason = Reason["MASKED" if span.is_masked else span.cue.role.name]
             _withhold_span(question, span, reason)
     tokens = question.tokens if is_reduced else patterns.list_content_tokens(question.sentences)

@@ -43,6 +43,12 @@ def assign_roles(question: Question, spans: list[Span]) -> None:
     _share_cues(names)
 
 
+def find_noun_cue(span: Span) -> Cue:
+    """Return the heaviest cue of `span` if a noun introduces it or is in apposition to it."""
+    cues = [*_list_noun_cues(span, span.before), *_list_following_cues(span, span.before)]
+    return max(cues) if span.noun else NO_CUE
+
+
 def _list_cues(question: Question, span: Span) -> Iterator[Cue]:
     text, before = question.text, span.before
     is_contact = any(token.key in _CONTACT_WORDS for token in before[:6])
@@ -61,7 +67,7 @@ def _list_cues(question: Question, span: Span) -> Iterator[Cue]:
     yield from () if is_spoken and "field" not in before[0].tags else _list_noun_cues(span, before)
     if span.is_name:
         yield _find_governor_cue(before)
-        yield from _list_following_cues(span, before, span.after)
+        yield from _list_following_cues(span, before)
         yield _find_form_cue(span)
         if _ADVANCED_AGE.match(text, span.end):
             yield Cue(7, Role.VICTIM, "age")
@@ -151,11 +157,11 @@ def _find_governor_cue(before: list[Token]) -> Cue:
     return NO_CUE
 
 
-def _list_following_cues(span: Span, before: list[Token], after: list[Token]) -> Iterator[Cue]:
+def _list_following_cues(span: Span, before: list[Token]) -> Iterator[Cue]:
     """Yield the cues of the apposition and the verb in "X, 74, a retired teller, was told"."""
     is_subject = not before or "preposition" not in before[0].tags or before[0].text == "of"
     is_owner = span.tokens[-1].text.endswith("'s")  # "X's card was stolen"
-    position, is_apposition = "subject", False
+    after, position, is_apposition = span.after, "subject", False
     for index, token in enumerate(after):
         word = token.word
         if token.gap != " ":  # A parenthesis continues after an age, and over "of Memphis".
