@@ -9,6 +9,7 @@ import pytest
 from fedanswer import Answer
 from fedanswer.member.answers import findings
 from fedanswer.member.answers.expansion import expand_answer
+from fedanswer.member.gateway.responses import create_json_response
 from tests.answers.replies import get_chain
 from tests.answers.test_formats import create_replies
 
@@ -47,3 +48,7 @@ def test_json_never_omits_a_field_that_cannot_be_built(monkeypatch):
     assert answer.citations and answer.matches
     with pytest.raises(MemoryError):
         answer.to_json()
+    for encode in (create_json_response, msgspec.msgpack.encode, msgspec.to_builtins):
+        for value in (answer, {"answers": [answer]}):
+            with pytest.raises(TypeError):
+                encode(value)

@@ -140,7 +140,7 @@ class Answer:
 
     def to_json(self) -> bytes:
         """Return the canonical JSON, which is the same for every fetch of `id`."""
-        self._list_values()  # msgspec would omit a field whose first use raises an exception.
+        self._list_values()  # msgspec would hide the exception of a field's first use.
         return msgspec.json.encode(self)
 
     def _list_values(self) -> tuple[Any, ...]:

@@ -5,7 +5,7 @@ from collections.abc import Sequence
 from dataclasses import replace
 from functools import cache, cached_property
 from itertools import count
-from typing import Any, TypeVar
+from typing import Any, ClassVar, TypeVar
 
 from msgspec import UNSET, UnsetType
 
@@ -85,12 +85,25 @@ class _Expansion:
         return write_text(answer, self._record, self._columns.omitted_count)
 
 
+class _ExpandingFields:
+    """Builds an answer's lazy fields when an encoder lists them.
+
+    msgspec omits a field that it cannot read, but raises TypeError if it cannot list the fields.
+    """
+
+    def __get__(self, answer: Answer | None, owner: type) -> Any:
+        for name in _LAZY_FIELDS if answer else ():
+            getattr(answer, name)
+        return Answer.__dataclass_fields__
+
+
 class _LazyAnswer(Answer):
     """Takes _LAZY_FIELDS from `_expansion` on first use.
 
     It copies lists, so that a caller who sorts or filters one does not change a later `text`.
     """
 
+    __dataclass_fields__: ClassVar[Any] = _ExpandingFields()
     _expansion: _Expansion
 
     def __getattr__(self, name: str) -> Any:
