@@ -2,7 +2,7 @@ import asyncio
 import json
 import signal
 import subprocess
-from contextlib import ExitStack
+from contextlib import ExitStack, contextmanager
 from types import SimpleNamespace
 
 import pytest
@@ -38,6 +38,19 @@ def ask_while_paused(cluster, client, investigator):
         answer = client.ask(QUESTION, investigator=investigator)
     assert (answer.missed_deadline, answer.matches) == (["bank-c"], [])
     return answer
+
+
+@contextmanager
+def fail_aggregator(cluster, client, answer, fault=signal.SIGKILL):
+    """Send `fault` to the replica that saved `answer`, and restart it on exit."""
+    address = client._client._incomplete_calls._calls[answer.id].aggregator
+    replica = f"replica-{cluster.topology.aggregator_addresses.index([address])}"
+    cluster.signal_node(replica, fault)
+    try:
+        yield
+    finally:
+        cluster.kill_node(replica)
+        cluster.start_node(replica)
 
 
 def test_second_answer_adds_the_late_reply_without_a_second_charge(cluster, client):
@@ -136,10 +149,7 @@ def test_terminal_prints_both_answers_and_json_only_the_first(cluster):
 @pytest.mark.parametrize("fault", [signal.SIGKILL, signal.SIGSTOP])
 def test_call_is_repeated_without_a_charge_if_its_aggregator_fails(cluster, client, fault):
     first = ask_while_paused(cluster, client, name := f"jane-{fault}")
-    address = client._client._incomplete_calls._calls[first.id].aggregator
-    replica = f"replica-{cluster.topology.aggregator_addresses.index([address])}"
-    cluster.signal_node(replica, fault)
-    try:
+    with fail_aggregator(cluster, client, first, fault):
         second = client.wait_for_missed(first, investigator=name)
         assert (second.previous_answer_id, second.contributed) == (first.id, SILOS)
         admin = SiloAdmin.from_config(cluster.get_silo_config_path("bank-c"))
@@ -149,9 +159,32 @@ def test_call_is_repeated_without_a_charge_if_its_aggregator_fails(cluster, clie
             expect_error("unavailable"),
         ):
             other.wait_for_missed(first, investigator=name)
-    finally:
-        cluster.kill_node(replica)
-        cluster.start_node(replica)
+
+
+def test_repeat_that_misses_a_contributor_does_not_replace_the_first_answer(cluster, client):
+    with pause_nodes(cluster, "bank-b"):
+        first = client.ask(QUESTION, investigator="nora")
+    assert [match.silo for match in first.matches] == ["bank-c"]
+    with fail_aggregator(cluster, client, first), pause_nodes(cluster, "bank-c"):
+        assert client.wait_for_missed(first, investigator="nora") == first
+
+
+def test_repeat_that_outlasts_the_retention_does_not_renew_it(cluster, client, monkeypatch):
+    calls = client._client._incomplete_calls
+
+    async def expire_call_before_repeat(operation, call):
+        if not call.is_follow_up:
+            calls._calls[first.id].expires_at_s = 0
+        return await client._client._request_answer(operation, call)
+
+    monkeypatch.setattr(calls, "_request_answer", expire_call_before_repeat)
+    with ExitStack() as failure:
+        with pause_nodes(cluster, "bank-c"):
+            first = client.ask(QUESTION, investigator="omar")
+            failure.enter_context(fail_aggregator(cluster, client, first))
+            assert client.wait_for_missed(first, investigator="omar") == first
+        with expect_error("unavailable"):
+            client.wait_for_missed(first, investigator="omar")
 
 
 @pytest.mark.parametrize("availability", [(False, True), (True, False)])

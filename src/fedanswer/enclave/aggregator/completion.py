@@ -3,6 +3,7 @@
 import asyncio
 import time
 from dataclasses import dataclass
+from itertools import compress
 
 import numpy as np
 from numpy.typing import NDArray
@@ -13,7 +14,7 @@ from fedanswer.common.protocol.answer import DeadlineRule, Outcome
 from fedanswer.common.protocol.encoding import add_padding, decode_message, encode_message
 from fedanswer.common.protocol.findings import Findings, get_findings_capacity
 from fedanswer.common.protocol.grades import create_query_id
-from fedanswer.common.protocol.policy import Policy
+from fedanswer.common.protocol.policy import Policy, PolicyChain
 from fedanswer.common.protocol.replies import get_subject_capacity
 from fedanswer.common.protocol.requests import (
     INTERNAL_ERROR,
@@ -54,6 +55,9 @@ _LIMITS = {
     Outcome.LOOKUP_LIMIT_EXCEEDED: ("lookup_limit_exceeded", "limit on card and ID lookups"),
 }
 _IS_OVER_LIMIT = np.isin(np.arange(256), list(_LIMITS))
+_IS_CONTRIBUTED_OR_REJECTED = np.isin(
+    np.arange(256), [Outcome.CONTRIBUTED, Outcome.SUPERSEDED, Outcome.POLICY_MISMATCH]
+)
 
 
 def compute_record_capacity(policy: Policy, query: AdmittedQuery) -> int:
@@ -121,13 +125,20 @@ class Completion:
     result: SavedAnswer | Refusal = INTERNAL_ERROR
 
 
-def adds_contributor(previous: SavedAnswer, policy: Policy, outcomes: Outcomes) -> bool:
-    """Whether a query's `outcomes` have a contributing silo that `previous` lacks."""
+def extends_answer(
+    previous: SavedAnswer, chain: PolicyChain, policy: Policy, outcomes: Outcomes
+) -> bool:
+    """Whether `outcomes` add a contributor to `previous`, and keep each one that is still valid.
+
+    A repeated search can miss a silo that contributed before, and so lose that silo's matches.
+    """
     record = decode_message(previous.record, AuditRecord)
-    if record.policy_version != policy.version:
-        return True
-    was_absent = np.frombuffer(record.outcomes, np.uint8) != Outcome.CONTRIBUTED
-    return bool((outcomes[was_absent] == Outcome.CONTRIBUTED).any())
+    previous_names = chain.get_policy(record.policy_version).member_names
+    had_contributed = np.frombuffer(record.outcomes, np.uint8) == Outcome.CONTRIBUTED
+    previous_contributors = set(compress(previous_names, had_contributed))
+    contributors = set(compress(policy.member_names, outcomes == Outcome.CONTRIBUTED))
+    missed = compress(policy.member_names, ~_IS_CONTRIBUTED_OR_REJECTED[outcomes])
+    return bool(contributors - previous_contributors) and previous_contributors.isdisjoint(missed)
 
 
 class Completer:
@@ -197,7 +208,7 @@ class Completer:
         for index, completion in list(group.items()):
             result: SavedAnswer | Refusal | None = refusals.get(index)
             if previous := completion.previous:
-                if not adds_contributor(previous, policy, outcomes[:, index]):
+                if not extends_answer(previous, self._enclave.chain, policy, outcomes[:, index]):
                     result = result or previous
                 elif (outcomes[:, index] == Outcome.CONTRIBUTED).sum() >= policy.quorum:
                     result = None  # A late silo's limit must not discard another's charged reply.

@@ -251,7 +251,9 @@ class AsyncClient:
         sent, saved, evidence, aggregator = await self._run_call(operation, call)
         answer = expand_answer(cast(SavedAnswer, saved), self._chain)
         vars(answer)["_proof"] = saved, evidence
-        if isinstance(sent, Ask) and answer.audit.deadline_rule in EARLY_RULES:
+        # A repeat can return the first answer, whose retention must not start again.
+        is_incomplete = answer.audit.deadline_rule in EARLY_RULES
+        if isinstance(sent, Ask) and sent.previous_answer_id is None and is_incomplete:
             self._incomplete_calls.add_call(answer.id, sent, aggregator)
         return answer
 
