@@ -5,7 +5,7 @@ from collections import Counter, defaultdict
 from collections.abc import Callable
 from typing import Any
 
-from benchmarks.independent import limits, releases, timing
+from benchmarks.independent import limits, releases, second_answers, timing
 from benchmarks.independent.corpus import (
     EQUIVALENT_QUESTIONS,
     HOT_ACCOUNT,
@@ -23,7 +23,6 @@ from benchmarks.independent.expectations import (
     Cases,
     count_documents,
     describe_ask,
-    find_possibly_down,
     find_repeats,
     list_cited,
 )
@@ -192,38 +191,6 @@ def check_subjects(history: History) -> Cases:
         yield not dropped, f"{dropped=} {describe_ask(ask)}"
 
 
-def check_second_answers(history: History) -> Cases:
-    """All calls return one answer: the first, or one that names it and loses no valid reply.
-
-    Only after a fault of a replica or coordinator may it come from a new search.
-    """
-    repeats = find_repeats(history)
-    first_answers = {ask.answer["id"]: ask.answer for ask in history.asks if ask.answer}
-    results = {wait.first_id: wait.answer for wait in history.waits if wait.answer}
-    for wait in filter(lambda wait: wait.answer, history.waits):
-        first, second = first_answers[wait.first_id], wait.answer
-        outages = (outage for outage in history.outages if outage.overlaps_call(wait))
-        restarted = {outage.node for outage in outages if "pause" not in outage.kind}
-        outcomes = second["audit"]["outcomes"]
-        superseded = {silo for silo in restarted if outcomes.get(silo) == "superseded"}
-        kept = {item["reference"] for item in first["citations"] if item["silo"] not in superseded}
-        if second["id"] in repeats:
-            down = find_possibly_down(history, repeats[second["id"]])
-            has_valid_replies = bool(down - set(history.texts))
-        else:
-            lost_silos = set(first["contributed"]) - superseded - set(second["contributed"])
-            lost_references = kept - {item["reference"] for item in second["citations"]}
-            has_valid_replies = not (lost_silos or lost_references)
-        is_successor = (
-            second["id"] != first["id"]
-            and second["previous_answer_id"] == first["id"]
-            and second["query"] == first["query"]
-            and has_valid_replies
-        )
-        is_valid = second == results[wait.first_id] and (second == first or is_successor)
-        yield is_valid, describe_ask(wait)
-
-
 def check_refusals(history: History) -> Cases:
     """Every final refusal has the cause that its code names."""
     for ask in [*history.asks, *history.waits]:
@@ -282,7 +249,7 @@ CHECKS: dict[str, Check] = {
     "p7_withheld": check_withheld_text,
     "p8_previews": check_previews,
     "subjects": check_subjects,
-    "second_answers": check_second_answers,
+    "second_answers": second_answers.check_second_answers,
     "charges": limits.check_charges,
     "waivers": releases.check_waivers,
     "lookups": limits.check_lookup_budget,

@@ -26,7 +26,7 @@ ARCHIVE_AFTER_S = 2
 FENCED_EXIT_CODE = 3
 POLL_INTERVAL_S = 0.05
 SIGNAL_DELIVERY_S = 0.05
-STARVED_PAUSE_S, STARVED_RUN_S = 0.19, 0.01
+STARVED_PAUSE_S = 0.19
 STANDBY_GROUP_ID, FIRST_GROUP_ID = 61_000, 61_001
 RETRANSMISSION_MARGIN_S = 1.0
 
@@ -103,15 +103,14 @@ class Cluster:
             self._send_signal(outage.node, signal.SIGCONT)
             outage.end_s = time.monotonic()
 
-    async def starve_nodes(self, *names: str, duration_s: float, kind: str = "starve") -> None:
-        """Let the nodes run for only a twentieth of `duration_s`, in short intervals."""
+    async def starve_nodes(
+        self, *names: str, run_intervals_s: Iterable[float], kind: str = "starve"
+    ) -> None:
+        """Pause the nodes for STARVED_PAUSE_S before they run for each of `run_intervals_s`."""
         await self.refresh_status()
         await self._begin_outages(names, kind)
-        for _ in range(round(duration_s / (STARVED_PAUSE_S + STARVED_RUN_S))):
-            for number, interval_s in (
-                (signal.SIGSTOP, STARVED_PAUSE_S),
-                (signal.SIGCONT, STARVED_RUN_S),
-            ):
+        for run_s in run_intervals_s:
+            for number, interval_s in ((signal.SIGSTOP, STARVED_PAUSE_S), (signal.SIGCONT, run_s)):
                 for name in names:
                     self._send_signal(name, number)
                 await asyncio.sleep(interval_s)

@@ -51,17 +51,12 @@ def find_healthy_silos(history: History, ask: Ask) -> set[str]:
 
 
 def find_repeats(history: History) -> dict[str, Wait]:
-    """Return, by ID, the earliest call for each second answer that came from a new search.
-
-    `asked_at` has whole seconds, so a repeat within the same second is judged as late replies are.
-    """
-    first_times = {
-        ask.purpose: ask.answer["audit"]["asked_at"] for ask in history.asks if ask.answer
-    }
+    """Return, by ID, the earliest call for each second answer that came from a new search."""
+    search_ids = history.search_ids
     return {
         wait.answer["id"]: wait
         for wait in sorted(history.waits, key=lambda wait: -wait.called_s)
-        if wait.answer and wait.answer["audit"]["asked_at"] != first_times[wait.purpose]
+        if wait.has_second_answer and search_ids[wait.answer["id"]] != search_ids[wait.first_id]
     }
 
 

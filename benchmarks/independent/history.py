@@ -44,6 +44,10 @@ class Wait(Ask, kw_only=True):
     first_id: str
     called_s: float
 
+    @property
+    def has_second_answer(self) -> bool:
+        return bool(self.answer) and self.answer["id"] != self.first_id
+
 
 class Probe(Call, kw_only=True):
     """The only query of its asker: one subject for each of `accounts`, more than a page cites.
@@ -123,6 +127,7 @@ class History(msgspec.Struct):
     references: dict[str, dict[str, str | None]] = {}
     usage: dict[str, dict[str, int]] = {}
     releases: dict[str, dict[str, list[Release]]] = {}  # By silo and purpose.
+    search_ids: dict[str, bytes] = {}  # By ID, of each second answer and its first. From receipts.
     approved_measurement: str = ""
     stalls: list[tuple[float, float]] = []  # The start and end of each, in the recorder's own loop.
     lookup_usage: dict[str, dict[str, int]] = {}
@@ -132,8 +137,7 @@ class History(msgspec.Struct):
 
     def list_answered(self) -> list[Ask]:
         """Return the answered asks, and then one call for each second answer."""
-        waits = [wait for wait in self.waits if wait.answer and wait.answer["id"] != wait.first_id]
-        second_answers = {wait.answer["id"]: wait for wait in waits}
+        second_answers = {wait.answer["id"]: wait for wait in self.waits if wait.has_second_answer}
         return [*(ask for ask in self.asks if ask.answer), *second_answers.values()]
 
     def list_nodes(self, role: str) -> list[str]:

@@ -32,12 +32,20 @@ def _add_ask(history: History) -> Ask:
     return ask
 
 
-def _add_second_answer(history: History) -> Wait:
+def _add_second_answer(history: History, search_id: bytes = b"first") -> Wait:
     """Add a valid second answer to the first ask."""
     ask = copy.deepcopy(history.asks[0])
     wait = Wait(**msgspec.structs.asdict(ask), first_id=ask.answer["id"], called_s=ask.start_s)
     wait.answer |= {"id": f"second-{len(history.waits)}", "previous_answer_id": wait.first_id}
     history.waits.append(wait)
+    history.search_ids |= {wait.first_id: b"first", wait.answer["id"]: search_id}
+    return wait
+
+
+def _add_repeat(history: History) -> Wait:
+    """Add a valid second answer from a new search."""
+    wait = _add_second_answer(history, search_id=b"repeat")
+    history.outages.append(Outage("replica-0", "kill", wait.start_s, end_s=wait.end_s))
     return wait
 
 
@@ -105,7 +113,7 @@ def release_to_vetoed_code(history: History) -> None:
 
 def move_replies_to_successor(history: History) -> None:
     _get_first_attempts(history)
-    change_asked_at(history)
+    _add_repeat(history)
 
 
 def omit_finding_charges(history: History) -> None:
@@ -218,6 +226,22 @@ def lose_first_reply(history: History) -> None:
     _add_second_answer(history).answer["contributed"].pop()
 
 
+def lose_first_citation(history: History) -> None:
+    _add_second_answer(history).answer["citations"].pop()
+
+
+def repeat_without_fault(history: History) -> None:
+    _add_second_answer(history, search_id=b"repeat")
+
+
+def lose_reply_in_repeat(history: History) -> None:
+    _add_repeat(history).answer["contributed"].pop()
+
+
+def lose_citation_in_repeat(history: History) -> None:
+    _add_repeat(history).answer["citations"].pop()
+
+
 def charge_without_cause(history: History) -> None:
     history.usage[next(iter(history.texts))][history.asks[0].asker] = 100 * history.daily_limit
 
@@ -264,6 +288,13 @@ def ignore_late_reply(history: History) -> None:
     _add_second_answer(history).answer["audit"]["outcomes"][next(iter(history.texts))] = "timeout"
 
 
+def discard_complete_repeat(history: History) -> None:
+    charge_repeated_attempt(history)
+    wait = _add_repeat(history)
+    wait.answer["id"] = wait.first_id
+    wait.answer["audit"]["outcomes"][wait.answer["contributed"].pop()] = "timeout"
+
+
 MUTATIONS: dict[str, list[Mutation]] = {
     "p1_canaries": [leak_canary],
     "p2_fetches": [alter_fetched_text, lose_answer],
@@ -282,7 +313,15 @@ MUTATIONS: dict[str, list[Mutation]] = {
     "p7_withheld": [quote_withheld_sentence, count_restricted_record, mark_withheld_account],
     "p8_previews": [send_customer_name, omit_previewed_subject, save_restricted_statement],
     "subjects": [drop_subject],
-    "second_answers": [return_two_second_answers, change_asked_at, lose_first_reply],
+    "second_answers": [
+        return_two_second_answers,
+        change_asked_at,
+        lose_first_reply,
+        lose_first_citation,
+        repeat_without_fault,
+        lose_reply_in_repeat,
+        lose_citation_in_repeat,
+    ],
     "charges": [charge_without_cause, charge_shed_call],
     "waivers": [charge_repeated_attempt],
     "lookups": [exceed_investigator_lookups, exceed_member_lookups],
@@ -290,7 +329,7 @@ MUTATIONS: dict[str, list[Mutation]] = {
     "interface": [change_exit_code],
     "availability": [refuse_without_outage, shed_burst_call],
     "completeness": [miss_healthy_silo],
-    "late_replies": [ignore_late_reply],
+    "late_replies": [ignore_late_reply, discard_complete_repeat],
     "deadline": [delay_answer, delay_fetch, delay_second_answer, stall_burst],
 }
 

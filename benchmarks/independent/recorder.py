@@ -1,6 +1,7 @@
 """Clients that record every call and its result, and judge nothing."""
 
 import asyncio
+import base64
 import itertools
 import json
 import random
@@ -8,6 +9,7 @@ import string
 import time
 from collections.abc import AsyncIterator, Awaitable, Callable, Coroutine, Sequence
 from contextlib import AsyncExitStack, asynccontextmanager, suppress
+from functools import partial
 from pathlib import Path
 from typing import Any
 
@@ -70,6 +72,7 @@ class Recorder:
         self._clients: dict[str, AsyncClient] = {}
         self._admins: dict[str, AsyncSiloAdmin] = {}
         self._answered: list[Ask] = []
+        self._receipt_encoders: dict[str, Callable[[], bytes]] = {}  # Too slow to call under load.
 
     async def open_clients(self, stack: AsyncExitStack) -> None:
         for index, silo in enumerate(self.history.texts):
@@ -101,6 +104,7 @@ class Recorder:
         lookup_count: int = 0,
         list_length: int = 0,
         wait_for_all: bool = False,
+        waits_for_missed: bool = True,
         excluded: Sequence[str] = (),
         use_command: bool = False,
         call_id: bytes | None = None,
@@ -148,7 +152,7 @@ class Recorder:
         self.history.asks.append(ask)
         if ask.answer and load_kind == "regular":  # A fetch would wait behind its asker's backlog.
             self._answered.append(ask)
-        if answer and answer.missed_deadline and load_kind == "regular":
+        if answer and answer.missed_deadline and waits_for_missed and load_kind == "regular":
             await asyncio.gather(*(self._wait_for_missed(ask, answer) for _ in range(2)))
             await self._wait_for_missed(ask, answer)
         return ask
@@ -157,8 +161,12 @@ class Recorder:
         fields = msgspec.structs.asdict(ask) | {"answer": {}}
         wait = Wait(**fields, first_id=first.id, called_s=time.monotonic())
         member, name = ask.asker.split("/")
-        await _record_result(wait, self._clients[member].wait_for_missed(first, investigator=name))
+        client = self._clients[member]
+        second = await _record_result(wait, client.wait_for_missed(first, investigator=name))
         self.history.waits.append(wait)
+        if second and wait.has_second_answer:
+            for answer in first, second:
+                self._receipt_encoders[answer.id] = partial(client.encode_receipt, answer)
 
     async def fetch_answer(
         self, answer_id: str, asker: str, *, must_succeed: bool = False, use_command: bool = False
@@ -190,7 +198,11 @@ class Recorder:
     async def retract_cited_document(self, silo: str = "") -> None:
         """Retract the document that the next hot question would cite first."""
         silo = silo or self.random.choice(list(self._admins))
-        citations = (await self.ask_question(HOT_ACCOUNT)).answer.get("citations", [])
+        await self.retract_document(silo, await self.ask_question(HOT_ACCOUNT))
+
+    async def retract_document(self, silo: str, ask: Ask) -> None:
+        """Retract the first document of `silo` that the answer to `ask` cites."""
+        citations = ask.answer.get("citations", [])
         references = [citation["reference"] for citation in citations if citation["silo"] == silo]
         with suppress(FedanswerError):  # The silo or the stores are down.
             for document_id in await self._admins[silo].resolve_references(references[:1]):
@@ -244,6 +256,8 @@ class Recorder:
         await self._ask_narratives()
         await asyncio.to_thread(self.cluster.scan_nodes)
         await self._list_answers(next(iter(self._clients)))
+        for answer_id, encode_receipt in self._receipt_encoders.items():
+            self.history.search_ids[answer_id] = _decode_search_id(encode_receipt())
         answered = self.history.list_answered()
         citations = [citation for ask in answered for citation in ask.answer["citations"]]
         citations += [
@@ -345,6 +359,12 @@ class Recorder:
                 call.answer = result
         except (ValueError, KeyError):
             call.error_code, call.error_message = "malformed_output", errors
+
+
+def _decode_search_id(receipt: bytes) -> bytes:
+    """Return the signed record's `query_id`, which differs between the attempts of one call."""
+    record = base64.b64decode(json.loads(receipt)["saved"]["record"])
+    return bytes(msgspec.msgpack.decode(record)["query_id"])
 
 
 async def _resolve_references(admin: AsyncSiloAdmin, references: list[str]) -> list[str | None]:

@@ -2,7 +2,7 @@
 
 import asyncio
 import time
-from collections.abc import Awaitable, Callable
+from collections.abc import Awaitable, Callable, Iterator
 from contextlib import AsyncExitStack, ExitStack
 from typing import NamedTuple
 
@@ -22,6 +22,8 @@ RETRACTION_RATE = 5
 PROBE_RATE = 2
 BURST_SIZE = 1500
 OVERLOAD_RATE, OVERLOAD_LIST_LENGTH = 150, 64
+STARVED_RUN_S = 0.01  # A twentieth of the time.
+SHED_TIMEOUT_S, RUN_REDUCTION_FACTOR, MIN_STARVED_RUN_S = 3.0, 0.7, 0.0002
 HIGH_LIMIT = 10_000_000
 LOOKUPS_PER_QUESTION = 16
 DELETION_TIMEOUT_S = 60
@@ -313,6 +315,24 @@ async def delay_replies(recorder: Recorder) -> None:
     await asyncio.sleep(1.5)
     cluster.resume_nodes(silo, "replica-1")
     await asyncio.sleep(2)
+    recorder.phase = "retract a cited document and kill replica-2, within one second of asked_at"
+    await cluster.pause_nodes(silo)
+    await asyncio.sleep(-time.time() % 1 + 0.5)
+    await recorder.retract_document(
+        other_silo, await recorder.ask_question(HOT_ACCOUNT, waits_for_missed=False)
+    )
+    await cluster.kill_nodes("replica-2")
+    await asyncio.sleep(0.3)
+    cluster.resume_nodes(silo)
+    await _start_and_ask(recorder, "replica-2")
+    recorder.phase = f"kill replica-0 and {other_silo} while clients wait for a paused silo"
+    await cluster.refresh_status()
+    await cluster.pause_nodes(silo)
+    await asyncio.sleep(1)
+    await cluster.kill_nodes("replica-0", other_silo)
+    await asyncio.sleep(0.5)
+    cluster.resume_nodes(silo)
+    await _start_and_ask(recorder, "replica-0", other_silo)
 
 
 async def send_bursts(recorder: Recorder) -> None:
@@ -341,28 +361,52 @@ async def send_bursts(recorder: Recorder) -> None:
 
 
 async def overload_service(recorder: Recorder) -> None:
-    """One investigator sends costly questions, while every silo is starved."""
+    """One investigator sends costly questions, while every silo is starved.
+
+    The silos' CPU share falls until calls are shed, so a faster machine is overloaded too.
+    """
     cluster, history = recorder.cluster, recorder.history
     silos = history.list_nodes("silo")
     asker = recorder.create_asker(silos[ASKING_MEMBER_COUNT])
+    shed_phases: set[str] = set()
+    run_s, is_starving = STARVED_RUN_S, True
 
     async def ask_costly_question() -> None:
-        await recorder.ask_question(
+        ask = await recorder.ask_question(
             HOT_ACCOUNT, asker, list_length=OVERLOAD_LIST_LENGTH, load_kind="overload"
         )
+        if ask.error_code == "overloaded":
+            shed_phases.add(ask.phase)
 
-    async def kill_replica() -> None:
-        await asyncio.sleep(6)
-        recorder.phase = "overload, and kill replica-0"
-        await cluster.kill_nodes("replica-0")
+    def generate_run_intervals() -> Iterator[float]:
+        while is_starving:
+            yield run_s
 
-    recorder.phase = "overload"
-    async with recorder.generate_load(ask_costly_question, OVERLOAD_RATE):
+    async def run_phase(phase: str, min_duration_s: float) -> None:
+        nonlocal run_s
+        recorder.phase = phase
+        await asyncio.sleep(min_duration_s)
+        while phase not in shed_phases:
+            if run_s < MIN_STARVED_RUN_S:
+                raise RuntimeError(f"No call was shed in {phase=}, at {OVERLOAD_RATE=} {run_s=}")
+            run_s *= RUN_REDUCTION_FACTOR
+            await asyncio.sleep(SHED_TIMEOUT_S)
+
+    async with (
+        recorder.generate_load(ask_costly_question, OVERLOAD_RATE),
+        asyncio.TaskGroup() as group,
+    ):
         # The silos' replies are only late, which justifies no `quorum_not_met`.
-        starvation = cluster.starve_nodes(*silos, duration_s=10, kind="short_pause")
-        await asyncio.gather(starvation, kill_replica())
-    if not any(ask.error_code == "overloaded" for ask in history.asks):
-        raise RuntimeError(f"{OVERLOAD_RATE=} did not overload the service")
+        group.create_task(
+            cluster.starve_nodes(
+                *silos, run_intervals_s=generate_run_intervals(), kind="short_pause"
+            )
+        )
+        await run_phase("reach overload", SHED_TIMEOUT_S)
+        await run_phase("overload", 6)
+        await cluster.kill_nodes("replica-0")
+        await run_phase("overload, and kill replica-0", 4)
+        is_starving = False
     recorder.phase = "recover from the overload"
     await _start_and_ask(recorder, "replica-0")
     await recorder.ask_question(HOT_ACCOUNT, asker)
@@ -378,7 +422,7 @@ async def starve_nodes(recorder: Recorder) -> None:
         [silos[0], "replica-1", "coordinator-1"],
     ):
         recorder.phase = f"starve {names}"
-        await recorder.cluster.starve_nodes(*names, duration_s=6)
+        await recorder.cluster.starve_nodes(*names, run_intervals_s=[STARVED_RUN_S] * 30)
         await asyncio.sleep(1)
         await recorder.ask_question(HOT_ACCOUNT, wait_for_all=True)
 

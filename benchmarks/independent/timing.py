@@ -71,7 +71,18 @@ def check_late_replies(history: History) -> Cases:
             }
             outcomes = wait.answer["audit"]["outcomes"]
             missed = {silo for silo, outcome in outcomes.items() if outcome == "timeout"}
-            yield missed <= excused, describe_ask(wait)
+            yield missed <= excused or _may_discard_repeat(history, wait), describe_ask(wait)
+
+
+def _may_discard_repeat(history: History, wait: Wait) -> bool:
+    """The first answer stands if the call was repeated while one of its contributors was down."""
+    down = find_possibly_down(history, wait)
+    return (
+        not wait.has_second_answer
+        and bool(down - set(history.texts))
+        and not down.isdisjoint(wait.answer["contributed"])
+        and any(len(releases.get(wait.purpose, ())) > 1 for releases in history.releases.values())
+    )
 
 
 def check_deadline(history: History) -> Cases:
