@@ -23,7 +23,6 @@ import numpy as np
 
 from benchmarks.quality import parties
 from fedanswer import RefusalError, parse_question
-from fedanswer.member.disclosure import normalize_text
 from fedanswer.member.query import caseless, log_odds, scoring
 from fedanswer.member.query import parties as party_score
 from fedanswer.member.query.lexicon import get_word
@@ -212,7 +211,7 @@ def label_names(example: Example) -> list[Row]:
 
 def label_runs(example: Example) -> list[Row]:
     """Return a row for each run of words in lower case. `example.parties` are all of its names."""
-    question = Question(normalize_text(example.text).lower())
+    question = Question(example.text.lower())
     names = {_TITLE.sub("", name.lower()) for name in example.parties}
     names |= {word for name in names if re.fullmatch(r"\w+ \w+", name) for word in name.split()}
     pattern = "|".join(map(re.escape, sorted(names, key=len, reverse=True))) or "$^"

@@ -284,3 +284,20 @@ def test_english_word_before_a_surname_is_a_given_name(name):
 )
 def test_subject_has_exactly_its_own_parts(question, expected_subjects):
     assert format_subjects(question) == expected_subjects
+
+
+@pytest.mark.parametrize(
+    ("question", "expected_subjects"),
+    [
+        ("Victims:\n- Ann Ruiz\n- Bob Tibbets\nSuspect:\n- Tunde Oyelaran", "Tunde Oyelaran"),
+        ("memo: blue heron fee payee: Ann Ruiz", "blue heron fee | Ann Ruiz"),
+        ("Down To Earth Landscaping LLC", "Down To Earth Landscaping LLC"),
+        ("1042, 5501288170", "5501288170"),
+        (
+            "account 5501288170, device ZX-4410-KQ, routing 021000021",
+            "5501288170 + 021000021 | ZX-4410-KQ",
+        ),
+    ],
+)
+def test_subjects_of_a_form_or_heading(question, expected_subjects):
+    assert format_subjects(question) == expected_subjects

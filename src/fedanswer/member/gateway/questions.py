@@ -16,7 +16,6 @@ from fedanswer.common.protocol.requests import DEFAULT_PURPOSE
 from fedanswer.member.client.arguments import prepare_ask
 from fedanswer.member.client.asynchronous import AsyncClient
 from fedanswer.member.client.lookups import list_lookups
-from fedanswer.member.disclosure import normalize_text
 from fedanswer.member.gateway.database import Database
 from fedanswer.member.gateway.history import History
 from fedanswer.member.gateway.responses import LimitError, attribute_errors
@@ -96,7 +95,7 @@ def _create_preview(ask: Ask, asker: str) -> Preview:
 
 def _has_inferred_parties(query: Query) -> bool:
     has_withheld_party = any(notice.subject for notice in query.not_searched)
-    if Question(normalize_text(query.question)).is_narrative:
+    if Question(query.question).is_narrative:
         return bool(query.subjects) or has_withheld_party
     return bool(query.subjects) and has_withheld_party
 

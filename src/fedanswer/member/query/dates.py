@@ -75,7 +75,7 @@ _FIRST_RECORD_YEAR = "2009"
 
 
 def find_dates(question: Question, values: list[Value], today: date | None) -> Iterator[Span]:
-    """Yield the dates. The values of a "period" are its bounds; without `today` there is none."""
+    """Yield the dates. Without `today`, none has `bounds`."""
     text = question.text
     for value in values:
         if readings := _read_birth_date(text, value):
@@ -87,8 +87,7 @@ def find_dates(question: Question, values: list[Value], today: date | None) -> I
         span = question.create_span(*match.span(), "date")
         if _is_date(span, match):
             if today and match.lastgroup and _is_filter(question, span, match):
-                bounds = _compute_bounds(question.text, match, today)
-                span.kind, span.values = "period", tuple(str(day or "") for day in bounds)
+                span.bounds = _compute_bounds(question.text, match, today)
             yield span
 
 
@@ -126,10 +125,15 @@ def _is_filter(question: Question, span: Span, match: re.Match[str]) -> bool:
     first, before = span.tokens[0], [token.key for token in span.before]
     others = [token.word for token in span.before + span.after]
     keys = {word.key for word in others}
-    if _EVENT_WORDS.intersection(before[:1]) or match["on"]:
-        return False
     is_bound = any(match.group("since", "after", "until", "before", "unit", "open"))
-    if not is_bound and _dates_event(match, before, keys):
+    is_bare = match["period"] == match[0] and re.search(rf"\0|\b{_DAY}|^19|^200", match[0])
+    is_event = is_bare or (match["first"] or "").lower() in WEEKDAYS  # "Monday to Friday" recurs.
+    if not is_event and _SEARCH_WORDS.isdisjoint(before):
+        # "Who won in 2015?" asks about the event, and "I am on a case this week" is the asker's.
+        is_factual = keys.isdisjoint(_SEARCH_WORDS) and not keys.isdisjoint(_FACTUAL_WORDS)
+        is_opening = match[0].lower() in ("today", "yesterday") and len(before) < len(keys)
+        is_event = is_factual or is_opening or not {"i", "we"}.isdisjoint(before[:6])
+    if (is_event and not is_bound) or match["on"] or _EVENT_WORDS.intersection(before[:1]):
         return False
     if question.is_narrative:
         return first.is_request and not keys & {"i", "my"}  # Else a customer's own words.
@@ -139,19 +143,6 @@ def _is_filter(question: Question, span: Span, match: re.Match[str]) -> bool:
     is_narration = len(question.sentences) > 1 or any(key.endswith("ed") for key in verbs)
     is_narration |= not keys.isdisjoint({"was", "were", "sent", *WORDS["pronoun"]})
     return not question.request and (is_bound or not is_narration)
-
-
-def _dates_event(match: re.Match[str], before: list[str], keys: set[str]) -> bool:
-    """Return whether a date without "since" or the like says when something happened."""
-    is_bare = match["period"] == match[0] and re.search(rf"\0|\b{_DAY}|^19|^200", match[0])
-    if is_bare or (match["first"] or "").lower() in WEEKDAYS:  # "Monday to Friday" recurs.
-        return True
-    if _SEARCH_WORDS.intersection(before):
-        return False
-    # "Who won in 2015?" asks about the event, and "I am working a case this week" is the asker's.
-    is_factual = keys.isdisjoint(_SEARCH_WORDS) and keys & _FACTUAL_WORDS
-    is_opening = match[0].lower() in ("today", "yesterday") and len(before) < len(keys)
-    return bool(is_factual or is_opening or {"i", "we"}.intersection(before[:6]))
 
 
 def _compute_bounds(text: str, match: re.Match[str], today: date) -> tuple[date | None, ...]:

@@ -62,8 +62,8 @@ def find_identifiers(question: Question, values: list[Value]) -> Iterator[Span]:
         gap = folded[first.end : second.start].strip(" ")
         _mark_routing_number(first, gap, second)
         is_listed = first.kind == "account" and gap.strip(",; \n") in ("", "and", "or")
-        if is_listed and (first.list_start or first.get_key_before().endswith("s")):
-            first.list_start = second.list_start = first.list_start or first  # "accounts X and Y"
+        if is_listed and (first.first_peer or first.get_key_before().endswith("s")):
+            first.first_peer = second.first_peer = first.first_peer or first  # "accounts X and Y"
             second.kind = "account" if second.value.isdigit() else second.kind
     yield from spans
     yield from () if question.is_narrative else _find_streets(question)

@@ -5,6 +5,7 @@ Parts of speech are from the SPECIALIST lexicon (`lemminflect`), collocations fr
 """
 
 import gzip
+import math
 import re
 from array import array
 from bisect import bisect_left
@@ -19,7 +20,7 @@ from fedanswer.common.protocol.query import MAX_TERM_LENGTH
 from fedanswer.member.cache import map_cached_file
 from fedanswer.member.names.frequencies import Frequencies, get_frequencies
 from fedanswer.member.names.keys import get_spelling_key
-from fedanswer.member.query.vocabulary import TAGS, WORDS, get_category, get_noun
+from fedanswer.member.query.vocabulary import CUES, TAGS, WORDS, get_noun
 from fedanswer.member.text.lexicon import ABBREVIATIONS, COMPOUNDS
 from fedanswer.member.text.words import split_words, stem_word
 
@@ -37,6 +38,7 @@ WordClass = Literal[
 # A name's share of running text is about 1% of its bearers' share of the population.
 _MENTION_RATE = 0.012
 _WELL_KNOWN_FREQUENCY = 1e-6
+_NUMBER_FREQUENCY = 1e-3
 # The census undercounts immigrants' names, so a less frequent word needs a lower probability.
 _MIN_NAME_PROBABILITY, _PROBABILITY_PER_FREQUENCY = 0.15, 5000
 _MIN_COMMON_NAME_PROBABILITY = 0.3
@@ -80,18 +82,20 @@ class Word:
         self.may_be_name = self.word_class == "name" or key in ("will", "may")
         self.may_be_name |= frequencies.name > max(2e-6, frequencies.word / _MAX_WORD_TO_NAME_RATIO)
         self.is_given_name = self.may_be_name and frequencies.given_name > frequencies.surname / 2
+        self.is_unpronounceable = not any(frequencies) and bool(_UNPRONOUNCEABLE.search(key))
+        # The rarest words weigh no more than well-known ones, since many are typing errors.
+        frequency = _NUMBER_FREQUENCY if word_class == "number" else frequencies.word
+        self.rarity = -math.log(100 * max(frequency, _WELL_KNOWN_FREQUENCY))
 
         is_inflected = self.is_verb and key.endswith(("ed", "ing", "s")) and not self.noun
         is_determiner = key != "that" and self.tags & {"determiner", "pronoun", "naming"}
         # Whether it can be inside a noun phrase.
         self.is_nominal = bool(is_determiner) or not (word_class == "grammar" or is_inflected)
         # A grammar word itself, or else the role that it suggests: "PARTY.n".
-        category = key if word_class == "grammar" else get_category(self.noun or key, self.stem)
-        self.category = category or ("VERB" if is_inflected else "WORD")
-
-    @property
-    def is_unpronounceable(self) -> bool:
-        return not any(self.frequencies) and bool(_UNPRONOUNCEABLE.search(self.key))
+        entries = ("noun", self.noun), ("modifier", key), ("subject", self.stem)
+        roles = [f"{CUES[entry].role.name}.{entry[0][0]}" for entry in entries if entry in CUES]
+        category = roles[0] if roles else "VERB" if is_inflected else "WORD"
+        self.category = key if word_class == "grammar" else category
 
     def is_given_name_of(self, other: "Word") -> bool:
         """Return whether a surname makes a given name of it, however rare: "Loan Nguyen"."""

@@ -1,21 +1,25 @@
 """The entry points: parse a question, make a query safe to send, and check a purpose."""
 
 from datetime import UTC, date, datetime
-from functools import lru_cache
 
 from msgspec.structs import replace
 
 from fedanswer.common.errors import RefusalError
-from fedanswer.common.protocol.query import MAX_QUESTION_LENGTH, Part, Query, validate_query
+from fedanswer.common.protocol.query import (
+    NotSearched,
+    Part,
+    Query,
+    validate_query,
+)
 from fedanswer.member.disclosure import normalize_text
 from fedanswer.member.glossary.cues import add_cues
 from fedanswer.member.query.patterns import list_terms
 from fedanswer.member.query.resolver import list_private_texts, resolve_pattern, resolve_query
+from fedanswer.member.query.spans import PRIVATE_REASONS, Reason
 from fedanswer.member.query.tokens import Question
-from fedanswer.member.query.withholding import remove_private_text
 from fedanswer.member.text.words import split_words, stem_word
 
-MAX_QUESTION_WORDS = 3000
+REMOVAL_MARK = "[...]"
 
 _REQUIREMENTS = {
     "birth_date": "the form YYYY-MM-DD or YYYY",
@@ -28,19 +32,12 @@ _REQUIREMENTS = {
 }
 
 
-def _read_question(text: str) -> Question:
-    if len(text) > MAX_QUESTION_LENGTH or len(text.split()) > MAX_QUESTION_WORDS:
-        limits = f"{MAX_QUESTION_WORDS} words or {MAX_QUESTION_LENGTH} characters"
-        raise RefusalError("question_too_long", f"The question has more than {limits}")
-    return Question(normalize_text(text))
-
-
 def parse_question(question: str, *, today: date | None = None) -> Query:
     """Return the query that `question` asks. Relative dates count from `today`, in UTC by default.
 
     Raises RefusalError if it has nothing to search, has an ambiguous date or exceeds a limit.
     """
-    query = resolve_query(_read_question(question), today or datetime.now(UTC).date())
+    query = resolve_query(Question(question), today or datetime.now(UTC).date())
     query = replace(query, question=question)
     _validate_query(query)
     return add_cues(query)
@@ -90,8 +87,26 @@ def redact_query(query: Query, *, is_parsed: bool = False) -> Query:
     Unless `is_parsed`, the asker may have edited `not_searched`, so the question is read again.
     """
     is_read = is_parsed or not query.question
-    parsed = query if is_read else resolve_query(_read_question(query.question))
-    return remove_private_text(query, parsed.not_searched)
+    parsed = query if is_read else resolve_query(Question(query.question))
+    notices = (*parsed.not_searched, *query.not_searched)
+    texts = {notice.text for notice in notices if notice.reason in PRIVATE_REASONS}
+    texts -= {part.value for subject in query.subjects for part in subject.list_parts()}
+    if not (texts := {text for text in texts if any(map(str.isalnum, text))}):
+        return query
+
+    def redact_text(text: str) -> str:
+        for private_text in sorted(texts, key=len, reverse=True):
+            text = text.replace(private_text, REMOVAL_MARK)
+        return text
+
+    remaining = []
+    for notice in query.not_searched:
+        text = redact_text(notice.text)
+        redacted = notice if text == notice.text else NotSearched(text, notice.reason)
+        if redacted not in remaining and notice.reason != Reason.IN_RESTRICTED:
+            remaining.append(redacted)
+    question = redact_text(normalize_text(query.question))
+    return replace(query, question=question, not_searched=remaining)
 
 
 def _add_negated_terms(query: Query) -> Query:
@@ -99,7 +114,7 @@ def _add_negated_terms(query: Query) -> Query:
     if set(query.negated_terms).issubset(query.pattern.lower().split()):
         return query
     words = {stem_word(word): word for word in split_words(query.pattern)}
-    terms = list_terms(Question(normalize_text(" ".join(query.negated_terms))).tokens)
+    terms = list_terms(Question(" ".join(query.negated_terms)).tokens)
     added = [term for term in terms if stem_word(term) not in words]
     negated_terms = [words.get(stem_word(term), term) for term in terms]
     return replace(query, pattern=" ".join([query.pattern, *added]), negated_terms=negated_terms)
@@ -108,10 +123,10 @@ def _add_negated_terms(query: Query) -> Query:
 def _reduce_pattern(query: Query) -> Query:
     """Reduce `query.pattern` until it is a fixed point."""
     query = _add_negated_terms(query)
-    reduced = resolve_pattern(_read_question(query.pattern))
+    reduced = resolve_pattern(Question(query.pattern))
     if reduced.not_searched and query.question:
         # Terms from separate sentences can read as a restricted statement when they are adjacent.
-        disclosed_terms = resolve_query(_read_question(query.question)).pattern.split()
+        disclosed_terms = resolve_query(Question(query.question)).pattern.split()
         if set(disclosed_terms).issuperset(query.pattern.split()):
             reduced = Query(pattern=" ".join(dict.fromkeys(query.pattern.split())))
     negated_terms = {*reduced.negated_terms, *query.negated_terms}
@@ -128,17 +143,12 @@ def _reduce_pattern(query: Query) -> Query:
     return add_cues(result)
 
 
-@lru_cache(maxsize=256)
-def _list_private_texts(purpose: str) -> list[str]:
-    return list_private_texts(_read_question(purpose))
-
-
 def check_purpose(purpose: str, query: Query) -> None:
     """Raise RefusalError if `purpose` holds a restricted statement, or any subject."""
     names = [subject.name for subject in query.subjects if subject.name]
     names += [each.text for each in query.not_searched if each.subject and " " in each.text]
     repeated = [name for name in names if f" {name.lower()} " in f" {purpose.lower()} "]
-    if private_texts := _list_private_texts(purpose) + repeated:
+    if private_texts := list_private_texts(purpose) + repeated:
         raise RefusalError(
             "invalid_request",
             "Every member records the purpose, so it cannot hold a name, an identifier or a "

@@ -100,8 +100,6 @@ def _describe_name(question: Question, span: Span, form: str) -> set[str]:
         "collocation": span.is_collocation,
         "business": "business" in last.tags,
         "owner": last.text.endswith("'s"),
-        "lower_case": span.value.islower() and span.log_odds is None,
-        "opener": not span.before,
         "heading": not (span.before or span.after),
         "closing": question.get_sentence(first) is question.sentences[-1] and not span.before[2:],
     }

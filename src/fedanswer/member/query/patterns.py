@@ -3,8 +3,7 @@
 import math
 import re
 from collections import Counter
-from collections.abc import Iterator
-from functools import lru_cache
+from itertools import pairwise
 
 from fedanswer.common.protocol.query import MAX_PATTERN_TERMS
 from fedanswer.member.query.lexicon import get_word
@@ -12,9 +11,6 @@ from fedanswer.member.query.tokens import Question, Token
 from fedanswer.member.query.vocabulary import WORDS
 from fedanswer.member.text.lexicon import CLAUSE_OPENERS
 
-# Rarer words weigh no more than this, since many of them are typing errors.
-_MIN_FREQUENCY = 1e-6
-_NUMBER_FREQUENCY = 1e-3
 _CONDUCT_WEIGHT = 6  # As much as being 400 times rarer (journal/narrative-recall.md).
 _ADDRESSEES = frozenset(["your", "our", "other", "any", "which", "these", "this"])
 _REFERRING_WORDS = frozenset(["this", "these", "similar", "same", "such"])
@@ -30,24 +26,21 @@ _CLAUSE_ENDS = CLAUSE_OPENERS | {"and"}
 
 def list_content_tokens(sentences: list[list[Token]]) -> list[Token]:
     """Return the tokens that describe something: neither grammar nor the request's frame."""
-    return [token for sentence in sentences for token in _filter_sentence(sentence)]
-
-
-def _filter_sentence(sentence: list[Token]) -> Iterator[Token]:
-    """A frame word counts if it modifies a content word, or follows one within a description."""
-    keys = [token.key for token in sentence]
-    is_description = "my" in keys  # A customer's own words have no frame: "a hold on my account".
-    for previous, token in zip(sentence[:1] + sentence, sentence, strict=False):
-        word = token.word
-        is_description &= token.is_request == previous.is_request
-        if token.is_consumed or word.word_class == "grammar":
-            continue
-        if not (word.tags and _is_frame(sentence, token.index, is_description)):
-            is_description = True
-            yield token
+    content = []
+    for sentence in sentences:
+        # A customer's own words have no frame: "a hold on my account".
+        is_description = "my" in [token.key for token in sentence]
+        for previous, token in pairwise(sentence[:1] + sentence):
+            is_description &= token.is_request == previous.is_request
+            is_free = not (token.is_consumed or token.word.word_class == "grammar")
+            if is_free and not (token.tags and _is_frame(sentence, token.index, is_description)):
+                is_description = True
+                content.append(token)
+    return content
 
 
 def _is_frame(sentence: list[Token], index: int, is_description: bool) -> bool:
+    """A frame word counts if it modifies a content word, or follows one within a description."""
     word, previous_key = sentence[index].word, sentence[index - 1].key if index else ""
     if "request" in word.tags:
         return True
@@ -113,7 +106,7 @@ def select_terms(question: Question, terms: list[str]) -> list[str]:
     """
     if len(distinct := list(dict.fromkeys(terms))) <= MAX_PATTERN_TERMS:
         return distinct
-    weights = {t: (1 + math.log(n) / 2) * _compute_rarity(t) for t, n in Counter(terms).items()}
+    weights = {t: (1 + math.log(n) / 2) * get_word(t).rarity for t, n in Counter(terms).items()}
     conduct = [t for tokens in question.sentences if any(map(_is_conduct, tokens)) for t in tokens]
     for term in weights.keys() & list_terms(conduct):
         weights[term] += _CONDUCT_WEIGHT
@@ -124,10 +117,3 @@ def select_terms(question: Question, terms: list[str]) -> list[str]:
 def _is_conduct(token: Token) -> bool:
     """Return whether `token` is a verb that suggests a party: "posing", "demanded"."""
     return token.word.category in ("PARTY.s", "PARTY.m") and token.key.endswith(("ed", "ing"))
-
-
-@lru_cache(maxsize=1 << 16)
-def _compute_rarity(term: str) -> float:
-    word = get_word(term)
-    frequency = _NUMBER_FREQUENCY if word.word_class == "number" else word.frequencies.word
-    return -math.log(100 * max(frequency, _MIN_FREQUENCY))

@@ -10,7 +10,7 @@ from fedanswer.member.query.names import MAX_REFERENCE_WORDS, find_names, find_p
 from fedanswer.member.query.parties import decide_parties
 from fedanswer.member.query.roles import assign_roles
 from fedanswer.member.query.scoring import grade_names
-from fedanswer.member.query.spans import DATE_KINDS, NO_CUE, STATED_WEIGHT, Confidence, Span
+from fedanswer.member.query.spans import NO_CUE, STATED_WEIGHT, Confidence, Span
 from fedanswer.member.query.tokens import Question
 from fedanswer.member.query.withholding import mark_redactions
 from fedanswer.member.text.scanning import scan_text
@@ -41,7 +41,7 @@ def propose_spans(question: Question, today: date | None) -> list[Span]:
     names = set(find_names(question))
     phrases, quoted_names = _separate_quoted_names(question, values, names)
     spans = _remove_overlaps(question, [*values, *phrases, *names])
-    assign_roles(question, [span for span in spans if span.kind not in (*DATE_KINDS, "amount")])
+    assign_roles(question, [span for span in spans if span.kind not in ("date", "amount")])
     grade_names(question, spans, names)
     if question.is_narrative:
         decide_parties(question, spans)
@@ -79,7 +79,7 @@ def _separate_quoted_names(
 def _may_be_subject(span: Span) -> bool:
     if span.is_name:
         return len(span.tokens) > 1 and not span.value.islower()
-    return span.confidence == Confidence.CERTAIN and span.kind not in DATE_KINDS
+    return span.confidence == Confidence.CERTAIN and span.kind != "date"
 
 
 def _remove_overlaps(question: Question, proposals: list[Span]) -> list[Span]:

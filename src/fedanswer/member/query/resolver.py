@@ -5,12 +5,13 @@ pattern, or an entry of `not_searched`.
 """
 
 from datetime import date
+from functools import lru_cache
 
 from fedanswer.common.protocol.query import QUALIFIER_KINDS, Query
 from fedanswer.member.query import patterns
 from fedanswer.member.query.proposals import propose_spans
 from fedanswer.member.query.selection import is_pattern_requested, select_spans
-from fedanswer.member.query.spans import DATE_KINDS, Confidence, Reason, Role, Span
+from fedanswer.member.query.spans import Confidence, Reason, Role, Span
 from fedanswer.member.query.subjects import create_subjects, find_excluding_token, list_subjects
 from fedanswer.member.query.tokens import Question, Token
 from fedanswer.member.query.withholding import mark_redactions
@@ -23,9 +24,9 @@ MAX_DATE_WORDS = 3
 def resolve_query(question: Question, today: date | None = None) -> Query:
     """Return the query. It is not validated, and its `question` is empty."""
     spans = propose_spans(question, today)
-    dates = [span for span in spans if span.kind in DATE_KINDS]
+    dates = [span for span in spans if span.kind == "date"]
     since, until = _resolve_dates(question, dates) if dates else (None, None)
-    spans = [span for span in spans if span.kind not in DATE_KINDS]
+    spans = [span for span in spans if span.kind != "date"]
     selected, withheld = select_spans(question, spans) if spans else ([], {})
     for span, reason in withheld.items():
         _withhold_span(question, span, reason)
@@ -66,8 +67,10 @@ def resolve_pattern(question: Question) -> Query:
     return Query(pattern=" ".join(terms), negated_terms=negated_terms, not_searched=notices)
 
 
-def list_private_texts(question: Question) -> list[str]:
-    """Return the restricted statements, secrets, names and identifiers of the text."""
+@lru_cache(maxsize=256)
+def list_private_texts(text: str) -> list[str]:
+    """Return the restricted statements, secrets, names and identifiers of `text`."""
+    question = Question(text)
     spans = propose_spans(question, None)
     return [notice.text for notice in question.list_notices()] + [
         question.text[span.start : span.end] for span in filter(_is_specific, spans)
@@ -75,26 +78,24 @@ def list_private_texts(question: Question) -> list[str]:
 
 
 def _add_notice(question: Question, span: Span, reason: Reason) -> None:
-    is_selectable = span.kind not in (*DATE_KINDS, *QUALIFIER_KINDS)
+    is_selectable = span.kind not in ("date", *QUALIFIER_KINDS)
     subject = create_subjects([span], [])[0] if is_selectable else None
     question.add_notice(span.start, span.end, reason, subject)
 
 
 def _resolve_dates(question: Question, spans: list[Span]) -> tuple[date | None, date | None]:
     """Return the bounds that cover all periods, and give notice of the other dates."""
-    periods = [s for s in spans if s.kind == "period" and not s.tokens[0].is_consumed]
+    periods = [span for span in spans if span.bounds and not span.tokens[0].is_consumed]
     periods = [span for span in periods if not find_excluding_token(span)]
-    since = min(filter(None, [span.values[0] for span in periods]), default="")
-    until = max(filter(None, [span.values[1] for span in periods]), default="")
-    if periods[1:] and since > until > "":
-        periods, since, until = [], "", ""
+    since = min(filter(None, [span.bounds[0] for span in periods]), default=None)
+    until = max(filter(None, [span.bounds[1] for span in periods]), default=None)
+    if periods[1:] and since and until and since > until:
+        periods, since, until = [], None, None
     for span in spans:
         question.consume_range(span.start, span.end)
         if span not in periods and not span.tokens[0].is_restricted:
-            reason = Reason.EVENT_DATE if span.kind == "date" else Reason.DISJOINT_DATES
-            _add_notice(question, span, reason)
-    first, last = (date.fromisoformat(day) if day else None for day in (since, until))
-    return first, last
+            _add_notice(question, span, Reason.DISJOINT_DATES if span.bounds else Reason.EVENT_DATE)
+    return since, until
 
 
 def _report_omissions(
@@ -131,16 +132,13 @@ def _create_pattern(
     question: Question, content: list[Token], is_ranking_only: bool
 ) -> tuple[list[str], list[str]]:
     """Return the pattern's terms, and those of them that the question only denies."""
-    tokens = question.tokens
-    secrets = [token for token in tokens if token.is_secret and not token.word.is_english]
+    secrets = [token for token in question.tokens if token.is_secret and not token.word.is_english]
     private_terms = question.private_terms.union(patterns.list_terms(secrets))
     terms = [term for term in patterns.list_terms(content) if term not in private_terms]
     terms = patterns.select_terms(question, terms)
     negations = patterns.list_negations(question, content)
-    if not negations:
-        return terms, []
     denied = {token for _, scope in negations for token in scope}
-    affirmed = set(patterns.list_terms([token for token in content if token not in denied]))
+    affirmed = patterns.list_terms([t for t in content if t not in denied]) if denied else terms
     negated_terms = [term for term in terms if term not in affirmed]
     for negation, scope in negations:
         if is_ranking_only or set(patterns.list_terms(scope)).isdisjoint(negated_terms):
@@ -151,7 +149,7 @@ def _create_pattern(
 
 def _is_specific(span: Span) -> bool:
     """Return whether `span` identifies someone even outside a question, unlike "KYC"."""
-    if span.confidence < Confidence.CERTAIN or span.kind in (*DATE_KINDS, "phrase"):
+    if span.confidence < Confidence.CERTAIN or span.kind in ("date", "phrase"):
         return False
     if span.kind == "name":
         classes = ("name", "rare") if span.tokens[1:] else ("name",)

@@ -34,12 +34,11 @@ def assign_roles(question: Question, spans: list[Span]) -> None:
         if index:
             _link_spans(question, spans[index - 1], span)
         if span.is_name:
+            if names and span.cue.role is Role.SETTING and span.cue.weight < 5:  # Else a bank.
+                names[-1].location = span
             names.append(span)
         elif not (span.owner or span.cue.weight):
             _find_possessor(question, span, names[-32:])
-    for name, following in pairwise(names):
-        if following.cue.role is Role.SETTING and following.cue.weight < 5:  # Else it is a bank.
-            name.location = following
     _share_cues(names)
 
 
@@ -129,8 +128,6 @@ def _modify_cue(cue: Cue, modifiers: list[str]) -> Cue:
             return Cue(8, Role.STAFF if is_staff else max(cue.role, Role.CUSTOMER), "own")
         if key == "not" and cue.role is Role.PARTY:  # "X is not a suspect"
             return Cue(7, Role.BYSTANDER, "noun")
-        if key == "a" and cue.role is Role.CUSTOMER:  # "X, a customer of ours"
-            return cue._replace(weight=cue.weight + 1)
         if ("modifier", key) in CUES and "our" not in modifiers and cue.role is not Role.VICTIM:
             return CUES["modifier", key]
         if (key in ("a", "an") and "not" not in modifiers) or (
@@ -206,7 +203,7 @@ def _link_spans(question: Question, previous: Span, span: Span) -> None:
 
 def _link_names(head: Span, gap: str, keys: list[str], span: Span) -> None:
     if WORDS["alias"].intersection(keys) or keys[-2:] in (["known", "as"], ["goes", "by"]):
-        span.owner, span.is_alias, head.is_alias = head, True, True
+        span.owner = span.first_peer = head.first_peer = head
         span.add_cues(*head.cues)
         head.add_cues(span.cue)
     elif _LIST_GAP.fullmatch(gap) and (span.tokens[1:] or keys or not head.tokens[1:]):
@@ -233,7 +230,6 @@ def _find_possessor(question: Question, span: Span, names: list[Span]) -> None:
     """Give "her account 123" the role of "her", and another identifier to its sentence's party."""
     keys, first = span.list_keys_before(6), span.tokens[0]
     pronoun = next((key for key in keys if key not in WORDS["link"]), "")
-    names = [name for name in names if name.cue.role is not Role.SETTING]
     if pronoun in GENDERS and "gave" not in keys:
         span.add_cues(_resolve_pronouns(question, span, names).get(GENDERS[pronoun], NO_CUE))
         if "home" in keys[:3]:  # Where a suspect visits.

@@ -12,7 +12,6 @@ from fedanswer.member.query.vocabulary import WORDS
 
 _DESCRIBING_TAGS = frozenset(["banking", "abbreviation", "jargon", "setting"])
 _PLAIN_FEATURES = {"has_banking", "has_jargon", "collocation", "activity_head", "one_word"}
-_STATE_CODE = re.compile(r", [A-Z]{2}\b(?! ?[A-Z#])| [A-Z]{2} \d{5}\b")
 _INNER_CAPITAL = re.compile("[A-Z](?<!Mc.)(?<=[A-Za-z].)[a-z]")
 
 
@@ -26,7 +25,8 @@ def grade_names(question: Question, spans: list[Span], names: set[Span]) -> None
         elif span.confidence or _has_name_form(span):
             span.confidence = Confidence.CERTAIN
         else:
-            span.confidence = _grade_features(span, _list_name_features(question, span, content))
+            values = _describe_form(span) | _describe_context(question, span, content)
+            span.confidence = _grade_features(span, set(filter(values.get, values)))
         if span.confidence >= Confidence.LIKELY and not question.is_narrative:
             extend_name(question, span)
 
@@ -37,9 +37,7 @@ def _grade_features(span: Span, features: set[str]) -> Confidence:
     if is_object and ("marked_by_case" in features or features >= {"business_head", "three_words"}):
         confidence = max(confidence, Confidence.LIKELY)  # It is all that is asked.
     is_described = features >= {"lower_case", "in_description"}
-    is_described &= (
-        "stated_party" not in features or "after_on" in features
-    )  # "a merchant on gomez"
+    is_described &= "stated_party" not in features or "after_on" in features  # "a shop on gomez"
     if is_described and (features & {"one_word", "after_determiner"} or "any_name" not in features):
         return min(confidence, Confidence.TENTATIVE)  # Its words remain terms of the pattern.
     may_be_jargon = "lower_case" in features and not features & {"no_other_content", "any_name"}
@@ -61,15 +59,13 @@ def _has_name_form(span: Span) -> bool:
     if span.kind == "organization":  # But not "New LLC accounts".
         is_modifier = any(token.gap == " " and token.word.is_financial for token in after[:1])
         return len(span.tokens) > 2 or not (first.is_english and is_modifier)
-    given_name, surname = (
-        (last, first) if "," in span.value and last.is_financial else (first, last)
-    )
-    return _is_full_name(given_name, surname) and span.cue.role is not Role.SETTING
+    return _is_full_name(first, last, "," in span.value) and span.cue.role is not Role.SETTING
 
 
-def _is_full_name(first: Word, last: Word) -> bool:
+def _is_full_name(first: Word, last: Word, is_inverted: bool) -> bool:
     """The census lacks many of the world's names, which are then rare or infrequent words."""
-    if first.is_financial and first.is_given_name_of(last):
+    given_name, surname = (last, first) if is_inverted else (first, last)
+    if given_name.is_financial and given_name.is_given_name_of(surname):
         return True
     is_personal = all(
         word.word_class == "name" or (not word.is_english and word.frequencies.word < 5e-6)
@@ -77,15 +73,6 @@ def _is_full_name(first: Word, last: Word) -> bool:
     )
     is_phrase = first.is_collocated(last) or first.tags or last.tags
     return is_personal and last.is_capitalized and (first.is_given_name or not is_phrase)
-
-
-def _list_name_features(question: Question, span: Span, content: set[Token]) -> set[str]:
-    """Return the features of `span`. `content` has the descriptive tokens outside all spans."""
-    weight, role, position = span.cue
-    values = _describe_form(span) | _describe_context(question, span, content)
-    values[f"stated_{min(role, Role.BYSTANDER).name.lower()}"] = weight >= 3 and position != "form"
-    values["role_noun"] = span.noun and role is not Role.SETTING
-    return {name for name, value in values.items() if value}
 
 
 def _describe_form(span: Span) -> dict[str, object]:
@@ -123,6 +110,8 @@ def _describe_form(span: Span) -> dict[str, object]:
 
 
 def _describe_context(question: Question, span: Span, content: set[Token]) -> dict[str, object]:
+    """`content` has the descriptive tokens outside all candidates."""
+    weight, role, position = span.cue
     first, before, key = span.tokens[0], span.before[:8], span.get_key_before()
     follows_value = any(token.is_consumed for token in before[:2])
     is_opening = content.isdisjoint(before) or first.gap.strip() in (":", "-")
@@ -133,6 +122,8 @@ def _describe_context(question: Question, span: Span, content: set[Token]) -> di
     modified = list(takewhile(_is_modified, span.after[: 3 * ("'s" not in span.tokens[-1].text)]))
     return {
         "always": True,
+        f"stated_{min(role, Role.BYSTANDER).name.lower()}": weight >= 3 and position != "form",
+        "role_noun": span.noun and role is not Role.SETTING,
         "narrative": question.is_narrative,
         "no_other_content": not content,
         "much_other_content": len(content) > 3,
@@ -150,7 +141,6 @@ def _describe_context(question: Question, span: Span, content: set[Token]) -> di
         "modifies_noun": content.intersection(modified[:1]),
         "modifies_scheme": any(token.tags & {"scheme", "offense"} for token in modified),
         "beside_value": follows_value or any(token.is_consumed for token in span.after[:2]),
-        "before_region": _STATE_CODE.match(question.text, span.end),
     }
 
 

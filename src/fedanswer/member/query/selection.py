@@ -40,8 +40,12 @@ def select_spans(question: Question, spans: list[Span]) -> tuple[list[Span], dic
     requested = {span for span in spans if _is_requested(question, span, is_alone=len(spans) == 1)}
     reasons = ((span, _find_reason(question, span, span in requested)) for span in spans)
     withheld = {span: reason for span, reason in reasons if reason}
-    withheld |= _find_repetitions([span for span in spans if span not in requested], withheld)
+    stated = [s for s in withheld if s.cue.role >= Role.VICTIM and s.cue.weight >= STATED_WEIGHT]
+    values = {compact_text(span.value): withheld[span] for span in stated if not span.is_name}
     for span in spans:
+        is_repetition = values and compact_text(span.value) in values
+        if is_repetition and span not in requested and span.cue.role is not Role.PARTY:
+            withheld[span] = values[compact_text(span.value)]
         if span in withheld or span.confidence == Confidence.CERTAIN:
             question.consume_range(span.start, span.end)
     selected = _select_confident_spans(question, [span for span in spans if span not in withheld])
@@ -56,17 +60,6 @@ def select_spans(question: Question, spans: list[Span]) -> tuple[list[Span], dic
         if span.confidence == Confidence.CERTAIN or question.is_narrative:
             question.consume_range(span.start, span.end)
     return sorted(selected, key=lambda span: span.start), withheld
-
-
-def _find_repetitions(spans: list[Span], withheld: dict[Span, Reason]) -> dict[Span, Reason]:
-    """Return the `spans` that have no role, and repeat a value that its stated role withholds."""
-    reasons = {
-        compact_text(span.value): reason
-        for span, reason in withheld.items()
-        if not span.is_name and span.cue.role >= Role.VICTIM and span.cue.weight >= STATED_WEIGHT
-    }
-    candidates = [span for span in spans if reasons and span.cue.role is not Role.PARTY]
-    return {s: reason for s in candidates if (reason := reasons.get(compact_text(s.value)))}
 
 
 def _is_requested(question: Question, span: Span, is_alone: bool) -> bool:

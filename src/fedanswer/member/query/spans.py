@@ -4,6 +4,7 @@ from __future__ import annotations
 
 from collections.abc import Sequence
 from dataclasses import dataclass, field
+from datetime import date
 from enum import IntEnum, StrEnum
 from itertools import pairwise
 from typing import TYPE_CHECKING, Literal, NamedTuple
@@ -13,10 +14,8 @@ from fedanswer.common.protocol.query import NAME_KINDS, Part, PartKind
 if TYPE_CHECKING:
     from fedanswer.member.query.tokens import Token
 
-# A "period" bounds the records' dates, and a "date" only dates an event.
-SpanKind = PartKind | Literal["period", "date"]
+SpanKind = PartKind | Literal["date"]
 
-DATE_KINDS = ("period", "date")
 STATED_WEIGHT = 3  # A lighter cue only suggests its role.
 _SELECTION_HINT = "Ask for it alone to search it."
 
@@ -99,6 +98,7 @@ class Span:
     after: list[Token]
     confidence: Confidence = Confidence.CERTAIN
     log_odds: float | None = None  # That it is a name, if `caseless` has delimited it.
+    bounds: tuple[date | None, ...] = ()  # The first and last day, if it is a date filter.
     is_masked: bool = False
     partial_reading: Sequence[Part] = ()  # Parts of the value, whose holders are possible matches.
     cues: set[Cue] = field(default_factory=set)
@@ -106,9 +106,8 @@ class Span:
     noun: str = ""  # What the text calls it, or its list: "payee".
     owner: Span | None = None  # The span of which this one is an attribute or an alias.
     first_mention: Span | None = None  # Of its full name.
-    list_start: Span | None = None  # Of several accounts with one label.
     location: Span | None = None  # The town or employer that follows a name.
-    is_alias: bool = False  # It is one of several names of a party.
+    first_peer: Span | None = None  # Of a party's aliases, or of several accounts with one label.
 
     def add_cues(self, *cues: Cue) -> None:
         self.cues.update([cue for cue in cues if cue.weight])

@@ -59,7 +59,7 @@ def list_subjects(question: Question, spans: list[Span]) -> list[Subject]:
         question.add_notice(start, span.end, Reason.LONE_EXCLUSION)
     subjects: dict[str, Subject] = {}
     has_fragment = _report_fragments(question, spans) and "or" not in question.keys
-    for group, is_partial in _list_readings(question, _join_conjunctions(question, groups)):
+    for group, is_partial in _list_readings(question, _join_pairs(question, groups)):
         is_incomplete = has_fragment and group[0].kind in (*NAME_KINDS, *NARROWING_KINDS)
         # An exclusion applies to the subjects before it, or to all if it comes first.
         applied = [s for s in exclusions if not groups[0][0].start < s.start < group[0].start]
@@ -75,12 +75,10 @@ def _report_fragments(question: Question, spans: list[Span]) -> bool:
     has_fragment = False
     for match in () if question.is_narrative else _FRAGMENT.finditer(question.text):
         token = question.get_tokens(*match.span(1))[0]
-        span = next((span for span in spans if token in span.tokens), None)
-        if span:
+        is_unindexed = not token.is_consumed
+        for span in (span for span in spans if token in span.tokens):
             is_whole = span.kind in ("identifier", "name")
             is_unindexed = is_whole and not (span.partial_reading or span.tokens[1:])
-        else:
-            is_unindexed = not token.is_consumed
         if is_unindexed:
             question.add_notice(*match.span(), Reason.FRAGMENT)
         has_fragment |= is_unindexed or token.is_secret
@@ -133,18 +131,13 @@ def _is_contrast(question: Question, token: Token, span: Span) -> bool:
 
 def _list_free_phrases(question: Question) -> list[Span]:
     """Return the short runs of content words that no subject covers, like "dentist"."""
-    runs: list[list[Token]] = [[]]
-    for token in question.tokens:
-        is_free = token.word.is_content and not (token.is_consumed or token.key in _RELATING_WORDS)
-        if runs[-1] and not (is_free and token.gap == " "):
-            runs.append([])
-        if is_free:
-            runs[-1].append(token)
-    return [
-        question.create_span(run[0].start, run[-1].end, "phrase")
-        for run in runs
-        if 0 < len(run) <= MAX_EXCLUDED_PHRASE_WORDS
-    ]
+    runs: list[list[Token]] = []
+    for previous, token in pairwise(question.tokens[:1] + question.tokens):
+        if token.word.is_content and not (token.is_consumed or token.key in _RELATING_WORDS):
+            is_adjacent = runs and runs[-1][-1] is previous and token.gap == " "
+            runs.append([*runs.pop(), token] if is_adjacent else [token])
+    runs = [run for run in runs if len(run) <= MAX_EXCLUDED_PHRASE_WORDS]
+    return [question.create_span(run[0].start, run[-1].end, "phrase") for run in runs]
 
 
 def _attach_qualifiers(question: Question, spans: list[Span]) -> list[list[Span]]:
@@ -153,8 +146,7 @@ def _attach_qualifiers(question: Question, spans: list[Span]) -> list[list[Span]
     for kind in NARROWING_KINDS:
         for span in [span for span in spans if span.kind == kind]:
             if host := _find_host(question, spans, span, groups):
-                for each in _list_sharing_hosts(spans, host, span):
-                    groups[each].append(span)
+                groups[host].append(span)
                 groups[span] = groups[host]
             elif all(s.kind == "routing_number" for s in spans) and not question.is_narrative:
                 # A record that does not label it masks it as a tax ID, so both kinds are searched.
@@ -162,6 +154,9 @@ def _attach_qualifiers(question: Question, spans: list[Span]) -> list[list[Span]
             elif kind in QUALIFIER_KINDS:
                 del groups[span]
                 question.add_notice(span.start, span.end, Reason.LONE_QUALIFIER)
+    shared = {s.first_peer: group[1:] for s, group in groups.items() if s.first_peer and group[1:]}
+    for span, group in groups.items():  # "accounts X and Y at routing Z"
+        group[1:] = group[1:] or shared.get(span.first_peer or span, [])
     return list({id(group): group for group in groups.values()}.values())
 
 
@@ -187,20 +182,8 @@ def _find_host(
     return hosts[0] if is_near else None
 
 
-def _list_sharing_hosts(spans: list[Span], host: Span, span: Span) -> list[Span]:
-    """Return `host` with its aliases, or with the other items of its list: "accounts X and Y"."""
-    party = [each for each in spans if (each.owner or each) is (host.owner or host)]
-    if host.list_start:
-        return [each for each in spans if each.list_start is host.list_start]
-    is_shared = host.is_alias and sum(each.kind == span.kind for each in party) < 2
-    return [each for each in party if each is host or (is_shared and each.is_alias)]
-
-
-def _join_conjunctions(question: Question, groups: list[list[Span]]) -> list[list[Span]]:
-    """Join "both X and Y", and all groups of a request for one record that holds them together."""
-    is_conjunction = _is_short(question, groups) and "or" not in question.keys
-    if is_conjunction and _SAME_RECORD.search(question.text):
-        return [[span for group in groups for span in group]]
+def _join_pairs(question: Question, groups: list[list[Span]]) -> list[list[Span]]:
+    """Join the groups of "both X and Y"."""
     joined = groups[:1]
     for group in groups[1:]:
         first = min(joined[-1], key=lambda span: span.start)
@@ -211,19 +194,17 @@ def _join_conjunctions(question: Question, groups: list[list[Span]]) -> list[lis
     return joined
 
 
-def _is_short(question: Question, groups: list[list[Span]]) -> bool:
-    return not question.is_narrative and 1 < len(groups) <= MAX_RELATED_SUBJECTS
-
-
 def _list_readings(question: Question, groups: list[list[Span]]) -> list[tuple[list[Span], bool]]:
     """Return each conjunction to search, and whether it is only a part of what is asked."""
-    spans, is_short = [span for group in groups for span in group], _is_short(question, groups)
+    spans = [span for group in groups for span in group]
+    is_short = not question.is_narrative and 1 < len(groups) <= MAX_RELATED_SUBJECTS
+    if is_short and "or" not in question.keys and _SAME_RECORD.search(question.text):
+        groups, is_short = [spans], False
     link = min(_find_link(question, *p) for p in pairwise(groups)) if is_short else _Link.LISTED
-    if len(groups) == 1 and not question.is_narrative:
+    is_single = len(groups) == 1 and not question.is_narrative
+    if is_single and (phrases := _list_conditions(question, spans)):
         # The record may say it in other words, so the subject alone is a possible match.
-        phrases = _list_conditions(question, spans)
-        if phrases:
-            return [(spans + phrases[:MAX_RELATED_SUBJECTS], False), (spans, True)]
+        return [(spans + phrases[:MAX_RELATED_SUBJECTS], False), (spans, True)]
     readings = []
     for head, *rest in groups:
         is_partial = head.confidence < Confidence.LIKELY

@@ -8,13 +8,15 @@ from itertools import accumulate, count, repeat, starmap
 import msgspec
 from msgspec.structs import replace
 
-from fedanswer.common.protocol.query import NotSearched, Subject
-from fedanswer.member.disclosure import split_sentences
+from fedanswer.common.errors import RefusalError
+from fedanswer.common.protocol.query import MAX_QUESTION_LENGTH, NotSearched, Subject
+from fedanswer.member.disclosure import normalize_text, split_sentences
 from fedanswer.member.query.lexicon import Word, get_word
 from fedanswer.member.query.spans import PRIVATE_REASONS, Reason, Span, SpanKind
 from fedanswer.member.query.vocabulary import WORDS
 from fedanswer.member.text.lexicon import parse_words
 
+MAX_QUESTION_WORDS = 3000
 CONTEXT_WORDS = 14
 MIN_NARRATIVE_WORDS = 35
 MAX_SIGNATURE_WORDS = 40
@@ -36,7 +38,6 @@ _SIGN_OFF = re.compile(
     r"|\?\s--? ?|\n--|\n(?=[A-Z][\w .'-]{2,30}(?:, [A-Z]{3,4})?(?:\n|, | \| | - )(?:\w+ ){0,2}"
     r"(?:Fraud|BSA|AML|Compliance|Financial Crimes|Investigat\w+|Analyst|Loss Prevention)\b)"
 )
-_INNER_WORD = re.compile(r"(?i)\b(?:i|we|they|he|she|to|\w+ly|even|still|longer) \Z")
 # The start of a clause that asks for a search.
 _REQUEST = re.compile(
     r"\b(?=[hdiacwplr])(?:(?=[hdiac])(?<!there |never )(?<!\bi )(?<!not |n't )"
@@ -81,12 +82,15 @@ class Question:
     """Normalized text, its tokens, and the notices of what is not searched."""
 
     def __init__(self, text: str) -> None:
-        self.text = text
+        if len(text) > MAX_QUESTION_LENGTH or len(text.split()) > MAX_QUESTION_WORDS:
+            limits = f"{MAX_QUESTION_WORDS} words or {MAX_QUESTION_LENGTH} characters"
+            raise RefusalError("question_too_long", f"The question has more than {limits}")
+        self.text = normalize_text(text)
         self.private_terms: set[str] = set()  # Of the withheld spans.
         self._notices: list[tuple[int, NotSearched]] = []
         self.addressed_indexes: set[int] = set()  # Of the sentences that explicitly ask members.
         self.sentences: list[list[Token]] = []
-        for start, end in split_sentences(text):
+        for start, end in split_sentences(self.text):
             if tokens := self._split_tokens(start, end):
                 self.sentences.append(tokens)
         self.tokens = [token for sentence in self.sentences for token in sentence]
@@ -130,10 +134,7 @@ class Question:
     def _split_tokens(self, start: int, end: int) -> list[Token]:
         text, index = self.text[start:end], len(self.sentences)
         request_start = start if "?" in text[-3:] else end
-        request = _REQUEST.search(text.lower())
-        # "They do not have any right" asks nothing, unlike "So, have any of you seen it".
-        is_statement = request and request["verb"] and request_start == end
-        if request and not (is_statement and _INNER_WORD.search(text, 0, request.start())):
+        if request := _REQUEST.search(text.lower()):
             request_start = start + request.start()
             if not request["you"]:
                 self.addressed_indexes.add(index)

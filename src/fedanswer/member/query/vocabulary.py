@@ -61,12 +61,6 @@ def get_noun(key: str) -> str:
     return next((form for form in forms if ("noun", form) in CUES), "")
 
 
-def get_category(key: str, stem: str) -> str:
-    """Return the role and position of the first cue that a word is, or an empty string."""
-    cue = CUES.get(("noun", key)) or CUES.get(("modifier", key)) or CUES.get(("subject", stem))
-    return f"{cue.role.name}.{cue.position[0]}" if cue else ""
-
-
 def get_cue(position: str, key: str) -> Cue:
     return CUES.get((position, key), NO_CUE)
 

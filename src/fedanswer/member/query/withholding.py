@@ -1,4 +1,4 @@
-"""Applies the disclosure rules to a question, and removes what they find from a request."""
+"""Applies the disclosure rules to a question."""
 
 import re
 from bisect import bisect
@@ -6,13 +6,11 @@ from collections.abc import Sequence
 from dataclasses import replace
 from typing import cast
 
-import msgspec
-
-from fedanswer.common.protocol.query import MASKED_KINDS, NotSearched, Query
-from fedanswer.member.disclosure import find_redactions, normalize_text
+from fedanswer.common.protocol.query import MASKED_KINDS
+from fedanswer.member.disclosure import find_redactions
 from fedanswer.member.disclosure.concepts import TOPICS
 from fedanswer.member.disclosure.sentences import extract_features
-from fedanswer.member.query.spans import PRIVATE_REASONS, Confidence, Reason, Span, SpanKind
+from fedanswer.member.query.spans import Confidence, Reason, Span, SpanKind
 from fedanswer.member.query.tokens import Question, Token
 from fedanswer.member.query.vocabulary import OFFENDERS, WORDS
 from fedanswer.member.text.labels import get_label_words
@@ -24,11 +22,9 @@ MIN_MASKED_LENGTH = 5
 CERTAIN_LOG_ODDS = 3
 MIN_DESCRIPTION_WORDS, MAX_DESCRIPTION_WORDS = 3, 64
 MAX_TOPIC_NAME_WORDS = 3
-REMOVAL_MARK = "[...]"
 
 _TAX_LABELS = get_label_words("tax_id")
 _MASKED_LABELS = get_label_words("card", "tax_id", "identity_document")
-_INDEFINITE_WORDS = ("a", "an", "several", "some", "someone", "many")
 _WHOLE_KINDS = ("identifier", "phone", "account")
 _FILING_NUMBER = re.compile(r"(?i)(?: (?:number|no\.?|id))?[ #]+\d[\w/-]*")
 _HOST = re.compile(r"[@.][a-z]{2}")  # "fincen-refund.example" is a scammer's.
@@ -54,8 +50,6 @@ def _list_redactions(question: Question, scan: Scan | None) -> Sequence[Redactio
         tokens = question.get_tokens(*redaction[:2]) if redaction.is_withheld else []
         is_certain = redaction[:2] in certain or not tokens
         is_statement = not tokens or _is_statement(question, tokens)
-        if redaction.rule == "back_reference" and tokens and not has_party:
-            is_statement &= tokens[0].key not in _INDEFINITE_WORDS  # These open a new topic.
         if not (is_certain or is_statement):
             continue
         for token in tokens:
@@ -155,29 +149,3 @@ def _list_masked_values(
     elif len(wholes) > 1:  # "4839-2017, 5501-2881" is likelier to be two accounts than one card.
         return [replace(each, is_masked=True) for each in wholes]
     return [span]
-
-
-def remove_private_text(query: Query, notices: Sequence[NotSearched]) -> Query:
-    """Return `query` without the text that is never sent. `notices` are those of its question.
-
-    A value that the asker made a subject is sent, so it stays.
-    """
-    notices = (*notices, *query.not_searched)
-    texts = {notice.text for notice in notices if notice.reason in PRIVATE_REASONS}
-    texts -= {part.value for subject in query.subjects for part in subject.list_parts()}
-    if not (texts := {text for text in texts if any(map(str.isalnum, text))}):
-        return query
-
-    def redact_text(text: str) -> str:
-        for private_text in sorted(texts, key=len, reverse=True):
-            text = text.replace(private_text, REMOVAL_MARK)
-        return text
-
-    remaining = []
-    for notice in query.not_searched:
-        text = redact_text(notice.text)
-        redacted = notice if text == notice.text else NotSearched(text, notice.reason)
-        if redacted not in remaining and notice.reason != Reason.IN_RESTRICTED:
-            remaining.append(redacted)
-    question = redact_text(normalize_text(query.question))
-    return msgspec.structs.replace(query, question=question, not_searched=remaining)
