@@ -421,12 +421,25 @@ def test_street_without_its_type_is_a_possible_match():
     assert get_grades(answer) == {0: "possible", 1: "possible", 4: "match"}
 
 
-@pytest.mark.parametrize("number", ["48392", "483920"])
-def test_short_account_that_is_masked_as_a_pin_is_found_but_not_shown(number):
-    silos = [[f"She gave the PIN for {number} to the caller."], [f"Her PIN is {number}."]]
-    answer = ask_question(silos, f"Who has seen account {number}?")
-    assert get_grades(answer) == {0: "match"}
-    assert [number in citation.excerpt for citation in answer.citations] == [False]
+@pytest.mark.parametrize("number", ["48392", "483920", "48392017", "4839-2017"])
+def test_possible_pin_is_reported_as_not_searched_whether_or_not_a_record_has_it(number):
+    present, absent = (
+        ask_question(
+            [[f"Her PIN is {value}."], [f"She gave the PIN for {value} to the caller."]],
+            f"Who has seen account {number}?",
+        )
+        for value in (number, "771204")
+    )
+    assert get_grades(present) == {}
+    assert [item.text for item in present.not_searched] == [f"{number} as a PIN or one-time code"]
+    assert present.text.startswith("No match was found at other members for the part")
+    assert present.text == absent.text
+
+
+@pytest.mark.parametrize("number", ["483920", "4839201745"])
+def test_number_that_is_found_or_too_long_for_a_pin_has_no_notice(number):
+    silos = [[ROUTINE_NOTE], ["We reset the PIN for account 483920."]]
+    assert ask_question(silos, f"Who has seen account {number}?").not_searched == []
 
 
 @pytest.mark.parametrize("number", ["48392", "483920"])

@@ -55,6 +55,7 @@ def test_sensitive_label_beats_a_nearer_harmless_one(sentence):
         ("Her SSN and account number are {} and 48392017.", "536228174"),
         ("Her PIN and account number are {} and 48392017.", "7316"),
         ("He changed the PIN on the account to {}.", "7316"),
+        ("He changed the PIN on the account to {}.", "1987"),
         ("OTP sent to phone {} was read out.", "482913"),
         ("{} is your Acme verification code.", "482913"),
         ("The last four of the SSN on the account are {}.", "8174"),

@@ -110,12 +110,11 @@ def test_value_that_interrupts_a_card_is_found(interruption, kind, value):
 
 
 @pytest.mark.parametrize("value", ["4839201", "48392017", "4839-2017"])
-def test_account_that_is_read_as_a_pin_is_found_by_a_charged_lookup(value):
+def test_number_that_is_read_as_a_pin_is_not_found_by_a_charged_lookup(value):
     text = f"She gave the caller her PIN, and he emptied {value}."
     assert value not in analyze_text(text).text.decode()
     assert classify_lookup(Part("account", value)) != NO_LOOKUP
-    assert is_match("account", value, text)
-    assert not is_match("account", value, text, NO_LOOKUP)
+    assert not is_match("account", value, text)
     assert not is_match("account", value, f"Her PIN is {value}.")
 
 

@@ -43,6 +43,9 @@ _FORMAT_2_OMISSION_TEXTS: dict[int, str] = {
 }
 OUTDATED_RECORDS = "some older records"  # The text of an omission that concerns every subject.
 _OUTDATED_REASON = "After an upgrade, their files must be imported again."
+# A PIN's shape, as of format 3. It must not follow later changes of the scanner.
+_SECRET_SHAPE = re.compile(r"(?:\d[ -]?){3,8}")
+_SECRET_REASON = "A number that a record may give as such a secret is masked, and never found."
 _OMISSION_TEXTS: dict[int, str] = {
     Omission.DISCLOSURE_MODE: "A member that releases no excerpts confirms no free text.",
     Omission.WORK_LIMIT: "Too many records resemble it. Add a birth date, an identifier or dates.",
@@ -67,6 +70,7 @@ class _Expansion:
         )
         header.query = query
         header.not_searched = _list_not_searched(record, policy)
+        header.not_searched += _list_possible_secrets(record, policy, header.audit.member)
         header.page = record.page
         header.has_next_page = record.findings.has_next_page
         header.previous_answer_id = record.previous_answer_id
@@ -268,3 +272,22 @@ def _list_not_searched(record: AnswerRecord, policy: Policy) -> list[NotSearched
     if names := [policy.member_names[silo] for silo in outdated_silos]:
         items.append(NotSearched(OUTDATED_RECORDS, _OUTDATED_REASON, silos=names))
     return items
+
+
+def _list_possible_secrets(record: AnswerRecord, policy: Policy, member: str) -> list[NotSearched]:
+    """Return a notice for each number of a PIN's shape that no silo but that of `member` holds.
+
+    No silo can say whether it masks the number, since that would confirm a guessed secret.
+    """
+    if record.format_version == 2 or record.page > 1:
+        return []
+    return [
+        NotSearched(f"{part.label} as a PIN or one-time code", _SECRET_REASON)
+        for index, subject in enumerate(record.query.subjects, 1)
+        for part in subject.list_parts()
+        if part.kind in ("account", "identifier", "phone") and _SECRET_SHAPE.fullmatch(part.value)
+        if all(
+            grade < _POSSIBLE or policy.member_names[silo] == member
+            for silo, grade in _unpack_grades(record, index, index + 1)[0].items()
+        )
+    ]

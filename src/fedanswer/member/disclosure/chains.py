@@ -1,9 +1,11 @@
 """The scanner's chains of numbers (`text.scanner.chains`), as masking reads them."""
 
 from collections.abc import Sequence
+from itertools import pairwise
 from typing import NamedTuple
 
 from fedanswer.member.text import layout
+from fedanswer.member.text.scanner.codes import MAX_GROUP_LENGTH
 from fedanswer.member.text.scanning import Scan, unpack_rows
 
 _LABELS = {
@@ -33,6 +35,17 @@ class Number(NamedTuple):
 
 def join_digits(groups: Sequence[DigitGroup]) -> str:
     return groups[0].digits if len(groups) == 1 else "".join([group.digits for group in groups])
+
+
+def split_items(text: str, groups: list[DigitGroup]) -> list[list[DigitGroup]]:
+    """Return the items of a list such as "4839-2017, 5501-2880" or "483920 771204"."""
+    items = [groups[:1]]
+    for left, right in pairwise(groups):
+        is_alike = len(left.digits) == len(right.digits) >= MAX_GROUP_LENGTH
+        if is_alike or text[left.end : right.start] not in (" ", "-", "."):
+            items.append([])
+        items[-1].append(right)
+    return items
 
 
 def list_chains(scan: Scan) -> tuple[list[list[Number]], list[list[Number]]]:

@@ -69,6 +69,9 @@ def _divide_masks(scan: Scan, masks: list[Mask]) -> list[Mask]:
     for mask in masks:
         segments = list(mask.segments or [mask])
         if mask.rule == "card" and mask.value and not mask.is_certain:
+            segments = [
+                each._replace(is_certain=False, segments=mask.segments) for each in segments
+            ]
             identifiers = _list_identifiers(scan) if identifiers is None else identifiers
             codes = [_list_joined_numbers(scan, identifiers, mask, each) for each in segments]
             if any(codes) and not _is_evident_card(scan, mask):
@@ -120,7 +123,9 @@ def list_possible_codes(scan: Scan, masks: list[Mask]) -> list[tuple[str, ...]]:
         ]
         if suffix := _SUFFIX.match(scan.text, mask.end):
             enclosing.append(mask.value and mask.value + suffix[1])
-        codes = {*mask.codes} if mask.is_certain else {*mask.codes, mask.value, *enclosing}
+        codes = {*mask.codes}
+        if not (mask.is_certain or mask.segments):
+            codes |= {mask.value, *enclosing}
         # A question takes the letters of "DE 211 341 948" for a label.
         if (
             (letters := scan.text[mask.start : mask.end].partition(" ")[0]).isupper()
@@ -142,11 +147,29 @@ def _find_printed_numbers(scan: Scan) -> Iterator[Mask]:
             yield Mask(*match.span(), rule, value=canonicalize_value(match[0]), is_certain=False)
 
 
+def _extend_secrets(masks: list[Mask]) -> list[Mask]:
+    """Make a secret of each value that overlaps one and has no label of its own.
+
+    A lookup of that value would confirm the secret.
+    """
+    offsets = {i for mask in masks if mask.rule == "secret" for i in range(mask.start, mask.end)}
+    if not offsets:
+        return masks
+    values = {mask.value for mask in masks if not offsets.isdisjoint(range(mask.start, mask.end))}
+    return [
+        Mask(mask.start, mask.end, "secret")
+        if mask.value and mask.value in values and not mask.is_certain
+        else mask
+        for mask in masks
+    ]
+
+
 def _merge_masks(masks: list[Mask]) -> list[Mask]:
     """Drop each mask that another contains. One that extends past another hides the remainder."""
     merged: list[Mask] = []
     for mask in sorted(
-        masks, key=lambda m: (m.start, -m.end, m.rule != "member_rule", not m.value)
+        _extend_secrets(masks),
+        key=lambda m: (m.start, -m.end, m.rule != "member_rule", not m.value, m.rule != "secret"),
     ):
         if not merged or mask.start >= merged[-1].end:
             merged.append(mask)

@@ -6,7 +6,13 @@ from collections.abc import Iterator, Sequence
 from enum import IntEnum
 from itertools import accumulate, pairwise, takewhile
 
-from fedanswer.member.disclosure.chains import DigitGroup, Number, join_digits, list_chains
+from fedanswer.member.disclosure.chains import (
+    DigitGroup,
+    Number,
+    join_digits,
+    list_chains,
+    split_items,
+)
 from fedanswer.member.disclosure.shapes import (
     CARD_LENGTHS,
     Mask,
@@ -16,7 +22,7 @@ from fedanswer.member.disclosure.shapes import (
 )
 from fedanswer.member.text.addresses import is_postal_code, match_address
 from fedanswer.member.text.layout import MAX_CARD_LENGTH, TAX_ID_LENGTH
-from fedanswer.member.text.scanner.codes import MIN_LOOKUP_LENGTH, MIN_WHOLE_LENGTH
+from fedanswer.member.text.scanner.codes import MIN_WHOLE_LENGTH
 from fedanswer.member.text.scanning import Scan
 
 VISIBLE_CARD_DIGITS = 4
@@ -52,8 +58,6 @@ _WORD_OR_DATE = re.compile(r"[^\W\d_]|\d/\d")
 TURN = re.compile(r"\w: ")
 # These introduce a secret's account or location. "To" can introduce its new value.
 _PREPOSITION = re.compile(r"\b(?:for|at|from|on) \Z", re.IGNORECASE)
-# "From" and "at" can also introduce the secret itself: "changed from", "left at".
-_ACCOUNT_PREPOSITION = re.compile(r"\b(?:for|on) \Z", re.IGNORECASE)
 _SSN = re.compile(r"(?<![\w-])\d{3}(?:([-.])\d\d\1\d{4}| \d\d \d{4}(?! \d{3}))(?!-?\w)")
 _CODE_BEFORE = re.compile(r"(?:[A-Za-z]-?|\d[-.:])\Z")
 _CODE_AFTER = re.compile(r"-?[A-Za-z]|[-:]\d|\.\d\d|@")
@@ -89,7 +93,7 @@ def _is_certain(mask: Mask, adjacent_label: str | None) -> bool:
     """The number of "ACH debit 7731004599218802" is no network's, so it may be an account."""
     if mask.rule == "card" and mask.value and not is_issued_card(mask.value):
         return False
-    return mask.is_certain if mask.rule == "secret" else mask.rule == adjacent_label
+    return mask.rule in ("secret", adjacent_label)
 
 
 class Gap(IntEnum):
@@ -124,6 +128,8 @@ def _find_chain_masks(text: str, chain: list[Number]) -> list[Mask]:
         for mask in _match_number(text, number):
             if len(number.groups) == 1 or cards.isdisjoint((mask.value[:15], mask.value[:16])):
                 masks.append(mask)
+    value_starts = {mask.start for mask in masks if mask.value}
+    masks += [mask for number in chain for mask in _match_secrets(text, number, value_starts)]
     related = [each for mask in masks for each in _match_related_digits(text, mask, chain)]
     return masks + related or list(_match_misheard_value(text, chain))
 
@@ -173,22 +179,31 @@ def _may_hold_other_value(text: str, start: int, end: int) -> bool:
     )
 
 
-def _match_secret(text: str, number: Number, lengths: range) -> Iterator[Mask]:
-    """Yield `number` or its first group. Unless the label is adjacent, it may be an account."""
-    groups, digits = number.groups, join_digits(number.groups)
-    start = groups[0].start
+def _match_secrets(text: str, number: Number, value_starts: set[int]) -> list[Mask]:
+    """Return `number` if it has a secret's label, or else the secrets that begin it.
+
+    `value_starts` are the offsets of the cards and tax IDs in its chain.
+    """
+    label, _, groups = number
+    start, end = groups[0].start, groups[-1].end
+    if label not in _SECRET_LENGTHS or (label == "code" and _is_part_of_code(text, start, end)):
+        return []
     may_be_other_value = _PREPOSITION.search(text, max(0, start - 6), start) is not None
     if may_be_other_value and _is_house_number(text, groups[0]):
-        return
+        return []
+    lengths, digits = _SECRET_LENGTHS[label], join_digits(groups)
     is_repeated = any(digits.startswith(2 * digits[:length]) for length in lengths)
     if len(digits) in lengths or (is_repeated and len(groups) > 1):
-        may_be_account = _ACCOUNT_PREPOSITION.search(text, max(0, start - 6), start)
-        min_length = MIN_LOOKUP_LENGTH if may_be_account else MIN_WHOLE_LENGTH
-        is_certain = number.is_certain or len(digits) < min_length
-        yield Mask(start, groups[-1].end, "secret", is_certain=is_certain)
-    is_other_value = may_be_other_value and _starts_grouped_number(text, groups)
-    if len(groups) > 1 and len(groups[0].digits) in lengths and not is_other_value:
-        yield Mask(start, groups[0].end, "secret")
+        return [Mask(start, end, "secret")]
+    items = split_items(text, groups)
+    if len(join_digits(items[0])) not in lengths:
+        is_masked_whole = start in value_starts and len(items[0]) > 2
+        if is_masked_whole or (may_be_other_value and _starts_grouped_number(text, groups)):
+            return []
+        items = [groups[:1]]
+    length = len(join_digits(items[0]))
+    secrets = takewhile(lambda item: len(join_digits(item)) == length and length in lengths, items)
+    return [Mask(item[0].start, item[-1].end, "secret") for item in secrets]
 
 
 def _is_house_number(text: str, group: DigitGroup) -> bool:
@@ -207,11 +222,9 @@ def _starts_grouped_number(text: str, groups: list[DigitGroup]) -> bool:
 
 
 def _match_number(text: str, number: Number) -> Iterator[Mask]:
-    """Yield the values that are evident from one number's label, length or checksum."""
+    """Yield the cards and tax IDs that are evident from one number's label, length or checksum."""
     label, _, groups = number
-    digits, start, end = join_digits(groups), groups[0].start, groups[-1].end
-    if label in _SECRET_LENGTHS and not (label == "code" and _is_part_of_code(text, start, end)):
-        yield from _match_secret(text, number, _SECRET_LENGTHS[label])
+    digits, start = join_digits(groups), groups[0].start
     if label == "tax_id" and len(digits) == 4:
         if _LAST_FOUR_LABEL.search(text, max(0, start - 60), start):
             yield _create_mask(text, groups, "tax_id", "")

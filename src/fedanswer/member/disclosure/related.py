@@ -5,6 +5,7 @@ from bisect import bisect_right
 from collections.abc import Iterator
 from functools import cached_property
 
+from fedanswer.member.disclosure.chains import join_digits, list_chains, split_items
 from fedanswer.member.disclosure.shapes import Mask, canonicalize_value
 from fedanswer.member.text.scanning import Scan, encode_label_kinds
 from fedanswer.member.text.values import Value, list_values
@@ -31,7 +32,8 @@ def find_related_masks(scan: Scan, masks: list[Mask]) -> list[Mask]:
         return []
     finder = _Finder(scan, masks)
     items = [item for mask in sources if mask.rule != "tax_id" for item in finder.list_items(mask)]
-    return items + finder.list_repetitions(sources + items)
+    secrets = [mask for mask in sources + items if mask.rule == "secret"]
+    return items + finder.list_repetitions(sources + items) + finder.list_equal_numbers(secrets)
 
 
 class _Finder:
@@ -67,6 +69,23 @@ class _Finder:
             if (source := by_token.get(match[0]))
             and not self._is_masked(match.start())
             and (source.rule == "tax_id" or not self._has_other_kind(match.start()))
+        ]
+
+    def list_equal_numbers(self, secrets: list[Mask]) -> list[Mask]:
+        """Return a mask for each number with a secret's digits, however grouped or dictated."""
+        spans = {(mask.start, mask.end) for mask in secrets}
+        digits_by_span = {
+            (groups[0].start, groups[-1].end): join_digits(groups)
+            for chain in (list_chains(self._scan)[0] if secrets else ())
+            for number in chain
+            for groups in [number.groups, *split_items(self._text, number.groups)]
+        }
+        hidden = {digits_by_span[span] for span in spans & digits_by_span.keys()}
+        return [
+            Mask(start, end, "secret")
+            for (start, end), digits in digits_by_span.items()
+            if digits in hidden and _CODE.fullmatch(digits) and (start, end) not in spans
+            if not self._has_other_kind(start)
         ]
 
     def _list_unmasked_tokens(self) -> list[str]:

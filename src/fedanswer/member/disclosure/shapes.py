@@ -30,7 +30,7 @@ class Mask(NamedTuple):
     """`replacement` stands for text[start:end]. An empty `value` is not searchable.
 
     Unless `is_certain`, no adjacent label gives the rule, and it may be an account or a telephone.
-    `segments` are the masks of its uninterrupted parts, if it has several.
+    `segments` are the masks of its value's uninterrupted parts, if that has several.
     """
 
     start: int

@@ -24,7 +24,7 @@ from fedanswer.member.text.scanner.characters import (
     skip_any,
 )
 from fedanswer.member.text.scanner.dictation import is_number_word, read_digit_group
-from fedanswer.member.text.scanner.words import match_word
+from fedanswer.member.text.scanner.words import count_labels, match_word
 
 MAX_INTERRUPTION_LENGTH = 120
 _MAX_PAUSE_LENGTH = 40
@@ -63,6 +63,13 @@ def _adjoins_digit(scan: Workspace, index: int) -> bool:
     return False
 
 
+def _starts_pin_label(scan: Workspace, start: int) -> bool:
+    """Return whether the word at `start` is like the "one" of "one-time code", so no digit."""
+    index = count_labels(scan, start)
+    is_label = index < scan.label_count and scan.labels[index].start == start
+    return is_label and scan.labels[index].kinds & layout.PIN_LABEL != 0
+
+
 def _find_groups(scan: Workspace) -> bool:
     """Fill `scan.groups`, and return whether one is in an ambiguous format."""
     text, index, has_ambiguous_group = scan.text, 0, False
@@ -70,6 +77,7 @@ def _find_groups(scan: Workspace) -> bool:
     while index < scan.word_count:
         word, offset, stop = scan.words[index], scan.reading_size, index
         is_candidate = word.flags & starters != 0 and not word.flags & layout.OTHER_FORMAT
+        is_candidate = is_candidate and not _starts_pin_label(scan, word.start)
         if is_candidate and (not _is_interjection(scan, index) or _adjoins_digit(scan, index)):
             stop = read_digit_group(scan, index)
         if stop > index:
@@ -203,6 +211,11 @@ def find_chains(scan: Workspace) -> None:
     _build_chains(scan, layout.NEW_CHAIN)
     if has_ambiguous_group:
         _build_chains(scan, layout.NEW_AMBIGUOUS_CHAIN)
+    has_secret = False
+    for index in range(scan.link_count):
+        has_secret |= scan.links[index].label & clauses.SECRET_LABELS != 0
+    if has_secret:  # Any other number may repeat it.
+        return
     first = count = 0
     while first < scan.link_count:
         stop = _find_boundary(scan, first, layout.NEW_CHAIN)

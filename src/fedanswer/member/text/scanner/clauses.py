@@ -218,12 +218,13 @@ def _reaches_number(scan: Workspace, label: Label, start: int, previous_end: int
         is_field = has_any(scan.text, max(previous_end, start - 3), start, b":")
         is_first_field = not label.is_used and not has_any(scan.text, label.end, start - 3, b":")
         return is_first_field or not is_field
-    if label.kinds & CODE_LABEL or label.is_used or _is_year(scan.text, start):
+    is_listed = _is_introduced(scan, start, layout.LIST_WORD)  # "the PIN on the card to 1987"
+    if label.kinds & CODE_LABEL or label.is_used or (_is_year(scan.text, start) and not is_listed):
         return False
     if _has_word(scan, label.end, start, layout.CONJUNCTION):
         return False
     is_near = start - label.end <= _get_reach(label.kinds)
-    return is_near and (is_first or _is_introduced(scan, start, layout.LIST_WORD))
+    return is_near and (is_first or is_listed)
 
 
 def choose_label(scan: Workspace, start: int, previous_end: int, size: int, total: int) -> int:

@@ -18,7 +18,6 @@ from fedanswer.member.text.scanner.output import add_key, append_character
 
 MAX_GROUP_LENGTH = 5  # A longer group may be an identifier by itself.
 MIN_WHOLE_LENGTH = 7  # From this length, a number is complete without the groups beside it.
-MIN_LOOKUP_LENGTH = 5  # The lookup budget would not protect a shorter masked number from guessing.
 MIN_PHONE_LENGTH = 9
 MIN_WALLET_LENGTH = 26
 SHORT_PREFIX_LENGTH, LONG_PREFIX_LENGTH = 4, 6

@@ -20,12 +20,7 @@ from fedanswer.member.text.scanner.characters import (
     is_letter,
     is_number,
 )
-from fedanswer.member.text.scanner.codes import (
-    MIN_LOOKUP_LENGTH,
-    MIN_WHOLE_LENGTH,
-    append_international,
-    skip_zeros,
-)
+from fedanswer.member.text.scanner.codes import append_international, skip_zeros
 from fedanswer.member.text.scanner.output import append_code
 from fedanswer.member.text.scanner.parts import PART_KINDS
 
@@ -126,10 +121,6 @@ def classify_shape(scan: Workspace) -> int:
     if not has_plus and _has_masked_shape(scan, start, end):
         return REQUIRED_LOOKUP if scan.part_kind == _IDENTIFIER else OPTIONAL_LOOKUP
     is_masked = _may_be_masked_number(scan, start, end, has_plus) or _has_masked_field(scan)
-    if MIN_LOOKUP_LENGTH <= end - start < MIN_WHOLE_LENGTH:  # A record may read it as a PIN.
-        is_masked |= is_number(scan.readings, start, end) and not has_any(
-            text, 0, scan.length, b".,/"
-        )
     for index in range(scan.value_count):
         value = scan.values[index]
         if value.kind <= layout.PHONE:
