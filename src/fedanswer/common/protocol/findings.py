@@ -17,7 +17,8 @@ MIN_SUBJECT_CAPACITY = 4
 
 # A packed citation is its silo, reference, month, flags and excerpt, and then a little-endian
 # bitmap: of its subjects if it has HAS_SUBJECT_FLAG, and otherwise of its missing terms.
-CITATION_HEADER = struct.Struct(f"<H{REFERENCE_BYTES}sHBB")
+CITATION_FIELD_FORMATS = "H", f"{REFERENCE_BYTES}s", "H", "B", "B"
+CITATION_HEADER = struct.Struct("<" + "".join(CITATION_FIELD_FORMATS))
 KIND_MASK, IS_MATCH_FLAG, HAS_SUBJECT_FLAG, RECORD_COUNT_SHIFT = 3, 4, 8, 4
 NO_EXCERPT = 255
 

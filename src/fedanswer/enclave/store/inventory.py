@@ -2,7 +2,7 @@
 
 from bisect import bisect_left, bisect_right, insort
 from collections.abc import Iterable, Iterator
-from itertools import islice, repeat, takewhile
+from itertools import islice, takewhile
 from typing import Generic, TypeVar
 
 from fedanswer.common.replication.streams import Extent, RecordKey
@@ -60,14 +60,10 @@ class Inventory:
         return len(self._boundaries.get(stream, ())) // 2
 
     def list_extents(self, stream: bytes) -> list[Extent]:
-        return _pair_boundaries(stream, self._boundaries.get(stream, []))
+        return _pair_boundaries({stream: self._boundaries.get(stream, [])})
 
     def list_all_extents(self) -> list[Extent]:
-        return [
-            Extent(stream, boundaries[index], boundaries[index + 1])
-            for stream, boundaries in self._boundaries.items()
-            for index in range(0, len(boundaries), 2)
-        ]
+        return _pair_boundaries(self._boundaries)
 
     def list_missing(self, extent: Extent) -> list[Extent]:
         """Return the parts of `extent` that are not in this set."""
@@ -75,7 +71,7 @@ class Inventory:
         boundaries = self._boundaries.get(stream, [])
         low, high = bisect_right(boundaries, start), bisect_left(boundaries, end)
         gaps = [start] * (low % 2 == 0) + boundaries[low:high] + [end] * (high % 2 == 0)
-        return _pair_boundaries(stream, gaps) if start < end else []
+        return _pair_boundaries({stream: gaps}) if start < end else []
 
     def iterate_extents(self, prefix: bytes, start: RecordKey) -> Iterator[Extent]:
         """Yield the extents from `start` on, in key order, of the streams that have `prefix`."""
@@ -106,5 +102,9 @@ def iterate_keys(extents: Iterable[Extent]) -> Iterator[RecordKey]:
             yield RecordKey(stream, index)
 
 
-def _pair_boundaries(stream: bytes, boundaries: list[int]) -> list[Extent]:
-    return list(map(Extent, repeat(stream), boundaries[::2], boundaries[1::2]))
+def _pair_boundaries(boundaries_by_stream: dict[bytes, list[int]]) -> list[Extent]:
+    return [
+        Extent(stream, boundaries[index], boundaries[index + 1])
+        for stream, boundaries in boundaries_by_stream.items()
+        for index in range(0, len(boundaries), 2)
+    ]

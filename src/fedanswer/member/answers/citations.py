@@ -6,6 +6,7 @@ from typing import NamedTuple
 
 from fedanswer.common.errors import ProtocolError
 from fedanswer.common.protocol.findings import (
+    CITATION_FIELD_FORMATS,
     CITATION_HEADER,
     HAS_SUBJECT_FLAG,
     IS_MATCH_FLAG,
@@ -23,6 +24,9 @@ _KINDS = bytes(flags & KIND_MASK for flags in range(256))
 _IS_PARTIAL = bytes(not flags & IS_MATCH_FLAG for flags in range(256))
 _HAS_SUBJECT = bytes(bool(flags & HAS_SUBJECT_FLAG) for flags in range(256))
 _RECORD_COUNTS = bytes(flags >> RECORD_COUNT_SHIFT for flags in range(256))
+_SILO_BYTES, _, _MONTH_BYTES, _FLAG_BYTES, _EXCERPT_BYTES = map(
+    struct.calcsize, CITATION_FIELD_FORMATS
+)
 _INTEGER_BYTES = 8  # Enough for a bitmap of a query's subjects or terms.
 
 
@@ -79,8 +83,9 @@ def _unpack_rows(packed: PackedCitations) -> CitationColumns:
     def read_integers(size: int) -> Sequence[int]:
         return struct.unpack(f"<{row_count}Q", read_column(size, _INTEGER_BYTES))
 
-    silos, references = read_integers(2), read_column(REFERENCE_BYTES, REFERENCE_BYTES)
-    months, flags, excerpts = read_integers(2), read_column(1, 1), read_column(1, 1)
+    silos, references = read_integers(_SILO_BYTES), read_column(REFERENCE_BYTES, REFERENCE_BYTES)
+    months, flags = read_integers(_MONTH_BYTES), read_column(_FLAG_BYTES, _FLAG_BYTES)
+    excerpts = read_column(_EXCERPT_BYTES, _EXCERPT_BYTES)
     missing_terms = bitmaps = read_integers(packed.bitmap_size)
     subjects: Sequence[int] = flags.translate(_HAS_SUBJECT)
     if 1 in subjects:
