@@ -112,3 +112,30 @@ Two silent misses remain. Four digits would take a member five days of lookups, 
 | Index the number for free lookups | With the first six digits known, a real card in two parts takes at most a million free guesses |
 | Report an omission if a hidden number shares a few digits with the asked one | The notice reveals those digits without a charge |
 | Report one if the silo has any such number | A large silo always has one, so most questions for an account or telephone would have the notice |
+
+## Secrets are in no index
+
+The `for` or `on` rule above still confirmed `swapped her old PIN for 483920`, and every PIN of 7 or 8 digits whose label was not adjacent.
+
+| Option | Outcome |
+|---|---|
+| Add verbs of change to the preposition | Not built: each unlisted verb leaks |
+| Report an omission if the silo masks the asked number | Not built: the notice confirms the guess |
+| Report one if the silo masks any number of that length | Not built: a large silo always does, so it equals a notice by the question's shape |
+| A secret has no term, and the client reports that for each unmatched number of a PIN's shape (chosen) | `reset the PIN for 483920` is not found. Five and six digits are free again. |
+
+The notice is absent if another member matches, and a screening has no row for it. Five or six digits in a chance card are missed again.
+
+The test no longer lists lookups. It generates two texts that differ only in the secret, and requires the same disclosed text and index terms:
+28 phrasings, 6 labels, 4 to 8 digits, 4 formats and 2 cases. We expected only lookups to differ, but 520 of the pairs differed in the *quoted* text.
+
+| Step | Pairs that differ, of 6,720 |
+|---|---|
+| Before | 2,847 |
+| Every secret is certain; repetitions are compared by the scanner's values | 95, mostly short dictations, which are no values |
+| Repetitions are compared by the chains' digits; `to 1987` is no year; the `one` of `one-time code` is no digit | 8: a PIN and its repetition formed a valid card, whose segments counted as labelled |
+| An unlabelled value that overlaps a secret is a secret, in all its segments | 0 with each of two seeds; both were seen before this step |
+
+The phrasings were written with sight of the rules. The first row drew no secret that starts with 0, 1 or 2. The overlap rule also covers `Her password is 483920174`,
+which was indexed as a tax ID. Its cost is an unlabelled card whose half follows a PIN's label and precedes an interruption. Before the last step, 8,000 documents
+of `test_completeness.py` with a new seed had no fault. Nine digits further from a PIN's label are still a tax ID by shape, and a lookup confirms them.
