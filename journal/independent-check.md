@@ -6,8 +6,8 @@ listed the promises, added a second recorder and checker, and read the trusted c
     .venv/bin/python -m benchmarks.independent OUTPUT_DIRECTORY [SCENARIO]...
 
 Exit code 1 means a broken promise. Exit code 3 means that every result was right, but one was late, incomplete or
-unavailable, which a busy machine can cause. The last three sections cover releases [0.2.0](#release-020) and [0.3.0](#release-030), and the others 0.1.0.
-The [latest run](#release-030-after-the-speed-work) is of aefd185c.
+unavailable, which a busy machine can cause. The last four sections cover releases [0.2.0](#release-020) and [0.3.0](#release-030), and the others 0.1.0.
+The [latest run](#the-next-run) is of 3bd0829.
 
 ## Promises
 
@@ -467,8 +467,72 @@ words that join to a word of the question.
 
 ## A failed run after `abd2e90`
 
-This run had 10 CPUs beside the test suite, and a change to the question parser that was not kept. It answered 52,437 questions, and **failed**. Nothing below is traced yet.
+This run had 10 CPUs beside the test suite, and a change to the question parser that was not kept. It answered 52,437 questions, and **failed**.
 
 - The checks of P1 to P8 found no violation, but 12 of 24,560 second answers were invalid. The four that were printed came while a replica was killed and a silo paused.
 - 573 deadline, 81 availability and 3 late-reply cases failed. The recorders stalled for 369 s in all.
 - One scenario lacked `nft`, and in another 150 queries/s did not overload the service.
+
+An eighth independent, model-written review traced it. That run's histories were not available, so the cause below is reproduced, and is not proved for those 12 cases.
+
+### The invalid second answers
+
+The first guess was a race in the client on a starved machine. But the unchanged `late-replies` had no such violation on 4, 2 and 1 CPUs.
+The release logs showed an error of the check instead. It recognized a repeated search by a different `asked_at`, which has whole seconds, so on 4 CPUs it took
+18 of the 22 repeats after the kill for late replies. If a cited document is retracted between the two searches, the repeat rightly omits it, and the check reported a lost citation.
+
+A new phase retracts a cited document and kills a replica within one second. On its history, the old check reports 30 violations: 10 answers, each returned to three calls.
+Every silo had logged two searches for each, and each lacked only the retracted document.
+
+`second_answers` now names the clause that failed, and has four more falsifications:
+
+| | Before | Now |
+|---|---|---|
+| A repeat is recognized by | `asked_at` | The `query_id` in the receipt's signed record. `p4_retractions` and `p6_recipients` use it too. |
+| A repeat needs a fault of a replica or coordinator | Only in another second | Always |
+| A repeat may lose a contributor | Any, in another second | Only a superseded one |
+| A repeat may lose a contributor's citation | Any in another second, and none in the same | Only one whose retraction had started |
+
+The old exemption had hidden finding 42:
+
+| | Finding | Found by | State |
+|---|---|---|---|
+| 42 | A repeat that gained the late silo and missed an earlier contributor replaced the first answer. A match became "No match was found", with its holder listed as missed. | Reading, probe; then 87 violations in a new phase that kills a replica and a silo together | Fixed in 0421f4d: the first answer stands |
+| 43 | A repeat that returned the first answer after the client's 5 s of retention renewed them. A call at 11 s searched again, and returned another ID. | Reading, probe | Fixed in 0421f4d |
+
+After the fix of 42, a silo that resumed in time can stay missed. `late_replies` allows that only if the call was searched twice, while a first contributor and
+a replica or coordinator were down. That applied to 84 of the scenario's 4,395 calls.
+
+### Overload at any speed
+
+The unchanged scenario did shed 441 calls on 8 CPUs and 858 on 2, so the failure did not recur. Its load was not fixed, though: the silos' 10 ms
+intervals of running lasted 16 and 28 ms on average, and up to 99. Sending the signals from a thread did not shorten them (17 ms on 4 CPUs, 38 on 2), and was not kept.
+
+The interval now shrinks by 30% every 3 s until a call is shed. The former 6 s of overload, the kill and the 4 s after it follow, and each phase must shed calls.
+The rate and the checks are unchanged. A lower rate stands for a faster machine:
+
+| Queries/s | Last interval | Shed calls | Result |
+|---|---|---|---|
+| 60 | 4.9 ms | 356 | Passed |
+| 30, with the thread | 2.4 ms | 241 | 63 `availability` misses: 3 of those were regular calls, and 60 more of the heavy investigator's were `unavailable` after the kill. Not traced. |
+
+### Changed tests
+
+| Change from 7929bd0 to 232aa4a | Judgment |
+|---|---|
+| The key request test also stops the other two replicas (2fe7b43) | As strict: it secures the precondition that the enclave has only the first policy. The test fails if the members' rules for a storage key are disabled. |
+| A call loses at most four attempts instead of five | Stricter, and tied to the silos' three waivers |
+| The reference test lists fields by `__annotations__` | The same names, for all four types |
+| `dataclasses.replace` for answers, and one policy chain for a store group | No assertion changed |
+
+### The next run
+
+    sudo .venv/bin/python -m benchmarks.independent OUTPUT_DIRECTORY --cluster-count 2
+
+The whole check ran once on 3bd0829. **It passed, with no broken promise and no timing miss.** The 18 scenarios took 584 s on 8 CPUs of a shared 32-CPU machine, at load averages of 6 to 11.
+There were 579 node outages, 38,557 first and 2,586 second answers, 47,572 fetch cases, 2,565 retractions and 117 shed calls. All 864 falsified histories were detected.
+Healthy silos were missed in 150 of 216,195 cases, and the recorders stalled for 21 s. The scope is that of the previous section.
+
+Five more runs each had **one CPU** for the cluster and the recorder: `late-replies` twice, `edge-cases`, `silos` and `starvation`. Their recorders stalled for 370 s, and only `starvation` passed.
+No second answer was invalid, and no answer wrong, but 672 deadline and 404 availability cases missed. One run **failed** `p2_fetches`, because three fetches were `overloaded`.
+That is finding 41, which remains open. A client reports a fetch that times out during congestion as `overloaded`, and the check allows only `unavailable`.
