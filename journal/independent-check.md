@@ -535,4 +535,4 @@ Healthy silos were missed in 150 of 216,195 cases, and the recorders stalled for
 
 Five more runs each had **one CPU** for the cluster and the recorder: `late-replies` twice, `edge-cases`, `silos` and `starvation`. Their recorders stalled for 370 s, and only `starvation` passed.
 No second answer was invalid, and no answer wrong, but 672 deadline and 404 availability cases missed. One run **failed** `p2_fetches`, because three fetches were `overloaded`.
-That is finding 41, which remains open. A client reports a fetch that times out during congestion as `overloaded`, and the check allows only `unavailable`.
+That is finding 41, which remains open. They were refused after 0.48 s, of which the recorder stalled for 0.45, so the client probably shed them from its own window. Each answer was fetched later.
