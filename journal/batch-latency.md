@@ -114,3 +114,16 @@ Before it, a saturated aggregator spent about 1.0 ms a query on the peers' workl
 
 The profiler paused the process, which probably caused the handshakes. Garbage collection took about 5% under `perf`. A higher threshold was not tried: it would keep a failed batch's replies for longer.
 Padding patterns to 4 terms instead of 8 would help only this workload, and split the standard mix into more groups.
+
+## A longer turn
+
+120 silos of 5,000 documents should take 18 CPU ms a query. Most of their cost is for each batch, so a longer turn was the last cheap way there.
+These are alternating runs of the main job with faults at `232aa4a`, on an idle 32-core machine. Only `TURN_S` differs.
+
+| Turn, ms | CPU ms a query, all silos | First answer's p50, ms | Its p99, ms |
+|---|---|---|---|
+| **25** | 20.2, 20.1, 20.2 | 53, 54, 51 | 89, 91, 101 |
+| 33.3 | 17.8, 18.2, 18.0 | 58, 58, 59 | 107, 98, 97 |
+
+The longer turn reaches the CPU target, and we rejected it. It saves 0.9 cores in the whole consortium and costs every question 6 ms. On separate machines,
+the silos use 38 of the 55 cores that they may, but the median is at its limit of 100 ms.

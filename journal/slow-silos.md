@@ -150,3 +150,17 @@ The harness was wrong too. It read a throttled node's CPU clock again after resu
 about half of their need. With the reading carried over they use 0.04 to 0.05, still over a fifth. Earlier runs with starved silos had this error.
 
 With both changes, one run on the busy machine had a p50 of 56 ms and a p99 of 161, against 70 and 224, and 63 and 227, in the two traced runs. They did not alternate, so the target still counts as missed.
+
+## What remains is the onset
+
+The same runs at `ae0d0b9`, alternately on an idle machine. No question was refused, and every answer was right and complete within 3 s.
+
+| Fault | First answer's p50, ms | Its p99, ms | First answers over 90 ms, of about 8,000 |
+|---|---|---|---|
+| None | 48, 49, 48 | 70, 71, 72 | 0, 0, 0 |
+| Five starved silos | 50, 50, 49 | 87, 127, 80 | 75, 226, 67 |
+
+Three runs at `232aa4a` had p99s of 84, 111 and 121. All but one of the slow answers came within 6 s of the onset, while each silo collects the late batches that make it lag.
+The slowest took 157 ms. After that, no second's slowest answer took over 94 ms, against 86 without the fault.
+So in a run of 20 s, p99 only says whether the onset delays more than 80 questions. Judging a silo by its first late batch would shorten the onset,
+but would drop a healthy silo from first answers after any single delay, so we did not try it.
